@@ -1,0 +1,96 @@
+// Package health estimates how long each server takes to answer, from the requests that are sent to it anyway.
+package health
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// failureLatency is the estimate for a server whose last request failed.
+	failureLatency = time.Second
+	// probeInterval is how long an estimate holds without a new request. After it the server looks fast again, so that
+	// one hedged request probes it.
+	probeInterval = time.Second
+	// silenceThreshold is how long requests must stay unanswered before the server counts as unreachable.
+	silenceThreshold = 100 * time.Millisecond
+)
+
+// Tracker holds one Endpoint per address. The zero value is ready for use.
+type Tracker struct {
+	endpoints sync.Map
+}
+
+// GetEndpoint returns the Endpoint of address.
+func (t *Tracker) GetEndpoint(address string) *Endpoint {
+	endpoint, isFound := t.endpoints.Load(address)
+	if !isFound {
+		endpoint, _ = t.endpoints.LoadOrStore(address, new(Endpoint))
+	}
+	return endpoint.(*Endpoint) //nolint:forcetypeassert // The map holds one type.
+}
+
+// Endpoint is the recent record of one server.
+type Endpoint struct {
+	mutex            sync.Mutex
+	averageLatency   time.Duration
+	outstandingCount int
+	silentSince      time.Time // When the server last answered, or was sent a request with none outstanding.
+	failingSince     time.Time // Start of the first request that failed since the last answer, or zero.
+	lastActivity     time.Time
+}
+
+// BeginRequest records that a request is sent, and returns the value to pass to EndRequest.
+func (e *Endpoint) BeginRequest() time.Time {
+	now := time.Now()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.outstandingCount++; e.outstandingCount == 1 {
+		e.silentSince = now
+	}
+	e.lastActivity = now
+	return now
+}
+
+// EndRequest records that the server answered the request begun at start, or that the request failed without an answer.
+func (e *Endpoint) EndRequest(start time.Time, isAnswered bool) {
+	now := time.Now()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.outstandingCount--
+	e.lastActivity = now
+	if isAnswered {
+		e.averageLatency += (min(now.Sub(start), silenceThreshold) - e.averageLatency) / 8
+		e.silentSince, e.failingSince = now, time.Time{}
+	} else if e.failingSince.IsZero() {
+		e.failingSince = start
+	}
+}
+
+// EstimateLatency returns the expected duration of a request sent at now. The estimate for a server that has gone
+// silent rises with the silence, without waiting for a timeout.
+func (e *Endpoint) EstimateLatency(now time.Time) time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	switch {
+	case e.outstandingCount == 0 && now.Sub(e.lastActivity) > probeInterval:
+		return 0
+	case !e.failingSince.IsZero():
+		return failureLatency
+	case e.outstandingCount > 0:
+		return max(e.averageLatency, now.Sub(e.silentSince))
+	}
+	return e.averageLatency
+}
+
+// GetAverageLatency returns the moving average over answered requests.
+func (e *Endpoint) GetAverageLatency() time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.averageLatency
+}
+
+// IsUnreachable reports whether the last request failed or the outstanding ones have met silence.
+func (e *Endpoint) IsUnreachable(now time.Time) bool {
+	return e.EstimateLatency(now) > silenceThreshold
+}

@@ -1,0 +1,196 @@
+// Package routing defines a bucket's numbered config, its quorums (R1) and its transitions. It performs no I/O.
+package routing
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Config Source Settings MoveRecord Standing
+//msgp:limit arrays:65536
+
+type (
+	// BucketID is drawn at random each time a bucket is created.
+	BucketID uint64
+	// SourceID names one copy of one bucket. It is never reused.
+	SourceID uint64
+	// NodeID names a server.
+	NodeID string
+	// Incarnation is drawn at random each time a node cannot prove that its disk is current.
+	Incarnation uint64
+)
+
+// The system bucket holds the cluster directory. Its name is not a valid name for other buckets.
+const (
+	SystemBucketID   BucketID = 1
+	SystemBucketName          = "_system"
+)
+
+// MirrorSourceID is the local store of a node's copy of the directory.
+const MirrorSourceID SourceID = 1
+
+// CopyCount is the number of sources of an ordinary bucket.
+const CopyCount = 3
+
+// DrawID returns a random identifier outside the reserved low values.
+func DrawID[ID ~uint64]() ID { return ID(rand.Uint64() | 1<<63) }
+
+func (id BucketID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// Status is the life-cycle stage of a bucket (R13).
+type Status uint8
+
+// Bucket statuses.
+const (
+	StatusOpen Status = iota
+	StatusSealed
+	StatusDeleted
+)
+
+func (s Status) String() string { return getName(int(s), "open", "sealed", "deleted") }
+
+// State is the role of a source in a move.
+type State uint8
+
+// Source states.
+const (
+	StatePending State = iota
+	StateJoining
+	StateActive
+	StateLeaving
+)
+
+func (s State) String() string { return getName(int(s), "pending", "joining", "active", "leaving") }
+
+func getName(index int, names ...string) string {
+	if index < len(names) {
+		return names[index]
+	}
+	return fmt.Sprintf("invalid(%d)", index)
+}
+
+// Source is one copy of a bucket. Times are Unix nanoseconds.
+type Source struct {
+	ID           SourceID
+	NodeID       NodeID
+	Incarnation  Incarnation
+	Address      string
+	Zone         string
+	State        State
+	IsRecovering bool
+	IsLost       bool
+	WriteFrom    int64
+	WriteUntil   int64    // 0 if the window has no planned end.
+	Replaces     SourceID // The source that this pending or joining source replaces, or 0.
+}
+
+// Settings are the user's options for a bucket.
+type Settings struct {
+	CreatedAt    int64
+	IsPublicRead bool
+	CORS         string // The S3 CORSConfiguration document, or "".
+}
+
+// MoveRecord describes a bucket's current or most recent move. Times are Unix nanoseconds.
+type MoveRecord struct {
+	From, To    NodeID
+	RequestedAt int64
+	EndedAt     int64  // 0 while the move is in progress.
+	AbortReason string // "" unless the move was aborted.
+	// Result of the verification (R9), set when the move commits.
+	VerifiedCount uint64 // Entries compared with each verified source, summed.
+	GapCount      uint64 // Entries that the feed should have delivered and had not.
+	Fingerprint   uint64 // Of the keys, versions and checksums in the last verification scan.
+}
+
+// Config is one version of a bucket's routing. It is immutable once proposed.
+type Config struct {
+	BucketID     BucketID
+	Name         string
+	Version      uint64
+	JointVersion uint64 // First version of the current joint phase, or 0 if the config is not joint.
+	Status       Status
+	Sources      []Source // Empty if Status is StatusDeleted.
+	Settings     Settings
+	Move         MoveRecord
+}
+
+// Standing is what a node reports about itself in each reply to a peer, for one bucket.
+type Standing struct {
+	Incarnation Incarnation
+	IsLost      bool // The disk may lack data that this source acknowledged.
+	IsConfirmed bool // An operator asserted that the disk was not restored.
+}
+
+// GetVersion returns the config's version, or 0 if c is nil.
+func (c *Config) GetVersion() uint64 {
+	if c == nil {
+		return 0
+	}
+	return c.Version
+}
+
+// FindSource returns the source on nodeID, or nil. The caller must not modify the source of a proposed config.
+func (c *Config) FindSource(nodeID NodeID) *Source {
+	if index := c.FindIndex(nodeID); index >= 0 {
+		return &c.Sources[index]
+	}
+	return nil
+}
+
+// FindIndex returns the index in Sources of the source on nodeID, or -1.
+func (c *Config) FindIndex(nodeID NodeID) int {
+	for index := range c.Sources {
+		if c.Sources[index].NodeID == nodeID {
+			return index
+		}
+	}
+	return -1
+}
+
+// IsJoint reports whether the old and new sets differ.
+func (c *Config) IsJoint() bool { return c.JointVersion != 0 }
+
+// IsMoving reports whether a move has started and has neither committed nor been aborted.
+func (c *Config) IsMoving() bool { return c.SelectStates(StatePending, StateJoining) != 0 }
+
+// IsEqual reports whether both configs have the same content.
+func (c *Config) IsEqual(other *Config) bool {
+	return c.BucketID == other.BucketID && c.Name == other.Name && c.Version == other.Version &&
+		c.JointVersion == other.JointVersion && c.Status == other.Status && c.Settings == other.Settings &&
+		c.Move == other.Move && slices.Equal(c.Sources, other.Sources)
+}
+
+// ServesClients reports whether the config lets the source accept client requests.
+func (s *Source) ServesClients() bool {
+	return (s.State == StateActive || s.State == StateJoining) && !s.IsRecovering
+}
+
+// IsWindowOpen reports whether a client whose clock reads now should try the source first. State overrides the
+// schedule. A client that is refused falls back to the sources that satisfy ServesClients.
+func (s *Source) IsWindowOpen(now int64) bool {
+	switch {
+	case s.IsRecovering || s.State == StateLeaving:
+		return false
+	case s.State == StatePending:
+		return now >= s.WriteFrom
+	}
+	return s.WriteUntil == 0 || now < s.WriteUntil
+}
+
+func (c *Config) String() string {
+	sources := make([]string, len(c.Sources))
+	for index, source := range c.Sources {
+		sources[index] = fmt.Sprintf("%s:%s", source.NodeID, source.State)
+		if source.IsRecovering {
+			sources[index] += "+recovering"
+		}
+		if source.IsLost {
+			sources[index] += "+lost"
+		}
+	}
+	return fmt.Sprintf("%s v%d %s [%s]", c.Name, c.Version, c.Status, strings.Join(sources, " "))
+}

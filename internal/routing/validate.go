@@ -1,0 +1,43 @@
+package routing
+
+import (
+	"fmt"
+	"net/netip"
+	"regexp"
+	"strings"
+)
+
+var bucketNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
+
+// ValidateBucketName applies the naming rules of S3.
+func ValidateBucketName(name string) error {
+	_, addressError := netip.ParseAddr(name)
+	if !bucketNamePattern.MatchString(name) || addressError == nil ||
+		strings.Contains(name, "..") || strings.Contains(name, ".-") || strings.Contains(name, "-.") {
+		return fmt.Errorf("invalid bucket name %q: expected 3 to 63 lower-case letters, digits, dots or hyphens, "+
+			"with a letter or digit at both ends and beside each dot, and not an IP address", name)
+	}
+	return nil
+}
+
+// Validate returns an error if the config breaks a structural invariant.
+func (c *Config) Validate() error {
+	switch {
+	case c.BucketID == 0 || c.Version == 0:
+		return fmt.Errorf("config %s has no bucket ID or no version", c)
+	case c.Status > StatusDeleted || len(c.Sources) > MaxSourceCount:
+		return fmt.Errorf("config %s has an invalid status or more than %d sources", c, MaxSourceCount)
+	case c.Status == StatusDeleted:
+		return nil
+	case c.GetNewSet().Count() < CopyCount || c.GetOldSet() == 0:
+		return fmt.Errorf("config %s has fewer than %d sources", c, CopyCount)
+	case c.IsJoint() != (c.GetOldSet() != c.GetNewSet()):
+		return fmt.Errorf("config %s has joint version %d, which contradicts its source states", c, c.JointVersion)
+	}
+	for index, source := range c.Sources {
+		if c.FindIndex(source.NodeID) != index || source.State > StateLeaving || source.ID <= MirrorSourceID {
+			return fmt.Errorf("config %s has an invalid or duplicate source on node %s", c, source.NodeID)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+// Package rpc carries multiplexed, batched request and response frames between authenticated parties. It does not
+// interpret headers or bodies; package wire does.
+package rpc
+
+import (
+	"errors"
+	"time"
+)
+
+// MaxFrameSize bounds the header plus the body of one request or response.
+const MaxFrameSize = 8 << 20
+
+// Method identifies an operation.
+type Method uint8
+
+// Request is one call. Nobody may modify Header or Body after it has been sent or received.
+type Request struct {
+	Method  Method
+	Header  []byte
+	Body    []byte
+	Timeout time.Duration // Required. It travels with the request, so that the server can drop expired work.
+	IsBulk  bool          // The request or its response is large, and must not delay other calls.
+}
+
+// Response is the answer to one call. Nobody may modify Header or Body after it has been sent or received.
+type Response struct {
+	Header []byte
+	Body   []byte
+}
+
+// Errors that a Transport passes to done, possibly wrapped. After any error other than ErrNotSent and
+// ErrUnauthenticated, the server may have executed the request.
+var (
+	ErrNotSent         = errors.New("request was not sent")
+	ErrTimeout         = errors.New("request timed out")
+	ErrUnauthenticated = errors.New("authentication failed")
+)
+
+// Transport sends requests. Tests and simulations supply their own.
+type Transport interface {
+	// Send does not block. It calls done exactly once, on any goroutine and possibly before it returns, and soon after
+	// request.Timeout at the latest. done must not block.
+	Send(address string, request Request, done func(Response, error))
+	// IsConnected reports whether Send can reach address without a new connection.
+	IsConnected(address string) bool
+}
+
+// Principal is the authenticated sender of a call.
+type Principal struct {
+	IsPeer    bool   // The sender holds the cluster secret.
+	AccessKey string // Set unless IsPeer.
+}
+
+// Call is a received request.
+type Call struct {
+	Request
+	Principal  Principal
+	ReceivedAt time.Time
+	// Respond must be called exactly once. It does not block.
+	Respond func(Response)
+}
+
+// Handler serves calls.
+type Handler interface {
+	// HandleCall runs on the connection's reader and must not block.
+	HandleCall(call *Call)
+}

@@ -1,0 +1,174 @@
+package wire
+
+import (
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Target LookupRequest GetRequest GetReply GetChunkRequest ChunkReply PutChunkRequest Condition TokenRequest
+//msgp:tuple Token PutRequest ListRequest ListItem ListReply InspectRequest InspectReply Row Progress
+//msgp:limit arrays:16384
+
+// MaxListLimit bounds the items in one page of a listing.
+const MaxListLimit = 10_000
+
+// Target names the bucket of a client's request and the config version by which the client routed it.
+type Target struct {
+	BucketID      routing.BucketID
+	ConfigVersion uint64
+	MayForward    bool // A node that is not a source should serve the request on the client's behalf.
+}
+
+// LookupRequest asks any node for a bucket's config, by BucketID or, if that is 0, by Name. The answer is Status.Config.
+type LookupRequest struct {
+	Name     string
+	BucketID routing.BucketID
+	// KnownVersion is the version that the client has found unusable, or 0. If the node's copy of the directory has
+	// nothing newer, it reads the directory.
+	KnownVersion uint64
+}
+
+// GetRequest reads a key (R4). The response body is Range of an inline body; other bodies are read by GetChunkRequest.
+type GetRequest struct {
+	Target
+	Key        string
+	Range      object.Range
+	IsHeadOnly bool
+}
+
+// GetReply answers a GetRequest for a live key.
+type GetReply struct {
+	Entry        object.Entry
+	BodyChecksum uint32 // CRC32C of the response body.
+}
+
+// GetChunkRequest reads Range of one chunk. Chunks are immutable, so any source that holds it answers alone.
+type GetChunkRequest struct {
+	Target
+	Chunk object.ChunkID
+	Range object.Range
+}
+
+// ChunkReply accompanies the bytes of a chunk.
+type ChunkReply struct {
+	BodyChecksum uint32
+}
+
+// PutChunkRequest stores the request body on a quorum. The chunk expires unless an entry comes to refer to its blob.
+type PutChunkRequest struct {
+	Target
+	Chunk    object.ChunkID
+	Checksum uint32
+}
+
+// ConditionKind selects the test of a conditional write.
+type ConditionKind uint8
+
+// Kinds of condition. IfETag and IfPresent fail with CodeNotFound on a key that is not live.
+const (
+	Unconditional ConditionKind = iota
+	IfAbsent
+	IfPresent
+	IfETag
+	IfVersion
+)
+
+// Condition is the precondition of a write (R7).
+type Condition struct {
+	Kind    ConditionKind
+	ETag    string // Without quotes.
+	Version object.Version
+}
+
+// TokenRequest starts a write (R5). The reply is a Token.
+type TokenRequest struct {
+	Target
+	Key       string
+	Digest    uint64 // Entry.ComputeDigest of the entry to be written.
+	Condition Condition
+	// ShouldReserve leaves the token's timestamp in memory at a quorum, so that later tokens go above it. The S3
+	// gateway sets it, because the retry of an S3 request is a new operation.
+	ShouldReserve bool
+}
+
+// Token fixes the version of one write. Every retry and hedge of that write reuses it.
+type Token struct {
+	Version    object.Version // For a conditional write, the successor of the base.
+	WriterID   uint64         // Not 0 exactly if the write is conditional.
+	ModifiedAt int64
+	MAC        [16]byte
+}
+
+// PutRequest writes Entry, whose inline body is the request body, or a tombstone. The server takes the entry's Version,
+// ModifiedAt and WriterID from Token. The reply has no message.
+type PutRequest struct {
+	Target
+	Token Token
+	Entry object.Entry
+}
+
+// ListRequest lists the live keys with Prefix that sort after StartAfter. Hidden keys are listed only if Prefix is hidden.
+type ListRequest struct {
+	Target
+	Prefix     string
+	Delimiter  string
+	StartAfter string
+	Limit      int // 1 to MaxListLimit.
+}
+
+// ListItem is one live key, or one common prefix if IsPrefix is set.
+type ListItem struct {
+	Key        string
+	IsPrefix   bool
+	Version    object.Version
+	Size       int64
+	MD5        [16]byte
+	PartCount  uint32
+	ModifiedAt int64
+}
+
+// ListReply is one page in key order. A truncated page is full, and the next one starts after its last Key.
+type ListReply struct {
+	Items       []ListItem
+	IsTruncated bool
+}
+
+// InspectRequest asks one node about its own copy of a bucket, without a quorum. Limit 0 requests no rows.
+type InspectRequest struct {
+	BucketID          routing.BucketID
+	Prefix            string
+	StartAfter        string
+	Limit             int
+	IncludeTombstones bool
+}
+
+// Row describes one entry of one copy.
+type Row struct {
+	ListItem
+	Checksum    uint32
+	IsTombstone bool
+	IsDamaged   bool
+	Sequence    uint64 // Position in that copy's feed.
+}
+
+// Progress describes the background work of one copy.
+type Progress struct {
+	Phase      string // "", "backfill", "scheduled", "sync", "verify", "recovery", "discard" or "delete".
+	WaitReason string // Why the last attempt at Phase did not finish, or "".
+	// Client requests since the node started, and those that named an older config version than the installed one.
+	RequestCount, StaleRequestCount uint64
+}
+
+// InspectReply describes one node's copy of a bucket. A node that never held one answers CodeUnknownBucket.
+type InspectReply struct {
+	NodeID      routing.NodeID
+	Config      routing.Config // The installed config.
+	Standing    routing.Standing
+	HasData     bool // False once a removed source has been discarded (R10).
+	ObjectCount int64
+	ByteCount   int64
+	Progress    Progress
+	Rows        []Row
+	IsTruncated bool
+}

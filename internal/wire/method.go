@@ -1,0 +1,51 @@
+package wire
+
+import "github.com/reelhouse/reelstore/internal/rpc"
+
+// Methods for clients. The header of each request from MethodGet to MethodList starts with a Target.
+const (
+	MethodLookup rpc.Method = iota + 1
+	MethodGet
+	MethodGetChunk
+	MethodPutChunk
+	MethodToken
+	MethodPut
+	MethodList
+	MethodInspect
+	MethodAdmin
+)
+
+// Methods for peers, on the path of a client's request or of a config change.
+const (
+	MethodVersions rpc.Method = iota + firstPeerMethod
+	MethodReplicate
+	MethodReplicateChunk
+	MethodFetch
+	MethodFetchChunk
+	MethodScan
+	MethodInstancePaxos
+	MethodConfigPaxos
+	MethodExchangeConfig
+	MethodSync
+	MethodReportLoad
+)
+
+// Methods for peers that run in the background.
+const (
+	MethodAnnounce rpc.Method = iota + firstBackgroundMethod
+	MethodFeed
+	MethodBackfill
+	MethodBackfillChunk
+	MethodVerify
+)
+
+const (
+	firstPeerMethod       = 64
+	firstBackgroundMethod = 128
+)
+
+// IsPeerMethod reports whether only holders of the cluster secret may call method.
+func IsPeerMethod(method rpc.Method) bool { return method >= firstPeerMethod }
+
+// IsBackgroundMethod reports whether method serves backfill, anti-entropy or repair.
+func IsBackgroundMethod(method rpc.Method) bool { return method >= firstBackgroundMethod }
