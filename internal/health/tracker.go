@@ -58,9 +58,23 @@ func (e *Endpoint) EndRequest(start time.Time, isAnswered bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.outstandingCount--
-	e.lastActivity = now
 	if isAnswered {
 		e.averageLatency += (min(now.Sub(start), silenceThreshold) - e.averageLatency) / 8
+	}
+	e.recordOutcome(start, now, isAnswered)
+}
+
+// RecordOutcome replaces BeginRequest and EndRequest for a request whose duration says nothing about the server.
+func (e *Endpoint) RecordOutcome(isAnswered bool) {
+	now := time.Now()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.recordOutcome(now, now, isAnswered)
+}
+
+func (e *Endpoint) recordOutcome(start, now time.Time, isAnswered bool) {
+	e.lastActivity = now
+	if isAnswered {
 		e.silentSince, e.failingSince = now, time.Time{}
 	} else if e.failingSince.IsZero() {
 		e.failingSince = start

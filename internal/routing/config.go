@@ -98,6 +98,7 @@ type Settings struct {
 type MoveRecord struct {
 	From, To    NodeID
 	RequestedAt int64
+	ScheduledAt int64  // The windows switch no earlier than this.
 	EndedAt     int64  // 0 while the move is in progress.
 	AbortReason string // "" unless the move was aborted.
 	// Result of the verification (R9), set when the move commits.

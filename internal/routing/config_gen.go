@@ -212,11 +212,12 @@ func (z Incarnation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MoveRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, string(z.From))
 	o = msgp.AppendString(o, string(z.To))
 	o = msgp.AppendInt64(o, z.RequestedAt)
+	o = msgp.AppendInt64(o, z.ScheduledAt)
 	o = msgp.AppendInt64(o, z.EndedAt)
 	o = msgp.AppendString(o, z.AbortReason)
 	o = msgp.AppendUint64(o, z.VerifiedCount)
@@ -233,8 +234,8 @@ func (z *MoveRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	{
@@ -258,6 +259,11 @@ func (z *MoveRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.RequestedAt, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "RequestedAt")
+		return
+	}
+	z.ScheduledAt, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ScheduledAt")
 		return
 	}
 	z.EndedAt, bts, err = msgp.ReadInt64Bytes(bts)
@@ -291,7 +297,7 @@ func (z *MoveRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MoveRecord) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.From)) + msgp.StringPrefixSize + len(string(z.To)) + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.AbortReason) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(string(z.From)) + msgp.StringPrefixSize + len(string(z.To)) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.AbortReason) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -29,7 +29,10 @@ func (s Set) Count() int { return bits.OnesCount16(uint16(s)) }
 // All yields the indexes in ascending order.
 func (s Set) All() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for rest := uint16(s); rest != 0 && yield(bits.TrailingZeros16(rest)); rest &= rest - 1 { //nolint:revive // The condition yields.
+		for rest := uint16(s); rest != 0; rest &= rest - 1 {
+			if !yield(bits.TrailingZeros16(rest)) {
+				return
+			}
 		}
 	}
 }

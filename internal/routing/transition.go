@@ -57,11 +57,12 @@ func (c *Config) StartMove(from NodeID, destination Destination, openAt, now int
 	outgoing, incoming := successor.FindSource(from), destination.createSource(StatePending, max(openAt, now))
 	outgoing.WriteUntil, incoming.Replaces = incoming.WriteFrom, outgoing.ID
 	successor.Sources = append(successor.Sources, incoming)
-	successor.Move = MoveRecord{From: from, To: destination.NodeID, RequestedAt: now}
+	successor.Move = MoveRecord{From: from, To: destination.NodeID, RequestedAt: now, ScheduledAt: incoming.WriteFrom}
 	return successor, nil
 }
 
-// ExtendWindow postpones the switch of a move whose backfill is late until openAt.
+// ExtendWindow keeps clients on the outgoing source until openAt, because backfill is late. The move may still switch
+// at any time after Move.ScheduledAt.
 func (c *Config) ExtendWindow(openAt int64) *Config {
 	return c.switchWindows(openAt, StatePending, StateActive)
 }
@@ -77,7 +78,7 @@ func (c *Config) switchWindows(switchAt int64, incomingState, outgoingState Stat
 	successor := c.CreateSuccessor()
 	for index := range c.SelectStates(StatePending).All() {
 		incoming := &successor.Sources[index]
-		incoming.State, incoming.WriteFrom = incomingState, max(switchAt, incoming.WriteFrom)
+		incoming.State, incoming.WriteFrom = incomingState, max(switchAt, c.Move.ScheduledAt)
 		for outgoingIndex := range c.SelectSources(func(source *Source) bool { return source.ID == incoming.Replaces }).All() {
 			outgoing := &successor.Sources[outgoingIndex]
 			outgoing.State, outgoing.WriteUntil = outgoingState, incoming.WriteFrom

@@ -128,7 +128,8 @@ type ListItem struct {
 	ModifiedAt int64
 }
 
-// ListReply is one page in key order. A truncated page is full, and the next one starts after its last Key.
+// ListReply is one page in key order. A truncated page is full, or holds 4 MiB of keys, and the next one starts after
+// its last Key.
 type ListReply struct {
 	Items       []ListItem
 	IsTruncated bool
@@ -154,8 +155,9 @@ type Row struct {
 
 // Progress describes the background work of one copy.
 type Progress struct {
-	Phase      string // "", "backfill", "scheduled", "sync", "verify", "recovery", "discard" or "delete".
-	WaitReason string // Why the last attempt at Phase did not finish, or "".
+	Phase          string         // "", "backfill", "scheduled", "sync", "verify", "recovery", "discard" or "delete".
+	WaitReason     string         // Why the last attempt at Phase did not finish, or "".
+	BackfillSource routing.NodeID // The node whose feed this copy is pulling, or "".
 	// Client requests since the node started, and those that named an older config version than the installed one.
 	RequestCount, StaleRequestCount uint64
 }

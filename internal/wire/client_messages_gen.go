@@ -828,10 +828,15 @@ func (z *LookupRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.Phase)
 	o = msgp.AppendString(o, z.WaitReason)
+	o, err = z.BackfillSource.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "BackfillSource")
+		return
+	}
 	o = msgp.AppendUint64(o, z.RequestCount)
 	o = msgp.AppendUint64(o, z.StaleRequestCount)
 	return
@@ -845,8 +850,8 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Phase, bts, err = msgp.ReadStringBytes(bts)
@@ -857,6 +862,11 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.WaitReason, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "WaitReason")
+		return
+	}
+	bts, err = z.BackfillSource.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "BackfillSource")
 		return
 	}
 	z.RequestCount, bts, err = msgp.ReadUint64Bytes(bts)
@@ -875,7 +885,7 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Progress) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Phase) + msgp.StringPrefixSize + len(z.WaitReason) + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Phase) + msgp.StringPrefixSize + len(z.WaitReason) + z.BackfillSource.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -28,6 +28,7 @@ const (
 	MethodExchangeConfig
 	MethodSync
 	MethodReportLoad
+	MethodProbe
 )
 
 // Methods for peers that run in the background.

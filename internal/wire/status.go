@@ -35,11 +35,14 @@ const (
 	CodeAlreadyExists           // The bucket, node or cluster exists.
 	CodeNotEmpty                // The bucket holds objects.
 	CodeInternal                // An unexpected failure; a write's outcome is unknown.
+	// CodeSuperseded means that this attempt stored nothing and that the token's base has been overwritten. It is a
+	// conflict if no other attempt with the token can have been executed, and an unknown outcome otherwise.
+	CodeSuperseded
 )
 
 var codeNames = [...]string{"ok", "redirect", "unknown bucket", "no such bucket", "not found", "precondition failed",
 	"conflict", "unavailable", "outcome unknown", "overloaded", "invalid request", "access denied", "missing chunk",
-	"disk full", "already exists", "not empty", "internal error"}
+	"disk full", "already exists", "not empty", "internal error", "superseded"}
 
 func (c Code) String() string {
 	if int(c) < len(codeNames) {

@@ -1,0 +1,163 @@
+// Package peer sends fenced requests to the sources of a config and collects their replies (the caller's side of R3).
+package peer
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/health"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// DefaultTimeout applies to requests that take one round trip and at most one fsync.
+const DefaultTimeout = 2 * time.Second
+
+// Caller is one node's connection to its peers.
+type Caller struct {
+	NodeID    routing.NodeID
+	Transport rpc.Transport // Must also reach the node itself.
+	Health    *health.Tracker
+	// Install receives each chosen config that a peer reveals, and returns once it is durable.
+	Install func(configs ...*routing.Config) error
+
+	mutex  sync.Mutex
+	pushes map[pushKey][]func(error)
+	queues sync.Map // Of *versionQueue, by address.
+}
+
+type pushKey struct {
+	address string
+	fence   wire.Fence
+}
+
+// Send is Transport.Send, and records the outcome in Health.
+func (c *Caller) Send(address string, request rpc.Request, done func(rpc.Response, error)) {
+	endpoint := c.Health.GetEndpoint(address)
+	if request.IsBulk || request.Method == wire.MethodSync || wire.IsBackgroundMethod(request.Method) {
+		c.Transport.Send(address, request, func(response rpc.Response, err error) {
+			endpoint.RecordOutcome(err == nil)
+			done(response, err)
+		})
+		return
+	}
+	start := endpoint.BeginRequest()
+	c.Transport.Send(address, request, func(response rpc.Response, err error) {
+		endpoint.EndRequest(start, err == nil)
+		done(response, err)
+	})
+}
+
+// IsConnected completes rpc.Transport.
+func (c *Caller) IsConnected(address string) bool { return c.Transport.IsConnected(address) }
+
+func newExchangeRequest(bucketID routing.BucketID, config *routing.Config) rpc.Request {
+	return rpc.Request{Method: wire.MethodExchangeConfig, Timeout: DefaultTimeout,
+		Header: wire.Encode(&wire.ExchangeConfigRequest{BucketID: bucketID, Config: config})}
+}
+
+// PushConfig makes the node at address install config, and then calls done. Concurrent pushes share one request.
+func (c *Caller) PushConfig(address string, config *routing.Config, done func(error)) {
+	key := pushKey{address, wire.NewFence(config)}
+	c.mutex.Lock()
+	if c.pushes == nil {
+		c.pushes = map[pushKey][]func(error){}
+	}
+	c.pushes[key] = append(c.pushes[key], done)
+	isFirst := len(c.pushes[key]) == 1
+	c.mutex.Unlock()
+	if !isFirst {
+		return
+	}
+	c.Send(address, newExchangeRequest(config.BucketID, config), func(response rpc.Response, err error) {
+		if err == nil {
+			_, err = wire.DecodeResponse(response, nil)
+		}
+		c.mutex.Lock()
+		callbacks := c.pushes[key]
+		delete(c.pushes, key)
+		c.mutex.Unlock()
+		for _, callback := range callbacks {
+			callback(err)
+		}
+	})
+}
+
+// ExchangeConfig offers known, which may be nil, to the node at address. It installs and returns that node's config if
+// it is newer, and otherwise returns nil.
+func (c *Caller) ExchangeConfig(ctx context.Context, address string, bucketID routing.BucketID, known *routing.Config) (*routing.Config, error) {
+	response, err := wire.Call(ctx, c, address, newExchangeRequest(bucketID, known))
+	if err != nil {
+		return nil, wire.NewError(wire.CodeUnavailable, "exchange config with %s: %v", address, err)
+	}
+	var reply wire.ExchangeConfigReply
+	if _, err := wire.DecodeResponse(response, &reply); err != nil || reply.Newer == nil {
+		return nil, err
+	}
+	return reply.Newer, c.Install(reply.Newer)
+}
+
+// SelectReachable returns the sources in set that are not known to be unreachable.
+func (c *Caller) SelectReachable(config *routing.Config, set routing.Set) routing.Set {
+	now := time.Now()
+	for index := range set.All() {
+		if source := &config.Sources[index]; source.NodeID != c.NodeID && c.Health.GetEndpoint(source.Address).IsUnreachable(now) {
+			set &^= routing.NewSet(index)
+		}
+	}
+	return set
+}
+
+// SortByLatency appends the indexes in set to order, this node first and then the fastest.
+func (c *Caller) SortByLatency(order []int, config *routing.Config, set routing.Set) []int {
+	var latencies [routing.MaxSourceCount]time.Duration
+	now, start := time.Now(), len(order)
+	for index := range set.All() {
+		order = append(order, index)
+		if source := &config.Sources[index]; source.NodeID == c.NodeID {
+			latencies[index] = -1
+		} else {
+			latencies[index] = c.Health.GetEndpoint(source.Address).EstimateLatency(now)
+		}
+	}
+	slices.SortFunc(order[start:], func(first, second int) int { return cmp.Compare(latencies[first], latencies[second]) })
+	return order
+}
+
+// SelectQuorum returns the fastest sources that would form a quorum, or all possible voters if there are too few.
+func (c *Caller) SelectQuorum(config *routing.Config) routing.Set {
+	var buffer [routing.MaxSourceCount]int
+	var selected routing.Set
+	for _, index := range c.SortByLatency(buffer[:0], config, config.GetPossibleVoters()) {
+		if selected |= routing.NewSet(index); config.HasQuorum(selected) {
+			break
+		}
+	}
+	return selected
+}
+
+// GetNewerConfig returns the config that err carries if it is a redirect to a version above that of config, or nil.
+func GetNewerConfig(config *routing.Config, err error) *routing.Config {
+	if err == nil {
+		return nil
+	}
+	if status := wire.GetStatus(err); status.Code == wire.CodeRedirect && status.Config.GetVersion() > config.Version {
+		return status.Config
+	}
+	return nil
+}
+
+// RunOnNewest runs operation under config, and again under each newer config that a source reveals: replies from
+// different versions never add up to a quorum (R3).
+func RunOnNewest(config *routing.Config, operation func(*routing.Config) error) error {
+	for {
+		err := operation(config)
+		if config = GetNewerConfig(config, err); config == nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,232 @@
+package peer
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	maxBatchQueries  = 1024
+	maxQueuedQueries = 16 * maxBatchQueries
+	batchTimeout     = time.Second
+	minHedgeDelay    = 2 * time.Millisecond
+	maxHedgeDelay    = 20 * time.Millisecond
+)
+
+// Versions is the result of one round of version queries for a key (R4).
+type Versions struct {
+	Voters   routing.Set
+	Highest  object.Version
+	Holders  routing.Set // The voters that hold Highest undamaged.
+	Reserved uint64      // The highest timestamp that a voter had reserved.
+	// intactVoters and highestIntact leave out the voters whose entry is damaged.
+	intactVoters  routing.Set
+	highestIntact object.Version
+}
+
+// Add records the answer of the voter at index.
+func (v *Versions) Add(index int, answer *wire.VersionAnswer) {
+	v.Voters |= routing.NewSet(index)
+	v.Reserved = max(v.Reserved, answer.Reserved)
+	if v.Highest.IsBelow(answer.Version) {
+		v.Highest = answer.Version
+	}
+	if answer.IsDamaged {
+		return
+	}
+	v.intactVoters |= routing.NewSet(index)
+	if v.highestIntact.IsBelow(answer.Version) {
+		v.highestIntact, v.Holders = answer.Version, 0
+	}
+	if answer.Version == v.highestIntact {
+		v.Holders |= routing.NewSet(index)
+	}
+}
+
+// isComplete reports whether a quorum has answered. For a read, the highest version must also have an undamaged
+// holder; if it has none, a quorum without the damaged voters decides.
+func (v *Versions) isComplete(config *routing.Config, isRead bool) bool {
+	if isRead && config.HasQuorum(v.intactVoters) {
+		v.Highest = v.highestIntact
+	}
+	return config.HasQuorum(v.Voters) && (!isRead || v.Highest == v.highestIntact)
+}
+
+// VersionRound describes one round of version queries.
+type VersionRound struct {
+	Config  *routing.Config
+	Key     string
+	Reserve uint64
+	IsRead  bool
+	// Known holds this node's own answer, if the caller has read it since the client's request arrived.
+	Known Versions
+}
+
+type versionResult struct {
+	index   int
+	isVoter bool
+	answer  *wire.VersionAnswer
+	err     error
+}
+
+type versionWaiter struct {
+	round     *VersionRound
+	index     int
+	hasPushed bool
+	results   chan<- versionResult
+}
+
+// CollectVersions asks the fastest quorum for a key's version, and the other voters too if one is slow or fails.
+// Errors are those of Gather.
+func (c *Caller) CollectVersions(ctx context.Context, round *VersionRound) (Versions, error) {
+	config, versions := round.Config, round.Known
+	results := make(chan versionResult, len(config.Sources))
+	sent, answered := versions.Voters, versions.Voters
+	hedgeDelay := minHedgeDelay
+	sendTo := func(targets routing.Set) {
+		for index := range (targets &^ sent).All() {
+			queue := c.getVersionQueue(config.Sources[index].Address)
+			hedgeDelay = max(hedgeDelay, min(4*c.Health.GetEndpoint(queue.address).GetAverageLatency(), maxHedgeDelay))
+			queue.addWaiter(versionWaiter{round: round, index: index, results: results})
+		}
+		sent |= targets
+	}
+	sendTo(c.SelectQuorum(config))
+	hedge := time.NewTimer(hedgeDelay)
+	defer hedge.Stop()
+	var errs [routing.MaxSourceCount]error
+	for !versions.isComplete(config, round.IsRead) {
+		if answered != versions.Voters || answered == sent {
+			sendTo(config.GetPossibleVoters())
+		}
+		if answered == sent {
+			return versions, DescribeFailure(config, config.GetMembers(), versions.intactVoters, answered|config.GetMembers()&^sent, errs[:])
+		}
+		select {
+		case result := <-results:
+			if newer := GetNewerConfig(config, result.err); newer != nil {
+				return versions, c.followRedirect(newer)
+			}
+			answered |= routing.NewSet(result.index)
+			if errs[result.index] = result.err; result.isVoter {
+				versions.Add(result.index, result.answer)
+			}
+		case <-hedge.C:
+			sendTo(config.GetPossibleVoters())
+		case <-ctx.Done():
+			return versions, DescribeFailure(config, sent, versions.intactVoters, answered, errs[:])
+		}
+	}
+	return versions, nil
+}
+
+// IsNearlyFull reports whether the node at address had a nearly full disk at its last version reply.
+func (c *Caller) IsNearlyFull(address string) bool {
+	queue := c.getVersionQueue(address)
+	return time.Now().UnixNano() < queue.nearlyFullUntil.Load()
+}
+
+// versionQueue batches the queries to one peer. One batch is in flight at a time, so batches grow with the load. A
+// query never joins a batch that has been sent, so its answer is produced after the client's request arrived.
+type versionQueue struct {
+	caller          *Caller
+	address         string
+	nearlyFullUntil atomic.Int64
+
+	mutex      sync.Mutex
+	waiters    []versionWaiter
+	isInFlight bool
+}
+
+func (c *Caller) getVersionQueue(address string) *versionQueue {
+	queue, isFound := c.queues.Load(address)
+	if !isFound {
+		queue, _ = c.queues.LoadOrStore(address, &versionQueue{caller: c, address: address})
+	}
+	return queue.(*versionQueue)
+}
+
+func (q *versionQueue) addWaiter(waiter versionWaiter) {
+	q.mutex.Lock()
+	if len(q.waiters) >= maxQueuedQueries {
+		q.mutex.Unlock()
+		waiter.fail(wire.NewError(wire.CodeOverloaded, "%d version queries are queued", maxQueuedQueries))
+		return
+	}
+	q.waiters = append(q.waiters, waiter)
+	wasIdle := !q.isInFlight
+	q.isInFlight = true
+	q.mutex.Unlock()
+	if wasIdle {
+		q.sendBatch()
+	}
+}
+
+func (q *versionQueue) sendBatch() {
+	q.mutex.Lock()
+	count := min(len(q.waiters), maxBatchQueries)
+	batch := q.waiters[:count:count]
+	if q.waiters = q.waiters[count:]; len(q.waiters) == 0 {
+		q.waiters = nil
+	}
+	q.isInFlight = count > 0
+	q.mutex.Unlock()
+	if count == 0 {
+		return
+	}
+	request := wire.VersionsRequest{Queries: make([]wire.VersionQuery, count)}
+	for index, waiter := range batch {
+		request.Queries[index] = wire.VersionQuery{Fence: wire.NewFence(waiter.round.Config), Key: waiter.round.Key, Reserve: waiter.round.Reserve}
+	}
+	q.caller.Send(q.address, rpc.Request{Method: wire.MethodVersions, Header: wire.Encode(&request), Timeout: batchTimeout},
+		func(response rpc.Response, err error) {
+			q.sendBatch()
+			q.deliverAnswers(batch, response, err)
+		})
+}
+
+func (q *versionQueue) deliverAnswers(batch []versionWaiter, response rpc.Response, err error) {
+	var reply wire.VersionsReply
+	if err == nil {
+		_, err = wire.DecodeResponse(response, &reply)
+	}
+	if err == nil && len(reply.Answers) != len(batch) {
+		err = wire.NewError(wire.CodeInternal, "%d answers to %d version queries", len(reply.Answers), len(batch))
+	}
+	if reply.IsNearlyFull {
+		q.nearlyFullUntil.Store(time.Now().Add(time.Second).UnixNano())
+	}
+	for position, waiter := range batch {
+		if err != nil {
+			waiter.fail(err)
+		} else {
+			q.deliverAnswer(waiter, &reply, &reply.Answers[position])
+		}
+	}
+}
+
+func (q *versionQueue) deliverAnswer(waiter versionWaiter, reply *wire.VersionsReply, answer *wire.VersionAnswer) {
+	config := waiter.round.Config
+	switch err := checkNodeID(&config.Sources[waiter.index], reply.NodeID); {
+	case err != nil:
+		waiter.fail(err)
+	case answer.Code == wire.CodeOK:
+		isVoter := config.IsVoter(waiter.index, routing.Standing{Incarnation: reply.Incarnation})
+		waiter.results <- versionResult{index: waiter.index, isVoter: isVoter, answer: answer}
+	case answer.Code == wire.CodeUnknownBucket && !waiter.hasPushed:
+		retry := waiter
+		retry.hasPushed = true
+		q.caller.PushConfig(q.address, config, func(error) { q.addWaiter(retry) })
+	default:
+		waiter.fail(&wire.Status{Code: answer.Code, Config: answer.Config})
+	}
+}
+
+func (w versionWaiter) fail(err error) { w.results <- versionResult{index: w.index, err: err} }

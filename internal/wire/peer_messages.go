@@ -1,0 +1,224 @@
+package wire
+
+import (
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/paxos"
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Fence Vote VersionQuery VersionsRequest VersionAnswer VersionsReply ReplicateRequest ReplicateChunkRequest
+//msgp:tuple FetchRequest FetchedEntry FetchReply FetchChunkRequest FetchChunkReply ScanRequest ScanReply
+//msgp:tuple InstancePaxosRequest InstancePaxosReply ConfigPaxosRequest ConfigPaxosReply
+//msgp:tuple ExchangeConfigRequest ExchangeConfigReply Cursor FeedRequest FeedRow FeedReply
+//msgp:tuple Announcement AnnounceRequest AnnounceReply
+//msgp:limit arrays:16384
+
+// Fence names the config version of a peer's request (R3). A source that has installed a newer version answers
+// CodeRedirect with its config, and one that has not installed this version answers CodeUnknownBucket. Fence is also
+// the whole request of MethodProbe and MethodSync.
+type Fence struct {
+	BucketID      routing.BucketID
+	ConfigVersion uint64
+}
+
+// NewFence returns the Fence of config.
+func NewFence(config *routing.Config) Fence { return Fence{config.BucketID, config.Version} }
+
+// GetFence returns the Fence of the request that embeds f.
+func (f *Fence) GetFence() Fence { return *f }
+
+// Vote starts the reply to every fenced request. The caller derives from it whether the source is a voter (R1).
+type Vote struct {
+	NodeID   routing.NodeID
+	Standing routing.Standing
+}
+
+// GetVote returns the Vote of the reply that embeds v.
+func (v *Vote) GetVote() *Vote { return v }
+
+// VersionQuery asks for the version of one key.
+type VersionQuery struct {
+	Fence
+	Key     string
+	Reserve uint64 // A timestamp to leave in memory for the key (R5), or 0.
+}
+
+// VersionsRequest is a batch of queries across keys and buckets.
+type VersionsRequest struct {
+	Queries []VersionQuery
+}
+
+// VersionAnswer answers one VersionQuery.
+type VersionAnswer struct {
+	Code      Code
+	Config    *routing.Config // Set with CodeRedirect.
+	Version   object.Version
+	IsDamaged bool
+	Reserved  uint64 // The highest timestamp reserved for the key before this query.
+}
+
+// VersionsReply answers each query, in order.
+type VersionsReply struct {
+	NodeID       routing.NodeID
+	Incarnation  routing.Incarnation
+	IsNearlyFull bool
+	Answers      []VersionAnswer
+}
+
+// ReplicateRequest stores Entry, whose inline body is the request body. The reply is a Vote.
+type ReplicateRequest struct {
+	Fence
+	Entry    object.Entry
+	IsUpload bool // A nearly full disk refuses uploads, but not deletes or write-backs.
+}
+
+// ReplicateChunkRequest stores the request body as a chunk. The reply is a Vote.
+type ReplicateChunkRequest struct {
+	Fence
+	Chunk    object.ChunkID
+	Checksum uint32
+}
+
+// FetchRequest asks for the current entries of Keys (MethodFetch, MethodBackfill).
+type FetchRequest struct {
+	Fence
+	Keys []string
+}
+
+// FetchedEntry is one current entry. Its version is zero if the source has none.
+type FetchedEntry struct {
+	Entry     object.Entry
+	IsDamaged bool // The response body omits this entry.
+}
+
+// FetchReply answers a non-empty prefix of the keys. The response body is the concatenation of the inline bodies.
+type FetchReply struct {
+	Vote
+	Entries []FetchedEntry
+}
+
+// FetchChunkRequest asks for a whole chunk (MethodFetchChunk, MethodBackfillChunk). The failure is CodeNotFound if the
+// source lacks the chunk, and CodeMissingChunk if it is damaged.
+type FetchChunkRequest struct {
+	Fence
+	Chunk object.ChunkID
+}
+
+// FetchChunkReply accompanies the bytes of a chunk.
+type FetchChunkReply struct {
+	Vote
+	Checksum uint32
+}
+
+// ScanRequest asks for one copy's rows in key order (MethodScan, MethodVerify).
+type ScanRequest struct {
+	Fence
+	Prefix     string
+	Delimiter  string
+	StartAfter string
+	Limit      int
+	IncludeAll bool // Tombstones and hidden entries too.
+}
+
+// ScanReply is one page of rows.
+type ScanReply struct {
+	Vote
+	Rows        []Row
+	IsTruncated bool
+}
+
+// InstancePaxosRequest is one phase of the instance that chooses the successor of (Key, Base) (R7).
+type InstancePaxosRequest struct {
+	Fence
+	Key    string
+	Base   object.Version
+	Ballot paxos.Ballot
+	Value  *object.Entry // Nil in the prepare phase. Its inline body is the request body.
+}
+
+// InstancePaxosReply is the acceptor's state after the phase.
+type InstancePaxosReply struct {
+	Vote
+	IsSuperseded bool // The source holds a version above the base, and refuses.
+	Acceptor     paxos.Acceptor
+	Value        *object.Entry // Set in the prepare phase only. Its inline body is the response body.
+}
+
+// ConfigPaxosRequest is one phase of the instance that chooses the successor of the fenced version (R2).
+type ConfigPaxosRequest struct {
+	Fence
+	Ballot paxos.Ballot
+	Value  *routing.Config // Nil in the prepare phase.
+}
+
+// ConfigPaxosReply is the acceptor's state after the phase.
+type ConfigPaxosReply struct {
+	Vote
+	Acceptor paxos.Acceptor
+	Value    *routing.Config
+}
+
+// ExchangeConfigRequest offers a chosen config, and asks for a newer one. It is not fenced.
+type ExchangeConfigRequest struct {
+	BucketID routing.BucketID
+	Config   *routing.Config // Nil if the sender knows none.
+}
+
+// ExchangeConfigReply is sent after the offered config is durable, if it concerns the node.
+type ExchangeConfigReply struct {
+	Newer *routing.Config
+}
+
+// Cursor is a position in the feed of one source and incarnation (R8).
+type Cursor struct {
+	SourceID    routing.SourceID
+	Incarnation routing.Incarnation
+	Sequence    uint64
+	Head        uint64 // The source's last feed position when it produced the page.
+}
+
+// FeedRequest asks for the rows after Cursor. A source whose content has Fingerprint sends an empty end page.
+type FeedRequest struct {
+	Fence
+	Cursor      Cursor
+	Fingerprint [2]uint64
+}
+
+// FeedRow names one entry, or one chunk if Key is "".
+type FeedRow struct {
+	Key     string
+	Version object.Version
+	Chunk   object.ChunkID
+	Size    int64 // Bytes of the inline body or the chunk.
+}
+
+// FeedReply is one page of a feed.
+type FeedReply struct {
+	Vote
+	Rows   []FeedRow
+	Cursor Cursor // To be stored once every row is applied.
+	IsEnd  bool
+}
+
+// Announcement tells a peer that a shared bucket has changed.
+type Announcement struct {
+	Fence
+	Config      *routing.Config // Set if the peer reported that it is behind.
+	Head        uint64
+	Fingerprint [2]uint64
+	IsRestart   bool // The sender has forgotten earlier announcements, and asks for one in return.
+}
+
+// AnnounceRequest is a batch of announcements from one node.
+type AnnounceRequest struct {
+	NodeID        routing.NodeID
+	Incarnation   routing.Incarnation
+	Announcements []Announcement
+}
+
+// AnnounceReply lists the buckets whose config versions differ.
+type AnnounceReply struct {
+	Behind []routing.BucketID
+	Newer  []*routing.Config
+}
