@@ -1,0 +1,172 @@
+package adminapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// Source is one source of a config.
+type Source struct {
+	NodeID       routing.NodeID `json:"node_id"`
+	State        string         `json:"state"`
+	WriteFrom    time.Time      `json:"write_from"`
+	WriteUntil   *time.Time     `json:"write_until"` // nil if the window has no planned end.
+	Address      string         `json:"address"`
+	Zone         string         `json:"zone"`
+	IsRecovering bool           `json:"recovering,omitempty"`
+	IsLost       bool           `json:"lost,omitempty"`
+	Copy         *Copy          `json:"copy,omitempty"` // Set in the current config of a ShowBucket reply.
+}
+
+// Copy is what a source's node reports about its copy.
+type Copy struct {
+	Error             string `json:"error,omitempty"` // Why the node did not report; the other fields are then zero.
+	ConfigVersion     uint64 `json:"config_version"`
+	IsVoter           bool   `json:"voter"`
+	ObjectCount       int64  `json:"object_count"`
+	ByteCount         int64  `json:"byte_count"`
+	Phase             string `json:"phase,omitempty"`
+	WaitReason        string `json:"wait_reason,omitempty"`
+	RequestCount      uint64 `json:"request_count"` // Since the node started.
+	StaleRequestCount uint64 `json:"stale_request_count"`
+}
+
+// Config is one version of a bucket's config.
+type Config struct {
+	Name         string           `json:"name"`
+	BucketID     routing.BucketID `json:"bucket_id,string"`
+	Version      uint64           `json:"version"`
+	Status       string           `json:"status"`
+	Sources      []Source         `json:"sources"`
+	CreatedAt    time.Time        `json:"created_at"`
+	IsPublicRead bool             `json:"public_read"`
+	Move         *Move            `json:"move,omitempty"` // The current or most recent move.
+}
+
+// NewConfig returns the JSON form of config.
+func NewConfig(config *routing.Config) Config {
+	result := Config{Name: config.Name, BucketID: config.BucketID, Version: config.Version, Status: config.Status.String(),
+		CreatedAt: DecodeTime(config.Settings.CreatedAt), IsPublicRead: config.Settings.IsPublicRead, Move: NewMove(config)}
+	for _, source := range config.Sources {
+		converted := Source{NodeID: source.NodeID, State: source.State.String(), WriteFrom: DecodeTime(source.WriteFrom),
+			Address: source.Address, Zone: source.Zone, IsRecovering: source.IsRecovering, IsLost: source.IsLost}
+		if source.WriteUntil != 0 {
+			converted.WriteUntil = new(DecodeTime(source.WriteUntil))
+		}
+		result.Sources = append(result.Sources, converted)
+	}
+	return result
+}
+
+// Condition tells whether a bucket needs attention, and why.
+type Condition struct {
+	Health      Health  `json:"health"`
+	Reason      string  `json:"reason,omitempty"`  // What is degraded, or what the bucket or its move waits for.
+	Command     string  `json:"command,omitempty"` // The command that ends the wait, if the operator has one.
+	ObjectCount int64   `json:"object_count"`
+	ByteCount   int64   `json:"byte_count"`
+	RequestRate float64 `json:"request_rate"`            // Client requests per second, averaged over about 30 s.
+	StaleShare  float64 `json:"stale_share"`             // Of those, the fraction that named an old config.
+	MoveShare   float64 `json:"move_progress,omitempty"` // The fraction of the bucket that the incoming source holds.
+}
+
+// BucketSummary is one row of a bucket listing.
+type BucketSummary struct {
+	Condition
+	Name      string           `json:"name"`
+	Version   uint64           `json:"version"`
+	CreatedAt time.Time        `json:"created_at"`
+	NodeIDs   []routing.NodeID `json:"node_ids"`
+	Move      *Move            `json:"move,omitempty"` // Set while a move is in progress.
+}
+
+// Bucket is a bucket's newest config with the state of each copy.
+type Bucket struct {
+	Config
+	Condition
+	History      []Config `json:"history,omitempty"`       // The newest configs, in ascending order of version.
+	Moves        []Move   `json:"moves,omitempty"`         // The moves in History, oldest first.
+	HistoryError string   `json:"history_error,omitempty"` // Why the history could not be read.
+}
+
+// BucketRequest names a bucket.
+type BucketRequest struct {
+	Name string `json:"name"`
+}
+
+// CreateBucketRequest creates a bucket.
+type CreateBucketRequest struct {
+	Name    string           `json:"name"`
+	NodeIDs []routing.NodeID `json:"node_ids,omitempty"` // Three nodes, or none to let the cluster choose.
+}
+
+// ShowBucketRequest asks for one bucket, which may be routing.SystemBucketName.
+type ShowBucketRequest struct {
+	Name         string `json:"name"`
+	HistoryLimit int    `json:"history_limit,omitempty"` // Configs to return in History: 0 to MaxPageSize.
+}
+
+// CreateBucket returns the bucket's first config. It fails with CodeAlreadyExists if the name is taken.
+func (c *Client) CreateBucket(ctx context.Context, request CreateBucketRequest) (*Config, error) {
+	config := new(Config)
+	isRepeated, err := c.callWithFailover(ctx, OperationCreateBucket, request, config)
+	if isRepeated && wire.GetCode(err) == wire.CodeAlreadyExists {
+		return call[Config](ctx, c, OperationShowBucket, ShowBucketRequest{Name: request.Name})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return config, nil
+}
+
+// ListBuckets returns every bucket on which the credential has a right, ordered by name, without the system bucket.
+func (c *Client) ListBuckets(ctx context.Context) ([]BucketSummary, error) {
+	return listAllPages[BucketSummary](ctx, c, OperationListBuckets)
+}
+
+// ListBucketPage returns one page of ListBuckets.
+func (c *Client) ListBucketPage(ctx context.Context, request PageRequest) (*Page[BucketSummary], error) {
+	return call[Page[BucketSummary]](ctx, c, OperationListBuckets, request)
+}
+
+// ShowBucket asks each source of the bucket for its state. It also works while the bucket has no quorum.
+func (c *Client) ShowBucket(ctx context.Context, request ShowBucketRequest) (*Bucket, error) {
+	return call[Bucket](ctx, c, OperationShowBucket, request)
+}
+
+// DeleteBucket deletes an empty bucket (R13). It fails with CodeNotEmpty if the bucket holds an object.
+func (c *Client) DeleteBucket(ctx context.Context, name string) error {
+	isRepeated, err := c.callWithFailover(ctx, OperationDeleteBucket, BucketRequest{Name: name}, nil)
+	if isRepeated && wire.GetCode(err) == wire.CodeNoSuchBucket {
+		return nil
+	}
+	return err
+}
+
+// ForceRecoverRequest rebuilds a bucket that has no quorum from one copy.
+type ForceRecoverRequest struct {
+	Name     string         `json:"name"`
+	Survivor routing.NodeID `json:"survivor,omitempty"` // "" selects the reachable copy that looks most complete.
+	// IsConfirmed accepts the loss. Without it the operation changes nothing and only states what may be lost.
+	IsConfirmed bool `json:"confirmed,omitempty"`
+}
+
+// ForceRecoverReply states what a forced recovery keeps and what it may lose.
+type ForceRecoverReply struct {
+	IsStarted    bool             `json:"started"`
+	Survivor     routing.NodeID   `json:"survivor"`
+	ObjectCount  int64            `json:"object_count"` // On the survivor.
+	ByteCount    int64            `json:"byte_count"`
+	Abandoned    []routing.NodeID `json:"abandoned"`
+	Destinations []routing.NodeID `json:"destinations"`
+	Warning      string           `json:"warning"`
+	Config       *Config          `json:"config,omitempty"` // The forced config, if IsStarted. Pass it to WaitForMove.
+}
+
+// ForceRecover fails with CodePreconditionFailed if the bucket has a quorum.
+func (c *Client) ForceRecover(ctx context.Context, request ForceRecoverRequest) (*ForceRecoverReply, error) {
+	return call[ForceRecoverReply](ctx, c, OperationForceRecover, request)
+}

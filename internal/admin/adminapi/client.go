@@ -1,0 +1,147 @@
+package adminapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	pingTimeout = time.Second
+	// livenessPeriod is how long after an answer a node receives requests without a ping.
+	livenessPeriod       = 500 * time.Millisecond
+	defaultTimeout       = 15 * time.Second
+	longOperationTimeout = 2 * time.Minute
+	// maxRefusalCount is the number of retryable failure codes after which a call fails.
+	maxRefusalCount = 6
+	// passCount is how often a call tries each address that does not answer.
+	passCount = 2
+)
+
+// Client calls administrative operations on any reachable node. It is safe for concurrent use. Its errors are
+// *wire.Status.
+type Client struct {
+	transport rpc.Transport
+	addresses []string
+	current   atomic.Pointer[answer]
+}
+
+// answer records which node answered last, and when.
+type answer struct {
+	index      int
+	receivedAt time.Time
+}
+
+// NewClient returns a client that tries addresses in order and then stays with the node that answers.
+func NewClient(transport rpc.Transport, addresses []string) *Client {
+	client := &Client{transport: transport, addresses: slices.Clone(addresses)}
+	client.current.Store(&answer{})
+	return client
+}
+
+// Send performs one attempt of an operation at one address, and decodes the response into reply unless that is nil.
+// An error that is not a *wire.Status comes from the transport or from ctx.
+func Send(ctx context.Context, transport rpc.Transport, address string, timeout time.Duration, envelope Envelope, request, reply any) error {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return wire.NewError(wire.CodeInvalid, "encode the request of %s: %v", envelope.Operation, err)
+	}
+	response, err := wire.Call(ctx, transport, address,
+		rpc.Request{Method: wire.MethodAdmin, Header: wire.Encode(&envelope), Body: body, Timeout: timeout})
+	if err != nil {
+		return err
+	}
+	if _, err := wire.DecodeResponse(response, nil); err != nil || reply == nil {
+		return err
+	}
+	if err := json.Unmarshal(response.Body, reply); err != nil {
+		return wire.NewError(wire.CodeInternal, "malformed reply to %s from %s: %v", envelope.Operation, address, err)
+	}
+	return nil
+}
+
+func call[Reply any](ctx context.Context, client *Client, operation string, request any) (*Reply, error) {
+	reply := new(Reply)
+	if _, err := client.callWithFailover(ctx, operation, request, reply); err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+// callWithFailover tries the nodes in turn. isRepeated reports that an attempt before the last one may have been executed.
+func (c *Client) callWithFailover(ctx context.Context, operation string, request, reply any) (isRepeated bool, err error) {
+	failure := wire.NewError(wire.CodeInvalid, "no node address is configured")
+	last, refusalCount := c.current.Load(), 0
+	for attempt := 0; attempt-refusalCount < passCount*len(c.addresses) && refusalCount < maxRefusalCount; attempt++ {
+		index := (last.index + attempt) % len(c.addresses)
+		// The ping keeps a paused node from consuming the operation's timeout. Later passes omit it, for slow networks.
+		shouldPing := attempt < len(c.addresses) && (attempt > 0 || time.Since(last.receivedAt) > livenessPeriod)
+		isSent, err := c.sendAttempt(ctx, c.addresses[index], shouldPing, operation, request, reply)
+		status, isStatus := errors.AsType[*wire.Status](err)
+		switch {
+		case err == nil || isStatus && !isRetryable(status.Code):
+			c.current.Store(&answer{index, time.Now()})
+			return isRepeated, err
+		case isStatus:
+			failure, refusalCount = status, refusalCount+1
+			delay := time.Duration(status.RetryAfterMicros)*time.Microsecond + clock.ComputeBackoff(refusalCount, 25*time.Millisecond, time.Second)
+			_ = clock.Sleep(ctx, delay) // ctx is checked below.
+		case errors.Is(err, rpc.ErrUnauthenticated):
+			// Another node may already have received a new access key, so the remaining ones are tried.
+			if refusalCount == 0 {
+				failure = wire.NewError(wire.CodeDenied, "node %s: %v", c.addresses[index], err)
+			}
+		case refusalCount == 0 && failure.Code != wire.CodeDenied:
+			failure = wire.NewError(wire.CodeUnavailable, "no node answered %s; the last one tried was %s: %v", operation, c.addresses[index], err)
+		}
+		isRepeated = isRepeated || isSent && (!isStatus || status.Code != wire.CodeOverloaded)
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return isRepeated, failure
+}
+
+func (c *Client) sendAttempt(ctx context.Context, address string, shouldPing bool, operation string, request, reply any) (isSent bool, err error) {
+	if shouldPing {
+		if err := Send(ctx, c.transport, address, pingTimeout, Envelope{Operation: OperationPing}, struct{}{}, nil); err != nil {
+			return false, err
+		}
+	}
+	err = Send(ctx, c.transport, address, GetTimeout(operation), Envelope{Operation: operation}, request, reply)
+	return !errors.Is(err, rpc.ErrNotSent) && !errors.Is(err, rpc.ErrUnauthenticated), err
+}
+
+// GetTimeout returns the timeout of one attempt of operation.
+func GetTimeout(operation string) time.Duration {
+	switch operation {
+	case OperationInitialize, OperationRebalance, OperationDrainNode, OperationForceRecover:
+		return longOperationTimeout
+	}
+	return defaultTimeout
+}
+
+func isRetryable(code wire.Code) bool {
+	return code == wire.CodeUnavailable || code == wire.CodeOverloaded || code == wire.CodeOutcomeUnknown
+}
+
+// pollUntil calls check at a rising interval until it reports completion, fails with a code that is not retryable, or
+// ctx ends. An outage of the cluster therefore does not end the wait.
+func pollUntil(ctx context.Context, subject string, maxInterval time.Duration, check func() (isDone bool, err error)) error {
+	for interval := 10 * time.Millisecond; ; interval = min(interval*3/2, maxInterval) {
+		isDone, err := check()
+		if isDone || err != nil && !isRetryable(wire.GetCode(err)) {
+			return err
+		}
+		if clock.Sleep(ctx, interval) != nil {
+			return wire.NewError(wire.CodeOutcomeUnknown, "stopped waiting for %s, which continues in the cluster: %v", subject, errors.Join(ctx.Err(), err))
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package adminapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+// InitializeRequest creates the system bucket and the first access key. It requires the peer credential.
+type InitializeRequest struct {
+	Addresses []string `json:"addresses"` // Of at least three running nodes. All must answer.
+}
+
+// InitializeReply is the same for every repetition of the request, apart from IsCreated.
+type InitializeReply struct {
+	IsCreated     bool             `json:"created"` // False if the system bucket existed.
+	AccessKey     string           `json:"access_key"`
+	SecretKey     string           `json:"secret_key"`
+	SystemNodeIDs []routing.NodeID `json:"system_node_ids"`
+	Nodes         []NodeIdentity   `json:"nodes"` // Every registered node.
+}
+
+// Initialize creates the cluster from the nodes at addresses, and returns when all of them have registered and accept
+// the access key. It completes an interrupted run, and never creates a second system bucket.
+func (c *Client) Initialize(ctx context.Context, addresses []string) (*InitializeReply, error) {
+	return call[InitializeReply](ctx, c, OperationInitialize, InitializeRequest{Addresses: addresses})
+}
+
+// Health summarizes a bucket or the cluster.
+type Health string
+
+// Health values, from best to worst.
+const (
+	HealthOK       Health = "ok"
+	HealthMoving   Health = "moving"   // Every source votes, and a move is in progress.
+	HealthDegraded Health = "degraded" // A source does not vote; the others hold a quorum.
+	HealthWaiting  Health = "waiting"  // No quorum: requests are refused.
+)
+
+// StatusRequest asks for the state of the cluster.
+type StatusRequest struct {
+	BucketLimit int `json:"bucket_limit,omitempty"` // Bounds Status.Buckets. 0 means 100; the maximum is MaxPageSize.
+}
+
+// Status is the state of the cluster. It is available while the system bucket is down.
+type Status struct {
+	Health     Health         `json:"health"` // The worst of any bucket; degraded also if a node is down.
+	ObservedAt time.Time      `json:"observed_at"`
+	ObservedBy routing.NodeID `json:"observed_by"`
+	// IsDirectoryAvailable is false if the system bucket did not answer. Configs may then be out of date.
+	IsDirectoryAvailable bool             `json:"directory_available"`
+	SystemNodeIDs        []routing.NodeID `json:"system_node_ids"`
+
+	BucketCount   int `json:"bucket_count"` // Without the system bucket, which the next three counts include.
+	MovingCount   int `json:"moving_count"` // Of any health.
+	DegradedCount int `json:"degraded_count"`
+	WaitingCount  int `json:"waiting_count"`
+
+	ObjectCount int64   `json:"object_count"` // Each object counts once.
+	ByteCount   int64   `json:"byte_count"`
+	RequestRate float64 `json:"request_rate"` // Client requests per second.
+	StaleShare  float64 `json:"stale_share"`  // Of recent requests, the fraction that named an old config.
+
+	Nodes     []Node             `json:"nodes"`
+	Buckets   []BucketSummary    `json:"buckets"` // Those whose health is not ok, worst first.
+	Drains    []DrainProgress    `json:"drains"`
+	Rebalance *RebalanceProgress `json:"rebalance,omitempty"` // nil unless one is in progress.
+	Limits    Limits             `json:"limits"`
+}
+
+// GetStatus returns the state of the cluster.
+func (c *Client) GetStatus(ctx context.Context, request StatusRequest) (*Status, error) {
+	return call[Status](ctx, c, OperationGetStatus, request)
+}
+
+// Limits bound the background moves of every node.
+type Limits struct {
+	MovesPerNode   int   `json:"moves_per_node"`   // Concurrent moves that the placer gives a node. 0 pauses the placer.
+	BytesPerSecond int64 `json:"bytes_per_second"` // Backfill bandwidth into each node. 0 means no limit.
+}
+
+// LimitsRequest changes the limits that are not nil.
+type LimitsRequest struct {
+	MovesPerNode   *int   `json:"moves_per_node,omitempty"`
+	BytesPerSecond *int64 `json:"bytes_per_second,omitempty"`
+}
+
+// UpdateLimits changes the limits, also for running moves, and returns them. An empty request only reads them.
+func (c *Client) UpdateLimits(ctx context.Context, request LimitsRequest) (*Limits, error) {
+	return call[Limits](ctx, c, OperationUpdateLimits, request)
+}
+
+// RebalanceRequest plans, starts or cancels a rebalance. Starting one replaces the plan of the one in progress.
+type RebalanceRequest struct {
+	IsDryRun     bool      `json:"dry_run,omitempty"`
+	At           time.Time `json:"at,omitzero"`      // When the windows switch. Backfill starts at once.
+	ShouldCancel bool      `json:"cancel,omitempty"` // Drops the remaining moves and aborts the running ones.
+}
+
+// PlannedMove is one move of a rebalance.
+type PlannedMove struct {
+	Bucket    string         `json:"bucket"`
+	From      routing.NodeID `json:"from"`
+	To        routing.NodeID `json:"to"`
+	ByteCount int64          `json:"byte_count"`
+}
+
+// Imbalance is the largest deviation of any node from the mean, as a fraction of the mean.
+type Imbalance struct {
+	Bytes    float64 `json:"bytes"`
+	Requests float64 `json:"requests"`
+}
+
+// RebalancePlan answers a RebalanceRequest. It is empty after a cancellation.
+type RebalancePlan struct {
+	MoveCount int           `json:"move_count"`
+	ByteCount int64         `json:"byte_count"`
+	Moves     []PlannedMove `json:"moves"` // The first MaxPageSize.
+	Before    Imbalance     `json:"before"`
+	After     Imbalance     `json:"after"`
+	Notes     []string      `json:"notes,omitempty"` // Why the plan does not reach the tolerance, and which nodes it omits.
+}
+
+// WorkProgress describes a series of moves.
+type WorkProgress struct {
+	TotalCount     int     `json:"total_count"`
+	RemainingCount int     `json:"remaining_count"` // Includes MovingCount.
+	MovingCount    int     `json:"moving_count"`
+	TotalBytes     int64   `json:"total_bytes"`
+	RemainingBytes int64   `json:"remaining_bytes"`
+	SecondsLeft    float64 `json:"seconds_left"` // Estimated; negative while unknown.
+	WaitReason     string  `json:"wait_reason,omitempty"`
+}
+
+// RebalanceProgress describes the rebalance in progress.
+type RebalanceProgress struct {
+	WorkProgress
+	At time.Time `json:"at,omitzero"`
+}
+
+// Rebalance returns the plan, which the cluster then executes by itself unless request.IsDryRun is set.
+func (c *Client) Rebalance(ctx context.Context, request RebalanceRequest) (*RebalancePlan, error) {
+	return call[RebalancePlan](ctx, c, OperationRebalance, request)
+}
+
+// WaitForRebalance blocks until no rebalance is in progress. onProgress may be nil.
+func (c *Client) WaitForRebalance(ctx context.Context, onProgress func(*RebalanceProgress)) error {
+	return pollUntil(ctx, "the rebalance", time.Second, func() (bool, error) {
+		status, err := c.GetStatus(ctx, StatusRequest{BucketLimit: 1})
+		if err != nil {
+			return false, err
+		}
+		if status.Rebalance != nil && onProgress != nil {
+			onProgress(status.Rebalance)
+		}
+		return status.Rebalance == nil && status.IsDirectoryAvailable, nil
+	})
+}

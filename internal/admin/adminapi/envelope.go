@@ -1,0 +1,61 @@
+// Package adminapi defines the administrative operations of a cluster and a client for them. A call uses
+// wire.MethodAdmin, with an Envelope as its header and JSON as its request and response bodies.
+package adminapi
+
+import (
+	"time"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Envelope
+
+// Envelope is the header of a wire.MethodAdmin request.
+type Envelope struct {
+	Operation string
+	// IsForwarded and AccessKey are set by a node that relays a request. They are ignored unless the sender is a peer.
+	IsForwarded bool
+	AccessKey   string // The key on whose behalf the request is relayed, or "" for a peer.
+}
+
+// Names of operations.
+const (
+	OperationPing         = "ping"
+	OperationInitialize   = "cluster.init"
+	OperationGetStatus    = "cluster.status"
+	OperationRebalance    = "cluster.rebalance"
+	OperationUpdateLimits = "cluster.limits"
+	OperationListNodes    = "node.list"
+	OperationDrainNode    = "node.drain"
+	OperationGetDrain     = "node.drain-progress"
+	OperationRemoveNode   = "node.remove"
+	OperationConfirmDisk  = "node.confirm-disk"
+	OperationCreateBucket = "bucket.create"
+	OperationListBuckets  = "bucket.list"
+	OperationShowBucket   = "bucket.show"
+	OperationDeleteBucket = "bucket.delete"
+	OperationMoveBucket   = "bucket.move"
+	OperationAbortMove    = "bucket.abort-move"
+	OperationForceRecover = "bucket.force-recover"
+	OperationCreateKey    = "key.create"
+	OperationListKeys     = "key.list"
+	OperationRevokeKey    = "key.revoke"
+)
+
+// MaxPageSize bounds the items in one page of a listing, so that a reply fits rpc.MaxFrameSize.
+const MaxPageSize = 2000
+
+// DecodeTime converts Unix nanoseconds to a time in UTC. 0 becomes the zero time.
+func DecodeTime(nanoseconds int64) time.Time {
+	if nanoseconds == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, nanoseconds).UTC()
+}
+
+// EncodeTime converts a time to Unix nanoseconds. The zero time becomes 0.
+func EncodeTime(instant time.Time) int64 {
+	if instant.IsZero() {
+		return 0
+	}
+	return instant.UnixNano()
+}
