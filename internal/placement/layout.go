@@ -1,0 +1,197 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+// The dimensions that a rebalance evens out.
+const (
+	bytesDimension = iota
+	requestsDimension
+	dimensionCount
+)
+
+// minRequestRate is the mean requests per second and node below which request load is noise and is not balanced.
+const minRequestRate = 1
+
+// vector holds one value per dimension, as a fraction of the mean of a pool.
+type vector [dimensionCount]float64
+
+func (v vector) add(other vector, factor float64) vector {
+	return vector{v[0] + factor*other[0], v[1] + factor*other[1]}
+}
+
+// layout is the planner's model of the cluster. Nodes are grouped into pools, and each is compared with its pool's
+// mean. With exactly as many zones as copies each zone holds one copy of everything, so each zone is a pool. Otherwise
+// there is one pool.
+type layout struct {
+	nodes   []*layoutNode
+	buckets []*layoutBucket
+	pools   []*pool
+}
+
+type pool struct {
+	nodes []*layoutNode
+	means vector // Per node, in bytes and in requests per second. 0 if the dimension is not balanced.
+}
+
+type layoutNode struct {
+	id         routing.NodeID
+	zone       string
+	pool       *pool
+	spareBytes int64
+	deviation  vector
+	copies     []*layoutCopy // Those that may still move.
+}
+
+type layoutBucket struct {
+	*Bucket
+	zones    []string      // Of each source, after the moves planned so far.
+	excluded []*layoutNode // The nodes that hold or held a source.
+	copies   []*layoutCopy
+}
+
+type layoutCopy struct {
+	bucket *layoutBucket
+	index  int // Into bucket.zones.
+	node   *layoutNode
+	weight vector
+}
+
+func newLayout(nodes []*Node, buckets []Bucket) *layout {
+	result := &layout{}
+	nodesByID, zones := map[routing.NodeID]*layoutNode{}, map[string][]*layoutNode{}
+	for _, node := range nodes {
+		added := &layoutNode{id: node.NodeID, zone: node.Zone, spareBytes: node.SpareBytes}
+		result.nodes, nodesByID[node.NodeID], zones[node.Zone] = append(result.nodes, added), added, append(zones[node.Zone], added)
+	}
+	if len(zones) != routing.CopyCount {
+		zones = map[string][]*layoutNode{"": result.nodes}
+	}
+	for _, zone := range slices.Sorted(maps.Keys(zones)) {
+		added := &pool{nodes: zones[zone]}
+		result.pools = append(result.pools, added)
+		for _, node := range added.nodes {
+			node.pool = added
+		}
+	}
+	for index := range buckets {
+		bucket := &layoutBucket{Bucket: &buckets[index]}
+		for sourceIndex, source := range bucket.Sources {
+			bucket.zones = append(bucket.zones, source.Zone)
+			if node := nodesByID[source.NodeID]; node != nil {
+				bucket.excluded = append(bucket.excluded, node)
+				bucket.copies = append(bucket.copies, &layoutCopy{bucket: bucket, index: sourceIndex, node: node})
+			}
+		}
+		result.buckets = append(result.buckets, bucket)
+	}
+	return result
+}
+
+// getSize returns what one copy of the bucket adds to a node. An empty bucket counts as one byte, so that a cluster
+// without data is balanced by its number of sources.
+func (b *layoutBucket) getSize() vector {
+	return vector{float64(b.ByteCount + 1), b.RequestRate / float64(len(b.Sources))}
+}
+
+// computeDeviations sets the means of the pools, the weights of the copies and the deviations of the nodes. If
+// shouldClamp is set, a copy that exceeds the mean by itself counts as exactly the mean, because no plan can split it.
+func (l *layout) computeDeviations(shouldClamp bool) {
+	sizes := map[*pool][]vector{}
+	for _, bucket := range l.buckets {
+		for _, held := range bucket.copies {
+			sizes[held.node.pool] = append(sizes[held.node.pool], bucket.getSize())
+		}
+	}
+	for _, current := range l.pools {
+		var emptyDeviation vector
+		for dimension := range dimensionCount {
+			mean := computeMean(sizes[current], dimension, len(current.nodes), shouldClamp)
+			if dimension == requestsDimension && mean < minRequestRate {
+				mean = 0
+			}
+			if current.means[dimension] = mean; mean > 0 {
+				emptyDeviation[dimension] = -1
+			}
+		}
+		for _, node := range current.nodes {
+			node.deviation = emptyDeviation
+		}
+	}
+	for _, bucket := range l.buckets {
+		for _, held := range bucket.copies {
+			held.weight = vector{}
+			for dimension, size := range bucket.getSize() {
+				if mean := held.node.pool.means[dimension]; mean > 0 {
+					if held.weight[dimension] = size / mean; shouldClamp {
+						held.weight[dimension] = min(size/mean, 1)
+					}
+				}
+			}
+			held.node.deviation = held.node.deviation.add(held.weight, 1)
+		}
+	}
+}
+
+// computeMean returns the mean per node of one dimension of sizes. If shouldClamp is set, each size above the mean
+// takes a node for itself and is left out, together with that node.
+func computeMean(sizes []vector, dimension, nodeCount int, shouldClamp bool) float64 {
+	slices.SortFunc(sizes, func(left, right vector) int { return cmp.Compare(right[dimension], left[dimension]) })
+	total := 0.0
+	for _, size := range sizes {
+		total += size[dimension]
+	}
+	for _, size := range sizes {
+		if !shouldClamp || nodeCount <= 1 || size[dimension] <= total/float64(nodeCount) {
+			break
+		}
+		total, nodeCount = total-size[dimension], nodeCount-1
+	}
+	return max(total, 0) / float64(max(nodeCount, 1))
+}
+
+// measureImbalance returns the largest deviation of any node from its pool's mean.
+func (l *layout) measureImbalance() Imbalance {
+	l.computeDeviations(false)
+	var worst vector
+	for _, node := range l.nodes {
+		for dimension, deviation := range node.deviation {
+			worst[dimension] = max(worst[dimension], deviation, -deviation)
+		}
+	}
+	return Imbalance{Bytes: worst[bytesDimension], Requests: worst[requestsDimension]}
+}
+
+// countOthersInZone returns how many other sources of the copy's bucket are in zone.
+func (c *layoutCopy) countOthersInZone(zone string) int {
+	count := 0
+	for index, other := range c.bucket.zones {
+		if index != c.index && other == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// canMoveTo reports whether node has room for the copy, and taking it keeps the bucket in as many zones.
+func (c *layoutCopy) canMoveTo(node *layoutNode) bool {
+	return node.spareBytes >= c.bucket.ByteCount && !slices.Contains(c.bucket.excluded, node) &&
+		(node.zone == c.node.zone || c.countOthersInZone(node.zone) <= c.countOthersInZone(c.node.zone))
+}
+
+// moveTo applies a move. The origin's spare bytes do not rise, because it keeps the data until the discard (R10).
+func (c *layoutCopy) moveTo(node *layoutNode) Move {
+	origin := c.node
+	origin.deviation, node.deviation = origin.deviation.add(c.weight, -1), node.deviation.add(c.weight, 1)
+	if index := slices.Index(origin.copies, c); index >= 0 {
+		origin.copies = slices.Delete(origin.copies, index, index+1)
+	}
+	node.spareBytes -= c.bucket.ByteCount
+	c.node, c.bucket.zones[c.index], c.bucket.excluded = node, node.zone, append(c.bucket.excluded, node)
+	return Move{BucketID: c.bucket.ID, From: origin.id, To: node.id, ByteCount: c.bucket.ByteCount}
+}
