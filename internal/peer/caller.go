@@ -87,6 +87,25 @@ func (c *Caller) PushConfig(address string, config *routing.Config, done func(er
 	})
 }
 
+// BroadcastConfig pushes config to the nodes of recipients, and waits until most have installed it or all have
+// answered. A node that misses it learns of it with the next request or announcement.
+func (c *Caller) BroadcastConfig(ctx context.Context, config *routing.Config, recipients []routing.Source) {
+	results := make(chan error, len(recipients))
+	for _, recipient := range recipients {
+		c.PushConfig(recipient.Address, config, func(err error) { results <- err })
+	}
+	for answerCount, installCount := 0, 0; answerCount < len(recipients) && 2*installCount <= len(config.Sources); answerCount++ {
+		select {
+		case err := <-results:
+			if err == nil {
+				installCount++
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 // ExchangeConfig offers known, which may be nil, to the node at address. It installs and returns that node's config if
 // it is newer, and otherwise returns nil.
 func (c *Caller) ExchangeConfig(ctx context.Context, address string, bucketID routing.BucketID, known *routing.Config) (*routing.Config, error) {

@@ -1,0 +1,119 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/paxos"
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// Causes of a failed phase after which the proposer reads the key and may try again.
+var (
+	errPreempted  = wire.NewError(wire.CodeUnavailable, "another proposal has a higher ballot")
+	errSuperseded = wire.NewError(wire.CodeUnavailable, "a source holds a version above the base")
+)
+
+// conditionalWrite is one attempt to make own the successor of its base (R7).
+type conditionalWrite struct {
+	coordinator *Coordinator
+	own         replica.Item
+	proposer    paxos.Proposer[replica.Item]
+	isOffered   bool // own has been sent in an accept phase, so it may be chosen.
+}
+
+// writeConditionally resolves only the instance that the token pins. It returns CodeConflict if another value won.
+func (c *Coordinator) writeConditionally(ctx context.Context, config *routing.Config, own replica.Item) error {
+	write := conditionalWrite{coordinator: c, own: own}
+	var winnerID uint64
+	err := runOperation(config, func(config *routing.Config) (err error) {
+		winnerID, err = write.resolveInstance(ctx, config)
+		return err
+	})
+	switch {
+	case err != nil && write.isOffered:
+		return wire.NewError(wire.CodeOutcomeUnknown, "%v", err)
+	case err == nil && winnerID != own.Entry.WriterID:
+		return wire.NewError(wire.CodeConflict, "another conditional write of key %q won", own.Entry.Key)
+	}
+	return err
+}
+
+// resolveInstance chooses the successor, writes it, and returns its writer's ID.
+func (w *conditionalWrite) resolveInstance(ctx context.Context, config *routing.Config) (uint64, error) {
+	successorVersion := w.own.Entry.Version
+	for attempt := 0; ; attempt++ {
+		start := time.Now()
+		chosen, err := w.proposer.RunRound(config.Version, &w.own, func(ballot paxos.Ballot, value *replica.Item) ([]paxos.Promise[replica.Item], error) {
+			return w.runPhase(ctx, config, ballot, value)
+		})
+		if err == nil {
+			_, err = w.coordinator.replicateEntry(ctx, config, *chosen, 0, false)
+			return chosen.Entry.WriterID, err
+		}
+		if errors.Is(err, errPreempted) { // Leave the other proposer about as long as a round takes.
+			err = clock.Sleep(ctx, clock.ComputeBackoff(attempt, 2*max(time.Since(start), time.Millisecond), 200*time.Millisecond))
+			if err != nil {
+				return 0, errPreempted
+			}
+		} else if !errors.Is(err, errSuperseded) {
+			return 0, err
+		}
+		// The winner is known only while the successor is the current entry.
+		current, _, err := w.coordinator.readKey(ctx, config, &wire.GetRequest{Key: w.own.Entry.Key, IsHeadOnly: true})
+		switch {
+		case err != nil:
+			return 0, err
+		case current.Version == successorVersion:
+			return current.WriterID, nil
+		case successorVersion.IsBelow(current.Version):
+			return 0, wire.NewError(wire.CodeSuperseded, "key %q has been written again since the token", current.Key)
+		case ctx.Err() != nil:
+			return 0, errSuperseded
+		}
+	}
+}
+
+func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config, ballot paxos.Ballot, value *replica.Item) ([]paxos.Promise[replica.Item], error) {
+	message := &wire.InstancePaxosRequest{Fence: wire.NewFence(config), Key: w.own.Entry.Key, Base: w.own.Entry.Version, Ballot: ballot}
+	message.Base.CASCount--
+	request := peer.Request{Config: config, Targets: config.GetPossibleVoters(), Method: wire.MethodInstancePaxos, Message: message, Timeout: getTimeout(ctx)}
+	if value != nil {
+		message.Value, request.Body = value.Entry, value.Body
+		w.isOffered = w.isOffered || value.Entry.WriterID == w.own.Entry.WriterID
+	}
+	var granted routing.Set
+	var refusal error
+	replies, err := peer.Gather(ctx, w.coordinator.Caller, request, func(replies *peer.Replies[wire.InstancePaxosReply]) bool {
+		for index := range replies.Voters.All() {
+			switch reply := replies.Messages[index]; {
+			case reply.IsSuperseded:
+				refusal = errSuperseded
+			case reply.Acceptor.Promised != ballot:
+				refusal = errPreempted
+			default:
+				granted |= routing.NewSet(index)
+			}
+		}
+		// After a refusal the proposer does not wait for a source that may be silent.
+		return config.HasQuorum(granted) || refusal != nil && config.HasQuorum(replies.Voters)
+	})
+	var promises []paxos.Promise[replica.Item]
+	for index := range replies.Voters.All() {
+		reply := replies.Messages[index]
+		promise := paxos.Promise[replica.Item]{Acceptor: reply.Acceptor}
+		if reply.Value != nil {
+			promise.Value = &replica.Item{Entry: reply.Value, Body: replies.Bodies[index]}
+		}
+		promises = append(promises, promise)
+	}
+	if err == nil && !config.HasQuorum(granted) {
+		err = refusal
+	}
+	return promises, err
+}

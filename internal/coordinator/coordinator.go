@@ -1,0 +1,125 @@
+// Package coordinator runs a client's operation against a quorum: reads and listings (R4), writes (R5, R6) and
+// conditional writes (R7). Any node can coordinate; a source saves one round trip.
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// catchUpTimeout bounds the search for a config that a client claims to have.
+const catchUpTimeout = 250 * time.Millisecond
+
+// Coordinator serves operations on one node. Its exported fields are set before first use. Its errors are *wire.Status.
+type Coordinator struct {
+	Caller   *peer.Caller
+	Replicas *replica.Registry
+	Clock    clock.Clock
+	TokenKey []byte
+	// GetKnownConfig returns the newest config in this node's copy of the directory, or nil.
+	GetKnownConfig func(routing.BucketID) *routing.Config
+
+	catchUps singleflight.Group
+}
+
+// AdmitClient decides whether this node serves a client's request, and returns the config to serve it under. An active
+// or joining voter serves any config version; every other node refuses, and attaches its config.
+func (c *Coordinator) AdmitClient(ctx context.Context, target wire.Target) (*routing.Config, error) {
+	local := c.Replicas.GetReplica(target.BucketID)
+	if local == nil || local.GetConfig().Version < target.ConfigVersion {
+		c.catchUp(ctx, target)
+		local = c.Replicas.GetReplica(target.BucketID)
+	}
+	var config *routing.Config
+	if local != nil {
+		config = local.GetConfig()
+		local.CountRequest(target.ConfigVersion < config.Version)
+	} else if config = c.GetKnownConfig(target.BucketID); config == nil {
+		return nil, wire.NewError(wire.CodeUnknownBucket, "node %s knows nothing of bucket %s", c.Caller.NodeID, target.BucketID)
+	}
+	source := config.FindSource(c.Caller.NodeID)
+	switch {
+	case config.Status == routing.StatusDeleted:
+		return nil, checkStatus(config)
+	case source != nil && source.Incarnation != c.Replicas.GetIncarnation():
+		return nil, wire.NewError(wire.CodeRedirect, "the source on node %s is recovering", c.Caller.NodeID)
+	case source == nil || !source.ServesClients() || local == nil:
+		return nil, &wire.Status{Code: wire.CodeRedirect, Config: config}
+	}
+	return config, checkStatus(config)
+}
+
+// catchUp asks the bucket's sources for the config that a client has named. A client's word installs nothing (R2).
+func (c *Coordinator) catchUp(ctx context.Context, target wire.Target) {
+	config := c.GetKnownConfig(target.BucketID)
+	if local := c.Replicas.GetReplica(target.BucketID); local != nil && local.GetConfig().Version > config.GetVersion() {
+		config = local.GetConfig()
+	}
+	if config == nil {
+		return
+	}
+	done := c.catchUps.DoChan(target.BucketID.String(), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), catchUpTimeout)
+		defer cancel()
+		if err := c.Caller.Install(config); err != nil {
+			return nil, err
+		}
+		return nil, peer.RunOnNewest(config, func(config *routing.Config) error {
+			if config.Version >= target.ConfigVersion {
+				return nil
+			}
+			_, err := c.Caller.Probe(ctx, config, c.Caller.SelectReachable(config, config.GetAllSources()), nil)
+			return err
+		})
+	})
+	// After a failure the node serves under the config that it has, which the fence makes safe.
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+}
+
+// checkStatus returns an error unless config admits client operations (R13).
+func checkStatus(config *routing.Config) error {
+	switch config.Status {
+	case routing.StatusSealed:
+		return wire.NewError(wire.CodeUnavailable, "bucket %s is sealed for deletion", config.Name)
+	case routing.StatusDeleted:
+		return &wire.Status{Code: wire.CodeNoSuchBucket, Message: "bucket " + config.Name + " was deleted", Config: config}
+	}
+	return nil
+}
+
+// runOperation runs a client's operation under config and under each newer config that it meets.
+func runOperation(config *routing.Config, operation func(*routing.Config) error) error {
+	return peer.RunOnNewest(config, func(config *routing.Config) error {
+		if err := checkStatus(config); err != nil {
+			return err
+		}
+		return operation(config)
+	})
+}
+
+// getLocalVoter returns this node's replica if it is a voter under config, or nil.
+func (c *Coordinator) getLocalVoter(config *routing.Config) *replica.Replica {
+	if !c.Replicas.IsVoter(config) {
+		return nil
+	}
+	return c.Replicas.GetReplica(config.BucketID)
+}
+
+// getTimeout returns the time that a peer may spend on a request made under ctx.
+func getTimeout(ctx context.Context) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return max(time.Until(deadline), peer.DefaultTimeout)
+	}
+	return peer.DefaultTimeout
+}

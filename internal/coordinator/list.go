@@ -1,0 +1,84 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	scanHedgeDelay       = 5 * time.Millisecond
+	scanHedgeDelayPerRow = 2 * time.Microsecond
+	bulkScanRowCount     = 2000
+	minScanRowCount      = 16
+	resolveConcurrency   = 64
+	maxListBytes         = rpc.MaxFrameSize / 2
+)
+
+// List returns one page of live keys and common prefixes that reflects every operation acknowledged before it (R4).
+func (c *Coordinator) List(ctx context.Context, config *routing.Config, request *wire.ListRequest) (reply *wire.ListReply, err error) {
+	err = runOperation(config, func(config *routing.Config) (err error) {
+		reply, err = c.ListAtVersion(ctx, config, request)
+		return err
+	})
+	return reply, err
+}
+
+// ListAtVersion is List under exactly this config, which may be sealed (R13).
+func (c *Coordinator) ListAtVersion(ctx context.Context, config *routing.Config, request *wire.ListRequest) (*wire.ListReply, error) {
+	listing := newListing(request)
+	for !listing.isExhausted && len(listing.items) <= request.Limit && listing.byteCount <= maxListBytes {
+		limit := max(request.Limit+1-len(listing.items), minScanRowCount)
+		quorum := c.Caller.SelectQuorum(config)
+		replies, err := peer.Gather(ctx, c.Caller, peer.Request{Config: config, Targets: quorum, Reserves: config.GetPossibleVoters(),
+			HedgeDelay: scanHedgeDelay + time.Duration(limit)*scanHedgeDelayPerRow, Method: wire.MethodScan, IsBulk: limit > bulkScanRowCount,
+			Message: &wire.ScanRequest{Fence: wire.NewFence(config), Prefix: request.Prefix, Delimiter: request.Delimiter,
+				StartAfter: listing.position, Limit: limit},
+		}, func(replies *peer.Replies[wire.ScanReply]) bool { return config.HasQuorum(replies.Voters) })
+		if err != nil {
+			return nil, err
+		}
+		candidates, isTruncated := mergePages(config, replies.Voters, replies.Messages)
+		if err := c.resolveCandidates(ctx, config, candidates); err != nil {
+			return nil, err
+		}
+		listing.addCandidates(candidates, isTruncated)
+	}
+	return listing.createReply(), nil
+}
+
+// resolveCandidates reads each key on which the quorum disagrees.
+func (c *Coordinator) resolveCandidates(ctx context.Context, config *routing.Config, candidates []candidate) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(resolveConcurrency)
+	for index := range candidates {
+		candidate := &candidates[index]
+		if candidate.isLive || ctx.Err() != nil {
+			continue
+		}
+		group.Go(func() error {
+			entry, _, err := c.readKey(ctx, config, &wire.GetRequest{Key: candidate.Key, IsHeadOnly: true})
+			if err == nil {
+				candidate.isResolved, candidate.isLive = true, entry.IsLive()
+				candidate.ListItem = wire.ListItem{Key: candidate.Key, Version: entry.Version, Size: entry.Size, MD5: entry.MD5,
+					PartCount: entry.PartCount, ModifiedAt: entry.ModifiedAt}
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for index := range candidates {
+		if !candidates[index].isResolved {
+			return wire.NewError(wire.CodeUnavailable, "the listing of bucket %s timed out", config.Name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,120 @@
+package coordinator
+
+import (
+	"strings"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// candidate is a key that at least one voter lists as live.
+type candidate struct {
+	wire.ListItem
+	isResolved, isLive bool
+}
+
+// mergePages merges the voters' pages, only up to the smallest last key of the truncated ones. A candidate is resolved
+// if a quorum lists the highest version.
+func mergePages(config *routing.Config, voters routing.Set, pages []*wire.ScanReply) (candidates []candidate, isTruncated bool) {
+	var remaining [routing.MaxSourceCount][]wire.Row
+	var indexes []int
+	longestPage := 0
+	for index := range voters.All() {
+		remaining[index], indexes = pages[index].Rows, append(indexes, index)
+		longestPage = max(longestPage, len(pages[index].Rows))
+	}
+	candidates = make([]candidate, 0, longestPage)
+	var knownQuorum routing.Set
+	for {
+		var next *wire.Row
+		var holders routing.Set
+		for _, index := range indexes {
+			if len(remaining[index]) == 0 {
+				if pages[index].IsTruncated {
+					return candidates, true
+				}
+				continue
+			}
+			row := &remaining[index][0]
+			if next == nil || row.Key < next.Key || row.Key == next.Key && next.Version.IsBelow(row.Version) {
+				next, holders = row, 0
+			}
+			if row.Key == next.Key && row.Version == next.Version {
+				holders |= routing.NewSet(index)
+			}
+		}
+		if next == nil {
+			return candidates, false
+		}
+		for _, index := range indexes {
+			if len(remaining[index]) > 0 && remaining[index][0].Key == next.Key {
+				remaining[index] = remaining[index][1:]
+			}
+		}
+		if holders != knownQuorum && config.HasQuorum(holders) {
+			knownQuorum = holders
+		}
+		candidates = append(candidates, candidate{next.ListItem, holders == knownQuorum, holders == knownQuorum})
+	}
+}
+
+// listing accumulates one page from resolved candidates.
+type listing struct {
+	request     *wire.ListRequest
+	items       []wire.ListItem
+	byteCount   int
+	position    string // The next scan starts after it.
+	isExhausted bool
+}
+
+// afterPrefix, appended to a prefix, sorts after every object key with that prefix.
+const afterPrefix = "\xff"
+
+func newListing(request *wire.ListRequest) *listing {
+	l := &listing{request: request, position: request.StartAfter}
+	if prefix, isGrouped := l.getCommonPrefix(request.StartAfter); isGrouped { // That prefix does not sort after StartAfter.
+		l.position = prefix + afterPrefix
+	}
+	return l
+}
+
+func (l *listing) getCommonPrefix(key string) (prefix string, isGrouped bool) {
+	if l.request.Delimiter == "" || !strings.HasPrefix(key, l.request.Prefix) {
+		return "", false
+	}
+	index := strings.Index(key[len(l.request.Prefix):], l.request.Delimiter)
+	if index < 0 {
+		return "", false
+	}
+	return key[:len(l.request.Prefix)+index+len(l.request.Delimiter)], true
+}
+
+// addCandidates emits a common prefix only for a key that is confirmed live. A voter reports just its first live key of
+// each common prefix, so if that key turns out to be deleted, the pages say nothing about the keys after it.
+func (l *listing) addCandidates(candidates []candidate, isTruncated bool) {
+	for index := range candidates {
+		item := candidates[index].ListItem
+		if item.Key <= l.position {
+			continue
+		}
+		l.position = item.Key
+		prefix, isGrouped := l.getCommonPrefix(item.Key)
+		switch {
+		case !candidates[index].isLive && isGrouped:
+			return
+		case !candidates[index].isLive:
+			continue
+		case isGrouped:
+			item, l.position = wire.ListItem{Key: prefix, IsPrefix: true}, prefix+afterPrefix
+		}
+		l.items = append(l.items, item)
+		if l.byteCount += item.Msgsize(); l.byteCount > maxListBytes {
+			return
+		}
+	}
+	l.isExhausted = !isTruncated
+}
+
+func (l *listing) createReply() *wire.ListReply {
+	return &wire.ListReply{Items: l.items[:min(len(l.items), l.request.Limit)], IsTruncated: len(l.items) > l.request.Limit || !l.isExhausted}
+}

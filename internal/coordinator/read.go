@@ -1,0 +1,153 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	fetchHedgeDelay = 5 * time.Millisecond
+	// A fetch that no holder answers is abandoned after fetchTimeout, so that the read can use another quorum.
+	fetchTimeout     = 250 * time.Millisecond
+	readAttemptCount = 3
+)
+
+// Read returns the entry of request.Key and the requested range of its inline body (R4). The entry may be a tombstone,
+// or have the zero version.
+func (c *Coordinator) Read(ctx context.Context, config *routing.Config, request *wire.GetRequest) (entry *object.Entry, body []byte, err error) {
+	err = runOperation(config, func(config *routing.Config) (err error) {
+		entry, body, err = c.readKey(ctx, config, request)
+		return err
+	})
+	return entry, body, err
+}
+
+// readKey implements R4 under one config version.
+func (c *Coordinator) readKey(ctx context.Context, config *routing.Config, request *wire.GetRequest) (*object.Entry, []byte, error) {
+	for attempt := 1; ; attempt++ {
+		round := &peer.VersionRound{Config: config, Key: request.Key, IsRead: true}
+		stored, body, err := c.readLocalCopy(round, request)
+		if err != nil {
+			return nil, nil, err
+		}
+		versions, err := c.Caller.CollectVersions(ctx, round)
+		if err != nil {
+			return nil, nil, err
+		}
+		isLocalHolder := versions.Holders.Contains(config.FindIndex(c.Caller.NodeID)) && round.Known.Voters != 0
+		if isLocalHolder && config.HasQuorum(versions.Holders) || versions.Highest.IsZero() && stored.Version.IsZero() {
+			return &stored.Entry, body, nil
+		}
+		item, holders, err := c.fetchHighest(ctx, config, request.Key, versions, attempt)
+		if wire.GetCode(err) == wire.CodeUnavailable && attempt < readAttemptCount && ctx.Err() == nil {
+			continue
+		}
+		if err == nil && !config.HasQuorum(holders) && !item.Entry.Version.IsZero() {
+			_, err = c.replicateEntry(ctx, config, item, holders, false)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		if request.IsHeadOnly {
+			return item.Entry, nil, nil
+		}
+		return item.Entry, request.Range.Slice(item.Body), nil
+	}
+}
+
+// readLocalCopy reads this node's own entry, if it is a voter, and records its answer in round.
+func (c *Coordinator) readLocalCopy(round *peer.VersionRound, request *wire.GetRequest) (stored storage.Stored, body []byte, err error) {
+	config := round.Config
+	local := c.getLocalVoter(config)
+	switch {
+	case local == nil:
+		return stored, nil, nil
+	case request.IsHeadOnly:
+		stored, err = local.GetEntry(config.Version, request.Key)
+	default:
+		stored, body, err = local.ReadEntry(config.Version, request.Key, request.Range)
+	}
+	if peer.GetNewerConfig(config, err) != nil {
+		return storage.Stored{}, nil, err
+	}
+	if err != nil { // The other voters can still form a quorum.
+		return storage.Stored{}, nil, nil
+	}
+	round.Known.Add(config.FindIndex(c.Caller.NodeID), &wire.VersionAnswer{Version: stored.Version, IsDamaged: stored.IsDamaged})
+	return stored, body, nil
+}
+
+// fetchHighest returns a whole entry whose version is at least versions.Highest, and the voters known to hold it. Every
+// voter may answer, because the holders may have fallen silent since they reported the version.
+func (c *Coordinator) fetchHighest(ctx context.Context, config *routing.Config, key string, versions peer.Versions, attempt int) (replica.Item, routing.Set, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout<<attempt/2)
+	defer cancel()
+	var item replica.Item
+	var holders routing.Set
+	fastest := c.Caller.SortByLatency(nil, config, versions.Holders)[0]
+	_, err := peer.Gather(ctx, c.Caller, peer.Request{Config: config, Targets: routing.NewSet(fastest),
+		Reserves: config.GetPossibleVoters(), HedgeDelay: fetchHedgeDelay,
+		Method: wire.MethodFetch, Message: &wire.FetchRequest{Fence: wire.NewFence(config), Keys: []string{key}},
+	}, func(replies *peer.Replies[wire.FetchReply]) bool {
+		item, holders = selectFetched(config, replies, versions)
+		return item.Entry != nil
+	})
+	return item, holders, err
+}
+
+// selectFetched returns the entry that a read may return after a write-back, or a nil Entry if more replies are needed.
+// That is the highest fetched entry, once it reaches versions.Highest or the replies form a quorum of their own.
+func selectFetched(config *routing.Config, replies *peer.Replies[wire.FetchReply], versions peer.Versions) (highest replica.Item, holders routing.Set) {
+	var intact routing.Set
+	for index := range replies.Voters.All() {
+		items, err := replica.SplitFetched(replies.Messages[index], replies.Bodies[index])
+		if err != nil || items[0].Entry == nil {
+			continue
+		}
+		intact |= routing.NewSet(index)
+		if highest.Entry == nil || highest.Entry.Version.IsBelow(items[0].Entry.Version) {
+			highest, holders = items[0], 0
+		}
+		if highest.Entry.Version == items[0].Entry.Version {
+			holders |= routing.NewSet(index)
+		}
+	}
+	switch {
+	case highest.Entry == nil || highest.Entry.Version.IsBelow(versions.Highest) && !config.HasQuorum(intact):
+		return replica.Item{}, 0
+	case highest.Entry.Version == versions.Highest:
+		holders |= versions.Holders
+	}
+	return highest, holders
+}
+
+// ConfirmVersion reports whether a read that arrived before this call may return version: it is the highest version of
+// a quorum, and a quorum holds it.
+func (c *Coordinator) ConfirmVersion(ctx context.Context, config *routing.Config, key string, version object.Version) (isConfirmed bool, err error) {
+	err = runOperation(config, func(config *routing.Config) error {
+		versions, err := c.Caller.CollectVersions(ctx, &peer.VersionRound{Config: config, Key: key, IsRead: true})
+		isConfirmed = err == nil && versions.Highest == version && config.HasQuorum(versions.Holders)
+		return err
+	})
+	return isConfirmed, err
+}
+
+// ReadChunk returns a range of this node's copy of a chunk, or CodeMissingChunk.
+func (c *Coordinator) ReadChunk(_ context.Context, config *routing.Config, request *wire.GetChunkRequest) ([]byte, error) {
+	local, err := c.Replicas.FindReplica(config.BucketID)
+	if err != nil {
+		return nil, err
+	}
+	body, err := local.ReadChunk(request.Chunk, request.Range)
+	if err != nil {
+		return nil, wire.NewError(wire.CodeMissingChunk, "%v", err)
+	}
+	return body, nil
+}

@@ -1,0 +1,114 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/hmac"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// bulkBodySize is the body size from which a write travels on the bulk connection.
+const bulkBodySize = 64 << 10
+
+// Write stores the request's entry at its token's version, and returns once a quorum has made it durable (R5, R7).
+func (c *Coordinator) Write(ctx context.Context, config *routing.Config, request *wire.PutRequest, body []byte) error {
+	entry, token := request.Entry, &request.Token
+	if expected := c.computeMAC(config.BucketID, entry.Key, entry.ComputeDigest(), token); !hmac.Equal(expected[:], token.MAC[:]) {
+		return wire.NewError(wire.CodeInvalid, "the write token was not issued for this bucket, key and content")
+	}
+	if err := entry.ValidateContent(body); err != nil {
+		return wire.NewError(wire.CodeInvalid, "%v", err)
+	}
+	entry.Version, entry.ModifiedAt, entry.WriterID = token.Version, token.ModifiedAt, token.WriterID
+	if isUpload(config, &entry) {
+		if err := c.checkFreeSpace(config); err != nil {
+			return err
+		}
+	}
+	if token.WriterID != 0 {
+		return c.writeConditionally(ctx, config, replica.Item{Entry: &entry, Body: body})
+	}
+	return c.WriteVersioned(ctx, config, replica.Item{Entry: &entry, Body: body})
+}
+
+// WriteVersioned is the second step of R5, for an entry whose version is fixed.
+func (c *Coordinator) WriteVersioned(ctx context.Context, config *routing.Config, item replica.Item) error {
+	var mayBeStored bool
+	err := runOperation(config, func(config *routing.Config) error {
+		isSent, err := c.replicateEntry(ctx, config, item, 0, isUpload(config, item.Entry))
+		mayBeStored = mayBeStored || isSent
+		return err
+	})
+	if err != nil && mayBeStored {
+		return wire.NewError(wire.CodeOutcomeUnknown, "%v", err)
+	}
+	return err
+}
+
+// replicateEntry sends item to the members outside holders, until a quorum holds it or a higher version. mayBeStored is
+// false only if every source has refused it for lack of space or of chunks.
+func (c *Coordinator) replicateEntry(ctx context.Context, config *routing.Config, item replica.Item, holders routing.Set, isUpload bool) (mayBeStored bool, err error) {
+	targets := config.GetMembers() &^ holders
+	replies, err := peer.Gather(ctx, c.Caller, peer.Request{Config: config, Targets: targets, Method: wire.MethodReplicate,
+		Message: &wire.ReplicateRequest{Fence: wire.NewFence(config), Entry: *item.Entry, IsUpload: isUpload},
+		Body:    item.Body, Timeout: getTimeout(ctx), IsBulk: len(item.Body) >= bulkBodySize,
+	}, func(replies *peer.Replies[wire.Vote]) bool { return config.HasQuorum(replies.Voters | holders) })
+	if err == nil || holders != 0 {
+		return true, err
+	}
+	var refusal error
+	for index := range targets.All() {
+		refusal = replies.Errors[index]
+		if code := wire.GetCode(refusal); code != wire.CodeDiskFull && code != wire.CodeMissingChunk {
+			return true, err
+		}
+	}
+	return false, refusal
+}
+
+// WriteChunk returns once a quorum has made the chunk durable. A chunk is invisible until an entry refers to it, so a
+// failure is always a refusal.
+func (c *Coordinator) WriteChunk(ctx context.Context, config *routing.Config, request *wire.PutChunkRequest, body []byte) error {
+	if actual := object.ComputeChecksum(body); actual != request.Checksum || len(body) == 0 || len(body) > object.ChunkSize {
+		return wire.NewError(wire.CodeInvalid, "chunk %s has %d bytes with checksum %08x, expected 1 to %d with %08x",
+			request.Chunk, len(body), actual, object.ChunkSize, request.Checksum)
+	}
+	return runOperation(config, func(config *routing.Config) error {
+		if err := c.checkFreeSpace(config); err != nil {
+			return err
+		}
+		replies, err := peer.Gather(ctx, c.Caller, peer.Request{Config: config, Targets: config.GetMembers(), Method: wire.MethodReplicateChunk,
+			Message: &wire.ReplicateChunkRequest{Fence: wire.NewFence(config), Chunk: request.Chunk, Checksum: request.Checksum},
+			Body:    body, Timeout: getTimeout(ctx), IsBulk: true,
+		}, func(replies *peer.Replies[wire.Vote]) bool { return config.HasQuorum(replies.Voters) })
+		for index := range replies.Failed.All() {
+			if wire.GetCode(err) == wire.CodeUnavailable && wire.GetCode(replies.Errors[index]) == wire.CodeDiskFull {
+				return replies.Errors[index]
+			}
+		}
+		return err
+	})
+}
+
+// isUpload reports whether a nearly full disk refuses entry. It accepts deletes and the directory's writes.
+func isUpload(config *routing.Config, entry *object.Entry) bool {
+	return !entry.IsTombstone && entry.IsInline() && config.BucketID != routing.SystemBucketID && !object.IsHiddenKey(entry.Key)
+}
+
+// checkFreeSpace refuses an upload before anything is stored, if the sources known to have space lack a quorum.
+func (c *Coordinator) checkFreeSpace(config *routing.Config) error {
+	full := config.SelectSources(func(source *routing.Source) bool {
+		if source.NodeID == c.Caller.NodeID {
+			return c.Replicas.CheckFreeSpace() != nil
+		}
+		return c.Caller.IsNearlyFull(source.Address)
+	})
+	if !config.HasQuorum(config.GetMembers() &^ full) {
+		return wire.NewError(wire.CodeDiskFull, "%d sources of bucket %s have nearly full disks", full.Count(), config.Name)
+	}
+	return nil
+}

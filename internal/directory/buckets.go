@@ -1,0 +1,172 @@
+package directory
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// GetConfig returns the newest config of the bucket that this node has seen, or nil.
+func (d *Directory) GetConfig(bucketID routing.BucketID) *routing.Config {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.configs[bucketID].config
+}
+
+// GetSystemConfig returns the newest config of the system bucket that this node has seen, or nil before it has joined.
+func (d *Directory) GetSystemConfig() *routing.Config { return d.GetConfig(routing.SystemBucketID) }
+
+// GetConfigByName returns the newest config with that name that this node has seen, or nil. It may be a deleted one.
+func (d *Directory) GetConfigByName(name string) *routing.Config {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.names[name]
+}
+
+// IsRecorded reports whether this node has seen config, or a newer one, in the system bucket.
+func (d *Directory) IsRecorded(config *routing.Config) bool {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.configs[config.BucketID].recordedVersion >= config.Version
+}
+
+// ListConfigs returns the configs of the system bucket and of all buckets that are not deleted, in no particular order.
+func (d *Directory) ListConfigs() []*routing.Config {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	configs := make([]*routing.Config, 0, len(d.names))
+	for _, config := range d.names {
+		if config.Status != routing.StatusDeleted {
+			configs = append(configs, config)
+		}
+	}
+	return configs
+}
+
+// AdvanceConfig remembers a chosen config, unless a newer one is known. It does not block.
+func (d *Directory) AdvanceConfig(config *routing.Config) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.advanceConfig(config, 0)
+}
+
+func (d *Directory) advanceConfig(config *routing.Config, recordedVersion uint64) {
+	known := d.configs[config.BucketID]
+	if known.config == nil && config.BucketID == routing.SystemBucketID {
+		d.systemConfigSet <- struct{}{} // Happens once, and the channel has room.
+	}
+	if known.config.GetVersion() < config.Version {
+		known.config = config
+	}
+	known.recordedVersion = max(known.recordedVersion, recordedVersion)
+	d.configs[config.BucketID] = known
+	if d.names[config.Name].GetVersion() < config.Version {
+		d.names[config.Name] = config
+	}
+}
+
+// RecordConfig returns once the directory holds config or a newer one. The version alone orders these writes, so they
+// need no token.
+func (d *Directory) RecordConfig(ctx context.Context, config *routing.Config) error {
+	system, err := d.getSystemConfig()
+	if err != nil {
+		return err
+	}
+	item := newItem(configTable+config.BucketID.String(), wire.Encode(config))
+	item.Entry.Version.Timestamp = config.Version
+	if err := d.options.Coordinator.WriteVersioned(ctx, system, item); err != nil {
+		return wire.NewError(wire.CodeUnavailable, "record config version %d in the directory: %v", config.Version, err)
+	}
+	return d.absorbItems(item)
+}
+
+// ReadConfig reads the bucket's recorded config (R4). It returns that config or a newer one, or nil if none is known.
+func (d *Directory) ReadConfig(ctx context.Context, bucketID routing.BucketID) (*routing.Config, error) {
+	_, err := d.readItem(ctx, configTable+bucketID.String())
+	return d.GetConfig(bucketID), err
+}
+
+// LookupName returns the config of the bucket called name. It confirms a miss with the system bucket.
+func (d *Directory) LookupName(ctx context.Context, name string) (*routing.Config, error) {
+	return d.Lookup(ctx, wire.LookupRequest{Name: name})
+}
+
+// Lookup answers from this node's copy if that has a live config above request.KnownVersion. Otherwise it reads the
+// system bucket, and falls back on the copy if that is down.
+func (d *Directory) Lookup(ctx context.Context, request wire.LookupRequest) (*routing.Config, error) {
+	getKnown := func() *routing.Config {
+		if request.BucketID != 0 {
+			return d.GetConfig(request.BucketID)
+		}
+		return d.GetConfigByName(request.Name)
+	}
+	isLive := func(config *routing.Config) bool { return config != nil && config.Status != routing.StatusDeleted }
+	if config := getKnown(); isLive(config) && config.Version > request.KnownVersion {
+		return config, nil
+	}
+	var err error
+	switch {
+	case request.BucketID == 0 && request.Name != routing.SystemBucketName:
+		if err := routing.ValidateBucketName(request.Name); err != nil {
+			return nil, wire.NewError(wire.CodeNoSuchBucket, "%v", err)
+		}
+		_, err = d.readItem(ctx, nameTable+request.Name)
+	case getKnown() == nil:
+		err = d.Refresh(ctx)
+	}
+	if config := getKnown(); err == nil && isLive(config) {
+		_, err = d.ReadConfig(ctx, config.BucketID)
+	}
+	switch config := getKnown(); {
+	case isLive(config):
+		return config, nil
+	case err != nil:
+		return nil, err
+	case request.BucketID != 0:
+		return nil, &wire.Status{Code: wire.CodeNoSuchBucket, Message: fmt.Sprintf("bucket ID %s does not exist", request.BucketID), Config: config}
+	}
+	return nil, wire.NewError(wire.CodeNoSuchBucket, "bucket %s does not exist", request.Name)
+}
+
+// CreateBucket decides the creation by a conditional write of the name (R13), and offers the first config to the
+// sources. A name is free once the directory has recorded the deletion of its last bucket.
+func (d *Directory) CreateBucket(ctx context.Context, name string, destinations []routing.Destination) (*routing.Config, error) {
+	if err := routing.ValidateBucketName(name); err != nil {
+		return nil, wire.NewError(wire.CodeInvalid, "%v", err)
+	}
+	var config *routing.Config
+	err := d.updateItem(ctx, nameTable+name, func(current []byte) (_ []byte, err error) {
+		var previous *routing.Config
+		if current != nil {
+			if previous, err = decodeConfig(current); err == nil {
+				previous, err = d.ReadConfig(ctx, previous.BucketID)
+			}
+			if err != nil {
+				return nil, err
+			}
+			if previous.Status != routing.StatusDeleted {
+				return nil, wire.NewError(wire.CodeAlreadyExists, "bucket %s exists", name)
+			}
+		}
+		config, err = routing.NewConfig(routing.DrawID[routing.BucketID](), name, previous.GetVersion()+1, destinations, d.options.Clock().UnixNano())
+		if err != nil {
+			return nil, wire.NewError(wire.CodeInvalid, "%v", err)
+		}
+		return wire.Encode(config), nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	d.options.Caller.BroadcastConfig(ctx, config, config.Sources)
+	return config, nil
+}
+
+func decodeConfig(value []byte) (*routing.Config, error) {
+	config := new(routing.Config)
+	if _, err := config.UnmarshalMsg(value); err != nil {
+		return nil, fmt.Errorf("decode a config in the directory: %w", err)
+	}
+	return config, config.Validate()
+}

@@ -1,0 +1,151 @@
+// Package directory is the cluster directory: bucket names, the latest config of each bucket, nodes and access keys.
+// They live in the system bucket. Every node follows its feed and keeps a copy on disk and in memory, so lookups are
+// local and the data path works while the system bucket is down.
+package directory
+
+import (
+	"context"
+	"crypto/md5"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/coordinator"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/replication"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// Keys in the system bucket have the form table + ID, where the table ends in the first slash.
+const (
+	nameTable   = "name/"   // The first config of the newest bucket with that name (R13).
+	configTable = "config/" // A bucket's latest recorded config. The entry's timestamp is the config's version.
+	nodeTable   = "node/"
+	keyTable    = "key/"
+)
+
+// Options are the parts of a node that the directory uses.
+type Options struct {
+	Seeds       []string
+	Store       *storage.Store
+	Replicas    *replica.Registry
+	Caller      *peer.Caller
+	Coordinator *coordinator.Coordinator
+	Puller      *replication.Puller
+	Clock       clock.Clock
+	Logger      *slog.Logger
+}
+
+// Directory is one node's access to the directory. Methods without a context read the node's copy.
+type Directory struct {
+	Nodes      Table[NodeRecord]
+	AccessKeys Table[AccessKey]
+
+	options Options
+	mirror  *mirror
+
+	mutex   sync.RWMutex
+	configs map[routing.BucketID]knownConfig
+	names   map[string]*routing.Config // A re-created name continues its versions, so the highest one is current.
+	tables  map[string]map[string]*record
+
+	refreshLock      chan struct{}
+	refreshTicket    atomic.Uint64
+	refreshedThrough uint64 // The last ticket that a finished refresh covers. Guarded by refreshLock.
+	systemConfigSet  chan struct{}
+}
+
+type knownConfig struct {
+	config          *routing.Config
+	recordedVersion uint64 // The highest version seen in the system bucket.
+}
+
+// Open loads this node's copy of the directory.
+func Open(options Options) (*Directory, error) {
+	d := &Directory{options: options, configs: map[routing.BucketID]knownConfig{}, names: map[string]*routing.Config{},
+		tables: map[string]map[string]*record{}, refreshLock: make(chan struct{}, 1), systemConfigSet: make(chan struct{}, 1)}
+	d.Nodes, d.AccessKeys = NewTable[NodeRecord](d, nodeTable), NewTable[AccessKey](d, keyTable)
+	d.mirror = &mirror{directory: d, store: options.Store}
+	if err := d.mirror.load(); err != nil {
+		return nil, fmt.Errorf("load the copy of the directory: %w", err)
+	}
+	for _, local := range options.Replicas.ListReplicas() {
+		d.AdvanceConfig(local.GetConfig())
+	}
+	return d, nil
+}
+
+// getSystemConfig returns the newest known config of the system bucket.
+func (d *Directory) getSystemConfig() (*routing.Config, error) {
+	if config := d.GetConfig(routing.SystemBucketID); config != nil {
+		return config, nil
+	}
+	return nil, wire.NewError(wire.CodeUnavailable, "node %s has not joined a cluster; run `reelstore cluster init`, or check its seeds", d.options.Caller.NodeID)
+}
+
+// readItem reads key from the system bucket (R4), and advances the copy in memory.
+func (d *Directory) readItem(ctx context.Context, key string) (replica.Item, error) {
+	config, err := d.getSystemConfig()
+	if err != nil {
+		return replica.Item{}, err
+	}
+	entry, body, err := d.options.Coordinator.Read(ctx, config, &wire.GetRequest{Key: key})
+	if err != nil {
+		return replica.Item{}, fmt.Errorf("read the directory: %w", err)
+	}
+	item := replica.Item{Entry: entry, Body: body}
+	return item, d.absorbItems(item)
+}
+
+// newItem returns the entry for value, or a tombstone if value is nil.
+func newItem(key string, value []byte) replica.Item {
+	entry := &object.Entry{Key: key, IsTombstone: value == nil, Size: int64(len(value)), Checksum: object.ComputeChecksum(value), MD5: md5.Sum(value)}
+	return replica.Item{Entry: entry, Body: value}
+}
+
+// updateItem replaces the value of key with the result of update by a conditional write (R7), and starts again after a
+// conflict. update receives nil for an absent key, and returns nil to delete it.
+func (d *Directory) updateItem(ctx context.Context, key string, update func(current []byte) ([]byte, error)) error {
+	for attempt := 0; ; attempt++ {
+		current, err := d.readItem(ctx, key)
+		if err != nil {
+			return err
+		}
+		if !current.Entry.IsLive() {
+			current.Body = nil
+		}
+		value, err := update(current.Body)
+		if err != nil || string(value) == string(current.Body) {
+			return err
+		}
+		err = d.replaceItem(ctx, current.Entry.Version, newItem(key, value))
+		if code := wire.GetCode(err); code != wire.CodeConflict && code != wire.CodeSuperseded && code != wire.CodePreconditionFailed {
+			return err
+		}
+		if clock.Sleep(ctx, clock.ComputeBackoff(attempt, time.Millisecond, 100*time.Millisecond)) != nil {
+			return wire.NewError(wire.CodeUnavailable, "directory key %s is changing too often", key)
+		}
+	}
+}
+
+func (d *Directory) replaceItem(ctx context.Context, base object.Version, item replica.Item) error {
+	config, entry := d.GetConfig(routing.SystemBucketID), item.Entry
+	token, err := d.options.Coordinator.CreateToken(ctx, config, &wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(),
+		Condition: wire.Condition{Kind: wire.IfVersion, Version: base}})
+	if err == nil {
+		err = d.options.Coordinator.Write(ctx, config, &wire.PutRequest{Token: token, Entry: *entry}, item.Body)
+	}
+	if err != nil {
+		return err
+	}
+	written := *entry
+	written.Version = token.Version
+	return d.absorbItems(replica.Item{Entry: &written, Body: item.Body})
+}

@@ -1,0 +1,186 @@
+package directory
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:tuple mirrorRecord
+//msgp:ignore mirror
+
+const (
+	mirrorRecordKey = "directory-mirror"
+	loadPageRows    = 4096
+)
+
+// mirrorRecord is the durable state of the mirror, apart from its entries.
+type mirrorRecord struct {
+	SystemConfig *routing.Config
+	DamageCount  uint64
+	Cursors      []wire.Cursor
+}
+
+// mirror is this node's copy on disk of the system bucket, and the replication.Sink that fills it. It never votes.
+type mirror struct {
+	directory *Directory
+	store     *storage.Store
+
+	mutex      sync.Mutex
+	cursors    []wire.Cursor
+	savedValue string
+}
+
+func (m *mirror) load() error {
+	var saved mirrorRecord
+	err := m.store.ScanRecords(mirrorRecordKey, func(_ string, value []byte) error {
+		_, err := saved.UnmarshalMsg(value)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if saved.SystemConfig != nil {
+		m.directory.AdvanceConfig(saved.SystemConfig)
+	}
+	if saved.DamageCount == m.store.GetIdentity().DamageCount {
+		m.cursors = saved.Cursors
+	}
+	options := storage.ScanOptions{Limit: loadPageRows, IncludeTombstones: true}
+	for isTruncated := true; isTruncated; {
+		var rows []wire.Row
+		if rows, isTruncated, err = m.store.Scan(routing.MirrorSourceID, options); err != nil {
+			return err
+		}
+		for _, row := range rows {
+			options.StartAfter = row.Key
+			stored, body, err := m.store.ReadEntry(routing.MirrorSourceID, row.Key, object.Range{})
+			if errors.Is(err, storage.ErrDamaged) {
+				m.cursors = nil // The feeds deliver the entry again.
+				continue
+			}
+			if err == nil {
+				_, err = m.directory.rememberItem(replica.Item{Entry: &stored.Entry, Body: body})
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// save persists the cursors and the system config, if they have changed.
+func (m *mirror) save() error {
+	m.mutex.Lock()
+	value := wire.Encode(&mirrorRecord{m.directory.GetSystemConfig(), m.store.GetIdentity().DamageCount, m.cursors})
+	isChanged := string(value) != m.savedValue
+	m.savedValue = string(value)
+	m.mutex.Unlock()
+	if !isChanged {
+		return nil
+	}
+	return m.store.Update(func(transaction *storage.Transaction) error {
+		transaction.PutRecord(mirrorRecordKey, value)
+		return nil
+	})
+}
+
+func (m *mirror) IsLacking(row *wire.FeedRow) (bool, error) {
+	if row.Key == "" || object.IsHiddenKey(row.Key) {
+		return false, nil
+	}
+	held, err := m.store.GetEntry(routing.MirrorSourceID, row.Key)
+	return replica.NeedsVersion(&held, row.Version), err
+}
+
+func (m *mirror) Apply(_ uint64, items ...replica.Item) error {
+	if err := m.directory.absorbItems(items...); err != nil {
+		return err
+	}
+	return m.store.Update(func(transaction *storage.Transaction) error {
+		for _, item := range items {
+			if _, err := transaction.PutEntry(routing.MirrorSourceID, item.Entry, item.Body); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (*mirror) ApplyChunk(uint64, object.ChunkID, uint32, []byte) error {
+	return errors.New("the system bucket holds inline entries only")
+}
+
+func (m *mirror) GetCursor(peerID routing.SourceID) wire.Cursor {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return wire.FindCursor(m.cursors, peerID)
+}
+
+func (m *mirror) SetCursor(config *routing.Config, cursor wire.Cursor) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !slices.Contains(m.cursors, cursor) {
+		m.cursors = wire.ReplaceCursor(m.cursors, config, cursor)
+	}
+}
+
+func (m *mirror) GetSummary() storage.Summary { return m.store.GetSummary(routing.MirrorSourceID) }
+
+// absorbItems advances the copy in memory, and installs the configs that concern this node. That is how a node with an
+// empty or old disk learns of its buckets.
+func (d *Directory) absorbItems(items ...replica.Item) error {
+	var configs []*routing.Config
+	for _, item := range items {
+		config, err := d.rememberItem(item)
+		if err != nil {
+			return err
+		}
+		if config != nil {
+			configs = append(configs, config)
+		}
+	}
+	return d.options.Replicas.Install(configs...)
+}
+
+// rememberItem advances the copy in memory. If item holds a config, it returns the newest known config of that bucket.
+func (d *Directory) rememberItem(item replica.Item) (*routing.Config, error) {
+	entry := item.Entry
+	if entry.Version.IsZero() {
+		return nil, nil
+	}
+	tableLength := strings.IndexByte(entry.Key, '/') + 1
+	table, id := entry.Key[:tableLength], entry.Key[tableLength:]
+	if table == nameTable || table == configTable {
+		config, err := decodeConfig(item.Body)
+		if err != nil {
+			return nil, err
+		}
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.advanceConfig(config, config.Version)
+		return d.configs[config.BucketID].config, nil
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.tables[table] == nil {
+		d.tables[table] = map[string]*record{}
+	}
+	if held := d.tables[table][id]; held == nil || held.version.IsBelow(entry.Version) {
+		stored := &record{version: entry.Version}
+		if entry.IsLive() {
+			stored.value = slices.Clone(item.Body)
+		}
+		d.tables[table][id] = stored
+	}
+	return nil, nil
+}

@@ -1,0 +1,99 @@
+package directory
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/reelhouse/reelstore/internal/object"
+)
+
+// record is the copy in memory of one entry of a Table.
+type record struct {
+	version object.Version
+	value   []byte // Nil if deleted.
+	decoded atomic.Value
+}
+
+// Table is a set of JSON records in the directory. The records that it returns are shared and must not be modified.
+type Table[Record any] struct {
+	directory *Directory
+	name      string
+}
+
+// NewTable returns the table called name, which has no slash except at its end.
+func NewTable[Record any](directory *Directory, name string) Table[Record] {
+	return Table[Record]{directory, strings.TrimSuffix(name, "/") + "/"}
+}
+
+// Get returns a record from this node's copy.
+func (t Table[Record]) Get(id string) (*Record, bool) {
+	t.directory.mutex.RLock()
+	stored := t.directory.tables[t.name][id]
+	t.directory.mutex.RUnlock()
+	if stored == nil || stored.value == nil {
+		return nil, false
+	}
+	if decoded, isDecoded := stored.decoded.Load().(*Record); isDecoded {
+		return decoded, true
+	}
+	decoded := new(Record)
+	if err := json.Unmarshal(stored.value, decoded); err != nil {
+		t.directory.options.Logger.Error("directory record is malformed", "table", t.name, "id", id)
+		return nil, false
+	}
+	stored.decoded.Store(decoded)
+	return decoded, true
+}
+
+// Lookup is Get, but confirms a miss with the system bucket, so that a new record is found at once.
+func (t Table[Record]) Lookup(ctx context.Context, id string) (*Record, bool) {
+	if found, isFound := t.Get(id); isFound || object.ValidateKey(t.name+id) != nil {
+		return found, isFound
+	}
+	if _, err := t.directory.readItem(ctx, t.name+id); err != nil {
+		return nil, false
+	}
+	return t.Get(id)
+}
+
+// List returns the records in this node's copy, ordered by ID.
+func (t Table[Record]) List() []*Record {
+	t.directory.mutex.RLock()
+	ids := slices.Sorted(maps.Keys(t.directory.tables[t.name]))
+	t.directory.mutex.RUnlock()
+	records := make([]*Record, 0, len(ids))
+	for _, id := range ids {
+		if found, isFound := t.Get(id); isFound {
+			records = append(records, found)
+		}
+	}
+	return records
+}
+
+// Update atomically replaces a record with the result of update, which may run several times. update receives a private
+// copy, or nil if there is no record, and returns nil to delete it.
+func (t Table[Record]) Update(ctx context.Context, id string, update func(current *Record) (*Record, error)) error {
+	return t.directory.updateItem(ctx, t.name+id, func(value []byte) ([]byte, error) {
+		var current *Record
+		if value != nil {
+			if err := json.Unmarshal(value, &current); err != nil {
+				return nil, fmt.Errorf("decode directory record %s%s: %w", t.name, id, err)
+			}
+		}
+		next, err := update(current)
+		if err != nil || next == nil {
+			return nil, err
+		}
+		return json.Marshal(next)
+	})
+}
+
+// LookupAccessKey returns the access key called id, or false if it does not exist or cannot be confirmed.
+func (d *Directory) LookupAccessKey(ctx context.Context, id string) (*AccessKey, bool) {
+	return d.AccessKeys.Lookup(ctx, id)
+}

@@ -1,0 +1,151 @@
+package reconfig
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/replication"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	// A window is extended when backfill is lateTolerance behind it, by at least minExtension.
+	lateTolerance = 2 * time.Second
+	minExtension  = 10 * time.Second
+	// A source that waits for its window pulls again at this interval, so that little is left when the window opens.
+	scheduledSyncInterval = 2 * time.Second
+	// evidenceTimeout bounds one MethodSync. The sync keeps its progress, so the next one continues it.
+	evidenceTimeout = 10 * time.Second
+	watchCount      = 5 // Probes of the incoming source per abort timeout.
+)
+
+// backfillSource runs on a pending source: it copies the bucket, waits for the window and proposes the joint config.
+func (t *task) backfillSource(ctx context.Context) (time.Duration, error) {
+	config := t.config
+	untilWindow := time.Duration(config.Sources[t.ownIndex].WriteFrom - t.getTime())
+	syncContext, cancel := context.WithTimeout(ctx, max(untilWindow, 0)+lateTolerance)
+	defer cancel()
+	_, err := t.Puller.SyncUntil(syncContext, t.local, config, config.GetOldSet(), config.HasCaughtUp)
+	now := t.getTime()
+	switch {
+	case err != nil && ctx.Err() == nil && syncContext.Err() != nil:
+		return t.propose(ctx, config.ExtendWindow(now+max(int64(minExtension), 2*(now-config.Move.ScheduledAt))))
+	case err != nil:
+		return 0, err
+	case now < config.Move.ScheduledAt:
+		t.setPhase("scheduled")
+		return min(time.Duration(config.Move.ScheduledAt-now), scheduledSyncInterval), nil
+	}
+	return t.propose(ctx, config.EnterJoint(now))
+}
+
+// commitMove runs on a joining source: it collects the evidence of R9 at this version and proposes the new set.
+func (t *task) commitMove(ctx context.Context) (time.Duration, error) {
+	config, own := t.config, routing.NewSet(t.ownIndex)
+	verification, err := t.catchUpForCommit(ctx)
+	if err != nil {
+		return 0, err
+	}
+	_, err = peer.Gather(ctx, t.Caller, peer.Request{Config: config, Targets: config.GetNewSet() & config.GetPossibleVoters() &^ own,
+		Method: wire.MethodSync, Message: new(wire.NewFence(config)), Timeout: evidenceTimeout,
+	}, func(replies *peer.Replies[wire.Vote]) bool { return config.CanCommit(replies.Voters | own) })
+	if err != nil {
+		return 0, err
+	}
+	record := config.Move
+	record.EndedAt, record.VerifiedCount, record.GapCount, record.Fingerprint = t.getTime(), verification.EntryCount, verification.GapCount, verification.Fingerprint
+	t.Logger.Info("committing a move", "bucket", config.Name, "from", record.From, "to", record.To, "verified_count", record.VerifiedCount, "gap_count", record.GapCount)
+	return t.propose(ctx, config.CommitMove(record))
+}
+
+// catchUpForCommit establishes this source's part of R9: it syncs from voters that form a majority of the old set and,
+// if it is joining, verifies itself against those same sources.
+func (t *task) catchUpForCommit(ctx context.Context) (total replication.Verification, err error) {
+	evidence, err := t.Puller.SyncUntil(ctx, t.local, t.config, t.config.GetOldSet(), t.config.HasCaughtUp)
+	if err != nil || t.config.Sources[t.ownIndex].State != routing.StateJoining {
+		return total, err
+	}
+	select {
+	case t.verifyLock <- struct{}{}:
+		defer func() { <-t.verifyLock }()
+	case <-ctx.Done():
+		return total, ctx.Err()
+	}
+	t.setPhase("verify")
+	var group errgroup.Group
+	results, isVerified := make([]replication.Verification, len(t.config.Sources)), make([]bool, len(t.config.Sources))
+	for index := range (evidence.Voters & t.config.GetOldSet()).All() {
+		if _, isDone := t.verifications[index]; !isDone {
+			group.Go(func() (err error) {
+				results[index], err = t.Puller.Verify(ctx, t.local, t.config, index)
+				isVerified[index] = err == nil
+				return err
+			})
+		}
+	}
+	err = group.Wait()
+	for index, result := range results {
+		if t.gapCount += result.GapCount; isVerified[index] {
+			t.verifications[index] = result
+		}
+	}
+	for _, result := range t.verifications {
+		total.EntryCount, total.Fingerprint = total.EntryCount+result.EntryCount, result.Fingerprint
+	}
+	total.GapCount = t.gapCount
+	return total, err
+}
+
+// watchMove runs on the other sources: it aborts the move if an incoming source stays unreachable.
+func (t *task) watchMove(ctx context.Context) (time.Duration, error) {
+	config, timeout := t.config, t.DeadTimeout
+	if config.IsJoint() {
+		timeout = t.AbortTimeout
+	}
+	interval := clock.AddJitter(min(timeout, t.AbortTimeout) / watchCount)
+	if time.Since(t.startedAt) < interval/2 {
+		return interval, nil
+	}
+	_, err := t.Caller.Probe(ctx, config, config.SelectStates(routing.StatePending, routing.StateJoining), nil)
+	if err == nil {
+		t.lastIncomingAt = time.Now()
+	}
+	if err == nil || time.Since(t.lastIncomingAt) < timeout {
+		return interval, nil
+	}
+	successor, err := config.AbortMove(fmt.Sprintf("node %s was unreachable for %s", config.Move.To, timeout), t.getTime())
+	if err != nil {
+		return 0, err
+	}
+	t.Logger.Warn("aborting a move", "bucket", config.Name, "reason", successor.Move.AbortReason)
+	return t.propose(ctx, successor)
+}
+
+// discardSource runs on a removed source. It deletes the data once a majority of the new set has installed this config,
+// the directory has recorded it, and the grace period has passed (R10).
+func (t *task) discardSource(ctx context.Context) (time.Duration, error) {
+	config := t.config
+	if t.discardableSince.IsZero() {
+		if config.Status != routing.StatusDeleted {
+			newSet := config.GetNewSet()
+			_, err := t.Caller.Probe(ctx, config, newSet, func(replies *peer.Replies[wire.Vote]) bool { return replies.Responders.HasMajorityOf(newSet) })
+			if err != nil {
+				return 0, err
+			}
+		}
+		if err := t.Directory.RecordConfig(ctx, config); err != nil {
+			return 0, err
+		}
+		t.discardableSince = time.Now()
+	}
+	if remaining := t.DiscardGrace - time.Since(t.discardableSince); remaining > 0 {
+		return remaining, nil
+	}
+	return minRetryDelay, t.local.Discard(config.Version) // The next step finds the bucket settled.
+}

@@ -1,0 +1,162 @@
+// Package reconfig advances buckets' configs: Paxos succession (R2, R12), moves (R9), discard (R10), recovery (R11) and
+// deletion (R13). All progress is in the config and the feed cursors, so the work resumes after any crash.
+package reconfig
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/paxos"
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const maxRoundCount = 12
+
+var errPreempted = wire.NewError(wire.CodeUnavailable, "another proposal has a higher ballot")
+
+// FetchConfig returns the newest config that a majority of the bucket's sources knows. If no majority answers, it
+// returns the newest config that it has found.
+func (r *Reconfigurer) FetchConfig(ctx context.Context, bucketID routing.BucketID) (*routing.Config, error) {
+	config := r.Directory.GetConfig(bucketID)
+	if config == nil {
+		var err error
+		if config, err = r.Directory.Lookup(ctx, wire.LookupRequest{BucketID: bucketID}); err != nil {
+			return nil, err
+		}
+	}
+	_ = peer.RunOnNewest(config, func(current *routing.Config) error { // The caller's next step reports an outage.
+		config = current
+		_, err := r.Caller.Probe(ctx, config, config.GetAllSources(),
+			func(replies *peer.Replies[wire.Vote]) bool { return config.HasQuorum(replies.Responders) })
+		return err
+	})
+	return config, nil
+}
+
+// Propose applies plan to the bucket's newest config and has the result chosen. If another successor wins, it calls
+// plan again with that one. plan returns nil to leave the config as it is. Propose returns the resulting config.
+func (r *Reconfigurer) Propose(ctx context.Context, bucketID routing.BucketID, plan func(current *routing.Config) (*routing.Config, error)) (*routing.Config, error) {
+	config, err := r.FetchConfig(ctx, bucketID)
+	for err == nil {
+		if config.Status == routing.StatusDeleted {
+			return config, wire.NewError(wire.CodeNoSuchBucket, "bucket %s was deleted", config.Name)
+		}
+		var successor *routing.Config
+		successor, err = plan(config)
+		if newer := peer.GetNewerConfig(config, err); newer != nil {
+			config, err = newer, nil
+			continue
+		}
+		if err != nil || successor == nil {
+			return config, err
+		}
+		if config, err = r.chooseSuccessor(ctx, config, successor); err == nil && config.IsEqual(successor) {
+			r.recordPromptly(ctx, config)
+			return config, nil
+		}
+	}
+	return nil, err
+}
+
+// recordPromptly records config before a command returns, if the directory answers. Otherwise the sources record it later.
+func (r *Reconfigurer) recordPromptly(ctx context.Context, config *routing.Config) {
+	ctx, cancel := context.WithTimeout(ctx, peer.DefaultTimeout/4)
+	defer cancel()
+	if err := r.Directory.RecordConfig(ctx, config); err != nil {
+		r.Logger.Debug("config is not recorded yet", "config", config.String(), "error", err)
+	}
+}
+
+// chooseSuccessor runs Paxos for the version after config (R2). It returns a chosen config above config, which may
+// differ from proposal.
+func (r *Reconfigurer) chooseSuccessor(ctx context.Context, config, proposal *routing.Config) (*routing.Config, error) {
+	if err := proposal.Validate(); err != nil {
+		return nil, wire.NewError(wire.CodeInvalid, "%v", err)
+	}
+	var proposer paxos.Proposer[routing.Config]
+	for round := 0; ; round++ {
+		start := time.Now()
+		chosen, err := proposer.RunRound(config.Version, proposal, func(ballot paxos.Ballot, value *routing.Config) ([]paxos.Promise[routing.Config], error) {
+			return r.runPhase(ctx, config, ballot, value)
+		})
+		if err == nil {
+			return chosen, r.announceChosen(ctx, config, chosen)
+		}
+		if newer := peer.GetNewerConfig(config, err); newer != nil {
+			return newer, nil
+		}
+		if !errors.Is(err, errPreempted) || round == maxRoundCount ||
+			clock.Sleep(ctx, clock.ComputeBackoff(round, 2*max(time.Since(start), time.Millisecond), time.Second)) != nil {
+			return nil, err
+		}
+	}
+}
+
+// announceChosen installs chosen on this node and on the sources of both configs.
+func (r *Reconfigurer) announceChosen(ctx context.Context, previous, chosen *routing.Config) error {
+	r.Logger.Debug("config chosen", "config", chosen.String())
+	recipients := chosen.Sources[:len(chosen.Sources):len(chosen.Sources)]
+	for _, source := range previous.Sources {
+		if chosen.FindIndex(source.NodeID) < 0 {
+			recipients = append(recipients, source)
+		}
+	}
+	r.Caller.BroadcastConfig(ctx, chosen, recipients)
+	err := r.Caller.Install(chosen)
+	r.publications.Add(chosen.BucketID)
+	return err
+}
+
+// runPhase runs one Paxos phase among the old set: with a majority of acceptors (R2), or else with a recovery quorum,
+// which the directory must then confirm (R12).
+func (r *Reconfigurer) runPhase(ctx context.Context, config *routing.Config, ballot paxos.Ballot, value *routing.Config) ([]paxos.Promise[routing.Config], error) {
+	oldSet := config.GetOldSet()
+	var granted routing.Set
+	var hasMajority, hasRecoveryQuorum bool
+	replies, err := peer.Gather(ctx, r.Caller, peer.Request{Config: config, Targets: oldSet, Method: wire.MethodConfigPaxos,
+		Message: &wire.ConfigPaxosRequest{Fence: wire.NewFence(config), Ballot: ballot, Value: value},
+	}, func(replies *peer.Replies[wire.ConfigPaxosReply]) bool {
+		for index := range replies.Responders.All() {
+			if replies.Messages[index].Acceptor.Promised == ballot {
+				granted |= routing.NewSet(index)
+			}
+		}
+		eligible := granted
+		if config.BucketID == routing.SystemBucketID { // The directory cannot vouch for itself, so none may be lost.
+			eligible &^= replies.Lost
+		}
+		hasMajority, hasRecoveryQuorum = (granted & replies.Acceptors).HasMajorityOf(oldSet), eligible.HasRecoveryQuorumOf(oldSet, replies.Lost)
+		return hasMajority || hasRecoveryQuorum || granted != replies.Responders
+	})
+	var promises []paxos.Promise[routing.Config]
+	for index := range replies.Responders.All() {
+		promises = append(promises, paxos.Promise[routing.Config]{Acceptor: replies.Messages[index].Acceptor, Value: replies.Messages[index].Value})
+	}
+	switch {
+	case err != nil || hasMajority:
+		return promises, err
+	case hasRecoveryQuorum:
+		return promises, r.checkDirectory(ctx, config)
+	}
+	return promises, errPreempted
+}
+
+// checkDirectory returns an error unless the directory confirms that it holds no version above config (R12).
+func (r *Reconfigurer) checkDirectory(ctx context.Context, config *routing.Config) (err error) {
+	var newest *routing.Config
+	if config.BucketID == routing.SystemBucketID {
+		newest, err = r.Directory.SurveySystemConfig(ctx)
+	} else {
+		newest, err = r.Directory.ReadConfig(ctx, config.BucketID)
+	}
+	if err == nil && newest.GetVersion() > config.Version {
+		if err = r.Caller.Install(newest); err == nil {
+			err = &wire.Status{Code: wire.CodeRedirect, Config: newest}
+		}
+	}
+	return err
+}

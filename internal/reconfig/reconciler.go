@@ -1,0 +1,215 @@
+package reconfig
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/coordinator"
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/replication"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/workqueue"
+)
+
+const (
+	stepConcurrency        = 256
+	publicationConcurrency = 64
+	minRetryDelay          = 20 * time.Millisecond
+	maxRetryDelay          = 2 * time.Second
+	// publicationDelay is how long a source leaves the recording of a config to its proposer.
+	publicationDelay = 5 * time.Second
+)
+
+// Options are the parts of a node that a Reconfigurer uses, and its timing.
+type Options struct {
+	Address     string
+	Caller      *peer.Caller
+	Replicas    *replica.Registry
+	Coordinator *coordinator.Coordinator
+	Puller      *replication.Puller
+	Directory   *directory.Directory
+	Clock       clock.Clock
+	Logger      *slog.Logger
+	// DiscardGrace is how long a removed source keeps its data (R10).
+	DiscardGrace time.Duration
+	// A move is aborted when its source has been unreachable for AbortTimeout while joining, or DeadTimeout while pending.
+	AbortTimeout, DeadTimeout time.Duration
+}
+
+// Reconfigurer proposes configs on request, and drives each of this node's buckets until its config is settled.
+type Reconfigurer struct {
+	Options
+	steps        *workqueue.Queue[routing.BucketID]
+	systemSteps  *workqueue.Queue[routing.BucketID] // Other buckets wait for the system bucket, so it must not queue behind them.
+	publications *workqueue.Queue[routing.BucketID]
+
+	mutex sync.Mutex
+	tasks map[routing.BucketID]*task
+}
+
+// task is the work on one config version of one unsettled bucket.
+type task struct {
+	*Reconfigurer
+	local     *replica.Replica
+	config    *routing.Config
+	ownIndex  int
+	startedAt time.Time
+
+	// Used by the bucket's step only.
+	failureCount     int
+	lastIncomingAt   time.Time // When the incoming source last answered.
+	discardableSince time.Time
+
+	verifyLock    chan struct{}
+	verifications map[int]replication.Verification // By source index. Guarded by verifyLock.
+	gapCount      uint64                           // Guarded by verifyLock.
+}
+
+// New returns a Reconfigurer that serves MethodSync on mux.
+func New(options Options, mux *wire.Mux) *Reconfigurer {
+	r := &Reconfigurer{Options: options, tasks: map[routing.BucketID]*task{}}
+	r.steps, r.systemSteps = workqueue.New(stepConcurrency, r.runStep), workqueue.New(1, r.runStep)
+	r.publications = workqueue.New(publicationConcurrency, r.publishConfig)
+	replica.RegisterFenced(options.Replicas, mux, wire.MethodSync, r.serveSync)
+	return r
+}
+
+// Close stops all background work.
+func (r *Reconfigurer) Close() {
+	r.steps.Close()
+	r.systemSteps.Close()
+	r.publications.Close()
+}
+
+// Observe schedules the work that local's installed config calls for. It does not block.
+func (r *Reconfigurer) Observe(local *replica.Replica) {
+	config := local.GetConfig()
+	if !r.Directory.IsRecorded(config) {
+		r.publications.AddAfter(config.BucketID, clock.AddJitter(publicationDelay))
+	}
+	r.mutex.Lock()
+	hasTask := r.tasks[config.BucketID] != nil
+	r.mutex.Unlock()
+	if phase, _ := r.selectStep(local, config); phase == "" && !hasTask {
+		return
+	}
+	if config.BucketID == routing.SystemBucketID {
+		r.systemSteps.Add(config.BucketID)
+	} else {
+		r.steps.Add(config.BucketID)
+	}
+}
+
+// step advances a task. It returns the delay until it must run again, or 0 if only a new config calls for more.
+type step func(*task, context.Context) (time.Duration, error)
+
+// selectStep returns the next step for local under config, or nil if the bucket is settled on this node.
+func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config) (phase string, next step) {
+	switch source := config.FindSource(r.Caller.NodeID); {
+	case source == nil && local.HasData():
+		return "discard", (*task).discardSource
+	case source == nil:
+		return "", nil
+	case source.Incarnation != r.Replicas.GetIncarnation() || source.Address != r.Address:
+		return "recovery", (*task).nameIncarnations
+	case source.IsRecovering:
+		return "recovery", (*task).recoverSource
+	case config.Status == routing.StatusSealed:
+		return "delete", (*task).resumeDeletion
+	case source.State == routing.StatePending:
+		return "backfill", (*task).backfillSource
+	case source.State == routing.StateJoining:
+		return "sync", (*task).commitMove
+	case config.IsMoving():
+		return "watch", (*task).watchMove
+	}
+	return "", nil
+}
+
+// getTask returns the task for config. A newer config replaces the task of an older one.
+func (r *Reconfigurer) getTask(local *replica.Replica, config *routing.Config) *task {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	current := r.tasks[config.BucketID]
+	if current != nil && current.config.Version == config.Version {
+		return current
+	}
+	created := &task{Reconfigurer: r, local: local, config: config, ownIndex: config.FindIndex(r.Caller.NodeID), startedAt: time.Now(),
+		lastIncomingAt: time.Now(), verifyLock: make(chan struct{}, 1), verifications: map[int]replication.Verification{}}
+	if current == nil || current.config.Version < config.Version {
+		r.tasks[config.BucketID] = created
+	}
+	return created
+}
+
+func (r *Reconfigurer) runStep(ctx context.Context, bucketID routing.BucketID) time.Duration {
+	local := r.Replicas.GetReplica(bucketID)
+	config := local.GetConfig()
+	phase, next := r.selectStep(local, config)
+	if next == nil {
+		local.UpdateProgress(func(progress *wire.Progress) { *progress = wire.Progress{} })
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		delete(r.tasks, bucketID)
+		return 0
+	}
+	t := r.getTask(local, config)
+	t.setPhase(phase)
+	delay, err := next(t, ctx)
+	var waitReason string
+	switch {
+	case local.GetConfig().Version > config.Version:
+		delay = time.Nanosecond
+	case err != nil:
+		t.failureCount++
+		waitReason, delay = err.Error(), minRetryDelay+clock.ComputeBackoff(t.failureCount, minRetryDelay, maxRetryDelay)
+		r.Logger.Debug("config step will retry", "config", config.String(), "phase", phase, "error", err)
+	}
+	local.UpdateProgress(func(progress *wire.Progress) { progress.WaitReason = waitReason })
+	return delay
+}
+
+func (t *task) setPhase(phase string) {
+	if phase == "watch" { // The incoming source reports the move.
+		phase = ""
+	}
+	t.local.UpdateProgress(func(progress *wire.Progress) { progress.Phase = phase })
+}
+
+// propose ends a step with a proposal. Whichever successor is chosen, its install schedules the next step.
+func (t *task) propose(ctx context.Context, successor *routing.Config) (time.Duration, error) {
+	_, err := t.chooseSuccessor(ctx, t.config, successor)
+	return 0, err
+}
+
+func (r *Reconfigurer) getTime() int64 { return r.Clock().UnixNano() }
+
+// publishConfig records the newest known config in the directory.
+func (r *Reconfigurer) publishConfig(ctx context.Context, bucketID routing.BucketID) time.Duration {
+	config := r.Directory.GetConfig(bucketID)
+	if r.Directory.IsRecorded(config) || r.Directory.RecordConfig(ctx, config) == nil {
+		return 0
+	}
+	return clock.AddJitter(publicationDelay)
+}
+
+// serveSync collects the evidence that this source owes under the fenced config: R11 if it is recovering, and otherwise
+// R9. A reply is that evidence.
+func (r *Reconfigurer) serveSync(ctx context.Context, call replica.FencedCall, _ *wire.Fence) (replica.FencedReply, []byte, error) {
+	source := call.Config.FindSource(r.Caller.NodeID)
+	if source.Incarnation != r.Replicas.GetIncarnation() || !source.IsRecovering && !call.Config.IsJoint() {
+		return nil, nil, wire.NewError(wire.CodeUnavailable, "node %s has no evidence to collect under %s", r.Caller.NodeID, call.Config)
+	}
+	t := r.getTask(call.Replica, call.Config)
+	if source.IsRecovering {
+		return new(wire.Vote), nil, t.syncForRecovery(ctx)
+	}
+	_, err := t.catchUpForCommit(ctx)
+	return new(wire.Vote), nil, err
+}

@@ -1,0 +1,95 @@
+package reconfig
+
+import (
+	"context"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// companionTimeout bounds the wait for other sources whose recovery could share this source's proposal.
+const companionTimeout = 500 * time.Millisecond
+
+// nameIncarnations is the first step of R11. One proposal names the new incarnation of every source that reports one
+// at this version. It also records a changed address.
+func (t *task) nameIncarnations(ctx context.Context) (time.Duration, error) {
+	config, own := t.config, routing.NewSet(t.ownIndex)
+	probeContext, cancel := context.WithTimeout(ctx, companionTimeout)
+	defer cancel()
+	replies, err := t.Caller.Probe(probeContext, config, t.Caller.SelectReachable(config, config.GetAllSources())&^own, nil)
+	if peer.GetNewerConfig(config, err) != nil {
+		return 0, nil
+	}
+	standings := make([]routing.Standing, len(config.Sources))
+	for index := range replies.Responders.All() {
+		standings[index] = replies.Messages[index].Standing
+	}
+	standings[t.ownIndex] = t.local.GetVote(config).Standing
+	successor := config.NameIncarnations(replies.Responders|own, standings)
+	successor.Sources[t.ownIndex].Address = t.Address
+	return t.propose(ctx, successor)
+}
+
+// recoverSource syncs and then proposes the end of the recovery (R11), for this source and for any other that finishes
+// promptly. After a power cut that saves two of three proposals.
+func (t *task) recoverSource(ctx context.Context) (time.Duration, error) {
+	config, recovered := t.config, routing.NewSet(t.ownIndex)
+	if err := t.syncForRecovery(ctx); err != nil {
+		return 0, err
+	}
+	others := t.Caller.SelectReachable(config, config.SelectSources(func(source *routing.Source) bool { return source.IsRecovering && !source.IsLost })&^recovered)
+	replies, err := peer.Gather(ctx, t.Caller, peer.Request{Config: config, Targets: others, Method: wire.MethodSync,
+		Message: new(wire.NewFence(config)), Timeout: companionTimeout,
+	}, func(replies *peer.Replies[wire.Vote]) bool { return replies.Responders == others })
+	if peer.GetNewerConfig(config, err) != nil {
+		return 0, nil
+	}
+	return t.propose(ctx, config.EndRecovery(recovered|replies.Responders))
+}
+
+// syncForRecovery is the second step of R11. A disk that an operator has confirmed holds all that it ever acknowledged.
+func (t *task) syncForRecovery(ctx context.Context) error {
+	config := t.config
+	if standing := t.local.GetVote(config).Standing; standing.IsConfirmed && !standing.IsLost {
+		return nil
+	}
+	var candidates routing.Set
+	for _, set := range []routing.Set{config.GetOldSet(), config.GetNewSet()} {
+		if set.Contains(t.ownIndex) {
+			candidates |= set
+		}
+	}
+	_, err := t.Puller.SyncUntil(ctx, t.local, config, candidates, func(evidence routing.SyncEvidence) bool { return config.HasRecovered(t.ownIndex, evidence) })
+	return err
+}
+
+// ForceRecover rebuilds a bucket from survivor alone, without Paxos. Writes that survivor lacks are lost. It refuses
+// while the bucket has a quorum, and the other sources must never come back with their data.
+func (r *Reconfigurer) ForceRecover(ctx context.Context, bucketID routing.BucketID, survivor routing.Destination, destinations []routing.Destination) (*routing.Config, error) {
+	config, err := r.FetchConfig(ctx, bucketID)
+	if err != nil {
+		return nil, err
+	}
+	replies, err := r.Caller.Probe(ctx, config, config.GetAllSources(), nil)
+	index := config.FindIndex(survivor.NodeID)
+	switch {
+	case peer.GetNewerConfig(config, err) != nil || config.HasQuorum(replies.Voters):
+		return nil, wire.NewError(wire.CodeInvalid, "bucket %s has a quorum and needs no forced recovery", config.Name)
+	case !(replies.Responders & config.GetMembers()).Contains(index):
+		return nil, wire.NewError(wire.CodeInvalid, "node %s is not a reachable, backfilled source of bucket %s", survivor.NodeID, config.Name)
+	}
+	survivor.Incarnation = replies.Messages[index].Standing.Incarnation
+	forced, err := config.ForceRebuild(survivor, destinations, r.getTime())
+	if err != nil {
+		return nil, wire.NewError(wire.CodeInvalid, "%v", err)
+	}
+	// The survivor decides between concurrent calls, because it installs only one config of this version.
+	newer, err := r.Caller.ExchangeConfig(ctx, survivor.Address, bucketID, forced)
+	if err != nil || newer != nil {
+		return newer, err
+	}
+	r.Logger.Warn("forced a recovery", "config", forced.String(), "survivor", survivor.NodeID)
+	return forced, r.announceChosen(ctx, config, forced)
+}

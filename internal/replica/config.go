@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"crypto/md5"
+	"fmt"
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const installBatchSize = 128
+
+// Install durably installs each chosen config that is newer than the installed one (R2). It ignores a config of a
+// bucket that has never listed this node. It returns CodeAlreadyExists for a second config of an installed version.
+func (r *Registry) Install(configs ...*routing.Config) error {
+	var newer []*routing.Config
+	var conflict error
+	for _, config := range configs {
+		if err := config.Validate(); err != nil {
+			return wire.NewError(wire.CodeInvalid, "%v", err)
+		}
+		_, isKnown := r.replicas.Load(config.BucketID)
+		if replica := r.GetReplica(config.BucketID); replica != nil && replica.GetConfig().Version >= config.Version {
+			if err := r.checkAgreement(replica.GetConfig(), config); err != nil {
+				conflict = err
+			}
+		} else if isKnown || config.FindIndex(r.nodeID) >= 0 {
+			newer = append(newer, config)
+		}
+	}
+	for batch := range slices.Chunk(newer, installBatchSize) {
+		var batchConflict error
+		err := r.store.Update(func(transaction *storage.Transaction) error {
+			for _, config := range batch {
+				replica := r.getOrCreateReplica(config.BucketID)
+				if replica.pending == nil || replica.pending.Config.Version < config.Version {
+					replica.installConfig(transaction, config)
+				} else if err := r.checkAgreement(replica.pending.Config, config); err != nil {
+					batchConflict = err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if batchConflict != nil {
+			conflict = batchConflict
+		}
+	}
+	return conflict
+}
+
+func (r *Registry) checkAgreement(installed, offered *routing.Config) error {
+	if installed.Version != offered.Version || installed.IsEqual(offered) {
+		return nil
+	}
+	r.logger.Error("refused a second config of one version", "installed", installed.String(), "offered", offered.String())
+	return wire.NewError(wire.CodeAlreadyExists, "node %s has installed %s, which differs from %s", r.nodeID, installed, offered)
+}
+
+// installConfig cannot fail, because it changes r.pending, which a discarded transaction would not restore.
+func (r *Replica) installConfig(transaction *storage.Transaction, config *routing.Config) {
+	next := &state{Config: config}
+	if r.pending != nil {
+		next.SourceID = r.pending.SourceID
+	}
+	if source := config.FindSource(r.registry.nodeID); source != nil {
+		if next.SourceID != source.ID {
+			r.dropData(transaction)
+			next.SourceID = source.ID
+		}
+		body := wire.Encode(config)
+		history := &object.Entry{Key: fmt.Sprintf("%s%016x", object.HistoryPrefix, config.Version), Version: object.Version{Timestamp: config.Version},
+			Size: int64(len(body)), Checksum: object.ComputeChecksum(body), MD5: md5.Sum(body)}
+		if _, err := transaction.PutEntry(source.ID, history, body); err != nil {
+			r.registry.logger.Warn("config history was not recorded", "config", config.String(), "error", err)
+		}
+	}
+	r.saveState(transaction, next)
+	transaction.OnCommit(func() {
+		r.markChanged()
+		r.registry.OnInstall(r)
+	})
+}
+
+func (r *Replica) saveState(transaction *storage.Transaction, next *state) {
+	r.pending = next
+	transaction.PutRecord(statePrefix+r.bucketID.String(), wire.Encode(next))
+	transaction.OnCommit(func() { r.durable.Store(next) })
+}
+
+func (r *Replica) dropData(transaction *storage.Transaction) {
+	if r.pending == nil || r.pending.SourceID == 0 {
+		return
+	}
+	transaction.DropSource(r.pending.SourceID)
+	transaction.DeleteRecord(cursorPrefix + r.bucketID.String())
+	for key, bases := range r.instances {
+		for _, base := range bases {
+			transaction.DeleteRecord(r.getPromiseKey(FormatInstanceKey(key, base)))
+		}
+	}
+	r.instances = nil
+}
+
+// Discard deletes the data of a removed source, unless a config after version is installed. The caller must have
+// established R10.
+func (r *Replica) Discard(version uint64) error {
+	return r.registry.store.Update(func(transaction *storage.Transaction) error {
+		if config := r.pending.Config; config.Version == version && config.FindIndex(r.registry.nodeID) < 0 {
+			r.dropData(transaction)
+			r.saveState(transaction, &state{Config: config})
+		}
+		return nil
+	})
+}
+
+// VoteOnConfig runs one phase of R2 on this source's acceptor. The proposer decides whether the vote counts.
+func (r *Replica) VoteOnConfig(request *wire.ConfigPaxosRequest) (*wire.ConfigPaxosReply, error) {
+	if value := request.Value; value != nil {
+		if err := value.Validate(); err != nil || value.BucketID != r.bucketID || value.Version != request.ConfigVersion+1 {
+			return nil, wire.NewError(wire.CodeInvalid, "%s is not a valid successor of version %d: %v", value, request.ConfigVersion, err)
+		}
+	}
+	reply := new(wire.ConfigPaxosReply)
+	return reply, r.updateFenced(request.ConfigVersion, func(transaction *storage.Transaction, _ routing.SourceID) error {
+		next := *r.pending
+		if next.Acceptor.Vote(request.Ballot, request.Value != nil) {
+			if request.Value != nil {
+				next.AcceptedValue = request.Value
+			}
+			r.saveState(transaction, &next)
+		}
+		reply.Acceptor, reply.Value = next.Acceptor, next.AcceptedValue
+		return nil
+	})
+}

@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// Item is an entry with its whole inline body.
+type Item struct {
+	Entry *object.Entry
+	Body  []byte
+}
+
+// ErrHeldDamaged means that the source has a higher version of the key, but damaged, so it holds neither.
+var ErrHeldDamaged = wire.NewError(wire.CodeUnavailable, "the stored entry is damaged")
+
+// Apply stores each item that is above the held version, under the fence of version. It returns nil once every item,
+// or a higher version, is durable. If chunks are missing it stores the other items and returns *storage.MissingChunksError.
+func (r *Replica) Apply(version uint64, items ...Item) error {
+	var missing storage.MissingChunksError
+	var isHeldDamaged bool
+	err := r.updateFenced(version, func(transaction *storage.Transaction, sourceID routing.SourceID) error {
+		for _, item := range items {
+			err := r.applyItem(transaction, sourceID, item)
+			if missingChunks, isMissing := errors.AsType[*storage.MissingChunksError](err); isMissing {
+				missing.Chunks = append(missing.Chunks, missingChunks.Chunks...)
+			} else if errors.Is(err, ErrHeldDamaged) {
+				isHeldDamaged = true
+			} else if err != nil {
+				return err
+			}
+		}
+		transaction.OnCommit(r.markChanged)
+		return nil
+	})
+	switch {
+	case err != nil:
+		return err
+	case len(missing.Chunks) > 0:
+		return &missing
+	case isHeldDamaged:
+		return ErrHeldDamaged
+	}
+	return nil
+}
+
+func (r *Replica) applyItem(transaction *storage.Transaction, sourceID routing.SourceID, item Item) error {
+	if key, base, isInstance := ParseInstanceKey(item.Entry.Key); isInstance {
+		if isOpen, err := r.openInstance(transaction, sourceID, key, base); err != nil || !isOpen {
+			return err
+		}
+	}
+	isApplied, err := transaction.PutEntry(sourceID, item.Entry, item.Body)
+	if err != nil {
+		return err
+	}
+	if isApplied {
+		return r.dropInstances(transaction, sourceID, item.Entry)
+	}
+	held, err := transaction.GetEntry(sourceID, item.Entry.Key)
+	if err == nil && held.IsDamaged {
+		return ErrHeldDamaged
+	}
+	return err
+}
+
+// ApplyChunk stores a chunk under the fence of version.
+func (r *Replica) ApplyChunk(version uint64, chunk object.ChunkID, checksum uint32, body []byte) error {
+	if actual := object.ComputeChecksum(body); actual != checksum || len(body) > object.ChunkSize {
+		return wire.NewError(wire.CodeInvalid, "chunk %s has %d bytes with checksum %08x, expected at most %d with %08x",
+			chunk, len(body), actual, object.ChunkSize, checksum)
+	}
+	return r.updateFenced(version, func(transaction *storage.Transaction, sourceID routing.SourceID) error {
+		transaction.OnCommit(r.markChanged)
+		_, err := transaction.PutChunk(sourceID, chunk, checksum, body)
+		return err
+	})
+}
+
+// IsLacking reports whether this copy needs row: it holds neither that chunk, nor that version or a higher one undamaged.
+func (r *Replica) IsLacking(row *wire.FeedRow) (bool, error) {
+	store, sourceID := r.registry.store, r.GetSourceID()
+	if row.Key == "" {
+		isHeld, err := store.HasChunk(sourceID, row.Chunk)
+		return !isHeld, err
+	}
+	if key, base, isInstance := ParseInstanceKey(row.Key); isInstance {
+		if held, err := store.GetEntry(sourceID, key); err != nil || base.IsBelow(held.Version) {
+			return false, err
+		}
+	}
+	held, err := store.GetEntry(sourceID, row.Key)
+	return NeedsVersion(&held, row.Version), err
+}
+
+// NeedsVersion reports whether storing version would replace held.
+func NeedsVersion(held *storage.Stored, version object.Version) bool {
+	return held.Version.IsBelow(version) || held.IsDamaged && held.Version == version
+}
+
+// GetEntry returns the durable entry of key under the fence of version.
+func (r *Replica) GetEntry(version uint64, key string) (stored storage.Stored, err error) {
+	err = r.readFenced(version, func(sourceID routing.SourceID) (err error) {
+		stored, err = r.registry.store.GetEntry(sourceID, key)
+		return err
+	})
+	return stored, err
+}
+
+// ReadEntry is GetEntry with byteRange of the inline body. A damaged entry has IsDamaged set and no body.
+func (r *Replica) ReadEntry(version uint64, key string, byteRange object.Range) (stored storage.Stored, body []byte, err error) {
+	err = r.readFenced(version, func(sourceID routing.SourceID) (err error) {
+		if stored, body, err = r.registry.store.ReadEntry(sourceID, key, byteRange); errors.Is(err, storage.ErrDamaged) {
+			stored, err = r.registry.store.GetEntry(sourceID, key)
+			stored.IsDamaged, body = true, nil
+		}
+		return err
+	})
+	return stored, body, err
+}
+
+// ReadChunk returns byteRange of a chunk: CodeNotFound if this copy lacks it, and CodeMissingChunk if it is damaged.
+func (r *Replica) ReadChunk(chunk object.ChunkID, byteRange object.Range) ([]byte, error) {
+	body, err := r.registry.store.ReadChunk(r.GetSourceID(), chunk, byteRange)
+	switch {
+	case errors.Is(err, storage.ErrChunkNotFound):
+		return nil, wire.NewError(wire.CodeNotFound, "node %s lacks chunk %s", r.registry.nodeID, chunk)
+	case errors.Is(err, storage.ErrDamaged):
+		return nil, wire.NewError(wire.CodeMissingChunk, "chunk %s is damaged on node %s", chunk, r.registry.nodeID)
+	}
+	return body, err
+}
+
+// Scan returns one page of this copy's rows under the request's fence.
+func (r *Replica) Scan(request *wire.ScanRequest) (*wire.ScanReply, error) {
+	reply := new(wire.ScanReply)
+	return reply, r.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) (err error) {
+		reply.Rows, reply.IsTruncated, err = r.registry.store.Scan(sourceID, storage.ScanOptions{
+			Prefix: request.Prefix, Delimiter: request.Delimiter, StartAfter: request.StartAfter,
+			Limit: request.Limit, IncludeTombstones: request.IncludeAll, IncludeHidden: request.IncludeAll})
+		reply.Rows, reply.IsTruncated = limitRows(reply.Rows, reply.IsTruncated)
+		return err
+	})
+}
+
+// maxFetchBytes ends a FetchReply early. One more entry of any size still fits into a frame.
+const maxFetchBytes = 2 << 20
+
+// Fetch returns the current entries of a prefix of the request's keys, and their concatenated inline bodies.
+func (r *Replica) Fetch(request *wire.FetchRequest) (*wire.FetchReply, [][]byte, error) {
+	reply := &wire.FetchReply{Entries: make([]wire.FetchedEntry, 0, len(request.Keys))}
+	bodies, byteCount := make([][]byte, 0, len(request.Keys)), 0
+	for _, key := range request.Keys {
+		stored, body, err := r.ReadEntry(request.ConfigVersion, key, object.Range{})
+		if err != nil {
+			return nil, nil, err
+		}
+		if stored.Key = key; stored.IsDamaged {
+			body = nil
+		}
+		reply.Entries, bodies = append(reply.Entries, wire.FetchedEntry{Entry: stored.Entry, IsDamaged: stored.IsDamaged}), append(bodies, body)
+		if byteCount += stored.Entry.Msgsize() + len(body); byteCount > maxFetchBytes {
+			break
+		}
+	}
+	return reply, bodies, nil
+}
+
+// SplitFetched pairs the entries of reply with their bodies, and verifies the checksums. The Entry of a damaged item is nil.
+func SplitFetched(reply *wire.FetchReply, bodies []byte) ([]Item, error) {
+	if len(reply.Entries) == 0 {
+		return nil, wire.NewError(wire.CodeInternal, "node %s sent no entries", reply.NodeID)
+	}
+	items := make([]Item, len(reply.Entries))
+	for index := range reply.Entries {
+		fetched := &reply.Entries[index]
+		if fetched.IsDamaged {
+			continue
+		}
+		items[index].Entry = &fetched.Entry
+		if fetched.Entry.IsInline() {
+			size := min(max(fetched.Entry.Size, 0), int64(len(bodies)))
+			items[index].Body, bodies = bodies[:size:size], bodies[size:]
+		}
+		if err := fetched.Entry.ValidateContent(items[index].Body); err != nil {
+			return nil, wire.NewError(wire.CodeInternal, "node %s sent an invalid entry for key %q: %v", reply.NodeID, fetched.Entry.Key, err)
+		}
+	}
+	return items, nil
+}

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// feedPageRows keeps a page of the longest keys within one frame.
+const feedPageRows = 3072
+
+// ReadFeed returns the page that follows the request's cursor (R8).
+func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
+	reply := new(wire.FeedReply)
+	return reply, r.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) error {
+		reply.Cursor = wire.Cursor{SourceID: sourceID, Incarnation: r.registry.identity.Incarnation}
+		if summary := r.registry.store.GetSummary(sourceID); summary.Fingerprint == request.Fingerprint {
+			reply.Cursor.Sequence, reply.Cursor.Head, reply.IsEnd = summary.Head, summary.Head, true
+			return nil
+		}
+		reply.Cursor.Sequence = getResumeSequence(request.Cursor, sourceID, r.registry.identity)
+		page, err := r.registry.store.ReadFeed(sourceID, reply.Cursor.Sequence, feedPageRows)
+		reply.Cursor.Head, reply.IsEnd, reply.Rows = page.Head, page.IsEnd, make([]wire.FeedRow, len(page.Rows))
+		for index, row := range page.Rows {
+			reply.Rows[index] = wire.FeedRow{Key: row.Key, Version: row.Version, Chunk: row.Chunk, Size: row.Size}
+			reply.Cursor.Sequence = row.Sequence
+		}
+		if page.IsEnd {
+			reply.Cursor.Sequence = max(reply.Cursor.Sequence, page.Head)
+		}
+		return err
+	})
+}
+
+// getResumeSequence returns the position after which cursor continues (R8). The cursor of an earlier incarnation
+// resumes only if the log still holds everything that the source had when it produced the page: a rollback can undo an
+// overwrite, and so move a row back behind the cursor.
+func getResumeSequence(cursor wire.Cursor, sourceID routing.SourceID, identity storage.Identity) uint64 {
+	isIntact := cursor.Incarnation == identity.Incarnation || slices.ContainsFunc(identity.Lineage, func(end storage.IncarnationEnd) bool {
+		return end.Incarnation == cursor.Incarnation && end.Sequence >= cursor.Head
+	})
+	if cursor.SourceID != sourceID || !isIntact {
+		return 0
+	}
+	return cursor.Sequence
+}
+
+// GetCursor returns this source's position in the feed of the source peerID.
+func (r *Replica) GetCursor(peerID routing.SourceID) wire.Cursor {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.cursors.SourceID != r.GetSourceID() {
+		return wire.Cursor{}
+	}
+	return wire.FindCursor(r.cursors.Cursors, peerID)
+}
+
+// SetCursor stores cursor in memory. The data that it covers must be durable in this node's source under config.
+func (r *Replica) SetCursor(config *routing.Config, cursor wire.Cursor) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	ownID := config.FindSource(r.registry.nodeID).ID
+	if ownID != r.GetSourceID() {
+		return
+	}
+	if r.cursors.SourceID != ownID {
+		r.cursors = cursorRecord{SourceID: ownID, DamageCount: r.registry.identity.DamageCount}
+	}
+	if !slices.Contains(r.cursors.Cursors, cursor) {
+		r.cursors.Cursors, r.areCursorsDirty = wire.ReplaceCursor(r.cursors.Cursors, config, cursor), true
+	}
+}
+
+func (r *Replica) loadCursors(value []byte) error {
+	var record cursorRecord
+	_, err := record.UnmarshalMsg(value)
+	if r != nil && record.DamageCount == r.registry.identity.DamageCount { // Untraced damage voids every cursor.
+		r.cursors = record
+	}
+	return err
+}
+
+// SaveCursors persists the cursors that have changed. A cursor that is lost in a crash costs only a repeated scan.
+func (r *Registry) SaveCursors() error {
+	type record struct {
+		key   string
+		value []byte
+	}
+	var records []record
+	for _, replica := range r.ListReplicas() {
+		replica.mutex.Lock()
+		if replica.areCursorsDirty {
+			records = append(records, record{cursorPrefix + replica.bucketID.String(), wire.Encode(&replica.cursors)})
+		}
+		replica.areCursorsDirty = false
+		replica.mutex.Unlock()
+	}
+	for batch := range slices.Chunk(records, installBatchSize) {
+		err := r.store.Update(func(transaction *storage.Transaction) error {
+			for _, record := range batch {
+				transaction.PutRecord(record.key, record.value)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// FencedReply is a reply that embeds wire.Vote.
+type FencedReply interface {
+	msgp.Marshaler
+	GetVote() *wire.Vote
+}
+
+// FencedCall is a peer's request that has passed a first check of its fence. Reads and writes check it again.
+type FencedCall struct {
+	Replica *Replica
+	Config  *routing.Config // Of the version that the request names.
+	Body    []byte
+}
+
+// RegisterFenced makes handle serve a fenced method, and adds this node's vote to its replies.
+func RegisterFenced[Request any, Pointer interface {
+	*Request
+	msgp.Unmarshaler
+	GetFence() wire.Fence
+}](registry *Registry, mux *wire.Mux, method rpc.Method, handle func(context.Context, FencedCall, Pointer) (FencedReply, []byte, error)) {
+	wire.Register(mux, method, func(ctx context.Context, call *rpc.Call, request Pointer) (wire.Reply, error) {
+		fence := request.GetFence()
+		replica, err := registry.FindReplica(fence.BucketID)
+		if err != nil {
+			return wire.Reply{}, err
+		}
+		installed := replica.durable.Load()
+		if err := replica.checkFence(installed, fence.ConfigVersion); err != nil {
+			return wire.Reply{}, err
+		}
+		reply, body, err := handle(ctx, FencedCall{replica, installed.Config, call.Body}, request)
+		if err != nil {
+			return wire.Reply{}, err
+		}
+		*reply.GetVote() = replica.GetVote(installed.Config)
+		return wire.Reply{Message: reply, Body: body}, nil
+	})
+}
+
+// ChunkFetcher runs store, and again after it has fetched from peers the chunks that store reports as missing.
+type ChunkFetcher func(ctx context.Context, replica *Replica, config *routing.Config, store func() error) error
+
+// Register adds the handlers that need only this node's own state, and fetchChunks.
+func (r *Registry) Register(mux *wire.Mux, fetchChunks ChunkFetcher) {
+	wire.Register(mux, wire.MethodVersions, r.serveVersions)
+	RegisterFenced(r, mux, wire.MethodProbe, func(context.Context, FencedCall, *wire.Fence) (FencedReply, []byte, error) {
+		return new(wire.Vote), nil, nil
+	})
+	RegisterFenced(r, mux, wire.MethodReplicate, func(ctx context.Context, call FencedCall, request *wire.ReplicateRequest) (FencedReply, []byte, error) {
+		if err := r.checkEntry(&request.Entry, call.Body, request.IsUpload); err != nil {
+			return nil, nil, err
+		}
+		return new(wire.Vote), nil, fetchChunks(ctx, call.Replica, call.Config, func() error {
+			return call.Replica.Apply(request.ConfigVersion, Item{&request.Entry, call.Body})
+		})
+	})
+	RegisterFenced(r, mux, wire.MethodReplicateChunk, func(_ context.Context, call FencedCall, request *wire.ReplicateChunkRequest) (FencedReply, []byte, error) {
+		if err := r.CheckFreeSpace(); err != nil {
+			return nil, nil, err
+		}
+		return new(wire.Vote), nil, call.Replica.ApplyChunk(request.ConfigVersion, request.Chunk, request.Checksum, call.Body)
+	})
+	RegisterFenced(r, mux, wire.MethodInstancePaxos, func(ctx context.Context, call FencedCall, request *wire.InstancePaxosRequest) (reply FencedReply, body []byte, err error) {
+		if request.Value != nil {
+			if err := r.checkEntry(request.Value, call.Body, false); err != nil {
+				return nil, nil, err
+			}
+		}
+		err = fetchChunks(ctx, call.Replica, call.Config, func() (err error) {
+			reply, body, err = call.Replica.VoteOnInstance(request, call.Body)
+			return err
+		})
+		return reply, body, err
+	})
+	RegisterFenced(r, mux, wire.MethodConfigPaxos, func(_ context.Context, call FencedCall, request *wire.ConfigPaxosRequest) (FencedReply, []byte, error) {
+		reply, err := call.Replica.VoteOnConfig(request)
+		return reply, nil, err
+	})
+	RegisterFenced(r, mux, wire.MethodFeed, func(_ context.Context, call FencedCall, request *wire.FeedRequest) (FencedReply, []byte, error) {
+		reply, err := call.Replica.ReadFeed(request)
+		return reply, nil, err
+	})
+	// Each read has a second method, which admission control treats as background work.
+	RegisterFenced(r, mux, wire.MethodScan, serveScan)
+	RegisterFenced(r, mux, wire.MethodVerify, serveScan)
+	RegisterFenced(r, mux, wire.MethodFetch, serveFetch)
+	RegisterFenced(r, mux, wire.MethodBackfill, serveFetch)
+	RegisterFenced(r, mux, wire.MethodFetchChunk, serveFetchChunk)
+	RegisterFenced(r, mux, wire.MethodBackfillChunk, serveFetchChunk)
+}
+
+// CheckFreeSpace returns CodeDiskFull if this node must refuse uploads.
+func (r *Registry) CheckFreeSpace() error {
+	if r.store.IsNearlyFull() {
+		return wire.NewError(wire.CodeDiskFull, "the disk of node %s is nearly full", r.nodeID)
+	}
+	return nil
+}
+
+func (r *Registry) checkEntry(entry *object.Entry, body []byte, isUpload bool) error {
+	if err := entry.ValidateContent(body); err != nil {
+		return wire.NewError(wire.CodeInvalid, "%v", err)
+	}
+	if isUpload {
+		return r.CheckFreeSpace()
+	}
+	return nil
+}
+
+func (r *Registry) serveVersions(_ context.Context, _ *rpc.Call, request *wire.VersionsRequest) (wire.Reply, error) {
+	reply := &wire.VersionsReply{NodeID: r.nodeID, Incarnation: r.identity.Incarnation, IsNearlyFull: r.store.IsNearlyFull(),
+		Answers: make([]wire.VersionAnswer, len(request.Queries))}
+	for index := range request.Queries {
+		reply.Answers[index] = r.AnswerQuery(&request.Queries[index])
+	}
+	return wire.Reply{Message: reply}, nil
+}
+
+func serveScan(_ context.Context, call FencedCall, request *wire.ScanRequest) (FencedReply, []byte, error) {
+	reply, err := call.Replica.Scan(request)
+	return reply, nil, err
+}
+
+func serveFetch(_ context.Context, call FencedCall, request *wire.FetchRequest) (FencedReply, []byte, error) {
+	reply, bodies, err := call.Replica.Fetch(request)
+	return reply, bytes.Join(bodies, nil), err
+}
+
+func serveFetchChunk(_ context.Context, call FencedCall, request *wire.FetchChunkRequest) (reply FencedReply, body []byte, err error) {
+	err = call.Replica.readFenced(request.ConfigVersion, func(routing.SourceID) (err error) {
+		body, err = call.Replica.ReadChunk(request.Chunk, object.Range{})
+		return err
+	})
+	return &wire.FetchChunkReply{Checksum: object.ComputeChecksum(body)}, body, err
+}
+
+// Inspect describes this node's copy of a bucket, whatever its state.
+func (r *Replica) Inspect(request *wire.InspectRequest) (*wire.InspectReply, error) {
+	installed := r.durable.Load()
+	summary := r.registry.store.GetSummary(installed.SourceID)
+	reply := &wire.InspectReply{NodeID: r.registry.nodeID, Config: *installed.Config, Standing: r.GetVote(installed.Config).Standing,
+		HasData: installed.SourceID != 0, ObjectCount: summary.ObjectCount, ByteCount: summary.ByteCount, Progress: r.GetProgress()}
+	var err error
+	if reply.HasData && request.Limit > 0 {
+		reply.Rows, reply.IsTruncated, err = r.registry.store.Scan(installed.SourceID, storage.ScanOptions{Prefix: request.Prefix,
+			StartAfter: request.StartAfter, Limit: min(request.Limit, wire.MaxListLimit), IncludeTombstones: request.IncludeTombstones})
+		reply.Rows, reply.IsTruncated = limitRows(reply.Rows, reply.IsTruncated)
+	}
+	return reply, err
+}
+
+// maxPageBytes keeps a page of rows within one frame.
+const maxPageBytes = rpc.MaxFrameSize / 2
+
+func limitRows(rows []wire.Row, isTruncated bool) ([]wire.Row, bool) {
+	byteCount := 0
+	for index := range rows {
+		if byteCount += rows[index].Msgsize(); byteCount > maxPageBytes {
+			return rows[:index], true
+		}
+	}
+	return rows, isTruncated
+}

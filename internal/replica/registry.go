@@ -1,0 +1,151 @@
+// Package replica holds a node's sources: their installed configs, the fence (R3), and the acceptors of R2 and R7.
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// Registry holds one Replica for each bucket that has ever listed this node.
+type Registry struct {
+	// OnInstall is called when a config has become durable. It is set before the first Install and must not block.
+	OnInstall func(*Replica)
+
+	nodeID       routing.NodeID
+	store        *storage.Store
+	logger       *slog.Logger
+	identity     storage.Identity
+	isConfirmed  atomic.Bool
+	replicas     sync.Map // Of *Replica, by routing.BucketID.
+	reservations reservationTable
+
+	changedMutex sync.Mutex
+	changed      []*Replica
+}
+
+// Open loads the replicas in store.
+func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Registry, error) {
+	r := &Registry{nodeID: nodeID, store: store, logger: logger, identity: store.GetIdentity(), OnInstall: func(*Replica) {}}
+	byRecordID := map[string]*Replica{}
+	loaders := []struct {
+		prefix string
+		load   func(suffix string, value []byte) error
+	}{
+		{statePrefix, func(suffix string, value []byte) error {
+			loaded := new(state)
+			if _, err := loaded.UnmarshalMsg(value); err != nil {
+				return err
+			}
+			replica := r.getOrCreateReplica(loaded.Config.BucketID)
+			replica.pending = loaded
+			replica.durable.Store(loaded)
+			byRecordID[suffix] = replica
+			return nil
+		}},
+		{cursorPrefix, func(suffix string, value []byte) error { return byRecordID[suffix].loadCursors(value) }},
+		{promisePrefix, func(suffix string, _ []byte) error {
+			return byRecordID[suffix[:bucketIDLength]].loadInstance(suffix[bucketIDLength:])
+		}},
+		{confirmedKey, func(_ string, value []byte) error {
+			var confirmed routing.Incarnation
+			_, err := confirmed.UnmarshalMsg(value)
+			r.isConfirmed.Store(confirmed == r.identity.Incarnation)
+			return err
+		}},
+	}
+	for _, loader := range loaders {
+		err := store.ScanRecords(loader.prefix, func(key string, value []byte) error { return loader.load(key[len(loader.prefix):], value) })
+		if err != nil {
+			return nil, fmt.Errorf("load records with prefix %s: %w", loader.prefix, err)
+		}
+	}
+	return r, nil
+}
+
+// bucketIDLength is the length of routing.BucketID.String.
+const bucketIDLength = 16
+
+func (r *Registry) getOrCreateReplica(bucketID routing.BucketID) *Replica {
+	replica, _ := r.replicas.LoadOrStore(bucketID, &Replica{registry: r, bucketID: bucketID})
+	return replica.(*Replica)
+}
+
+// GetReplica returns the bucket's replica, or nil if this node has installed none of its configs.
+func (r *Registry) GetReplica(bucketID routing.BucketID) *Replica {
+	if value, isFound := r.replicas.Load(bucketID); isFound {
+		if replica := value.(*Replica); replica.durable.Load() != nil {
+			return replica
+		}
+	}
+	return nil
+}
+
+// FindReplica is GetReplica with CodeUnknownBucket in place of nil.
+func (r *Registry) FindReplica(bucketID routing.BucketID) (*Replica, error) {
+	if replica := r.GetReplica(bucketID); replica != nil {
+		return replica, nil
+	}
+	return nil, wire.NewError(wire.CodeUnknownBucket, "node %s has no config of bucket %s", r.nodeID, bucketID)
+}
+
+// ListReplicas returns every replica, in no particular order.
+func (r *Registry) ListReplicas() []*Replica {
+	var replicas []*Replica
+	for _, value := range r.replicas.Range {
+		if replica := value.(*Replica); replica.durable.Load() != nil {
+			replicas = append(replicas, replica)
+		}
+	}
+	return replicas
+}
+
+// GetIncarnation returns this node's incarnation, which is fixed while the process runs.
+func (r *Registry) GetIncarnation() routing.Incarnation { return r.identity.Incarnation }
+
+// isInLineage reports whether this disk has had incarnation since it was last lost.
+func (r *Registry) isInLineage(incarnation routing.Incarnation) bool {
+	return incarnation == r.identity.Incarnation ||
+		slices.ContainsFunc(r.identity.Lineage, func(end storage.IncarnationEnd) bool { return end.Incarnation == incarnation })
+}
+
+// ConfirmDisk records an operator's assertion that this disk was not restored from a backup. It holds until the node
+// takes another incarnation, and has no effect on a source whose disk is known to be lost.
+func (r *Registry) ConfirmDisk() error {
+	return r.store.Update(func(transaction *storage.Transaction) error {
+		transaction.PutRecord(confirmedKey, wire.Encode(r.identity.Incarnation))
+		transaction.OnCommit(func() {
+			r.isConfirmed.Store(true)
+			for _, replica := range r.ListReplicas() {
+				r.OnInstall(replica)
+			}
+		})
+		return nil
+	})
+}
+
+// TakeChangedReplicas returns the replicas whose config or content has changed since the previous call.
+func (r *Registry) TakeChangedReplicas() []*Replica {
+	r.changedMutex.Lock()
+	defer r.changedMutex.Unlock()
+	changed := r.changed
+	r.changed = nil
+	for _, replica := range changed {
+		replica.isChanged.Store(false)
+	}
+	return changed
+}
+
+func (r *Replica) markChanged() {
+	if !r.isChanged.Swap(true) {
+		r.registry.changedMutex.Lock()
+		defer r.registry.changedMutex.Unlock()
+		r.registry.changed = append(r.registry.changed, r)
+	}
+}

@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// Replica is one node's part in one bucket: a source, or what remains of a removed one.
+type Replica struct {
+	registry *Registry
+	bucketID routing.BucketID
+	durable  atomic.Pointer[state]
+
+	// Guarded by the store's append lock, so they change in log order.
+	pending   *state
+	instances map[string][]object.Version // Bases of the open R7 instances, by key.
+
+	isChanged                       atomic.Bool
+	requestCount, staleRequestCount atomic.Uint64
+
+	mutex           sync.Mutex
+	cursors         cursorRecord
+	areCursorsDirty bool
+	progress        wire.Progress
+}
+
+// GetConfig returns the installed config.
+func (r *Replica) GetConfig() *routing.Config { return r.durable.Load().Config }
+
+// GetSourceID returns the ID under which the store holds this replica's data, or 0 if there is none.
+func (r *Replica) GetSourceID() routing.SourceID { return r.durable.Load().SourceID }
+
+// HasData reports whether the replica is a source, or a removed source that has not been discarded.
+func (r *Replica) HasData() bool { return r.GetSourceID() != 0 }
+
+// GetSummary returns the counts and the fingerprint of this copy.
+func (r *Replica) GetSummary() storage.Summary { return r.registry.store.GetSummary(r.GetSourceID()) }
+
+// GetStanding returns what this node reports about itself for the bucket.
+func (r *Replica) GetStanding() routing.Standing { return r.GetVote(r.GetConfig()).Standing }
+
+// GetVote returns this node's standing under config. A source is lost while config says so, and while config names an
+// incarnation that this disk has not had since it was last lost.
+func (r *Replica) GetVote(config *routing.Config) wire.Vote {
+	registry, source := r.registry, config.FindSource(r.registry.nodeID)
+	return wire.Vote{NodeID: registry.nodeID, Standing: routing.Standing{
+		Incarnation: registry.identity.Incarnation,
+		IsLost:      source != nil && (source.IsLost || !registry.isInLineage(source.Incarnation)),
+		IsConfirmed: registry.isConfirmed.Load(),
+	}}
+}
+
+// IsVoter reports whether this node is a voter under the installed config (R1).
+func (r *Replica) IsVoter() bool { return r.registry.IsVoter(r.GetConfig()) }
+
+// IsVoter reports whether this node is a voter under config (R1).
+func (r *Registry) IsVoter(config *routing.Config) bool {
+	index := config.FindIndex(r.nodeID)
+	return index >= 0 && config.IsVoter(index, routing.Standing{Incarnation: r.identity.Incarnation})
+}
+
+// CountRequest counts one client request.
+func (r *Replica) CountRequest(isStale bool) {
+	r.requestCount.Add(1)
+	if isStale {
+		r.staleRequestCount.Add(1)
+	}
+}
+
+// GetProgress returns the state of the background work and the request counts.
+func (r *Replica) GetProgress() wire.Progress {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	progress := r.progress
+	progress.RequestCount, progress.StaleRequestCount = r.requestCount.Load(), r.staleRequestCount.Load()
+	return progress
+}
+
+// UpdateProgress lets update modify the state of the background work.
+func (r *Replica) UpdateProgress(update func(*wire.Progress)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update(&r.progress)
+}
+
+// checkFence returns an error unless current has installed exactly version and lists this node (R3).
+func (r *Replica) checkFence(current *state, version uint64) error {
+	switch {
+	case current.Config.Version > version:
+		return &wire.Status{Code: wire.CodeRedirect, Config: current.Config}
+	case current.Config.Version < version:
+		return wire.NewError(wire.CodeUnknownBucket, "config version %d is installed, not %d", current.Config.Version, version)
+	case current.Config.FindIndex(r.registry.nodeID) < 0:
+		return wire.NewError(wire.CodeInvalid, "config %s does not list node %s", current.Config, r.registry.nodeID)
+	}
+	return nil
+}
+
+// readFenced runs read on the durable index. Versions only rise, so if version is installed before and after, it was
+// installed throughout. The check before also guarantees that every write of an earlier version is visible.
+func (r *Replica) readFenced(version uint64, read func(routing.SourceID) error) error {
+	before := r.durable.Load()
+	if err := r.checkFence(before, version); err != nil {
+		return err
+	}
+	readError := read(before.SourceID)
+	if err := r.checkFence(r.durable.Load(), version); err != nil {
+		return err
+	}
+	return readError
+}
+
+// updateFenced runs update under the append lock if version is the last one in the log, and waits until the result is
+// durable. A refusal waits too, because the newer config that it carries may not be durable yet.
+func (r *Replica) updateFenced(version uint64, update func(*storage.Transaction, routing.SourceID) error) error {
+	var fenceError error
+	err := r.registry.store.Update(func(transaction *storage.Transaction) error {
+		if fenceError = r.checkFence(r.pending, version); fenceError != nil {
+			return nil
+		}
+		return update(transaction, r.pending.SourceID)
+	})
+	if err != nil {
+		return err
+	}
+	return fenceError
+}

@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"github.com/reelhouse/reelstore/internal/paxos"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:tuple state cursorRecord
+
+// Keys of this package's storage records.
+const (
+	statePrefix   = "bucket/"  // + bucket ID: state
+	cursorPrefix  = "cursors/" // + bucket ID: cursorRecord
+	promisePrefix = "promise/" // + bucket ID + instance key: paxos.Ballot
+	confirmedKey  = "confirmed-incarnation"
+)
+
+// state is a node's durable record of one bucket. It is immutable, and kept for good (R10).
+type state struct {
+	Config        *routing.Config
+	SourceID      routing.SourceID // Of the data on this node, or 0 once a removed source has been discarded.
+	Acceptor      paxos.Acceptor   // Of the instance that chooses Config.Version + 1.
+	AcceptedValue *routing.Config
+}
+
+// cursorRecord holds a source's positions in its peers' feeds. It is valid only for the data that it was saved with.
+type cursorRecord struct {
+	SourceID    routing.SourceID
+	DamageCount uint64
+	Cursors     []wire.Cursor
+}

@@ -1,0 +1,239 @@
+package replication
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/workqueue"
+)
+
+const (
+	announceInterval    = 500 * time.Millisecond
+	cursorSaveInterval  = 10 * time.Second
+	maxAnnouncements    = 1024
+	announceConcurrency = 256
+	pullConcurrency     = 64
+)
+
+// AntiEntropy keeps a node's sources in step with their peers. A node announces the buckets that have changed, in one
+// batch per peer, and the peer pulls their feeds. An idle bucket costs no message and no goroutine.
+type AntiEntropy struct {
+	puller        *Puller
+	announcements *workqueue.Queue[string] // By peer address.
+	pulls         *workqueue.Queue[pullKey]
+
+	mutex       sync.Mutex
+	unannounced map[string]map[routing.BucketID]announceFlags // By peer address.
+}
+
+type announceFlags uint8
+
+const (
+	flagRestart announceFlags = 1 << iota
+	flagAttachConfig
+)
+
+type pullKey struct {
+	bucketID routing.BucketID
+	nodeID   routing.NodeID
+}
+
+// NewAntiEntropy returns an AntiEntropy that answers announcements at once, and sends its own while Run runs.
+func NewAntiEntropy(puller *Puller, mux *wire.Mux) *AntiEntropy {
+	a := &AntiEntropy{puller: puller, unannounced: map[string]map[routing.BucketID]announceFlags{}}
+	a.announcements = workqueue.New(announceConcurrency, a.sendAnnouncements)
+	a.pulls = workqueue.New(pullConcurrency, a.pullFeed)
+	wire.Register(mux, wire.MethodAnnounce, a.serveAnnounce)
+	return a
+}
+
+// Run announces changes until ctx ends.
+func (a *AntiEntropy) Run(ctx context.Context) {
+	replicas := a.puller.replicas
+	for _, local := range replicas.ListReplicas() {
+		a.markForPeers(local.GetConfig(), flagRestart)
+	}
+	for lastSave := time.Now(); ctx.Err() == nil; {
+		for _, local := range replicas.TakeChangedReplicas() {
+			a.markForPeers(local.GetConfig(), 0)
+		}
+		a.mutex.Lock()
+		for address := range a.unannounced {
+			a.announcements.Add(address)
+		}
+		a.mutex.Unlock()
+		if clock.Sleep(ctx, clock.AddJitter(announceInterval)) != nil || time.Since(lastSave) > cursorSaveInterval {
+			if err := replicas.SaveCursors(); err != nil {
+				a.puller.logger.Warn("feed cursors were not saved", "error", err)
+			}
+			lastSave = time.Now()
+		}
+	}
+	a.announcements.Close()
+	a.pulls.Close()
+}
+
+func (a *AntiEntropy) markForPeers(config *routing.Config, flags announceFlags) {
+	ownIndex := config.FindIndex(a.puller.caller.NodeID)
+	if ownIndex < 0 {
+		return
+	}
+	for index := range (config.GetAllSources() &^ routing.NewSet(ownIndex)).All() {
+		a.markBucket(config.Sources[index].Address, config.BucketID, flags)
+	}
+}
+
+func (a *AntiEntropy) markBucket(address string, bucketID routing.BucketID, flags announceFlags) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.unannounced[address] == nil {
+		a.unannounced[address] = map[routing.BucketID]announceFlags{}
+	}
+	a.unannounced[address][bucketID] |= flags
+}
+
+func (a *AntiEntropy) takeBuckets(address string) map[routing.BucketID]announceFlags {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	taken, unannounced := map[routing.BucketID]announceFlags{}, a.unannounced[address]
+	for bucketID, flags := range unannounced {
+		if len(taken) == maxAnnouncements {
+			return taken
+		}
+		taken[bucketID] = flags
+		delete(unannounced, bucketID)
+	}
+	delete(a.unannounced, address)
+	return taken
+}
+
+// sendAnnouncements sends what is marked for address. What fails is marked again, for the next tick of Run.
+func (a *AntiEntropy) sendAnnouncements(ctx context.Context, address string) time.Duration {
+	for {
+		buckets := a.takeBuckets(address)
+		reply, err := a.sendBatch(ctx, address, buckets)
+		if err != nil {
+			for bucketID, flags := range buckets {
+				a.markBucket(address, bucketID, flags)
+			}
+			return 0
+		}
+		for _, bucketID := range reply.Behind {
+			a.markBucket(address, bucketID, flagAttachConfig|flagRestart)
+		}
+		for _, config := range reply.Newer {
+			a.markForPeers(config, flagRestart)
+		}
+		if len(buckets) < maxAnnouncements {
+			return 0
+		}
+	}
+}
+
+func (a *AntiEntropy) sendBatch(ctx context.Context, address string, buckets map[routing.BucketID]announceFlags) (*wire.AnnounceReply, error) {
+	caller, replicas := a.puller.caller, a.puller.replicas
+	request := &wire.AnnounceRequest{NodeID: caller.NodeID, Incarnation: replicas.GetIncarnation()}
+	byteCount := 0
+	for bucketID, flags := range buckets {
+		local := replicas.GetReplica(bucketID)
+		if local == nil {
+			continue
+		}
+		config, summary := local.GetConfig(), local.GetSummary()
+		isShared := config.FindIndex(caller.NodeID) >= 0 && config.SelectSources(func(source *routing.Source) bool { return source.Address == address }) != 0
+		if !isShared || local.GetConfig() != config { // An install marks the bucket again.
+			continue
+		}
+		announcement := wire.Announcement{Fence: wire.NewFence(config), Head: summary.Head, Fingerprint: summary.Fingerprint, IsRestart: flags&flagRestart != 0}
+		if flags&flagAttachConfig != 0 && byteCount < maxConfigBytes {
+			announcement.Config, byteCount = config, byteCount+config.Msgsize()
+		}
+		request.Announcements = append(request.Announcements, announcement)
+	}
+	reply := new(wire.AnnounceReply)
+	if len(request.Announcements) == 0 {
+		return reply, nil
+	}
+	response, err := wire.Call(ctx, caller, address, rpc.Request{Method: wire.MethodAnnounce, Header: wire.Encode(request), Timeout: transferTimeout})
+	if err == nil {
+		_, err = wire.DecodeResponse(response, reply)
+	}
+	if err == nil {
+		err = caller.Install(reply.Newer...)
+	}
+	return reply, err
+}
+
+// maxConfigBytes bounds the configs attached to one request or reply. The rest follow in later batches.
+const maxConfigBytes = rpc.MaxFrameSize / 2
+
+func (a *AntiEntropy) serveAnnounce(_ context.Context, _ *rpc.Call, request *wire.AnnounceRequest) (wire.Reply, error) {
+	var attached []*routing.Config
+	for _, announcement := range request.Announcements {
+		if announcement.Config != nil {
+			attached = append(attached, announcement.Config)
+		}
+	}
+	if err := a.puller.caller.Install(attached...); err != nil {
+		return wire.Reply{}, err
+	}
+	reply, byteCount := new(wire.AnnounceReply), 0
+	for index := range request.Announcements {
+		announcement := &request.Announcements[index]
+		local := a.puller.replicas.GetReplica(announcement.BucketID)
+		if local == nil || local.GetConfig().Version < announcement.ConfigVersion {
+			reply.Behind = append(reply.Behind, announcement.BucketID)
+			continue
+		}
+		config := local.GetConfig()
+		if config.Version > announcement.ConfigVersion && byteCount < maxConfigBytes {
+			reply.Newer, byteCount = append(reply.Newer, config), byteCount+config.Msgsize()
+		}
+		sender := config.FindSource(request.NodeID)
+		if sender == nil || config.FindIndex(a.puller.caller.NodeID) < 0 {
+			continue
+		}
+		if announcement.IsRestart {
+			a.markBucket(sender.Address, config.BucketID, 0)
+		}
+		cursor := wire.Cursor{SourceID: sender.ID, Incarnation: request.Incarnation, Sequence: announcement.Head, Head: announcement.Head}
+		switch {
+		case sender.State == routing.StatePending || local.GetCursor(sender.ID) == cursor:
+		case config.Version == announcement.ConfigVersion && local.GetSummary().Fingerprint == announcement.Fingerprint:
+			local.SetCursor(config, cursor) // Both copies hold the same entries, so the feed has nothing to add.
+		default:
+			a.pulls.Add(pullKey{config.BucketID, request.NodeID})
+		}
+	}
+	return wire.Reply{Message: reply}, nil
+}
+
+// pullFeed syncs one bucket from one peer, and retries for as long as both are sources.
+func (a *AntiEntropy) pullFeed(ctx context.Context, key pullKey) time.Duration {
+	local := a.puller.replicas.GetReplica(key.bucketID)
+	config := local.GetConfig()
+	index, own := config.FindIndex(key.nodeID), config.FindSource(a.puller.caller.NodeID)
+	if !config.GetMembers().Contains(index) || own == nil || own.State == routing.StatePending {
+		return 0 // A pending source pulls at the pace of its move.
+	}
+	if a.puller.caller.SelectReachable(config, routing.NewSet(index)) == 0 {
+		return clock.AddJitter(2 * announceInterval)
+	}
+	lock := a.puller.getBucketLock(key.bucketID)
+	select {
+	case lock <- struct{}{}:
+		defer func() { <-lock }()
+	default:
+		return clock.AddJitter(announceInterval / 5)
+	}
+	if _, err := a.puller.Sync(ctx, local, config, index); err != nil {
+		a.puller.logger.Debug("anti-entropy will retry", "bucket", config.Name, "source", key.nodeID, "error", err)
+		return clock.AddJitter(announceInterval)
+	}
+	return 0
+}

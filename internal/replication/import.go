@@ -1,0 +1,259 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	maxBatchRows     = 256
+	maxBatchBytes    = 512 << 10
+	batchConcurrency = 4
+	// A transfer below yieldThresholdBytes is too small to be worth delaying.
+	yieldThresholdBytes = 32 << 10
+	rowOverheadBytes    = 256
+	// chunkArrivalDelay is how long a source waits for chunks that are probably in flight before it fetches them.
+	chunkArrivalDelay = 20 * time.Millisecond
+)
+
+// transfer is the import of rows from the source at index into sink, under one config version.
+type transfer struct {
+	*Puller
+	sink        Sink
+	config      *routing.Config
+	index       int
+	chunkMethod rpc.Method
+}
+
+// importRows returns once every row, or a higher version of its key, is durable in sink. It returns the rows that sink
+// lacked. Chunks go first, so that the entries that refer to them find them.
+func (p *Puller) importRows(ctx context.Context, sink Sink, config *routing.Config, index int, rows []wire.FeedRow) ([]*wire.FeedRow, error) {
+	t := transfer{p, sink, config, index, wire.MethodBackfillChunk}
+	var mutex sync.Mutex
+	var lacking []*wire.FeedRow
+	for _, isChunkPass := range []bool{true, false} {
+		group, groupContext := errgroup.WithContext(ctx)
+		group.SetLimit(batchConcurrency)
+		for _, batch := range splitIntoBatches(rows, isChunkPass) {
+			group.Go(func() error {
+				imported, err := t.importBatch(groupContext, batch)
+				mutex.Lock()
+				defer mutex.Unlock()
+				lacking = append(lacking, imported...)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+	}
+	return lacking, nil
+}
+
+// splitIntoBatches returns the chunk rows, one to a batch, or the entry rows.
+func splitIntoBatches(rows []wire.FeedRow, selectChunks bool) (batches [][]*wire.FeedRow) {
+	var byteCount int64
+	for index := range rows {
+		row := &rows[index]
+		if (row.Key == "") != selectChunks {
+			continue
+		}
+		if last := len(batches) - 1; last < 0 || selectChunks || len(batches[last]) == maxBatchRows || byteCount+row.Size > maxBatchBytes {
+			batches, byteCount = append(batches, nil), 0
+		}
+		batches[len(batches)-1] = append(batches[len(batches)-1], row)
+		byteCount += row.Size
+	}
+	return batches
+}
+
+func (t transfer) importBatch(ctx context.Context, batch []*wire.FeedRow) (lacking []*wire.FeedRow, err error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	var byteCount int64
+	for _, row := range batch {
+		isLacking, err := t.sink.IsLacking(row)
+		if err != nil {
+			return nil, err
+		}
+		if isLacking {
+			lacking, byteCount = append(lacking, row), byteCount+min(max(row.Size, 0), object.ChunkSize)+rowOverheadBytes
+		}
+	}
+	if len(lacking) == 0 {
+		if len(batch) == maxBatchRows {
+			err = t.yield(ctx)
+		}
+		return nil, err
+	}
+	if err := t.acquireBudget(ctx, byteCount); err != nil {
+		return nil, err
+	}
+	defer t.memory.Release(byteCount)
+	if lacking[0].Key != "" {
+		return lacking, t.importEntries(ctx, lacking)
+	}
+	// A source drops a chunk only when no entry refers to it, so a chunk that has gone needs no import.
+	if err := t.fetchChunk(ctx, t.index, lacking[0].Chunk); wire.GetCode(err) == wire.CodeMissingChunk {
+		return lacking, t.importChunk(ctx, lacking[0].Chunk)
+	} else if wire.GetCode(err) != wire.CodeNotFound {
+		return lacking, err
+	}
+	return nil, nil
+}
+
+// acquireBudget waits for the foreground, the bandwidth limit and memory. The caller releases the memory.
+func (t transfer) acquireBudget(ctx context.Context, byteCount int64) error {
+	if byteCount >= yieldThresholdBytes && t.config.BucketID != routing.SystemBucketID {
+		if err := errors.Join(t.replicas.CheckFreeSpace(), t.yield(ctx)); err != nil {
+			return err
+		}
+		// Limiter.WaitN would fail at once if ctx had a deadline before the end of the wait.
+		reservation := t.limiter.ReserveN(time.Now(), min(int(byteCount), t.limiter.Burst()))
+		if delay := reservation.Delay(); delay > 0 {
+			if err := clock.Sleep(ctx, delay); err != nil {
+				reservation.Cancel()
+				return err
+			}
+		}
+	}
+	return t.memory.Acquire(ctx, byteCount)
+}
+
+// listSources returns the transfer's source, and then the other members, which can replace what it holds damaged.
+func (t transfer) listSources() []int {
+	others := t.config.GetMembers() &^ routing.NewSet(t.index) &^ routing.NewSet(t.config.FindIndex(t.caller.NodeID))
+	return t.caller.SortByLatency([]int{t.index}, t.config, others)
+}
+
+func (t transfer) importEntries(ctx context.Context, rows []*wire.FeedRow) (err error) {
+	for _, index := range t.listSources() {
+		if rows, err = t.fetchEntries(ctx, index, rows); len(rows) == 0 || err != nil && index == t.index || peer.GetNewerConfig(t.config, err) != nil {
+			return err
+		}
+	}
+	return wire.NewError(wire.CodeUnavailable, "no reachable source of bucket %s holds key %q undamaged at version %s",
+		t.config.Name, rows[0].Key, rows[0].Version)
+}
+
+// fetchEntries imports the current entries of rows from the source at index. It returns the rows that remain, because
+// that source holds them damaged or at a lower version.
+func (t transfer) fetchEntries(ctx context.Context, index int, rows []*wire.FeedRow) (remaining []*wire.FeedRow, err error) {
+	for queue := rows[:len(rows):len(rows)]; len(queue) > 0; {
+		request := &wire.FetchRequest{Fence: wire.NewFence(t.config), Keys: make([]string, len(queue))}
+		for position, row := range queue {
+			request.Keys[position] = row.Key
+		}
+		reply, bodies, err := peer.Call[wire.FetchReply](ctx, t.caller, index,
+			peer.Request{Config: t.config, Method: wire.MethodBackfill, Message: request, Timeout: transferTimeout, IsBulk: true})
+		if err != nil {
+			return rows, err
+		}
+		fetched, err := replica.SplitFetched(reply, bodies)
+		if err != nil {
+			return rows, err
+		}
+		var items []replica.Item
+		for position, item := range fetched {
+			row := queue[position]
+			key, base, isInstance := replica.ParseInstanceKey(row.Key)
+			switch {
+			case item.Entry != nil && !item.Entry.Version.IsBelow(row.Version):
+				items = append(items, item)
+			case item.Entry != nil && item.Entry.Version.IsZero() && isInstance:
+				// The source has dropped the instance for a version above its base, whose row may lie past the end page.
+				queue = append(queue, &wire.FeedRow{Key: key, Version: base.GetSuccessor()})
+			default:
+				remaining = append(remaining, row)
+			}
+		}
+		queue = queue[len(fetched):]
+		err = t.storeWithChunks(ctx, func() error { return t.sink.Apply(t.config.Version, items...) })
+		// A version above the fetched one is recorded here, and its repair is a task of its own.
+		if err != nil && !errors.Is(err, replica.ErrHeldDamaged) {
+			return rows, err
+		}
+	}
+	return remaining, nil
+}
+
+// storeWithChunks runs store, and again after fetching the chunks that it reports as missing.
+func (t transfer) storeWithChunks(ctx context.Context, store func() error) error {
+	err := store()
+	missing, isMissing := errors.AsType[*storage.MissingChunksError](err)
+	if !isMissing {
+		return err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(batchConcurrency)
+	for _, chunk := range missing.Chunks {
+		if groupContext.Err() != nil {
+			break
+		}
+		group.Go(func() error { return t.importChunk(groupContext, chunk) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err = store(); errors.As(err, &missing) {
+		return wire.NewError(wire.CodeMissingChunk, "%v", err)
+	}
+	return err
+}
+
+// importChunk fetches chunk from the first source that holds it.
+func (t transfer) importChunk(ctx context.Context, chunk object.ChunkID) error {
+	if isLacking, err := t.sink.IsLacking(&wire.FeedRow{Chunk: chunk}); err != nil || !isLacking {
+		return err
+	}
+	var failures []error
+	for _, index := range t.listSources() {
+		err := t.fetchChunk(ctx, index, chunk)
+		if err == nil || peer.GetNewerConfig(t.config, err) != nil {
+			return err
+		}
+		failures = append(failures, err)
+	}
+	return wire.NewError(wire.CodeMissingChunk, "no reachable source holds chunk %s: %v", chunk, failures)
+}
+
+func (t transfer) fetchChunk(ctx context.Context, index int, chunk object.ChunkID) error {
+	reply, body, err := peer.Call[wire.FetchChunkReply](ctx, t.caller, index, peer.Request{Config: t.config, Method: t.chunkMethod,
+		Message: &wire.FetchChunkRequest{Fence: wire.NewFence(t.config), Chunk: chunk}, Timeout: transferTimeout, IsBulk: true})
+	if err != nil {
+		return err
+	}
+	return t.sink.ApplyChunk(t.config.Version, chunk, reply.Checksum, body)
+}
+
+// StoreWithChunks is the replica.ChunkFetcher of a source that receives an entry without having all its chunks (R6).
+func (p *Puller) StoreWithChunks(ctx context.Context, local *replica.Replica, config *routing.Config, store func() error) error {
+	err := store()
+	if _, isMissing := errors.AsType[*storage.MissingChunksError](err); !isMissing {
+		return err
+	}
+	if err := errors.Join(p.replicas.CheckFreeSpace(), clock.Sleep(ctx, chunkArrivalDelay)); err != nil {
+		return err
+	}
+	return p.newRepair(local, config, wire.MethodFetchChunk).storeWithChunks(ctx, store)
+}
+
+// newRepair returns a transfer into local that starts with the fastest other member.
+func (p *Puller) newRepair(local *replica.Replica, config *routing.Config, chunkMethod rpc.Method) transfer {
+	others := config.GetMembers() &^ routing.NewSet(config.FindIndex(p.caller.NodeID))
+	return transfer{p, local, config, p.caller.SortByLatency(nil, config, others)[0], chunkMethod}
+}

@@ -1,0 +1,160 @@
+// Package replication copies data between sources by pulling their change feeds (R8). The one mechanism serves
+// anti-entropy, backfill and recovery. The package also verifies a new copy (R9) and repairs damaged data.
+package replication
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	// maxFetchedBytes bounds the bytes that a node's background transfers hold in memory.
+	maxFetchedBytes = 32 << 20
+	// transferTimeout bounds one page or batch. It also bounds the wait for a source that has gone silent.
+	transferTimeout = 3 * time.Second
+)
+
+// Sink is a store that follows a feed: a replica, or a node's copy of the directory.
+type Sink interface {
+	IsLacking(row *wire.FeedRow) (bool, error)
+	Apply(configVersion uint64, items ...replica.Item) error
+	ApplyChunk(configVersion uint64, chunk object.ChunkID, checksum uint32, body []byte) error
+	GetCursor(peerID routing.SourceID) wire.Cursor
+	SetCursor(config *routing.Config, cursor wire.Cursor)
+	GetSummary() storage.Summary
+}
+
+// Puller runs a node's background transfers.
+type Puller struct {
+	caller   *peer.Caller
+	replicas *replica.Registry
+	logger   *slog.Logger
+	yield    func(context.Context) error
+	limiter  *rate.Limiter
+	memory   *semaphore.Weighted
+	locks    sync.Map // Of chan struct{}, by routing.BucketID.
+}
+
+// NewPuller returns a Puller that calls yield before each large transfer, to leave room for clients' requests.
+func NewPuller(caller *peer.Caller, replicas *replica.Registry, logger *slog.Logger, yield func(context.Context) error) *Puller {
+	return &Puller{caller: caller, replicas: replicas, logger: logger, yield: yield,
+		limiter: rate.NewLimiter(rate.Inf, maxBatchBytes+object.ChunkSize), memory: semaphore.NewWeighted(maxFetchedBytes)}
+}
+
+// SetBandwidthLimit bounds the bytes per second that this node pulls. 0 removes the limit.
+func (p *Puller) SetBandwidthLimit(bytesPerSecond int64) {
+	if bytesPerSecond <= 0 {
+		p.limiter.SetLimit(rate.Inf)
+	} else {
+		p.limiter.SetLimit(rate.Limit(bytesPerSecond))
+	}
+}
+
+// Sync applies the feed of the source at index through a page that this source, with config installed, marks as the
+// end (R8). It returns that source's standing.
+func (p *Puller) Sync(ctx context.Context, sink Sink, config *routing.Config, index int) (routing.Standing, error) {
+	cursor := sink.GetCursor(config.Sources[index].ID)
+	page, err := p.readPage(ctx, sink, config, index, cursor)
+	for err == nil {
+		next := p.prefetchPage(ctx, sink, config, index, page)
+		if _, err := p.importRows(ctx, sink, config, index, page.Rows); err != nil {
+			return routing.Standing{}, err
+		}
+		if sink.SetCursor(config, page.Cursor); page.IsEnd {
+			return page.Standing, nil
+		}
+		page, err = next()
+	}
+	return routing.Standing{}, err
+}
+
+func (p *Puller) readPage(ctx context.Context, sink Sink, config *routing.Config, index int, cursor wire.Cursor) (*wire.FeedReply, error) {
+	page, _, err := peer.Call[wire.FeedReply](ctx, p.caller, index, peer.Request{Config: config, Method: wire.MethodFeed, Timeout: transferTimeout, IsBulk: true,
+		Message: &wire.FeedRequest{Fence: wire.NewFence(config), Cursor: cursor, Fingerprint: sink.GetSummary().Fingerprint}})
+	return page, err
+}
+
+// prefetchPage starts to read the page after previous, and returns a function that waits for it.
+func (p *Puller) prefetchPage(ctx context.Context, sink Sink, config *routing.Config, index int, previous *wire.FeedReply) func() (*wire.FeedReply, error) {
+	if previous.IsEnd {
+		return nil
+	}
+	var page *wire.FeedReply
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		page, err = p.readPage(ctx, sink, config, index, previous.Cursor)
+		done <- err
+	}()
+	return func() (*wire.FeedReply, error) {
+		err := <-done
+		return page, err
+	}
+}
+
+// getBucketLock returns the lock that keeps a replica from fetching the same bytes from two sources at once.
+func (p *Puller) getBucketLock(bucketID routing.BucketID) chan struct{} {
+	lock, isFound := p.locks.Load(bucketID)
+	if !isFound {
+		lock, _ = p.locks.LoadOrStore(bucketID, make(chan struct{}, 1))
+	}
+	return lock.(chan struct{})
+}
+
+// SyncUntil syncs local from one member of candidates after another, until isSufficient accepts the evidence, which
+// includes local itself. If a source fails, the next one supplies what is still missing.
+func (p *Puller) SyncUntil(ctx context.Context, local *replica.Replica, config *routing.Config, candidates routing.Set, isSufficient func(routing.SyncEvidence) bool) (routing.SyncEvidence, error) {
+	var evidence routing.SyncEvidence
+	ownIndex := config.FindIndex(p.caller.NodeID)
+	evidence.Add(config, ownIndex, local.GetVote(config).Standing)
+	lock := p.getBucketLock(config.BucketID)
+	select {
+	case lock <- struct{}{}:
+	case <-ctx.Done():
+		return evidence, ctx.Err()
+	}
+	defer func() {
+		local.UpdateProgress(func(progress *wire.Progress) { progress.BackfillSource = "" })
+		<-lock
+	}()
+	errs := make([]error, len(config.Sources))
+	for untried := candidates &^ evidence.Synced; !isSufficient(evidence); {
+		if untried == 0 || ctx.Err() != nil {
+			return evidence, peer.DescribeFailure(config, candidates&^routing.NewSet(ownIndex), evidence.Voters, evidence.Synced, errs)
+		}
+		index := p.selectNextSource(config, untried)
+		untried &^= routing.NewSet(index)
+		local.UpdateProgress(func(progress *wire.Progress) { progress.BackfillSource = config.Sources[index].NodeID })
+		standing, err := p.Sync(ctx, local, config, index)
+		if peer.GetNewerConfig(config, err) != nil {
+			return evidence, err
+		}
+		if errs[index] = err; err == nil {
+			evidence.Add(config, index, standing)
+		}
+	}
+	return evidence, nil
+}
+
+// selectNextSource prefers a reachable voter, and among those the outgoing source, which has the least to do for clients.
+func (p *Puller) selectNextSource(config *routing.Config, candidates routing.Set) int {
+	outgoing := config.SelectSources(func(source *routing.Source) bool { return source.WriteUntil != 0 })
+	for _, preferred := range []routing.Set{p.caller.SelectReachable(config, candidates), config.GetPossibleVoters(), outgoing} {
+		if candidates&preferred != 0 {
+			candidates &= preferred
+		}
+	}
+	return p.caller.SortByLatency(nil, config, candidates)[0]
+}

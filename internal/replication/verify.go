@@ -1,0 +1,105 @@
+package replication
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const verifyPageRows = 4096
+
+// Verification is the result of comparing a joining source with one other source.
+type Verification struct {
+	EntryCount  uint64
+	GapCount    uint64
+	Fingerprint uint64
+}
+
+// Verify scans the source at index and local in key order, independently of the feed, compares keys, versions and
+// checksums, and fetches what local lacks (R9).
+func (p *Puller) Verify(ctx context.Context, local *replica.Replica, config *routing.Config, index int) (Verification, error) {
+	var result Verification
+	for position, isTruncated := "", true; isTruncated; {
+		cursor := local.GetCursor(config.Sources[index].ID)
+		request := &wire.ScanRequest{Fence: wire.NewFence(config), StartAfter: position, Limit: verifyPageRows, IncludeAll: true}
+		var theirs, ours *wire.ScanReply
+		var group errgroup.Group
+		group.Go(func() (err error) {
+			ours, err = local.Scan(request)
+			return err
+		})
+		group.Go(func() (err error) {
+			theirs, _, err = peer.Call[wire.ScanReply](ctx, p.caller, index,
+				peer.Request{Config: config, Method: wire.MethodVerify, Message: request, Timeout: transferTimeout, IsBulk: true})
+			return err
+		})
+		if err := group.Wait(); err != nil {
+			return result, err
+		}
+		if !config.IsVoter(index, theirs.Standing) {
+			return result, wire.NewError(wire.CodeUnavailable, "node %s is not a voter", theirs.NodeID)
+		}
+		if err := p.verifyPage(ctx, local, config, index, theirs.Rows, ours.Rows, cursor, &result); err != nil {
+			return result, err
+		}
+		if isTruncated = theirs.IsTruncated; isTruncated {
+			position = theirs.Rows[len(theirs.Rows)-1].Key
+			if err := p.yield(ctx); err != nil {
+				return result, err
+			}
+		}
+	}
+	return result, nil
+}
+
+func (p *Puller) verifyPage(ctx context.Context, local *replica.Replica, config *routing.Config, index int, theirs, ours []wire.Row, cursor wire.Cursor, result *Verification) error {
+	var suspects []wire.FeedRow
+	isDelivered := map[string]bool{}
+	for position := range theirs {
+		row := &theirs[position]
+		result.EntryCount++
+		result.Fingerprint += hashRow(row)
+		for len(ours) > 0 && ours[0].Key < row.Key {
+			ours = ours[1:]
+		}
+		if len(ours) > 0 && ours[0].Key == row.Key && !ours[0].Version.IsBelow(row.Version) {
+			if own := &ours[0]; own.Version == row.Version && hashRow(own) != hashRow(row) {
+				return fmt.Errorf("key %q has two contents at version %s: checksum %08x here and %08x on node %s",
+					row.Key, row.Version, own.Checksum, row.Checksum, config.Sources[index].NodeID)
+			} else if !own.IsDamaged {
+				continue
+			}
+		} else {
+			isDelivered[row.Key] = row.Sequence <= cursor.Sequence
+		}
+		// The row may also lie past the end of the local page; importRows looks it up before it fetches anything.
+		suspects = append(suspects, wire.FeedRow{Key: row.Key, Version: row.Version, Size: min(row.Size, object.MaxInlineSize)})
+	}
+	lacking, err := p.importRows(ctx, local, config, index, suspects)
+	for _, row := range lacking {
+		if isDelivered[row.Key] {
+			result.GapCount++
+			p.logger.Error("verification found a gap in the backfill and filled it", "bucket", config.Name, "key", row.Key,
+				"version", row.Version.String(), "source", config.Sources[index].NodeID)
+		}
+	}
+	return err
+}
+
+func hashRow(row *wire.Row) uint64 {
+	var fields [56]byte
+	encoded := append(fields[:0], row.MD5[:]...)
+	for _, field := range [...]uint64{row.Version.Timestamp, row.Version.OperationID, row.Version.CASCount, uint64(row.Size), uint64(row.Checksum)} {
+		encoded = binary.LittleEndian.AppendUint64(encoded, field)
+	}
+	return xxh3.HashStringSeed(row.Key, xxh3.Hash(encoded))
+}
