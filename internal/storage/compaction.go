@@ -1,0 +1,242 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/storage/seglog"
+)
+
+// Compaction appends the current rows of a segment again, with their feed sequences, and deletes the segment. Only
+// current state is ever appended, so the last operation on a key in log order is always its state, and a rebuild needs
+// no other ordering. A removal is carried forward while an older segment could still hold what it removed.
+
+const (
+	// A segment is compacted once its live fraction is below these limits.
+	liveFractionLimit           = 0.5
+	liveFractionLimitNearlyFull = 0.9
+	relocationBatchBytes        = 1 << 20
+)
+
+var errMetadataDamaged = errors.New("segment metadata is damaged")
+
+func (u *segmentUsage) getLiveFraction() float64 {
+	if u.isDamaged {
+		return -1
+	}
+	return float64(u.liveBytes) / float64(max(u.totalBytes, 1))
+}
+
+// compactSegments compacts the segments with the least live data. If isIdle, that includes the active segment.
+func (s *Store) compactSegments(ctx context.Context, isIdle bool) error {
+	limit := liveFractionLimit
+	if s.IsNearlyFull() {
+		limit = liveFractionLimitNearlyFull
+	}
+	active := s.usage.getEnd().GetSegment()
+	victims := s.usage.listSegments(func(usage *segmentUsage) bool {
+		hasMuchGarbage := usage.totalBytes-usage.liveBytes >= s.options.SegmentBytes/16
+		isEligible := usage.id < active || usage.isDamaged || isIdle && hasMuchGarbage
+		return isEligible && usage.getLiveFraction() < limit
+	})
+	slices.SortStableFunc(victims, func(a, b segmentUsage) int { return cmp.Compare(a.getLiveFraction(), b.getLiveFraction()) })
+	for _, victim := range victims {
+		if err := s.compactSegment(ctx, victim); err != nil {
+			return fmt.Errorf("compact segment %d: %w", victim.id, err)
+		}
+	}
+	return nil
+}
+
+func (s *Store) compactSegment(ctx context.Context, victim segmentUsage) error {
+	if err := s.sealSegment(victim.id); err != nil {
+		return err
+	}
+	relocator := &relocator{store: s, ctx: ctx, segment: victim.id, oldestOtherSegment: s.usage.findOldestExcept(victim.id)}
+	err := errMetadataDamaged
+	if !victim.isDamaged {
+		err = s.visitLoggedRows(victim.id, relocator.addRow)
+	}
+	if errors.Is(err, errMetadataDamaged) {
+		s.options.Logger.Warn("rewriting a segment with damaged metadata from the index", "segment", victim.id)
+		err = s.visitIndexedRows(victim.id, relocator.addRow)
+	}
+	if err == nil {
+		err = s.scanOperations(buildTableKey(tableRemoval, victim.id), relocator.addRow)
+	}
+	if err == nil {
+		err = relocator.commitBatch()
+	}
+	if err != nil {
+		return err
+	}
+	return s.deleteSegment(victim.id)
+}
+
+// sealSegment returns once segment is sealed and all its frames are published.
+func (s *Store) sealSegment(segment seglog.SegmentID) error {
+	if s.usage.getEnd().GetSegment() > segment {
+		return nil
+	}
+	return s.Update(func(t *Transaction) error {
+		if t.group.header.Position.GetSegment() == segment {
+			t.group.header.IsLast, t.group.needsFrame = true, true
+		}
+		return nil
+	})
+}
+
+// visitLoggedRows visits the current rows in a sealed segment by reading its metadata.
+func (s *Store) visitLoggedRows(segment seglog.SegmentID, visit func(*operation) error) error {
+	return s.visitLoggedOperations(segment, func(o *operation) error {
+		if o.isRemoval() || o.Kind != kindRecord && s.getSourceState(o.Source).keyspace != o.Keyspace {
+			return nil
+		}
+		current, err := s.getDurableRow(buildRowKey(o))
+		if err != nil || !current.isSameRow(o) {
+			return err
+		}
+		return visit(current)
+	})
+}
+
+// visitLoggedOperations visits every readable operation in the published part of segment. It then returns
+// errMetadataDamaged if there were others.
+func (s *Store) visitLoggedOperations(segment seglog.SegmentID, visit func(*operation) error) error {
+	position, end := seglog.NewPosition(segment, 0), min(s.usage.getEnd(), seglog.NewPosition(segment+1, 0))
+	isDamaged := false
+	for frame, err := range s.log.IterateFrames(position) {
+		if seglog.IsDataLoss(err) || frame.Position >= end {
+			break
+		} else if err != nil {
+			return err
+		}
+		isDamaged = isDamaged || frame.IsDamaged || frame.Position != position
+		operations, err := decodeOperations(frame.Metadata)
+		for index := 0; index < len(operations) && err == nil; index++ {
+			err = visit(operations[index])
+		}
+		if err != nil {
+			return err
+		}
+		position = frame.GetNextPosition()
+	}
+	if isDamaged || position < end {
+		return errMetadataDamaged
+	}
+	return nil
+}
+
+// visitIndexedRows visits the current rows in segment by scanning the whole index.
+func (s *Store) visitIndexedRows(segment seglog.SegmentID, visit func(*operation) error) error {
+	visitInSegment := func(row *operation) error {
+		if row.Position.GetSegment() != segment {
+			return nil
+		}
+		return visit(row)
+	}
+	if err := s.scanOperations([]byte{tableRecord}, visitInSegment); err != nil {
+		return err
+	}
+	return s.scanOperations([]byte{tableKeyspace}, visitInSegment)
+}
+
+// deleteSegment deletes a segment that holds no current row.
+func (s *Store) deleteSegment(segment seglog.SegmentID) error {
+	err := s.Update(func(t *Transaction) error {
+		t.group.header.DeletedCount++
+		t.group.needsFrame = true
+		t.group.usageChanges = append(t.group.usageChanges, usageChange{segment: segment, isDeleted: true})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// The index must not fall back to a checkpoint in or before the segment.
+	if err := s.beginRead(); err != nil {
+		return err
+	}
+	defer s.endRead()
+	if err = s.flushIndex(); err == nil {
+		err = s.log.DeleteSegment(segment)
+	}
+	if err != nil {
+		// Removals are dropped on the assumption that the usage table lists every segment on disk.
+		s.fail(fmt.Errorf("delete segment %d: %w", segment, err))
+		return err
+	}
+	s.counters.compactedSegmentCount.Add(1)
+	return nil
+}
+
+// relocator appends the rows of one segment again, in batches.
+type relocator struct {
+	store              *Store
+	ctx                context.Context
+	segment            seglog.SegmentID
+	oldestOtherSegment seglog.SegmentID
+	batch              []relocation
+	batchBytes         int64
+}
+
+type relocation struct {
+	row       *operation
+	body      []byte
+	isDamaged bool // The body could not be read.
+}
+
+func (r *relocator) addRow(row *operation) error {
+	body, err := r.store.readBody(row, object.Range{}, nil)
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	r.batch = append(r.batch, relocation{row: row, body: body, isDamaged: err != nil})
+	if r.batchBytes += row.getLogSize(); r.batchBytes >= relocationBatchBytes || len(r.batch) >= maintenanceBatchSize {
+		return r.commitBatch()
+	}
+	return nil
+}
+
+func (r *relocator) commitBatch() error {
+	if err := r.ctx.Err(); err != nil || len(r.batch) == 0 {
+		return err
+	}
+	batch, batchBytes := r.batch, r.batchBytes
+	r.batch, r.batchBytes = nil, 0
+	return r.store.UpdateBulk(r.ctx, batchBytes, func(t *Transaction) error {
+		for _, item := range batch {
+			current, err := t.getCurrentRow(item.row)
+			if err != nil {
+				return err
+			}
+			switch moved := *item.row; {
+			case moved.isRemoval():
+				r.relocateRemoval(t, &moved, current)
+			case !current.isSameRow(item.row):
+			case item.isDamaged:
+				t.appendDamaged(moved, current)
+			default:
+				t.appendOperation(&moved, item.body, current)
+			}
+		}
+		return nil
+	})
+}
+
+// relocateRemoval appends removal again if a rebuild still needs it. current is the row that now has its key.
+func (r *relocator) relocateRemoval(t *Transaction, removal, current *operation) {
+	t.setRow(buildRemovalKey(removal), nil)
+	isNeeded := r.oldestOtherSegment <= removal.RemovalSegment
+	if removal.Kind == kindEntry || removal.Kind == kindChunk {
+		// The removal of a keyspace covers its rows. Otherwise this may be the last record of the source's head.
+		state := t.getSourceState(removal.Source)
+		isNeeded = state.keyspace == removal.Keyspace && (isNeeded || state.Head == removal.Sequence)
+	}
+	if isNeeded && !current.exists() {
+		t.appendOperation(removal, nil, absentRow)
+	}
+}

@@ -1,0 +1,107 @@
+package storage
+
+import (
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+// Damage names an entry whose inline body is lost, or a lost chunk. Storing it again repairs it.
+type Damage struct {
+	Source routing.SourceID
+	Key    string
+	Chunk  *object.ChunkID // Set instead of Key.
+}
+
+func describeDamage(row *operation) Damage {
+	if row.Kind == kindChunk {
+		id := decodeChunkID(row.Entry.Key)
+		return Damage{Source: row.Source, Chunk: &id}
+	}
+	return Damage{Source: row.Source, Key: row.Entry.Key}
+}
+
+// markDamaged marks row as damaged, unless it has been replaced or relocated since it was read.
+func (s *Store) markDamaged(row *operation) error {
+	return s.Update(func(t *Transaction) error {
+		current, err := t.getCurrentRow(row)
+		if err == nil && current.isSameRow(row) {
+			t.appendDamaged(*current, current)
+		}
+		return err
+	})
+}
+
+// isSameRow reports whether two operations on one key are the same one in the log.
+func (o *operation) isSameRow(other *operation) bool {
+	return o.Position == other.Position && o.Sequence == other.Sequence && o.IsDamaged == other.IsDamaged
+}
+
+// appendDamaged appends row without its body. It keeps its version and its feed sequence.
+func (t *Transaction) appendDamaged(row operation, previous *operation) {
+	s, position := t.store, row.Position
+	row.IsDamaged, row.Data = true, nil
+	t.appendOperation(&row, nil, previous)
+	t.OnCommit(func() {
+		damage := describeDamage(&row)
+		s.counters.damagedCount.Add(1)
+		s.options.Logger.Warn("stored data is damaged", "source", damage.Source, "key", damage.Key, "chunk", damage.Chunk,
+			"position", position)
+		if s.options.OnDamage != nil && s.isOpen.Load() {
+			s.options.OnDamage(damage)
+		}
+	})
+}
+
+// maxListedDamage bounds the result of ListDamage.
+const maxListedDamage = 100_000
+
+// ListDamage returns the entries and chunks that await repair, up to 100,000 of them.
+func (s *Store) ListDamage() (damage []Damage, err error) {
+	err = s.scanOperations([]byte{tableDamage}, func(row *operation) error {
+		if s.getSourceState(row.Source).keyspace == row.Keyspace {
+			damage = append(damage, describeDamage(row))
+		}
+		if len(damage) == maxListedDamage {
+			return errStopScan
+		}
+		return nil
+	})
+	return damage, err
+}
+
+// finishChunkCheck restores, after untraced damage, the rule that an entry is held only with all its chunks.
+func (s *Store) finishChunkCheck() error {
+	if !s.identity.NeedsChunkCheck {
+		return nil
+	}
+	if err := s.markMissingChunks(); err != nil {
+		return err
+	}
+	s.identity.NeedsChunkCheck = false
+	return s.saveIdentity()
+}
+
+// markMissingChunks adds a damaged row for each chunk that an entry names and untraced damage has erased.
+func (s *Store) markMissingChunks() error {
+	return s.scanOperations([]byte{tableKeyspace}, func(row *operation) error {
+		if row.Entry.IsInline() {
+			return nil
+		}
+		return s.Update(func(t *Transaction) error {
+			current, err := t.getCurrentRow(row)
+			if err != nil {
+				return err
+			}
+			for id, size := range current.Entry.IterateChunks() {
+				if chunk, err := t.getOperation(buildChunkKey(row.Keyspace, id)); t.recordError(err) && !chunk.exists() {
+					t.group.header.Sequence++
+					t.appendDamaged(operation{
+						Kind: kindChunk, Source: row.Source, Keyspace: row.Keyspace, Sequence: t.group.header.Sequence,
+						Entry: object.Entry{Key: encodeChunkID(id), Size: size},
+					}, absentRow)
+				}
+			}
+			return nil
+		})
+	})
+}

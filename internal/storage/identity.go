@@ -1,0 +1,182 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage/seglog"
+)
+
+// FormatVersion is the version of the data directory that this package reads and writes.
+const FormatVersion = 1
+
+const maxLineageLength = 1024
+
+// The identity is stored twice, because the log cannot be read without its salt.
+var identityFileNames = [...]string{"IDENTITY", "IDENTITY.copy"}
+
+// Identity says which incarnation the node has, and which earlier ones its disk continues.
+type Identity struct {
+	Incarnation routing.Incarnation
+	// Lineage lists the earlier incarnations since the disk was last lost, oldest first. A loss clears it.
+	Lineage []IncarnationEnd
+	// DamageCount rises whenever log records were lost to damage that could not be traced to entries.
+	DamageCount uint64
+}
+
+// IncarnationEnd is the last feed sequence of an earlier incarnation on this disk.
+type IncarnationEnd struct {
+	Incarnation routing.Incarnation
+	Sequence    uint64
+}
+
+// GetIdentity returns the identity that Open determined.
+func (s *Store) GetIdentity() Identity {
+	identity := s.identity.Identity
+	identity.Lineage = slices.Clone(identity.Lineage)
+	return identity
+}
+
+// identityFile is stored as one line of JSON, followed by a line with its CRC32C.
+type identityFile struct {
+	FormatVersion int
+	NodeID        routing.NodeID
+	Salt          uint64
+	Generation    uint64 // Rises with every write.
+	// NeedsChunkCheck is set from untraced damage until markMissingChunks has finished.
+	NeedsChunkCheck bool
+	Identity
+}
+
+// diskStanding is what start-up can conclude about the disk.
+type diskStanding string
+
+const (
+	diskProven       diskStanding = "proven current"
+	diskUnproven     diskStanding = "unproven: no mark"
+	diskEmpty        diskStanding = "lost: empty"
+	diskContradicted diskStanding = "lost: contradicts the mark"
+	diskDamaged      diskStanding = "lost: untraced damage"
+)
+
+// judgeDisk compares an intact disk, whose log ends at end, with the mark.
+func (f *identityFile) judgeDisk(mark MarkValue, end seglog.Position) diskStanding {
+	switch {
+	case mark.NodeIDHash != hashNodeID(f.NodeID):
+		return diskUnproven
+	case mark.Incarnation != f.Incarnation || mark.Position > uint64(end):
+		return diskContradicted
+	}
+	return diskProven
+}
+
+// startIncarnation takes a new incarnation. lastSequence is where the previous one ended.
+func (f *identityFile) startIncarnation(standing diskStanding, lastSequence uint64) {
+	if standing == diskUnproven {
+		f.Lineage = append(f.Lineage, IncarnationEnd{f.Incarnation, lastSequence})
+		f.Lineage = f.Lineage[max(len(f.Lineage)-maxLineageLength, 0):]
+	} else {
+		f.Lineage = nil
+	}
+	if standing == diskDamaged {
+		f.DamageCount++
+		f.NeedsChunkCheck = true
+	}
+	f.Incarnation = routing.DrawID[routing.Incarnation]()
+}
+
+// loadIdentity reads the newest valid copy, or creates an identity in memory if the directory is empty. It reports
+// whether the copies must be written.
+func (s *Store) loadIdentity() (needsSave bool, err error) {
+	var generations []uint64
+	for _, name := range identityFileNames {
+		loaded, err := s.readIdentityFile(name)
+		if err != nil {
+			return false, err
+		} else if loaded == nil {
+			continue
+		}
+		if generations = append(generations, loaded.Generation); loaded.Generation > s.identity.Generation {
+			s.identity = *loaded
+		}
+	}
+	if len(generations) == 0 {
+		if names, err := s.options.FS.List(s.getPath(logDirectoryName)); err != nil || len(names) > 0 {
+			return false, errors.Join(err, fmt.Errorf("the directory has a log, but %s and %s are missing or damaged; "+
+				"empty it to recover from the peers", identityFileNames[0], identityFileNames[1]))
+		}
+		s.identity = identityFile{FormatVersion: FormatVersion, NodeID: s.options.NodeID, Salt: rand.Uint64()}
+	}
+	if s.identity.NodeID != s.options.NodeID {
+		return false, fmt.Errorf("the directory belongs to node %q, not to node %q", s.identity.NodeID, s.options.NodeID)
+	}
+	return len(generations) < 2 || generations[0] != generations[1], nil
+}
+
+// readIdentityFile returns nil if the file is missing or damaged.
+func (s *Store) readIdentityFile(name string) (*identityFile, error) {
+	file, err := s.options.FS.Open(s.getPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	if err = errors.Join(err, file.Close()); err != nil && !seglog.IsDataLoss(err) {
+		return nil, err
+	}
+	line, _, _ := bytes.Cut(content, []byte("\n"))
+	if !bytes.Equal(content, appendChecksumLine(slices.Clone(line))) {
+		s.options.Logger.Warn("identity file is damaged", "path", s.getPath(name))
+		return nil, nil
+	}
+	var loaded identityFile
+	err = json.Unmarshal(line, &loaded)
+	if loaded.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("%s has format version %d; this build supports only version %d", name, loaded.FormatVersion, FormatVersion)
+	}
+	return &loaded, err
+}
+
+func appendChecksumLine(line []byte) []byte {
+	return fmt.Appendf(line, "\n%08x\n", object.ComputeChecksum(line))
+}
+
+func (s *Store) saveIdentity() error {
+	s.identity.Generation++
+	line, err := json.Marshal(&s.identity)
+	for _, name := range identityFileNames {
+		if err == nil {
+			err = s.replaceFile(name, appendChecksumLine(slices.Clone(line)))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("save the identity: %w", err)
+	}
+	return seglog.SyncDirectory(s.options.FS, s.options.Directory)
+}
+
+func (s *Store) replaceFile(name string, content []byte) error {
+	temporaryPath := s.getPath(name + ".tmp")
+	file, err := s.options.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(content); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return s.options.FS.Rename(temporaryPath, s.getPath(name))
+}

@@ -1,0 +1,93 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+// Options configure Open. Directory and NodeID are required; zero values of the other fields select defaults.
+type Options struct {
+	FS        vfs.FS // Default: the operating system's.
+	Directory string
+	NodeID    routing.NodeID
+	Mark      Mark // Default: an empty MemoryMark. The caller closes it, after the store.
+	// CacheBytes is shared by the body cache (half), the entry cache and the index block cache. Default: 256 MiB.
+	CacheBytes int64
+	// IsSimulation selects segments, memtables and caches of a few KiB, and a scrub every minute.
+	IsSimulation bool
+	Logger       *slog.Logger
+	Clock        clock.Clock // Times the expiry of blobs. Default: time.Now.
+
+	// OnFatal is called once, after a failed write or fsync or on index corruption. No Update succeeds afterwards; the
+	// store must be closed and opened again. It must not block or call Close.
+	OnFatal func(error)
+	// OnDamage is called after an entry or chunk has been marked as damaged. It must not block.
+	OnDamage func(Damage)
+
+	SegmentBytes        int64         // Size at which a segment is sealed. Default: 64 MiB.
+	UploadExpiry        time.Duration // Lifetime of a never-pinned blob after its last chunk. Default: 24 h.
+	UnpinnedBlobExpiry  time.Duration // Lifetime of a blob after its last unpin. Default: 5 min.
+	ScrubInterval       time.Duration // Delay before each pass of the scrubber. Default: 24 h.
+	ScrubBytesPerSecond int64         // Default: 16 MiB.
+	// ReserveBytes is the free space below which IsNearlyFull is true. Default: 2% of the disk, from 256 MiB to 4 GiB.
+	ReserveBytes int64
+	// CapacityBytes limits the size of the store below that of its filesystem. Default: no limit.
+	CapacityBytes int64
+	// ShouldRebuildIndex discards the index and rebuilds it from the log.
+	ShouldRebuildIndex bool
+}
+
+// tuning holds the sizes that differ between production and simulation.
+type tuning struct {
+	memtableBytes   int64
+	maxReplayBytes  int64 // Log bytes after which the index is flushed even if its memtable is not full.
+	prewriteBytes   int64
+	cacheShardCount int
+}
+
+func (o *Options) applyDefaults() (tuning, error) {
+	switch {
+	case o.Directory == "" || o.NodeID == "":
+		return tuning{}, errors.New("the options Directory and NodeID must not be empty")
+	case o.SegmentBytes < 0 || o.SegmentBytes > 1<<30:
+		return tuning{}, fmt.Errorf("SegmentBytes is %d, expected 0 to %d", o.SegmentBytes, 1<<30)
+	case min(o.CacheBytes, o.ScrubBytesPerSecond, o.ReserveBytes, o.CapacityBytes) < 0:
+		return tuning{}, errors.New("CacheBytes, ScrubBytesPerSecond, ReserveBytes and CapacityBytes must not be negative")
+	case min(o.UploadExpiry, o.UnpinnedBlobExpiry, o.ScrubInterval) < 0:
+		return tuning{}, errors.New("UploadExpiry, UnpinnedBlobExpiry and ScrubInterval must not be negative")
+	}
+	sizes := tuning{memtableBytes: 16 << 20, maxReplayBytes: 512 << 20, prewriteBytes: 256 << 10, cacheShardCount: 1024}
+	if o.IsSimulation {
+		sizes = tuning{memtableBytes: 128 << 10, maxReplayBytes: 256 << 10, prewriteBytes: 4 << 10, cacheShardCount: 4}
+		o.CacheBytes = cmp.Or(o.CacheBytes, 256<<10)
+		o.SegmentBytes = cmp.Or(o.SegmentBytes, 32<<10)
+		o.ScrubInterval = cmp.Or(o.ScrubInterval, time.Minute)
+	}
+	o.CacheBytes = cmp.Or(o.CacheBytes, 256<<20)
+	o.SegmentBytes = cmp.Or(o.SegmentBytes, 64<<20)
+	o.UploadExpiry = cmp.Or(o.UploadExpiry, 24*time.Hour)
+	o.UnpinnedBlobExpiry = cmp.Or(o.UnpinnedBlobExpiry, 5*time.Minute)
+	o.ScrubInterval = cmp.Or(o.ScrubInterval, 24*time.Hour)
+	o.ScrubBytesPerSecond = cmp.Or(o.ScrubBytesPerSecond, 16<<20)
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.Mark == nil {
+		o.Mark = &MemoryMark{}
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	if o.Clock == nil {
+		o.Clock = time.Now
+	}
+	return sizes, nil
+}

@@ -1,0 +1,91 @@
+package storage
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+// memtableNodeBytes is the memtable's overhead for one row.
+const memtableNodeBytes = 48
+
+// publisher makes durable groups visible. It holds buffers that are reused between groups.
+type publisher struct {
+	keys      []string
+	cacheKeys []string
+}
+
+// publishGroup commits the rows of g and its checkpoint as one index batch, and updates the state in memory.
+func (p *publisher) publishGroup(s *Store, g *group) error {
+	if len(g.rows) == 0 && len(g.usageChanges) == 0 {
+		return nil
+	}
+	batch := s.index.NewBatch()
+	defer func() { _ = batch.Close() }() // Fails only if called twice.
+	err := batch.Set([]byte{tableCheckpoint}, g.end.encode(s.identity.Salt), nil)
+
+	// The memtable inserts ascending keys faster, because it resumes each search from the previous one.
+	p.keys = slices.AppendSeq(p.keys[:0], maps.Keys(g.rows))
+	slices.Sort(p.keys)
+	p.cacheKeys = p.cacheKeys[:0]
+	for _, key := range p.keys {
+		err = errors.Join(err, writeRow(batch, key, g.rows[key]))
+		if key[0] == tableKeyspace && key[subtableOffset] == subtableLive {
+			p.cacheKeys = append(p.cacheKeys, key)
+		} else if key[0] == tableKeyspace && key[subtableOffset] == subtableTombstone {
+			p.cacheKeys = append(p.cacheKeys, key[:subtableOffset]+string(rune(subtableLive))+key[keyspacePrefixLength:])
+		}
+	}
+	for _, prefix := range g.deletedPrefixes {
+		err = errors.Join(err, batch.DeleteRange(prefix, computePrefixEnd(prefix), nil))
+	}
+	logBytes, usageErr := s.usage.applyChanges(g.usageChanges, batch)
+	if err = errors.Join(err, usageErr); err != nil {
+		return err
+	}
+	indexBytes := int64(batch.Len()) + int64(batch.Count())*memtableNodeBytes
+
+	// Reads of the changed keys bypass the cache during the commit, so no read sees an old entry after a new one.
+	for _, key := range p.cacheKeys {
+		s.entryCache.BeginWrite(key)
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	for _, key := range p.keys {
+		if key[0] == tableSource {
+			s.publishSource([]byte(key), g.rows[key])
+		}
+	}
+	for _, key := range p.cacheKeys {
+		s.entryCache.EndWrite(key)
+	}
+	s.usage.setEnd(g.end.position)
+	return s.limitUnflushedData(indexBytes, logBytes)
+}
+
+func writeRow(batch *pebble.Batch, key string, value []byte) error {
+	var deferred *pebble.DeferredBatchOp
+	if value == nil {
+		deferred = batch.DeleteDeferred(len(key))
+	} else {
+		deferred = batch.SetDeferred(len(key), len(value))
+		copy(deferred.Value, value)
+	}
+	copy(deferred.Key, key)
+	return deferred.Finish()
+}
+
+func (s *Store) publishSource(key, value []byte) {
+	source := routing.SourceID(parseTableKey(key))
+	if value == nil {
+		s.sources.Delete(source)
+		return
+	}
+	state := decodeSourceState(value)
+	s.sources.Store(source, &state)
+}

@@ -1,0 +1,218 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage/seglog"
+)
+
+// Stored is an entry as one source holds it. Its slices are shared and must not be modified.
+type Stored struct {
+	object.Entry        // Only Key is set if the source has no entry for it.
+	Sequence     uint64 // Of its feed row.
+	IsDamaged    bool   // The inline body, or one of the chunks, is damaged.
+}
+
+func buildStored(row *operation, key string, state *sourceState, getValue func([]byte) ([]byte, error)) (stored Stored, err error) {
+	stored = Stored{Entry: row.Entry, Sequence: row.Sequence, IsDamaged: row.IsDamaged}
+	if !row.exists() {
+		stored.Key = key
+	} else if !row.Entry.IsInline() {
+		stored.IsDamaged, err = hasDamagedChunk(&row.Entry, state, getValue)
+	}
+	return stored, err
+}
+
+func (s *Store) getDurableValue(key []byte) ([]byte, error) {
+	if err := s.beginRead(); err != nil {
+		return nil, err
+	}
+	defer s.endRead()
+	return readValue(s.index, key)
+}
+
+// GetEntry returns the durable entry of key, whose Version is zero if there is none.
+func (s *Store) GetEntry(source routing.SourceID, key string) (Stored, error) {
+	stored, _, err := s.getDurableEntry(source, key)
+	return stored, err
+}
+
+func (s *Store) getDurableEntry(source routing.SourceID, key string) (Stored, *operation, error) {
+	if s.readerCount.Load()&closedFlag != 0 {
+		return Stored{}, nil, ErrClosed
+	}
+	state := s.getSourceState(source)
+	row, err := s.lookupEntry(source, state.keyspace, key, true)
+	if err != nil {
+		return Stored{}, nil, err
+	}
+	stored, err := buildStored(row, key, state, s.getDurableValue)
+	return stored, row, err
+}
+
+// lookupEntry returns the published row of key. A transaction passes isReader false: it runs while the index is open
+// anyway, and does not fill the cache with a row that it is about to replace.
+func (s *Store) lookupEntry(source routing.SourceID, keyspace uint64, key string, isReader bool) (*operation, error) {
+	var buffer [128]byte
+	cacheKey := appendKeyspaceKey(buffer[:0], keyspace, subtableLive, key)
+	row, token, isHit := s.entryCache.Get(cacheKey)
+	if isHit {
+		return row, nil
+	}
+	state := s.getSourceState(source) // After Get, so that token covers tombstoneCount.
+	if keyspace == 0 || state.keyspace != keyspace {
+		return absentRow, nil
+	}
+	if isReader {
+		if err := s.beginRead(); err != nil {
+			return absentRow, err
+		}
+		defer s.endRead()
+	}
+	row, err := readEntryRow(s.index, keyspace, key, state.tombstoneCount > 0)
+	if err == nil && isReader && !row.exists() && !s.entryCache.IsCurrent(cacheKey, token) {
+		// The key may have moved between the live and tombstone subtables while they were read.
+		snapshot := s.index.NewSnapshot()
+		row, err = readEntryRow(snapshot, keyspace, key, true)
+		err = errors.Join(err, snapshot.Close())
+	}
+	if err == nil && isReader {
+		size := 0
+		if row.exists() {
+			size = int(unsafe.Sizeof(*row)) + int(row.getLogSize()-row.getBodySize())
+		}
+		s.entryCache.Fill(cacheKey, token, row, size)
+	}
+	return row, err
+}
+
+func readEntryRow(reader pebble.Reader, keyspace uint64, key string, hasTombstones bool) (*operation, error) {
+	rowKey := buildKeyspaceKey(keyspace, subtableLive, key)
+	row, err := readOperation(reader, rowKey)
+	if err != nil || row.exists() || !hasTombstones {
+		return row, err
+	}
+	rowKey[subtableOffset] = subtableTombstone
+	return readOperation(reader, rowKey)
+}
+
+// ReadEntry returns the durable entry of key and the selected range of its inline body. The bytes are shared and must
+// not be modified. If the entry is damaged, ReadEntry returns it together with ErrDamaged.
+func (s *Store) ReadEntry(source routing.SourceID, key string, selected object.Range) (Stored, []byte, error) {
+	for {
+		stored, row, err := s.getDurableEntry(source, key)
+		switch {
+		case err != nil:
+			return stored, nil, err
+		case stored.IsDamaged:
+			return stored, nil, fmt.Errorf("entry %q: %w", key, ErrDamaged)
+		case row.getBodySize() == 0:
+			return stored, nil, nil
+		}
+		body, err := s.readCachedBody(row, selected)
+		if !errors.Is(err, ErrDamaged) {
+			return stored, body, err
+		}
+		// Either the row is marked now, or compaction or a write has replaced it. Both change the next lookup.
+		if err := s.markDamaged(row); err != nil {
+			return stored, nil, err
+		}
+	}
+}
+
+func (s *Store) readCachedBody(row *operation, selected object.Range) ([]byte, error) {
+	var cacheKey [8]byte
+	binary.LittleEndian.PutUint64(cacheKey[:], row.Sequence)
+	body, token, isHit := s.bodyCache.Get(cacheKey[:])
+	if isHit {
+		return slices.Clip(selected.Slice(body)), nil
+	}
+	body, err := s.readBody(row, selected, nil)
+	if err == nil && int64(len(body)) == row.Entry.Size {
+		s.bodyCache.Fill(cacheKey[:], token, body, len(body)+len(body)/8) // The allocator rounds sizes up.
+	}
+	return body, err
+}
+
+// readBody reads and verifies the blocks that selected touches. It uses buffer if that is large enough.
+func (s *Store) readBody(row *operation, selected object.Range, buffer []byte) ([]byte, error) {
+	start, end := selected.Resolve(row.getBodySize())
+	if start == end {
+		return nil, nil
+	}
+	blockStart := start / blockSize * blockSize
+	length := min((end+blockSize-1)/blockSize*blockSize, row.Entry.Size) - blockStart
+	if int64(cap(buffer)) < length {
+		buffer = make([]byte, length)
+	}
+	buffer = buffer[:length]
+	// Marking a row as damaged discards its body, so a failure must repeat before it counts.
+	for range 2 {
+		err := s.log.ReadAt(buffer, row.Position+seglog.Position(blockStart))
+		if err == nil && row.verifyBlocks(buffer, blockStart) {
+			return slices.Clip(buffer[start-blockStart : end-blockStart]), nil
+		} else if err != nil && !seglog.IsDataLoss(err) {
+			return nil, err
+		}
+	}
+	return nil, ErrDamaged
+}
+
+// ReadChunk returns the selected range of a chunk, ErrChunkNotFound or ErrDamaged.
+func (s *Store) ReadChunk(source routing.SourceID, id object.ChunkID, selected object.Range) ([]byte, error) {
+	return s.ReadChunkInto(nil, source, id, selected)
+}
+
+// ReadChunkInto is ReadChunk without an allocation: if buffer has a capacity of object.ChunkSize, the result is a part
+// of it.
+func (s *Store) ReadChunkInto(buffer []byte, source routing.SourceID, id object.ChunkID, selected object.Range) ([]byte, error) {
+	for {
+		row, err := s.getDurableChunk(source, id)
+		switch {
+		case err != nil:
+			return nil, err
+		case !row.exists():
+			return nil, fmt.Errorf("chunk %v: %w", id, ErrChunkNotFound)
+		case row.IsDamaged:
+			return nil, fmt.Errorf("chunk %v: %w", id, ErrDamaged)
+		}
+		body, err := s.readBody(row, selected, buffer)
+		if !errors.Is(err, ErrDamaged) {
+			return body, err
+		}
+		if err := s.markDamaged(row); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// HasChunk reports whether source durably holds an undamaged copy of the chunk.
+func (s *Store) HasChunk(source routing.SourceID, id object.ChunkID) (bool, error) {
+	row, err := s.getDurableChunk(source, id)
+	return err == nil && row.exists() && !row.IsDamaged, err
+}
+
+func (s *Store) getDurableChunk(source routing.SourceID, id object.ChunkID) (*operation, error) {
+	return s.getDurableRow(buildChunkKey(s.getSourceState(source).keyspace, id))
+}
+
+func (s *Store) getDurableRow(key []byte) (*operation, error) {
+	if err := s.beginRead(); err != nil {
+		return absentRow, err
+	}
+	defer s.endRead()
+	return readOperation(s.index, key)
+}
+
+// ScanRecords visits the durable records whose keys start with prefix, in key order. visit may retain its arguments.
+func (s *Store) ScanRecords(prefix string, visit func(key string, value []byte) error) error {
+	return s.scanOperations(buildRecordKey(prefix), func(row *operation) error { return visit(row.Entry.Key, row.Data) })
+}

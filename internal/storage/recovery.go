@@ -1,0 +1,178 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/storage/seglog"
+)
+
+// errIndexUnusable means that the index is damaged or does not match the log.
+var errIndexUnusable = errors.New("index is unusable")
+
+// recovery is the state of Open.
+type recovery struct {
+	*Store
+	mark       MarkValue
+	standing   diskStanding // Empty until it is known.
+	segments   []seglog.SegmentID
+	publisher  publisher
+	frameCount int
+}
+
+// recoverState brings the index up to the end of the log, and decides on the incarnation.
+func (s *Store) recoverState() error {
+	startTime := time.Now()
+	r := &recovery{Store: s, mark: s.options.Mark.Load()}
+	if err := r.openDirectory(); err != nil {
+		return err
+	}
+	err := r.replayIntoExistingIndex()
+	isRebuilt := errors.Is(err, errIndexUnusable) || s.counters.isIndexCorrupt.Load()
+	if isRebuilt {
+		s.options.Logger.Warn("rebuilding the index from the log", "reason", err, "segment_count", len(r.segments))
+		err = r.rebuildIndex()
+	}
+	if err != nil {
+		return err
+	}
+	end := s.appender.getOpenGroup().end
+	if r.standing == "" {
+		if err := r.setStanding(s.identity.judgeDisk(r.mark, end.position), end.sequence); err != nil {
+			return err
+		}
+	}
+	if s.writer, err = s.log.NewWriter(end.position, s.tuning.prewriteBytes); err != nil {
+		return err
+	}
+	s.options.Mark.Reset(MarkValue{hashNodeID(s.options.NodeID), s.identity.Incarnation, uint64(end.position)})
+	s.counters.hasReplayed = r.frameCount > 0
+	s.options.Logger.Info("opened the store", "disk", r.standing, "incarnation", s.identity.Incarnation, "position", end.position,
+		"replayed_frames", r.frameCount, "is_index_rebuilt", isRebuilt, "duration", time.Since(startTime))
+	return s.getFailure()
+}
+
+func (r *recovery) openDirectory() (err error) {
+	filesystem := r.options.FS
+	if err := r.createDirectory(r.getPath(logDirectoryName)); err != nil {
+		return err
+	}
+	if r.directoryLock, err = filesystem.Lock(r.getPath("LOCK")); err != nil {
+		return fmt.Errorf("lock the directory (is another server using it?): %w", err)
+	}
+	needsSave, err := r.loadIdentity()
+	if err != nil {
+		return err
+	}
+	r.log = seglog.New(filesystem, r.getPath(logDirectoryName), r.identity.Salt)
+	if r.segments, err = r.log.ListSegments(); err != nil {
+		return err
+	}
+	if len(r.segments) == 0 {
+		return r.setStanding(diskEmpty, 0)
+	} else if needsSave {
+		return r.saveIdentity()
+	}
+	return nil
+}
+
+// createDirectory durably creates path and its missing parents.
+func (s *Store) createDirectory(path string) error {
+	filesystem := s.options.FS
+	parent := filesystem.PathDir(path)
+	if _, err := filesystem.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return nil // Any other problem surfaces when the directory is used.
+	}
+	if err := s.createDirectory(parent); err != nil {
+		return err
+	}
+	if err := filesystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return seglog.SyncDirectory(filesystem, parent)
+}
+
+// setStanding records the conclusion about the disk. Unless it is proven, a new incarnation is durable on return.
+func (r *recovery) setStanding(standing diskStanding, lastSequence uint64) error {
+	if r.standing = standing; standing == diskProven {
+		return nil
+	}
+	r.identity.startIncarnation(standing, lastSequence)
+	return r.saveIdentity()
+}
+
+func (r *recovery) replayIntoExistingIndex() error {
+	if _, err := r.options.FS.Stat(r.getPath(rebuildFileName)); err == nil || r.options.ShouldRebuildIndex {
+		return fmt.Errorf("%w: a rebuild was requested", errIndexUnusable)
+	}
+	if err := r.openIndex(); err != nil {
+		return fmt.Errorf("%w: %w", errIndexUnusable, err)
+	}
+	value, err := readValue(r.index, []byte{tableCheckpoint})
+	if err != nil {
+		return err
+	} else if value == nil {
+		return r.replayLog(r.getLogStart())
+	}
+	start, salt := decodeCheckpoint(value)
+	if salt != r.identity.Salt || !r.canResumeAt(start.position) {
+		return fmt.Errorf("%w: the log does not continue at its checkpoint %v", errIndexUnusable, start.position)
+	}
+	return r.replayLog(start)
+}
+
+// canResumeAt reports whether the log reaches position and has no missing segment after it. The index is flushed
+// before a segment is deleted, so this holds for any index that belongs to the log.
+func (r *recovery) canResumeAt(position seglog.Position) bool {
+	index, isFound := slices.BinarySearch(r.segments, position.GetSegment())
+	if !isFound {
+		return position.GetOffset() == 0 && index == len(r.segments) && index > 0 && r.segments[index-1] == position.GetSegment()-1
+	}
+	size, err := r.log.GetFileSize(position.GetSegment())
+	isContiguous := int(r.segments[len(r.segments)-1]-position.GetSegment()) == len(r.segments)-1-index
+	return isContiguous && err == nil && size >= position.GetOffset()
+}
+
+func (r *recovery) getLogStart() checkpoint {
+	if len(r.segments) == 0 {
+		return checkpoint{position: seglog.NewPosition(1, 0)}
+	}
+	return checkpoint{position: seglog.NewPosition(r.segments[0], 0)}
+}
+
+func (r *recovery) rebuildIndex() error {
+	_ = r.closeIndex() // Its content is irrelevant. Nothing reports a failure once it is closed.
+	r.failure.Store(nil)
+	r.failed = make(chan struct{})
+	r.counters.isIndexCorrupt.Store(false)
+	if err := r.discardIndex(); err != nil {
+		return err
+	}
+	return r.replayLog(r.getLogStart())
+}
+
+// loadTables reads the sources and the segment usage from the index, which is at start.
+func (r *recovery) loadTables(start checkpoint) error {
+	r.sources.Clear()
+	r.appender.groups = []*group{newGroup(start)}
+	r.appender.transaction.store = r.Store
+	r.usage.segments, r.usage.end = map[seglog.SegmentID]*segmentUsage{}, start.position
+	for _, id := range r.segments {
+		r.usage.segments[id] = &segmentUsage{id: id}
+	}
+	err := r.scanPrefix([]byte{tableUsage}, func(key, value []byte) error {
+		usage := r.usage.segments[seglog.SegmentID(parseTableKey(key))]
+		if usage == nil {
+			return fmt.Errorf("%w: it refers to the missing segment %d", errIndexUnusable, parseTableKey(key))
+		}
+		usage.decode(value)
+		return nil
+	})
+	return errors.Join(err, r.scanPrefix([]byte{tableSource}, func(key, value []byte) error {
+		r.publishSource(key, value)
+		return nil
+	}))
+}

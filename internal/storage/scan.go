@@ -1,0 +1,130 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// ScanOptions select the rows of Scan.
+type ScanOptions struct {
+	Prefix, StartAfter string
+	// Delimiter, if set, limits the rows of each common prefix to those up to its first live key after StartAfter.
+	Delimiter         string
+	Limit             int // 0 or less means no limit.
+	IncludeTombstones bool
+	IncludeHidden     bool // Otherwise hidden keys are included only if Prefix is hidden.
+}
+
+// getBounds returns the index keys of the scan in one subtable. The range is empty unless lower is below upper.
+func (o *ScanOptions) getBounds(keyspace uint64, subtable byte) (lower, upper []byte) {
+	lower = buildKeyspaceKey(keyspace, subtable, max(o.Prefix, o.StartAfter+"\x00"))
+	if o.Prefix == "" && !o.IncludeHidden {
+		return lower, buildKeyspaceKey(keyspace, subtable, object.HiddenPrefix)
+	}
+	return lower, computePrefixEnd(buildKeyspaceKey(keyspace, subtable, o.Prefix))
+}
+
+// getCommonPrefix returns key up to and including the first Delimiter after Prefix, or "".
+func (o *ScanOptions) getCommonPrefix(key string) string {
+	if index := strings.Index(key[len(o.Prefix):], o.Delimiter); o.Delimiter != "" && index >= 0 {
+		return key[:len(o.Prefix)+index+len(o.Delimiter)]
+	}
+	return ""
+}
+
+// Scan returns durable entries of source in key order, from one consistent view.
+func (s *Store) Scan(source routing.SourceID, options ScanOptions) (rows []wire.Row, isTruncated bool, err error) {
+	err = s.viewSource(source, func(live *pebble.Iterator, state *sourceState) (err error) {
+		lower, upper := options.getBounds(state.keyspace, subtableLive)
+		if state.keyspace == 0 || bytes.Compare(lower, upper) >= 0 {
+			return nil
+		}
+		live.SetBounds(lower, upper)
+		scanner := entryScanner{store: s, options: &options, state: state, iterators: []*pebble.Iterator{live}}
+		if options.IncludeTombstones && state.tombstoneCount > 0 {
+			lower, upper := options.getBounds(state.keyspace, subtableTombstone)
+			tombstones, cloneErr := live.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: lower, UpperBound: upper}})
+			if cloneErr != nil {
+				return cloneErr
+			}
+			defer func() { err = errors.Join(err, tombstones.Close()) }()
+			scanner.iterators = append(scanner.iterators, tombstones)
+		}
+		rows, isTruncated, err = scanner.collectRows()
+		return err
+	})
+	return rows, isTruncated, err
+}
+
+// entryScanner merges the live subtable and, optionally, the tombstone subtable. Closing the iterators reports their
+// errors.
+type entryScanner struct {
+	store     *Store
+	options   *ScanOptions
+	state     *sourceState
+	iterators []*pebble.Iterator
+}
+
+func (e *entryScanner) collectRows() (rows []wire.Row, isTruncated bool, err error) {
+	for _, iterator := range e.iterators {
+		iterator.First()
+	}
+	rows = make([]wire.Row, 0, min(int64(max(e.options.Limit, 0)), e.state.ObjectCount, 1024))
+	var decoded operation // Reused, with its slices.
+	for iterator := e.selectIterator(); iterator != nil; iterator = e.selectIterator() {
+		if e.options.Limit > 0 && len(rows) == e.options.Limit {
+			return rows, true, nil
+		}
+		if _, err := decoded.UnmarshalMsg(iterator.Value()); err != nil {
+			return nil, false, err
+		}
+		stored, err := buildStored(&decoded, "", e.state, e.store.getDurableValue)
+		if err != nil {
+			return nil, false, err
+		}
+		rows = append(rows, buildRow(&stored))
+		if prefix := e.options.getCommonPrefix(stored.Key); prefix != "" && !stored.IsTombstone {
+			e.skipPrefix(prefix)
+		} else {
+			iterator.Next()
+		}
+	}
+	return rows, false, nil
+}
+
+// selectIterator returns the iterator with the lowest key, or nil at the end.
+func (e *entryScanner) selectIterator() (selected *pebble.Iterator) {
+	for _, iterator := range e.iterators {
+		if iterator.Valid() && (selected == nil ||
+			bytes.Compare(iterator.Key()[keyspacePrefixLength:], selected.Key()[keyspacePrefixLength:]) < 0) {
+			selected = iterator
+		}
+	}
+	return selected
+}
+
+func (e *entryScanner) skipPrefix(prefix string) {
+	for _, iterator := range e.iterators {
+		if iterator.Valid() {
+			iterator.SeekGE(computePrefixEnd(buildKeyspaceKey(e.state.keyspace, iterator.Key()[subtableOffset], prefix)))
+		}
+	}
+}
+
+func buildRow(stored *Stored) wire.Row {
+	item := wire.ListItem{
+		Key: stored.Key, Version: stored.Version, Size: stored.Size, MD5: stored.MD5, PartCount: stored.PartCount,
+		ModifiedAt: stored.ModifiedAt,
+	}
+	return wire.Row{
+		ListItem: item, Checksum: stored.Checksum, IsTombstone: stored.IsTombstone, IsDamaged: stored.IsDamaged,
+		Sequence: stored.Sequence,
+	}
+}

@@ -1,0 +1,99 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/storage/seglog"
+)
+
+// minScrubPause avoids a timer for every small row.
+const minScrubPause = 20 * time.Millisecond
+
+func (s *Store) runScrubber(ctx context.Context) {
+	for clock.Sleep(ctx, clock.AddJitter(s.options.ScrubInterval)) == nil && s.getFailure() == nil {
+		if err := s.Scrub(ctx); err != nil && ctx.Err() == nil {
+			s.options.Logger.Warn("scrubbing failed", "error", err)
+		}
+	}
+}
+
+// Scrub verifies all current bodies, all log metadata and the index, at Options.ScrubBytesPerSecond. It marks damaged
+// entries and chunks, and queues segments with damaged metadata for compaction.
+func (s *Store) Scrub(ctx context.Context) error {
+	scrubber := &scrubber{store: s, ctx: ctx}
+	for _, usage := range s.usage.listSegments(func(*segmentUsage) bool { return true }) {
+		if err := scrubber.scrubSegment(usage.id); err != nil {
+			return err
+		}
+	}
+	return scrubber.scrubIndex()
+}
+
+type scrubber struct {
+	store  *Store
+	ctx    context.Context
+	buffer []byte
+	debt   time.Duration // Time owed for the bytes read since the last pause.
+}
+
+func (c *scrubber) paceBytes(byteCount int64) error {
+	c.store.counters.scrubbedBytes.Add(uint64(byteCount))
+	c.debt += time.Duration(byteCount) * time.Second / time.Duration(c.store.options.ScrubBytesPerSecond)
+	if c.debt < minScrubPause {
+		return c.ctx.Err()
+	}
+	pause := c.debt
+	c.debt = 0
+	return clock.Sleep(c.ctx, pause)
+}
+
+// scrubSegment may run while compaction deletes the segment. Marks on a deleted segment or a relocated row are ignored.
+func (c *scrubber) scrubSegment(segment seglog.SegmentID) error {
+	s := c.store
+	err := s.visitLoggedOperations(segment, func(o *operation) error {
+		c.buffer = slices.Grow(c.buffer, int(o.getBodySize()))
+		_, err := s.readBody(o, object.Range{}, c.buffer)
+		if errors.Is(err, ErrDamaged) {
+			err = s.markDamaged(o)
+		}
+		if err != nil {
+			return err
+		}
+		return c.paceBytes(o.getLogSize())
+	})
+	if !errors.Is(err, errMetadataDamaged) {
+		return err
+	}
+	return s.Update(func(t *Transaction) error {
+		t.group.usageChanges = append(t.group.usageChanges, usageChange{segment: segment, isDamaged: true})
+		t.OnCommit(func() { signal(s.maintenanceSignal) })
+		return nil
+	})
+}
+
+// scrubIndex reads every row, which makes Pebble verify the blocks that it has not cached. Each batch has its own
+// iterator, so that no obsolete table stays pinned during a pause.
+func (c *scrubber) scrubIndex() error {
+	for cursor := []byte{0}; cursor != nil; {
+		var next []byte
+		var byteCount int64
+		err := c.store.scanRange(cursor, nil, func(key, value []byte) error {
+			if byteCount >= object.ChunkSize {
+				next = append(next, key...)
+				return errStopScan
+			}
+			byteCount += int64(len(key) + len(value))
+			return nil
+		})
+		if err = errors.Join(err, c.paceBytes(byteCount)); err != nil {
+			return err
+		}
+		cursor = next
+	}
+	return nil
+}

@@ -1,0 +1,158 @@
+package seglog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	segmentSuffix = ".log"
+	maxOpenFiles  = 512
+)
+
+// Log is a directory of segments. Its methods are safe for concurrent use.
+type Log struct {
+	fs        vfs.FS
+	directory string
+	salt      uint64
+
+	mutex   sync.Mutex
+	handles map[SegmentID]*handle // nil after Close.
+}
+
+// handle is a read-only file that closes when its last reference is released. Log.handles holds one reference.
+type handle struct {
+	file           vfs.File
+	referenceCount int
+}
+
+// New returns the log in directory, which must exist. The same salt must be passed for the life of the log.
+func New(filesystem vfs.FS, directory string, salt uint64) *Log {
+	return &Log{fs: filesystem, directory: directory, salt: salt, handles: map[SegmentID]*handle{}}
+}
+
+// GetPath returns the file name of segment.
+func (l *Log) GetPath(segment SegmentID) string {
+	return l.fs.PathJoin(l.directory, fmt.Sprintf("%010d%s", segment, segmentSuffix))
+}
+
+// ListSegments returns the segments on disk in ascending order.
+func (l *Log) ListSegments() ([]SegmentID, error) {
+	names, err := l.fs.List(l.directory)
+	var segments []SegmentID
+	for _, name := range names {
+		number, hasSuffix := strings.CutSuffix(name, segmentSuffix)
+		if id, err := strconv.ParseUint(number, 10, 32); hasSuffix && err == nil && id > 0 {
+			segments = append(segments, SegmentID(id))
+		}
+	}
+	slices.Sort(segments)
+	return segments, err
+}
+
+// GetFileSize returns the size of the file of segment, which includes pre-written zeros.
+func (l *Log) GetFileSize(segment SegmentID) (int64, error) {
+	info, err := l.fs.Stat(l.GetPath(segment))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// ReadAt fills buffer with the bytes at position.
+func (l *Log) ReadAt(buffer []byte, position Position) error {
+	opened, err := l.acquireHandle(position.GetSegment())
+	if err != nil {
+		return err
+	}
+	count, err := opened.file.ReadAt(buffer, position.GetOffset())
+	l.mutex.Lock()
+	opened.release()
+	l.mutex.Unlock()
+	if count == len(buffer) {
+		return nil
+	}
+	return fmt.Errorf("read %d bytes at log position %v: %w", len(buffer), position, err)
+}
+
+// IsDataLoss reports whether an error from ReadAt means that the bytes are gone, as opposed to a transient failure.
+func IsDataLoss(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+}
+
+func (l *Log) acquireHandle(segment SegmentID) (*handle, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.handles == nil {
+		return nil, fs.ErrClosed
+	}
+	opened := l.handles[segment]
+	if opened == nil {
+		file, err := l.fs.Open(l.GetPath(segment))
+		if err != nil {
+			return nil, err
+		}
+		if len(l.handles) >= maxOpenFiles {
+			for victim := range l.handles { // Map order makes this random eviction.
+				l.evictHandle(victim)
+				break
+			}
+		}
+		opened = &handle{file: file, referenceCount: 1}
+		l.handles[segment] = opened
+	}
+	opened.referenceCount++
+	return opened, nil
+}
+
+func (h *handle) release() {
+	if h.referenceCount--; h.referenceCount == 0 {
+		_ = h.file.Close() // Read-only, so no data is at stake.
+	}
+}
+
+func (l *Log) evictHandle(segment SegmentID) {
+	if opened := l.handles[segment]; opened != nil {
+		delete(l.handles, segment)
+		opened.release()
+	}
+}
+
+// DeleteSegment durably removes segment. Reads in progress finish.
+func (l *Log) DeleteSegment(segment SegmentID) error {
+	if err := l.fs.Remove(l.GetPath(segment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	l.mutex.Lock()
+	l.evictHandle(segment)
+	l.mutex.Unlock()
+	return SyncDirectory(l.fs, l.directory)
+}
+
+// Close releases the files that were opened for reading.
+func (l *Log) Close() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for segment := range l.handles {
+		l.evictHandle(segment)
+	}
+	l.handles = nil
+}
+
+// SyncDirectory makes the creations, renames and removals in directory durable.
+func SyncDirectory(filesystem vfs.FS, directory string) error {
+	file, err := filesystem.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

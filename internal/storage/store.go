@@ -1,0 +1,173 @@
+// Package storage is a node's storage engine: an append-only log shared by all sources, and a Pebble index of it that
+// holds the keys and the change feeds. docs/storage.md describes the format and the recovery rules.
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/storage/cache"
+	"github.com/reelhouse/reelstore/internal/storage/seglog"
+)
+
+// Errors of the store. They may be wrapped.
+var (
+	ErrClosed        = errors.New("store is closed")
+	ErrDamaged       = errors.New("stored data is damaged")
+	ErrChunkNotFound = errors.New("chunk not found")
+)
+
+const logDirectoryName = "log"
+
+// Store is one data directory. Its methods are safe for concurrent use.
+type Store struct {
+	options       Options
+	tuning        tuning
+	directoryLock io.Closer
+	identity      identityFile // Constant once Open has returned.
+	log           *seglog.Log
+	writer        *seglog.Writer
+
+	// Durable state, changed only by publishGroup.
+	index      *pebble.DB
+	sources    sync.Map // routing.SourceID to *sourceState.
+	usage      usageTable
+	entryCache *cache.Cache[*operation] // By live index key; a zero operation for an absent key.
+	bodyCache  *cache.Cache[[]byte]     // By sequence.
+	flusher    flushState
+
+	appender  appendState
+	bulkSlots *semaphore.Weighted
+	counters  counters
+
+	// readerCount holds the number of reads in progress, plus closedFlag once Close has been called.
+	readerCount     atomic.Int64
+	readersFinished chan struct{}
+	isOpen          atomic.Bool // Recovery has finished.
+
+	failure atomic.Pointer[error]
+	failed  chan struct{}
+
+	maintenanceSignal chan struct{}
+	maintenanceSlot   *semaphore.Weighted // Serializes reclaimSpace.
+	stopBackground    context.CancelFunc
+	background        sync.WaitGroup
+	pipeline          sync.WaitGroup
+}
+
+// Open opens or creates the store in options.Directory, replays the log, and decides from the mark whether the node
+// keeps its incarnation.
+func Open(options Options) (*Store, error) {
+	sizes, err := options.applyDefaults()
+	if err != nil {
+		return nil, fmt.Errorf("open store: %w", err)
+	}
+	bodyShardCount := min(max(options.CacheBytes/2/(4*object.MaxInlineSize), 1), 256)
+	s := &Store{
+		options:           options,
+		tuning:            sizes,
+		entryCache:        cache.New[*operation](options.CacheBytes/4, sizes.cacheShardCount),
+		bodyCache:         cache.New[[]byte](options.CacheBytes/2, int(bodyShardCount)),
+		bulkSlots:         semaphore.NewWeighted(maxBulkBytes),
+		readersFinished:   make(chan struct{}, 1),
+		failed:            make(chan struct{}),
+		maintenanceSignal: make(chan struct{}, 1),
+		maintenanceSlot:   semaphore.NewWeighted(1),
+	}
+	if err := s.recoverState(); err != nil {
+		return nil, fmt.Errorf("open store in %s: %w", options.Directory, errors.Join(err, s.closeFiles()))
+	}
+	s.startPipeline()
+	if err := s.finishChunkCheck(); err != nil {
+		s.stopPipeline()
+		return nil, fmt.Errorf("open store in %s: %w", options.Directory, errors.Join(err, s.closeFiles()))
+	}
+	s.isOpen.Store(true)
+	s.startBackground()
+	return s, nil
+}
+
+// Close waits for the Updates and reads in progress, flushes the index and ends every goroutine of the store.
+// Later calls of any method return ErrClosed.
+func (s *Store) Close() error {
+	s.stopBackground()
+	s.background.Wait()
+	previous := s.readerCount.Or(closedFlag)
+	if previous&closedFlag != 0 {
+		return ErrClosed
+	}
+	if previous > 0 {
+		<-s.readersFinished
+	}
+	s.stopPipeline()
+	var err error
+	if s.getFailure() == nil {
+		err = s.flushIndex()
+	}
+	return errors.Join(err, s.closeFiles())
+}
+
+func (s *Store) closeFiles() (err error) {
+	if s.writer != nil {
+		err = s.writer.Close()
+	}
+	if s.log != nil {
+		s.log.Close()
+	}
+	err = errors.Join(err, s.closeIndex())
+	if s.directoryLock != nil {
+		err = errors.Join(err, s.directoryLock.Close())
+	}
+	return err
+}
+
+const closedFlag = 1 << 62
+
+// beginRead keeps the index open until endRead. Pebble panics if it is used after Close.
+func (s *Store) beginRead() error {
+	for {
+		count := s.readerCount.Load()
+		if count&closedFlag != 0 {
+			return ErrClosed
+		}
+		if s.readerCount.CompareAndSwap(count, count+1) {
+			return nil
+		}
+	}
+}
+
+func (s *Store) endRead() {
+	if s.readerCount.Add(-1) == closedFlag {
+		s.readersFinished <- struct{}{}
+	}
+}
+
+// fail stops all further commits.
+func (s *Store) fail(cause error) {
+	err := fmt.Errorf("store in %s has failed: %w", s.options.Directory, cause)
+	if !s.failure.CompareAndSwap(nil, &err) {
+		return
+	}
+	close(s.failed)
+	s.options.Logger.Error("storage failure; the node must restart", "error", err)
+	if s.options.OnFatal != nil && s.isOpen.Load() {
+		s.options.OnFatal(err)
+	}
+}
+
+func (s *Store) getFailure() error {
+	if err := s.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (s *Store) getPath(name string) string { return s.options.FS.PathJoin(s.options.Directory, name) }

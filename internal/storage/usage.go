@@ -1,0 +1,125 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/reelhouse/reelstore/internal/storage/seglog"
+)
+
+// segmentUsage steers compaction. No safety property depends on its byte counts.
+type segmentUsage struct {
+	id         seglog.SegmentID
+	totalBytes int64
+	liveBytes  int64
+	// isDamaged means that the segment's metadata is incomplete, so it must be rewritten from the index.
+	isDamaged bool
+}
+
+func (u *segmentUsage) encode() []byte {
+	if u.isDamaged {
+		return encodeWords(uint64(u.totalBytes), uint64(u.liveBytes), 1)
+	}
+	return encodeWords(uint64(u.totalBytes), uint64(u.liveBytes))
+}
+
+func (u *segmentUsage) decode(value []byte) {
+	u.totalBytes, u.liveBytes, u.isDamaged = int64(decodeWord(value, 0)), int64(decodeWord(value, 1)), decodeWord(value, 2) == 1
+}
+
+// usageChange is added to a segmentUsage.
+type usageChange struct {
+	segment               seglog.SegmentID
+	totalBytes, liveBytes int64
+	isDamaged, isDeleted  bool
+}
+
+// getUsageChange makes the bytes of o live if sign is 1, and garbage if sign is -1.
+func (o *operation) getUsageChange(sign int64) usageChange {
+	return usageChange{segment: o.Position.GetSegment(), liveBytes: sign * o.getLogSize()}
+}
+
+// usageTable has an element for every segment file.
+type usageTable struct {
+	mutex    sync.Mutex
+	segments map[seglog.SegmentID]*segmentUsage
+	end      seglog.Position // Of the published log. Segments before its segment are sealed.
+}
+
+// applyChanges updates the table and writes the changed rows to batch. It returns the growth of the log in bytes.
+func (t *usageTable) applyChanges(changes []usageChange, batch *pebble.Batch) (logBytes int64, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	changed := map[seglog.SegmentID]*segmentUsage{}
+	for _, change := range changes {
+		usage := t.segments[change.segment]
+		if usage == nil && change.segment < t.end.GetSegment() {
+			continue // Compaction has deleted the segment before a dropped source was swept.
+		} else if usage == nil {
+			usage = &segmentUsage{id: change.segment}
+			t.segments[change.segment] = usage
+		}
+		if change.isDeleted {
+			delete(t.segments, change.segment)
+		}
+		usage.totalBytes += change.totalBytes
+		usage.liveBytes += change.liveBytes
+		usage.isDamaged = usage.isDamaged || change.isDamaged
+		changed[change.segment] = usage
+		logBytes += change.totalBytes
+	}
+	for id, usage := range changed {
+		if key := buildTableKey(tableUsage, id); t.segments[id] == nil {
+			err = errors.Join(err, batch.Delete(key, nil))
+		} else {
+			err = errors.Join(err, batch.Set(key, usage.encode(), nil))
+		}
+	}
+	return logBytes, err
+}
+
+func (t *usageTable) setEnd(end seglog.Position) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.end = end
+}
+
+func (t *usageTable) getEnd() seglog.Position {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.end
+}
+
+// listSegments returns a copy of the elements that satisfy isSelected, oldest first.
+func (t *usageTable) listSegments(isSelected func(*segmentUsage) bool) (selected []segmentUsage) {
+	t.visitSegments(func(usage *segmentUsage) {
+		if isSelected(usage) {
+			selected = append(selected, *usage)
+		}
+	})
+	slices.SortFunc(selected, func(a, b segmentUsage) int { return cmp.Compare(a.id, b.id) })
+	return selected
+}
+
+// findOldestExcept returns the lowest segment other than excluded, counting the one that the next frame goes to.
+func (t *usageTable) findOldestExcept(excluded seglog.SegmentID) seglog.SegmentID {
+	oldest := t.getEnd().GetSegment()
+	t.visitSegments(func(usage *segmentUsage) {
+		if usage.id != excluded {
+			oldest = min(oldest, usage.id)
+		}
+	})
+	return oldest
+}
+
+func (t *usageTable) visitSegments(visit func(*segmentUsage)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, usage := range t.segments {
+		visit(usage)
+	}
+}
