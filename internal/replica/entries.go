@@ -163,7 +163,7 @@ func (r *Replica) Fetch(request *wire.FetchRequest) (*wire.FetchReply, [][]byte,
 			body = nil
 		}
 		reply.Entries, bodies = append(reply.Entries, wire.FetchedEntry{Entry: stored.Entry, IsDamaged: stored.IsDamaged}), append(bodies, body)
-		if byteCount += stored.Entry.Msgsize() + len(body); byteCount > maxFetchBytes {
+		if byteCount += stored.Msgsize() + len(body); byteCount > maxFetchBytes {
 			break
 		}
 	}

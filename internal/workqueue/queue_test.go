@@ -1,0 +1,52 @@
+package workqueue
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestKeyAddedWhileRunningRunsOnceMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var startCount atomic.Int32
+		queue := New(4, func(context.Context, string) time.Duration {
+			startCount.Add(1)
+			time.Sleep(time.Second)
+			return 0
+		})
+		defer queue.Close()
+		queue.Add("key")
+		synctest.Wait()
+		queue.Add("key")
+		queue.Add("key")
+		synctest.Wait()
+		require.EqualValues(t, 1, startCount.Load())
+		time.Sleep(time.Minute)
+		require.EqualValues(t, 2, startCount.Load())
+	})
+}
+
+func TestWorkerLimitAndRetryDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var startCount atomic.Int32
+		queue := New(2, func(context.Context, int) time.Duration {
+			startCount.Add(1)
+			time.Sleep(time.Second)
+			return time.Hour
+		})
+		defer queue.Close()
+		for key := range 5 {
+			queue.Add(key)
+		}
+		synctest.Wait()
+		require.EqualValues(t, 2, startCount.Load())
+		time.Sleep(59 * time.Minute)
+		require.EqualValues(t, 5, startCount.Load())
+		time.Sleep(2 * time.Minute)
+		require.EqualValues(t, 10, startCount.Load())
+	})
+}
