@@ -183,7 +183,7 @@ func ChooseReplacement(nodes []*Node, config *routing.Config, from routing.NodeI
 		if node.SpareBytes < byteCount || config.FindSource(node.NodeID) != nil {
 			continue
 		}
-		zoneCount := config.SelectSources(func(source *routing.Source) bool { return source.NodeID != from && source.Zone == node.Zone }).Count()
+		zoneCount := CountOthersInZone(config, from, node.Zone)
 		if best == nil || cmp.Or(cmp.Compare(zoneCount, bestZoneCount), compareBools(node.IsDown || node.IsBusy, best.IsDown || best.IsBusy),
 			compareFill(node, best, byteCount)) < 0 {
 			best, bestZoneCount = node, zoneCount
@@ -197,6 +197,11 @@ func ChooseReplacement(nodes []*Node, config *routing.Config, from routing.NodeI
 		return nil, fmt.Errorf("%w, such as %s", ErrBusy, best.NodeID)
 	}
 	return best, nil
+}
+
+// CountOthersInZone returns how many sources of config, apart from the one on nodeID, are in zone.
+func CountOthersInZone(config *routing.Config, nodeID routing.NodeID, zone string) int {
+	return config.SelectSources(func(source *routing.Source) bool { return source.NodeID != nodeID && source.Zone == zone }).Count()
 }
 
 // compareFill orders nodes by bytes, or by sources for an empty bucket, which would leave the bytes unchanged.

@@ -23,15 +23,16 @@ type Source struct {
 
 // Copy is what a source's node reports about its copy.
 type Copy struct {
-	Error             string `json:"error,omitempty"` // Why the node did not report; the other fields are then zero.
-	ConfigVersion     uint64 `json:"config_version"`
-	IsVoter           bool   `json:"voter"`
-	ObjectCount       int64  `json:"object_count"`
-	ByteCount         int64  `json:"byte_count"`
-	Phase             string `json:"phase,omitempty"`
-	WaitReason        string `json:"wait_reason,omitempty"`
-	RequestCount      uint64 `json:"request_count"` // Since the node started.
-	StaleRequestCount uint64 `json:"stale_request_count"`
+	Error             string         `json:"error,omitempty"` // Why the node did not report; the other fields are then zero.
+	ConfigVersion     uint64         `json:"config_version"`
+	IsVoter           bool           `json:"voter"`
+	ObjectCount       int64          `json:"object_count"`
+	ByteCount         int64          `json:"byte_count"`
+	Phase             string         `json:"phase,omitempty"`
+	WaitReason        string         `json:"wait_reason,omitempty"`
+	BackfillSource    routing.NodeID `json:"backfill_source,omitempty"` // The node whose feed the copy is pulling.
+	RequestCount      uint64         `json:"request_count"`             // Since the node started.
+	StaleRequestCount uint64         `json:"stale_request_count"`
 }
 
 // Config is one version of a bucket's config.

@@ -1,0 +1,168 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/admin/monitor"
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/placement"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// chooserLifetime is how long creations share one count of the sources per node.
+const chooserLifetime = time.Second
+
+// creationCache spares each creation a scan of all configs.
+type creationCache struct {
+	mutex     sync.Mutex
+	chooser   *placement.Chooser
+	expiresAt time.Time
+}
+
+func (c *creationCache) invalidate() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.expiresAt = time.Time{}
+}
+
+// CreateBucket creates a bucket on nodes that it chooses. The caller has checked the right to do so.
+func (s *Service) CreateBucket(ctx context.Context, name string) (*routing.Config, error) {
+	if err := routing.ValidateBucketName(name); err != nil {
+		return nil, wire.NewError(wire.CodeInvalid, "%v", err)
+	}
+	destinations, err := s.chooseSources()
+	if err != nil {
+		// Nodes may have joined, started to drain or restarted since the cache was filled.
+		if err := s.options.Directory.Refresh(ctx); err != nil {
+			return nil, err
+		}
+		s.creation.invalidate()
+		if destinations, err = s.chooseSources(); err != nil {
+			return nil, wire.NewError(wire.CodeUnavailable, "create bucket %s: %v", name, err)
+		}
+	}
+	return s.options.Directory.CreateBucket(ctx, name, destinations)
+}
+
+var errNodeChanged = errors.New("a node changed during the placement")
+
+func (s *Service) chooseSources() ([]routing.Destination, error) {
+	s.creation.mutex.Lock()
+	defer s.creation.mutex.Unlock()
+	if now := time.Now(); now.After(s.creation.expiresAt) {
+		s.creation.chooser = placement.NewChooser(s.listCreationCandidates(), rand.New(rand.NewPCG(rand.Uint64(), 0)))
+		s.creation.expiresAt = now.Add(chooserLifetime)
+	}
+	destinations, err := s.creation.chooser.ChooseSources()
+	for _, destination := range destinations {
+		if record, isFound := s.options.Directory.Nodes.Get(string(destination.NodeID)); !isFound || record.IsDraining || record.IsRemoved || record.Destination != destination {
+			return nil, errNodeChanged
+		}
+	}
+	return destinations, err
+}
+
+// listCreationCandidates uses the leader's advisory in place of load reports, which only the leader has.
+func (s *Service) listCreationCandidates() []*placement.Node {
+	snapshot := s.takeSnapshot()
+	snapshot.View = monitor.View{}
+	candidates := snapshot.ListCandidates()
+	for _, node := range candidates {
+		downSince := s.leadership.GetDownSince(node.NodeID)
+		node.IsDown = !downSince.IsZero()
+		if s.leadership.IsFull(node.NodeID) || node.IsDown && time.Since(downSince) >= s.options.DeadTimeout {
+			node.SpareBytes = -1 // The chooser takes such a node only if it finds too few others.
+		}
+	}
+	return candidates
+}
+
+func (s *Service) serveCreateBucket(ctx context.Context, principal caller, request *adminapi.CreateBucketRequest) (reply adminapi.Config, err error) {
+	if err := principal.checkRight(request.Name, directory.RightAdmin); err != nil {
+		return reply, err
+	}
+	var config *routing.Config
+	if len(request.NodeIDs) == 0 {
+		config, err = s.CreateBucket(ctx, request.Name)
+	} else if err = principal.checkRight(directory.AllBuckets, directory.RightAdmin); err == nil {
+		config, err = s.createBucketOnNodes(ctx, request)
+	}
+	if err != nil {
+		return reply, err
+	}
+	return adminapi.NewConfig(config), nil
+}
+
+func (s *Service) createBucketOnNodes(ctx context.Context, request *adminapi.CreateBucketRequest) (*routing.Config, error) {
+	if len(request.NodeIDs) != routing.CopyCount {
+		return nil, wire.NewError(wire.CodeInvalid, "a bucket has %d sources; got %d node IDs", routing.CopyCount, len(request.NodeIDs))
+	}
+	var destinations []routing.Destination
+	for _, nodeID := range request.NodeIDs {
+		destination, err := s.findDestination(ctx, nodeID)
+		if err != nil {
+			return nil, err
+		}
+		destinations = append(destinations, destination)
+	}
+	return s.options.Directory.CreateBucket(ctx, request.Name, destinations)
+}
+
+// DeleteBucket deletes an empty bucket (R13). The caller has checked the right to do so.
+func (s *Service) DeleteBucket(ctx context.Context, name string) error {
+	config, err := s.findBucket(ctx, name)
+	if err != nil {
+		return err
+	}
+	return s.options.Reconfigurer.DeleteBucket(ctx, config.BucketID)
+}
+
+func (s *Service) serveDeleteBucket(ctx context.Context, principal caller, request *adminapi.BucketRequest) (empty, error) {
+	if err := principal.checkRight(request.Name, directory.RightAdmin); err != nil {
+		return empty{}, err
+	}
+	return empty{}, s.DeleteBucket(ctx, request.Name)
+}
+
+// UpdateSettings changes a bucket's settings by a new config version. update may run several times. The caller has
+// checked the right to do so.
+func (s *Service) UpdateSettings(ctx context.Context, name string, update func(*routing.Settings)) error {
+	_, err := s.proposeByName(ctx, name, func(current *routing.Config) (*routing.Config, error) {
+		if current.Status != routing.StatusOpen {
+			return nil, wire.NewError(wire.CodeUnavailable, "bucket %s is %s", name, current.Status)
+		}
+		successor := current.CreateSuccessor()
+		if update(&successor.Settings); successor.Settings == current.Settings {
+			return nil, nil
+		}
+		return successor, nil
+	})
+	return err
+}
+
+// findBucket returns the config of the bucket that has name now, even if this node has not seen a re-creation yet.
+func (s *Service) findBucket(ctx context.Context, name string) (*routing.Config, error) {
+	config, err := s.options.Directory.LookupName(ctx, name)
+	if err == nil {
+		config, err = s.options.Reconfigurer.FetchConfig(ctx, config.BucketID)
+	}
+	if err == nil && config.Status == routing.StatusDeleted {
+		s.options.Directory.AdvanceConfig(config)
+		return s.options.Directory.LookupName(ctx, name)
+	}
+	return config, err
+}
+
+func (s *Service) proposeByName(ctx context.Context, name string, plan func(*routing.Config) (*routing.Config, error)) (*routing.Config, error) {
+	config, err := s.findBucket(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return s.options.Reconfigurer.Propose(ctx, config.BucketID, plan)
+}

@@ -1,0 +1,181 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/auth"
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/placement"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// Operations between nodes during an initialization.
+const (
+	operationDescribe = "peer.describe"
+	operationJoin     = "peer.join"
+)
+
+const (
+	describeTimeout      = 5 * time.Second
+	joinTimeout          = time.Minute
+	registrationInterval = 10 * time.Millisecond
+	fanOutConcurrency    = 128
+	firstKeyDescription  = "first admin key, created by cluster init"
+)
+
+type nodeDescription struct {
+	routing.Destination
+	IsInitialized bool // The node knows a config of the system bucket.
+}
+
+type joinRequest struct {
+	Address string // Of a node that knows the system bucket.
+}
+
+// firstKeyRecord fixes the ID of the first access key, so that repeated initializations return the same key.
+type firstKeyRecord struct{ AccessKey string }
+
+// initializeCluster is idempotent: each step finds and keeps what an interrupted run has left.
+func (s *Service) initializeCluster(ctx context.Context, _ caller, request *adminapi.InitializeRequest) (*adminapi.InitializeReply, error) {
+	nodes, err := s.describeNodes(ctx, request.Addresses)
+	if err != nil {
+		return nil, err
+	}
+	reply := new(adminapi.InitializeReply)
+	if reply.IsCreated, err = s.createSystemBucket(ctx, nodes); err != nil {
+		return nil, err
+	}
+	if err := s.joinNodes(ctx, nodes); err != nil {
+		return nil, err
+	}
+	key, err := s.createFirstKey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The second round gives every node the key and the records of the other nodes.
+	if err := cmp.Or(s.joinNodes(ctx, nodes), s.options.Directory.Refresh(ctx)); err != nil {
+		return nil, err
+	}
+	if reply.IsCreated {
+		s.leadership.TakeOver()
+		s.signalWork()
+	}
+	reply.AccessKey, reply.SecretKey, reply.SystemNodeIDs = key.ID, key.Secret, listSourceNodes(s.options.Directory.GetSystemConfig())
+	for _, record := range s.listNodeRecords() {
+		reply.Nodes = append(reply.Nodes, newNodeIdentity(record))
+	}
+	return reply, nil
+}
+
+// describeNodes returns the nodes at addresses, ordered by ID. All must answer, since any may hold a system bucket.
+func (s *Service) describeNodes(ctx context.Context, addresses []string) ([]nodeDescription, error) {
+	nodes := make([]nodeDescription, len(addresses))
+	var group errgroup.Group
+	group.SetLimit(fanOutConcurrency)
+	for index, address := range addresses {
+		group.Go(func() error {
+			return s.callPeer(ctx, address, describeTimeout, adminapi.Envelope{Operation: operationDescribe}, empty{}, &nodes[index])
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(nodes, func(left, right nodeDescription) int { return cmp.Compare(left.NodeID, right.NodeID) })
+	nodes = slices.CompactFunc(nodes, func(left, right nodeDescription) bool { return left.Destination == right.Destination })
+	for index := 1; index < len(nodes); index++ {
+		if nodes[index].NodeID == nodes[index-1].NodeID {
+			return nil, wire.NewError(wire.CodeInvalid, "the nodes at %s and %s both have the ID %s", nodes[index-1].Address, nodes[index].Address, nodes[index].NodeID)
+		}
+	}
+	return nodes, nil
+}
+
+func (s *Service) describeNode(context.Context, caller, *empty) (nodeDescription, error) {
+	return nodeDescription{s.options.Self, s.options.Directory.GetSystemConfig() != nil}, nil
+}
+
+// createSystemBucket leaves this node knowing the system bucket, which it creates unless one of nodes knows one.
+// Concurrent calls with the same nodes choose the same sources, the first of which accepts only one config.
+func (s *Service) createSystemBucket(ctx context.Context, nodes []nodeDescription) (isCreated bool, err error) {
+	var candidates []routing.Destination
+	for _, node := range nodes {
+		if node.IsInitialized {
+			return false, s.options.Directory.Join(ctx, node.Address)
+		}
+		candidates = append(candidates, node.Destination)
+	}
+	if s.options.Directory.GetSystemConfig() != nil {
+		return false, nil
+	}
+	sources, err := placement.ChooseSystemSources(candidates)
+	if err != nil {
+		return false, wire.NewError(wire.CodeInvalid, "%v", err)
+	}
+	if err = s.options.Directory.Initialize(ctx, sources); wire.GetCode(err) == wire.CodeAlreadyExists {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (s *Service) joinNodes(ctx context.Context, nodes []nodeDescription) error {
+	// The sources go first: no node can register before a majority of them has the config.
+	systemConfig := s.options.Directory.GetSystemConfig()
+	nodes = slices.SortedStableFunc(slices.Values(nodes), func(left, right nodeDescription) int {
+		return cmp.Compare(systemConfig.FindIndex(right.NodeID), systemConfig.FindIndex(left.NodeID))
+	})
+	var group errgroup.Group
+	group.SetLimit(fanOutConcurrency)
+	for _, node := range nodes {
+		group.Go(func() error {
+			return s.callPeer(ctx, node.Address, joinTimeout, adminapi.Envelope{Operation: operationJoin}, joinRequest{s.options.Self.Address}, nil)
+		})
+	}
+	return group.Wait()
+}
+
+// joinCluster returns once this node has registered itself and has an up-to-date copy of the directory.
+func (s *Service) joinCluster(ctx context.Context, _ caller, request *joinRequest) (empty, error) {
+	if err := s.options.Directory.Join(ctx, request.Address); err != nil {
+		return empty{}, err
+	}
+	for {
+		if _, isRegistered := s.options.Directory.Nodes.Get(string(s.options.Self.NodeID)); isRegistered {
+			defer s.creation.invalidate()
+			return empty{}, s.options.Directory.Refresh(ctx)
+		}
+		if clock.Sleep(ctx, registrationInterval) != nil {
+			return empty{}, wire.NewError(wire.CodeUnavailable, "node %s could not register in the directory; see its log", s.options.Self.NodeID)
+		}
+	}
+}
+
+// createFirstKey returns the first admin key. If that was revoked, it issues the ID again with a new secret, so the
+// holder of the cluster secret can always regain access.
+func (s *Service) createFirstKey(ctx context.Context) (*directory.AccessKey, error) {
+	key := &directory.AccessKey{Description: firstKeyDescription, CreatedAt: s.options.Clock().UnixNano(),
+		Rights: map[string]directory.Right{directory.AllBuckets: directory.RightAdmin}}
+	key.ID, key.Secret = auth.GenerateAccessKey()
+	var first *firstKeyRecord
+	err := directory.NewTable[firstKeyRecord](s.options.Directory, "init").Update(ctx, "first-key", func(current *firstKeyRecord) (*firstKeyRecord, error) {
+		first = cmp.Or(current, &firstKeyRecord{key.ID})
+		return first, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	key.ID = first.AccessKey
+	var stored *directory.AccessKey
+	err = s.options.Directory.AccessKeys.Update(ctx, key.ID, func(current *directory.AccessKey) (*directory.AccessKey, error) {
+		stored = cmp.Or(current, key)
+		return stored, nil
+	})
+	return stored, err
+}

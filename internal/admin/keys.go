@@ -1,0 +1,95 @@
+package admin
+
+import (
+	"context"
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/auth"
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// These keep a page of keyPageSize keys within rpc.MaxFrameSize.
+const (
+	maxDescriptionLength = 256
+	maxRightCount        = 256
+	keyPageSize          = 250
+)
+
+var rightNames = [...]adminapi.Right{directory.RightNone: "none", directory.RightRead: adminapi.RightRead,
+	directory.RightWrite: adminapi.RightWrite, directory.RightAdmin: adminapi.RightAdmin}
+
+func (s *Service) createKey(ctx context.Context, _ caller, request *adminapi.CreateKeyRequest) (*adminapi.Key, error) {
+	if len(request.Description) > maxDescriptionLength {
+		return nil, wire.NewError(wire.CodeInvalid, "description has %d bytes; the limit is %d", len(request.Description), maxDescriptionLength)
+	}
+	rights, err := parseRights(request.Rights)
+	if err != nil {
+		return nil, err
+	}
+	key := &directory.AccessKey{Description: request.Description, CreatedAt: s.options.Clock().UnixNano(), Rights: rights}
+	key.ID, key.Secret = auth.GenerateAccessKey()
+	if err := s.options.Directory.AccessKeys.Update(ctx, key.ID, func(*directory.AccessKey) (*directory.AccessKey, error) { return key, nil }); err != nil {
+		return nil, err
+	}
+	s.options.Logger.Info("access key created", "access_key", key.ID)
+	reply := newKey(key)
+	reply.SecretKey = key.Secret
+	return &reply, nil
+}
+
+func parseRights(named map[string]adminapi.Right) (map[string]directory.Right, error) {
+	if len(named) == 0 || len(named) > maxRightCount {
+		return nil, wire.NewError(wire.CodeInvalid, "a key needs rights on 1 to %d buckets; got %d", maxRightCount, len(named))
+	}
+	rights := map[string]directory.Right{}
+	for bucketName, name := range named {
+		if err := routing.ValidateBucketName(bucketName); err != nil && bucketName != directory.AllBuckets {
+			return nil, wire.NewError(wire.CodeInvalid, "%v", err)
+		}
+		index := slices.Index(rightNames[:], name)
+		if index <= int(directory.RightNone) {
+			return nil, wire.NewError(wire.CodeInvalid, "invalid right %q on bucket %q: expected read, write or admin", name, bucketName)
+		}
+		rights[bucketName] = directory.Right(index)
+	}
+	return rights, nil
+}
+
+// newKey returns the JSON form of key without its secret.
+func newKey(key *directory.AccessKey) adminapi.Key {
+	converted := adminapi.Key{AccessKey: key.ID, Description: key.Description, CreatedAt: adminapi.DecodeTime(key.CreatedAt), Rights: map[string]adminapi.Right{}}
+	for bucketName, right := range key.Rights {
+		converted.Rights[bucketName] = rightNames[min(right, directory.RightAdmin)]
+	}
+	return converted
+}
+
+func (s *Service) listKeys(ctx context.Context, _ caller, request *adminapi.PageRequest) (*adminapi.Page[adminapi.Key], error) {
+	if err := s.options.Directory.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	if request.Limit <= 0 || request.Limit > keyPageSize {
+		request.Limit = keyPageSize
+	}
+	return selectPage(s.options.Directory.AccessKeys.List(), request, func(key *directory.AccessKey) string { return key.ID }, newKey), nil
+}
+
+func (s *Service) revokeKey(ctx context.Context, _ caller, request *adminapi.RevokeKeyRequest) (empty, error) {
+	keys := s.options.Directory.AccessKeys
+	if err := s.options.Directory.Refresh(ctx); err != nil {
+		return empty{}, err
+	}
+	revoked, isFound := keys.Get(request.AccessKey)
+	if !isFound {
+		return empty{}, wire.NewError(wire.CodeNotFound, "access key %q does not exist", request.AccessKey)
+	}
+	isAdmin := func(key *directory.AccessKey) bool { return key.HasRight(directory.AllBuckets, directory.RightAdmin) }
+	if isAdmin(revoked) && !slices.ContainsFunc(keys.List(), func(key *directory.AccessKey) bool { return key.ID != revoked.ID && isAdmin(key) }) {
+		return empty{}, wire.NewError(wire.CodePreconditionFailed, "access key %s is the last one that administers the cluster; create another first", revoked.ID)
+	}
+	s.options.Logger.Info("revoking an access key", "access_key", revoked.ID)
+	return empty{}, keys.Update(ctx, revoked.ID, func(*directory.AccessKey) (*directory.AccessKey, error) { return nil, nil })
+}

@@ -1,0 +1,56 @@
+package admin
+
+import (
+	"iter"
+	"sync/atomic"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/admin/monitor"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
+)
+
+// localState implements monitor.Local.
+type localState struct {
+	nodeID     routing.NodeID
+	replicas   *replica.Registry
+	store      *storage.Store
+	getTraffic atomic.Pointer[func() adminapi.Traffic]
+}
+
+func (l *localState) ReadNode() monitor.NodeReport {
+	statistics := l.store.GetStatistics()
+	report := monitor.NodeReport{NodeID: l.nodeID, Incarnation: l.replicas.GetIncarnation(), DiskTotalBytes: statistics.TotalBytes,
+		DiskFreeBytes: statistics.FreeBytes, DiskUsedBytes: statistics.UsedBytes, IsNearlyFull: statistics.IsNearlyFull}
+	if getTraffic := l.getTraffic.Load(); getTraffic != nil {
+		report.Traffic = monitor.Traffic((*getTraffic)())
+	}
+	return report
+}
+
+func (l *localState) ReadCopies() iter.Seq[monitor.CopyReport] {
+	return func(yield func(monitor.CopyReport) bool) {
+		for _, local := range l.replicas.ListReplicas() {
+			if report, _ := readReplica(local); !yield(report) {
+				return
+			}
+		}
+	}
+}
+
+func (l *localState) ReadCopy(bucketID routing.BucketID) (monitor.CopyReport, *routing.Config) {
+	if local := l.replicas.GetReplica(bucketID); local != nil {
+		return readReplica(local)
+	}
+	return monitor.CopyReport{}, nil
+}
+
+func readReplica(local *replica.Replica) (monitor.CopyReport, *routing.Config) {
+	config, progress, summary, standing := local.GetConfig(), local.GetProgress(), local.GetSummary(), local.GetStanding()
+	return monitor.CopyReport{BucketID: config.BucketID, ConfigVersion: config.Version, HasData: local.HasData(),
+		IsVoter: local.IsVoter(), IsLost: standing.IsLost, IsConfirmed: standing.IsConfirmed,
+		Phase: progress.Phase, WaitReason: progress.WaitReason, BackfillSource: progress.BackfillSource,
+		ObjectCount: summary.ObjectCount, ByteCount: summary.ByteCount,
+		RequestCount: progress.RequestCount, StaleRequestCount: progress.StaleRequestCount}, config
+}

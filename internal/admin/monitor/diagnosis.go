@@ -1,0 +1,132 @@
+package monitor
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+// GetHealth returns the health of a bucket whose reachable voters are voters.
+func GetHealth(config *routing.Config, voters routing.Set) adminapi.Health {
+	switch {
+	case !config.HasQuorum(voters) || config.Status == routing.StatusSealed:
+		return adminapi.HealthWaiting
+	case voters != config.GetMembers():
+		return adminapi.HealthDegraded
+	case config.IsMoving():
+		return adminapi.HealthMoving
+	}
+	return adminapi.HealthOK
+}
+
+// Diagnose returns the condition of a bucket: its health and load, what it waits for, and which command ends the wait.
+// now is the wall-clock time.
+func (v View) Diagnose(config *routing.Config, now time.Time, deadTimeout time.Duration) adminapi.Condition {
+	voters, load := v.SelectVoters(config), v.GetLoad(config)
+	condition := adminapi.Condition{Health: GetHealth(config, voters), ObjectCount: load.ObjectCount, ByteCount: load.ByteCount,
+		RequestRate: load.RequestRate, StaleShare: load.GetStaleShare()}
+	var reasons []string
+	for index := range (config.GetMembers() &^ voters).All() {
+		reasons = append(reasons, v.describeNonVoter(config, &config.Sources[index]))
+	}
+	down := v.SelectDown(config) & config.GetOldSet()
+	switch {
+	case !config.HasQuorum(voters):
+		remedy, command := v.findRemedy(config, voters)
+		reasons, condition.Command = append(reasons, remedy), command
+	case config.Status == routing.StatusSealed:
+		reasons = append(reasons, "a deletion has sealed the bucket and has not finished")
+		condition.Command = "reelstore bucket delete " + config.Name
+	case down != 0 && !config.IsMoving():
+		nodeID := listNodeIDs(config, down)[0]
+		reasons = append(reasons, fmt.Sprintf("a source is replaced once its node has been down for %s and another node can take it", deadTimeout))
+		condition.Command = fmt.Sprintf("reelstore bucket move %s --from %s", config.Name, nodeID)
+	}
+	if config.IsMoving() {
+		incoming := v.GetIncomingCopy(config)
+		reasons = append(reasons, v.describeMove(config, &incoming, now))
+		condition.MoveShare = min(float64(incoming.ObjectCount+1)/float64(load.ObjectCount+1), float64(incoming.ByteCount+1)/float64(load.ByteCount+1))
+		if condition.Command == "" && v.GetNode(config.Move.To).IsDown() && config.GetOldSet().Count() >= routing.CopyCount {
+			condition.Command = "reelstore bucket abort-move " + config.Name
+		}
+	}
+	condition.Reason = strings.Join(reasons, "; ")
+	return condition
+}
+
+func (v View) describeNonVoter(config *routing.Config, source *routing.Source) string {
+	node := v.GetNode(source.NodeID)
+	report, hasCopy := node.Copies[config.BucketID]
+	var description string
+	switch {
+	case node.IsDown():
+		return fmt.Sprintf("%s is down", source.NodeID)
+	case report.IsLost || source.IsLost || !hasCopy:
+		description = fmt.Sprintf("%s lost its disk and has not recovered", source.NodeID)
+	case source.IsRecovering:
+		description = fmt.Sprintf("%s is recovering", source.NodeID)
+	default:
+		description = fmt.Sprintf("%s restarted with a disk that is not proven current", source.NodeID)
+	}
+	if report.WaitReason != "" {
+		description += " (" + report.WaitReason + ")"
+	}
+	return description
+}
+
+// findRemedy tells what gives a quorum back to a bucket that has none, and the command for it if there is one.
+func (v View) findRemedy(config *routing.Config, voters routing.Set) (remedy, command string) {
+	members, down := config.GetOldSet(), v.SelectDown(config)
+	var lost, confirmed routing.Set
+	for index := range (members &^ down &^ voters).All() {
+		report, hasCopy := v.GetNode(config.Sources[index].NodeID).Copies[config.BucketID]
+		if !hasCopy || report.IsLost || config.Sources[index].IsLost {
+			lost |= routing.NewSet(index)
+		} else if report.IsConfirmed {
+			confirmed |= routing.NewSet(index)
+		}
+	}
+	intact, start := members&^down&^lost, "start "+strings.Join(listNodeIDs(config, down&members), " or ")
+	switch {
+	case voters.HasMajorityOf(members) && members.Count() >= routing.CopyCount:
+		return "the new set of the move has no majority, and the old set has one", "reelstore bucket abort-move " + config.Name
+	case (voters | confirmed).HasMajorityOf(members) || (members&^down).HasRecoveryQuorumOf(members, lost) && (lost == 0 || config.BucketID != routing.SystemBucketID):
+		return "the sources that are up recover by themselves", ""
+	case intact.HasMajorityOf(members) && down&members != 0:
+		unproven := listNodeIDs(config, intact&^voters&^confirmed)[:members.Count()/2+1-((voters|confirmed)&members).Count()]
+		return fmt.Sprintf("%s, or confirm that the disk of %s was not restored from a backup", start, strings.Join(unproven, " and ")),
+			"reelstore node confirm-disk " + strings.Join(unproven, " && reelstore node confirm-disk ")
+	case members&^down == 0:
+		return "no copy is reachable: " + start, ""
+	case down&members == 0:
+		return "too few copies are intact; a forced recovery may lose writes", "reelstore bucket force-recover " + config.Name
+	}
+	return start + "; if that is impossible, force a recovery, which may lose writes", "reelstore bucket force-recover " + config.Name
+}
+
+func (v View) describeMove(config *routing.Config, incoming *CopyReport, now time.Time) string {
+	description := fmt.Sprintf("moving from %s to %s", config.Move.From, config.Move.To)
+	switch {
+	case v.GetNode(config.Move.To).IsDown():
+		return description + ", which is down"
+	case incoming.Phase == PhaseScheduled && config.Move.ScheduledAt > now.UnixNano():
+		return description + ": backfilled, and scheduled to switch at " + adminapi.DecodeTime(config.Move.ScheduledAt).Format(time.RFC3339)
+	case incoming.Phase != "":
+		description += ": " + incoming.Phase
+	}
+	if incoming.WaitReason != "" {
+		description += " (" + incoming.WaitReason + ")"
+	}
+	return description
+}
+
+func listNodeIDs(config *routing.Config, set routing.Set) []string {
+	var nodeIDs []string
+	for index := range set.All() {
+		nodeIDs = append(nodeIDs, string(config.Sources[index].NodeID))
+	}
+	return nodeIDs
+}

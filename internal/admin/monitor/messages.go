@@ -1,0 +1,85 @@
+// Package monitor collects load reports and derives the health of nodes and buckets from them.
+//
+// One source of the system bucket, the leader, polls every node. A report holds only the copies that changed since the
+// previous one, and nothing is stored in the directory. Any other node can poll on demand, so an operator gets an answer
+// while the system bucket is down. Leadership only saves work: nothing breaks if two nodes lead at once.
+package monitor
+
+import (
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple ReportRequest Advisory Outage Report NodeReport Traffic CopyReport
+//msgp:limit arrays:16384
+
+// ReportRequest is the header of wire.MethodReportLoad.
+type ReportRequest struct {
+	// BucketID, unless it is 0, asks for that copy and its config only. The other fields are then ignored.
+	BucketID routing.BucketID
+	// Session and Sequence come from the previous report that the sender applied, or are 0.
+	Session, Sequence uint64
+	IsExact           bool // Also report the copies of which only the counts and rates changed.
+
+	LeaderID      routing.NodeID // "" unless the sender leads.
+	LeaderAddress string
+	Advisory      *Advisory // nil if the node has the leader's current one.
+}
+
+// Advisory is what the leader tells all nodes, so that they avoid unsuitable nodes for new buckets and can take over.
+type Advisory struct {
+	Digest    uint64
+	Outages   []Outage
+	FullNodes []routing.NodeID
+}
+
+// Outage is a node that does not answer.
+type Outage struct {
+	NodeID   routing.NodeID
+	Duration time.Duration
+}
+
+// Report answers a ReportRequest.
+type Report struct {
+	Node           NodeReport
+	Session        uint64 // Random per process. If it differs from the request's, Copies starts from nothing.
+	Sequence       uint64
+	IsTruncated    bool // More copies changed after Sequence.
+	AdvisoryDigest uint64
+	Copies         []CopyReport
+	Config         *routing.Config // The installed config of the requested bucket, or nil.
+}
+
+// NodeReport describes a node as a whole.
+type NodeReport struct {
+	NodeID                                       routing.NodeID
+	Incarnation                                  routing.Incarnation
+	DiskTotalBytes, DiskFreeBytes, DiskUsedBytes int64
+	IsNearlyFull                                 bool
+	RequestRate                                  float64 // Client requests per second since the previous sample.
+	Traffic                                      Traffic
+}
+
+// Traffic has the fields of adminapi.Traffic.
+type Traffic struct {
+	ReadsPerSecond, WritesPerSecond, ErrorsPerSecond float64
+	P50Micros, P99Micros                             int64
+}
+
+// CopyReport describes one node's copy of one bucket.
+type CopyReport struct {
+	BucketID                        routing.BucketID
+	ConfigVersion                   uint64
+	HasData                         bool
+	IsVoter, IsLost, IsConfirmed    bool
+	Phase, WaitReason               string
+	BackfillSource                  routing.NodeID
+	ObjectCount, ByteCount          int64
+	RequestCount, StaleRequestCount uint64
+	RequestRate, StaleRequestRate   float32 // Per second, as exponential moving averages.
+}
+
+// PhaseScheduled is the phase of a pending source that has caught up and waits for its window.
+const PhaseScheduled = "scheduled"

@@ -1,0 +1,147 @@
+package monitor
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+const (
+	rateTimeConstant = 30 * time.Second
+	minRate          = 0.001 // Lower rates become 0, so that an idle copy stops changing.
+	// minRateInterval is the shortest interval over which rates are measured.
+	minRateInterval = 500 * time.Millisecond
+	// countInterval is how often background polls receive the copies of which only the counts and rates changed.
+	countInterval = 15 * time.Second
+	// These two keep a report within rpc.MaxFrameSize.
+	maxCopiesPerReport  = 10_000
+	maxWaitReasonLength = 300
+)
+
+// Local is the state of the reporting node. Its methods must not block.
+type Local interface {
+	// ReadNode returns the node's report without RequestRate.
+	ReadNode() NodeReport
+	// ReadCopies yields, without rates, a report for every bucket of which the node has ever installed a config.
+	ReadCopies() iter.Seq[CopyReport]
+	// ReadCopy returns one of those reports and its config, which is nil if there is none.
+	ReadCopy(routing.BucketID) (CopyReport, *routing.Config)
+}
+
+// Reporter produces a node's reports. It numbers the changes of copies, and so keeps no state per polling node.
+type Reporter struct {
+	local   Local
+	session uint64
+
+	mutex                         sync.Mutex
+	copies                        map[routing.BucketID]*trackedCopy
+	sequence                      uint64
+	requestRate                   float64
+	ratesMeasuredAt, countsSentAt time.Time
+}
+
+type trackedCopy struct {
+	published                       CopyReport
+	sequence                        uint64
+	requestCount, staleRequestCount uint64 // At ratesMeasuredAt.
+	requestRate, staleRequestRate   float32
+}
+
+// NewReporter returns a Reporter for local.
+func NewReporter(local Local) *Reporter {
+	return &Reporter{local: local, session: routing.DrawID[uint64](), copies: map[routing.BucketID]*trackedCopy{}, ratesMeasuredAt: time.Now()}
+}
+
+// CreateReport answers request.
+func (r *Reporter) CreateReport(request *ReportRequest) *Report {
+	report := &Report{Node: r.local.ReadNode(), Session: r.session}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if request.BucketID != 0 {
+		var current CopyReport
+		if current, report.Config = r.local.ReadCopy(request.BucketID); report.Config != nil {
+			if tracked := r.copies[request.BucketID]; tracked != nil {
+				current.RequestRate, current.StaleRequestRate = tracked.requestRate, tracked.staleRequestRate
+			}
+			report.Copies = []CopyReport{current}
+		}
+		return report
+	}
+	r.sampleCopies(request.IsExact)
+	report.Node.RequestRate, report.Sequence = r.requestRate, r.sequence
+	changed := r.listChanges(request)
+	if len(changed) > maxCopiesPerReport {
+		slices.SortFunc(changed, func(left, right *trackedCopy) int { return cmp.Compare(left.sequence, right.sequence) })
+		changed = changed[:maxCopiesPerReport]
+		report.Sequence, report.IsTruncated = changed[len(changed)-1].sequence, true
+	}
+	report.Copies = make([]CopyReport, len(changed))
+	for index, tracked := range changed {
+		report.Copies[index] = tracked.published
+	}
+	return report
+}
+
+func (r *Reporter) listChanges(request *ReportRequest) []*trackedCopy {
+	isResumed := request.Session == r.session
+	if isResumed && request.Sequence == r.sequence {
+		return nil
+	}
+	var changed []*trackedCopy
+	for _, tracked := range r.copies {
+		if isResumed && tracked.sequence > request.Sequence || !isResumed && tracked.published.HasData {
+			changed = append(changed, tracked)
+		}
+	}
+	return changed
+}
+
+// sampleCopies reads every copy, updates the rates, and numbers the changes that are due.
+func (r *Reporter) sampleCopies(isExact bool) {
+	now := time.Now()
+	elapsed := now.Sub(r.ratesMeasuredAt)
+	shouldMeasure, shouldSendCounts := elapsed >= minRateInterval, isExact || now.Sub(r.countsSentAt) >= countInterval
+	decay, requestCount := math.Exp(-float64(elapsed)/float64(rateTimeConstant)), uint64(0)
+	average := func(rate float32, count uint64) float32 {
+		if updated := decay*float64(rate) + (1-decay)*float64(count)/elapsed.Seconds(); updated >= minRate {
+			return float32(updated)
+		}
+		return 0
+	}
+	for current := range r.local.ReadCopies() {
+		tracked := r.copies[current.BucketID]
+		if tracked == nil {
+			tracked = new(trackedCopy)
+			r.copies[current.BucketID] = tracked
+		}
+		if shouldMeasure {
+			requestCount += current.RequestCount - tracked.requestCount
+			tracked.requestRate = average(tracked.requestRate, current.RequestCount-tracked.requestCount)
+			tracked.staleRequestRate = average(tracked.staleRequestRate, current.StaleRequestCount-tracked.staleRequestCount)
+			tracked.requestCount, tracked.staleRequestCount = current.RequestCount, current.StaleRequestCount
+		}
+		current.RequestRate, current.StaleRequestRate = tracked.requestRate, tracked.staleRequestRate
+		current.WaitReason = current.WaitReason[:min(len(current.WaitReason), maxWaitReasonLength)]
+		if current != tracked.published && (shouldSendCounts || current.Phase != "" || omitCounts(current) != omitCounts(tracked.published)) {
+			r.sequence++
+			tracked.published, tracked.sequence = current, r.sequence
+		}
+	}
+	if shouldMeasure {
+		r.ratesMeasuredAt, r.requestRate = now, float64(requestCount)/elapsed.Seconds()
+	}
+	if shouldSendCounts {
+		r.countsSentAt = now
+	}
+}
+
+func omitCounts(report CopyReport) CopyReport {
+	report.ObjectCount, report.ByteCount, report.RequestCount, report.StaleRequestCount = 0, 0, 0, 0
+	report.RequestRate, report.StaleRequestRate = 0, 0
+	return report
+}

@@ -1,0 +1,142 @@
+package monitor
+
+import (
+	"maps"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/placement"
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+// View holds the most recent report of each node. It is immutable.
+type View map[routing.NodeID]*NodeView
+
+// NodeView is what a collector knows of one node. The reports of a node that is down are its last ones.
+type NodeView struct {
+	Report    NodeReport                      // Zero if the node has never reported.
+	Copies    map[routing.BucketID]CopyReport // Those that hold data.
+	DownSince time.Time                       // Monotonic; zero while the node answers.
+	Error     string                          // Why the node is down.
+
+	session, sequence, advisoryDigest uint64
+	isTruncated                       bool
+}
+
+var unknownNode NodeView
+
+// GetNode returns the view of a node. A node that has not been polled is up and has no report.
+func (v View) GetNode(nodeID routing.NodeID) *NodeView {
+	if node := v[nodeID]; node != nil {
+		return node
+	}
+	return &unknownNode
+}
+
+// IsDown reports whether the node failed to answer its last poll.
+func (n *NodeView) IsDown() bool { return !n.DownSince.IsZero() }
+
+// IsDownFor reports whether the node has answered no poll for at least duration.
+func (n *NodeView) IsDownFor(duration time.Duration) bool {
+	return n.IsDown() && time.Since(n.DownSince) >= duration
+}
+
+// HasReport reports whether the node has ever answered with a report.
+func (n *NodeView) HasReport() bool { return n.Report.NodeID != "" }
+
+// GetSpareBytes returns how many bytes moves may add to the node. It is 0 if the node has never reported.
+func (n *NodeView) GetSpareBytes() int64 {
+	if n.Report.IsNearlyFull {
+		return -1
+	}
+	return placement.ComputeSpareBytes(n.Report.DiskUsedBytes, n.Report.DiskFreeBytes)
+}
+
+// applyReport returns the successor of n after report.
+func (n *NodeView) applyReport(report *Report) *NodeView {
+	next := &NodeView{Report: report.Node, session: report.Session, sequence: report.Sequence,
+		advisoryDigest: report.AdvisoryDigest, isTruncated: report.IsTruncated}
+	switch {
+	case report.Session != n.session || n.Copies == nil:
+		next.Copies = make(map[routing.BucketID]CopyReport, len(report.Copies))
+	case len(report.Copies) > 0:
+		next.Copies = maps.Clone(n.Copies)
+	default:
+		next.Copies = n.Copies
+	}
+	for _, changed := range report.Copies {
+		if changed.HasData {
+			next.Copies[changed.BucketID] = changed
+		} else {
+			delete(next.Copies, changed.BucketID)
+		}
+	}
+	return next
+}
+
+// applyFailure returns the successor of n after a poll failed. since applies if the node was up.
+func (n *NodeView) applyFailure(since time.Time, err error) *NodeView {
+	next := *n
+	if next.Error, next.isTruncated = err.Error(), false; !n.IsDown() {
+		next.DownSince = since
+	}
+	return &next
+}
+
+// Load is the size and traffic of a bucket.
+type Load struct {
+	ObjectCount, ByteCount        int64   // Of the largest copy.
+	RequestRate, StaleRequestRate float64 // Of all sources together.
+}
+
+// GetLoad returns the load of a bucket according to its sources.
+func (v View) GetLoad(config *routing.Config) Load {
+	var load Load
+	for index := range config.Sources {
+		node := v.GetNode(config.Sources[index].NodeID)
+		report := node.Copies[config.BucketID]
+		load.ObjectCount, load.ByteCount = max(load.ObjectCount, report.ObjectCount), max(load.ByteCount, report.ByteCount)
+		if !node.IsDown() {
+			load.RequestRate += float64(report.RequestRate)
+			load.StaleRequestRate += float64(report.StaleRequestRate)
+		}
+	}
+	return load
+}
+
+// GetStaleShare returns the fraction of recent requests that named an old config.
+func (l Load) GetStaleShare() float64 {
+	if l.RequestRate == 0 {
+		return 0
+	}
+	return min(l.StaleRequestRate/l.RequestRate, 1)
+}
+
+// GetIncomingCopy returns the report of the destination of the bucket's most recent move, or a zero report.
+func (v View) GetIncomingCopy(config *routing.Config) CopyReport {
+	return v.GetNode(config.Move.To).Copies[config.BucketID]
+}
+
+// SelectDown returns the sources whose node is down.
+func (v View) SelectDown(config *routing.Config) routing.Set {
+	return config.SelectSources(func(source *routing.Source) bool { return v.GetNode(source.NodeID).IsDown() })
+}
+
+// SelectVoters returns the voters (R1) that are up. A source's own report overrides a config that is older.
+func (v View) SelectVoters(config *routing.Config) routing.Set {
+	var voters routing.Set
+	for index := range config.GetMembers().All() {
+		source := &config.Sources[index]
+		node, standing := v.GetNode(source.NodeID), routing.Standing{Incarnation: source.Incarnation}
+		if node.HasReport() {
+			standing.Incarnation = node.Report.Incarnation
+		}
+		isVoter := config.IsVoter(index, standing)
+		if report := node.Copies[config.BucketID]; report.ConfigVersion > config.Version {
+			isVoter = report.IsVoter
+		}
+		if isVoter && !node.IsDown() {
+			voters |= routing.NewSet(index)
+		}
+	}
+	return voters
+}

@@ -1,0 +1,114 @@
+package admin
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/admin/placer"
+	"github.com/reelhouse/reelstore/internal/placement"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// movePollTimeout bounds the wait for load reports before a destination is chosen, since a silent node delays a poll.
+const movePollTimeout = 500 * time.Millisecond
+
+func (s *Service) moveBucket(ctx context.Context, _ caller, request *adminapi.MoveRequest) (reply adminapi.Config, err error) {
+	if request.From == "" || request.From == request.To {
+		return reply, wire.NewError(wire.CodeInvalid, "a move needs a node to move from, and a different one to move to; got %q and %q", request.From, request.To)
+	}
+	switchAt, err := encodeSchedule(request.At)
+	if err != nil {
+		return reply, err
+	}
+	config, err := s.proposeByName(ctx, request.Name, func(current *routing.Config) (*routing.Config, error) {
+		now, move := s.options.Clock().UnixNano(), current.Move
+		isRepetition := move.From == request.From && (request.To == "" || request.To == move.To)
+		switch {
+		case current.IsMoving() && isRepetition:
+			return placer.PlanReschedule(move, switchAt, now)(current)
+		case current.IsMoving():
+			return nil, wire.NewError(wire.CodeConflict, "bucket %s is already moving from %s to %s; wait for that move, or run reelstore bucket abort-move %s",
+				current.Name, move.From, move.To, current.Name)
+		case current.FindSource(request.From) == nil && isRepetition:
+			return nil, nil
+		case current.FindSource(request.From) == nil:
+			return nil, wire.NewError(wire.CodePreconditionFailed, "bucket %s has no source on node %q; its sources are on %v", current.Name, request.From, listSourceNodes(current))
+		}
+		destination, err := s.chooseMoveDestination(ctx, current, request)
+		if err != nil {
+			return nil, err
+		}
+		successor, err := current.StartMove(request.From, destination, switchAt, now)
+		if err != nil {
+			return nil, wire.NewError(wire.CodePreconditionFailed, "%v", err)
+		}
+		return successor, nil
+	})
+	if err != nil {
+		return reply, err
+	}
+	return adminapi.NewConfig(config), nil
+}
+
+// encodeSchedule returns the Unix nanoseconds of an operator's time, or 0 for the zero time.
+func encodeSchedule(at time.Time) (int64, error) {
+	if !at.IsZero() && (at.Unix() <= 0 || at.After(time.Unix(0, math.MaxInt64/2))) {
+		return 0, wire.NewError(wire.CodeInvalid, "time %s is outside the years 1970 to 2115", at.Format(time.RFC3339))
+	}
+	return adminapi.EncodeTime(at), nil
+}
+
+func (s *Service) chooseMoveDestination(ctx context.Context, config *routing.Config, request *adminapi.MoveRequest) (routing.Destination, error) {
+	if request.To != "" {
+		destination, err := s.findDestination(ctx, request.To)
+		view := s.collector.GetView()
+		if node := view.GetNode(request.To); err == nil && node.HasReport() && node.GetSpareBytes() < view.GetLoad(config).ByteCount {
+			err = wire.NewError(wire.CodeDiskFull, "node %s has room for %d more bytes, and bucket %s holds %d",
+				request.To, max(node.GetSpareBytes(), 0), config.Name, view.GetLoad(config).ByteCount)
+		}
+		return destination, err
+	}
+	pollContext, cancel := context.WithTimeout(ctx, movePollTimeout)
+	defer cancel()
+	s.refreshDirectory(pollContext)
+	s.collector.Poll(pollContext, false)
+	snapshot := s.placer.TakeSnapshot()
+	// The operator wants the move now, so a node that is down is left out even if that costs a zone.
+	node, err := placement.ChooseReplacement(snapshot.ListLiveCandidates(), config, request.From, snapshot.GetLoad(config).ByteCount)
+	if err != nil {
+		return routing.Destination{}, wire.NewError(wire.CodePreconditionFailed, "%v", err)
+	}
+	return node.Destination, nil
+}
+
+// findDestination returns the node that an operator named to receive a source.
+func (s *Service) findDestination(ctx context.Context, nodeID routing.NodeID) (routing.Destination, error) {
+	record, err := s.findNode(ctx, nodeID)
+	if err != nil {
+		return routing.Destination{}, err
+	}
+	if record.IsDraining || record.IsRemoved {
+		return routing.Destination{}, wire.NewError(wire.CodePreconditionFailed, "node %s is draining or removed, and takes no sources", nodeID)
+	}
+	return record.Destination, nil
+}
+
+func (s *Service) abortMove(ctx context.Context, _ caller, request *adminapi.BucketRequest) (reply adminapi.Config, err error) {
+	config, err := s.proposeByName(ctx, request.Name, func(current *routing.Config) (*routing.Config, error) {
+		if !current.IsMoving() && current.Move.AbortReason != "" {
+			return nil, nil
+		}
+		successor, err := current.AbortMove("aborted by an operator", s.options.Clock().UnixNano())
+		if err != nil {
+			return nil, wire.NewError(wire.CodePreconditionFailed, "%v", err)
+		}
+		return successor, nil
+	})
+	if err != nil {
+		return reply, err
+	}
+	return adminapi.NewConfig(config), nil
+}

@@ -1,0 +1,121 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const confirmTimeout = 10 * time.Second
+
+// findNode returns the record of nodeID, which may be a removed node.
+func (s *Service) findNode(ctx context.Context, nodeID routing.NodeID) (*directory.NodeRecord, error) {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	record, isFound := s.options.Directory.Nodes.Lookup(ctx, string(nodeID))
+	if !isFound {
+		return nil, wire.NewError(wire.CodeNotFound, "node %q is not in the cluster", nodeID)
+	}
+	return record, nil
+}
+
+func (s *Service) drainNode(ctx context.Context, principal caller, request *adminapi.DrainRequest) (*adminapi.DrainProgress, error) {
+	if _, err := encodeSchedule(request.At); err != nil {
+		return nil, err
+	}
+	if err := s.options.Directory.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	record, err := s.findNode(ctx, request.NodeID)
+	if err != nil {
+		return nil, err
+	}
+	if !request.ShouldCancel && !record.IsDraining && !record.IsRemoved {
+		if err := s.checkDrainIsPossible(request.NodeID); err != nil {
+			return nil, err
+		}
+	}
+	s.collector.Poll(ctx, true)
+	if err := s.placer.UpdateDrain(ctx, request); err != nil {
+		return nil, err
+	}
+	s.options.Logger.Info("drain updated", "node_id", request.NodeID, "at", request.At, "is_cancelled", request.ShouldCancel)
+	defer s.signalWork()
+	return s.getDrain(ctx, principal, &adminapi.NodeRequest{NodeID: request.NodeID})
+}
+
+// checkDrainIsPossible returns an error if a bucket on nodeID has more sources than the nodes that would remain.
+func (s *Service) checkDrainIsPossible(nodeID routing.NodeID) error {
+	remainingCount := 0
+	for _, record := range s.listNodeRecords() {
+		if !record.IsDraining && record.NodeID != nodeID {
+			remainingCount++
+		}
+	}
+	if remainingCount >= routing.MaxSourceCount {
+		return nil
+	}
+	for _, config := range s.options.Directory.ListConfigs() {
+		// The system bucket counts wherever it is, because an earlier drain may be about to move it to nodeID.
+		if sourceCount := config.GetNewSet().Count(); sourceCount > remainingCount && (config.FindSource(nodeID) != nil || config.BucketID == routing.SystemBucketID) {
+			return wire.NewError(wire.CodePreconditionFailed, "bucket %s needs %d nodes, and only %d would remain without %s; add a node first",
+				config.Name, sourceCount, remainingCount, nodeID)
+		}
+	}
+	return nil
+}
+
+func (s *Service) getDrain(ctx context.Context, _ caller, request *adminapi.NodeRequest) (*adminapi.DrainProgress, error) {
+	snapshot, isDirectoryAvailable, err := s.surveyCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	record, err := s.findNode(ctx, request.NodeID)
+	if err != nil {
+		return nil, err
+	}
+	return &s.placer.MeasureDrains(snapshot, []*directory.NodeRecord{record}, isDirectoryAvailable)[0], nil
+}
+
+func (s *Service) removeNode(ctx context.Context, principal caller, request *adminapi.NodeRequest) (empty, error) {
+	drain, err := s.getDrain(ctx, principal, request)
+	switch {
+	case err != nil:
+		return empty{}, err
+	case !drain.IsDone && !drain.IsDraining:
+		return empty{}, wire.NewError(wire.CodeNotEmpty, "node %s is not drained and holds %d sources; run reelstore node drain %s", drain.NodeID, drain.RemainingCount, drain.NodeID)
+	case !drain.IsDone:
+		return empty{}, wire.NewError(wire.CodeNotEmpty, "the drain of node %s has not finished: it holds %d sources and %d old copies; run reelstore node drain %s to wait for it",
+			drain.NodeID, drain.RemainingCount, drain.DiscardCount, drain.NodeID)
+	}
+	s.options.Logger.Info("removing a node", "node_id", request.NodeID)
+	return empty{}, s.options.Directory.Nodes.Update(ctx, string(request.NodeID), func(record *directory.NodeRecord) (*directory.NodeRecord, error) {
+		if record != nil {
+			record.IsRemoved, record.IsDraining, record.DrainAt = true, false, 0
+		}
+		return record, nil
+	})
+}
+
+func (s *Service) confirmDisk(ctx context.Context, _ caller, request *adminapi.NodeRequest) (empty, error) {
+	if request.NodeID == s.options.Self.NodeID {
+		s.options.Logger.Warn("an operator confirmed that this disk was not restored")
+		return empty{}, s.options.Replicas.ConfirmDisk()
+	}
+	record, err := s.findNode(ctx, request.NodeID)
+	if err != nil {
+		return empty{}, err
+	}
+	var target nodeDescription
+	if err := s.callPeer(ctx, record.Address, describeTimeout, adminapi.Envelope{Operation: operationDescribe}, empty{}, &target); err != nil {
+		return empty{}, err
+	}
+	if target.NodeID != request.NodeID {
+		return empty{}, wire.NewError(wire.CodeUnavailable, "node %s answers at %s, the address of node %s", target.NodeID, record.Address, request.NodeID)
+	}
+	return empty{}, s.callPeer(ctx, record.Address, confirmTimeout, adminapi.Envelope{Operation: adminapi.OperationConfirmDisk}, request, nil)
+}

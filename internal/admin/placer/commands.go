@@ -1,0 +1,136 @@
+package placer
+
+import (
+	"context"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/placement"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// GetLimits returns the limits in this node's copy of the directory.
+func (p *Placer) GetLimits() adminapi.Limits {
+	if limits, isFound := p.options.Limits.Get(singletonID); isFound {
+		return *limits
+	}
+	return adminapi.Limits{MovesPerNode: DefaultMovesPerNode}
+}
+
+// UpdateLimits stores the limits that request sets, and returns all limits.
+func (p *Placer) UpdateLimits(ctx context.Context, request *adminapi.LimitsRequest) (*adminapi.Limits, error) {
+	var limits adminapi.Limits
+	err := p.options.Limits.Update(ctx, singletonID, func(current *adminapi.Limits) (*adminapi.Limits, error) {
+		if limits = (adminapi.Limits{MovesPerNode: DefaultMovesPerNode}); current != nil {
+			limits = *current
+		}
+		if request.MovesPerNode != nil {
+			limits.MovesPerNode = *request.MovesPerNode
+		}
+		if request.BytesPerSecond != nil {
+			limits.BytesPerSecond = *request.BytesPerSecond
+		}
+		if limits.MovesPerNode < 0 || limits.BytesPerSecond < 0 {
+			return nil, wire.NewError(wire.CodeInvalid, "limits must not be negative; got %d moves per node and %d bytes per second",
+				limits.MovesPerNode, limits.BytesPerSecond)
+		}
+		return new(limits), nil
+	})
+	return &limits, err
+}
+
+// UpdateDrain records request in the directory. It then aborts the node's running moves if the request cancels the
+// drain, or postpones the moves that have the drain's previous schedule.
+func (p *Placer) UpdateDrain(ctx context.Context, request *adminapi.DrainRequest) error {
+	if err := p.passLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer p.passLock.Release(1)
+	var previous, updated directory.NodeRecord
+	err := p.options.Nodes.Update(ctx, string(request.NodeID), func(current *directory.NodeRecord) (*directory.NodeRecord, error) {
+		if current == nil || current.IsRemoved && request.ShouldCancel {
+			return nil, wire.NewError(wire.CodeNotFound, "node %q is not in the cluster", request.NodeID)
+		}
+		previous, updated = *current, *current
+		if updated.IsDraining, updated.DrainAt = !current.IsRemoved, adminapi.EncodeTime(request.At); request.ShouldCancel {
+			updated.IsDraining, updated.DrainAt = false, 0
+		}
+		return new(updated), nil
+	})
+	if err != nil {
+		return err
+	}
+	if !previous.IsDraining {
+		p.mutex.Lock()
+		delete(p.drainTrackers, request.NodeID)
+		p.mutex.Unlock()
+	}
+	snapshot := p.TakeSnapshot()
+	now := snapshot.Now.UnixNano()
+	var actions []action
+	for _, config := range snapshot.Configs {
+		switch {
+		case !config.IsMoving() || config.Move.From != request.NodeID || config.GetOldSet().Count() < routing.CopyCount:
+		case request.ShouldCancel && !snapshot.IsDead(request.NodeID):
+			actions = append(actions, action{bucketID: config.BucketID, nodeID: request.NodeID, plan: PlanAbort(config.Move, "the drain was cancelled", now)})
+		case updated.DrainAt > previous.DrainAt && config.Move.ScheduledAt == previous.DrainAt:
+			actions = append(actions, action{bucketID: config.BucketID, nodeID: request.NodeID, plan: PlanReschedule(config.Move, updated.DrainAt, now)})
+		}
+	}
+	return p.proposeActions(ctx, actions)
+}
+
+// StartRebalance plans a rebalance that switches at switchAt, records it in the directory, and returns the plan. The
+// running moves of a previous rebalance continue with the new schedule.
+func (p *Placer) StartRebalance(ctx context.Context, switchAt int64) (placement.Plan, error) {
+	if err := p.passLock.Acquire(ctx, 1); err != nil {
+		return placement.Plan{}, err
+	}
+	defer p.passLock.Release(1)
+	snapshot := p.TakeSnapshot()
+	plan, record := PlanRebalance(snapshot), RebalanceRecord{ID: routing.DrawID[uint64](), SwitchAt: switchAt}
+	if err := p.options.Rebalances.Update(ctx, singletonID, func(*RebalanceRecord) (*RebalanceRecord, error) { return &record, nil }); err != nil {
+		return plan, err
+	}
+	running, next := p.listStartedMoves(), newRebalance(record, plan)
+	next.moves = append(running, next.moves...)
+	p.setRebalance(next)
+	var actions []action
+	for _, move := range running {
+		if move.started.Move.ScheduledAt > move.started.Move.RequestedAt {
+			actions = append(actions, action{bucketID: move.BucketID, plan: PlanReschedule(move.started.Move, switchAt, snapshot.Now.UnixNano())})
+		}
+	}
+	return plan, p.proposeActions(ctx, actions)
+}
+
+// CancelRebalance ends the rebalance, and aborts the running moves that this placer started for it.
+func (p *Placer) CancelRebalance(ctx context.Context, now int64) error {
+	if err := p.passLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer p.passLock.Release(1)
+	if err := p.options.Rebalances.Update(ctx, singletonID, func(*RebalanceRecord) (*RebalanceRecord, error) { return nil, nil }); err != nil {
+		return err
+	}
+	var actions []action
+	for _, move := range p.listStartedMoves() {
+		actions = append(actions, action{bucketID: move.BucketID, plan: PlanAbort(move.started.Move, "the rebalance was cancelled", now)})
+	}
+	return p.proposeActions(ctx, actions)
+}
+
+// listStartedMoves returns the started moves of the last rebalance that were running at its last pass. The caller holds passLock.
+func (p *Placer) listStartedMoves() []*plannedMove {
+	if p.rebalance == nil {
+		return nil
+	}
+	var started []*plannedMove
+	for _, move := range p.rebalance.moves {
+		if move.started != nil {
+			started = append(started, move)
+		}
+	}
+	return started
+}

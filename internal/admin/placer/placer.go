@@ -1,0 +1,201 @@
+// Package placer moves sources off dead and draining nodes, and executes rebalances. It only proposes moves, which the
+// sources of each bucket then finish, so two placers at once are harmless.
+package placer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/admin/monitor"
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	// DefaultMovesPerNode applies until an operator sets the limits.
+	DefaultMovesPerNode = 16
+
+	proposalConcurrency = 32
+	proposalTimeout     = 5 * time.Second
+	retryDelay          = 2 * time.Second // After a failed proposal, for that bucket.
+	singletonID         = "current"
+)
+
+// Table is a table of the directory.
+type Table[Record any] interface {
+	Get(id string) (*Record, bool)
+	Update(ctx context.Context, id string, update func(current *Record) (*Record, error)) error
+}
+
+// Options are the dependencies of a Placer.
+type Options struct {
+	Nodes      Table[directory.NodeRecord]
+	Limits     Table[adminapi.Limits]
+	Rebalances Table[RebalanceRecord]
+	// Propose is Reconfigurer.Propose.
+	Propose func(context.Context, routing.BucketID, func(*routing.Config) (*routing.Config, error)) (*routing.Config, error)
+	// TakeSnapshot returns this node's copy of the directory with the last load reports. It does not block, and the
+	// caller owns the slices.
+	TakeSnapshot func() *monitor.Snapshot
+	Logger       *slog.Logger
+}
+
+// Placer holds the state that one node's passes share.
+type Placer struct {
+	options Options
+	// passLock orders passes and cancellations, so that no move starts after its drain or rebalance was cancelled.
+	passLock *semaphore.Weighted
+
+	mutex         sync.Mutex
+	proposed      map[routing.BucketID]*routing.Config // Results of proposals that the directory does not show yet.
+	failures      map[routing.BucketID]failure
+	waitReasons   map[routing.NodeID]string
+	drainTrackers map[routing.NodeID]progressTracker
+	rebalance     *rebalance
+}
+
+type failure struct {
+	nodeID   routing.NodeID
+	failedAt time.Time
+	message  string
+}
+
+// New returns an idle Placer.
+func New(options Options) *Placer {
+	return &Placer{options: options, passLock: semaphore.NewWeighted(1), proposed: map[routing.BucketID]*routing.Config{},
+		failures: map[routing.BucketID]failure{}, drainTrackers: map[routing.NodeID]progressTracker{}}
+}
+
+// TakeSnapshot is Options.TakeSnapshot with the results of this placer's recent proposals.
+func (p *Placer) TakeSnapshot() *monitor.Snapshot {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	snapshot := p.options.TakeSnapshot()
+	if len(p.proposed) == 0 {
+		return snapshot
+	}
+	stillNewer := map[routing.BucketID]*routing.Config{}
+	for index, config := range snapshot.Configs {
+		if newer := p.proposed[config.BucketID]; newer.GetVersion() > config.Version {
+			snapshot.Configs[index], stillNewer[config.BucketID] = newer, newer
+		}
+	}
+	p.proposed = stillNewer
+	return snapshot
+}
+
+// RunPass starts the moves that are due and fit the limits. It reports whether work remains.
+func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
+	if p.passLock.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer p.passLock.Release(1)
+	snapshot := p.TakeSnapshot()
+	current := p.adoptRebalance(snapshot)
+
+	p.mutex.Lock()
+	decisions := newPass(snapshot, p.GetLimits().MovesPerNode, func(bucketID routing.BucketID) bool {
+		return time.Since(p.failures[bucketID].failedAt) < retryDelay
+	})
+	hasWork = decisions.planEvacuations()
+	if current != nil {
+		decisions.planRebalance(current)
+	}
+	for bucketID, recent := range p.failures {
+		if time.Since(recent.failedAt) > retryDelay+proposalTimeout {
+			delete(p.failures, bucketID)
+		} else if decisions.waitReasons[recent.nodeID] == "" {
+			decisions.waitReasons[recent.nodeID] = recent.message
+		}
+	}
+	p.waitReasons = decisions.waitReasons
+	p.mutex.Unlock()
+
+	if err := p.proposeActions(ctx, decisions.actions); err != nil && ctx.Err() == nil {
+		p.options.Logger.Warn("placer could not change a config", "error", err)
+	}
+	if current != nil && len(current.moves) == 0 {
+		p.finishRebalance(ctx, current.record)
+	}
+	return hasWork || current != nil
+}
+
+// proposeActions proposes the actions concurrently and returns the first error.
+func (p *Placer) proposeActions(ctx context.Context, actions []action) error {
+	var group errgroup.Group
+	group.SetLimit(proposalConcurrency)
+	for _, current := range actions {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
+			defer cancel()
+			config, err := p.options.Propose(ctx, current.bucketID, current.plan)
+			return p.recordOutcome(&current, config, err)
+		})
+	}
+	return group.Wait()
+}
+
+func (p *Placer) recordOutcome(proposal *action, config *routing.Config, err error) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if wire.GetCode(err) == wire.CodeNoSuchBucket {
+		return nil
+	} else if err != nil {
+		err = fmt.Errorf("bucket with ID %s: %w", proposal.bucketID, err)
+		p.failures[proposal.bucketID] = failure{proposal.nodeID, time.Now(), err.Error()}
+		return err
+	}
+	delete(p.failures, proposal.bucketID)
+	if config.Status != routing.StatusDeleted {
+		p.proposed[config.BucketID] = config
+	}
+	if move := proposal.planned; move != nil && config.Move.From == move.From && config.Move.To == move.To {
+		move.started = config
+	}
+	return nil
+}
+
+// adoptRebalance returns the execution of the rebalance that the directory records, or nil. It plans one that another
+// node started.
+func (p *Placer) adoptRebalance(snapshot *monitor.Snapshot) *rebalance {
+	record, isFound := p.options.Rebalances.Get(singletonID)
+	current := p.rebalance // Only holders of passLock change it.
+	if !isFound {
+		return nil
+	} else if current == nil || current.record != *record {
+		current = newRebalance(*record, PlanRebalance(snapshot))
+		p.setRebalance(current)
+	}
+	return current
+}
+
+func (p *Placer) setRebalance(current *rebalance) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.rebalance = current
+}
+
+var errSuperseded = errors.New("another rebalance has started")
+
+func (p *Placer) finishRebalance(ctx context.Context, record RebalanceRecord) {
+	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
+	defer cancel()
+	err := p.options.Rebalances.Update(ctx, singletonID, func(current *RebalanceRecord) (*RebalanceRecord, error) {
+		if current != nil && *current != record {
+			return nil, errSuperseded
+		}
+		return nil, nil
+	})
+	if err != nil && !errors.Is(err, errSuperseded) && ctx.Err() == nil {
+		p.options.Logger.Warn("placer could not record the end of the rebalance", "error", err)
+	}
+}

@@ -1,0 +1,113 @@
+package placer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/admin/monitor"
+	"github.com/reelhouse/reelstore/internal/placement"
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+// RebalanceRecord is the directory's record of the rebalance in progress. The plan is only in the leader's memory; a new
+// leader plans again from what has moved so far.
+type RebalanceRecord struct {
+	ID       uint64 `json:",string"`
+	SwitchAt int64  // Unix nanoseconds; 0 means at once.
+}
+
+// rebalance is the execution of one plan.
+type rebalance struct {
+	record  RebalanceRecord
+	moves   []*plannedMove // Those that have not ended, in the order of the plan.
+	tracker progressTracker
+}
+
+type plannedMove struct {
+	placement.Move
+	started *routing.Config // The config that started the move, or nil.
+}
+
+// PlanRebalance returns the plan for snapshot. It leaves out the nodes that are down, dead or draining.
+func PlanRebalance(snapshot *monitor.Snapshot) placement.Plan {
+	evacuations := findEvacuations(snapshot)
+	buckets := make([]placement.Bucket, 0, len(snapshot.Configs))
+	for _, config := range snapshot.Configs {
+		load := snapshot.GetLoad(config)
+		bucket := placement.Bucket{ID: config.BucketID, ByteCount: load.ByteCount, RequestRate: load.RequestRate,
+			IsPinned: config.BucketID == routing.SystemBucketID || monitor.GetHealth(config, snapshot.SelectVoters(config)) != adminapi.HealthOK}
+		for index := range monitor.SelectFinalSources(config).All() {
+			source := &config.Sources[index]
+			_, isEvacuated := evacuations[source.NodeID]
+			bucket.IsPinned = bucket.IsPinned || isEvacuated
+			bucket.Sources = append(bucket.Sources, routing.Destination{NodeID: source.NodeID, Zone: source.Zone})
+		}
+		buckets = append(buckets, bucket)
+	}
+	slices.SortFunc(buckets, func(left, right placement.Bucket) int { return cmp.Compare(left.ID, right.ID) })
+	return placement.PlanRebalance(snapshot.ListLiveCandidates(), buckets)
+}
+
+func newRebalance(record RebalanceRecord, plan placement.Plan) *rebalance {
+	result := &rebalance{record: record}
+	for _, move := range plan.Moves {
+		result.moves = append(result.moves, &plannedMove{Move: move})
+	}
+	return result
+}
+
+// planRebalance drops the moves of current that have ended or become impossible, and starts those that fit the limits.
+// A move that is aborted is not started again.
+func (p *pass) planRebalance(current *rebalance) {
+	p.countMoves()
+	configs := indexConfigs(p.Configs)
+	current.moves = slices.DeleteFunc(current.moves, func(move *plannedMove) bool {
+		config, destination := configs[move.BucketID], p.byID[move.To]
+		switch {
+		case config == nil:
+			return true
+		case move.started != nil:
+			p.isTaken[move.BucketID] = true
+			return config.Version >= move.started.Version && !isRunning(config, move.started.Move)
+		case destination == nil:
+			return true
+		case p.isTaken[move.BucketID]:
+			return false
+		}
+		p.isTaken[move.BucketID] = true // Its later moves wait for this one.
+		switch {
+		case len(p.actions) >= maxActionCount || p.isDeferred(move.BucketID):
+		case p.movesPerNode == 0:
+			p.waitReasons[""] = pausedReason
+		case destination.IsBusy || p.isAtLimit(move.From):
+		case destination.IsDown:
+			p.waitReasons[""] = fmt.Sprintf("destination %s is down", move.To)
+		case monitor.GetHealth(config, p.SelectVoters(config)) != adminapi.HealthOK:
+			if p.waitReasons[""] == "" {
+				p.waitReasons[""] = fmt.Sprintf("bucket %s: %s", config.Name, p.Diagnose(config, p.Now, p.DeadTimeout).Reason)
+			}
+		case !isMoveValid(config, move.From, destination) || destination.SpareBytes < p.GetLoad(config).ByteCount:
+			return true
+		default:
+			p.startMove(action{planned: move}, config, move.From, destination, current.record.SwitchAt)
+		}
+		return false
+	})
+}
+
+// isMoveValid reports whether config, which may have changed since the plan, allows a move that loses no zone.
+func isMoveValid(config *routing.Config, from routing.NodeID, destination *placement.Node) bool {
+	outgoing := config.FindSource(from)
+	return outgoing != nil && config.FindSource(destination.NodeID) == nil &&
+		placement.CountOthersInZone(config, from, destination.Zone) <= placement.CountOthersInZone(config, from, outgoing.Zone)
+}
+
+func indexConfigs(configs []*routing.Config) map[routing.BucketID]*routing.Config {
+	byID := make(map[routing.BucketID]*routing.Config, len(configs))
+	for _, config := range configs {
+		byID[config.BucketID] = config
+	}
+	return byID
+}

@@ -1,0 +1,198 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// leaderPingTimeout is how long a node waits for the leader before it serves a request by itself.
+const leaderPingTimeout = 500 * time.Millisecond
+
+// audience is who may call an operation.
+type audience uint8
+
+const (
+	forPeers         audience = iota // Holders of the cluster secret.
+	forClusterAdmins                 // Also access keys with the admin right on all buckets.
+	forAnyKey                        // The handler checks the rights on a bucket.
+)
+
+// venue is where an operation runs.
+type venue uint8
+
+const (
+	onAnyNode venue = iota
+	onLeader        // Which has the load reports and the placer. Without one, the node that was called polls by itself.
+)
+
+type operation struct {
+	audience audience
+	venue    venue
+	serve    func(ctx context.Context, principal caller, body []byte) (any, error)
+}
+
+// caller is the authenticated sender of a request. Its key is nil for a peer.
+type caller struct{ key *directory.AccessKey }
+
+func (c caller) hasRight(bucketName string, right directory.Right) bool {
+	if bucketName == routing.SystemBucketName {
+		bucketName, right = directory.AllBuckets, directory.RightAdmin
+	}
+	return c.key == nil || c.key.HasRight(bucketName, right)
+}
+
+func (c caller) checkRight(bucketName string, right directory.Right) error {
+	if !c.hasRight(bucketName, right) {
+		return wire.NewError(wire.CodeDenied, "access key %s lacks the %s right on bucket %q", c.key.ID, rightNames[right], bucketName)
+	}
+	return nil
+}
+
+func newOperation[Request, Reply any](allowed audience, where venue, serve func(context.Context, caller, *Request) (Reply, error)) operation {
+	return operation{allowed, where, func(ctx context.Context, principal caller, body []byte) (any, error) {
+		request := new(Request)
+		if err := json.Unmarshal(body, request); err != nil {
+			return nil, wire.NewError(wire.CodeInvalid, "malformed request: %v", err)
+		}
+		return serve(ctx, principal, request)
+	}}
+}
+
+// empty is the request or reply of an operation that has none.
+type empty struct{}
+
+func (s *Service) listOperations() map[string]operation {
+	return map[string]operation{
+		adminapi.OperationPing:         newOperation(forAnyKey, onAnyNode, func(context.Context, caller, *empty) (empty, error) { return empty{}, nil }),
+		adminapi.OperationInitialize:   newOperation(forPeers, onAnyNode, s.initializeCluster),
+		operationDescribe:              newOperation(forPeers, onAnyNode, s.describeNode),
+		operationJoin:                  newOperation(forPeers, onAnyNode, s.joinCluster),
+		adminapi.OperationGetStatus:    newOperation(forClusterAdmins, onLeader, s.getStatus),
+		adminapi.OperationRebalance:    newOperation(forClusterAdmins, onLeader, s.rebalanceCluster),
+		adminapi.OperationUpdateLimits: newOperation(forClusterAdmins, onLeader, s.updateLimits),
+		adminapi.OperationListNodes:    newOperation(forClusterAdmins, onLeader, s.listNodes),
+		adminapi.OperationDrainNode:    newOperation(forClusterAdmins, onLeader, s.drainNode),
+		adminapi.OperationGetDrain:     newOperation(forClusterAdmins, onLeader, s.getDrain),
+		adminapi.OperationRemoveNode:   newOperation(forClusterAdmins, onLeader, s.removeNode),
+		adminapi.OperationConfirmDisk:  newOperation(forClusterAdmins, onAnyNode, s.confirmDisk),
+		adminapi.OperationCreateBucket: newOperation(forAnyKey, onAnyNode, s.serveCreateBucket),
+		adminapi.OperationListBuckets:  newOperation(forAnyKey, onLeader, s.listBuckets),
+		adminapi.OperationShowBucket:   newOperation(forAnyKey, onAnyNode, s.showBucket),
+		adminapi.OperationDeleteBucket: newOperation(forAnyKey, onAnyNode, s.serveDeleteBucket),
+		adminapi.OperationMoveBucket:   newOperation(forClusterAdmins, onLeader, s.moveBucket),
+		adminapi.OperationAbortMove:    newOperation(forClusterAdmins, onAnyNode, s.abortMove),
+		adminapi.OperationForceRecover: newOperation(forClusterAdmins, onLeader, s.forceRecover),
+		adminapi.OperationCreateKey:    newOperation(forClusterAdmins, onAnyNode, s.createKey),
+		adminapi.OperationListKeys:     newOperation(forClusterAdmins, onAnyNode, s.listKeys),
+		adminapi.OperationRevokeKey:    newOperation(forClusterAdmins, onAnyNode, s.revokeKey),
+	}
+}
+
+func (s *Service) serveCall(ctx context.Context, call *rpc.Call, envelope *adminapi.Envelope) (wire.Reply, error) {
+	current, isKnown := s.operations[envelope.Operation]
+	if !isKnown {
+		return wire.Reply{}, wire.NewError(wire.CodeInvalid, "unknown admin operation %q", envelope.Operation)
+	}
+	if !call.Principal.IsPeer {
+		envelope.IsForwarded, envelope.AccessKey = false, call.Principal.AccessKey
+	}
+	principal, err := s.authorize(ctx, call.Principal.IsPeer && envelope.AccessKey == "", envelope, current.audience)
+	if err != nil {
+		return wire.Reply{}, err
+	}
+	if current.venue == onLeader && !envelope.IsForwarded {
+		if body, isServed, err := s.forwardToLeader(ctx, *envelope, call); isServed {
+			return wire.Reply{Body: body}, err
+		}
+	}
+	// The handler ends a little before the caller's timeout, so that its error, which names the cause, still arrives.
+	ctx, cancel := context.WithDeadline(ctx, call.ReceivedAt.Add(call.Timeout*9/10))
+	defer cancel()
+	result, err := current.serve(ctx, principal, call.Body)
+	if err != nil {
+		return wire.Reply{}, convertError(err)
+	}
+	body, err := json.Marshal(result)
+	return wire.Reply{Body: body}, err
+}
+
+// convertError returns the status of err with the context that wrapping added. A redirect or a cancellation, which an
+// admin client cannot act on, becomes a retryable code.
+func convertError(err error) error {
+	status, isStatus := errors.AsType[*wire.Status](err)
+	switch {
+	case !isStatus && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)):
+		return wire.NewError(wire.CodeOutcomeUnknown, "%v", err)
+	case !isStatus || error(status) == err && status.Code != wire.CodeRedirect: //nolint:errorlint // Tests whether err is wrapped.
+		return err
+	case status.Code == wire.CodeRedirect:
+		return wire.NewError(wire.CodeUnavailable, "%v", err)
+	}
+	return wire.NewError(status.Code, "%s", strings.Replace(err.Error(), status.Error(), status.Message, 1))
+}
+
+func (s *Service) authorize(ctx context.Context, isPeer bool, envelope *adminapi.Envelope, allowed audience) (caller, error) {
+	if isPeer {
+		return caller{}, nil
+	}
+	key, isFound := s.options.Directory.LookupAccessKey(ctx, envelope.AccessKey)
+	switch {
+	case !isFound:
+		return caller{}, wire.NewError(wire.CodeDenied, "access key %q is unknown or revoked", envelope.AccessKey)
+	case allowed == forPeers:
+		return caller{}, wire.NewError(wire.CodeDenied, "%s requires the cluster secret", envelope.Operation)
+	case allowed == forClusterAdmins && !key.HasRight(directory.AllBuckets, directory.RightAdmin):
+		return caller{}, wire.NewError(wire.CodeDenied, "%s requires the admin right on all buckets, which access key %s lacks", envelope.Operation, key.ID)
+	}
+	return caller{key}, nil
+}
+
+// forwardToLeader relays call to the leader, if there is one and it answers.
+func (s *Service) forwardToLeader(ctx context.Context, envelope adminapi.Envelope, call *rpc.Call) (body json.RawMessage, isServed bool, err error) {
+	address := s.leadership.GetLeaderAddress(int(s.nodeCount.Load()))
+	if address == "" || adminapi.Send(ctx, s.options.Transport, address, leaderPingTimeout, adminapi.Envelope{Operation: adminapi.OperationPing}, empty{}, nil) != nil {
+		return nil, false, nil
+	}
+	if !json.Valid(call.Body) {
+		return nil, false, nil // The local handler names the cause.
+	}
+	envelope.IsForwarded = true
+	err = s.callPeer(ctx, address, call.Timeout, envelope, json.RawMessage(call.Body), &body)
+	return body, true, err
+}
+
+// callPeer performs an operation on the node at address. A failure of the transport becomes CodeUnavailable.
+func (s *Service) callPeer(ctx context.Context, address string, timeout time.Duration, envelope adminapi.Envelope, request, reply any) error {
+	err := adminapi.Send(ctx, s.options.Transport, address, timeout, envelope, request, reply)
+	if _, isStatus := errors.AsType[*wire.Status](err); err != nil && !isStatus {
+		return wire.NewError(wire.CodeUnavailable, "%s at %s: %v", envelope.Operation, address, err)
+	}
+	return err
+}
+
+// selectPage returns the items of request, converted. It sorts items by getKey.
+func selectPage[Item, Converted any](items []Item, request *adminapi.PageRequest, getKey func(Item) string, convert func(Item) Converted) *adminapi.Page[Converted] {
+	items = slices.DeleteFunc(items, func(item Item) bool { return getKey(item) <= request.StartAfter })
+	slices.SortFunc(items, func(left, right Item) int { return strings.Compare(getKey(left), getKey(right)) })
+	limit, page := request.Limit, &adminapi.Page[Converted]{Items: []Converted{}}
+	if limit <= 0 || limit > adminapi.MaxPageSize {
+		limit = adminapi.MaxPageSize
+	}
+	if len(items) > limit {
+		items, page.NextStartAfter = items[:limit], getKey(items[limit-1])
+	}
+	for _, item := range items {
+		page.Items = append(page.Items, convert(item))
+	}
+	return page
+}
