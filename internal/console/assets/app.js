@@ -1,0 +1,104 @@
+// Routing, polling, login and the operator's actions.
+
+import { renderBucketListPage, renderBucketPage } from "./bucket_page.js";
+import { renderClusterPage } from "./cluster_page.js";
+import { createElement as h, patchChildren } from "./dom.js";
+import { renderNodePage } from "./node_page.js";
+import { recordTraffic } from "./traffic.js";
+import { renderField } from "./widgets.js";
+
+const REFRESH_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 30000;
+
+/** Sends a GET, or a POST if body is given, and returns the reply. A refused token ends the session. */
+async function callAPI(path, body) {
+  const response = await fetch(`api/${path}`, {
+    method: body ? "POST" : "GET",
+    headers: { "Content-Type": "application/json", "X-Reelstore-Session": sessionStorage.getItem("token") ?? "" },
+    body: body && JSON.stringify(body),
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+  if (response.status === 401) sessionStorage.removeItem("token");
+  const reply = await response.json();
+  if (!response.ok) throw new Error(reply.error);
+  return reply;
+}
+
+function renderLoginPage() {
+  return h("form", { id: "login", class: "panel", "data-action": "logIn" },
+    h("h2", {}, "Log in with an admin key"),
+    renderField("Access key", h("input", { name: "access_key", autocomplete: "username", required: "" })),
+    renderField("Secret key", h("input", { name: "secret_key", type: "password", autocomplete: "current-password", required: "" })),
+    h("button", { class: "primary" }, "Log in"));
+}
+
+async function loadPage() {
+  if (!sessionStorage.getItem("token")) return renderLoginPage();
+  const [, route, subject = ""] = location.hash.split("/").map(decodeURIComponent);
+  if (route === "buckets") return renderBucketListPage(await callAPI(`buckets?start_after=${encodeURIComponent(subject)}`));
+  if (route === "bucket") return renderBucketPage(await callAPI(`bucket?name=${encodeURIComponent(subject)}`));
+  const status = await callAPI("status");
+  recordTraffic(status);
+  return route === "node" ? renderNodePage(status, subject) : renderClusterPage(status);
+}
+
+function showError(id, message) {
+  Object.assign(document.getElementById(id), { textContent: message, hidden: !message });
+}
+
+let refreshTimer;
+let refreshCount = 0;
+
+async function refreshPage() {
+  clearTimeout(refreshTimer);
+  const refreshNumber = ++refreshCount;
+  const { content, error } = await loadPage().then((content) => ({ content }), (error) => ({ error }));
+  if (refreshNumber !== refreshCount) return; // A navigation or an action has started a newer refresh.
+  const page = document.getElementById("page");
+  if (!error) patchChildren(page, h("main", {}, content));
+  page.classList.toggle("stale", Boolean(error));
+  showError("refresh-error", error ? `Cannot load this page: ${error.message}` : "");
+  document.getElementById("navigation").hidden = !sessionStorage.getItem("token");
+  refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+}
+
+const parseSchedule = (text) => (text ? new Date(text).toISOString() : undefined);
+
+/** Each action receives the data-subject of its button or form, and the form's fields. */
+const actions = {
+  async logIn(_, fields) {
+    sessionStorage.setItem("token", (await callAPI("login", fields)).token);
+  },
+  logOut: () => callAPI("logout", {}).finally(() => sessionStorage.removeItem("token")),
+  openBucket(_, { name }) {
+    location.hash = `#/bucket/${encodeURIComponent(name)}`;
+  },
+  startMove: (name, { from, to, at }) => callAPI("move", { name, from, to, at: parseSchedule(at) }),
+  abortMove: (name) => confirm(`Abort the move of ${name}?`) && callAPI("abort-move", { name }),
+  startDrain: (nodeID, { at }) => confirm(`Move every copy off ${nodeID}?`) && callAPI("drain", { node_id: nodeID, at: parseSchedule(at) }),
+  cancelDrain: (nodeID) => confirm(`Cancel the drain of ${nodeID}?`) && callAPI("drain", { node_id: nodeID, cancel: true }),
+};
+
+async function runAction({ action, subject }, fields) {
+  try {
+    await actions[action](subject, fields);
+    showError("action-error", "");
+  } catch (error) {
+    showError("action-error", error.message);
+  }
+  refreshPage();
+}
+
+document.addEventListener("submit", (event) => {
+  event.preventDefault();
+  runAction(event.target.dataset, Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, value.trim()])));
+});
+document.addEventListener("click", (event) => {
+  if (event.target.matches("button[data-action]")) runAction(event.target.dataset);
+});
+window.addEventListener("hashchange", () => {
+  document.getElementById("page").replaceChildren();
+  showError("action-error", "");
+  refreshPage();
+});
+refreshPage();

@@ -1,0 +1,80 @@
+// The overview: health, traffic, the node map, and the work in progress.
+
+import { createElement as h } from "./dom.js";
+import { renderTraffic } from "./traffic.js";
+import * as ui from "./widgets.js";
+
+/** Above this count, nodes are drawn as small squares without labels. */
+const MAX_LABELLED_NODE_COUNT = 48;
+
+export function getNodeState(node) {
+  if (node.state !== "up") return "down";
+  if (node.draining) return "draining";
+  if (node.nearly_full) return "full";
+  return node.recovering_count > 0 ? "recovering" : "up";
+}
+
+function renderNode(node, isLabelled, peakRate) {
+  const state = getNodeState(node);
+  const rate = state === "down" ? 0 : node.request_rate;
+  const summary = `${node.source_count} copies, ${ui.formatBytes(node.byte_count)}, ${ui.formatCount(rate)}/s`;
+  return h("a", {
+    class: `node ${state}`,
+    href: ui.getNodeURL(node.id),
+    title: `${node.id}: ${state}, ${summary}`,
+    style: `--load: ${Math.round((100 * rate) / peakRate)}%;`,
+  }, isLabelled && [h("strong", {}, node.id), h("span", {}, state === "up" ? summary : state)]);
+}
+
+function renderNodeMap(nodes) {
+  const isLabelled = nodes.length <= MAX_LABELLED_NODE_COUNT;
+  const peakRate = Math.max(1, ...nodes.map((node) => node.request_rate));
+  const sortedNodes = nodes.toSorted((left, right) => left.id.localeCompare(right.id, "en", { numeric: true }));
+  const zones = [...new Set(nodes.map((node) => node.zone))].sort();
+  const legend = h("span", { class: "legend" }, ["up", "recovering", "draining", "full", "down"].map((state) =>
+    h("span", {}, h("i", { class: state }), state === "up" ? "up (darker: busier)" : state)));
+  return ui.renderPanel("node-map", ["Nodes", legend], h("div", { class: "row" }, zones.map((zone) => {
+    const members = sortedNodes.filter((node) => node.zone === zone);
+    return h("div", {},
+      h("h3", {}, `${zone}: ${members.filter((node) => node.state === "up").length} of ${members.length} up`),
+      h("div", { class: isLabelled ? "nodes labelled" : "nodes" }, members.map((node) => renderNode(node, isLabelled, peakRate))));
+  })));
+}
+
+function renderMoves(status) {
+  const rows = [
+    ...(status.drains ?? []).map((drain) =>
+      [["Drain of ", ui.renderNodeLink(drain.node_id)], drain.done ? "drained" : ui.renderWork(drain), ui.renderCancelButton(drain.node_id)]),
+    ...(status.rebalance ? [["Rebalance", ui.renderWork(status.rebalance), ""]] : []),
+    ...(status.buckets ?? []).filter((bucket) => bucket.move).map((bucket) => [
+      [ui.renderBucketLink(bucket.name), ` from ${bucket.move.from} to ${bucket.move.to}`],
+      [ui.renderProgress(bucket.move_progress ?? 0), " ", h("span", { class: "muted" }, bucket.reason)],
+      ui.renderAbortButton(bucket.name),
+    ]),
+  ];
+  return ui.renderPanel("moves", `Moves in progress (${ui.formatCount(status.moving_count)})`,
+    ui.renderTable(["What", "Progress", ""], rows, "Nothing is moving."));
+}
+
+function renderProblems(status) {
+  const rows = (status.buckets ?? []).filter((bucket) => bucket.health !== "moving").map((bucket) =>
+    [ui.renderBucketLink(bucket.name), ui.renderBadge(bucket.health), ui.renderReason(bucket)]);
+  return ui.renderPanel("problems", `Buckets that need attention (${ui.formatCount(status.degraded_count + status.waiting_count)})`,
+    ui.renderTable(["Bucket", "Health", "Reason"], rows, "Every bucket has all its copies."));
+}
+
+export function renderClusterPage(status) {
+  const upCount = status.nodes.filter((node) => node.state === "up").length;
+  return [
+    h("div", { id: "summary", class: "row figures" },
+      ui.renderFigure("Health", ui.renderBadge(status.health), status.directory_available ? `as ${status.observed_by} sees it` : "the directory is unavailable"),
+      ui.renderFigure("Nodes up", `${ui.formatCount(upCount)} of ${ui.formatCount(status.nodes.length)}`, `${status.drains?.length ?? 0} draining`),
+      ui.renderFigure("Buckets", ui.formatCount(status.bucket_count), `${ui.formatCount(status.degraded_count)} degraded, ${ui.formatCount(status.waiting_count)} waiting`),
+      ui.renderFigure("Objects", ui.formatCount(status.object_count), ui.formatBytes(status.byte_count)),
+      ui.renderFigure("Stale requests", ui.formatPercent(status.stale_share), "name an old config")),
+    renderTraffic(),
+    renderNodeMap(status.nodes),
+    renderMoves(status),
+    renderProblems(status),
+  ];
+}

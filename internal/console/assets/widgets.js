@@ -1,0 +1,65 @@
+// Formats and elements that several pages share.
+
+import { createElement as h } from "./dom.js";
+
+export const formatCount = (count) => Math.round(count).toLocaleString("en-US");
+export const formatPercent = (fraction) => `${(100 * fraction).toFixed(1)}%`;
+export const formatMicros = (micros) => `${(micros / 1000).toFixed(micros < 10000 ? 2 : 0)} ms`;
+
+export function formatBytes(byteCount) {
+  const exponent = Math.min(Math.floor(Math.log2(Math.max(byteCount, 1)) / 10), 5);
+  return `${(byteCount / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][exponent]}`;
+}
+
+export function formatDuration(seconds) {
+  if (seconds < 90) return `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
+  return seconds < 5400 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+/** Formats an instant in the browser's time zone, with its date unless that is today. */
+export function formatTime(instant) {
+  const date = new Date(instant);
+  const timeText = date.toLocaleTimeString("en-GB");
+  return date.toDateString() === new Date().toDateString() ? timeText : `${date.toLocaleDateString("en-CA")} ${timeText}`;
+}
+
+export const getNodeURL = (nodeID) => `#/node/${encodeURIComponent(nodeID)}`;
+export const renderNodeLink = (nodeID) => h("a", { href: getNodeURL(nodeID) }, nodeID);
+export const renderBucketLink = (name) => h("a", { href: `#/bucket/${encodeURIComponent(name)}` }, name);
+export const renderBadge = (state) => h("span", { class: `badge ${state}` }, state);
+export const renderPanel = (id, title, ...content) => h("section", { id, class: "panel" }, h("h2", {}, title), content);
+export const renderField = (label, control) => h("label", {}, label, control);
+export const renderScheduleField = () => renderField("Switch at (empty: now)", h("input", { name: "at", type: "datetime-local", step: 1 }));
+
+export function renderFigure(label, value, detail) {
+  return h("div", { class: "panel figure" }, h("div", { class: "muted" }, label), h("strong", {}, value), h("div", { class: "muted" }, detail));
+}
+
+export function renderTable(headings, rows, emptyText) {
+  if (rows.length === 0) return h("p", { class: "muted" }, emptyText);
+  return h("table", {},
+    h("thead", {}, h("tr", {}, headings.map((heading) => h("th", {}, heading)))),
+    h("tbody", {}, rows.map((cells) => h("tr", {}, cells.map((cell) => h("td", {}, cell))))));
+}
+
+export function renderProgress(fraction) {
+  return h("span", { class: "nowrap" }, h("progress", { value: fraction.toFixed(3) }), ` ${Math.floor(100 * fraction)}%`);
+}
+
+/** Renders the progress of a drain or a rebalance. */
+export function renderWork(work) {
+  const doneCount = work.total_count - work.remaining_count;
+  return [
+    renderProgress(work.total_count ? doneCount / work.total_count : 1),
+    h("span", { class: "muted" },
+      ` ${doneCount} of ${work.total_count} moves, ${formatBytes(work.remaining_bytes)} to go`,
+      work.seconds_left > 0 && `, about ${formatDuration(work.seconds_left)} left`,
+      work.wait_reason && `; ${work.wait_reason}`),
+  ];
+}
+
+/** Renders why a bucket waits or is degraded, and the command that ends the wait. */
+export const renderReason = (condition) => [condition.reason, condition.command && [" ", h("code", {}, condition.command)]];
+
+export const renderAbortButton = (name) => h("button", { "data-action": "abortMove", "data-subject": name }, "Abort move");
+export const renderCancelButton = (nodeID) => h("button", { "data-action": "cancelDrain", "data-subject": nodeID }, "Cancel drain");

@@ -1,0 +1,115 @@
+package console
+
+import (
+	"crypto/rand"
+	"crypto/subtle"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	sessionLifetime = 12 * time.Hour
+	maxSessionCount = 256
+	// sessionHeader carries the token. The page keeps it in sessionStorage, not in a cookie: a browser would attach a
+	// cookie to requests that other sites cause, and share it with the S3 port of the same host, which serves users' HTML.
+	sessionHeader = "X-Reelstore-Session"
+)
+
+type session struct {
+	token     string
+	accessKey string
+	secretKey string
+	expiresAt time.Time
+}
+
+// sessionTable holds the newest sessions, oldest first.
+type sessionTable struct {
+	mutex    sync.Mutex
+	sessions []session
+}
+
+func (t *sessionTable) add(accessKey, secretKey string) (token string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	token = rand.Text()
+	t.sessions = append(t.sessions[max(len(t.sessions)+1-maxSessionCount, 0):], session{token, accessKey, secretKey, time.Now().Add(sessionLifetime)})
+	return token
+}
+
+func (t *sessionTable) find(token string) (session, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, candidate := range t.sessions {
+		if isSecretEqual(candidate.token, token) && time.Now().Before(candidate.expiresAt) {
+			return candidate, true
+		}
+	}
+	return session{}, false
+}
+
+func (t *sessionTable) remove(token string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sessions = slices.DeleteFunc(t.sessions, func(candidate session) bool { return isSecretEqual(candidate.token, token) })
+}
+
+func isSecretEqual(left, right string) bool {
+	return subtle.ConstantTimeCompare([]byte(left), []byte(right)) == 1
+}
+
+func (c *Console) isAdmin(accessKey, secretKey string) bool {
+	expectedSecret, isAdmin := c.options.LookupAdminSecret(accessKey)
+	return isAdmin && isSecretEqual(expectedSecret, secretKey)
+}
+
+func (c *Console) serveLogin(w http.ResponseWriter, r *http.Request) {
+	var request struct {
+		AccessKey string `json:"access_key"`
+		SecretKey string `json:"secret_key"`
+	}
+	if err := decodeRequest(w, r, &request); err != nil {
+		writeReply(w, nil, err)
+		return
+	}
+	if !c.isAdmin(request.AccessKey, request.SecretKey) {
+		// The access key is not logged, since it may be a secret that was pasted into the wrong field.
+		c.options.Logger.Warn("console login failed", "remote_address", r.RemoteAddr)
+		writeReply(w, nil, wire.NewError(wire.CodeDenied, "wrong key, or a key without admin rights on all buckets"))
+		return
+	}
+	c.options.Logger.Info("console login", "access_key", request.AccessKey, "remote_address", r.RemoteAddr)
+	writeReply(w, map[string]string{"token": c.sessions.add(request.AccessKey, request.SecretKey)}, nil)
+}
+
+func (c *Console) serveLogout(w http.ResponseWriter, r *http.Request) {
+	c.sessions.remove(r.Header.Get(sessionHeader))
+	writeReply(w, struct{}{}, nil)
+}
+
+// requireSession checks the session's key at every request, so that a revocation ends the session.
+func (c *Console) requireSession(serve func(w http.ResponseWriter, r *http.Request, accessKey string)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		current, isFound := c.sessions.find(r.Header.Get(sessionHeader))
+		if !isFound || !c.isAdmin(current.accessKey, current.secretKey) {
+			writeReply(w, nil, wire.NewError(wire.CodeDenied, "log in first"))
+			return
+		}
+		serve(w, r, current.accessKey)
+	})
+}
+
+// RequireBasicAuth admits requests whose user name and password are an admin's access key and secret key.
+func (c *Console) RequireBasicAuth(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if accessKey, secretKey, _ := r.BasicAuth(); !c.isAdmin(accessKey, secretKey) {
+			w.Header().Set("WWW-Authenticate", `Basic realm="reelstore"`)
+			http.Error(w, "an admin's access key and secret key are required", http.StatusUnauthorized)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
