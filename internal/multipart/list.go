@@ -1,0 +1,104 @@
+package multipart
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/object"
+)
+
+// afterAllSuffixes sorts after any upload ID and any UTF-8 text.
+const afterAllSuffixes = "\xff"
+
+func (s *Service) listPartNumbers(ctx context.Context, bucket, id string, afterNumber, limit int) (numbers []int, isTruncated bool, err error) {
+	prefix := getPartPrefix(id)
+	page, err := s.Dispatcher.List(ctx, bucket, dispatch.ListOptions{Prefix: prefix, StartAfter: getPartKey(id, afterNumber), Limit: limit})
+	if err != nil {
+		return nil, false, err
+	}
+	for _, item := range page.Items {
+		if number, err := strconv.Atoi(item.Key[len(prefix):]); err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, page.IsTruncated, nil
+}
+
+// ListParts returns up to limit parts whose numbers are above afterNumber.
+func (s *Service) ListParts(ctx context.Context, upload *Upload, afterNumber, limit int) (parts []Part, isTruncated bool, err error) {
+	if limit == 0 {
+		return nil, false, nil
+	}
+	numbers, isTruncated, err := s.listPartNumbers(ctx, upload.Bucket, upload.ID, min(afterNumber, MaxPartNumber), limit)
+	if err == nil {
+		parts, err = s.readParts(ctx, upload.Name, numbers)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	return slices.DeleteFunc(parts, func(part Part) bool { return part.Number == 0 }), isTruncated, nil
+}
+
+// ListOptions select a page of uploads.
+type ListOptions struct {
+	Prefix, Delimiter string
+	// The page starts after upload AfterID of AfterKey or, if AfterID is "", after all uploads of AfterKey.
+	AfterKey, AfterID string
+	Limit             int
+}
+
+// ListUploads returns open uploads in the order of their keys and creation times. A Name without an ID is a common prefix.
+func (s *Service) ListUploads(ctx context.Context, bucket string, options ListOptions) (names []Name, isTruncated bool, err error) {
+	// The delimiter is applied here, because it could match within an ID, and only open uploads make a common prefix.
+	scan := dispatch.ListOptions{Prefix: object.UploadPrefix + options.Prefix}
+	if options.AfterKey != "" {
+		after := Name{Key: options.AfterKey, ID: options.AfterID}
+		if after.ID == "" {
+			after.ID = afterAllSuffixes
+		}
+		scan.StartAfter = after.getRecordKey()
+	}
+	lastPrefix := options.findCommonPrefix(options.AfterKey)
+	for options.Limit > 0 {
+		if lastPrefix != "" {
+			scan.StartAfter = max(scan.StartAfter, object.UploadPrefix+lastPrefix+afterAllSuffixes)
+		}
+		page, err := s.Dispatcher.List(ctx, bucket, scan)
+		if err != nil {
+			return nil, false, err
+		}
+		for _, item := range page.Items {
+			scan.StartAfter = item.Key
+			name, isValid := parseRecordKey(bucket, item.Key)
+			if !isValid || state(item.PartCount) != stateOpen || !strings.HasPrefix(name.Key, options.Prefix) {
+				continue
+			}
+			if commonPrefix := options.findCommonPrefix(name.Key); commonPrefix != "" {
+				if commonPrefix == lastPrefix {
+					continue
+				}
+				name, lastPrefix = Name{Bucket: bucket, Key: commonPrefix}, commonPrefix
+			}
+			if len(names) == options.Limit {
+				return names, true, nil
+			}
+			names = append(names, name)
+		}
+		if !page.IsTruncated {
+			break
+		}
+	}
+	return names, false, nil
+}
+
+// findCommonPrefix returns key up to the first delimiter after the prefix, or "".
+func (o *ListOptions) findCommonPrefix(key string) string {
+	rest, hasPrefix := strings.CutPrefix(key, o.Prefix)
+	if index := strings.Index(rest, o.Delimiter); hasPrefix && o.Delimiter != "" && index >= 0 {
+		return key[:len(o.Prefix)+index+len(o.Delimiter)]
+	}
+	return ""
+}

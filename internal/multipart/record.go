@@ -1,0 +1,132 @@
+package multipart
+
+import (
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// state is the stage of an upload. It is stored in the PartCount of the record, where listings show it. An aborted
+// upload's record is a tombstone.
+//
+//	open -> aborted
+//	open -> decided -> completed
+//	        decided -> open       another conditional write won the object's base
+type state uint32
+
+const (
+	stateOpen      state = iota
+	stateDecided         // The record has the object's Size, MD5, Extents, attributes and write token.
+	stateCompleted       // The object was written. The record remains, without Extents, to answer a retried Complete.
+)
+
+// Attributes of a record. The colon keeps them apart from the object's, which are HTTP header names.
+const (
+	reservedPrefix        = ":"
+	tokenAttribute        = ":token"
+	eTagAttribute         = ":etag"
+	createdCountAttribute = ":created-count" // How many of the object's attributes date from Create.
+	idLength              = 32
+	recordSeparator       = "\x00"
+)
+
+// createID returns an upload ID that sorts by, and reveals, its creation time.
+func createID(now time.Time) string {
+	return fmt.Sprintf("%016x%016x", uint64(max(now.UnixNano(), 0)), rand.Uint64())
+}
+
+// parseID returns the creation time in id.
+func parseID(id string) (createdAt time.Time, isValid bool) {
+	if _, err := hex.DecodeString(id); err != nil || len(id) != idLength {
+		return time.Time{}, false
+	}
+	nanoseconds, err := strconv.ParseInt(id[:idLength/2], 16, 64)
+	return time.Unix(0, nanoseconds), err == nil
+}
+
+// Name identifies an upload.
+type Name struct {
+	Bucket, Key, ID string
+}
+
+// GetCreationTime returns when the upload was created.
+func (n Name) GetCreationTime() time.Time {
+	createdAt, _ := parseID(n.ID)
+	return createdAt
+}
+
+func (n Name) getRecordKey() string { return object.UploadPrefix + n.Key + recordSeparator + n.ID }
+
+func parseRecordKey(bucket, recordKey string) (name Name, isValid bool) {
+	rest := strings.TrimPrefix(recordKey, object.UploadPrefix)
+	keyLength := len(rest) - idLength - len(recordSeparator)
+	if keyLength <= 0 {
+		return Name{}, false
+	}
+	return Name{Bucket: bucket, Key: rest[:keyLength], ID: rest[len(rest)-idLength:]}, true
+}
+
+func getPartPrefix(id string) string { return object.PartPrefix + id + "/" }
+
+func getPartKey(id string, number int) string {
+	return fmt.Sprintf("%s%05d", getPartPrefix(id), number)
+}
+
+// Upload is one version of an upload's record.
+type Upload struct {
+	Name
+	record object.Entry
+}
+
+func (u *Upload) getState() state { return state(u.record.PartCount) }
+
+// GetAttributes returns the attributes of the future object.
+func (u *Upload) GetAttributes() []object.Attribute {
+	return slices.DeleteFunc(slices.Clone(u.record.Attributes), func(attribute object.Attribute) bool {
+		return strings.HasPrefix(attribute.Name, reservedPrefix)
+	})
+}
+
+// createDecidedRecord returns the record that fixes the object as entry, to be written with token.
+func (u *Upload) createDecidedRecord(entry *object.Entry, token wire.Token) object.Entry {
+	return object.Entry{Key: u.record.Key, PartCount: uint32(stateDecided), Size: entry.Size, MD5: entry.MD5, Extents: entry.Extents,
+		Attributes: append(slices.Clone(entry.Attributes),
+			object.Attribute{Name: eTagAttribute, Value: entry.GetETag()},
+			object.Attribute{Name: createdCountAttribute, Value: strconv.Itoa(len(u.record.Attributes))},
+			object.Attribute{Name: tokenAttribute, Value: base64.StdEncoding.EncodeToString(wire.Encode(&token))})}
+}
+
+// getDecision is the inverse of createDecidedRecord.
+func (u *Upload) getDecision() (entry *object.Entry, token wire.Token, err error) {
+	encoded, err := base64.StdEncoding.DecodeString(u.record.GetAttribute(tokenAttribute))
+	if err == nil {
+		_, err = token.UnmarshalMsg(encoded)
+	}
+	if err != nil {
+		return nil, token, wire.NewError(wire.CodeInternal, "upload %s has a malformed token: %v", u.ID, err)
+	}
+	return &object.Entry{Key: u.Key, Size: u.record.Size, MD5: u.record.MD5, PartCount: uint32(len(u.record.Extents)),
+		Extents: u.record.Extents, Attributes: u.GetAttributes()}, token, nil
+}
+
+func (u *Upload) createReopenedRecord() object.Entry {
+	attributes := u.GetAttributes()
+	createdCount, _ := strconv.Atoi(u.record.GetAttribute(createdCountAttribute))
+	return object.Entry{Key: u.record.Key, Attributes: attributes[:min(createdCount, len(attributes))]}
+}
+
+func (u *Upload) createCompletedRecord() object.Entry {
+	return object.Entry{Key: u.record.Key, PartCount: uint32(stateCompleted), Attributes: u.record.Attributes}
+}
+
+func (u *Upload) createTombstone() object.Entry {
+	return object.Entry{Key: u.record.Key, IsTombstone: true}
+}

@@ -1,0 +1,190 @@
+package multipart
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// DefaultExpiry is the default of SweeperOptions.Expiry.
+const DefaultExpiry = 7 * 24 * time.Hour
+
+const (
+	defaultSweepInterval = 5 * time.Minute
+	// completedRetention is how long a retry of a successful Complete succeeds too.
+	completedRetention = time.Hour
+	// decisionGrace is how long the Sweeper leaves a decided upload to the call that decided it.
+	decisionGrace = time.Minute
+	scanPageSize  = 1000
+)
+
+// LocalStore is the part of *storage.Store that the Sweeper reads.
+type LocalStore interface {
+	GetSummary(source routing.SourceID) storage.Summary
+	Scan(source routing.SourceID, options storage.ScanOptions) (rows []wire.Row, isTruncated bool, err error)
+}
+
+// SweeperOptions configure a Sweeper.
+type SweeperOptions struct {
+	NodeID      routing.NodeID
+	Dispatcher  Dispatcher
+	Store       LocalStore
+	ListConfigs func() []*routing.Config
+	Clock       clock.Clock
+	Logger      *slog.Logger
+	Expiry      time.Duration // The age at which an open upload is aborted.
+	Interval    time.Duration // Between sweeps; the default is 5 minutes.
+}
+
+// Sweeper aborts abandoned uploads, finishes decided ones, and deletes leftover records and parts, in the buckets of
+// which its node is a source. It finds work in the local index, so a bucket without due work causes no message, and an
+// unchanged one no disk read. The local copy is only a hint: every change is a quorum operation.
+type Sweeper struct {
+	options SweeperOptions
+	service Service
+	swept   map[routing.SourceID]sweptSource
+}
+
+// sweptSource records that a source at feed position head has no work before dueAt.
+type sweptSource struct {
+	head  uint64
+	dueAt time.Time
+}
+
+// NewSweeper returns a Sweeper, which does nothing until Run or Sweep is called.
+func NewSweeper(options SweeperOptions) *Sweeper {
+	options.Expiry, options.Interval = cmp.Or(options.Expiry, DefaultExpiry), cmp.Or(options.Interval, defaultSweepInterval)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.Clock == nil {
+		options.Clock = time.Now
+	}
+	return &Sweeper{options: options, service: Service{Dispatcher: options.Dispatcher, Clock: options.Clock}}
+}
+
+// Run sweeps until ctx ends.
+func (s *Sweeper) Run(ctx context.Context) {
+	for clock.Sleep(ctx, clock.AddJitter(s.options.Interval)) == nil {
+		s.Sweep(ctx)
+	}
+}
+
+// Sweep does the work that is due. It must not run concurrently with itself or Run.
+func (s *Sweeper) Sweep(ctx context.Context) {
+	swept := make(map[routing.SourceID]sweptSource, len(s.swept))
+	for _, config := range s.options.ListConfigs() {
+		source := config.FindSource(s.options.NodeID)
+		if source == nil || !source.ServesClients() || config.Status != routing.StatusOpen || ctx.Err() != nil {
+			continue
+		}
+		now, head, last := s.options.Clock(), s.options.Store.GetSummary(source.ID).Head, s.swept[source.ID]
+		if head == 0 || head == last.head && (last.dueAt.IsZero() || now.Before(last.dueAt)) {
+			swept[source.ID] = last
+			continue
+		}
+		sweep := bucketSweep{Sweeper: s, bucket: config.Name, source: source.ID, now: now, completedIDs: map[string]bool{}}
+		if err := sweep.sweepBucket(ctx); err == nil {
+			swept[source.ID] = sweptSource{head: head, dueAt: sweep.dueAt}
+		} else if ctx.Err() == nil {
+			s.options.Logger.Warn("multipart cleanup failed and will be retried", "bucket", config.Name, "error", err)
+		}
+	}
+	s.swept = swept
+}
+
+// bucketSweep is one pass over one bucket.
+type bucketSweep struct {
+	*Sweeper
+	bucket       string
+	source       routing.SourceID
+	now          time.Time
+	dueAt        time.Time       // The earliest work that is not yet due, or zero.
+	completedIDs map[string]bool // Of uploads with parts: whether the upload was seen completed.
+}
+
+// isDue reports whether dueAt has come, and otherwise notes it for the next sweep.
+func (b *bucketSweep) isDue(dueAt time.Time) bool {
+	if b.now.Before(dueAt) && (b.dueAt.IsZero() || dueAt.Before(b.dueAt)) {
+		b.dueAt = dueAt
+	}
+	return !b.now.Before(dueAt)
+}
+
+func (b *bucketSweep) sweepBucket(ctx context.Context) error {
+	var ids []string
+	err := b.scanRows(storage.ScanOptions{Prefix: object.PartPrefix, Delimiter: "/"}, func(row *wire.Row) (string, error) {
+		id, _, _ := strings.Cut(row.Key[len(object.PartPrefix):], "/")
+		ids, b.completedIDs[id] = append(ids, id), false
+		return getPartPrefix(id) + afterAllSuffixes, nil
+	})
+	if err == nil {
+		err = b.scanRows(storage.ScanOptions{Prefix: object.UploadPrefix}, func(row *wire.Row) (string, error) {
+			return row.Key, b.sweepRecord(ctx, row)
+		})
+	}
+	for _, id := range ids {
+		// A part's record may not have reached this copy, so its absence proves nothing before the expiry.
+		if createdAt, _ := parseID(id); err == nil && (b.completedIDs[id] || b.isDue(createdAt.Add(b.options.Expiry))) {
+			err = b.service.deleteParts(ctx, b.bucket, id)
+		}
+	}
+	return err
+}
+
+// scanRows visits rows of the local copy. visit returns the key after which the scan may resume.
+func (b *bucketSweep) scanRows(options storage.ScanOptions, visit func(*wire.Row) (resumeAfter string, err error)) error {
+	options.Limit = scanPageSize
+	for {
+		rows, isTruncated, err := b.options.Store.Scan(b.source, options)
+		for index := 0; index < len(rows) && err == nil; index++ {
+			options.StartAfter, err = visit(&rows[index])
+		}
+		if err != nil || !isTruncated {
+			return err
+		}
+	}
+}
+
+func (b *bucketSweep) getDueTime(name Name, current state, modifiedAt int64) time.Time {
+	switch current {
+	case stateDecided:
+		return time.Unix(0, modifiedAt).Add(decisionGrace)
+	case stateCompleted:
+		return time.Unix(0, modifiedAt).Add(completedRetention)
+	}
+	return name.GetCreationTime().Add(b.options.Expiry)
+}
+
+func (b *bucketSweep) sweepRecord(ctx context.Context, row *wire.Row) error {
+	name, isValid := parseRecordKey(b.bucket, row.Key)
+	if _, hasParts := b.completedIDs[name.ID]; hasParts && state(row.PartCount) == stateCompleted {
+		b.completedIDs[name.ID] = true
+	}
+	if !isValid || !b.isDue(b.getDueTime(name, state(row.PartCount), row.ModifiedAt)) {
+		return nil
+	}
+	upload, err := b.service.readUpload(ctx, name)
+	switch {
+	case errors.Is(err, ErrNoSuchUpload):
+		return nil
+	case err != nil || !b.isDue(b.getDueTime(name, upload.getState(), upload.record.ModifiedAt)):
+	case upload.getState() == stateDecided:
+		_, err = b.service.finishDecision(ctx, upload)
+		if err != nil && b.isDue(time.Unix(0, upload.record.ModifiedAt).Add(b.options.Expiry)) {
+			_, err = b.service.discardUpload(ctx, upload)
+		} else if wire.GetCode(err) == wire.CodeOutcomeUnknown {
+			b.dueAt, err = b.now, nil // One undecidable upload must not block the others.
+		}
+	default:
+		_, err = b.service.discardUpload(ctx, upload)
+	}
+	return err
+}

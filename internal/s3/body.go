@@ -1,0 +1,169 @@
+package s3
+
+import (
+	"crypto/md5"
+	"crypto/tls"
+	"encoding/xml"
+	"errors"
+	"io"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/reelhouse/reelstore/internal/s3/payload"
+	"github.com/reelhouse/reelstore/internal/s3/s3error"
+	"github.com/reelhouse/reelstore/internal/s3/transfer"
+)
+
+// Limits on XML bodies.
+const (
+	maxSettingsXMLSize = 64 << 10
+	maxListXMLSize     = 4 << 20 // DeleteObjects and CompleteMultipartUpload.
+)
+
+// clientReader reads a request's body as HTTP frames it. Each read has the client timeout.
+type clientReader struct {
+	http         *fasthttp.RequestCtx
+	stream       io.Reader // nil if there is no body.
+	timeout      time.Duration
+	size         int64 // Content-Length, or -1.
+	readCount    int64
+	isPrefetched bool
+}
+
+// openClientReader releases the request's admission unless the body has already arrived.
+func (r *request) openClientReader() *clientReader {
+	size := max(int64(r.http.Request.Header.ContentLength()), -1)
+	r.body = clientReader{http: r.http, stream: r.http.RequestBodyStream(), timeout: r.server.options.ClientTimeout, size: size,
+		isPrefetched: 0 <= size && size <= prefetchSize}
+	if !r.body.isPrefetched {
+		r.releaseAdmission()
+	}
+	return &r.body
+}
+
+func (c *clientReader) Read(buffer []byte) (int, error) {
+	if c.stream == nil {
+		return 0, io.EOF
+	}
+	if !c.isPrefetched {
+		_ = c.http.SetReadDeadline(time.Now().Add(c.timeout)) // On a closed connection, the read fails too.
+	}
+	count, err := c.stream.Read(buffer)
+	c.readCount += int64(count)
+	if err != nil && (err != io.EOF || c.readCount < c.size) {
+		return count, convertReadError(err)
+	}
+	return count, err
+}
+
+func isTimeout(err error) bool {
+	networkErr, isNetworkErr := errors.AsType[net.Error](err)
+	return isNetworkErr && networkErr.Timeout()
+}
+
+func convertReadError(err error) error {
+	if isTimeout(err) {
+		return s3error.New(s3error.RequestTimeout, "the client sent nothing within the timeout")
+	}
+	return s3error.New(s3error.IncompleteBody, "the body ended early: %v", err)
+}
+
+// openBody returns the request's decoded and verified body. algorithm may be nil.
+func (r *request) openBody(maxSize int64, algorithm *payload.Algorithm) (*payload.Reader, error) {
+	source := r.openClientReader()
+	return payload.NewReader(source, payload.Options{Headers: r.Headers, Claim: &r.claim, Size: source.size, MaxSize: maxSize, Algorithm: algorithm})
+}
+
+// receiveBody stores body, except for an inline one. The caller must release the result.
+func (r *request) receiveBody(body *payload.Reader, mayInline bool) (transfer.Upload, error) {
+	options := transfer.UploadOptions{MaxSize: maxPutSize, MayInline: mayInline}
+	if size := body.GetSize(); size >= 0 {
+		options.MaxSize = size
+	} else if r.body.size >= 0 {
+		options.MaxSize = r.body.size
+	}
+	upload, err := r.server.transfers.Upload(r.ctx, r.bucket, body, options)
+	if err == nil {
+		if err = body.VerifyMD5(upload.Entry.MD5); err != nil {
+			upload.Release()
+		}
+	}
+	return upload, err
+}
+
+// readBody returns the whole of a small body.
+func (r *request) readBody(maxSize int64) (text []byte, err error) {
+	body, err := r.openBody(maxSize, nil)
+	if err == nil {
+		text, err = io.ReadAll(body)
+	}
+	if s3error.GetCode(err) == s3error.EntityTooLarge {
+		return nil, s3error.New(s3error.MaxMessageLengthExceeded, "the XML body exceeds the limit of %d bytes", maxSize)
+	} else if err != nil {
+		return nil, err
+	}
+	return text, body.VerifyMD5(md5.Sum(text))
+}
+
+func (r *request) readXML(maxSize int64, document any) error {
+	text, err := r.readBody(maxSize)
+	if err != nil {
+		return err
+	}
+	return parseXML(text, document)
+}
+
+func parseXML(text []byte, document any) error {
+	if err := xml.Unmarshal(text, document); err != nil {
+		return s3error.New(s3error.MalformedXML, "the body is not the expected XML document: %v", err)
+	}
+	return nil
+}
+
+var errClientDisconnected = s3error.New(s3error.RequestTimeout, "the client closed the connection before the write was stored")
+
+// checkClientConnected runs between a write's token and its storing (R5). A client that has given up may already have
+// retried and then written a newer value, which a token obtained after that would overwrite.
+func (r *request) checkClientConnected() error {
+	connection := r.http.Conn()
+	if tlsConnection, isTLS := connection.(*tls.Conn); isTLS {
+		connection = tlsConnection.NetConn()
+	}
+	socket, isSocket := connection.(syscall.Conn)
+	if !isSocket {
+		return nil
+	}
+	isClosed := false
+	rawSocket, err := socket.SyscallConn()
+	if err == nil {
+		err = rawSocket.Control(func(descriptor uintptr) { isClosed = isPeerClosed(descriptor) })
+	}
+	if isClosed || err != nil {
+		return errClientDisconnected
+	}
+	return nil
+}
+
+// responseStream is the body of a download. Each write has the client timeout.
+type responseStream struct {
+	*transfer.Download
+	connection net.Conn
+	timeout    time.Duration
+	output     io.Writer
+}
+
+// SupportsBodyWriteTo implements fasthttp.BodyWriterTo.
+func (s *responseStream) SupportsBodyWriteTo() bool { return true }
+
+func (s *responseStream) WriteTo(output io.Writer) (int64, error) {
+	s.output = output
+	return s.Download.WriteTo(s)
+}
+
+func (s *responseStream) Write(data []byte) (int, error) {
+	_ = s.connection.SetWriteDeadline(time.Now().Add(s.timeout)) // On a closed connection, the write fails too.
+	return s.output.Write(data)
+}

@@ -1,0 +1,160 @@
+package s3
+
+import (
+	"context"
+	"encoding/xml"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/s3/s3error"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	maxBucketPageSize = 10_000
+	refreshTimeout    = time.Second
+)
+
+// refreshDirectory brings this node's copy of the directory up to date. If the system bucket is unavailable, the copy
+// serves as it is.
+func (r *request) refreshDirectory() {
+	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
+	defer cancel()
+	_ = r.server.options.Directory.Refresh(ctx)
+}
+
+// refreshConfig makes the request's config reflect every acknowledged change.
+func (r *request) refreshConfig() (err error) {
+	r.refreshDirectory()
+	r.config, err = r.server.options.Directory.LookupName(r.ctx, r.bucket)
+	return err
+}
+
+func (r *request) updateSettings(update func(*routing.Settings)) error {
+	r.releaseAdmission()
+	if err := r.server.options.Admin.UpdateSettings(r.ctx, r.bucket, update); err != nil {
+		return err
+	}
+	return r.refreshConfig()
+}
+
+func (r *request) listBuckets() error {
+	if r.accessKey == nil {
+		return r.createAccessError("")
+	}
+	limit, err := parseCount("max-buckets", r.Query.Get("max-buckets"), 0)
+	if err != nil || r.Query.Has("max-buckets") && (limit == 0 || limit > maxBucketPageSize) {
+		return s3error.New(s3error.InvalidArgument, "max-buckets %q is not an integer from 1 to %d", r.Query.Get("max-buckets"), maxBucketPageSize)
+	}
+	marker, err := decodeContinuationToken(r.Query.Get("continuation-token"))
+	if err != nil {
+		return err
+	}
+	r.refreshDirectory()
+	prefix := r.Query.Get("prefix")
+	configs := slices.DeleteFunc(slices.Clone(r.server.options.Directory.ListConfigs()), func(config *routing.Config) bool {
+		return config.BucketID == routing.SystemBucketID || config.Name <= marker || !strings.HasPrefix(config.Name, prefix) || !r.hasRight(config.Name, readRight)
+	})
+	slices.SortFunc(configs, func(a, b *routing.Config) int { return strings.Compare(a.Name, b.Name) })
+
+	document := startDocument("ListAllMyBucketsResult")
+	document.addOwner("Owner")
+	document.addOptionalText("Prefix", prefix)
+	if limit > 0 && len(configs) > limit {
+		configs = configs[:limit]
+		document.addText("ContinuationToken", encodeContinuationToken(configs[limit-1].Name))
+	}
+	document.openElement("Buckets")
+	for _, config := range configs {
+		document.openElement("Bucket")
+		document.addText("Name", config.Name)
+		document.addTime("CreationDate", config.Settings.CreatedAt)
+		document.addText("BucketRegion", region)
+		document.closeElement("Bucket")
+	}
+	document.closeElement("Buckets")
+	return r.writeDocument(document)
+}
+
+func (r *request) checkBucketConfiguration() error {
+	text, err := r.readBody(maxSettingsXMLSize)
+	if err != nil || len(text) == 0 {
+		return err
+	}
+	var input struct {
+		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
+		LocationConstraint string
+		Others             []struct{ XMLName xml.Name } `xml:",any"`
+	}
+	switch err := parseXML(text, &input); {
+	case err != nil:
+		return err
+	case len(input.Others) > 0:
+		return s3error.New(s3error.NotImplemented, "bucket configuration %s is not supported", input.Others[0].XMLName.Local)
+	case input.LocationConstraint != "" && input.LocationConstraint != region:
+		return s3error.New(s3error.InvalidLocationConstraint, "LocationConstraint is %q; the only region is %s", input.LocationConstraint, region)
+	}
+	return nil
+}
+
+// createBucket succeeds on an existing bucket, as S3 does in us-east-1, but never changes that bucket's ACL.
+func (r *request) createBucket() error {
+	errExists := s3error.New(s3error.BucketAlreadyOwnedByYou, "bucket %q already exists", r.bucket)
+	if !r.hasRight(r.bucket, adminRight) {
+		// Tools such as rclone create the bucket before each upload, and go on after errExists.
+		if r.hasRight(r.bucket, writeRight) {
+			if _, err := r.server.options.Directory.LookupName(r.ctx, r.bucket); err == nil {
+				return errExists
+			}
+		}
+		return r.createAccessError(r.bucket)
+	}
+	isPublic, err := parseCannedACL(r.Headers.Get(aclHeader))
+	if err != nil {
+		return err
+	}
+	if err := r.checkBucketConfiguration(); err != nil {
+		return err
+	}
+	r.releaseAdmission()
+	r.config, err = r.server.options.Admin.CreateBucket(r.ctx, r.bucket)
+	if wire.GetCode(err) == wire.CodeAlreadyExists {
+		if err = r.refreshConfig(); err == nil && r.Headers.Has(aclHeader) && isPublic != r.config.Settings.IsPublicRead {
+			err = errExists
+		}
+	} else if err == nil && isPublic {
+		err = r.setPublicRead(true)
+	}
+	if err == nil {
+		r.setHeader("Location", "/"+r.bucket)
+	}
+	return err
+}
+
+func (r *request) deleteBucket() error {
+	r.releaseAdmission()
+	if err := r.server.options.Admin.DeleteBucket(r.ctx, r.bucket); err != nil {
+		return err
+	}
+	r.refreshDirectory()
+	return r.writeNoContent()
+}
+
+// headBucket asks the bucket's sources, because this node's directory may not have learned of a deletion yet.
+func (r *request) headBucket() error {
+	r.setHeader("x-amz-bucket-region", region)
+	_, err := r.server.options.Dispatcher.List(r.ctx, r.bucket, dispatch.ListOptions{Limit: 1})
+	return err
+}
+
+// getBucketLocation returns the empty constraint, which means us-east-1.
+func (r *request) getBucketLocation() error {
+	return r.writeDocument(startDocument("LocationConstraint"))
+}
+
+func (r *request) getBucketVersioning() error {
+	return r.writeDocument(startDocument("VersioningConfiguration"))
+}

@@ -1,0 +1,168 @@
+package s3
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/s3/payload"
+	"github.com/reelhouse/reelstore/internal/s3/s3error"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// parseCopySource parses "[/]bucket/key[?versionId=null]", which is percent-encoded.
+func parseCopySource(header string) (bucket, key string, err error) {
+	escapedPath, versionID, _ := strings.Cut(header, "?versionId=")
+	path, err := url.PathUnescape(escapedPath)
+	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if err != nil || key == "" {
+		return "", "", s3error.New(s3error.InvalidArgument, "%s %q is not a percent-encoded bucket/key", copySourceHeader, header)
+	}
+	if err := routing.ValidateBucketName(bucket); err != nil {
+		return "", "", s3error.New(s3error.NoSuchBucket, "%v", err)
+	}
+	return bucket, key, cmp.Or(validateKey(key), validateVersionID(versionID))
+}
+
+// readCopySource returns the source object, with the selected range of an inline body.
+func (r *request) readCopySource(selected object.Range) (*dispatch.Object, error) {
+	bucket, key, err := parseCopySource(r.Headers.Get(copySourceHeader))
+	if err != nil {
+		return nil, err
+	}
+	config, err := r.server.options.Directory.LookupName(r.ctx, bucket)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.authorize(config, readRight); err != nil {
+		return nil, err
+	}
+	source, err := r.server.options.Dispatcher.Get(r.ctx, bucket, key, dispatch.GetOptions{Range: selected})
+	if err != nil {
+		return nil, err
+	}
+	if isNotModified, err := copyConditions.evaluate(r.Headers, &source.Entry); isNotModified || err != nil {
+		return nil, errPreconditionFailed
+	}
+	return source, nil
+}
+
+// streamCopySource passes the selected range of source to consume, and computes its checksum with algorithm, if any.
+func (r *request) streamCopySource(source *dispatch.Object, selected object.Range, algorithm *payload.Algorithm, consume func(*payload.Reader) error) error {
+	start, end := selected.Resolve(source.Entry.Size)
+	var data io.Reader = bytes.NewReader(source.Body)
+	if !source.Entry.IsInline() {
+		download, err := r.server.transfers.OpenDownload(r.ctx, source, start, end)
+		if err != nil {
+			return err
+		}
+		defer download.Close()
+		r.releaseAdmission() // The copy's duration would be mistaken for queueing. Its chunks are admitted one by one.
+		data = download
+	}
+	body, err := payload.NewReader(data, payload.Options{Size: end - start, MaxSize: maxPutSize, Algorithm: algorithm})
+	if err != nil {
+		return err
+	}
+	return consume(body)
+}
+
+// selectCopyAttributes returns the attributes of the copy, without checksums.
+func (r *request) selectCopyAttributes(source *dispatch.Object) ([]object.Attribute, error) {
+	switch directive := r.Headers.Get("x-amz-metadata-directive"); directive {
+	case "REPLACE":
+		return parseAttributes(r.Headers)
+	case "", "COPY":
+		if source.Bucket == r.bucket && source.Entry.Key == r.key && !r.Headers.Has(payload.AlgorithmHeader) {
+			return nil, s3error.New(s3error.InvalidRequest, "a copy of an object to itself must change its metadata or checksum")
+		}
+		return slices.DeleteFunc(slices.Clone(source.Entry.Attributes), isChecksumAttribute), nil
+	default:
+		return nil, s3error.New(s3error.InvalidArgument, "x-amz-metadata-directive %q is neither COPY nor REPLACE", directive)
+	}
+}
+
+func (r *request) copyObject() error {
+	condition, err := parseWriteCondition(r.Headers)
+	if err != nil {
+		return err
+	}
+	algorithm, err := payload.FindAlgorithm(r.Headers.Get(payload.AlgorithmHeader))
+	if err != nil {
+		return err
+	}
+	source, err := r.readCopySource(object.Range{})
+	if err != nil {
+		return err
+	}
+	attributes, err := r.selectCopyAttributes(source)
+	if err != nil {
+		return err
+	}
+	entry, err := r.writeCopy(source, attributes, algorithm, condition)
+	if err != nil {
+		return err
+	}
+	return r.writeCopyResult("CopyObjectResult", &entry, getStoredChecksum(entry.Attributes))
+}
+
+// writeCopy shares the source's blobs if the bucket is the same and no new checksum is requested.
+func (r *request) writeCopy(source *dispatch.Object, attributes []object.Attribute, algorithm *payload.Algorithm, condition wire.Condition) (entry object.Entry, err error) {
+	original := &source.Entry
+	if source.Bucket == r.bucket && algorithm == nil {
+		for _, attribute := range original.Attributes {
+			if isChecksumAttribute(attribute) {
+				attributes = append(attributes, attribute)
+			}
+		}
+		return r.writeObject(object.Entry{Size: original.Size, Checksum: original.Checksum, MD5: original.MD5, PartCount: original.PartCount,
+			Extents: original.Extents, Attributes: attributes}, source.Body, condition)
+	}
+	algorithm = cmp.Or(algorithm, getStoredChecksum(original.Attributes).Algorithm)
+	err = r.streamCopySource(source, object.Range{}, algorithm, func(body *payload.Reader) (err error) {
+		entry, err = r.storeObject(body, attributes, condition)
+		return err
+	})
+	return entry, err
+}
+
+func (r *request) writeCopyResult(root string, entry *object.Entry, checksum payload.Checksum) error {
+	document := startDocument(root)
+	document.addETag(entry.MD5, entry.PartCount)
+	document.addTime("LastModified", entry.ModifiedAt)
+	document.addChecksumValue(checksum)
+	return r.writeDocument(document)
+}
+
+func (r *request) copyPart() error {
+	var selected object.Range
+	if header, hasRange := r.Headers.Lookup("x-amz-copy-source-range"); hasRange {
+		if selected, _ = parseRange(header); selected.Length == 0 {
+			return s3error.New(s3error.InvalidArgument, "x-amz-copy-source-range %q is not bytes=FIRST-LAST", header)
+		}
+	}
+	target, err := r.openPartTarget()
+	if err != nil {
+		return err
+	}
+	source, err := r.readCopySource(selected)
+	if err != nil {
+		return err
+	}
+	if end := selected.Offset + selected.Length; end > source.Entry.Size {
+		return s3error.New(s3error.InvalidRange, "the range ends at %d, but the source has %d bytes", end, source.Entry.Size)
+	}
+	return r.streamCopySource(source, selected, target.algorithm, func(body *payload.Reader) error {
+		md5, err := r.storePart(target, body)
+		if err != nil {
+			return err
+		}
+		return r.writeCopyResult("CopyPartResult", &object.Entry{MD5: md5, ModifiedAt: r.server.options.Clock().UnixNano()}, body.GetChecksum())
+	})
+}

@@ -1,0 +1,107 @@
+package s3
+
+import (
+	"cmp"
+	"encoding/xml"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/s3/s3error"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	maxDeleteKeyCount = 1000
+	deleteConcurrency = 64
+)
+
+// deleteKey succeeds on an absent key, whatever the condition. It is safe for concurrent use.
+func (r *request) deleteKey(key string, condition wire.Condition) (configVersion uint64, err error) {
+	result, err := r.server.options.Dispatcher.Write(r.ctx, r.bucket, &object.Entry{Key: key, IsTombstone: true}, nil, r.getWriteOptions(condition))
+	if wire.GetCode(err) == wire.CodeNotFound {
+		return 0, nil
+	}
+	return result.ConfigVersion, err
+}
+
+func (r *request) deleteObject() error {
+	condition, err := parseWriteCondition(r.Headers)
+	if err != nil {
+		return err
+	}
+	if r.configVersion, err = r.deleteKey(r.key, condition); err != nil {
+		return err
+	}
+	return r.writeNoContent()
+}
+
+type deleteDocument struct {
+	XMLName xml.Name `xml:"Delete"`
+	Quiet   bool
+	Objects []deleteTarget `xml:"Object"`
+}
+
+type deleteTarget struct {
+	Key, ETag              string
+	VersionID              string `xml:"VersionId"`
+	LastModifiedTime, Size string
+}
+
+func (t *deleteTarget) validate() error {
+	if t.LastModifiedTime != "" || t.Size != "" {
+		return s3error.New(s3error.NotImplemented, "a delete cannot depend on LastModifiedTime or Size")
+	}
+	return cmp.Or(validateKey(t.Key), validateVersionID(t.VersionID))
+}
+
+func (r *request) deleteObjects() error {
+	var input deleteDocument
+	if err := r.readXML(maxListXMLSize, &input); err != nil {
+		return err
+	}
+	if count := len(input.Objects); count == 0 || count > maxDeleteKeyCount {
+		return s3error.New(s3error.MalformedXML, "the request names %d objects, expected 1 to %d", count, maxDeleteKeyCount)
+	}
+	failures, configVersions := make([]error, len(input.Objects)), make([]uint64, len(input.Objects))
+	deletes, deleteCtx := errgroup.WithContext(r.ctx)
+	deletes.SetLimit(deleteConcurrency)
+	for index, target := range input.Objects {
+		deletes.Go(func() error {
+			if failures[index] = target.validate(); failures[index] == nil && deleteCtx.Err() == nil {
+				configVersions[index], failures[index] = r.deleteKey(target.Key, createMatchCondition(target.ETag))
+			}
+			// Such a failure would repeat for every key, and an SDK retries only a request that fails as a whole.
+			if code := wire.GetCode(failures[index]); code == wire.CodeNoSuchBucket || code == wire.CodeUnavailable {
+				return failures[index]
+			}
+			return nil
+		})
+	}
+	if err := deletes.Wait(); wire.GetCode(err) == wire.CodeNoSuchBucket {
+		return err
+	} else if err != nil {
+		return s3error.New(s3error.InternalError, "some objects may have been deleted: %v", err)
+	}
+
+	document := startDocument("DeleteResult")
+	for index, target := range input.Objects {
+		r.observeConfigVersion(configVersions[index])
+		element := "Deleted"
+		if failures[index] != nil {
+			element = "Error"
+		} else if input.Quiet {
+			continue
+		}
+		document.openElement(element)
+		document.addText("Key", target.Key)
+		document.addOptionalText("VersionId", target.VersionID)
+		if failures[index] != nil {
+			failure := convertError(failures[index])
+			document.addText("Code", failure.Code.Name)
+			document.addText("Message", failure.Message)
+		}
+		document.closeElement(element)
+	}
+	return r.writeDocument(document)
+}

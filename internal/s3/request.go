@@ -1,0 +1,233 @@
+package s3
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"runtime/debug"
+	"strconv"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/s3/message"
+	"github.com/reelhouse/reelstore/internal/s3/s3error"
+	"github.com/reelhouse/reelstore/internal/s3/signature"
+)
+
+// request is the state of one request. It is pooled; its strings stay valid afterwards, its slices do not.
+type request struct {
+	message.Request
+	server *Server
+	http   *fasthttp.RequestCtx
+	// ctx never ends. Each cluster operation has its own timeout, and so has each read from the client.
+	ctx context.Context
+	id  [16]byte
+
+	operation   *operation
+	bucket, key string
+	hostBucket  string // Equal to bucket with virtual-host addressing, and "" otherwise.
+
+	claim         signature.Claim
+	accessKey     *directory.AccessKey // nil if the request is anonymous.
+	config        *routing.Config      // nil unless the bucket has been looked up.
+	configVersion uint64
+	endAdmission  func()
+	body          clientReader
+	scratch       [64]byte // For formatting header values.
+}
+
+func (s *Server) acquireRequest(httpCtx *fasthttp.RequestCtx) *request {
+	r := s.requests.Get().(*request)
+	*r = request{Request: r.Request, server: s, http: httpCtx, ctx: context.Background(), operation: unknownOperation}
+	hex.Encode(r.id[:], binary.BigEndian.AppendUint64(make([]byte, 0, 8), rand.Uint64()))
+	httpCtx.Response.Header.DisableNormalizing() // SDKs take the case of a metadata name from its header.
+	return r
+}
+
+func (s *Server) serveRequest(httpCtx *fasthttp.RequestCtx) {
+	r, startedAt := s.acquireRequest(httpCtx), time.Now()
+	err := r.runRecovering(func() error {
+		// serveExpectation has already admitted a request that waited for 100 Continue.
+		if err := r.prepare(!httpCtx.Request.MayContinue()); err != nil {
+			return err
+		}
+		return r.operation.serve(r)
+	})
+	r.finishResponse(err, startedAt)
+	s.requests.Put(r)
+}
+
+// serveExpectation refuses a request with "Expect: 100-continue" before the client sends its body.
+func (s *Server) serveExpectation(httpCtx *fasthttp.RequestCtx) (statusCode int) {
+	r, startedAt := s.acquireRequest(httpCtx), time.Now()
+	defer s.requests.Put(r)
+	if err := r.runRecovering(func() error { return r.prepare(true) }); err != nil {
+		r.finishResponse(err, startedAt)
+		return httpCtx.Response.StatusCode()
+	}
+	return http.StatusContinue
+}
+
+// serveMalformedRequest answers a request that fasthttp could not read.
+func (s *Server) serveMalformedRequest(httpCtx *fasthttp.RequestCtx, err error) {
+	r := s.acquireRequest(httpCtx)
+	defer s.requests.Put(r)
+	r.Request = message.Request{}
+	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
+		err = s3error.New(s3error.RequestHeaderSectionTooLarge, "the request line and headers exceed %d bytes", maxHeaderBytes)
+	} else if isTimeout(err) {
+		err = convertReadError(err)
+	} else {
+		err = s3error.New(s3error.BadRequest, "the request is not valid HTTP/1.1")
+	}
+	r.finishResponse(err, time.Now())
+}
+
+// runRecovering keeps a bug in the gateway from stopping the node's replicas.
+func (r *request) runRecovering(run func() error) (err error) {
+	defer func() {
+		r.releaseAdmission()
+		if cause := recover(); cause != nil {
+			r.server.options.Logger.Error("S3 handler panicked", "operation", r.operation.name, "cause", cause, "stack", string(debug.Stack()))
+			err = s3error.New(s3error.InternalError, "the request failed unexpectedly")
+		}
+	}()
+	return run()
+}
+
+// prepare does everything that precedes the body.
+func (r *request) prepare(shouldAdmit bool) error {
+	header := &r.http.Request.Header
+	if err := r.Parse(getMethod(header.Method()), header.RequestURI(), header.RawHeaders()); err != nil {
+		return err
+	}
+	if err := r.route(); err != nil {
+		return err
+	}
+	if !r.operation.isUnsigned {
+		if err := r.authenticate(); err != nil {
+			return err
+		}
+	}
+	if shouldAdmit {
+		if err := r.admit(); err != nil {
+			return err
+		}
+	}
+	if text, isPresent := r.Headers.Lookup(ConfigVersionHeader); isPresent {
+		// The value needs no further handling: a quorum serves each operation under the newest config.
+		if _, err := strconv.ParseUint(text, 10, 64); err != nil {
+			return s3error.New(s3error.InvalidArgument, "%s %q is not a number", ConfigVersionHeader, text)
+		}
+	}
+	if r.bucket != "" && r.operation != createBucketOperation {
+		var err error
+		if r.config, err = r.server.options.Directory.LookupName(r.ctx, r.bucket); err != nil {
+			return err
+		}
+		if err := r.authorize(r.config, r.operation.right); err != nil {
+			return err
+		}
+	}
+	return r.rejectUnsupportedFeatures(r.Headers)
+}
+
+func (r *request) authenticate() (err error) {
+	if r.claim, err = signature.ParseClaim(&r.Request, r.server.options.Clock()); err != nil || r.claim.AccessKey == "" {
+		return err
+	}
+	return r.verifyClaim()
+}
+
+func (r *request) verifyClaim() error {
+	key, isKnown := r.server.options.Directory.LookupAccessKey(r.ctx, r.claim.AccessKey)
+	if !isKnown {
+		return s3error.New(s3error.InvalidAccessKeyID, "the access key does not exist or was revoked")
+	}
+	if err := r.server.verifier.Verify(&r.claim, key.Secret, &r.Request, r.hostBucket); err != nil {
+		return err
+	}
+	r.accessKey = key
+	return nil
+}
+
+func (r *request) hasRight(bucket string, right directory.Right) bool {
+	return right == directory.RightNone || r.accessKey != nil && r.accessKey.HasRight(bucket, right)
+}
+
+func (r *request) authorize(config *routing.Config, right directory.Right) error {
+	if r.hasRight(config.Name, right) || right == directory.RightRead && config.Settings.IsPublicRead {
+		return nil
+	}
+	return r.createAccessError(config.Name)
+}
+
+func (r *request) createAccessError(bucket string) error {
+	if r.accessKey == nil {
+		return s3error.New(s3error.AccessDenied, "%s requires a signed request", r.operation.name)
+	}
+	return s3error.New(s3error.AccessDenied, "the access key lacks the right to %s on bucket %q", r.operation.name, bucket)
+}
+
+var errOverloaded = s3error.New(s3error.SlowDown, "the node is overloaded; reduce the request rate")
+
+func (r *request) admit() error {
+	if r.server.options.Admission == nil {
+		return nil
+	}
+	release, retryAfter, isAdmitted := r.server.options.Admission.AdmitExternal(r.bucket)
+	if !isAdmitted {
+		r.setRetryAfter(retryAfter)
+		return errOverloaded
+	}
+	r.endAdmission = release
+	return nil
+}
+
+// releaseAdmission must precede any wait for the client.
+func (r *request) releaseAdmission() {
+	if r.endAdmission != nil {
+		r.endAdmission()
+		r.endAdmission = nil
+	}
+}
+
+// observeConfigVersion notes the version under which a quorum served the request.
+func (r *request) observeConfigVersion(version uint64) {
+	r.configVersion = max(r.configVersion, version)
+}
+
+func (r *request) finishResponse(err error, startedAt time.Time) {
+	if err != nil {
+		r.writeError(err)
+	}
+	r.setHeaderBytes("x-amz-request-id", r.id[:])
+	if r.config != nil {
+		r.setHeaderBytes(ConfigVersionHeader, strconv.AppendUint(r.scratch[:0], max(r.configVersion, r.config.Version), 10))
+		r.addCORSHeaders()
+	}
+	if r.server.isShortOfConnections() {
+		r.http.SetConnectionClose()
+	}
+	if onRequest := r.server.options.OnRequest; onRequest != nil {
+		onRequest(r.operation.name, r.http.Response.StatusCode(), time.Since(startedAt))
+	}
+}
+
+// parseCount returns the non-negative integer in text, or fallback if text is "".
+func parseCount(name, text string, fallback int) (int, error) {
+	if text == "" {
+		return fallback, nil
+	}
+	count, err := strconv.ParseUint(text, 10, 31)
+	if err != nil {
+		return 0, s3error.New(s3error.InvalidArgument, "%s %q is not an integer from 0 to 2147483647", name, text)
+	}
+	return int(count), nil
+}

@@ -1,0 +1,122 @@
+package s3
+
+import (
+	"encoding/hex"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/reelhouse/reelstore/internal/multipart"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/s3/payload"
+	"github.com/reelhouse/reelstore/internal/s3/s3error"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// setHeader and setHeaderBytes replace line breaks in value, as fasthttp does for every header.
+func (r *request) setHeader(name, value string) { r.http.Response.Header.Set(name, value) }
+
+func (r *request) setHeaderBytes(name string, value []byte) {
+	r.http.Response.Header.SetBytesV(name, value)
+}
+
+func appendETag(output []byte, md5 [16]byte, partCount uint32) []byte {
+	if partCount > 0 {
+		return append(output, quoteETag(object.FormatETag(md5, partCount))...)
+	}
+	return append(hex.AppendEncode(append(output, '"'), md5[:]), '"')
+}
+
+func quoteETag(eTag string) string { return `"` + eTag + `"` }
+
+func (r *request) setETag(entry *object.Entry) {
+	r.setHeaderBytes("ETag", appendETag(r.scratch[:0], entry.MD5, entry.PartCount))
+}
+
+func (r *request) setLastModified(entry *object.Entry) {
+	r.setHeaderBytes("Last-Modified", fasthttp.AppendHTTPDate(r.scratch[:0], time.Unix(0, entry.ModifiedAt)))
+}
+
+func (r *request) setChecksumHeaders(checksum payload.Checksum) {
+	if checksum.Algorithm != nil {
+		r.setHeader(checksum.Algorithm.Header, checksum.Value)
+		r.setHeader(payload.TypeHeader, checksum.GetType())
+	}
+}
+
+// setRetryAfter rounds up, because the header has whole seconds.
+func (r *request) setRetryAfter(delay time.Duration) {
+	r.setHeaderBytes("Retry-After", strconv.AppendInt(r.scratch[:0], int64(delay/time.Second)+1, 10))
+}
+
+var statusCodes = map[wire.Code]s3error.Code{
+	wire.CodeNoSuchBucket:       s3error.NoSuchBucket,
+	wire.CodeNotFound:           s3error.NoSuchKey,
+	wire.CodePreconditionFailed: s3error.PreconditionFailed,
+	wire.CodeConflict:           s3error.ConditionalRequestConflict,
+	wire.CodeUnavailable:        s3error.ServiceUnavailable,
+	wire.CodeMissingChunk:       s3error.ServiceUnavailable,
+	wire.CodeOverloaded:         s3error.SlowDown,
+	wire.CodeInvalid:            s3error.InvalidRequest,
+	wire.CodeDiskFull:           s3error.InsufficientStorage,
+	wire.CodeAlreadyExists:      s3error.BucketAlreadyOwnedByYou,
+	wire.CodeNotEmpty:           s3error.BucketNotEmpty,
+}
+
+var multipartCodes = map[error]s3error.Code{
+	multipart.ErrNoSuchUpload:     s3error.NoSuchUpload,
+	multipart.ErrInvalidPart:      s3error.InvalidPart,
+	multipart.ErrInvalidPartOrder: s3error.InvalidPartOrder,
+	multipart.ErrPartTooSmall:     s3error.EntityTooSmall,
+}
+
+// convertError maps any error to the S3 API. A write whose outcome is unknown becomes InternalError.
+func convertError(err error) *s3error.Error {
+	if failure, isFailure := errors.AsType[*s3error.Error](err); isFailure {
+		return failure
+	}
+	if code, isKnown := statusCodes[wire.GetCode(err)]; isKnown {
+		return &s3error.Error{Code: code, Message: err.Error()}
+	}
+	for cause, code := range multipartCodes {
+		if errors.Is(err, cause) {
+			return &s3error.Error{Code: code, Message: err.Error()}
+		}
+	}
+	return &s3error.Error{Code: s3error.InternalError, Message: err.Error()}
+}
+
+func (r *request) writeError(err error) {
+	failure := convertError(err)
+	if status, isStatus := errors.AsType[*wire.Status](err); isStatus && status.Code == wire.CodeOverloaded {
+		r.setRetryAfter(time.Duration(status.RetryAfterMicros) * time.Microsecond)
+	} else if isStatus && status.Code == wire.CodeInternal {
+		r.server.options.Logger.Error("S3 request failed", "operation", r.operation.name, "request_id", string(r.id[:]), "error", err)
+	}
+	r.http.SetStatusCode(failure.Code.Status)
+	if r.Method == http.MethodHead {
+		return
+	}
+	document := startDocument("Error")
+	document.addText("Code", failure.Code.Name)
+	document.addText("Message", failure.Message)
+	document.addOptionalText("BucketName", r.bucket)
+	document.addOptionalText("Key", r.key)
+	document.addText("RequestId", string(r.id[:]))
+	_ = r.writeDocument(document) // It never fails.
+}
+
+// writeDocument makes document the response's body. It returns nil, for the convenience of handlers.
+func (r *request) writeDocument(document *xmlDocument) error {
+	r.http.SetContentType("application/xml")
+	r.http.Response.SetBodyRaw(document.finish())
+	return nil
+}
+
+func (r *request) writeNoContent() error {
+	r.http.SetStatusCode(http.StatusNoContent)
+	return nil
+}

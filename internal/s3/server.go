@@ -1,0 +1,150 @@
+// Package s3 serves the S3 API. It is a client of the cluster, so every node can serve every bucket.
+package s3
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/multipart"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/s3/signature"
+	"github.com/reelhouse/reelstore/internal/s3/transfer"
+)
+
+// ConfigVersionHeader carries a bucket's config version: in a request the newest that the client has seen, and in a
+// response the current one.
+const ConfigVersionHeader = "x-reelstore-config-version"
+
+// Defaults of Options.
+const (
+	DefaultMaxConnections = 8192
+	DefaultTransferMemory = 192 << 20
+	DefaultClientTimeout  = time.Minute
+)
+
+const (
+	region         = "us-east-1"
+	maxHeaderBytes = 12 << 10
+	// headerTimeout bounds the arrival of a request's head and of the first prefetchSize bytes of its body.
+	headerTimeout = 20 * time.Second
+	// prefetchSize is how much of a body fasthttp reads before it calls the handler.
+	prefetchSize = 8 << 10
+)
+
+// Dispatcher is the part of *dispatch.Dispatcher that the gateway uses.
+type Dispatcher interface {
+	multipart.Dispatcher
+	transfer.ChunkStore
+}
+
+// Directory is the part of *directory.Directory that the gateway uses.
+type Directory interface {
+	LookupAccessKey(ctx context.Context, id string) (*directory.AccessKey, bool)
+	LookupName(ctx context.Context, name string) (*routing.Config, error)
+	ListConfigs() []*routing.Config
+	Refresh(ctx context.Context) error
+}
+
+// Admin is the part of *admin.Service that the gateway uses.
+type Admin interface {
+	CreateBucket(ctx context.Context, name string) (*routing.Config, error)
+	DeleteBucket(ctx context.Context, name string) error
+	UpdateSettings(ctx context.Context, name string, update func(*routing.Settings)) error
+}
+
+// Admission is the part of *admission.Controller that the gateway uses.
+type Admission interface {
+	AdmitExternal(bucket string) (release func(), retryAfter time.Duration, isAdmitted bool)
+}
+
+// Options configure a Server. Dispatcher, Directory and Admin are required.
+type Options struct {
+	Dispatcher Dispatcher
+	Directory  Directory
+	Admin      Admin
+	Admission  Admission // nil admits every request.
+
+	// Domains are those whose subdomains name buckets, besides "localhost".
+	Domains []string
+	// IsBehindProxy takes the host from X-Forwarded-Host, for a proxy that rewrites Host.
+	IsBehindProxy  bool
+	MaxConnections int
+	// TransferMemory bounds the bytes that all uploads and downloads hold, beyond 32 KiB each.
+	TransferMemory int64
+	// SpillDirectory holds the partial chunks of slow uploads, in unlinked files. "" means os.TempDir.
+	SpillDirectory string
+	// ClientTimeout closes a connection that is idle, or makes no progress with a body, for this long.
+	ClientTimeout time.Duration
+
+	Clock  clock.Clock
+	Logger *slog.Logger
+	// OnRequest is called for each request, before its response is sent. operation is from a fixed set.
+	OnRequest func(operation string, statusCode int, duration time.Duration)
+}
+
+// Server is the S3 endpoint of one node.
+type Server struct {
+	options   Options
+	http      *fasthttp.Server
+	verifier  signature.Verifier
+	transfers *transfer.Manager
+	uploads   multipart.Service
+	requests  sync.Pool // Of *request.
+	corsCache corsCache
+}
+
+// NewServer returns a Server.
+func NewServer(options Options) *Server {
+	options.MaxConnections = cmp.Or(options.MaxConnections, DefaultMaxConnections)
+	options.ClientTimeout = cmp.Or(options.ClientTimeout, DefaultClientTimeout)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.Domains = normalizeDomains(options.Domains)
+	if options.Clock == nil {
+		options.Clock = time.Now
+	}
+	s := &Server{
+		options: options,
+		transfers: transfer.NewManager(transfer.Options{Store: options.Dispatcher, SpillDirectory: options.SpillDirectory,
+			MemoryBytes: cmp.Or(options.TransferMemory, DefaultTransferMemory), MaxSpillFileCount: int64(options.MaxConnections+1) / 2}),
+		uploads: multipart.Service{Dispatcher: options.Dispatcher, Clock: options.Clock, MinPartSize: multipart.DefaultMinPartSize},
+	}
+	s.requests.New = func() any { return &request{server: s} }
+	s.http = &fasthttp.Server{
+		Handler: s.serveRequest, ExpectHandler: s.serveExpectation, ErrorHandler: s.serveMalformedRequest,
+		Name: "reelstore", Logger: connectionLogger{options.Logger}, SecureErrorLogMessage: true,
+		Concurrency: options.MaxConnections, ReadBufferSize: maxHeaderBytes,
+		ReadTimeout: min(headerTimeout, options.ClientTimeout), WriteTimeout: options.ClientTimeout, IdleTimeout: options.ClientTimeout,
+		StreamRequestBody: true, DisablePreParseMultipartForm: true, NoDefaultContentType: true, CloseOnShutdown: true, LazyRequestTime: true,
+	}
+	return s
+}
+
+// Serve accepts connections from listener, which may be a TLS listener, until Shutdown. It then returns nil.
+func (s *Server) Serve(listener net.Listener) error { return s.http.Serve(listener) }
+
+// Shutdown stops accepting connections, and waits for the requests in progress or for the end of ctx.
+func (s *Server) Shutdown(ctx context.Context) error { return s.http.ShutdownWithContext(ctx) }
+
+// isShortOfConnections reports whether responses should close their connections. The last quarter of the limit then
+// circulates among the clients that have no connection, instead of idling.
+func (s *Server) isShortOfConnections() bool {
+	return int(s.http.GetOpenConnectionsCount()) > s.options.MaxConnections*3/4
+}
+
+// connectionLogger logs fasthttp's messages, which any client can provoke, at debug level.
+type connectionLogger struct{ logger *slog.Logger }
+
+func (l connectionLogger) Printf(format string, arguments ...any) {
+	if l.logger.Enabled(context.Background(), slog.LevelDebug) {
+		l.logger.Debug("S3 connection failed", "error", fmt.Sprintf(format, arguments...))
+	}
+}

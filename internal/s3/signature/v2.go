@@ -1,0 +1,85 @@
+package signature
+
+import (
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha1"
+	"encoding/base64"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/s3/message"
+	"github.com/reelhouse/reelstore/internal/s3/s3error"
+)
+
+// Version 2 is supported because boto3 presigns URLs and forms with it unless it is configured otherwise.
+
+// v2SignedParameters are the query parameters that a version 2 signature covers, besides response-*.
+var v2SignedParameters = strings.Fields(`accelerate acl analytics cors delete inventory lifecycle location logging metrics
+	notification object-lock partNumber policy replication requestPayment restore select select-type tagging torrent
+	uploadId uploads versionId versioning versions website`)
+
+func parseV2Header(parameters string, headers message.Fields, now time.Time) (Claim, error) {
+	claim := Claim{scheme: schemeV2Header}
+	if claim.AccessKey, claim.signature, _ = strings.Cut(parameters, ":"); claim.AccessKey == "" || claim.signature == "" {
+		return Claim{}, s3error.New(s3error.InvalidArgument, "expected the Authorization header AWS ACCESS_KEY:SIGNATURE")
+	}
+	date, hasAmzDate := headers.Lookup("x-amz-date")
+	if !hasAmzDate {
+		date = headers.Get("date")
+		claim.timestamp = date
+	}
+	signedAt, err := parseHTTPDate(date)
+	if err != nil {
+		return Claim{}, err
+	}
+	return claim, checkClockSkew(signedAt, now)
+}
+
+func parseV2Query(query message.Fields, now time.Time) (Claim, error) {
+	claim := Claim{scheme: schemeV2Query, AccessKey: query.Get("AWSAccessKeyId"), signature: query.Get("Signature"), timestamp: query.Get("Expires")}
+	expiresAt, err := strconv.ParseInt(claim.timestamp, 10, 64)
+	if err != nil || claim.AccessKey == "" || claim.signature == "" {
+		return Claim{}, s3error.New(s3error.AccessDenied, "expected the query parameters AWSAccessKeyId, Signature and Expires")
+	}
+	if now.Unix() >= expiresAt {
+		return Claim{}, errExpired
+	}
+	return claim, nil
+}
+
+func (c *Claim) formatV2StringToSign(request *message.Request, hostBucket string) string {
+	headers := request.Headers
+	text := appendLines(nil, request.Method, headers.Get("content-md5"), headers.Get("content-type"), c.timestamp)
+	for _, header := range selectSorted(headers, func(name string) bool { return strings.HasPrefix(name, "x-amz-") }) {
+		text = appendLines(text, header.Name+":"+header.Value)
+	}
+	if hostBucket != "" {
+		text = append(text, "/"+hostBucket...)
+	}
+	text = append(text, request.RawPath...)
+	separator := "?"
+	for _, parameter := range selectSorted(request.Query, func(name string) bool {
+		return slices.Contains(v2SignedParameters, name) || strings.HasPrefix(name, "response-")
+	}) {
+		text, separator = append(text, separator+parameter.Name...), "&"
+		if parameter.Value != "" {
+			text = append(text, "="+parameter.Value...)
+		}
+	}
+	return string(text)
+}
+
+func selectSorted(fields message.Fields, isSelected func(name string) bool) message.Fields {
+	selected := slices.DeleteFunc(slices.Clone(fields), func(field message.Field) bool { return !isSelected(field.Name) })
+	slices.SortStableFunc(selected, func(a, b message.Field) int { return cmp.Compare(a.Name, b.Name) })
+	return selected
+}
+
+func matchesV2(secret, text, signature string) bool {
+	mac := hmac.New(sha1.New, []byte(secret))
+	mac.Write([]byte(text))
+	return hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(signature))
+}

@@ -1,0 +1,4 @@
+package s3
+
+// isPeerClosed cannot tell on Windows, where the binary serves only as a client.
+func isPeerClosed(uintptr) bool { return false }

@@ -1,0 +1,58 @@
+// Package transfer streams large bodies between HTTP clients and the cluster within one memory limit.
+//
+// A transfer that finds the memory taken proceeds with a small buffer instead of failing or waiting for another client.
+// So slow clients can reduce the throughput of others, but cannot block them.
+package transfer
+
+import (
+	"context"
+	"io"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/object"
+)
+
+// smallBufferSize is the memory that any transfer may use outside the limit.
+const smallBufferSize = 32 << 10
+
+// ChunkStore is the part of *dispatch.Dispatcher that transfers use.
+type ChunkStore interface {
+	PutChunk(ctx context.Context, bucket string, id object.ChunkID, body []byte) error
+	OpenBody(ctx context.Context, found *dispatch.Object, selected object.Range) io.ReadCloser
+}
+
+// Options configure a Manager.
+type Options struct {
+	Store       ChunkStore
+	MemoryBytes int64
+	// SpillDirectory holds unlinked files with at most one chunk each. "" means os.TempDir.
+	SpillDirectory    string
+	MaxSpillFileCount int64
+}
+
+// Manager accounts for the memory of all transfers of one server.
+type Manager struct {
+	store          ChunkStore
+	spillDirectory string
+
+	spillFiles      *semaphore.Weighted
+	receivingMemory *semaphore.Weighted // Chunks that are arriving from clients.
+	sendingMemory   *semaphore.Weighted // Complete chunks. It is never held while waiting for a client.
+	readAheadMemory *semaphore.Weighted
+	bufferMemory    *semaphore.Weighted // Large download buffers.
+}
+
+// NewManager returns a Manager.
+func NewManager(options Options) *Manager {
+	eighth := options.MemoryBytes / 8
+	return &Manager{
+		store: options.Store, spillDirectory: options.SpillDirectory,
+		spillFiles:      semaphore.NewWeighted(options.MaxSpillFileCount),
+		receivingMemory: semaphore.NewWeighted(2 * eighth),
+		sendingMemory:   semaphore.NewWeighted(max(2*eighth, object.ChunkSize)),
+		readAheadMemory: semaphore.NewWeighted(3 * eighth),
+		bufferMemory:    semaphore.NewWeighted(eighth),
+	}
+}

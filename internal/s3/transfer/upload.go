@@ -1,0 +1,212 @@
+package transfer
+
+import (
+	"context"
+	"crypto/md5"
+	"crypto/rand"
+	"io"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/s3/s3error"
+)
+
+const (
+	chunkConcurrency = 6
+	// A client that takes longer than slowChunkDuration for one chunk sends its next one to disk.
+	slowChunkDuration = time.Second
+	// maxMemoryWait bounds the wait of a complete chunk for other chunks to be stored.
+	maxMemoryWait = 10 * time.Second
+)
+
+// UploadOptions describe a body.
+type UploadOptions struct {
+	MaxSize   int64 // The body is known to fail rather than exceed this size. A tight bound saves memory.
+	MayInline bool
+}
+
+// Upload is a body that has been received, and stored as one blob unless it is inline.
+type Upload struct {
+	Entry  object.Entry // With Size, Checksum, MD5 and Extents.
+	Inline []byte
+
+	inlineChunk chunk
+}
+
+// Release ends the accounting of Inline.
+func (u *Upload) Release() { u.inlineChunk.release() }
+
+// chunk is up to object.ChunkSize bytes of a body, and their share of sendingMemory.
+type chunk struct {
+	data         []byte
+	isLast       bool
+	manager      *Manager
+	reservedSize int64
+}
+
+func (c chunk) release() {
+	if c.reservedSize > 0 {
+		c.manager.sendingMemory.Release(c.reservedSize)
+	}
+}
+
+// Upload reads body until io.EOF. An error of body is returned as it is.
+func (m *Manager) Upload(ctx context.Context, bucket string, body io.Reader, options UploadOptions) (Upload, error) {
+	receiver := receiver{manager: m, body: body, remaining: options.MaxSize}
+	defer receiver.closeSpillFile()
+	first, err := receiver.receiveChunk(ctx)
+	if err != nil {
+		return Upload{}, err
+	}
+	if options.MayInline && first.isLast && len(first.data) <= object.MaxInlineSize {
+		return Upload{Entry: dispatch.DescribeInlineBody(first.data), Inline: first.data, inlineChunk: first}, nil
+	}
+	entry, err := receiver.storeChunks(ctx, bucket, first)
+	return Upload{Entry: entry}, err
+}
+
+// receiver splits one body into chunks.
+type receiver struct {
+	manager   *Manager
+	body      io.Reader
+	remaining int64 // An upper bound.
+	isSlow    bool
+	spillFile *os.File
+}
+
+// storeChunks stores current and the rest of the body. Receiving, hashing and storing overlap.
+func (r *receiver) storeChunks(ctx context.Context, bucket string, current chunk) (object.Entry, error) {
+	var extent object.Extent
+	_, _ = rand.Read(extent.Blob[:]) // It never fails.
+	digest, store := md5.New(), r.manager.store
+	writes, writeCtx := errgroup.WithContext(ctx)
+	writes.SetLimit(chunkConcurrency)
+	previousHashed := make(chan struct{})
+	close(previousHashed)
+
+	var receiveErr error
+	for index := uint32(0); receiveErr == nil; index++ {
+		stored, id, mayHash, hashed := current, object.ChunkID{Blob: extent.Blob, Index: index}, previousHashed, make(chan struct{})
+		extent.Size, previousHashed = extent.Size+int64(len(stored.data)), hashed
+		writes.Go(func() (err error) {
+			defer stored.release()
+			go func() {
+				<-mayHash
+				digest.Write(stored.data)
+				close(hashed)
+			}()
+			if len(stored.data) > 0 {
+				err = store.PutChunk(writeCtx, bucket, id, stored.data)
+			}
+			<-hashed
+			return err
+		})
+		if stored.isLast {
+			break
+		}
+		if receiveErr = writeCtx.Err(); receiveErr == nil {
+			current, receiveErr = r.receiveChunk(writeCtx)
+		}
+	}
+	if err := writes.Wait(); err != nil {
+		return object.Entry{}, err
+	}
+	return object.Entry{Size: extent.Size, MD5: [md5.Size]byte(digest.Sum(nil)), Extents: []object.Extent{extent}}, receiveErr
+}
+
+func (r *receiver) receiveChunk(ctx context.Context) (received chunk, err error) {
+	capacity := min(r.remaining, object.ChunkSize-1) + 1 // A spare byte detects the end.
+	received.manager = r.manager
+	if capacity <= smallBufferSize {
+		received.data, received.isLast, err = fillBuffer(r.body, make([]byte, capacity))
+		if err == nil && !received.isLast {
+			err = s3error.New(s3error.EntityTooLarge, "the body is longer than declared")
+		}
+		return received, err
+	}
+	startedAt := time.Now()
+	size := int64(0)
+	if !r.isSlow && r.manager.receivingMemory.TryAcquire(capacity) {
+		defer r.manager.receivingMemory.Release(capacity)
+		received.data, received.isLast, err = fillBuffer(r.body, make([]byte, capacity))
+		size = int64(len(received.data))
+	} else {
+		size, received.isLast, err = r.spillChunk(capacity)
+	}
+	if err == nil && size > r.remaining {
+		err = s3error.New(s3error.EntityTooLarge, "the body is longer than declared")
+	}
+	if err != nil {
+		return chunk{}, err
+	}
+	r.remaining, r.isSlow = r.remaining-size, time.Since(startedAt) > slowChunkDuration
+
+	waitCtx, cancel := context.WithTimeout(ctx, maxMemoryWait)
+	defer cancel()
+	if r.manager.sendingMemory.Acquire(waitCtx, capacity) != nil {
+		return chunk{}, s3error.New(s3error.SlowDown, "the node has had no memory for this upload for %v", maxMemoryWait)
+	}
+	if received.reservedSize = capacity; received.data == nil {
+		received.data = make([]byte, size)
+		if _, err := r.spillFile.ReadAt(received.data, 0); err != nil {
+			received.release()
+			return chunk{}, createSpillError(err)
+		}
+	}
+	return received, nil
+}
+
+// spillChunk copies up to capacity bytes of the body to the start of the spill file.
+func (r *receiver) spillChunk(capacity int64) (size int64, isLast bool, err error) {
+	if r.spillFile == nil {
+		if !r.manager.spillFiles.TryAcquire(1) {
+			return 0, false, s3error.New(s3error.SlowDown, "the node is receiving too many uploads")
+		}
+		if r.spillFile, err = os.CreateTemp(r.manager.spillDirectory, "reelstore-upload-"); err != nil {
+			r.manager.spillFiles.Release(1)
+			return 0, false, createSpillError(err)
+		}
+		os.Remove(r.spillFile.Name())
+	}
+	buffer := make([]byte, smallBufferSize)
+	for size < capacity && !isLast {
+		var data []byte
+		if data, isLast, err = fillBuffer(r.body, buffer[:min(smallBufferSize, capacity-size)]); err != nil {
+			return 0, false, err
+		}
+		if _, err := r.spillFile.WriteAt(data, size); err != nil {
+			return 0, false, createSpillError(err)
+		}
+		size += int64(len(data))
+	}
+	return size, isLast, nil
+}
+
+func createSpillError(err error) error {
+	return s3error.New(s3error.ServiceUnavailable, "buffer the upload on disk: %v", err)
+}
+
+func (r *receiver) closeSpillFile() {
+	if r.spillFile != nil {
+		r.spillFile.Close()
+		r.manager.spillFiles.Release(1)
+	}
+}
+
+// fillBuffer treats only io.EOF as the end, whereas io.ReadFull would hide a reader's own io.ErrUnexpectedEOF.
+func fillBuffer(reader io.Reader, buffer []byte) (data []byte, isEnd bool, err error) {
+	size := 0
+	for size < len(buffer) && err == nil {
+		var count int
+		count, err = reader.Read(buffer[size:])
+		size += count
+	}
+	if err == io.EOF {
+		return buffer[:size], true, nil
+	}
+	return buffer[:size], false, err
+}
