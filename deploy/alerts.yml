@@ -1,0 +1,83 @@
+# Example alerting rules for Prometheus. They assume the jobs "reelstore" and "reelstore-cluster" of docs/monitoring.md.
+groups:
+  - name: reelstore-cluster
+    rules:
+      - alert: ReelstoreBucketsWaiting
+        expr: max(reelstore_cluster_waiting_buckets) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} buckets have no quorum and refuse requests."
+          action: "`reelstore cluster status` says what each one waits for, and which command ends the wait."
+      - alert: ReelstoreDirectoryUnavailable
+        expr: max(reelstore_cluster_directory_available) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The system bucket has no quorum. Existing buckets serve; new buckets, keys and nodes wait.
+      - alert: ReelstoreStatusUnavailable
+        expr: absent(reelstore_cluster_status_available == 1)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: No scraped node reports the status of the cluster, so the other cluster alerts cannot fire.
+      - alert: ReelstoreBucketsDegraded
+        expr: max(reelstore_cluster_degraded_buckets) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} buckets lack a copy. One more failure would stop them."
+      - alert: ReelstoreErrorRate
+        expr: |
+          sum(rate(reelstore_requests_total{protocol!="forwarded", outcome="server_error"}[5m]))
+            / sum(rate(reelstore_requests_total{protocol!="forwarded"}[5m])) > 0.001
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests fail at the servers."
+
+  - name: reelstore-node
+    rules:
+      - alert: ReelstoreNodeDown
+        expr: up{job="reelstore"} == 0 or reelstore_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not serve. Its copies are replaced after dead_timeout."
+      - alert: ReelstoreDiskNearlyFull
+        expr: reelstore_disk_nearly_full == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses uploads for lack of space."
+      - alert: ReelstoreDiskFilling
+        expr: reelstore_disk_free_bytes / reelstore_disk_size_bytes < 0.15
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
+          action: Run `reelstore cluster rebalance`, or add nodes.
+      - alert: ReelstoreDiskDamage
+        expr: increase(reelstore_storage_damaged_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found damaged blocks, which it repairs from its peers. Consider draining it."
+      - alert: ReelstoreDiskSlow
+        expr: rate(reelstore_storage_sync_seconds_total[5m]) / rate(reelstore_storage_syncs_total[5m]) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A commit on {{ $labels.instance }} takes {{ $value | humanizeDuration }} on average."
+      - alert: ReelstoreOverloaded
+        expr: sum by (instance) (rate(reelstore_requests_total{outcome="overloaded"}[5m])) > 10
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} refuses {{ $value | humanize }} requests a second."
+      - alert: ReelstoreReadsSlow
+        expr: |
+          histogram_quantile(0.99, sum by (instance, le) (
+            rate(reelstore_request_duration_seconds_bucket{protocol="native", kind="read"}[5m]))) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The p99 of reads on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
