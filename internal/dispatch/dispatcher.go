@@ -1,0 +1,113 @@
+// Package dispatch is the core of every client: it caches bucket configs, chooses a node for each request, and follows
+// redirects, hedges and retries.
+//
+// Errors are *wire.Status, except those of a caller's own io.Reader, io.Writer or callback. Only a write returns
+// CodeOutcomeUnknown; after any other code, nothing was stored.
+package dispatch
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// DefaultTimeout is the default of Options.Timeout.
+const DefaultTimeout = 3 * time.Second
+
+// Options configure a Dispatcher. Transport and one of Seeds and Lookup are required.
+type Options struct {
+	Transport rpc.Transport
+	// Seeds are addresses of nodes that answer lookups. The slice is not copied or modified.
+	Seeds []string
+	// Clock selects the open windows. The default is time.Now.
+	Clock clock.Clock
+	// Timeout bounds each operation or chunk, retries included.
+	Timeout time.Duration
+	// ConnectionLimit is the size of the transport's pool. A dispatcher connected to that many nodes lets one of them
+	// forward a request rather than connect to a source. 0 means no limit.
+	ConnectionLimit int
+	// LocalAddress is the address of the calling node, which is preferred when it is a source. A dispatcher that
+	// belongs to a node sends only to sources, so that a request is forwarded at most once.
+	LocalAddress string
+	// Lookup replaces MethodLookup. Nodes set it.
+	Lookup func(context.Context, wire.LookupRequest) (*routing.Config, error)
+
+	// PinConfig returns the config from which a request starts; redirects hold for that request only. Load tests use it
+	// to keep a client stale.
+	PinConfig func(newest *routing.Config) *routing.Config
+	// IsBackoffDisabled retries at once, without a budget, and ignores retry-after and hints that forbid hedging. It
+	// gains nothing and multiplies the load on a busy cluster; load tests turn it on to check that servers withstand
+	// that. See journal/connection-fan-out.md.
+	IsBackoffDisabled bool
+	// OnAttempt is called when a request on the wire ends, which may be after its operation has returned. It may be
+	// called concurrently and must not block.
+	OnAttempt func(Attempt)
+}
+
+// Attempt describes one request on the wire.
+type Attempt struct {
+	Address       string
+	Method        rpc.Method
+	Bucket        string
+	BucketID      routing.BucketID
+	Key           string // "" unless the request names a key.
+	ConfigVersion uint64 // The version that the request named.
+	Number        int    // 0 for the first attempt of a request.
+	IsHedge       bool   // Another attempt of the same request was outstanding.
+	IsForwarded   bool   // Address is a cache node or a forwarder, not a source of the named config.
+	StartedAt     time.Time
+	Status        *wire.Status // nil if there was no answer.
+	Err           error        // The transport's error if Status is nil.
+}
+
+// Dispatcher holds the state of one logical client. It is safe for concurrent use, and runs no goroutine while idle.
+type Dispatcher struct {
+	options     Options
+	buckets     sync.Map // Bucket name to *bucketState.
+	servers     sync.Map // Address to *server.
+	connections connectionList
+	lookups     lookupGroup
+	budget      retryBudget
+	hedgeDelays [requestClassCount]hedgeDelay
+	readCache   atomic.Pointer[ReadCache]
+}
+
+// New returns a Dispatcher. It sends nothing until the first operation.
+func New(options Options) *Dispatcher {
+	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
+	if options.Clock == nil {
+		options.Clock = time.Now
+	}
+	return &Dispatcher{options: options}
+}
+
+// computeDeadline returns the time at which an operation that starts now ends.
+func (d *Dispatcher) computeDeadline(ctx context.Context) time.Time {
+	deadline := time.Now().Add(d.options.Timeout)
+	if callerDeadline, hasDeadline := ctx.Deadline(); hasDeadline && callerDeadline.Before(deadline) {
+		return callerDeadline
+	}
+	return deadline
+}
+
+// Inspect asks the node at address about its own copy of a bucket.
+func Inspect(ctx context.Context, transport rpc.Transport, address string, request wire.InspectRequest) (*wire.InspectReply, error) {
+	const inspectTimeout = 10 * time.Second
+	response, err := wire.Call(ctx, transport, address, rpc.Request{
+		Method: wire.MethodInspect, Header: wire.Encode(&request), Timeout: inspectTimeout, IsBulk: request.Limit > 0})
+	if err != nil {
+		return nil, convertTransportError(address, err)
+	}
+	reply := new(wire.InspectReply)
+	if _, err := wire.DecodeResponse(response, reply); err != nil {
+		return nil, err
+	}
+	return reply, nil
+}

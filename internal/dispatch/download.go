@@ -1,0 +1,133 @@
+package dispatch
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"io/fs"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// The chunks that one download requests ahead of its reader. The window grows only while the reader has to wait, so a
+// slow reader holds little memory.
+const (
+	minReadAhead = 1
+	maxReadAhead = 6
+)
+
+// OpenBody returns the selected range of found's body, which for an inline body must be the range passed to Get. The
+// reader also implements io.WriterTo. Each chunk may come from another source, and chunks are immutable, so a download
+// never mixes versions. It fails with CodeMissingChunk if the object was replaced and its chunks have been reclaimed.
+func (d *Dispatcher) OpenBody(ctx context.Context, found *Object, selected object.Range) io.ReadCloser {
+	if found.Entry.IsInline() {
+		return io.NopCloser(bytes.NewReader(found.Body)) // NopCloser forwards io.WriterTo.
+	}
+	reader := &chunkReader{dispatcher: d, bucket: found.Bucket, extents: found.Entry.Extents, readAhead: minReadAhead}
+	reader.ctx, reader.cancel = context.WithCancel(ctx)
+	start, end := selected.Resolve(found.Entry.Size)
+	reader.offset, reader.remaining = start, end-start
+	return reader
+}
+
+// chunkReader is not safe for concurrent use.
+type chunkReader struct {
+	dispatcher *Dispatcher
+	bucket     string
+	ctx        context.Context //nolint:containedctx // io.Reader has no parameter for it.
+	cancel     context.CancelFunc
+
+	// The bytes that have not been requested: remaining bytes from offset in extents.
+	extents           []object.Extent
+	offset, remaining int64
+
+	readAhead int
+	requested []chan chunkResult // In body order.
+	unread    []byte
+	err       error
+}
+
+type chunkResult struct {
+	data []byte
+	err  error
+}
+
+func (r *chunkReader) requestNextChunk() {
+	for len(r.extents) > 0 && r.offset >= r.extents[0].Size {
+		r.offset, r.extents = r.offset-r.extents[0].Size, r.extents[1:]
+	}
+	result := make(chan chunkResult, 1)
+	r.requested = append(r.requested, result)
+	if len(r.extents) == 0 {
+		result <- chunkResult{err: wire.NewError(wire.CodeInternal, "extents end %d bytes before the entry's size", r.remaining)}
+		r.remaining = 0
+		return
+	}
+	id := object.ChunkID{Blob: r.extents[0].Blob, Index: uint32(r.offset / object.ChunkSize)}
+	selected := object.Range{Offset: r.offset % object.ChunkSize}
+	selected.Length = min(object.ChunkSize-selected.Offset, r.extents[0].Size-r.offset, r.remaining)
+	r.offset, r.remaining = r.offset+selected.Length, r.remaining-selected.Length
+	go func() {
+		data, err := r.dispatcher.getChunk(r.ctx, r.bucket, id, selected)
+		if err == nil && int64(len(data)) != selected.Length {
+			err = wire.NewError(wire.CodeInternal, "range of chunk %s has %d bytes, expected %d", id, len(data), selected.Length)
+		}
+		result <- chunkResult{data, err}
+	}()
+}
+
+// fillBuffer sets unread, or else err.
+func (r *chunkReader) fillBuffer() {
+	if len(r.unread) > 0 || r.err != nil {
+		return
+	}
+	if len(r.requested) == 0 || len(r.requested[0]) == 0 {
+		r.readAhead = min(r.readAhead+1, maxReadAhead)
+	} else if len(r.requested[len(r.requested)-1]) > 0 {
+		r.readAhead = max(r.readAhead-1, minReadAhead)
+	}
+	for r.remaining > 0 && len(r.requested) <= r.readAhead {
+		r.requestNextChunk()
+	}
+	if len(r.requested) == 0 {
+		r.err = io.EOF
+		return
+	}
+	result := <-r.requested[0]
+	r.requested = r.requested[1:]
+	if r.err = result.err; r.err == nil {
+		r.unread = result.data
+	}
+}
+
+func (r *chunkReader) Read(buffer []byte) (int, error) {
+	r.fillBuffer()
+	count := copy(buffer, r.unread)
+	r.unread = r.unread[count:]
+	return count, r.err
+}
+
+func (r *chunkReader) WriteTo(writer io.Writer) (total int64, err error) {
+	for r.fillBuffer(); r.err == nil; r.fillBuffer() {
+		count, err := writer.Write(r.unread)
+		r.unread, total = r.unread[count:], total+int64(count)
+		if err != nil {
+			return total, err
+		}
+	}
+	if r.err == io.EOF { //nolint:errorlint // fillBuffer sets exactly this value.
+		return total, nil
+	}
+	return total, r.err
+}
+
+// Close cancels the read-ahead and waits for it to end.
+func (r *chunkReader) Close() error {
+	r.cancel()
+	for _, result := range r.requested {
+		<-result
+	}
+	r.requested, r.unread, r.err = nil, nil, fs.ErrClosed
+	return nil
+}

@@ -1,0 +1,245 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// maxOutstandingCount bounds the concurrent attempts of one operation.
+const maxOutstandingCount = 4
+
+// call describes one request, which an operation may send several times.
+type call struct {
+	method     rpc.Method
+	class      requestClass
+	bucketName string
+	key        string
+	message    msgp.Marshaler
+	target     *wire.Target // Inside message; set before each attempt. nil for a lookup.
+	body       []byte
+	isBulk     bool
+	deadline   time.Time
+	// decodeReply checks and stores a successful reply. After an error, the request goes to another node. It may be nil.
+	decodeReply func(header, body []byte) error
+
+	extraHedgeDelay time.Duration // For a request that is larger than is usual in its class.
+	isRefresh       bool          // A lookup that should not always go to the same node.
+	isConditional   bool
+	// config fixes the bucket ID and the oldest config to use. Without it, bucketName is resolved.
+	config *routing.Config
+	// isForwarded leaves most retries to the client on whose behalf the request is made.
+	isForwarded bool
+}
+
+// attemptResult is the end of one attempt, or of a config refresh if server is nil.
+type attemptResult struct {
+	candidate
+	configVersion uint64       // The version that the attempt named.
+	status        *wire.Status // nil if there was no answer.
+	transportErr  error
+	header        rawHeader // What follows the status.
+	body          []byte
+}
+
+// rawHeader defers the decoding of a reply to the operation that waits for it.
+type rawHeader []byte
+
+func (h *rawHeader) UnmarshalMsg(encoded []byte) ([]byte, error) {
+	*h = encoded
+	return nil, nil
+}
+
+// operation drives one call to its result, on the caller's goroutine. This file holds its I/O, and retry.go its decisions.
+type operation struct {
+	dispatcher   *Dispatcher
+	call         *call
+	bucket       *bucketState // nil for a lookup.
+	route        *route       // nil for a lookup.
+	isBusyClient bool
+	results      chan *attemptResult // Has room for every outstanding attempt and one refresh.
+	outstanding  []*server
+	attemptCount int
+	isRefreshing bool
+	stopRefresh  context.CancelFunc
+	retryState
+}
+
+// execute runs c against its bucket, and returns the version of the config under which it was served.
+func (d *Dispatcher) execute(ctx context.Context, c *call) (configVersion uint64, err error) {
+	if c.config != nil {
+		bucket := d.advanceBucket(c.config)
+		start := bucket.route.Load()
+		if start.config.BucketID != c.config.BucketID {
+			start = d.createRoute(c.config)
+		}
+		return d.runOperation(ctx, c, bucket, start)
+	}
+	for mayPin := d.options.PinConfig != nil; ; mayPin = false {
+		bucket, start, err := d.resolveName(ctx, c.bucketName, c.deadline)
+		if err != nil {
+			return 0, err
+		}
+		if mayPin {
+			if pinned := d.options.PinConfig(start.config); pinned != nil {
+				start = d.getRoute(bucket, pinned)
+			}
+		}
+		configVersion, err = d.runOperation(ctx, c, bucket, start)
+		// The name may belong to a new bucket by now, but a write token belongs to the old one.
+		if wire.GetCode(err) != wire.CodeNoSuchBucket || c.method == wire.MethodPut {
+			return configVersion, err
+		}
+	}
+}
+
+func (d *Dispatcher) runOperation(ctx context.Context, c *call, bucket *bucketState, start *route) (uint64, error) {
+	now := time.Now()
+	o := &operation{dispatcher: d, call: c, bucket: bucket, route: start, isBusyClient: d.budget.recordRequest(now),
+		results: make(chan *attemptResult, maxOutstandingCount+1)}
+	o.scheduleAttempt(now, false)
+	configVersion, failure := o.runAttempts(ctx, now)
+	if o.stopRefresh != nil {
+		o.stopRefresh()
+	}
+	if failure == nil {
+		return configVersion, nil
+	}
+	if failure.Code == wire.CodeNoSuchBucket && bucket != nil {
+		bucket.markDeleted(start.config.BucketID)
+	}
+	return configVersion, o.classifyFailure(failure)
+}
+
+func (o *operation) runAttempts(ctx context.Context, now time.Time) (uint64, *wire.Status) {
+	timer := time.NewTimer(o.call.deadline.Sub(now))
+	defer timer.Stop()
+	for ; ; now = time.Now() {
+		if ctx.Err() != nil || !now.Before(o.call.deadline) {
+			return 0, o.describeTimeout(ctx)
+		}
+		// Results come first: after a pause of this process, the answer and the hedge delay are both due.
+		if !now.Before(o.nextAttemptAt) && len(o.results) == 0 {
+			if failure := o.startNextAttempt(ctx, now); failure != nil {
+				return 0, failure
+			}
+		}
+		timer.Reset(min(o.nextAttemptAt.Sub(now), o.call.deadline.Sub(now)))
+		select {
+		case result := <-o.results:
+			if configVersion, failure, isFinal := o.handleResult(result, time.Now()); isFinal {
+				return configVersion, failure
+			}
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (o *operation) sendAttempt(chosen candidate, now time.Time) {
+	c, served := o.call, o.route
+	attempt := Attempt{Address: chosen.server.address, Method: c.method, Bucket: c.bucketName, Key: c.key,
+		Number: o.attemptCount, IsHedge: len(o.outstanding) > 0, IsForwarded: chosen.isForwarded}
+	if served != nil {
+		attempt.BucketID, attempt.ConfigVersion = served.config.BucketID, served.config.Version
+		*c.target = wire.Target{BucketID: attempt.BucketID, ConfigVersion: attempt.ConfigVersion, MayForward: chosen.isForwarded}
+	}
+	o.attemptCount++
+	o.outstanding = append(o.outstanding, chosen.server)
+	request := rpc.Request{Method: c.method, Header: wire.Encode(c.message), Body: c.body, Timeout: c.deadline.Sub(now), IsBulk: c.isBulk}
+	attempt.StartedAt = chosen.server.endpoint.BeginRequest()
+	// The callback outlives the operation if a hedge wins, so it must not retain the call and its body.
+	dispatcher, bucket, results, class, extraDelay := o.dispatcher, o.bucket, o.results, c.class, c.extraHedgeDelay
+	dispatcher.options.Transport.Send(attempt.Address, request, func(response rpc.Response, err error) {
+		result := &attemptResult{candidate: chosen, configVersion: attempt.ConfigVersion, transportErr: err, body: response.Body}
+		chosen.server.endpoint.EndRequest(attempt.StartedAt, err == nil)
+		if err == nil {
+			now := time.Now()
+			result.status, _ = wire.DecodeResponse(response, &result.header)
+			dispatcher.recordAnswer(bucket, served, result, now)
+			if result.status.Code == wire.CodeOK && chosen.isConnected {
+				dispatcher.hedgeDelays[class].recordLatency(class, now.Sub(attempt.StartedAt)-extraDelay)
+			}
+		}
+		if dispatcher.options.OnAttempt != nil {
+			ended := attempt
+			ended.Status, ended.Err = result.status, err
+			dispatcher.options.OnAttempt(ended)
+		}
+		results <- result
+	})
+}
+
+// recordAnswer caches the config and the hints of an answer to a request that named the route served.
+func (d *Dispatcher) recordAnswer(bucket *bucketState, served *route, result *attemptResult, now time.Time) {
+	status := result.status
+	d.connections.addServer(result.server)
+	if status.Config != nil {
+		bucket = d.advanceBucket(status.Config)
+		served = d.getRoute(bucket, status.Config)
+	}
+	// Refusals and lookups may omit hints, which then does not mean that the sources are idle.
+	if served != nil && (status.Hints != nil || status.Code == wire.CodeOK && len(result.header) > 0) {
+		bucket.applyHints(served, status.Hints, now)
+	}
+	if status.Code == wire.CodeOverloaded {
+		result.server.setLoad(255, now)
+		result.server.hedgeForbiddenUntil.store(now.Add(loadHintLifetime))
+	}
+}
+
+// startRefresh looks the bucket up in the background, while the operation goes on waiting for its attempts.
+func (o *operation) startRefresh(ctx context.Context) {
+	if o.isRefreshing {
+		return
+	}
+	ctx, o.stopRefresh = context.WithCancel(ctx)
+	o.isRefreshing = true
+	go func(stale *routing.Config, cancel context.CancelFunc) {
+		defer cancel()
+		o.dispatcher.refreshBucket(ctx, o.bucket, stale, o.call.deadline)
+		o.results <- &attemptResult{}
+	}(o.route.config, o.stopRefresh)
+}
+
+// handleResult returns isFinal if result ends the operation, and otherwise schedules the next attempt.
+func (o *operation) handleResult(result *attemptResult, now time.Time) (configVersion uint64, failure *wire.Status, isFinal bool) {
+	if result.server == nil {
+		o.isRefreshing = false
+		failure = o.adoptNewestRoute(now)
+		return 0, failure, failure != nil
+	}
+	o.outstanding = slices.DeleteFunc(o.outstanding, func(other *server) bool { return other == result.server })
+	status := result.status
+	switch {
+	case status == nil:
+		status = convertTransportError(result.server.address, result.transportErr)
+	case status.Code == wire.CodeOK && o.route == nil && status.Config == nil:
+		status = wire.NewError(wire.CodeInternal, "node %s answered a lookup without a config", result.server.address)
+	case status.Code == wire.CodeOK && o.call.decodeReply != nil:
+		if err := o.call.decodeReply(result.header, result.body); err != nil {
+			status = wire.NewError(wire.CodeInternal, "reply from node %s: %v", result.server.address, err)
+		}
+	}
+	configVersion = max(result.configVersion, status.Config.GetVersion())
+	if status.Code == wire.CodeOK {
+		return configVersion, nil, true
+	}
+	failure = o.handleFailure(result, status, now)
+	return configVersion, failure, failure != nil
+}
+
+func convertTransportError(address string, err error) *wire.Status {
+	code := wire.CodeUnavailable
+	if errors.Is(err, rpc.ErrUnauthenticated) {
+		code = wire.CodeDenied
+	}
+	return wire.NewError(code, "node %s: %v", address, err)
+}

@@ -1,0 +1,91 @@
+package dispatch
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	budgetReserve    = 4.0 // Retries that an idle client may make in a burst.
+	budgetDeposit    = 0.1 // Retries earned by each request.
+	budgetHalfLife   = 5 * time.Second
+	budgetDecayDelay = 100 * time.Millisecond
+	// busySurplus is the surplus of a client that sends about 15 requests a second.
+	busySurplus = 10.0
+)
+
+// retryBudget limits retries to a fraction of recent requests. The zero value holds the reserve.
+type retryBudget struct {
+	mutex     sync.Mutex
+	surplus   float64 // Balance minus budgetReserve. It decays towards 0, so savings expire and the reserve refills.
+	decayedAt time.Time
+}
+
+func (b *retryBudget) applyDecay(now time.Time) {
+	if elapsed := now.Sub(b.decayedAt); elapsed >= budgetDecayDelay {
+		b.surplus *= math.Exp2(-float64(elapsed) / float64(budgetHalfLife))
+		b.decayedAt = now
+	}
+}
+
+// recordRequest earns a deposit, and reports whether the client sends enough to justify a connection to every source.
+func (b *retryBudget) recordRequest(now time.Time) (isBusy bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.applyDecay(now)
+	b.surplus += budgetDeposit
+	return b.surplus > busySurplus
+}
+
+func (b *retryBudget) withdrawRetry(now time.Time) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.applyDecay(now)
+	if budgetReserve+b.surplus < 1 {
+		return false
+	}
+	b.surplus--
+	return true
+}
+
+// requestClass groups requests of similar duration.
+type requestClass uint8
+
+const (
+	classRead requestClass = iota
+	classPut
+	classLookup
+	classList
+	classGetChunk
+	classPutChunk
+	requestClassCount
+)
+
+// minHedgeDelays are also the delays of a client that has measured nothing.
+var minHedgeDelays = [requestClassCount]time.Duration{
+	classRead:     3 * time.Millisecond,
+	classPut:      8 * time.Millisecond,
+	classLookup:   3 * time.Millisecond,
+	classList:     5 * time.Millisecond,
+	classGetChunk: 20 * time.Millisecond,
+	classPutChunk: 100 * time.Millisecond,
+}
+
+// hedgeDelay tracks the 98th percentile of one class's latency. It moves by bounded steps, so that, unlike a mean and a
+// deviation, it is not inflated by the few slow answers that hedging exists to hide.
+type hedgeDelay struct{ nanoseconds atomic.Int64 }
+
+func (h *hedgeDelay) getDelay(class requestClass) time.Duration {
+	return max(time.Duration(h.nanoseconds.Load()), minHedgeDelays[class])
+}
+
+// recordLatency may lose a concurrent update, which only delays convergence.
+func (h *hedgeDelay) recordLatency(class requestClass, latency time.Duration) {
+	if delay := h.getDelay(class); latency > delay {
+		h.nanoseconds.Store(int64(delay + delay/8))
+	} else if delay > minHedgeDelays[class] {
+		h.nanoseconds.Store(int64(delay - delay/400))
+	}
+}

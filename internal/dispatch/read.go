@@ -1,0 +1,186 @@
+package dispatch
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	defaultListLimit = 1000
+	// listDelayPerItem extends the hedge delay of a listing.
+	listDelayPerItem = 5 * time.Microsecond
+)
+
+// GetOptions select the part of an object that Get returns.
+type GetOptions struct {
+	Range      object.Range
+	IsHeadOnly bool
+}
+
+// Object is one version of a live key. Its slices are shared and must not be modified.
+type Object struct {
+	Bucket        string
+	Entry         object.Entry
+	Body          []byte // The requested range of an inline body.
+	ConfigVersion uint64 // Of the config under which the read was served.
+}
+
+// ReadCache serves the reads of a node's dispatcher for buckets of which that node is not a source. It fetches what it
+// lacks with GetFromSources and GetChunkFromSources.
+type ReadCache interface {
+	Get(ctx context.Context, config *routing.Config, key string, options GetOptions) (*Object, error)
+	GetChunk(ctx context.Context, config *routing.Config, chunk object.ChunkID, selected object.Range) ([]byte, error)
+}
+
+// SetReadCache routes later calls of Get and OpenBody through cache.
+func (d *Dispatcher) SetReadCache(cache ReadCache) { d.readCache.Store(&cache) }
+
+// findReadCache returns the cache that should serve a read of bucket and the bucket's config, or nils.
+func (d *Dispatcher) findReadCache(name string) (ReadCache, *routing.Config) {
+	cache := d.readCache.Load()
+	if cache == nil || name == routing.SystemBucketName {
+		return nil, nil
+	}
+	bucket := d.findBucket(name)
+	if bucket == nil {
+		return nil, nil
+	}
+	newest := bucket.route.Load()
+	isLocal := func(source *routing.Source) bool {
+		return source.Address == d.options.LocalAddress && source.ServesClients()
+	}
+	if newest.isDeleted || newest.config.SelectSources(isLocal) != 0 {
+		return nil, nil
+	}
+	return *cache, newest.config
+}
+
+// Get reads key (R4). It returns CodeNotFound unless the key is live.
+func (d *Dispatcher) Get(ctx context.Context, bucket, key string, options GetOptions) (*Object, error) {
+	if cache, config := d.findReadCache(bucket); cache != nil {
+		if found, err := cache.Get(ctx, config, key, options); wire.GetCode(err) != wire.CodeNoSuchBucket {
+			return found, err
+		}
+	}
+	return d.getObject(ctx, &call{bucketName: bucket}, key, options)
+}
+
+// GetFromSources is Get for the bucket of config, without the read cache.
+func (d *Dispatcher) GetFromSources(ctx context.Context, config *routing.Config, key string, options GetOptions) (*Object, error) {
+	return d.getObject(ctx, &call{bucketName: config.Name, config: config}, key, options)
+}
+
+func (d *Dispatcher) getObject(ctx context.Context, c *call, key string, options GetOptions) (*Object, error) {
+	request := &wire.GetRequest{Key: key, Range: options.Range, IsHeadOnly: options.IsHeadOnly}
+	found := &Object{Bucket: c.bucketName}
+	c.method, c.class, c.key, c.message, c.target = wire.MethodGet, classRead, key, request, &request.Target
+	c.deadline = d.computeDeadline(ctx)
+	c.decodeReply = func(header, body []byte) error {
+		var reply wire.GetReply
+		if _, err := reply.UnmarshalMsg(header); err != nil {
+			return err
+		}
+		found.Entry, found.Body = reply.Entry, body
+		return verifyGetReply(request, &reply, body)
+	}
+	var err error
+	if found.ConfigVersion, err = d.execute(ctx, c); err != nil {
+		return nil, err
+	}
+	return found, nil
+}
+
+func verifyGetReply(request *wire.GetRequest, reply *wire.GetReply, body []byte) error {
+	entry := &reply.Entry
+	if entry.Key != request.Key {
+		return fmt.Errorf("entry has key %q, expected %q", entry.Key, request.Key)
+	}
+	if request.IsHeadOnly || !entry.IsInline() {
+		return verifyBody(body, 0, reply.BodyChecksum)
+	}
+	start, end := request.Range.Resolve(entry.Size)
+	if end-start == entry.Size {
+		return verifyBody(body, entry.Size, entry.Checksum) // The checksum that the writer computed.
+	}
+	return verifyBody(body, end-start, reply.BodyChecksum)
+}
+
+// verifyBody checks the checksum of body, and its size unless expectedSize is negative.
+func verifyBody(body []byte, expectedSize int64, expectedChecksum uint32) error {
+	if expectedSize >= 0 && int64(len(body)) != expectedSize {
+		return fmt.Errorf("body has %d bytes, expected %d", len(body), expectedSize)
+	}
+	if checksum := object.ComputeChecksum(body); checksum != expectedChecksum {
+		return fmt.Errorf("body has checksum %08x, expected %08x", checksum, expectedChecksum)
+	}
+	return nil
+}
+
+// getChunk returns the selected range of chunk, which must lie within it.
+func (d *Dispatcher) getChunk(ctx context.Context, bucket string, chunk object.ChunkID, selected object.Range) ([]byte, error) {
+	if cache, config := d.findReadCache(bucket); cache != nil {
+		return cache.GetChunk(ctx, config, chunk, selected)
+	}
+	return d.fetchChunk(ctx, &call{bucketName: bucket}, chunk, selected)
+}
+
+// GetChunkFromSources reads the selected range of chunk in the bucket of config, without the read cache.
+func (d *Dispatcher) GetChunkFromSources(ctx context.Context, config *routing.Config, chunk object.ChunkID, selected object.Range) ([]byte, error) {
+	return d.fetchChunk(ctx, &call{bucketName: config.Name, config: config}, chunk, selected)
+}
+
+func (d *Dispatcher) fetchChunk(ctx context.Context, c *call, chunk object.ChunkID, selected object.Range) (data []byte, err error) {
+	request := &wire.GetChunkRequest{Chunk: chunk, Range: selected}
+	c.method, c.class, c.message, c.target = wire.MethodGetChunk, classGetChunk, request, &request.Target
+	c.isBulk, c.deadline = selected.Length == 0 || selected.Length > object.MaxInlineSize, d.computeDeadline(ctx)
+	c.decodeReply = func(header, body []byte) error {
+		var reply wire.ChunkReply
+		if _, err := reply.UnmarshalMsg(header); err != nil {
+			return err
+		}
+		data = body
+		return verifyBody(body, -1, reply.BodyChecksum)
+	}
+	if _, err := d.execute(ctx, c); err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// ListOptions select one page of a listing. A Limit of 0 means 1,000.
+type ListOptions struct {
+	Prefix, Delimiter, StartAfter string
+	Limit                         int
+}
+
+// List returns one page of the live keys of bucket.
+func (d *Dispatcher) List(ctx context.Context, bucket string, options ListOptions) (*wire.ListReply, error) {
+	request := &wire.ListRequest{Prefix: options.Prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter,
+		Limit: min(cmp.Or(options.Limit, defaultListLimit), wire.MaxListLimit)}
+	reply := new(wire.ListReply)
+	c := createListCall(request)
+	c.bucketName, c.deadline, c.decodeReply = bucket, d.computeDeadline(ctx), createDecoder(reply)
+	if _, err := d.execute(ctx, c); err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+func createListCall(request *wire.ListRequest) *call {
+	return &call{method: wire.MethodList, class: classList, message: request, target: &request.Target,
+		isBulk: request.Limit > defaultListLimit, extraHedgeDelay: time.Duration(request.Limit) * listDelayPerItem}
+}
+
+// createDecoder returns a decodeReply function for a reply without a body.
+func createDecoder(reply wire.Message) func(header, body []byte) error {
+	return func(header, _ []byte) error {
+		_, err := reply.UnmarshalMsg(header)
+		return err
+	}
+}

@@ -1,0 +1,228 @@
+package dispatch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	baseBackoff = 4 * time.Millisecond
+	maxBackoff  = 500 * time.Millisecond
+	// unbudgetedInterval paces the retries of a client without budget, unless the cause is overload, which fails.
+	unbudgetedInterval = 500 * time.Millisecond
+	// hedgeDelayGrowth multiplies the delay before each further hedge.
+	hedgeDelayGrowth = 4
+	// forbiddenHedgeDelay is how long a request waits for a busy node before it suspects that the node is silent.
+	forbiddenHedgeDelay = 100 * time.Millisecond
+	// connectAllowance is added to the hedge delay of an attempt that needs a handshake.
+	connectAllowance = time.Millisecond
+	// silenceBeforeRefresh is how long all sources must be silent before the client suspects its config.
+	silenceBeforeRefresh = 250 * time.Millisecond
+	// limitedRoundCount ends an operation that further rounds are unlikely to help.
+	limitedRoundCount  = 2
+	maxLookupsPerRound = 8
+)
+
+// retryState decides when the next attempt starts. An operation proceeds in rounds, each of which tries every
+// candidate at most once. Following a redirect or skipping a node that did no work is free, and so is one hedge or
+// failover. Every other attempt needs budget.
+type retryState struct {
+	tried             []*server // In this round.
+	roundCount        int
+	firstAttemptAt    time.Time
+	nextAttemptAt     time.Time
+	needsBudget       bool
+	isFreeRetryUsed   bool
+	isHedgeScheduled  bool // The next attempt is the free hedge.
+	hasSourceAnswered bool
+	retryAfter        time.Duration // The longest that a node asked for in this round.
+	lastFailure       *wire.Status  // The most informative failure so far.
+	mayHaveExecuted   bool          // An attempt that has ended may have stored the write.
+}
+
+func (o *operation) isExcluded(target *server) bool {
+	return slices.Contains(o.tried, target) || slices.Contains(o.outstanding, target)
+}
+
+func (o *operation) scheduleAttempt(at time.Time, needsBudget bool) {
+	o.nextAttemptAt, o.isHedgeScheduled = at, false
+	o.needsBudget = needsBudget && !o.dispatcher.options.IsBackoffDisabled
+}
+
+func (o *operation) hasFailedWith(code wire.Code) bool {
+	return o.lastFailure != nil && o.lastFailure.Code == code
+}
+
+// startNextAttempt sends an attempt or schedules one. It returns a failure if the operation should end.
+func (o *operation) startNextAttempt(ctx context.Context, now time.Time) *wire.Status {
+	if o.attemptCount == 0 {
+		o.firstAttemptAt = now
+	} else if failure := o.adoptNewestRoute(now); failure != nil {
+		return failure
+	}
+	chosen := o.selectCandidate(now)
+	if chosen.server == nil || len(o.outstanding) == maxOutstandingCount || o.route == nil && len(o.tried) == maxLookupsPerRound {
+		return o.endRound(ctx, now)
+	}
+	if o.needsBudget && !o.dispatcher.budget.withdrawRetry(now) {
+		isOverloaded := o.hasFailedWith(wire.CodeOverloaded)
+		if isOverloaded && len(o.outstanding) == 0 {
+			return o.lastFailure
+		}
+		o.scheduleAttempt(now.Add(clock.AddJitter(unbudgetedInterval)), isOverloaded)
+		return nil
+	}
+	o.isFreeRetryUsed = o.isFreeRetryUsed || o.isHedgeScheduled
+	o.tried = append(o.tried, chosen.server)
+	o.sendAttempt(chosen, now)
+	o.scheduleHedge(chosen, now)
+	return nil
+}
+
+func (o *operation) scheduleHedge(sent candidate, now time.Time) {
+	delay := o.dispatcher.hedgeDelays[o.call.class].getDelay(o.call.class) + o.call.extraHedgeDelay
+	if !sent.isConnected {
+		delay += connectAllowance
+	}
+	switch {
+	case !sent.server.hedgeForbiddenUntil.isBefore(now) && !o.dispatcher.options.IsBackoffDisabled:
+		o.scheduleAttempt(now.Add(max(delay*hedgeDelayGrowth, clock.AddJitter(forbiddenHedgeDelay))), true)
+	case o.isFreeRetryUsed:
+		for range len(o.outstanding) - 1 {
+			delay *= hedgeDelayGrowth
+		}
+		o.scheduleAttempt(now.Add(clock.AddJitter(delay)), true)
+	default:
+		o.scheduleAttempt(now.Add(delay), false)
+		o.isHedgeScheduled = true
+	}
+}
+
+// endRound runs when every candidate has been tried. It returns a failure if the operation should end.
+func (o *operation) endRound(ctx context.Context, now time.Time) *wire.Status {
+	o.roundCount++
+	if len(o.outstanding) == 0 && o.lastFailure != nil && o.isRetryFutile() {
+		return o.lastFailure
+	}
+	isConfigSuspect := len(o.outstanding) == 0 || now.Sub(o.firstAttemptAt) > silenceBeforeRefresh
+	if o.route != nil && isConfigSuspect && !o.hasFailedWith(wire.CodeOverloaded) {
+		o.startRefresh(ctx)
+	}
+	delay := o.retryAfter + clock.ComputeBackoff(o.roundCount, baseBackoff, maxBackoff)
+	if o.dispatcher.options.IsBackoffDisabled && o.hasFailedWith(wire.CodeOverloaded) && len(o.tried) > 0 {
+		delay = 0
+	} else if o.dispatcher.options.IsBackoffDisabled {
+		delay = time.Millisecond // A transport may fail without any delay, which would otherwise spin.
+	}
+	if len(o.outstanding) == 0 && o.hasFailedWith(wire.CodeOverloaded) && now.Add(delay).After(o.call.deadline) {
+		return o.lastFailure
+	}
+	o.tried, o.retryAfter, o.hasSourceAnswered = o.tried[:0], 0, o.hasFailedWith(wire.CodeOverloaded)
+	o.scheduleAttempt(now.Add(delay), true)
+	return nil
+}
+
+func (o *operation) isRetryFutile() bool {
+	switch code := o.lastFailure.Code; {
+	case code == wire.CodeDenied || code == wire.CodeDiskFull:
+		return true
+	case code == wire.CodeMissingChunk || o.call.isForwarded:
+		return o.roundCount >= limitedRoundCount
+	case code == wire.CodeOutcomeUnknown && o.call.isConditional:
+		// Once a later write has replaced the token's base, no node can resolve the outcome (R7).
+		return o.roundCount > limitedRoundCount
+	}
+	return false
+}
+
+// adoptNewestRoute starts a new round if the cache has a newer config. It returns a failure if the bucket was deleted.
+func (o *operation) adoptNewestRoute(now time.Time) *wire.Status {
+	if o.route == nil {
+		return nil
+	}
+	newest, current := o.bucket.route.Load(), o.route.config
+	if newest.isDeleted || newest.config.BucketID != current.BucketID {
+		return wire.NewError(wire.CodeNoSuchBucket, "bucket %q was deleted", current.Name)
+	}
+	// A pinned client learns nothing from its cache until the sources of its own config have failed it.
+	if o.dispatcher.options.PinConfig == nil || o.roundCount > 0 {
+		o.adoptRoute(newest, now)
+	}
+	return nil
+}
+
+func (o *operation) adoptRoute(newer *route, now time.Time) {
+	if newer.config.BucketID == o.route.config.BucketID && newer.config.Version > o.route.config.Version {
+		o.route, o.tried, o.hasSourceAnswered = newer, o.tried[:0], false
+		if len(o.outstanding) == 0 {
+			o.scheduleAttempt(now, false)
+		}
+	}
+}
+
+// handleFailure schedules the attempt that follows a failed one. It returns a failure if the operation should end.
+func (o *operation) handleFailure(result *attemptResult, status *wire.Status, now time.Time) *wire.Status {
+	isAnswered := result.status != nil
+	isNotSent := errors.Is(result.transportErr, rpc.ErrNotSent) || errors.Is(result.transportErr, rpc.ErrUnauthenticated)
+	if !isAnswered && !isNotSent || status.Code == wire.CodeOutcomeUnknown || status.Code == wire.CodeInternal {
+		o.mayHaveExecuted = true
+	}
+	isMisrouted := status.Code == wire.CodeRedirect || status.Code == wire.CodeUnknownBucket
+	if o.lastFailure == nil || isAnswered && !isMisrouted || status.Code == wire.CodeDenied {
+		o.lastFailure = status
+	}
+	o.hasSourceAnswered = o.hasSourceAnswered || isAnswered && !result.isForwarded && !isMisrouted
+
+	switch code := status.Code; {
+	case code == wire.CodeNotFound || code == wire.CodePreconditionFailed || code == wire.CodeConflict ||
+		code == wire.CodeNoSuchBucket || code == wire.CodeInvalid || code == wire.CodeOverloaded && o.call.isForwarded:
+		return status
+	case isNotSent || isMisrouted || code == wire.CodeMissingChunk || code == wire.CodeDenied || code == wire.CodeDiskFull:
+		o.scheduleAttempt(now, false)
+	case o.dispatcher.options.IsBackoffDisabled:
+		o.scheduleAttempt(now, false)
+	case code == wire.CodeOverloaded:
+		// Retry-after binds the node that sent it, and so delays the next round, not the next candidate.
+		o.retryAfter = max(o.retryAfter, time.Duration(status.RetryAfterMicros)*time.Microsecond)
+		o.scheduleAttempt(now.Add(clock.ComputeBackoff(o.roundCount, baseBackoff, maxBackoff)), true)
+	default:
+		o.scheduleAttempt(now, o.isFreeRetryUsed)
+		o.isFreeRetryUsed = true
+	}
+	if status.Config != nil && o.route != nil {
+		o.adoptRoute(o.dispatcher.getRoute(o.bucket, status.Config), now)
+	}
+	return nil
+}
+
+func (o *operation) describeTimeout(ctx context.Context) *wire.Status {
+	if o.lastFailure != nil {
+		return o.lastFailure
+	}
+	addresses := make([]string, len(o.outstanding))
+	for index, silent := range o.outstanding {
+		addresses[index] = silent.address
+	}
+	return wire.NewError(wire.CodeUnavailable, "no answer from nodes %v: %v", addresses, cmp.Or(ctx.Err(), context.DeadlineExceeded))
+}
+
+// classifyFailure returns the error for the caller, which tells an unknown outcome from a refusal.
+func (o *operation) classifyFailure(failure *wire.Status) *wire.Status {
+	switch code := failure.Code; {
+	case code == wire.CodeConflict || code == wire.CodeOutcomeUnknown && o.call.method == wire.MethodPut:
+		// A conflict is certain whatever other attempts do, because another value was chosen for the token's base (R7).
+		return failure
+	case o.call.method == wire.MethodPut && (o.mayHaveExecuted || len(o.outstanding) > 0):
+		return wire.NewError(wire.CodeOutcomeUnknown, "an attempt to write key %q may have been stored; last error: %v", o.call.key, failure)
+	case code == wire.CodeRedirect || code == wire.CodeUnknownBucket || code == wire.CodeOutcomeUnknown:
+		return wire.NewError(wire.CodeUnavailable, "no node serves bucket %q; last error: %v", o.call.bucketName, failure)
+	}
+	return failure
+}

@@ -1,0 +1,137 @@
+package dispatch
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// Each candidate for an attempt gets a cost, and the cheapest is chosen. Costs are expected delays.
+const (
+	costJitter       = time.Millisecond      // Spreads requests over equal candidates.
+	costLocal        = -2 * time.Millisecond // The calling node needs no network.
+	costHotSource    = time.Millisecond      // A source of a bucket with cache nodes also serves their confirmations.
+	costConnect      = 2 * time.Millisecond  // Keeps a client that sends little on the connections that it has.
+	costForward      = 3 * time.Millisecond
+	maxLatencyCost   = 8 * time.Millisecond
+	fullLoadCost     = 8 * time.Millisecond
+	costClosedWindow = 30 * time.Millisecond
+	costLastResort   = 60 * time.Millisecond // Forwarding while the pool has room, or connecting while it is full.
+	costUnreachable  = time.Second
+)
+
+// sampleSize is how many connected nodes, and how many seeds, one choice considers.
+const sampleSize = 4
+
+// candidate is a node to which an attempt may go.
+type candidate struct {
+	server      *server
+	cost        time.Duration
+	isForwarded bool
+	isConnected bool
+}
+
+// selection finds the cheapest candidate that an operation has not tried in its current round.
+type selection struct {
+	operation  *operation
+	now        time.Time
+	isPoolFull bool
+	best       candidate // server is nil if there is none.
+}
+
+func (o *operation) selectCandidate(now time.Time) candidate {
+	limit := o.dispatcher.options.ConnectionLimit
+	s := selection{operation: o, now: now, isPoolFull: limit > 0 && int(o.dispatcher.connections.count.Load()) >= limit}
+	if o.route == nil {
+		s.considerLookupNodes()
+		return s.best
+	}
+	mayForward := o.dispatcher.options.LocalAddress == ""
+	sourceCost := time.Duration(0)
+	if method := o.call.method; mayForward && (method == wire.MethodGet || method == wire.MethodGetChunk) {
+		for _, address := range o.bucket.listCacheNodes(now) {
+			s.considerForwarder(o.dispatcher.getServer(address), 0)
+			sourceCost = costHotSource
+		}
+	}
+	s.considerSources(sourceCost)
+	// A forwarder cannot improve on an answer that a source has given.
+	if mayForward && !o.hasSourceAnswered && (s.best.server == nil || s.best.cost > costForward) {
+		cost := costLastResort
+		if s.isPoolFull {
+			cost = costForward
+		}
+		for _, connected := range o.dispatcher.connections.sampleServers(o.dispatcher.options.Transport) {
+			s.considerForwarder(connected, cost)
+		}
+	}
+	return s.best
+}
+
+func (s *selection) considerSources(baseCost time.Duration) {
+	route, wallTime := s.operation.route, s.operation.dispatcher.options.Clock().UnixNano()
+	for index := range route.config.Sources {
+		switch source := &route.config.Sources[index]; {
+		case source.IsWindowOpen(wallTime):
+			s.considerServer(route.servers[index], baseCost, false)
+		case source.ServesClients():
+			s.considerServer(route.servers[index], baseCost+costClosedWindow, false)
+		case s.operation.roundCount > 0:
+			// The source cannot serve under this config, but it may know the next one.
+			s.considerServer(route.servers[index], costLastResort, false)
+		}
+	}
+}
+
+func (s *selection) considerForwarder(forwarder *server, baseCost time.Duration) {
+	if !slices.Contains(s.operation.route.servers, forwarder) {
+		s.considerServer(forwarder, baseCost, true)
+	}
+}
+
+func (s *selection) considerLookupNodes() {
+	dispatcher := s.operation.dispatcher
+	for _, connected := range dispatcher.connections.sampleServers(dispatcher.options.Transport) {
+		s.considerServer(connected, 0, false)
+	}
+	if s.best.server != nil && s.best.cost < costConnect && !s.operation.call.isRefresh {
+		return
+	}
+	seeds := dispatcher.options.Seeds
+	first, consideredCount := rand.N(len(seeds)), 0
+	for offset := 0; offset < len(seeds) && consideredCount < sampleSize; offset++ {
+		if seed := dispatcher.getServer(seeds[(first+offset)%len(seeds)]); !s.operation.isExcluded(seed) {
+			s.considerServer(seed, 0, false)
+			consideredCount++
+		}
+	}
+}
+
+func (s *selection) considerServer(target *server, cost time.Duration, isForwarded bool) {
+	if s.operation.isExcluded(target) {
+		return
+	}
+	options := &s.operation.dispatcher.options
+	isLocal := target.address == options.LocalAddress
+	isConnected := isLocal || options.Transport.IsConnected(target.address)
+	switch {
+	case isLocal:
+		cost += costLocal
+	case isConnected:
+	case s.isPoolFull:
+		cost += costLastResort
+	case !s.operation.isBusyClient && !s.operation.call.isRefresh:
+		cost += costConnect
+	}
+	if target.isUnreachable(s.now) {
+		cost += costUnreachable
+	}
+	delay := min(target.endpoint.EstimateLatency(s.now), maxLatencyCost) + fullLoadCost*time.Duration(target.getLoad(s.now))/255
+	// The noise grows with the delay, so that clients with equal information do not all turn to the same node.
+	cost += delay/2 + rand.N(delay+costJitter)
+	if s.best.server == nil || cost < s.best.cost {
+		s.best = candidate{target, cost, isForwarded, isConnected}
+	}
+}

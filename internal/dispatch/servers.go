@@ -1,0 +1,161 @@
+package dispatch
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/health"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// How long a hint holds unless a later reply replaces it.
+const (
+	unreachableHintLifetime = 10 * time.Second
+	loadHintLifetime        = 2 * time.Second
+	cacheNodeHintLifetime   = 30 * time.Second
+)
+
+// atomicTime holds an expiry time. The zero value is in the past. It follows the wall clock, which is harmless because
+// it only expires hints and paces lookups.
+type atomicTime struct{ nanoseconds atomic.Int64 }
+
+func (t *atomicTime) store(value time.Time) { t.nanoseconds.Store(value.UnixNano()) }
+
+func (t *atomicTime) isBefore(now time.Time) bool { return t.nanoseconds.Load() < now.UnixNano() }
+
+// update sets the time to value if isSet, and otherwise clears it.
+func (t *atomicTime) update(isSet bool, value time.Time) {
+	if isSet {
+		t.store(value)
+	} else if t.nanoseconds.Load() != 0 {
+		t.nanoseconds.Store(0)
+	}
+}
+
+// server is what the client has measured and been told about one node.
+type server struct {
+	address             string
+	endpoint            health.Endpoint
+	unreachableUntil    atomicTime
+	hedgeForbiddenUntil atomicTime
+	loadValidUntil      atomicTime
+	load                atomic.Uint32
+	isListed            atomic.Bool // In Dispatcher.connections.
+}
+
+func (d *Dispatcher) getServer(address string) *server {
+	value, isFound := d.servers.Load(address)
+	if !isFound {
+		value, _ = d.servers.LoadOrStore(address, &server{address: address})
+	}
+	return value.(*server) //nolint:forcetypeassert // The map holds one type.
+}
+
+func (s *server) getLoad(now time.Time) uint8 {
+	if s.loadValidUntil.isBefore(now) {
+		return 0
+	}
+	return uint8(s.load.Load())
+}
+
+func (s *server) setLoad(load uint8, now time.Time) {
+	if load != 0 {
+		s.load.Store(uint32(load))
+	}
+	s.loadValidUntil.update(load != 0, now.Add(loadHintLifetime))
+}
+
+func (s *server) isUnreachable(now time.Time) bool {
+	return !s.unreachableUntil.isBefore(now) || s.endpoint.IsUnreachable(now)
+}
+
+// cacheNodeHint lists nodes that serve a hot bucket's reads.
+type cacheNodeHint struct {
+	addresses []string
+	expiresAt time.Time
+}
+
+func (b *bucketState) listCacheNodes(now time.Time) []string {
+	if hint := b.cacheNodes.Load(); hint != nil && now.Before(hint.expiresAt) {
+		return hint.addresses
+	}
+	return nil
+}
+
+// applyHints replaces earlier hints about the sources of served. Empty hints say that all of them are idle.
+func (b *bucketState) applyHints(served *route, hints *wire.Hints, now time.Time) {
+	if hints == nil {
+		hints = &wire.Hints{}
+	}
+	for index, source := range served.servers {
+		load := uint8(0)
+		if index < len(hints.Loads) {
+			load = hints.Loads[index]
+		}
+		source.setLoad(load, now)
+		source.unreachableUntil.update(hints.Unreachable.Contains(index), now.Add(unreachableHintLifetime))
+		source.hedgeForbiddenUntil.update(hints.IsHedgeForbidden, now.Add(loadHintLifetime))
+	}
+	if len(hints.CacheAddresses) > 0 {
+		b.cacheNodes.Store(&cacheNodeHint{hints.CacheAddresses, now.Add(cacheNodeHintLifetime)})
+	} else if b.cacheNodes.Load() != nil {
+		b.cacheNodes.Store(nil)
+	}
+}
+
+// GetHints returns what this dispatcher knows about the sources of config. A forwarder passes it on to its clients.
+func (d *Dispatcher) GetHints(config *routing.Config) wire.Hints {
+	now, bucket := time.Now(), d.advanceBucket(config)
+	hints := wire.Hints{Loads: make([]uint8, len(config.Sources)), CacheAddresses: bucket.listCacheNodes(now)}
+	for index, source := range d.getRoute(bucket, config).servers {
+		hints.Loads[index] = source.getLoad(now)
+		hints.IsHedgeForbidden = hints.IsHedgeForbidden || !source.hedgeForbiddenUntil.isBefore(now)
+		if source.isUnreachable(now) {
+			hints.Unreachable |= routing.NewSet(index)
+		}
+	}
+	return hints
+}
+
+// connectionList holds the servers that have answered. Closed connections leave it when sampleServers meets them.
+type connectionList struct {
+	mutex   sync.Mutex
+	servers []*server
+	count   atomic.Int32
+}
+
+func (l *connectionList) addServer(answered *server) {
+	if answered.isListed.Load() {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !answered.isListed.Swap(true) {
+		l.servers = append(l.servers, answered)
+		l.count.Add(1)
+	}
+}
+
+// sampleServers returns up to sampleSize connected servers, from a random index on.
+func (l *connectionList) sampleServers(transport rpc.Transport) []*server {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var sample []*server
+	for index := rand.N(len(l.servers) + 1); len(sample) < min(sampleSize, len(l.servers)); {
+		index %= len(l.servers)
+		if candidate := l.servers[index]; transport.IsConnected(candidate.address) {
+			sample = append(sample, candidate)
+			index++
+		} else {
+			candidate.isListed.Store(false)
+			l.servers = slices.Delete(l.servers, index, index+1)
+			l.count.Add(-1)
+		}
+	}
+	return sample
+}
