@@ -56,6 +56,7 @@ type Call struct {
 	Request
 	Principal  Principal
 	ReceivedAt time.Time
+	IsScreened bool // The Handler is a Gate, and has admitted this call.
 	// Respond must be called exactly once. It does not block.
 	Respond func(Response)
 }
@@ -64,4 +65,37 @@ type Call struct {
 type Handler interface {
 	// HandleCall runs on the connection's reader and must not block.
 	HandleCall(call *Call)
+}
+
+// HeaderPrefixSize is how much of a request's header a Gate sees.
+const HeaderPrefixSize = 32
+
+// Preview describes a request whose payload is still unread.
+type Preview struct {
+	Method       Method
+	HeaderPrefix []byte // Up to HeaderPrefixSize bytes, valid only during ScreenCall.
+	Size         int    // Header plus body.
+	IsBulk       bool
+	IsPeer       bool
+	ReceivedAt   time.Time
+	Backlog      time.Duration // How long the request waited behind earlier ones of its connection.
+	// WasRefused reports that a request of this connection was refused in the last second.
+	WasRefused bool
+	// AdmittedRate estimates how many requests of this connection are admitted per second.
+	AdmittedRate int
+	// HasPause reports that an earlier Verdict's Pause is yet to begin, so that this one's will be ignored.
+	HasPause bool
+}
+
+// Verdict is a Gate's decision. The zero value admits the request.
+type Verdict struct {
+	Refusal []byte // If not nil, the payload is discarded and this is the response header.
+	// Pause is how long a connection stays unread once its backlog is consumed. It is ignored for peers.
+	Pause time.Duration
+}
+
+// Gate is an optional interface of a Handler. It refuses requests before the Server allocates memory for them.
+type Gate interface {
+	// ScreenCall runs on the connection's reader and must not block or retain preview.
+	ScreenCall(preview *Preview) Verdict
 }

@@ -1,0 +1,67 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// Class is a priority of requests. Each has its own queue and memory.
+type Class uint8
+
+// Classes, from the highest priority to the lowest.
+const (
+	ClassPeer         Class = iota // Part of a request that another node has admitted, or of a config change.
+	ClassContinuation              // A write that holds a token.
+	ClassNew                       // Any other request of a client.
+	ClassBackground                // Backfill, anti-entropy and repair.
+	ClassCount
+)
+
+func (c Class) String() string {
+	return [ClassCount]string{"peer", "continuation", "new", "background"}[c]
+}
+
+const (
+	// targetDelay is the queueing delay that ClassNew keeps under overload.
+	targetDelay = 15 * time.Millisecond
+	// slotBytes is the memory that one slot stands for.
+	slotBytes = 32 << 10
+)
+
+func newQueues() [ClassCount]*fairQueue {
+	return [ClassCount]*fairQueue{
+		ClassPeer:         newFairQueue(capacity{4096, 1 << 15, 96 << 20}, nil),
+		ClassContinuation: newFairQueue(capacity{1024, 1 << 13, 32 << 20}, newOverloadDetector(4*targetDelay)),
+		ClassNew:          newFairQueue(capacity{2048, 1 << 15, 96 << 20}, newOverloadDetector(targetDelay)),
+		ClassBackground:   newFairQueue(capacity{1024, 1 << 14, 16 << 20}, nil),
+	}
+}
+
+// classifyRequest returns the class of a request and the key of its flow: its bucket if it names one, else its method.
+// header may be truncated to rpc.HeaderPrefixSize.
+func classifyRequest(method rpc.Method, header []byte, isPeer bool) (Class, uint64) {
+	key := uint64(method)
+	if target, isFound := wire.PeekTarget(&rpc.Request{Method: method, Header: header}); isFound {
+		key = ^uint64(target.BucketID)
+	}
+	switch {
+	case isPeer && wire.IsBackgroundMethod(method):
+		return ClassBackground, key
+	case isPeer && wire.IsPeerMethod(method):
+		return ClassPeer, key
+	case method == wire.MethodPut:
+		return ClassContinuation, key
+	}
+	return ClassNew, key
+}
+
+// countSlots returns the weight of a running request. The response to a bulk request is presumed to hold a chunk.
+func countSlots(size int, isBulk bool) int {
+	if isBulk {
+		size = max(size, object.ChunkSize)
+	}
+	return 1 + size/slotBytes
+}

@@ -1,0 +1,172 @@
+// Package admission runs requests on reusable goroutines in order of priority, and refuses those that would wait too
+// long. docs/protocol.md describes the policy, and journal/admission-policy.md the alternatives.
+package admission
+
+import (
+	"hash/maphash"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// Options configure a Controller.
+type Options struct {
+	// Serve runs a call and responds to it. It may block, but must return soon after the call's timeout.
+	Serve func(*rpc.Call)
+	// IsDisabled runs every request at once on a goroutine of its own, with no limit on memory. It gains nothing, and
+	// exists to reproduce the collapse under overload that journal/admission-policy.md describes.
+	IsDisabled bool
+}
+
+// Controller is an rpc.Handler and an rpc.Gate. It has no timer, and no running goroutine while it is idle.
+type Controller struct {
+	serve          func(*rpc.Call)
+	isDisabled     bool
+	processorCount int
+	hashSeed       maphash.Seed
+	refusals       *refusalTable
+	goroutines     sync.WaitGroup
+	load           loadGauge
+	// isScreening is set while a refusal is likely. Otherwise ScreenCall admits small requests without the mutex.
+	isScreening   atomic.Bool
+	externalCount atomic.Int64
+
+	mutex               sync.Mutex
+	queues              [ClassCount]*fairQueue
+	statistics          [ClassCount]ClassStatistics
+	probe               pollProbe
+	pauses              pauseSchedule
+	idleWorkers         []chan bool
+	workerCount         int
+	wakingCount         int // Workers that are woken and have not yet looked at the queues.
+	continuationCount   int // Starts of ClassContinuation since the last of ClassNew.
+	backgroundStartedAt time.Time
+	isClosed            bool
+}
+
+// NewController returns a Controller, which the caller must Close.
+func NewController(options Options) *Controller {
+	processorCount := runtime.GOMAXPROCS(0)
+	return &Controller{
+		serve:          options.Serve,
+		isDisabled:     options.IsDisabled,
+		processorCount: processorCount,
+		hashSeed:       maphash.MakeSeed(),
+		refusals:       newRefusalTable(),
+		load:           loadGauge{epoch: time.Now()},
+		queues:         newQueues(),
+		pauses:         pauseSchedule{spacing: pauseSpacing / time.Duration(processorCount)},
+	}
+}
+
+// Close answers the queued calls and all later ones with wire.CodeUnavailable, and waits for the running ones.
+func (c *Controller) Close() {
+	c.mutex.Lock()
+	c.isClosed = true
+	var tasks []*task
+	for _, queue := range c.queues {
+		tasks = append(tasks, queue.removeAll()...)
+	}
+	for _, wake := range c.idleWorkers {
+		wake <- false
+	}
+	c.workerCount, c.idleWorkers = c.workerCount-len(c.idleWorkers), nil
+	c.probe.close()
+	c.mutex.Unlock()
+	for _, t := range tasks {
+		if t.call == nil {
+			t.decision <- false
+		} else {
+			respondClosed(t.call)
+		}
+	}
+	c.goroutines.Wait()
+}
+
+func respondClosed(call *rpc.Call) {
+	call.Respond(wire.EncodeResponse(nil, wire.NewError(wire.CodeUnavailable, "node is shutting down")))
+}
+
+// ScreenCall implements rpc.Gate.
+func (c *Controller) ScreenCall(preview *rpc.Preview) rpc.Verdict {
+	if c.isDisabled || preview.Size < slotBytes && !c.isScreening.Load() {
+		return rpc.Verdict{}
+	}
+	class, key := classifyRequest(preview.Method, preview.HeaderPrefix, preview.IsPeer)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.decideRefusal(class, key, preview.ReceivedAt, preview.Backlog) {
+		return rpc.Verdict{}
+	}
+	var pause time.Duration
+	if preview.WasRefused && !preview.HasPause && !preview.IsPeer {
+		pause = c.pauses.reservePause(preview.ReceivedAt, preview.AdmittedRate)
+	}
+	return rpc.Verdict{Refusal: c.refusals.choose(pause).header, Pause: pause}
+}
+
+// HandleCall implements rpc.Handler.
+func (c *Controller) HandleCall(call *rpc.Call) {
+	class, key := classifyRequest(call.Method, call.Header, call.Principal.IsPeer)
+	size, now := len(call.Header)+len(call.Body), call.ReceivedAt
+	if now.IsZero() {
+		now = time.Now()
+	}
+	t := &task{call: call, enqueuedAt: now, size: size, slotCount: countSlots(size, call.IsBulk)}
+	c.mutex.Lock()
+	switch queue := c.queues[class]; {
+	case c.isClosed:
+		c.mutex.Unlock()
+		respondClosed(call)
+	case c.isDisabled:
+		c.statistics[class].AdmittedCount++
+		c.goroutines.Go(func() { c.serve(call) })
+		c.mutex.Unlock()
+	case (!call.IsScreened || queue.isFull(key)) && c.decideRefusal(class, key, now, 0):
+		c.mutex.Unlock()
+		c.refuseTask(t)
+	default:
+		c.observeQueue(queue, now)
+		queue.push(key, t)
+		c.wakeWorker(now)
+		c.mutex.Unlock()
+	}
+}
+
+// decideRefusal decides on a new request and counts a refusal. The caller holds the mutex.
+func (c *Controller) decideRefusal(class Class, key uint64, now time.Time, backlog time.Duration) bool {
+	queue := c.queues[class]
+	c.observeQueue(queue, now)
+	isRefused := queue.detector != nil && queue.detector.isOverloaded &&
+		queue.detector.shouldRefuse(now, queue.countTasksAhead(key), queue.length, backlog)
+	if !isRefused && !queue.isFull(key) {
+		return false
+	}
+	c.statistics[class].RefusedCount++
+	if !c.isScreening.Load() {
+		c.isScreening.Store(true)
+	}
+	return true
+}
+
+// observeQueue feeds the queue's detector, and publishes the result at the end of a window. The caller holds the mutex.
+func (c *Controller) observeQueue(queue *fairQueue, now time.Time) {
+	if queue.detector == nil || !queue.detector.observe(now, queue.length) {
+		return
+	}
+	var delay time.Duration
+	var isOverloaded, isRefusing bool
+	for _, class := range [...]Class{ClassContinuation, ClassNew} {
+		other := c.queues[class]
+		if other.detector.observe(now, other.length); other.detector.isOverloaded {
+			isOverloaded, isRefusing = true, isRefusing || now.Sub(other.detector.refusedAt) < loadLifetime
+		}
+		delay = max(delay, other.detector.meanDelay)
+	}
+	c.isScreening.Store(isOverloaded)
+	c.load.publish(now, delay, isRefusing)
+}

@@ -1,0 +1,78 @@
+package admission
+
+import "time"
+
+const (
+	windowDuration = 50 * time.Millisecond
+	// overloadWindowCount is how many windows a queue must stand before anything is refused. A stall of the process
+	// counts as one window, however long it lasts.
+	overloadWindowCount = 6
+	// recoveryDuration is how long the overloaded state outlasts the last refusal.
+	recoveryDuration = time.Second
+	// minQueueLimit is the queue length that is never refused, whatever the service rate.
+	minQueueLimit = 64
+	// maxDelayFactor times the expected delay is the longest that a task waits under overload.
+	maxDelayFactor = 4
+)
+
+// overloadDetector tells a standing queue from a burst, and converts a target delay into a queue length.
+type overloadDetector struct {
+	targetDelay time.Duration
+
+	// The current window.
+	windowStart            time.Time
+	startLength, minLength int
+	startCount             int
+	totalDelay             time.Duration
+
+	serviceRate    float64       // Tasks started per second.
+	meanDelay      time.Duration // Of the last window.
+	queueLimit     int
+	congestedCount int
+	isOverloaded   bool
+	refusedAt      time.Time
+}
+
+func newOverloadDetector(targetDelay time.Duration) *overloadDetector {
+	return &overloadDetector{targetDelay: targetDelay, queueLimit: minQueueLimit}
+}
+
+// observe records the queue's length and reports whether a window has ended.
+func (d *overloadDetector) observe(now time.Time, length int) bool {
+	d.minLength = min(d.minLength, length)
+	elapsed := now.Sub(d.windowStart)
+	if elapsed < windowDuration {
+		return false
+	}
+	d.serviceRate = (d.serviceRate + float64(d.startCount)/elapsed.Seconds()) / 2
+	d.queueLimit = max(minQueueLimit, int(d.serviceRate*d.targetDelay.Seconds()))
+	d.meanDelay = d.totalDelay / time.Duration(max(d.startCount, 1))
+	switch isDraining := length < d.startLength*9/10; {
+	case d.minLength <= d.queueLimit:
+		d.congestedCount = 0
+	case !isDraining:
+		d.congestedCount++
+	}
+	d.isOverloaded = d.congestedCount >= overloadWindowCount || d.isOverloaded && now.Sub(d.refusedAt) < recoveryDuration
+	d.windowStart, d.startLength, d.minLength, d.startCount, d.totalDelay = now, length, length, 0, 0
+	return true
+}
+
+func (d *overloadDetector) recordStart(delay time.Duration) {
+	d.startCount++
+	d.totalDelay += delay
+}
+
+// getMaxDelay returns how long a task may have waited under overload, and still start.
+func (d *overloadDetector) getMaxDelay() time.Duration {
+	return maxDelayFactor * time.Duration(float64(d.queueLimit)/max(d.serviceRate, 1)*float64(time.Second))
+}
+
+// shouldRefuse decides, under overload, on a request that has waited for backlog and would queue behind aheadCount tasks.
+func (d *overloadDetector) shouldRefuse(now time.Time, aheadCount, length int, backlog time.Duration) bool {
+	if aheadCount > d.queueLimit {
+		d.refusedAt = now
+		return true
+	}
+	return length > d.queueLimit/4 && backlog > d.getMaxDelay() // Newer requests can use the capacity.
+}

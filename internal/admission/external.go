@@ -1,0 +1,52 @@
+package admission
+
+import (
+	"hash/maphash"
+	"time"
+)
+
+// maxExternalRequests bounds the admitted external requests that are not yet released.
+const maxExternalRequests = 1 << 14
+
+// AdmitExternal decides on a request that runs on its caller's goroutine, such as an S3 request before its body is
+// read. The request queues in ClassNew but then holds no slot, so a slow caller delays nobody. If it is admitted, the
+// caller calls release once when it ends.
+//
+// Under overload AdmitExternal blocks for the queueing delay, and for up to a second before a refusal. An HTTP/1.1
+// connection is not read meanwhile, which bounds the cost of callers that never back off.
+func (c *Controller) AdmitExternal(bucket string) (release func(), retryAfter time.Duration, isAdmitted bool) {
+	if c.isDisabled || c.waitForTurn(maphash.String(c.hashSeed, bucket)) {
+		c.externalCount.Add(1)
+		return c.releaseExternal, 0, true
+	}
+	var pause time.Duration
+	c.mutex.Lock()
+	if !c.isClosed {
+		pause = c.pauses.reservePause(time.Now(), 0)
+	}
+	c.mutex.Unlock()
+	time.Sleep(pause)
+	return func() {}, c.refusals.choose(pause).retryAfter, false
+}
+
+func (c *Controller) releaseExternal() { c.externalCount.Add(-1) }
+
+func (c *Controller) waitForTurn(key uint64) (isAdmitted bool) {
+	now, queue := time.Now(), c.queues[ClassNew]
+	var decision chan bool
+	c.mutex.Lock()
+	switch {
+	case c.isClosed || c.decideRefusal(ClassNew, key, now, 0):
+	case c.externalCount.Load() >= maxExternalRequests:
+		c.statistics[ClassNew].RefusedCount++
+	case queue.length == 0 && !c.probe.isOverdue(now):
+		c.recordStart(ClassNew, now, 0, 1)
+		isAdmitted = true
+	default:
+		decision = make(chan bool, 1)
+		queue.push(key, &task{decision: decision, enqueuedAt: now, slotCount: 1})
+		c.wakeWorker(now)
+	}
+	c.mutex.Unlock()
+	return isAdmitted || decision != nil && <-decision
+}

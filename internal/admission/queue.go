@@ -1,0 +1,149 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/rpc"
+)
+
+// task is a request that waits for, or holds, its share of the node.
+type task struct {
+	call       *rpc.Call
+	decision   chan bool // Set instead of call for an external request.
+	enqueuedAt time.Time
+	size       int
+	slotCount  int
+	queue      *fairQueue
+	flow       *flow
+	next       *task
+}
+
+// flow holds the tasks of one bucket or method in arrival order. It exists while it has a queued or running task.
+type flow struct {
+	key           uint64
+	head, tail    *task
+	length, bytes int
+	usedSlots     int
+	next          *flow // In the queue's rotation.
+}
+
+// capacity bounds the memory of one class of requests.
+type capacity struct {
+	slotCount int // For running tasks.
+	length    int // Of the queue.
+	bytes     int // In the queue.
+}
+
+// fairQueue serves its flows in rotation. Of each resource, a flow may hold only as much as remains free, so one flow
+// takes at most half, and a bucket whose requests hang leaves room for the others.
+type fairQueue struct {
+	capacity      capacity
+	detector      *overloadDetector // Nil for a class that is refused only at its capacity.
+	flows         map[uint64]*flow
+	head, tail    *flow // The flows with queued tasks.
+	activeCount   int   // How many of those there are.
+	length, bytes int
+	usedSlots     int
+}
+
+func newFairQueue(limits capacity, detector *overloadDetector) *fairQueue {
+	return &fairQueue{capacity: limits, detector: detector, flows: map[uint64]*flow{}}
+}
+
+// isFull reports whether the flow with key has reached its share of the queue's memory.
+func (q *fairQueue) isFull(key uint64) bool {
+	length, bytes := q.length, q.bytes
+	if f := q.flows[key]; f != nil {
+		length, bytes = length+f.length, bytes+f.bytes
+	}
+	return length >= q.capacity.length || bytes >= q.capacity.bytes
+}
+
+// countTasksAhead estimates how many tasks would start before a new one of the flow with key.
+func (q *fairQueue) countTasksAhead(key uint64) int {
+	if f := q.flows[key]; f != nil && f.length > 0 {
+		return (f.length + 1) * q.activeCount
+	}
+	return q.activeCount
+}
+
+func (q *fairQueue) push(key uint64, t *task) {
+	f := q.flows[key]
+	if f == nil {
+		f = &flow{key: key}
+		q.flows[key] = f
+	}
+	t.queue, t.flow = q, f
+	if f.length == 0 {
+		f.head = t
+		q.appendFlow(f)
+	} else {
+		f.tail.next = t
+	}
+	f.tail = t
+	f.length, f.bytes = f.length+1, f.bytes+t.size
+	q.length, q.bytes = q.length+1, q.bytes+t.size
+}
+
+// pop removes the next task that may start and charges its slots, or returns nil.
+func (q *fairQueue) pop() *task {
+	freeSlots := q.capacity.slotCount - q.usedSlots
+	if freeSlots <= 0 {
+		return nil
+	}
+	for range q.activeCount {
+		f := q.removeFirstFlow()
+		if f.usedSlots >= freeSlots {
+			q.appendFlow(f)
+			continue
+		}
+		t := f.head
+		f.head, t.next = t.next, nil
+		f.length, f.bytes, f.usedSlots = f.length-1, f.bytes-t.size, f.usedSlots+t.slotCount
+		q.length, q.bytes, q.usedSlots = q.length-1, q.bytes-t.size, q.usedSlots+t.slotCount
+		if f.length > 0 {
+			q.appendFlow(f)
+		} else {
+			f.tail = nil
+		}
+		return t
+	}
+	return nil
+}
+
+// release frees the slots of a task that pop returned.
+func (q *fairQueue) release(t *task) {
+	q.usedSlots -= t.slotCount
+	if t.flow.usedSlots -= t.slotCount; t.flow.usedSlots == 0 && t.flow.length == 0 {
+		delete(q.flows, t.flow.key)
+	}
+}
+
+// removeAll returns the queued tasks. Running ones may still be released afterwards.
+func (q *fairQueue) removeAll() (tasks []*task) {
+	for q.activeCount > 0 {
+		f := q.removeFirstFlow()
+		for t := f.head; t != nil; t = t.next {
+			tasks = append(tasks, t)
+		}
+		f.head, f.tail, f.length, f.bytes = nil, nil, 0, 0
+	}
+	q.length, q.bytes = 0, 0
+	return tasks
+}
+
+func (q *fairQueue) appendFlow(f *flow) {
+	if q.activeCount++; q.activeCount == 1 {
+		q.head = f
+	} else {
+		q.tail.next = f
+	}
+	q.tail = f
+}
+
+func (q *fairQueue) removeFirstFlow() *flow {
+	f := q.head
+	q.head, f.next = f.next, nil
+	q.activeCount--
+	return f
+}

@@ -1,0 +1,37 @@
+package rpc
+
+import "sync"
+
+const (
+	// maxRecordSize is the most plaintext that one TLS record holds.
+	maxRecordSize = 16 << 10
+	// flushSize is how many bytes are collected for one write system call, if that many are queued.
+	flushSize      = 256 << 10
+	readBufferSize = 64 << 10
+)
+
+// Connections borrow buffers only while they have bytes in transit.
+var (
+	discardBuffers = bufferPool{size: 4 << 10}
+	recordBuffers  = bufferPool{size: maxRecordSize}
+	readBuffers    = bufferPool{size: readBufferSize}
+	writeBuffers   = bufferPool{size: flushSize + 2*maxRecordSize}
+)
+
+type bufferPool struct {
+	size int
+	pool sync.Pool
+}
+
+// get returns a buffer of length p.size with arbitrary content.
+func (p *bufferPool) get() *[]byte {
+	if buffer, isFound := p.pool.Get().(*[]byte); isFound {
+		return buffer
+	}
+	return new(make([]byte, p.size))
+}
+
+func (p *bufferPool) put(buffer *[]byte) {
+	*buffer = (*buffer)[:p.size]
+	p.pool.Put(buffer)
+}

@@ -1,0 +1,278 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	maxOutstandingCalls = 1 << 16
+	// Limits on the request bytes that wait for the kernel.
+	maxQueuedBytes     = 32 << 20
+	maxQueuedBulkBytes = 96 << 20
+	maxPoolQueuedBytes = 160 << 20
+	// guaranteedQueuedBytes may be queued on a connection even if stalled ones have exhausted maxPoolQueuedBytes.
+	guaranteedQueuedBytes = 256 << 10
+	// minExpiryInterval is the resolution of timeouts. It grows with the number of calls that each check has to scan.
+	minExpiryInterval = time.Millisecond
+)
+
+var (
+	errExpiredInQueue = fmt.Errorf("%w: %w", ErrNotSent, ErrTimeout)
+	errQueueFull      = fmt.Errorf("%w: send queue is full", ErrNotSent)
+)
+
+type outstandingCall struct {
+	done     func(Response, error)
+	deadline timestamp
+}
+
+// callerConnection is one connection of a Pool. It accepts calls while it is still connecting. One timer serves its
+// timeouts, its silence detection and its idle eviction.
+type callerConnection struct {
+	sender
+	pool          *Pool
+	route         route
+	cancelDial    context.CancelFunc
+	isEstablished atomic.Bool
+
+	// sender.mutex guards these.
+	calls        map[uint32]outstandingCall
+	lastID       uint32
+	usedAt       timestamp
+	waitingSince timestamp // When a call was sent on a connection that owed nothing.
+	timer        *time.Timer
+	timerAt      timestamp
+}
+
+func startCallerConnection(pool *Pool, target route) *callerConnection {
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &callerConnection{pool: pool, route: target, cancelDial: cancel, calls: map[uint32]outstandingCall{}}
+	c.owner, c.goroutines, c.totalBytes = c, &pool.goroutines, &pool.queuedBytes
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.usedAt = getTimestamp()
+	c.timerAt, c.timer = c.usedAt+pool.options.IdleTimeout, time.AfterFunc(pool.options.IdleTimeout, c.handleTimer)
+	pool.goroutines.Go(func() { c.connect(ctx) })
+	return c
+}
+
+func (c *callerConnection) connect(ctx context.Context) {
+	link, err := c.dial(ctx)
+	if err != nil {
+		c.close(err)
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		_ = link.socket.Close()
+		return
+	}
+	c.link = link
+	c.isEstablished.Store(true)
+	c.scheduleTimer(getTimestamp() + c.pool.options.SilenceTimeout)
+	c.startWriter()
+	c.goroutines.Go(func() { c.close(c.readResponses()) }) // A new goroutine drops the stack that the handshake grew.
+}
+
+func (c *callerConnection) dial(ctx context.Context) (*link, error) {
+	dialCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	conn, err := c.pool.options.Dial(dialCtx, c.route.address)
+	if err != nil {
+		return nil, err
+	}
+	link, err := openLink(ctx, conn, c.pool.options.Credentials, c.pool.tlsConfig, c.route.isBulk)
+	if err != nil {
+		_ = conn.Close()
+	}
+	return link, err
+}
+
+// send calls done later exactly if it returns nil. It returns net.ErrClosed if the connection is closed.
+func (c *callerConnection) send(request *Request, done func(Response, error)) error {
+	now := getTimestamp()
+	deadline := now + min(request.Timeout, 24*time.Hour)
+	c.mutex.Lock()
+	if err := c.checkCapacity(); err != nil {
+		c.mutex.Unlock()
+		return err
+	}
+	isAlone := len(c.calls) == 0
+	if c.link != nil && !c.isOwedInput() {
+		c.waitingSince = now
+	}
+	c.lastID++
+	c.calls[c.lastID], c.usedAt = outstandingCall{done, deadline}, now
+	c.scheduleTimer(min(deadline, now+c.pool.options.SilenceTimeout))
+	c.enqueueAndUnlock(frame{kindRequest, request.Method, c.lastID, deadline, request.Header, request.Body}, isAlone)
+	return nil
+}
+
+func (c *callerConnection) checkCapacity() error {
+	limit := int64(maxQueuedBytes)
+	if c.totalBytes.Load() > maxPoolQueuedBytes {
+		limit = guaranteedQueuedBytes
+	} else if c.route.isBulk {
+		limit = maxQueuedBulkBytes
+	}
+	switch {
+	case c.isClosed:
+		return net.ErrClosed
+	case c.queuedBytes.Load() > limit || len(c.calls) >= maxOutstandingCalls:
+		return errQueueFull
+	}
+	return nil
+}
+
+// isOwedInput reports whether the server should send a response or a heartbeat. A call that has timed out still counts,
+// or calls with short timeouts would never reveal a dead link.
+func (c *callerConnection) isOwedInput() bool {
+	return len(c.calls) > 0 || c.waitingSince > c.link.socket.receivedAt.load()
+}
+
+func (c *callerConnection) readResponses() error {
+	reader := frameReader{stream: c.link.stream}
+	for {
+		p, err := reader.readPrefix()
+		switch {
+		case err != nil:
+			return err
+		case p.kind == kindHeartbeat:
+			continue
+		case p.kind != kindResponse:
+			return fmt.Errorf("server sent frame kind %d, expected a response", p.kind)
+		}
+		var response Response
+		if response.Header, response.Body, err = reader.readPayload(&p, nil); err != nil {
+			return err
+		}
+		c.mutex.Lock()
+		call, isOutstanding := c.calls[p.id]
+		delete(c.calls, p.id)
+		c.mutex.Unlock()
+		if isOutstanding {
+			call.done(response, nil)
+		}
+	}
+}
+
+// scheduleTimer makes the timer fire at or before at. A response does not stop the timer, so a busy connection
+// resets it about once per timeout, not once per call.
+func (c *callerConnection) scheduleTimer(at timestamp) {
+	if at < c.timerAt {
+		c.timerAt = at
+		c.timer.Reset(at - getTimestamp())
+	}
+}
+
+type failedCall struct {
+	done func(Response, error)
+	err  error
+}
+
+// removeCall fails a call with queuedErr if its request can no longer leave the queue, and otherwise with sentErr.
+func (c *callerConnection) removeCall(id uint32, queuedErr, sentErr error) failedCall {
+	failed := failedCall{c.calls[id].done, sentErr}
+	if int32(id-c.takenID) > 0 {
+		failed.err = queuedErr
+	}
+	delete(c.calls, id)
+	return failed
+}
+
+func completeCalls(calls []failedCall) {
+	for _, call := range calls {
+		call.done(Response{}, call.err)
+	}
+}
+
+func (c *callerConnection) handleTimer() {
+	c.mutex.Lock()
+	if c.isClosed {
+		c.mutex.Unlock()
+		return
+	}
+	c.goroutines.Add(1)
+	defer c.goroutines.Done()
+	now := getTimestamp()
+	next, cause := c.getCloseDeadline(now)
+	var expired []failedCall
+	if next <= now {
+		c.closeAndUnlock(cause)
+		return
+	}
+	for id, call := range c.calls {
+		if call.deadline <= now {
+			expired = append(expired, c.removeCall(id, errExpiredInQueue, ErrTimeout))
+		} else {
+			next = min(next, call.deadline)
+		}
+	}
+	c.timerAt = max(next, now+minExpiryInterval+time.Duration(len(c.calls))*time.Microsecond)
+	c.timer.Reset(c.timerAt - now)
+	c.mutex.Unlock()
+	completeCalls(expired)
+}
+
+var (
+	errIdle   = errors.New("idle timeout")
+	errSilent = fmt.Errorf("server is silent: %w", ErrTimeout)
+)
+
+// getCloseDeadline returns when the connection closes unless there is traffic, and why.
+func (c *callerConnection) getCloseDeadline(now timestamp) (timestamp, error) {
+	switch {
+	case c.link == nil:
+		return now + c.pool.options.IdleTimeout, errIdle // The handshake has its own timeout.
+	case c.isOwedInput():
+		return max(c.waitingSince, c.link.socket.receivedAt.load()) + c.pool.options.SilenceTimeout, errSilent
+	}
+	return c.usedAt + c.pool.options.IdleTimeout, errIdle
+}
+
+func (c *callerConnection) getLastUse() (usedAt timestamp, isIdle bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.usedAt, len(c.calls) == 0 && c.lastID != 0
+}
+
+func (c *callerConnection) handleDrain() {}
+
+func (c *callerConnection) close(cause error) {
+	c.mutex.Lock()
+	c.closeAndUnlock(cause)
+}
+
+func (c *callerConnection) closeAndUnlock(cause error) {
+	if !c.markClosed() {
+		c.mutex.Unlock()
+		return
+	}
+	c.timer.Stop()
+	c.isEstablished.Store(false)
+	sentErr := fmt.Errorf("connection to %s: %w", c.route.address, cause)
+	queuedErr := sentErr
+	if !errors.Is(cause, ErrUnauthenticated) {
+		queuedErr = fmt.Errorf("%w: %w", ErrNotSent, sentErr)
+	}
+	failed := make([]failedCall, 0, len(c.calls))
+	for id := range c.calls {
+		failed = append(failed, c.removeCall(id, queuedErr, sentErr))
+	}
+	link := c.link
+	c.mutex.Unlock()
+	c.cancelDial()
+	if link == nil {
+		c.pool.removeConnection(c, queuedErr)
+	} else {
+		c.pool.removeConnection(c, nil)
+		_ = link.socket.Close()
+	}
+	completeCalls(failed)
+}

@@ -1,0 +1,105 @@
+package rpc
+
+import (
+	"errors"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// evictionSampleSize is how many connections are compared to approximate the least recently used one.
+	evictionSampleSize = 32
+	// minEvictionIdleTime protects connections in use: replacing one costs more than refusing a new one.
+	minEvictionIdleTime = time.Second
+)
+
+// connectionSet holds the listeners and connections of a Server, and enforces its connection limit.
+type connectionSet struct {
+	limit int
+
+	mutex     sync.Mutex
+	members   map[*serverConnection]struct{}
+	listeners []net.Listener
+	isClosed  bool
+}
+
+func (s *connectionSet) addListener(listener net.Listener) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.listeners = append(s.listeners, listener)
+	return !s.isClosed
+}
+
+// add starts the handshake of connection, unless the set is closed or full. The set exceeds its limit by a margin, in
+// which a peer can identify itself.
+func (s *connectionSet) add(connection *serverConnection) bool {
+	if s.getCount() >= s.limit+max(s.limit/16, 4) && !s.evictIdle() {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return false
+	}
+	s.members[connection] = struct{}{}
+	connection.goroutines.Go(connection.authenticate)
+	return true
+}
+
+// reserveClientSlot reports whether a member that has identified itself as a client may stay.
+func (s *connectionSet) reserveClientSlot() bool { return s.getCount() <= s.limit || s.evictIdle() }
+
+// evictIdle closes a connection that has long been idle and is not a peer's, if it finds one.
+func (s *connectionSet) evictIdle() bool {
+	var oldest *serverConnection
+	oldestUse, sampleCount := getTimestamp()-minEvictionIdleTime, 0
+	s.mutex.Lock()
+	for connection := range s.members { // Map iteration starts at a random position.
+		if usedAt, isIdle := connection.getLastUse(); isIdle && usedAt < oldestUse && !connection.isPeer() {
+			oldest, oldestUse = connection, usedAt
+		}
+		if sampleCount++; sampleCount == evictionSampleSize {
+			break
+		}
+	}
+	delete(s.members, oldest)
+	s.mutex.Unlock()
+	if oldest != nil {
+		oldest.evict(errors.New("idle at the connection limit"))
+	}
+	return oldest != nil
+}
+
+func (s *connectionSet) remove(connection *serverConnection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.members, connection)
+}
+
+func (s *connectionSet) getCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.members)
+}
+
+func (s *connectionSet) listMembers() []*serverConnection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.AppendSeq(make([]*serverConnection, 0, len(s.members)), maps.Keys(s.members))
+}
+
+func (s *connectionSet) close() {
+	s.mutex.Lock()
+	s.isClosed = true
+	listeners := s.listeners
+	s.mutex.Unlock()
+	for _, listener := range listeners {
+		_ = listener.Close()
+	}
+	for _, connection := range s.listMembers() {
+		connection.close(net.ErrClosed)
+	}
+}

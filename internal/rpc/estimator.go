@@ -1,0 +1,33 @@
+package rpc
+
+import "time"
+
+// backlogEstimator measures how long requests wait in a connection's buffers, from the sender's timestamps.
+type backlogEstimator struct {
+	// minTransit is the smallest difference between the two clocks since the connection was last empty. Restarting it
+	// then keeps drift or a jump of either clock from accumulating.
+	minTransit uint32
+}
+
+func (e *backlogEstimator) measureBacklog(sentAt uint32, receivedAt timestamp, wasEmpty bool) time.Duration {
+	transit := uint32(receivedAt.Microseconds()) - sentAt
+	excess := int32(transit - e.minTransit)
+	if wasEmpty || excess < 0 {
+		e.minTransit = transit
+		return 0
+	}
+	return time.Duration(excess) * time.Microsecond
+}
+
+// rateEstimator approximates events per second by a count that halves twice a second.
+type rateEstimator struct {
+	count  int
+	period int64
+}
+
+func (e *rateEstimator) getRate(now timestamp) int {
+	period := int64(now / (time.Second / 2))
+	e.count >>= max(period-e.period, 0)
+	e.period = period
+	return e.count
+}

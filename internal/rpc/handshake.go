@@ -1,0 +1,110 @@
+package rpc
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// The handshake takes two round trips after TCP's; docs/protocol.md describes its messages.
+const (
+	protocolMagic    = "REEL"
+	protocolVersion  = 1
+	priorityTagSize  = 16
+	nonceSize        = 16
+	exporterLabel    = "EXPORTER-reelstore-authentication"
+	handshakeTimeout = 5 * time.Second
+)
+
+const (
+	flagTLS = 1 << iota
+	flagBulk
+)
+
+// preamble is the caller's first message. It precedes TLS, so that a server can refuse or favour the caller before any
+// cryptography.
+type preamble struct {
+	Magic       [len(protocolMagic)]byte
+	Version     uint8
+	Flags       uint8
+	PriorityTag [priorityTagSize]byte
+}
+
+// greeting answers the preamble.
+type greeting struct {
+	Magic   [len(protocolMagic)]byte
+	Version uint8
+	Status  handshakeStatus
+	Nonce   [nonceSize]byte
+}
+
+// identityPrefix starts the caller's first message inside TLS. The access key follows it, and is empty for a peer.
+type identityPrefix struct {
+	Proof           [sha256.Size]byte
+	AccessKeyLength uint8
+}
+
+type handshakeStatus uint8
+
+const (
+	statusAccepted handshakeStatus = iota
+	statusBusy
+	statusUnsupportedVersion
+	statusTLSMismatch
+	statusUnauthenticated
+)
+
+var errServerBusy = errors.New("server is at its limit of connections or handshakes")
+
+func getMagic() [len(protocolMagic)]byte { return [len(protocolMagic)]byte([]byte(protocolMagic)) }
+
+// check returns an error unless the greeting lets the handshake continue.
+func (g *greeting) check() error {
+	switch {
+	case g.Magic != getMagic():
+		return fmt.Errorf("server does not speak the reelstore protocol: its greeting starts with %q", g.Magic[:])
+	case g.Status == statusAccepted:
+		return nil
+	case g.Status == statusBusy:
+		return errServerBusy
+	case g.Status == statusUnsupportedVersion:
+		return fmt.Errorf("server speaks protocol version %d, expected %d", g.Version, protocolVersion)
+	case g.Status == statusTLSMismatch:
+		return errors.New("only one of the caller and the server is configured for plaintext")
+	}
+	return fmt.Errorf("server refused the connection with status %d", g.Status)
+}
+
+// transcript is what a proof covers. The TLS exporter binds the proof to one session, so it cannot be relayed.
+type transcript struct {
+	preamble  preamble
+	greeting  greeting
+	accessKey string
+	tlsConn   *tls.Conn // Nil for plaintext.
+}
+
+func (t *transcript) computeProof(key []byte) ([]byte, error) {
+	mac := hmac.New(sha256.New, key)
+	mac.Write([]byte(exporterLabel))
+	mac.Write([]byte{t.preamble.Version, t.preamble.Flags, t.greeting.Version})
+	mac.Write(t.greeting.Nonce[:])
+	if t.tlsConn != nil {
+		state := t.tlsConn.ConnectionState()
+		exporter, err := state.ExportKeyingMaterial(exporterLabel, nil, sha256.Size)
+		if err != nil {
+			return nil, fmt.Errorf("export TLS keying material: %w", err)
+		}
+		mac.Write(exporter)
+	}
+	mac.Write([]byte(t.accessKey))
+	return mac.Sum(nil), nil
+}
+
+// flushBlocking is a socket's beforeRead during the handshake: each side sends all that it has in one packet, then waits.
+func (s *socket) flushBlocking() error {
+	_, err := s.flush(true)
+	return err
+}

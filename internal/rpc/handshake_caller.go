@@ -1,0 +1,98 @@
+package rpc
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+)
+
+// callerHandshake is the caller's side of the handshake.
+type callerHandshake struct {
+	transcript
+	socket      *socket
+	credentials Credentials
+}
+
+// openLink authenticates conn. tlsConfig is nil for plaintext.
+func openLink(ctx context.Context, conn net.Conn, credentials Credentials, tlsConfig *tls.Config, isBulk bool) (*link, error) {
+	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	h := callerHandshake{socket: newSocket(conn), credentials: credentials}
+	h.accessKey = credentials.principal.AccessKey
+	h.preamble = preamble{Magic: getMagic(), Version: protocolVersion, PriorityTag: credentials.keys.priorityTag}
+	if isBulk {
+		h.preamble.Flags |= flagBulk
+	}
+	if tlsConfig != nil {
+		h.preamble.Flags |= flagTLS
+		h.tlsConn = tls.Client(h.socket, tlsConfig)
+	}
+	if err := h.negotiate(ctx); err != nil {
+		return nil, err
+	}
+	link := newLink(h.socket, h.tlsConn)
+	if err := h.proveIdentity(link); err != nil {
+		return nil, err
+	}
+	if !isBulk && !credentials.principal.IsPeer {
+		link.recordSize = clientRecordSize
+	}
+	h.socket.beforeRead = nil
+	return link, conn.SetDeadline(time.Time{})
+}
+
+// negotiate sends the preamble and the TLS hello in one packet, and completes TLS.
+func (h *callerHandshake) negotiate(ctx context.Context) error {
+	if err := binary.Write(h.socket, binary.BigEndian, &h.preamble); err != nil {
+		return err
+	}
+	if h.tlsConn == nil {
+		return h.readGreeting()
+	}
+	h.socket.beforeRead = h.readGreeting
+	err := h.tlsConn.HandshakeContext(context.WithoutCancel(ctx)) // The end of ctx closes the connection.
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+		return fmt.Errorf("%w: server belongs to another cluster: %w", ErrUnauthenticated, err)
+	}
+	return err
+}
+
+func (h *callerHandshake) readGreeting() error {
+	h.socket.beforeRead = h.socket.flushBlocking
+	if err := h.socket.flushBlocking(); err != nil {
+		return err
+	}
+	if err := binary.Read(h.socket.Conn, binary.BigEndian, &h.greeting); err != nil {
+		return fmt.Errorf("read greeting: %w", err)
+	}
+	return h.greeting.check()
+}
+
+func (h *callerHandshake) proveIdentity(link *link) error {
+	proof, err := h.computeProof(h.credentials.keys.proofKey)
+	if err != nil {
+		return err
+	}
+	identity, err := binary.Append(nil, binary.BigEndian, identityPrefix{[sha256.Size]byte(proof), uint8(len(h.accessKey))})
+	if err != nil {
+		return err
+	}
+	if _, err := link.stream.Write(append(identity, h.accessKey...)); err != nil {
+		return err
+	}
+	var status handshakeStatus
+	if err := binary.Read(link.stream, binary.BigEndian, &status); err != nil {
+		return fmt.Errorf("read authentication result: %w", err)
+	}
+	if status != statusAccepted {
+		return fmt.Errorf("%w: server rejected the %s", ErrUnauthenticated, h.credentials)
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package rpc
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+)
+
+const (
+	// maxClientHandshakes bounds the client handshakes in progress, each of which holds about 50 KB.
+	maxClientHandshakes = 1024
+	// maxHandshakeDelay is how long a client may wait for the rate limit before it is refused instead.
+	maxHandshakeDelay = time.Second
+	// lingerTimeout is how long a refused connection stays open, since closing it with unread input would reset it
+	// and could destroy the greeting.
+	lingerTimeout = 100 * time.Millisecond
+)
+
+// serverHandshake is the server's side of the handshake.
+type serverHandshake struct {
+	transcript
+	server  *Server
+	conn    net.Conn
+	hasSlot bool // Counted in server.clientHandshakeCount.
+}
+
+// session is the result of a server's handshake.
+type session struct {
+	link         *link
+	principal    Principal
+	accessSecret string // To detect the replacement of the access key.
+	isBulk       bool
+}
+
+// acceptLink authenticates the caller on conn.
+func (s *Server) acceptLink(conn net.Conn) (*session, error) {
+	h := serverHandshake{server: s, conn: conn}
+	defer func() {
+		if h.hasSlot {
+			s.clientHandshakeCount.Add(-1)
+		}
+	}()
+	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, err
+	}
+	link, err := h.negotiate()
+	if err != nil {
+		return nil, err
+	}
+	result, err := h.verifyIdentity(link)
+	if err != nil {
+		return nil, err
+	}
+	return result, conn.SetDeadline(time.Time{})
+}
+
+func (h *serverHandshake) negotiate() (*link, error) {
+	if err := binary.Read(h.conn, binary.BigEndian, &h.preamble); err != nil {
+		return nil, fmt.Errorf("read preamble: %w", err)
+	}
+	if h.preamble.Magic != getMagic() {
+		return nil, fmt.Errorf("caller does not speak the reelstore protocol: it sent %q", h.preamble.Magic[:])
+	}
+	h.greeting = greeting{Magic: getMagic(), Version: protocolVersion, Status: h.decideStatus()}
+	if err := h.greeting.check(); err != nil {
+		_ = h.conn.SetDeadline(time.Now().Add(lingerTimeout))
+		_ = binary.Write(h.conn, binary.BigEndian, &h.greeting)
+		_, _ = io.CopyN(io.Discard, h.conn, 4<<10)
+		return nil, err
+	}
+	_, _ = rand.Read(h.greeting.Nonce[:]) // rand.Read never returns an error.
+	socket := newSocket(h.conn)
+	if err := binary.Write(socket, binary.BigEndian, &h.greeting); err != nil {
+		return nil, err
+	}
+	socket.beforeRead = socket.flushBlocking
+	if h.server.tlsConfig != nil {
+		// The TLS hello is already on its way, so the greeting waits to share a packet with the reply to it.
+		socket.beforeRead = func() error {
+			socket.beforeRead = socket.flushBlocking
+			return nil
+		}
+		h.tlsConn = tls.Server(socket, h.server.tlsConfig)
+		if err := h.tlsConn.Handshake(); err != nil { //nolint:noctx // Server.Close closes the connection.
+			return nil, fmt.Errorf("TLS handshake: %w", err)
+		}
+	}
+	return newLink(socket, h.tlsConn), nil
+}
+
+// decideStatus admits peers at once, and delays or refuses clients to keep within the server's limits.
+func (h *serverHandshake) decideStatus() handshakeStatus {
+	s := h.server
+	switch {
+	case h.preamble.Version != protocolVersion:
+		return statusUnsupportedVersion
+	case (h.preamble.Flags&flagTLS != 0) != (s.tlsConfig != nil):
+		return statusTLSMismatch
+	case hmac.Equal(h.preamble.PriorityTag[:], s.peerKeys.priorityTag[:]):
+		return statusAccepted
+	}
+	h.hasSlot = true
+	if s.clientHandshakeCount.Add(1) > maxClientHandshakes || !s.connections.reserveClientSlot() {
+		return statusBusy
+	}
+	reservation := s.handshakeLimiter.Reserve()
+	delay := reservation.Delay()
+	if delay > maxHandshakeDelay {
+		reservation.Cancel()
+		return statusBusy
+	}
+	if delay > 0 && clock.Sleep(s.ctx, delay) != nil {
+		return statusBusy
+	}
+	return statusAccepted
+}
+
+func (h *serverHandshake) verifyIdentity(link *link) (*session, error) {
+	var identity identityPrefix
+	if err := binary.Read(link.stream, binary.BigEndian, &identity); err != nil {
+		return nil, fmt.Errorf("read proof: %w", err)
+	}
+	accessKey := make([]byte, identity.AccessKeyLength)
+	if _, err := io.ReadFull(link.stream, accessKey); err != nil {
+		return nil, fmt.Errorf("read access key: %w", err)
+	}
+	h.accessKey = string(accessKey)
+	result := &session{link: link, isBulk: h.preamble.Flags&flagBulk != 0}
+	result.principal = Principal{IsPeer: h.accessKey == "", AccessKey: h.accessKey}
+	key, isKnown := h.server.peerKeys.proofKey, true
+	if !result.principal.IsPeer {
+		result.accessSecret, isKnown = h.server.lookupAccessSecret(h.accessKey)
+		key = []byte(result.accessSecret)
+	}
+	expected, err := h.computeProof(key)
+	if err != nil {
+		return nil, err
+	}
+	status := statusAccepted
+	if !hmac.Equal(expected, identity.Proof[:]) || !isKnown {
+		status, err = statusUnauthenticated, fmt.Errorf("%w for access key %q", ErrUnauthenticated, h.accessKey)
+	}
+	_, writeErr := link.stream.Write([]byte{byte(status)})
+	return result, errors.Join(err, writeErr, link.socket.flushBlocking())
+}

@@ -1,0 +1,150 @@
+package rpc
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// maxInlineBytes is the largest batch that the enqueuing goroutine writes itself. It is below flushSize, so that
+	// encoding it cannot block.
+	maxInlineBytes = 64 << 10
+	// maxRetainedFrames bounds the capacity of the queue that an idle connection keeps.
+	maxRetainedFrames = 128
+	// frameOverhead is what a queued frame costs beyond its payload.
+	frameOverhead = 128
+)
+
+// frame is an outgoing frame.
+type frame struct {
+	kind         frameKind
+	method       Method
+	id           uint32
+	deadline     timestamp // Requests only.
+	header, body []byte
+}
+
+func (f *frame) getSize() int64 { return int64(frameOverhead + len(f.header) + len(f.body)) }
+
+// senderOwner is the connection that a sender writes for. The sender calls it without holding its mutex.
+type senderOwner interface {
+	// handleDrain follows every decrease of the queued bytes.
+	handleDrain()
+	close(cause error)
+}
+
+// sender queues the frames of one connection and writes them in batches. It has a goroutine only while it has a backlog.
+type sender struct {
+	owner       senderOwner
+	goroutines  *sync.WaitGroup
+	totalBytes  *atomic.Int64 // Sum of queuedBytes over the Pool or Server.
+	queuedBytes atomic.Int64  // Includes the batch that is being written.
+
+	mutex      sync.Mutex // Also guards the owner's state.
+	link       *link      // Nil until the handshake is complete.
+	queue      []frame
+	spareQueue []frame
+	takenID    uint32 // Of the last frame that left the queue.
+	isWriting  bool
+	isClosed   bool
+}
+
+// enqueueAndUnlock queues f and releases the mutex, which the caller holds. If isAlone, no other frame is expected
+// soon, and the calling goroutine writes f itself. Otherwise the write waits until the runnable goroutines have had
+// their turn, so that their frames share its system call.
+func (s *sender) enqueueAndUnlock(f frame, isAlone bool) {
+	if s.isClosed {
+		s.mutex.Unlock()
+		return
+	}
+	s.queue = append(s.queue, f)
+	size := s.addBytes(f.getSize())
+	switch {
+	case s.isWriting || s.link == nil:
+		s.mutex.Unlock()
+	case isAlone && size <= maxInlineBytes:
+		s.isWriting = true
+		s.writeInlineAndUnlock()
+	default:
+		s.startWriter()
+		s.mutex.Unlock()
+	}
+}
+
+func (s *sender) addBytes(delta int64) int64 {
+	s.totalBytes.Add(delta)
+	return s.queuedBytes.Add(delta)
+}
+
+// startWriter requires the mutex, an open sender and no other writer.
+func (s *sender) startWriter() {
+	s.isWriting = true
+	s.goroutines.Add(1)
+	go s.runWriter()
+}
+
+func (s *sender) writeInlineAndUnlock() {
+	isComplete := s.writeBatch(false)
+	if s.isWriting = false; !s.isClosed && (!isComplete || len(s.queue) > 0) {
+		s.startWriter()
+	}
+	s.mutex.Unlock()
+}
+
+func (s *sender) runWriter() {
+	defer s.goroutines.Done()
+	runtime.Gosched()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.writeBatch(true) && len(s.queue) > 0 {
+		s.mutex.Unlock()
+		runtime.Gosched()
+		s.mutex.Lock()
+	}
+	s.isWriting = false
+}
+
+// writeBatch writes the queued frames. The caller holds the mutex, which is released meanwhile.
+func (s *sender) writeBatch(mayBlock bool) (isComplete bool) {
+	batch := s.queue
+	s.queue, s.spareQueue = s.spareQueue, nil
+	if len(batch) > 0 {
+		s.takenID = batch[len(batch)-1].id
+	}
+	s.mutex.Unlock()
+	err := s.link.encodeFrames(batch)
+	if err == nil {
+		isComplete, err = s.link.socket.flush(mayBlock)
+	}
+	s.releaseFrames(batch)
+	if err != nil {
+		s.owner.close(err)
+	}
+	s.owner.handleDrain()
+	s.mutex.Lock()
+	if cap(batch) <= maxRetainedFrames {
+		s.spareQueue = batch[:0]
+	}
+	return isComplete && err == nil
+}
+
+func (s *sender) releaseFrames(frames []frame) {
+	var size int64
+	for index := range frames {
+		size += frames[index].getSize()
+	}
+	clear(frames)
+	s.addBytes(-size)
+}
+
+// markClosed drops the queue and reports whether the sender was open. The caller holds the mutex.
+func (s *sender) markClosed() bool {
+	if s.isClosed {
+		return false
+	}
+	s.isClosed = true
+	s.releaseFrames(s.queue)
+	s.queue = nil
+	return true
+}

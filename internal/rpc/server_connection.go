@@ -1,0 +1,159 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+)
+
+// Limits at which a connection is no longer read. The number of a peer's calls has none: they may depend on each
+// other across nodes, so a limit could deadlock.
+const (
+	maxClientCalls         = 4096
+	maxClientBulkCalls     = 32
+	maxResponseBacklog     = 2 << 20
+	maxPeerResponseBacklog = 16 << 20
+)
+
+// serverConnection is one accepted connection.
+type serverConnection struct {
+	sender
+	server     *Server
+	conn       net.Conn
+	acceptedAt timestamp
+	ctx        context.Context //nolint:containedctx // It ends when the connection closes.
+	cancel     context.CancelFunc
+	session    atomic.Pointer[session] // Nil during the handshake.
+
+	callCount      atomic.Int32    // Calls that await their response.
+	answeredAt     atomicTimestamp // socket.receivedAt when the last frame was queued.
+	receivingSince atomicTimestamp // Set while a payload is partly read.
+	holdsBudget    atomic.Bool     // That payload is counted in server.receiveBudget.
+	isSuspended    atomic.Bool     // The reader waits for something other than input.
+	drained        chan struct{}
+	hasSent        atomic.Bool // A frame was queued since the last sweep.
+}
+
+func newServerConnection(server *Server, conn net.Conn) *serverConnection {
+	c := &serverConnection{server: server, conn: conn, acceptedAt: getTimestamp(), drained: make(chan struct{}, 1)}
+	c.owner, c.goroutines, c.totalBytes = c, &server.goroutines, &server.queuedBytes
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	return c
+}
+
+func (c *serverConnection) authenticate() {
+	session, err := c.server.acceptLink(c.conn)
+	if err != nil {
+		c.server.recordHandshakeFailure(c.conn.RemoteAddr(), err)
+		c.close(err)
+		return
+	}
+	c.server.handshakeCount.Add(1)
+	if session.link.isResumed {
+		c.server.resumedCount.Add(1)
+	}
+	c.mutex.Lock()
+	c.link = session.link
+	c.mutex.Unlock()
+	c.answeredAt.store(getTimestamp())
+	c.session.Store(session)
+	reader := newRequestReader(c, session)
+	c.goroutines.Go(func() { c.close(reader.run()) }) // A new goroutine drops the stack that the handshake grew.
+}
+
+func (c *serverConnection) isPeer() bool {
+	session := c.session.Load()
+	return session != nil && session.principal.IsPeer
+}
+
+func (c *serverConnection) getLastUse() (usedAt timestamp, isIdle bool) {
+	session := c.session.Load()
+	if session == nil {
+		return c.acceptedAt + maxHandshakeDelay, true
+	}
+	return session.link.socket.receivedAt.load(), c.callCount.Load() == 0 && c.queuedBytes.Load() == 0
+}
+
+func (c *serverConnection) respond(id uint32, response Response) {
+	if size := len(response.Header) + len(response.Body); size > MaxFrameSize {
+		err := fmt.Errorf("response has %d bytes; the limit is %d", size, MaxFrameSize)
+		c.server.logWarning("closing connection", c.conn.RemoteAddr(), err)
+		c.close(err)
+		return
+	}
+	isAlone := c.callCount.Add(-1) == 0
+	c.sendFrame(frame{kind: kindResponse, id: id, header: response.Header, body: response.Body}, isAlone)
+	if c.totalBytes.Load() > c.server.getResponseLimit() {
+		signal(c.server.memoryPressure)
+	}
+}
+
+func (c *serverConnection) sendFrame(f frame, isAlone bool) {
+	c.answeredAt.store(c.link.socket.receivedAt.load())
+	c.hasSent.Store(true)
+	c.mutex.Lock()
+	c.enqueueAndUnlock(f, isAlone)
+}
+
+// hasCapacity reports whether the next request may be read.
+func (c *serverConnection) hasCapacity(session *session) bool {
+	backlog, callCount := c.queuedBytes.Load(), c.callCount.Load()
+	isMemoryScarce := c.totalBytes.Load() > c.server.getResponseLimit()/2
+	switch {
+	case session.principal.IsPeer:
+		return backlog < maxPeerResponseBacklog
+	case isMemoryScarce && (backlog > maxInlineBytes || session.isBulk && callCount > 0):
+		return false
+	case session.isBulk:
+		return backlog < maxResponseBacklog && callCount < maxClientBulkCalls
+	}
+	return backlog < maxResponseBacklog && callCount < maxClientCalls
+}
+
+// waitForCapacity applies back pressure to a caller that sends faster than it reads.
+func (c *serverConnection) waitForCapacity(session *session) error {
+	if c.hasCapacity(session) {
+		return nil
+	}
+	c.isSuspended.Store(true)
+	defer c.isSuspended.Store(false)
+	for !c.hasCapacity(session) {
+		select {
+		case <-c.drained:
+		case <-c.ctx.Done():
+			return net.ErrClosed
+		}
+	}
+	return nil
+}
+
+func (c *serverConnection) handleDrain() {
+	if c.isSuspended.Load() {
+		signal(c.drained)
+	}
+}
+
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+func (c *serverConnection) evict(cause error) {
+	c.server.evictionCount.Add(1)
+	c.server.options.Logger.Debug("evicting connection", "address", c.conn.RemoteAddr(), "cause", cause)
+	c.close(cause)
+}
+
+func (c *serverConnection) close(error) {
+	c.mutex.Lock()
+	wasOpen := c.markClosed()
+	c.mutex.Unlock()
+	if wasOpen {
+		c.cancel()
+		_ = c.conn.Close()
+		c.server.connections.remove(c)
+	}
+}

@@ -1,0 +1,28 @@
+//go:build !race
+
+package rpc
+
+import (
+	"syscall"
+	"unsafe"
+)
+
+// The descriptors are non-blocking, so these calls bypass the scheduler's system call accounting, which would wake the
+// runtime's monitor thread and hand the processor to another thread during a long write (journal/transport.md).
+
+func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+	return invokeRaw(syscall.SYS_READ, descriptor, buffer)
+}
+
+func writeDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+	return invokeRaw(syscall.SYS_WRITE, descriptor, buffer)
+}
+
+func invokeRaw(trap, descriptor uintptr, buffer []byte) (int, error) {
+	//nolint:gosec // The kernel accesses only the bytes of buffer.
+	count, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
+}
