@@ -127,7 +127,7 @@ func (r *Replica) VoteOnConfig(request *wire.ConfigPaxosRequest) (*wire.ConfigPa
 		}
 	}
 	reply := new(wire.ConfigPaxosReply)
-	return reply, r.updateFenced(request.ConfigVersion, func(transaction *storage.Transaction, _ routing.SourceID) error {
+	return reply, r.updateFenced(request.ConfigVersion, 0, func(transaction *storage.Transaction, _ routing.SourceID) error {
 		next := *r.pending
 		if next.Acceptor.Vote(request.Ballot, request.Value != nil) {
 			if request.Value != nil {

@@ -23,7 +23,15 @@ var ErrHeldDamaged = wire.NewError(wire.CodeUnavailable, "the stored entry is da
 func (r *Replica) Apply(version uint64, items ...Item) error {
 	var missing storage.MissingChunksError
 	var isHeldDamaged bool
-	err := r.updateFenced(version, func(transaction *storage.Transaction, sourceID routing.SourceID) error {
+	byteCount := 0
+	for _, item := range items {
+		// This lookup fills the entry cache, so that the index is not read under the append lock.
+		if _, err := r.registry.store.GetEntry(r.GetSourceID(), item.Entry.Key); err != nil {
+			return err
+		}
+		byteCount += item.Entry.Msgsize() + len(item.Body)
+	}
+	err := r.updateFenced(version, byteCount, func(transaction *storage.Transaction, sourceID routing.SourceID) error {
 		for _, item := range items {
 			err := r.applyItem(transaction, sourceID, item)
 			if missingChunks, isMissing := errors.AsType[*storage.MissingChunksError](err); isMissing {
@@ -74,7 +82,7 @@ func (r *Replica) ApplyChunk(version uint64, chunk object.ChunkID, checksum uint
 		return wire.NewError(wire.CodeInvalid, "chunk %s has %d bytes with checksum %08x, expected at most %d with %08x",
 			chunk, len(body), actual, object.ChunkSize, checksum)
 	}
-	return r.updateFenced(version, func(transaction *storage.Transaction, sourceID routing.SourceID) error {
+	return r.updateFenced(version, len(body), func(transaction *storage.Transaction, sourceID routing.SourceID) error {
 		transaction.OnCommit(r.markChanged)
 		_, err := transaction.PutChunk(sourceID, chunk, checksum, body)
 		return err

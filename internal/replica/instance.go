@@ -99,7 +99,7 @@ func (r *Replica) dropInstances(transaction *storage.Transaction, sourceID routi
 func (r *Replica) VoteOnInstance(request *wire.InstancePaxosRequest, body []byte) (*wire.InstancePaxosReply, []byte, error) {
 	reply, instanceKey := new(wire.InstancePaxosReply), FormatInstanceKey(request.Key, request.Base)
 	var acceptError error
-	err := r.updateFenced(request.ConfigVersion, func(transaction *storage.Transaction, sourceID routing.SourceID) error {
+	err := r.updateFenced(request.ConfigVersion, len(body), func(transaction *storage.Transaction, sourceID routing.SourceID) error {
 		isOpen, err := r.openInstance(transaction, sourceID, request.Key, request.Base)
 		if reply.IsSuperseded = !isOpen; err != nil || !isOpen {
 			return err

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 
@@ -9,6 +10,9 @@ import (
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
+
+// bulkUpdateBytes is the size from which an update queues behind other large ones, so that it cannot delay small commits.
+const bulkUpdateBytes = 64 << 10
 
 // Replica is one node's part in one bucket: a source, or what remains of a removed one.
 type Replica struct {
@@ -117,14 +121,19 @@ func (r *Replica) readFenced(version uint64, read func(routing.SourceID) error) 
 
 // updateFenced runs update under the append lock if version is the last one in the log, and waits until the result is
 // durable. A refusal waits too, because the newer config that it carries may not be durable yet.
-func (r *Replica) updateFenced(version uint64, update func(*storage.Transaction, routing.SourceID) error) error {
-	var fenceError error
-	err := r.registry.store.Update(func(transaction *storage.Transaction) error {
+func (r *Replica) updateFenced(version uint64, byteCount int, update func(*storage.Transaction, routing.SourceID) error) error {
+	var fenceError, err error
+	fenced := func(transaction *storage.Transaction) error {
 		if fenceError = r.checkFence(r.pending, version); fenceError != nil {
 			return nil
 		}
 		return update(transaction, r.pending.SourceID)
-	})
+	}
+	if byteCount < bulkUpdateBytes {
+		err = r.registry.store.Update(fenced)
+	} else {
+		err = r.registry.store.UpdateBulk(context.Background(), int64(byteCount), fenced) // Its queue drains with each commit.
+	}
 	if err != nil {
 		return err
 	}
