@@ -46,7 +46,7 @@ func (n *Node) AddSource(byteCount int64) {
 // that create buckets concurrently, each from its own counts, from all choosing the same node.
 const sampleCount = 4
 
-// Chooser places new buckets in time that is independent of the number of buckets and nodes. It is not safe for
+// Chooser places new buckets in time that is independent of the number of buckets. It is not safe for
 // concurrent use.
 type Chooser struct {
 	random *rand.Rand

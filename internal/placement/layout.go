@@ -25,13 +25,17 @@ func (v vector) add(other vector, factor float64) vector {
 	return vector{v[0] + factor*other[0], v[1] + factor*other[1]}
 }
 
+// getMagnitude returns the largest absolute value in v.
+func (v vector) getMagnitude() float64 { return max(v[0], -v[0], v[1], -v[1]) }
+
 // layout is the planner's model of the cluster. Nodes are grouped into pools, and each is compared with its pool's
 // mean. With exactly as many zones as copies each zone holds one copy of everything, so each zone is a pool. Otherwise
 // there is one pool.
 type layout struct {
-	nodes   []*layoutNode
-	buckets []*layoutBucket
-	pools   []*pool
+	nodes     []*layoutNode
+	buckets   []*layoutBucket
+	pools     []*pool
+	zoneCount int
 }
 
 type pool struct {
@@ -45,21 +49,23 @@ type layoutNode struct {
 	pool       *pool
 	spareBytes int64
 	deviation  vector
-	copies     []*layoutCopy // Those that may still move.
+	hasSwapped bool
+	copies     []*layoutCopy // Those that are not pinned.
 }
 
 type layoutBucket struct {
 	*Bucket
-	zones    []string      // Of each source, after the moves planned so far.
-	excluded []*layoutNode // The nodes that hold or held a source.
-	copies   []*layoutCopy
+	zones  []string // Of each source, after the moves planned so far.
+	copies []*layoutCopy
 }
 
 type layoutCopy struct {
 	bucket *layoutBucket
 	index  int // Into bucket.zones.
-	node   *layoutNode
+	origin *layoutNode
+	node   *layoutNode // After the moves planned so far.
 	weight vector
+	step   int // The planner's step that last took the copy from its origin.
 }
 
 func newLayout(nodes []*Node, buckets []Bucket) *layout {
@@ -69,7 +75,7 @@ func newLayout(nodes []*Node, buckets []Bucket) *layout {
 		added := &layoutNode{id: node.NodeID, zone: node.Zone, spareBytes: node.SpareBytes}
 		result.nodes, nodesByID[node.NodeID], zones[node.Zone] = append(result.nodes, added), added, append(zones[node.Zone], added)
 	}
-	if len(zones) != routing.CopyCount {
+	if result.zoneCount = len(zones); len(zones) != routing.CopyCount {
 		zones = map[string][]*layoutNode{"": result.nodes}
 	}
 	for _, zone := range slices.Sorted(maps.Keys(zones)) {
@@ -84,8 +90,7 @@ func newLayout(nodes []*Node, buckets []Bucket) *layout {
 		for sourceIndex, source := range bucket.Sources {
 			bucket.zones = append(bucket.zones, source.Zone)
 			if node := nodesByID[source.NodeID]; node != nil {
-				bucket.excluded = append(bucket.excluded, node)
-				bucket.copies = append(bucket.copies, &layoutCopy{bucket: bucket, index: sourceIndex, node: node})
+				bucket.copies = append(bucket.copies, &layoutCopy{bucket: bucket, index: sourceIndex, origin: node, node: node})
 			}
 		}
 		result.buckets = append(result.buckets, bucket)
@@ -178,20 +183,28 @@ func (c *layoutCopy) countOthersInZone(zone string) int {
 	return count
 }
 
-// canMoveTo reports whether node has room for the copy, and taking it keeps the bucket in as many zones.
+// canMoveTo reports whether node has room for the copy, and taking it keeps the bucket in as many zones. A copy that
+// the plan already moves may be redirected, or sent back, only within its new zone: the bucket's other moves rely on it.
 func (c *layoutCopy) canMoveTo(node *layoutNode) bool {
-	return node.spareBytes >= c.bucket.ByteCount && !slices.Contains(c.bucket.excluded, node) &&
-		(node.zone == c.node.zone || c.countOthersInZone(node.zone) <= c.countOthersInZone(c.node.zone))
+	if node == c.origin {
+		return node.zone == c.node.zone
+	}
+	return node.spareBytes >= c.bucket.ByteCount &&
+		!slices.ContainsFunc(c.bucket.copies, func(other *layoutCopy) bool { return other.node == node || other.origin == node }) &&
+		(node.zone == c.node.zone || c.node == c.origin && c.countOthersInZone(node.zone) <= c.countOthersInZone(c.node.zone))
 }
 
 // moveTo applies a move. The origin's spare bytes do not rise, because it keeps the data until the discard (R10).
-func (c *layoutCopy) moveTo(node *layoutNode) Move {
-	origin := c.node
-	origin.deviation, node.deviation = origin.deviation.add(c.weight, -1), node.deviation.add(c.weight, 1)
-	if index := slices.Index(origin.copies, c); index >= 0 {
-		origin.copies = slices.Delete(origin.copies, index, index+1)
+func (c *layoutCopy) moveTo(node *layoutNode) {
+	previous := c.node
+	previous.deviation, node.deviation = previous.deviation.add(c.weight, -1), node.deviation.add(c.weight, 1)
+	index := slices.Index(previous.copies, c)
+	previous.copies, node.copies = slices.Delete(previous.copies, index, index+1), append(node.copies, c)
+	if previous != c.origin {
+		previous.spareBytes += c.bucket.ByteCount
 	}
-	node.spareBytes -= c.bucket.ByteCount
-	c.node, c.bucket.zones[c.index], c.bucket.excluded = node, node.zone, append(c.bucket.excluded, node)
-	return Move{BucketID: c.bucket.ID, From: origin.id, To: node.id, ByteCount: c.bucket.ByteCount}
+	if node != c.origin {
+		node.spareBytes -= c.bucket.ByteCount
+	}
+	c.node, c.bucket.zones[c.index] = node, node.zone
 }

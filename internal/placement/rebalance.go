@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -18,6 +17,8 @@ const (
 	// penaltyThreshold is the deviation at which the penalty starts. It is below targetDeviation so that the last moves
 	// of a correction still have a gain.
 	penaltyThreshold = 0.07
+	// bytesPriority weights the penalty of bytes against that of requests, where a node cannot have both.
+	bytesPriority = 8
 	// minEfficiency is the gain per cost below which a move is not worth its traffic.
 	minEfficiency = 0.002
 	// fixedMoveCost is the cost of a move beside its bytes, as a fraction of the mean size of a copy.
@@ -26,6 +27,12 @@ const (
 
 // searchWidths are tried in order until one finds a move.
 var searchWidths = []struct{ partnerCount, copyCount int }{{3, 64}, {24, 1024}}
+
+// Bounds of the search for an exchange, which is the last resort.
+const (
+	swapPartnerCount = 2
+	swapCopyCount    = 32
+)
 
 // Bucket is a bucket's sources and load.
 type Bucket struct {
@@ -63,18 +70,43 @@ func PlanRebalance(nodes []*Node, buckets []Bucket) Plan {
 	current.spreadZones()
 	current.computeDeviations(true)
 	current.balanceNodes()
-	plan.Moves, plan.After = current.moves, current.measureImbalance()
+	plan.Moves, plan.After = current.listMoves(), current.measureImbalance()
 	return plan
 }
 
 type planner struct {
 	*layout
 	random    *rand.Rand
-	moves     []Move
+	stepCount int
 	fixedCost float64
 }
 
-// spreadZones moves the copies that share a zone, and lists all other unpinned copies as movable.
+func (p *planner) applyStep(held *layoutCopy, destination *layoutNode) {
+	if p.stepCount++; held.node == held.origin {
+		held.step = p.stepCount
+	}
+	held.moveTo(destination)
+}
+
+// listMoves returns one move for each copy that ends on another node than its origin, in the order of the steps.
+func (p *planner) listMoves() []Move {
+	var moved []*layoutCopy
+	for _, node := range p.nodes {
+		for _, held := range node.copies {
+			if held.origin != node {
+				moved = append(moved, held)
+			}
+		}
+	}
+	slices.SortFunc(moved, func(left, right *layoutCopy) int { return cmp.Compare(left.step, right.step) })
+	moves := make([]Move, len(moved))
+	for index, held := range moved {
+		moves[index] = Move{BucketID: held.bucket.ID, From: held.origin.id, To: held.node.id, ByteCount: held.bucket.ByteCount}
+	}
+	return moves
+}
+
+// spreadZones lists the unpinned copies as movable, and moves those that share a zone.
 func (p *planner) spreadZones() {
 	copyCount := 0
 	for _, bucket := range p.buckets {
@@ -87,10 +119,9 @@ func (p *planner) spreadZones() {
 			return cmp.Compare(right.node.deviation[bytesDimension], left.node.deviation[bytesDimension])
 		})
 		for _, held := range bucket.copies {
+			held.node.copies = append(held.node.copies, held)
 			if destination := p.findEmptierZone(held); destination != nil {
-				p.moves = append(p.moves, held.moveTo(destination))
-			} else {
-				held.node.copies = append(held.node.copies, held)
+				p.applyStep(held, destination)
 			}
 		}
 	}
@@ -100,7 +131,7 @@ func (p *planner) spreadZones() {
 // findEmptierZone returns the best node in a zone with fewer sources of the copy's bucket than its own, or nil.
 func (p *planner) findEmptierZone(held *layoutCopy) *layoutNode {
 	bestCount := held.countOthersInZone(held.node.zone)
-	if bestCount == 0 {
+	if bestCount == 0 || p.zoneCount == 1 {
 		return nil
 	}
 	var best *layoutNode
@@ -118,19 +149,19 @@ func (p *planner) findEmptierZone(held *layoutCopy) *layoutNode {
 func (p *planner) balanceNodes() {
 	isCorrecting, retryRounds := map[*layoutNode]bool{}, map[*layoutNode]int{}
 	for round, isFinal := 1, false; ; round++ {
-		moveCount := len(p.moves)
+		stepCount := p.stepCount
 		for _, node := range p.nodes {
-			deviation := max(math.Abs(node.deviation[bytesDimension]), math.Abs(node.deviation[requestsDimension]))
+			deviation := node.deviation.getMagnitude()
 			isCorrecting[node] = deviation > Tolerance || isCorrecting[node] && deviation > targetDeviation
 			// A search that fails is the widest one, so the node then waits for twice the number of rounds so far.
 			if isCorrecting[node] && (isFinal || round >= retryRounds[node]) && !p.correctNode(node) {
 				retryRounds[node] = 2 * round
 			}
 		}
-		if isFinal && len(p.moves) == moveCount {
+		if isFinal && p.stepCount == stepCount {
 			return
 		}
-		isFinal = len(p.moves) == moveCount
+		isFinal = p.stepCount == stepCount
 	}
 }
 
@@ -143,11 +174,63 @@ func (p *planner) correctNode(node *layoutNode) bool {
 			p.searchCopies(partner, node, width.copyCount, &best)
 		}
 		if best.held != nil {
-			p.moves = append(p.moves, best.held.moveTo(best.destination))
+			p.applyStep(best.held, best.destination)
 			return true
 		}
 	}
-	return false
+	// Exchanges cost twice the traffic, so a node gets one, and only if it is just outside the tolerance.
+	if deviation := node.deviation.getMagnitude(); node.hasSwapped || deviation <= Tolerance || deviation > 1.5*Tolerance {
+		return false
+	}
+	node.hasSwapped = p.swapCopies(node)
+	return node.hasSwapped
+}
+
+// swapCopies plans the most efficient exchange of two copies between node and a partner, and reports whether it found
+// one. It corrects a node whose busy copies are too large to leave without a replacement.
+func (p *planner) swapCopies(node *layoutNode) bool {
+	var bestOutgoing, bestIncoming *layoutCopy
+	bestEfficiency := minEfficiency
+	for _, partner := range findPartners(node, swapPartnerCount) {
+		penalty := computePenalty(node.deviation) + computePenalty(partner.deviation)
+		incomingCopies := p.sampleCopies(partner, swapCopyCount)
+		for _, outgoing := range p.sampleCopies(node, 16*swapCopyCount) {
+			if !outgoing.canMoveTo(partner) {
+				continue
+			}
+			for _, incoming := range incomingCopies {
+				change := incoming.weight.add(outgoing.weight, -1)
+				gain := penalty - computePenalty(node.deviation.add(change, 1)) - computePenalty(partner.deviation.add(change, -1))
+				if gain > 0 && gain > bestEfficiency*(p.getCost(outgoing)+p.getCost(incoming)) && incoming.canMoveTo(node) {
+					bestOutgoing, bestIncoming, bestEfficiency = outgoing, incoming, gain/(p.getCost(outgoing)+p.getCost(incoming))
+				}
+			}
+		}
+	}
+	if bestOutgoing == nil {
+		return false
+	}
+	p.applyStep(bestOutgoing, bestIncoming.node)
+	p.applyStep(bestIncoming, node)
+	return true
+}
+
+// sampleCopies returns up to count consecutive copies of node, from a random offset.
+func (p *planner) sampleCopies(node *layoutNode, count int) []*layoutCopy {
+	if len(node.copies) <= count {
+		return node.copies
+	}
+	offset := p.random.IntN(len(node.copies)+count) - count // Both ends are sampled at least as often as the middle.
+	offset = min(max(offset, 0), len(node.copies)-count)
+	return node.copies[offset : offset+count]
+}
+
+// getCost returns the traffic that moving held adds to the plan. Redirecting a planned move adds no bytes.
+func (p *planner) getCost(held *layoutCopy) float64 {
+	if held.node != held.origin {
+		return p.fixedCost
+	}
+	return p.fixedCost + held.weight[bytesDimension]
 }
 
 type candidate struct {
@@ -166,7 +249,7 @@ func findPartners(node *layoutNode, count int) []*layoutNode {
 	excess := computeExcess(node.deviation)
 	var ranked [2][]partner
 	for _, other := range node.pool.nodes {
-		group, score := 0, excess[0]*other.deviation[0]+excess[1]*other.deviation[1]
+		group, score := 0, bytesPriority*excess[0]*other.deviation[0]+excess[1]*other.deviation[1]
 		if other.zone != node.zone {
 			group = 1
 		}
@@ -191,36 +274,36 @@ func canExchange(node, other *layoutNode, excess vector) bool {
 		min(excess[0], excess[1]) < 0 && len(other.copies) > 0
 }
 
-// searchCopies improves best with the moves to destination of up to count copies of origin, from a random offset.
+// searchCopies improves best with the moves to destination of up to count copies of origin.
 func (p *planner) searchCopies(origin, destination *layoutNode, count int, best *candidate) {
 	originExcess, destinationExcess := computeExcess(origin.deviation), computeExcess(destination.deviation)
-	if len(origin.copies) == 0 || originExcess[0] <= destinationExcess[0] && originExcess[1] <= destinationExcess[1] {
+	if originExcess[0] <= destinationExcess[0] && originExcess[1] <= destinationExcess[1] {
 		return // The penalty is convex, so no move in this direction lowers it.
 	}
 	penalty := computePenalty(origin.deviation) + computePenalty(destination.deviation)
-	offset := p.random.IntN(len(origin.copies))
-	for index := range min(count, len(origin.copies)) {
-		held := origin.copies[(offset+index)%len(origin.copies)]
+	for _, held := range p.sampleCopies(origin, count) {
 		gain := penalty - computePenalty(origin.deviation.add(held.weight, -1)) - computePenalty(destination.deviation.add(held.weight, 1))
-		if efficiency := gain / (held.weight[bytesDimension] + p.fixedCost); efficiency > best.efficiency && held.canMoveTo(destination) {
+		if efficiency := gain / p.getCost(held); efficiency > best.efficiency && held.canMoveTo(destination) {
 			*best = candidate{held, destination, efficiency}
 		}
 	}
 }
 
 // computeExcess returns the part of deviation that lies beyond penaltyThreshold, with its sign.
-func computeExcess(deviation vector) (excess vector) {
-	for dimension, value := range deviation {
-		if value > penaltyThreshold {
-			excess[dimension] = value - penaltyThreshold
-		} else if value < -penaltyThreshold {
-			excess[dimension] = value + penaltyThreshold
-		}
+func computeExcess(deviation vector) vector {
+	return vector{subtractThreshold(deviation[0]), subtractThreshold(deviation[1])}
+}
+
+func subtractThreshold(deviation float64) float64 {
+	if deviation > penaltyThreshold {
+		return deviation - penaltyThreshold
+	} else if deviation < -penaltyThreshold {
+		return deviation + penaltyThreshold
 	}
-	return excess
+	return 0
 }
 
 func computePenalty(deviation vector) float64 {
-	excess := computeExcess(deviation)
-	return excess[0]*excess[0] + excess[1]*excess[1]
+	bytes, requests := subtractThreshold(deviation[bytesDimension]), subtractThreshold(deviation[requestsDimension])
+	return bytesPriority*bytes*bytes + requests*requests
 }

@@ -1,0 +1,255 @@
+package placer_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/admin/monitor"
+	"github.com/reelhouse/reelstore/internal/admin/placer"
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+const deadTimeout = 10 * time.Minute
+
+type memoryTable[Record any] map[string]*Record
+
+func (m memoryTable[Record]) Get(id string) (*Record, bool) { return m[id], m[id] != nil }
+
+func (m memoryTable[Record]) Update(_ context.Context, id string, update func(*Record) (*Record, error)) error {
+	next, err := update(m[id])
+	if err == nil {
+		m[id] = next
+	}
+	return err
+}
+
+// fixture is a cluster in which proposals always succeed and moves end only when a test commits them. Node nN is in zone N mod 3.
+type fixture struct {
+	*testing.T
+	*placer.Placer
+	options placer.Options
+	nodes   memoryTable[directory.NodeRecord]
+	view    monitor.View
+	mutex   sync.Mutex
+	configs map[routing.BucketID]*routing.Config
+}
+
+func newFixture(t *testing.T, nodeCount, movesPerNode int) *fixture {
+	f := &fixture{T: t, nodes: memoryTable[directory.NodeRecord]{}, view: monitor.View{}, configs: map[routing.BucketID]*routing.Config{}}
+	for index := range nodeCount {
+		nodeID := routing.NodeID(fmt.Sprint("n", index))
+		f.nodes[string(nodeID)] = &directory.NodeRecord{Destination: routing.Destination{NodeID: nodeID, Zone: fmt.Sprint(index % 3)}}
+		f.view[nodeID] = &monitor.NodeView{Report: monitor.NodeReport{NodeID: nodeID, DiskFreeBytes: 1 << 40}, Copies: map[routing.BucketID]monitor.CopyReport{}}
+	}
+	f.options = placer.Options{Nodes: f.nodes, Limits: memoryTable[adminapi.Limits]{}, Rebalances: memoryTable[placer.RebalanceRecord]{},
+		Propose: f.propose, TakeSnapshot: f.takeSnapshot, Logger: slog.New(slog.DiscardHandler)}
+	f.Placer = placer.New(f.options)
+	f.setMovesPerNode(movesPerNode)
+	return f
+}
+
+func (f *fixture) setMovesPerNode(count int) {
+	_, err := f.UpdateLimits(f.Context(), &adminapi.LimitsRequest{MovesPerNode: &count})
+	require.NoError(f, err)
+}
+
+func (f *fixture) propose(_ context.Context, bucketID routing.BucketID, plan func(*routing.Config) (*routing.Config, error)) (*routing.Config, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	successor, err := plan(f.configs[bucketID])
+	if successor != nil {
+		assert.NoError(f, successor.Validate())
+		f.configs[bucketID] = successor
+	}
+	return f.configs[bucketID], err
+}
+
+func (f *fixture) takeSnapshot() *monitor.Snapshot {
+	snapshot := &monitor.Snapshot{View: f.view, Configs: slices.Collect(maps.Values(f.configs)), Now: time.Now(), DeadTimeout: deadTimeout}
+	for _, id := range slices.Sorted(maps.Keys(f.nodes)) {
+		snapshot.Nodes = append(snapshot.Nodes, f.nodes[id])
+	}
+	return snapshot
+}
+
+// addBuckets returns the ID of the last of count new buckets of 1,000 bytes.
+func (f *fixture) addBuckets(count int, nodeIDs ...string) (bucketID routing.BucketID) {
+	for range count {
+		bucketID = routing.BucketID(len(f.configs) + 2)
+		var destinations []routing.Destination
+		for _, nodeID := range nodeIDs {
+			destinations = append(destinations, f.nodes[nodeID].Destination)
+			f.view[routing.NodeID(nodeID)].Copies[bucketID] = monitor.CopyReport{BucketID: bucketID, ConfigVersion: 1, HasData: true, ByteCount: 1000}
+		}
+		config, err := routing.NewConfig(bucketID, "bucket-"+bucketID.String(), 1, destinations, 1)
+		require.NoError(f, err)
+		f.configs[bucketID] = config
+	}
+	return bucketID
+}
+
+// runPass returns the moving buckets after one pass.
+func (f *fixture) runPass() []*routing.Config {
+	f.RunPass(f.Context())
+	return f.listMoving()
+}
+
+func (f *fixture) listMoving() []*routing.Config {
+	return slices.DeleteFunc(slices.Collect(maps.Values(f.configs)), func(config *routing.Config) bool { return !config.IsMoving() })
+}
+
+// runToCompletion commits the moves of each pass until one starts none, and returns their number.
+func (f *fixture) runToCompletion() (moveCount int) {
+	for moving := f.runPass(); len(moving) > 0; moving = f.runPass() {
+		for _, config := range moving {
+			f.configs[config.BucketID] = config.EnterJoint(time.Now().UnixNano()).CommitMove(config.Move)
+			f.view[config.Move.To].Copies[config.BucketID] = f.view[config.Move.From].Copies[config.BucketID]
+			moveCount++
+		}
+	}
+	return moveCount
+}
+
+func (f *fixture) updateDrain(request adminapi.DrainRequest) {
+	require.NoError(f, f.UpdateDrain(f.Context(), &request))
+}
+
+func (f *fixture) measureDrain(nodeID string) adminapi.DrainProgress {
+	return f.MeasureDrains(f.TakeSnapshot(), []*directory.NodeRecord{f.nodes[nodeID]}, true)[0]
+}
+
+func TestSourcesAreReplacedOnlyAfterTheDeadTimeoutAndWithinTheLimit(t *testing.T) {
+	f := newFixture(t, 9, 2)
+	f.addBuckets(20, "n0", "n1", "n2")
+	f.view["n0"].DownSince = time.Now().Add(-deadTimeout / 2)
+	require.Empty(t, f.runPass())
+
+	f.view["n0"].DownSince = time.Now().Add(-deadTimeout)
+	require.Len(t, f.runPass(), 4, "two moves for each of the two nodes in the zone")
+	require.Len(t, f.runPass(), 4)
+	require.Equal(t, 20, f.runToCompletion())
+	assert.Len(t, f.view["n3"].Copies, 10)
+	assert.Len(t, f.view["n6"].Copies, 10)
+}
+
+func TestWorstOffBucketIsRepairedFirst(t *testing.T) {
+	f := newFixture(t, 9, 1)
+	f.addBuckets(50, "n3", "n1", "n2")
+	f.updateDrain(adminapi.DrainRequest{NodeID: "n3"})
+	degraded := f.addBuckets(1, "n0", "n1", "n2")
+	f.view["n0"].DownSince = time.Now().Add(-deadTimeout)
+	moving := f.runPass()
+	require.Len(t, moving, 1)
+	assert.Equal(t, degraded, moving[0].BucketID)
+}
+
+func TestBucketWithoutQuorumIsReportedAndNotMoved(t *testing.T) {
+	f := newFixture(t, 6, 4)
+	f.addBuckets(1, "n0", "n1", "n2")
+	f.view["n0"].DownSince, f.view["n1"].DownSince = time.Now().Add(-deadTimeout), time.Now()
+	require.Empty(t, f.runPass())
+	assert.Contains(t, f.measureDrain("n0").WaitReason, "start n0 or n1")
+}
+
+func TestDrainIsDoneOnlyAfterTheDiscard(t *testing.T) {
+	f := newFixture(t, 9, 3)
+	f.addBuckets(10, "n0", "n1", "n2")
+	f.updateDrain(adminapi.DrainRequest{NodeID: "n0"})
+	require.Len(t, f.runPass(), 3)
+	progress := f.measureDrain("n0")
+	assert.Equal(t, adminapi.WorkProgress{TotalCount: 10, RemainingCount: 10, MovingCount: 3, TotalBytes: 10_000, RemainingBytes: 10_000, SecondsLeft: -1}, progress.WorkProgress)
+
+	f.runToCompletion()
+	progress = f.measureDrain("n0")
+	assert.True(t, !progress.IsDone && progress.DiscardCount == 10 && progress.TotalCount == 10, "%+v", progress)
+	f.view["n0"].DownSince = time.Now().Add(-time.Minute)
+	assert.True(t, f.measureDrain("n0").IsDone, "a dead node needs no discard")
+	f.view["n0"].DownSince, f.view["n0"].Copies = time.Time{}, nil
+	assert.True(t, f.measureDrain("n0").IsDone)
+	assert.False(t, f.MeasureDrains(f.TakeSnapshot(), []*directory.NodeRecord{f.nodes["n0"]}, false)[0].IsDone)
+}
+
+func TestScheduledDrainBackfillsEverythingAndCanBeRescheduledAndCancelled(t *testing.T) {
+	f := newFixture(t, 6, 2)
+	f.addBuckets(6, "n0", "n1", "n2")
+	requireSchedule := func(expected time.Time) {
+		t.Helper()
+		for _, config := range f.listMoving() {
+			require.Equal(t, expected.UnixNano(), config.FindSource("n3").WriteFrom)
+			require.Equal(t, expected.UnixNano(), config.FindSource("n0").WriteUntil)
+		}
+	}
+	at := time.Now().Add(2 * time.Hour)
+	f.updateDrain(adminapi.DrainRequest{NodeID: "n0", At: at})
+	for expectedCount := 2; expectedCount <= 6; expectedCount += 2 {
+		require.Len(t, f.runPass(), expectedCount)
+		for _, config := range f.listMoving() {
+			f.view["n3"].Copies[config.BucketID] = monitor.CopyReport{ConfigVersion: config.Version, Phase: monitor.PhaseScheduled}
+		}
+	}
+	requireSchedule(at)
+	for _, shift := range []time.Duration{time.Hour, -time.Hour} {
+		f.updateDrain(adminapi.DrainRequest{NodeID: "n0", At: at.Add(shift)})
+		require.Len(t, f.runPass(), 6)
+		requireSchedule(at.Add(shift))
+	}
+	f.updateDrain(adminapi.DrainRequest{NodeID: "n0", ShouldCancel: true})
+	assert.Empty(t, f.runPass())
+}
+
+func TestScheduledMoveDoesNotDelayARepair(t *testing.T) {
+	f := newFixture(t, 6, 2)
+	bucketID := f.addBuckets(1, "n0", "n1", "n2")
+	f.updateDrain(adminapi.DrainRequest{NodeID: "n0", At: time.Now().Add(time.Hour)})
+	require.Len(t, f.runPass(), 1)
+	f.view["n1"].DownSince = time.Now().Add(-deadTimeout)
+	require.Empty(t, f.runPass())
+	require.Len(t, f.runPass(), 1)
+	assert.Equal(t, routing.NodeID("n1"), f.configs[bucketID].Move.From)
+}
+
+func TestLimitOfZeroPausesAndSaysSo(t *testing.T) {
+	f := newFixture(t, 6, 0)
+	f.addBuckets(3, "n0", "n1", "n2")
+	f.updateDrain(adminapi.DrainRequest{NodeID: "n0"})
+	require.Empty(t, f.runPass())
+	assert.Contains(t, f.measureDrain("n0").WaitReason, "reelstore cluster limits")
+	f.setMovesPerNode(5)
+	assert.Len(t, f.runPass(), 3)
+}
+
+func TestRebalanceContinuesOnAnotherPlacer(t *testing.T) {
+	f := newFixture(t, 6, 4)
+	f.addBuckets(100, "n0", "n1", "n2")
+	plan, err := f.StartRebalance(f.Context(), 0)
+	require.NoError(t, err)
+	require.Len(t, f.runPass(), 12)
+	assert.Equal(t, len(plan.Moves), f.MeasureRebalance(f.TakeSnapshot()).RemainingCount)
+
+	f.Placer = placer.New(f.options)
+	assert.InDelta(t, len(plan.Moves), f.runToCompletion(), 6)
+	f.runPass()
+	assert.Nil(t, f.MeasureRebalance(f.TakeSnapshot()))
+	assert.Empty(t, placer.PlanRebalance(f.TakeSnapshot()).Moves)
+}
+
+func TestCancelledRebalanceAbortsItsMoves(t *testing.T) {
+	f := newFixture(t, 6, 4)
+	f.addBuckets(100, "n0", "n1", "n2")
+	_, err := f.StartRebalance(f.Context(), 0)
+	require.NoError(t, err)
+	require.NotEmpty(t, f.runPass())
+	require.NoError(t, f.CancelRebalance(f.Context(), 1))
+	assert.Empty(t, f.runPass())
+}
