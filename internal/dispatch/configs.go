@@ -51,6 +51,14 @@ func (d *Dispatcher) findBucket(name string) *bucketState {
 // AdvanceConfig caches config unless the cache holds the same version or a higher one.
 func (d *Dispatcher) AdvanceConfig(config *routing.Config) { d.advanceBucket(config) }
 
+// GetNewestConfig returns known, or a newer cached config of the same bucket.
+func (d *Dispatcher) GetNewestConfig(known *routing.Config) *routing.Config {
+	if newest := d.advanceBucket(known).route.Load().config; newest.BucketID == known.BucketID {
+		return newest
+	}
+	return known
+}
+
 // advanceBucket compares versions across bucket IDs too, because a re-created name continues its version numbers (R13).
 func (d *Dispatcher) advanceBucket(config *routing.Config) *bucketState {
 	bucket := d.findBucket(config.Name)

@@ -111,3 +111,6 @@ func Inspect(ctx context.Context, transport rpc.Transport, address string, reque
 	}
 	return reply, nil
 }
+
+// GetLocalAddress returns Options.LocalAddress.
+func (d *Dispatcher) GetLocalAddress() string { return d.options.LocalAddress }

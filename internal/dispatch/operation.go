@@ -37,6 +37,10 @@ type call struct {
 	config *routing.Config
 	// isForwarded leaves most retries to the client on whose behalf the request is made.
 	isForwarded bool
+	// preferred has just answered, so it is less likely to be silent than the other candidates. It may be nil.
+	preferred *server
+	// servedBy is set when the call succeeds.
+	servedBy *server
 }
 
 // attemptResult is the end of one attempt, or of a config refresh if server is nil.
@@ -187,7 +191,7 @@ func (d *Dispatcher) recordAnswer(bucket *bucketState, served *route, result *at
 	}
 	// Refusals and lookups may omit hints, which then does not mean that the sources are idle.
 	if served != nil && (status.Hints != nil || status.Code == wire.CodeOK && len(result.header) > 0) {
-		bucket.applyHints(served, status.Hints, now)
+		bucket.applyHints(served, result.server, status.Hints, now)
 	}
 	if status.Code == wire.CodeOverloaded {
 		result.server.setLoad(255, now)
@@ -230,6 +234,7 @@ func (o *operation) handleResult(result *attemptResult, now time.Time) (configVe
 	}
 	configVersion = max(result.configVersion, status.Config.GetVersion())
 	if status.Code == wire.CodeOK {
+		o.call.servedBy = result.server
 		return configVersion, nil, true
 	}
 	failure = o.handleFailure(result, status, now)

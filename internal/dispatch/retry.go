@@ -42,6 +42,7 @@ type retryState struct {
 	isFreeRetryUsed   bool
 	isHedgeScheduled  bool // The next attempt is the free hedge.
 	hasSourceAnswered bool
+	isSuperseded      bool
 	retryAfter        time.Duration // The longest that a node asked for in this round.
 	lastFailure       *wire.Status  // The most informative failure so far.
 	mayHaveExecuted   bool          // An attempt that has ended may have stored the write.
@@ -180,7 +181,15 @@ func (o *operation) handleFailure(result *attemptResult, status *wire.Status, no
 	}
 	o.hasSourceAnswered = o.hasSourceAnswered || isAnswered && !result.isForwarded && !isMisrouted
 
+	o.isSuperseded = o.isSuperseded || status.Code == wire.CodeSuperseded
+
 	switch code := status.Code; {
+	case o.isSuperseded && code != wire.CodeConflict:
+		// No new attempt can succeed, but an outstanding one may report that it did.
+		if len(o.outstanding) == 0 {
+			return wire.NewError(wire.CodeSuperseded, "the base of the conditional write of key %q was overwritten", o.call.key)
+		}
+		o.scheduleAttempt(o.call.deadline, false)
 	case code == wire.CodeNotFound || code == wire.CodePreconditionFailed || code == wire.CodeConflict ||
 		code == wire.CodeNoSuchBucket || code == wire.CodeInvalid || code == wire.CodeOverloaded && o.call.isForwarded:
 		return status

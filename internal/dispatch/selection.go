@@ -12,8 +12,9 @@ import (
 const (
 	costJitter       = time.Millisecond      // Spreads requests over equal candidates.
 	costLocal        = -2 * time.Millisecond // The calling node needs no network.
-	costHotSource    = time.Millisecond      // A source of a bucket with cache nodes also serves their confirmations.
-	costConnect      = 2 * time.Millisecond  // Keeps a client that sends little on the connections that it has.
+	costPreferred    = -2 * time.Millisecond
+	costHotSource    = time.Millisecond     // A source of a bucket with cache nodes also serves their confirmations.
+	costConnect      = 2 * time.Millisecond // Keeps a client that sends little on the connections that it has.
 	costForward      = 3 * time.Millisecond
 	maxLatencyCost   = 8 * time.Millisecond
 	fullLoadCost     = 8 * time.Millisecond
@@ -124,6 +125,9 @@ func (s *selection) considerServer(target *server, cost time.Duration, isForward
 		cost += costLastResort
 	case !s.operation.isBusyClient && !s.operation.call.isRefresh:
 		cost += costConnect
+	}
+	if target == s.operation.call.preferred {
+		cost += costPreferred
 	}
 	if target.isUnreachable(s.now) {
 		cost += costUnreachable

@@ -87,8 +87,9 @@ func (b *bucketState) listCacheNodes(now time.Time) []string {
 	return nil
 }
 
-// applyHints replaces earlier hints about the sources of served. Empty hints say that all of them are idle.
-func (b *bucketState) applyHints(served *route, hints *wire.Hints, now time.Time) {
+// applyHints records what sender reports about the sources of served. A node rarely knows the load of the others, so a
+// load of 0 and a permission to hedge count only for sender itself.
+func (b *bucketState) applyHints(served *route, sender *server, hints *wire.Hints, now time.Time) {
 	if hints == nil {
 		hints = &wire.Hints{}
 	}
@@ -97,9 +98,13 @@ func (b *bucketState) applyHints(served *route, hints *wire.Hints, now time.Time
 		if index < len(hints.Loads) {
 			load = hints.Loads[index]
 		}
-		source.setLoad(load, now)
+		if load != 0 || source == sender {
+			source.setLoad(load, now)
+		}
 		source.unreachableUntil.update(hints.Unreachable.Contains(index), now.Add(unreachableHintLifetime))
-		source.hedgeForbiddenUntil.update(hints.IsHedgeForbidden, now.Add(loadHintLifetime))
+		if hints.IsHedgeForbidden || source == sender {
+			source.hedgeForbiddenUntil.update(hints.IsHedgeForbidden, now.Add(loadHintLifetime))
+		}
 	}
 	if len(hints.CacheAddresses) > 0 {
 		b.cacheNodes.Store(&cacheNodeHint{hints.CacheAddresses, now.Add(cacheNodeHintLifetime)})

@@ -71,7 +71,7 @@ func (d *Dispatcher) uploadChunks(ctx context.Context, bucket string, chunk []by
 	for index := uint32(0); len(chunk) > 0 && readErr == nil; index++ {
 		current, id := chunk, object.ChunkID{Blob: extent.Blob, Index: index}
 		extent.Size += int64(len(current))
-		uploads.Go(func() error { return d.putChunk(uploadCtx, bucket, id, current) })
+		uploads.Go(func() error { return d.PutChunk(uploadCtx, bucket, id, current) })
 		if digest != nil {
 			hashing.Go(func() error { _, err := digest.Write(current); return err })
 		}
@@ -102,7 +102,8 @@ func (d *Dispatcher) uploadChunks(ctx context.Context, bucket string, chunk []by
 	return object.Extent{}, readErr
 }
 
-func (d *Dispatcher) putChunk(ctx context.Context, bucket string, id object.ChunkID, body []byte) error {
+// PutChunk stores body, which nobody may modify afterwards, as one chunk on a quorum.
+func (d *Dispatcher) PutChunk(ctx context.Context, bucket string, id object.ChunkID, body []byte) error {
 	c := createPutChunkCall(&wire.PutChunkRequest{Chunk: id, Checksum: object.ComputeChecksum(body)}, body)
 	c.bucketName, c.deadline = bucket, d.computeDeadline(ctx)
 	_, err := d.execute(ctx, c)

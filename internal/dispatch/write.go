@@ -13,6 +13,8 @@ import (
 const (
 	putDelayPerByte  = 50 * time.Nanosecond
 	putDelayPerChunk = 100 * time.Microsecond
+	// An early hedge of a conditional put would be a second proposer, and preempt the first.
+	conditionalPutDelay = 30 * time.Millisecond
 )
 
 // WriteOptions modify a write.
@@ -36,13 +38,14 @@ type WriteResult struct {
 func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Entry, inline []byte, options WriteOptions) (WriteResult, error) {
 	deadline := d.computeDeadline(ctx)
 	for conflictCount := 0; ; conflictCount++ {
-		token, err := d.createToken(ctx, bucket, entry, options, deadline)
+		token, issuer, err := d.createToken(ctx, bucket, entry, options, deadline)
 		if err != nil {
 			return WriteResult{}, err
 		}
-		// Only a conflict proves that the token can never take effect, so nothing else may lead to a new one.
-		result, err := d.putEntry(ctx, bucket, token, entry, inline, deadline)
-		if wire.GetCode(err) != wire.CodeConflict {
+		// Only these codes prove that the token can never take effect, so nothing else may lead to a new one. putEntry
+		// returns CodeSuperseded only if none of its attempts can have been executed.
+		result, err := d.putEntry(ctx, bucket, token, entry, inline, issuer, deadline)
+		if code := wire.GetCode(err); code != wire.CodeConflict && code != wire.CodeSuperseded {
 			return result, err
 		}
 		_ = clock.Sleep(ctx, clock.ComputeBackoff(conflictCount, time.Millisecond, 50*time.Millisecond)) // createToken checks ctx.
@@ -51,33 +54,40 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 
 // CreateToken tests the condition and fixes the version of a write of entry. It stores nothing.
 func (d *Dispatcher) CreateToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions) (wire.Token, error) {
-	return d.createToken(ctx, bucket, entry, options, d.computeDeadline(ctx))
+	token, _, err := d.createToken(ctx, bucket, entry, options, d.computeDeadline(ctx))
+	return token, err
 }
 
 // WriteWithToken stores the entry for which token was created. It may be repeated with the same token at any time.
 // After CodeConflict the token is void.
 func (d *Dispatcher) WriteWithToken(ctx context.Context, bucket string, token wire.Token, entry *object.Entry, inline []byte) (WriteResult, error) {
-	return d.putEntry(ctx, bucket, token, entry, inline, d.computeDeadline(ctx))
+	result, err := d.putEntry(ctx, bucket, token, entry, inline, nil, d.computeDeadline(ctx))
+	if wire.GetCode(err) == wire.CodeSuperseded {
+		return result, wire.NewError(wire.CodeOutcomeUnknown, "an earlier call with this token may have been stored; last error: %v", err)
+	}
+	return result, err
 }
 
-func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions, deadline time.Time) (wire.Token, error) {
-	var token wire.Token
+func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions, deadline time.Time) (token wire.Token, issuer *server, err error) {
 	c := createTokenCall(&wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(), Condition: options.Condition,
 		ShouldReserve: options.ShouldReserve})
 	c.bucketName, c.deadline, c.decodeReply = bucket, deadline, createDecoder(&token)
-	_, err := d.execute(ctx, c)
+	_, err = d.execute(ctx, c)
 	if err == nil && options.BeforeStore != nil {
 		err = options.BeforeStore()
 	}
 	if err != nil {
-		return wire.Token{}, err
+		return wire.Token{}, nil, err
 	}
-	return token, nil
+	return token, c.servedBy, nil
 }
 
-func (d *Dispatcher) putEntry(ctx context.Context, bucket string, token wire.Token, entry *object.Entry, inline []byte, deadline time.Time) (WriteResult, error) {
+func (d *Dispatcher) putEntry(ctx context.Context, bucket string, token wire.Token, entry *object.Entry, inline []byte, issuer *server, deadline time.Time) (WriteResult, error) {
 	c := createPutCall(&wire.PutRequest{Token: token, Entry: *entry}, inline)
 	c.bucketName, c.deadline = bucket, deadline
+	if d.options.PinConfig == nil { // The puts of a pinned client must also reach the sources that redirect.
+		c.preferred = issuer
+	}
 	configVersion, err := d.execute(ctx, c)
 	if err != nil {
 		return WriteResult{}, err
@@ -94,7 +104,7 @@ func createPutCall(request *wire.PutRequest, inline []byte) *call {
 		body: inline, isConditional: request.Token.WriterID != 0}
 	c.extraHedgeDelay = time.Duration(len(inline))*putDelayPerByte + time.Duration(request.Entry.Size/object.ChunkSize)*putDelayPerChunk
 	if c.isConditional {
-		c.extraHedgeDelay += minHedgeDelays[classPut] // Paxos needs more rounds, and a hedge would compete with them.
+		c.extraHedgeDelay += conditionalPutDelay
 	}
 	return c
 }

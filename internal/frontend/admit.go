@@ -1,0 +1,78 @@
+package frontend
+
+import (
+	"context"
+
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// admittedRequest is a client's request that this node will serve or forward.
+type admittedRequest struct {
+	config       *routing.Config
+	namedVersion uint64
+	isForwarded  bool
+}
+
+// admitRequest applies the stale-client rule and checks that principal holds right on the bucket.
+func (f *Frontend) admitRequest(ctx context.Context, principal rpc.Principal, target wire.Target, right directory.Right) (admittedRequest, error) {
+	admitted := admittedRequest{namedVersion: target.ConfigVersion, isForwarded: target.MayForward && !f.isServingSource(target.BucketID)}
+	var err error
+	if admitted.isForwarded {
+		admitted.config, err = f.findForwardingConfig(ctx, target.BucketID)
+	} else {
+		admitted.config, err = f.options.Coordinator.AdmitClient(ctx, target)
+	}
+	revealed := admitted.config
+	if err != nil {
+		revealed = wire.GetStatus(err).Config
+	}
+	if revealed != nil {
+		if err := f.authorizeBucket(ctx, principal, revealed.Name, revealed.Settings, right); err != nil {
+			return admitted, err
+		}
+	}
+	return admitted, err
+}
+
+func (f *Frontend) isServingSource(bucketID routing.BucketID) bool {
+	local := f.options.Replicas.GetReplica(bucketID)
+	if local == nil || !local.IsVoter() {
+		return false
+	}
+	source := local.GetConfig().FindSource(f.options.NodeID)
+	return source != nil && source.ServesClients()
+}
+
+func (f *Frontend) findForwardingConfig(ctx context.Context, bucketID routing.BucketID) (*routing.Config, error) {
+	config, err := f.options.Directory.Lookup(ctx, wire.LookupRequest{BucketID: bucketID})
+	if err == nil {
+		return f.options.Dispatcher.GetNewestConfig(config), nil
+	}
+	if status := wire.GetStatus(err); status.Config != nil {
+		return nil, status
+	}
+	// Only a deleted config proves that the bucket is gone; the client still has the sources to ask.
+	return nil, wire.NewError(wire.CodeUnknownBucket, "node %s cannot forward to bucket %s: %v", f.options.NodeID, bucketID, err)
+}
+
+func (f *Frontend) authorizeBucket(ctx context.Context, principal rpc.Principal, name string, settings routing.Settings, right directory.Right) error {
+	if principal.IsPeer {
+		return nil
+	}
+	if name == routing.SystemBucketName {
+		return wire.NewError(wire.CodeDenied, "the system bucket requires the cluster secret")
+	}
+	key, isFound := f.options.Directory.LookupAccessKey(ctx, principal.AccessKey)
+	switch {
+	case !isFound:
+		return wire.NewError(wire.CodeDenied, "access key %s is unknown or revoked", principal.AccessKey)
+	case key.HasRight(name, right) || right == directory.RightRead && settings.IsPublicRead:
+		return nil
+	case right == directory.RightRead:
+		return wire.NewError(wire.CodeDenied, "access key %s may not read bucket %q", principal.AccessKey, name)
+	}
+	return wire.NewError(wire.CodeDenied, "access key %s may not write to bucket %q", principal.AccessKey, name)
+}

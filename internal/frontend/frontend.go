@@ -1,0 +1,83 @@
+// Package frontend serves the client methods of the binary protocol. It validates and authorizes a request, passes it
+// to the coordinator or forwards it to a source, and attaches a newer config and hints to the reply.
+package frontend
+
+import (
+	"cmp"
+	"context"
+
+	"golang.org/x/time/rate"
+
+	"github.com/reelhouse/reelstore/internal/coordinator"
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/health"
+	"github.com/reelhouse/reelstore/internal/hotcache"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// Options connect a Frontend to its node.
+type Options struct {
+	NodeID      routing.NodeID
+	Coordinator *coordinator.Coordinator
+	Directory   *directory.Directory
+	Replicas    *replica.Registry
+	// Dispatcher forwards requests. New installs the read cache in it, so that the S3 gateway uses the cache too.
+	Dispatcher *dispatch.Dispatcher
+	Admission  interface{ GetLoad() uint8 }
+	// Health holds the node's measurements of its peers.
+	Health *health.Tracker
+	// CacheBytes bounds the bodies that the node keeps for other nodes' buckets. 0 selects hotcache.DefaultCapacity.
+	CacheBytes int64
+	// IsSimulation ignores the CPU time of the process, which many nodes then share.
+	IsSimulation bool
+}
+
+// Frontend holds the handlers of one node.
+type Frontend struct {
+	options        Options
+	cache          *hotcache.Cache
+	balancer       *hotcache.Balancer
+	refreshLimiter *rate.Limiter
+}
+
+// New returns a Frontend.
+func New(options Options) *Frontend {
+	f := &Frontend{options: options, refreshLimiter: rate.NewLimiter(refreshRate, refreshBurst)}
+	f.cache = hotcache.NewCache(options.Dispatcher, options.Coordinator.ConfirmVersion, cmp.Or(options.CacheBytes, hotcache.DefaultCapacity))
+	options.Dispatcher.SetReadCache(f.cache)
+	balancerOptions := hotcache.BalancerOptions{NodeID: options.NodeID, Transport: options.Coordinator.Caller.Transport,
+		GetConfig: options.Directory.GetConfig, ListNodes: f.listUsableNodes, GetQueueLoad: options.Admission.GetLoad}
+	if !options.IsSimulation {
+		balancerOptions.GetCPUTime = hotcache.GetProcessCPUTime
+	}
+	f.balancer = hotcache.NewBalancer(balancerOptions)
+	return f
+}
+
+// Register adds the handlers of the methods from wire.MethodLookup to wire.MethodList, and those of the balancer.
+func (f *Frontend) Register(mux *wire.Mux) {
+	wire.Register(mux, wire.MethodLookup, f.serveLookup)
+	wire.Register(mux, wire.MethodGet, f.serveGet)
+	wire.Register(mux, wire.MethodGetChunk, f.serveGetChunk)
+	wire.Register(mux, wire.MethodPutChunk, f.servePutChunk)
+	wire.Register(mux, wire.MethodToken, f.serveToken)
+	wire.Register(mux, wire.MethodPut, f.servePut)
+	wire.Register(mux, wire.MethodList, f.serveList)
+	f.balancer.Register(mux)
+}
+
+// Run chooses cache nodes for hot buckets until ctx ends.
+func (f *Frontend) Run(ctx context.Context) { f.balancer.Run(ctx) }
+
+func (f *Frontend) listUsableNodes() []routing.Destination {
+	var nodes []routing.Destination
+	for _, record := range f.options.Directory.Nodes.List() {
+		if !record.IsDraining && !record.IsRemoved {
+			nodes = append(nodes, record.Destination)
+		}
+	}
+	return nodes
+}

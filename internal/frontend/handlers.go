@@ -1,0 +1,121 @@
+package frontend
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+func (f *Frontend) serveGet(ctx context.Context, call *rpc.Call, request *wire.GetRequest) (wire.Reply, error) {
+	if err := cmp.Or(validateKey(call.Principal, request.Key), validateRange(request.Range)); err != nil {
+		return wire.Reply{}, err
+	}
+	admitted, err := f.admitRequest(ctx, call.Principal, request.Target, directory.RightRead)
+	if err != nil {
+		return wire.Reply{}, err
+	}
+	entry, body, err := f.readEntry(ctx, admitted, request)
+	f.balancer.RecordRead(admitted.config.BucketID, len(body))
+	if err != nil {
+		return f.completeReply(admitted, wire.Reply{}, err)
+	}
+	reply := &wire.GetReply{Entry: *entry, BodyChecksum: entry.Checksum}
+	if int64(len(body)) != entry.Size {
+		reply.BodyChecksum = object.ComputeChecksum(body)
+	}
+	return f.completeReply(admitted, wire.Reply{Message: reply, Body: body}, nil)
+}
+
+// readEntry returns a live entry or an error.
+func (f *Frontend) readEntry(ctx context.Context, admitted admittedRequest, request *wire.GetRequest) (*object.Entry, []byte, error) {
+	if admitted.isForwarded {
+		found, err := f.cache.Get(ctx, admitted.config, request.Key, dispatch.GetOptions{Range: request.Range, IsHeadOnly: request.IsHeadOnly})
+		if err != nil {
+			return nil, nil, err
+		}
+		return &found.Entry, found.Body, nil
+	}
+	entry, body, err := f.options.Coordinator.Read(ctx, admitted.config, request)
+	if err == nil && !entry.IsLive() {
+		return nil, nil, wire.NewError(wire.CodeNotFound, "bucket %s has no key %q", admitted.config.Name, request.Key)
+	}
+	return entry, body, err
+}
+
+func (f *Frontend) serveGetChunk(ctx context.Context, call *rpc.Call, request *wire.GetChunkRequest) (wire.Reply, error) {
+	if err := validateRange(request.Range); err != nil {
+		return wire.Reply{}, err
+	}
+	admitted, err := f.admitRequest(ctx, call.Principal, request.Target, directory.RightRead)
+	if err != nil {
+		return wire.Reply{}, err
+	}
+	var body []byte
+	if admitted.isForwarded {
+		body, err = f.cache.GetChunk(ctx, admitted.config, request.Chunk, request.Range)
+	} else {
+		body, err = f.options.Coordinator.ReadChunk(ctx, admitted.config, request)
+	}
+	f.balancer.RecordRead(admitted.config.BucketID, len(body))
+	return f.completeReply(admitted, wire.Reply{Message: &wire.ChunkReply{BodyChecksum: object.ComputeChecksum(body)}, Body: body}, err)
+}
+
+func (f *Frontend) servePutChunk(ctx context.Context, call *rpc.Call, request *wire.PutChunkRequest) (wire.Reply, error) {
+	if err := validateChunk(request, call.Body); err != nil {
+		return wire.Reply{}, err
+	}
+	return f.serveOrForward(ctx, call, request, request.Target, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
+		return nil, f.options.Coordinator.WriteChunk(ctx, config, request, call.Body)
+	})
+}
+
+func (f *Frontend) serveToken(ctx context.Context, call *rpc.Call, request *wire.TokenRequest) (wire.Reply, error) {
+	if err := cmp.Or(validateKey(call.Principal, request.Key), validateCondition(request.Condition)); err != nil {
+		return wire.Reply{}, err
+	}
+	return f.serveOrForward(ctx, call, request, request.Target, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
+		token, err := f.options.Coordinator.CreateToken(ctx, config, request)
+		return &token, err
+	})
+}
+
+// servePut leaves the validation of the token and the content to the coordinator.
+func (f *Frontend) servePut(ctx context.Context, call *rpc.Call, request *wire.PutRequest) (wire.Reply, error) {
+	if err := validateKey(call.Principal, request.Entry.Key); err != nil {
+		return wire.Reply{}, err
+	}
+	return f.serveOrForward(ctx, call, request, request.Target, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
+		return nil, f.options.Coordinator.Write(ctx, config, request, call.Body)
+	})
+}
+
+func (f *Frontend) serveList(ctx context.Context, call *rpc.Call, request *wire.ListRequest) (wire.Reply, error) {
+	if err := validateListRequest(call.Principal, request); err != nil {
+		return wire.Reply{}, err
+	}
+	return f.serveOrForward(ctx, call, request, request.Target, directory.RightRead, func(config *routing.Config) (wire.Message, error) {
+		return f.options.Coordinator.List(ctx, config, request)
+	})
+}
+
+// serveOrForward admits a request that is never cached, and runs serve unless a source must do so.
+func (f *Frontend) serveOrForward(ctx context.Context, call *rpc.Call, request wire.Message, target wire.Target, right directory.Right,
+	serve func(*routing.Config) (wire.Message, error),
+) (reply wire.Reply, err error) {
+	admitted, err := f.admitRequest(ctx, call.Principal, target, right)
+	if err != nil {
+		return reply, err
+	}
+	if admitted.isForwarded {
+		reply.Message, err = f.options.Dispatcher.Forward(ctx, admitted.config, request, call.Body)
+	} else {
+		reply.Message, err = serve(admitted.config)
+	}
+	return f.completeReply(admitted, reply, err)
+}
