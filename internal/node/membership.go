@@ -1,0 +1,87 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	registrationTimeout  = 5 * time.Second
+	registrationInterval = 100 * time.Millisecond
+	keyLookupTimeout     = time.Second
+)
+
+// registerSelf retries until the directory has this node's current incarnation, address and zone.
+func (n *Node) registerSelf(ctx context.Context) {
+	for attempt := 0; ; {
+		if n.Directory.GetSystemConfig() != nil {
+			err := n.updateOwnRecord(ctx)
+			if err == nil {
+				return
+			}
+			attempt++
+			n.options.Logger.Debug("registration will retry", "error", err)
+		}
+		if clock.Sleep(ctx, registrationInterval+clock.ComputeBackoff(attempt, registrationInterval/4, 2*time.Second)) != nil {
+			return
+		}
+	}
+}
+
+func (n *Node) updateOwnRecord(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
+	defer cancel()
+	return n.Directory.Nodes.Update(ctx, string(n.options.ID), func(record *directory.NodeRecord) (*directory.NodeRecord, error) {
+		if record == nil {
+			record = new(directory.NodeRecord)
+		}
+		record.Destination, record.S3Endpoint = n.getDestination(), n.options.S3Endpoint
+		return record, nil
+	})
+}
+
+func (n *Node) getDestination() routing.Destination {
+	return routing.Destination{NodeID: n.options.ID, Incarnation: n.Replicas.GetIncarnation(), Address: n.options.Address, Zone: n.options.Zone}
+}
+
+// IsReady reports whether the node is a member of a cluster under its current incarnation.
+func (n *Node) IsReady() bool {
+	record, isFound := n.Directory.Nodes.Get(string(n.options.ID))
+	return isFound && record.Incarnation == n.Replicas.GetIncarnation()
+}
+
+// LookupAccessSecret returns the secret of an access key. It may block for a read of the directory.
+func (n *Node) LookupAccessSecret(accessKey string) (string, bool) {
+	ctx, cancel := context.WithTimeout(n.ctx, keyLookupTimeout)
+	defer cancel()
+	if key, isFound := n.Directory.LookupAccessKey(ctx, accessKey); isFound {
+		return key.Secret, true
+	}
+	return "", false
+}
+
+// serveInspect reports this node's own copy of a bucket to a principal that may read it.
+func (n *Node) serveInspect(_ context.Context, call *rpc.Call, request *wire.InspectRequest) (wire.Reply, error) {
+	local, err := n.Replicas.FindReplica(request.BucketID)
+	if err != nil {
+		return wire.Reply{}, err
+	}
+	if !call.Principal.IsPeer {
+		right := directory.RightRead
+		if request.BucketID == routing.SystemBucketID || object.IsHiddenKey(request.Prefix) {
+			right = directory.RightAdmin
+		}
+		if key, isFound := n.Directory.AccessKeys.Get(call.Principal.AccessKey); !isFound || !key.HasRight(local.GetConfig().Name, right) {
+			return wire.Reply{}, wire.NewError(wire.CodeDenied, "access key %s may not inspect bucket ID %s", call.Principal.AccessKey, request.BucketID)
+		}
+	}
+	reply, err := local.Inspect(request)
+	return wire.Reply{Message: reply}, err
+}

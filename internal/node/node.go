@@ -1,0 +1,209 @@
+// Package node assembles one server from its parts. It opens no socket and receives its disk, network and clock, so a
+// simulation can run many nodes in one process.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/admin"
+	"github.com/reelhouse/reelstore/internal/admission"
+	"github.com/reelhouse/reelstore/internal/auth"
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/coordinator"
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/frontend"
+	"github.com/reelhouse/reelstore/internal/health"
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/reconfig"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/replication"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// Defaults of Timing.
+const (
+	DefaultDiscardGrace = time.Minute
+	DefaultAbortTimeout = 30 * time.Second
+	DefaultDeadTimeout  = 10 * time.Minute
+)
+
+// Timing holds the delays that an operator may change. No safety rule depends on them. Zero selects the default.
+type Timing struct {
+	DiscardGrace time.Duration // How long a removed source keeps its data.
+	AbortTimeout time.Duration // How long a joining source may be unreachable before its move is aborted.
+	DeadTimeout  time.Duration // How long a node may be unreachable before its sources are replaced.
+}
+
+// Options configure Start.
+type Options struct {
+	ID                        routing.NodeID
+	Address, Zone, S3Endpoint string
+	Seeds                     []string
+	Secret                    auth.Secret
+	Store                     storage.Options   // Start sets NodeID, Logger, Clock and the callbacks.
+	Admission                 admission.Options // Start sets Serve.
+	Transport                 rpc.Transport     // Authenticates with the peer credential.
+	Clock                     clock.Clock       // Default: time.Now.
+	Logger                    *slog.Logger      // Default: discard.
+	Timing                    Timing
+}
+
+// Node is one running server.
+type Node struct {
+	Store        *storage.Store
+	Replicas     *replica.Registry
+	Directory    *directory.Directory
+	Dispatcher   *dispatch.Dispatcher
+	Puller       *replication.Puller
+	Reconfigurer *reconfig.Reconfigurer
+	Admin        *admin.Service
+	Admission    *admission.Controller
+
+	options  Options
+	ctx      context.Context
+	cancel   context.CancelFunc
+	tasks    sync.WaitGroup
+	loopback *loopback
+	repairer atomic.Pointer[replication.Repairer]
+	failures chan error
+}
+
+// Start opens the node's store and starts its background work. The node joins a cluster through its seeds, or waits
+// for `cluster init`.
+func Start(options Options) (*Node, error) {
+	if options.Clock == nil {
+		options.Clock = time.Now
+	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.Timing = Timing{cmp.Or(options.Timing.DiscardGrace, DefaultDiscardGrace),
+		cmp.Or(options.Timing.AbortTimeout, DefaultAbortTimeout), cmp.Or(options.Timing.DeadTimeout, DefaultDeadTimeout)}
+	n := &Node{options: options, failures: make(chan error, 1)}
+	if err := n.openStore(); err != nil {
+		return nil, err
+	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	tasks, err := n.assembleParts()
+	if err != nil {
+		n.cancel()
+		n.Admission.Close()
+		return nil, errors.Join(err, n.Store.Close())
+	}
+	if err := n.resumeWork(); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	for _, task := range tasks {
+		n.tasks.Go(func() { task(n.ctx) })
+	}
+	return n, nil
+}
+
+func (n *Node) openStore() (err error) {
+	options := n.options.Store
+	options.NodeID, options.Logger, options.Clock = n.options.ID, n.options.Logger, n.options.Clock
+	options.OnFatal = func(err error) { n.failures <- err }
+	options.OnDamage = func(damage storage.Damage) {
+		if repairer := n.repairer.Load(); repairer != nil { // resumeWork lists earlier damage.
+			repairer.AddDamage(damage)
+		}
+	}
+	if n.Store, err = storage.Open(options); err != nil {
+		return err
+	}
+	if n.Replicas, err = replica.Open(n.options.ID, n.Store, n.options.Logger); err != nil {
+		return errors.Join(err, n.Store.Close())
+	}
+	return nil
+}
+
+// assembleParts connects the parts, and returns the loops that they need.
+func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
+	options, mux := n.options, new(wire.Mux)
+	serve := func(call *rpc.Call) { mux.ServeCall(n.ctx, call) }
+	options.Admission.Serve = serve
+	n.Admission = admission.NewController(options.Admission)
+	n.loopback = &loopback{Transport: options.Transport, address: options.Address, serve: serve}
+	caller := &peer.Caller{NodeID: options.ID, Transport: n.loopback, Health: new(health.Tracker), Install: n.installConfigs}
+	quorums := &coordinator.Coordinator{Caller: caller, Replicas: n.Replicas, Clock: options.Clock, TokenKey: options.Secret.DeriveKey("write token"),
+		GetKnownConfig: func(bucketID routing.BucketID) *routing.Config { return n.Directory.GetConfig(bucketID) }}
+	n.Puller = replication.NewPuller(caller, n.Replicas, options.Logger, n.Admission.YieldToForeground)
+	n.Directory, err = directory.Open(directory.Options{Seeds: options.Seeds, Store: n.Store, Replicas: n.Replicas, Caller: caller,
+		Coordinator: quorums, Puller: n.Puller, Clock: options.Clock, Logger: options.Logger})
+	if err != nil {
+		return nil, err
+	}
+	n.repairer.Store(replication.NewRepairer(n.Puller))
+	n.Reconfigurer = reconfig.New(reconfig.Options{Address: options.Address, Caller: caller, Replicas: n.Replicas, Coordinator: quorums,
+		Puller: n.Puller, Directory: n.Directory, Clock: options.Clock, Logger: options.Logger,
+		DiscardGrace: options.Timing.DiscardGrace, AbortTimeout: options.Timing.AbortTimeout, DeadTimeout: options.Timing.DeadTimeout}, mux)
+	n.Replicas.OnInstall = func(local *replica.Replica) {
+		n.Directory.AdvanceConfig(local.GetConfig())
+		n.Reconfigurer.Observe(local)
+	}
+	n.Dispatcher = dispatch.New(dispatch.Options{Transport: n.loopback, Clock: options.Clock, LocalAddress: options.Address, Lookup: n.Directory.Lookup})
+	clients := frontend.New(frontend.Options{NodeID: options.ID, Coordinator: quorums, Directory: n.Directory, Replicas: n.Replicas,
+		Dispatcher: n.Dispatcher, Admission: n.Admission, Health: caller.Health, CacheBytes: options.Store.CacheBytes / 4, IsSimulation: options.Store.IsSimulation})
+	n.Admin = admin.NewService(admin.Options{Self: n.getDestination(), Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
+		Store: n.Store, Transport: n.loopback, Dispatcher: n.Dispatcher, Clock: options.Clock, Logger: options.Logger,
+		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit})
+
+	n.Replicas.Register(mux, n.Puller.StoreWithChunks)
+	n.Directory.Register(mux)
+	clients.Register(mux)
+	n.Admin.Register(mux)
+	wire.Register(mux, wire.MethodInspect, n.serveInspect)
+	antiEntropy := replication.NewAntiEntropy(n.Puller, mux)
+	return []func(context.Context){n.Directory.Run, antiEntropy.Run, n.registerSelf, clients.Run, n.Admin.Run}, nil
+}
+
+// installConfigs receives the chosen configs that peers reveal.
+func (n *Node) installConfigs(configs ...*routing.Config) error {
+	if err := n.Replicas.Install(configs...); err != nil {
+		return err
+	}
+	for _, config := range configs {
+		n.Directory.AdvanceConfig(config)
+	}
+	return nil
+}
+
+// resumeWork schedules the moves, recoveries and repairs that the stored state calls for.
+func (n *Node) resumeWork() error {
+	// Nodes that restart together rarely propose for one bucket at once if each takes its buckets in another order.
+	replicas := n.Replicas.ListReplicas()
+	for _, index := range rand.Perm(len(replicas)) {
+		n.Reconfigurer.Observe(replicas[index])
+	}
+	damages, err := n.Store.ListDamage()
+	for _, damage := range damages {
+		n.repairer.Load().AddDamage(damage)
+	}
+	return err
+}
+
+// Handler returns the handler for the calls that arrive at the node's address.
+func (n *Node) Handler() rpc.Handler { return n.Admission }
+
+// Failed delivers the error after which the store accepts no more writes. The process must then stop.
+func (n *Node) Failed() <-chan error { return n.failures }
+
+// Close stops all work and closes the store.
+func (n *Node) Close() error {
+	n.cancel()
+	n.Admission.Close()
+	n.loopback.close()
+	n.Reconfigurer.Close()
+	n.repairer.Load().Close()
+	n.tasks.Wait()
+	return n.Store.Close()
+}
