@@ -1,0 +1,160 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/server"
+)
+
+// maxNodeRowCount is the size of the largest cluster whose healthy nodes `cluster status` lists.
+const maxNodeRowCount = 24
+
+func newClusterCommand() *cobra.Command {
+	return newGroupCommand("cluster", "Create, inspect and rebalance the cluster",
+		newCommand("create-secret FILE", "Write a new cluster secret, which every node needs to join", createSecret),
+		newInitCommand(), newStatusCommand(), newRebalanceCommand(), newLimitsCommand())
+}
+
+func newStatusCommand() *cobra.Command {
+	var request adminapi.StatusRequest
+	cmd := newAdminCommand("status", "Show what is down, degraded or moving, and why", func(cmd *cobra.Command, admin *adminapi.Client, _ []string) error {
+		status, err := admin.GetStatus(cmd.Context(), request)
+		if err != nil {
+			return err
+		}
+		return printResult(cmd, status, func(w io.Writer) { printStatus(w, status) })
+	})
+	cmd.Flags().IntVar(&request.BucketLimit, "limit", 100, "show up to `count` of the buckets that need attention")
+	return cmd
+}
+
+func printStatus(w io.Writer, status *adminapi.Status) {
+	upCount := 0
+	for _, node := range status.Nodes {
+		if node.State == adminapi.NodeUp {
+			upCount++
+		}
+	}
+	fmt.Fprintf(w, "health:\t%s\nnodes:\t%d of %d up\n", status.Health, upCount, len(status.Nodes))
+	fmt.Fprintf(w, "buckets:\t%d (%d moving, %d degraded, %d waiting)\n", status.BucketCount, status.MovingCount, status.DegradedCount, status.WaitingCount)
+	fmt.Fprintf(w, "content:\t%d objects, %s\n", status.ObjectCount, formatBytes(status.ByteCount))
+	fmt.Fprintf(w, "requests:\t%.0f/s, %s naming an old config\n", status.RequestRate, formatPercent(status.StaleShare))
+	if !status.IsDirectoryAvailable {
+		fmt.Fprintf(w, "directory:\tunavailable (on %s); what follows may be out of date\n", joinNames(status.SystemNodeIDs))
+	}
+	for _, drain := range status.Drains {
+		description := "done"
+		if !drain.IsDone {
+			description = describeWaitingWork(&drain.WorkProgress)
+		}
+		fmt.Fprintf(w, "drain of %s:\t%s\n", drain.NodeID, description)
+	}
+	if status.Rebalance != nil {
+		fmt.Fprintf(w, "rebalance:\t%s\n", describeWaitingWork(&status.Rebalance.WorkProgress))
+	}
+
+	nodes := status.Nodes
+	if len(nodes) > maxNodeRowCount {
+		nodes = slices.DeleteFunc(slices.Clone(nodes), func(node adminapi.Node) bool {
+			return node.State == adminapi.NodeUp && len(listNodeStates(&node)) == 1
+		})
+	}
+	if len(nodes) > 0 {
+		fmt.Fprintln(w)
+		printNodes(w, nodes)
+	}
+	if len(status.Buckets) > 0 {
+		fmt.Fprintln(w, "\nBUCKET\tNODES\tHEALTH")
+	}
+	for _, bucket := range status.Buckets {
+		fmt.Fprintf(w, "%s\t%s\t%s\n", bucket.Name, joinNames(bucket.NodeIDs), describeCondition(&bucket.Condition))
+	}
+}
+
+func describeWaitingWork(progress *adminapi.WorkProgress) string {
+	if progress.WaitReason == "" {
+		return describeWork(progress)
+	}
+	return describeWork(progress) + "; waiting: " + escapeText(progress.WaitReason)
+}
+
+func newRebalanceCommand() *cobra.Command {
+	var request adminapi.RebalanceRequest
+	var shouldNotWait bool
+	cmd := newAdminCommand("rebalance", "Even out bytes and request load over the nodes", func(cmd *cobra.Command, admin *adminapi.Client, _ []string) error {
+		plan, err := admin.Rebalance(cmd.Context(), request)
+		switch {
+		case err != nil:
+			return err
+		case request.ShouldCancel:
+			return printMessage(cmd, map[string]any{"cancelled": true}, "cancelled the rebalance")
+		}
+		if err := printResult(cmd, plan, func(w io.Writer) { printPlan(w, plan, &request) }); err != nil {
+			return err
+		}
+		if request.IsDryRun || shouldNotWait || plan.MoveCount == 0 {
+			return nil
+		}
+		reporter := newWaitReporter(cmd)
+		err = admin.WaitForRebalance(cmd.Context(), func(progress *adminapi.RebalanceProgress) { reporter.updateWork(&progress.WorkProgress) })
+		if err := reporter.finish(err, "reelstore cluster rebalance --cancel"); err != nil {
+			return err
+		}
+		printNote(cmd, "the rebalance has ended")
+		return nil
+	})
+	cmd.Flags().BoolVar(&request.IsDryRun, "dry-run", false, "print the plan and move nothing")
+	addWorkFlags(cmd, &request.At, &shouldNotWait, &request.ShouldCancel)
+	cmd.MarkFlagsMutuallyExclusive("dry-run", "cancel")
+	return cmd
+}
+
+func printPlan(w io.Writer, plan *adminapi.RebalancePlan, request *adminapi.RebalanceRequest) {
+	if request.IsDryRun && len(plan.Moves) > 0 {
+		fmt.Fprintln(w, "BUCKET\tFROM\tTO\tSIZE")
+		for _, move := range plan.Moves {
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", move.Bucket, move.From, move.To, formatBytes(move.ByteCount))
+		}
+		fmt.Fprintln(w)
+	}
+	fmt.Fprintf(w, "plan:\t%d moves, %s%s\n", plan.MoveCount, formatBytes(plan.ByteCount), describeSchedule(request.At))
+	fmt.Fprintf(w, "bytes:\twithin %s of the mean now, %s afterwards\n", formatPercent(plan.Before.Bytes), formatPercent(plan.After.Bytes))
+	fmt.Fprintf(w, "requests:\twithin %s of the mean now, %s afterwards\n", formatPercent(plan.Before.Requests), formatPercent(plan.After.Requests))
+	for _, note := range plan.Notes {
+		fmt.Fprintf(w, "note:\t%s\n", escapeText(note))
+	}
+}
+
+func newLimitsCommand() *cobra.Command {
+	var movesPerNode int
+	var bandwidth server.ByteSize
+	cmd := newAdminCommand("limits", "Show or change the per-node limits on moves, also while they run", func(cmd *cobra.Command, admin *adminapi.Client, _ []string) error {
+		var request adminapi.LimitsRequest
+		if cmd.Flags().Changed("moves-per-node") {
+			request.MovesPerNode = &movesPerNode
+		}
+		if cmd.Flags().Changed("bandwidth") {
+			request.BytesPerSecond = (*int64)(&bandwidth)
+		}
+		limits, err := admin.UpdateLimits(cmd.Context(), request)
+		if err != nil {
+			return err
+		}
+		return printResult(cmd, limits, func(w io.Writer) {
+			bandwidthText := "unlimited"
+			if limits.BytesPerSecond > 0 {
+				bandwidthText = formatBytes(limits.BytesPerSecond) + "/s"
+			}
+			fmt.Fprintf(w, "moves per node:\t%d\nbandwidth per node:\t%s\n", limits.MovesPerNode, bandwidthText)
+		})
+	})
+	cmd.Flags().IntVar(&movesPerNode, "moves-per-node", 0, "`count` of concurrent automatic moves per node; 0 pauses them")
+	cmd.Flags().Var(&bandwidth, "bandwidth", "backfill bytes per second into each node, such as 100MiB; 0 for no limit")
+	cmd.Flags().Lookup("bandwidth").DefValue = "" // An omitted flag changes nothing, so help shows no default.
+	return cmd
+}

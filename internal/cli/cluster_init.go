@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reelhouse/reelstore/internal/clusterfile"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/server"
+)
+
+func createSecret(cmd *cobra.Command, arguments []string) error {
+	if err := server.CreateSecretFile(arguments[0]); err != nil {
+		return err
+	}
+	return printMessage(cmd, map[string]any{"secret_file": arguments[0]}, "wrote a new cluster secret to %s", arguments[0])
+}
+
+type initOptions struct {
+	secretPath  string
+	timeout     time.Duration
+	isPlaintext bool
+}
+
+func newInitCommand() *cobra.Command {
+	var options initOptions
+	cmd := newCommand("init ADDRESS...", "Create the cluster from at least three nodes, and write the cluster file",
+		func(cmd *cobra.Command, addresses []string) error { return initializeCluster(cmd, addresses, &options) })
+	cmd.Long = `Create the cluster from the nodes at the given host:port addresses, and write the cluster file with an admin key.
+
+If the secret file does not exist, init generates it. It then waits while you copy it to the nodes and start them.
+Running init again is harmless, and writes the cluster file again.`
+	cmd.Flags().StringVar(&options.secretPath, "secret-file", "", "`file` that holds the cluster secret (required)")
+	cmd.Flags().DurationVar(&options.timeout, "timeout", 10*time.Minute, "how long to wait for the nodes")
+	cmd.Flags().BoolVar(&options.isPlaintext, "plaintext", false, "the nodes run with --plaintext")
+	requireFlag(cmd, "secret-file")
+	return cmd
+}
+
+func initializeCluster(cmd *cobra.Command, addresses []string, options *initOptions) error {
+	if len(addresses) < routing.CopyCount {
+		return fmt.Errorf("a cluster needs at least %d node addresses, separated by spaces; got %d", routing.CopyCount, len(addresses))
+	}
+	for _, address := range addresses {
+		if err := server.ValidateAddress(address); err != nil {
+			return err
+		}
+	}
+	if err := server.CreateSecretFile(options.secretPath); err == nil {
+		printNote(cmd, "wrote a new cluster secret to %s; start each node with a copy of it as --secret-file", options.secretPath)
+	} else if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	secret, err := server.ReadSecretFile(options.secretPath)
+	if err != nil {
+		return err
+	}
+	path, _ := getClusterPath(cmd)
+	if existing, err := clusterfile.Load(path); !errors.Is(err, fs.ErrNotExist) && (err != nil || existing.CACertificate != secret.GetCACertificate()) {
+		return fmt.Errorf("%s exists and is not a file of this cluster; name another one with --cluster", path)
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+
+	ctx, cancel := context.WithTimeout(cmd.Context(), options.timeout)
+	defer cancel()
+	reporter := newWaitReporter(cmd)
+	file, isCreated, err := server.InitializeCluster(ctx, secret, addresses, options.isPlaintext, func(reason error) {
+		reporter.update(0, "waiting for the nodes", reason.Error())
+	})
+	reporter.close()
+	if err != nil {
+		return err
+	}
+	if err := file.Save(path); err != nil {
+		return err
+	}
+	outcome := "the cluster already exists"
+	if isCreated {
+		outcome = "created the cluster"
+	}
+	return printMessage(cmd, map[string]any{"created": isCreated, "cluster_file": path, "access_key": file.AccessKey, "node_count": len(file.Nodes)},
+		"%s, with %d nodes; its admin key is in %s", outcome, len(file.Nodes), path)
+}

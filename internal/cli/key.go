@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/clusterfile"
+)
+
+func newKeyCommand() *cobra.Command {
+	return newGroupCommand("key", "Manage access keys",
+		newKeyCreateCommand(),
+		newAdminCommand("list", "List the access keys, without their secrets", listKeys),
+		newAdminCommand("revoke ACCESS_KEY", "Revoke an access key on every node", revokeKey))
+}
+
+// rightsInOrder starts with the lowest right, so that the highest one given for a bucket is stored last.
+var rightsInOrder = []adminapi.Right{adminapi.RightRead, adminapi.RightWrite, adminapi.RightAdmin}
+
+func newKeyCreateCommand() *cobra.Command {
+	var description, outputPath string
+	cmd := newAdminCommand("create", "Create an access key and print its secret, once",
+		func(cmd *cobra.Command, admin *adminapi.Client, _ []string) error {
+			rights := make(map[string]adminapi.Right)
+			for _, right := range rightsInOrder {
+				bucketNames, _ := cmd.Flags().GetStringSlice(string(right))
+				for _, bucketName := range bucketNames {
+					rights[strings.TrimSpace(bucketName)] = right
+				}
+			}
+			if len(rights) == 0 {
+				return errors.New("a key needs a right: pass --read, --write or --admin with bucket names, or '*' for all")
+			}
+			if err := checkAbsent(outputPath); err != nil {
+				return err
+			}
+			key, err := admin.CreateKey(cmd.Context(), description, rights)
+			if err != nil {
+				return err
+			}
+			err = printResult(cmd, key, func(w io.Writer) {
+				fmt.Fprintf(w, "access key:\t%s\nsecret key:\t%s\nrights:\t%s\n", key.AccessKey, key.SecretKey, describeRights(key.Rights))
+			})
+			if err == nil && outputPath != "" {
+				err = saveClientFile(cmd, key, outputPath)
+			}
+			return err
+		})
+	for _, right := range rightsInOrder {
+		cmd.Flags().StringSlice(string(right), nil, "grant "+string(right)+" rights on these `buckets`, or on all with '*'")
+	}
+	cmd.Flags().StringVar(&description, "description", "", "`text` that says who uses the key")
+	cmd.Flags().StringVar(&outputPath, "output", "", "also write a new cluster `file` that uses the key")
+	return cmd
+}
+
+// saveClientFile writes a cluster file with key, and only those facts about the nodes that a client needs.
+func saveClientFile(cmd *cobra.Command, key *adminapi.Key, path string) error {
+	file, err := loadClusterFile(cmd)
+	if err != nil {
+		return err
+	}
+	file.AccessKey, file.SecretKey = key.AccessKey, key.SecretKey
+	for index, node := range file.Nodes {
+		file.Nodes[index] = clusterfile.Node{ID: node.ID, Address: node.Address, Zone: node.Zone, S3Endpoint: node.S3Endpoint}
+	}
+	return file.Save(path)
+}
+
+func listKeys(cmd *cobra.Command, admin *adminapi.Client, _ []string) error {
+	keys, err := admin.ListKeys(cmd.Context())
+	if err != nil {
+		return err
+	}
+	return printResult(cmd, keys, func(w io.Writer) {
+		fmt.Fprintln(w, "ACCESS KEY\tCREATED\tRIGHTS\tDESCRIPTION")
+		for _, key := range keys {
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", escapeText(key.AccessKey), formatTime(key.CreatedAt), describeRights(key.Rights), escapeText(key.Description))
+		}
+	})
+}
+
+func describeRights(rights map[string]adminapi.Right) string {
+	var descriptions []string
+	for _, bucketName := range slices.Sorted(maps.Keys(rights)) {
+		descriptions = append(descriptions, bucketName+":"+string(rights[bucketName]))
+	}
+	return joinNames(descriptions)
+}
+
+func revokeKey(cmd *cobra.Command, admin *adminapi.Client, arguments []string) error {
+	if err := admin.RevokeKey(cmd.Context(), arguments[0]); err != nil {
+		return err
+	}
+	return printMessage(cmd, map[string]any{"access_key": arguments[0], "revoked": true}, "revoked %s", escapeText(arguments[0]))
+}
+
+// checkAbsent returns an error if a file exists at path, so that a credential is never overwritten.
+func checkAbsent(path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s exists; remove it or name another file", path)
+	}
+	return nil
+}

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/object"
+)
+
+func newGetCommand() *cobra.Command {
+	var selected object.Range
+	cmd := newObjectCommand("get BUCKET/KEY [FILE]", "Download an object to a file, or to standard output",
+		func(cmd *cobra.Command, session *objectSession, arguments []string) error {
+			if cmd.Flags().Changed("length") && selected.Length <= 0 {
+				return fmt.Errorf("--length %d is not positive", selected.Length)
+			}
+			found, err := session.Get(cmd.Context(), session.bucket, session.key, dispatch.GetOptions{Range: selected})
+			if err != nil {
+				return err
+			}
+			start, end := selected.Resolve(found.Entry.Size)
+			if selected.Offset > 0 && start == end {
+				return fmt.Errorf("--offset %d is beyond the object's %d bytes", selected.Offset, found.Entry.Size)
+			}
+			body := session.OpenBody(cmd.Context(), found, selected)
+			defer body.Close()
+			download := func(output io.Writer) error { return copyWithProgress(cmd, output, body, end-start) }
+			if len(arguments) == 0 || arguments[0] == standardStream {
+				return download(cmd.OutOrStdout())
+			}
+			if err := replaceFile(arguments[0], download); err != nil {
+				return err
+			}
+			return printMessage(cmd, describeEntry(session.bucket, &found.Entry), "wrote %s to %s", formatBytes(end-start), escapeText(arguments[0]))
+		})
+	cmd.Flags().Int64Var(&selected.Offset, "offset", 0, "first `byte` to read; a negative value counts from the end")
+	cmd.Flags().Int64Var(&selected.Length, "length", 0, "`count` of bytes to read (default: up to the end)")
+	return cmd
+}
+
+func copyWithProgress(cmd *cobra.Command, output io.Writer, body io.Reader, size int64) error {
+	if !isTerminal(output) { // A bar would mix with the object.
+		bar := newProgressBar(cmd, size, "downloading", true)
+		defer func() { _ = bar.Finish() }()
+		output = io.MultiWriter(output, progressWriter{bar})
+	}
+	_, err := io.Copy(output, body)
+	return err
+}
+
+// replaceFile gives the file at path the content that writeContent writes, or leaves it as it was. A device or a pipe
+// cannot be replaced, and is written directly.
+func replaceFile(path string, writeContent func(io.Writer) error) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(writeContent(file), file.Close())
+	}
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)),
+		renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = pending.Cleanup() }() // It does nothing after the replacement.
+	if err := writeContent(pending); err != nil {
+		return err
+	}
+	return pending.CloseAtomicallyReplace()
+}

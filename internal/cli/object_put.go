@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"cmp"
+	"io"
+	"mime"
+	"os"
+	"path"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// standardStream is the file name of standard input or output.
+const standardStream = "-"
+
+type putOptions struct {
+	contentType    string
+	expectedETag   string
+	shouldBeAbsent bool
+}
+
+func newPutCommand() *cobra.Command {
+	var options putOptions
+	cmd := newObjectCommand("put BUCKET/KEY FILE", "Upload a file, or standard input for -",
+		func(cmd *cobra.Command, session *objectSession, arguments []string) error {
+			if arguments[0] == standardStream {
+				return putObject(cmd, session, cmd.InOrStdin(), -1, &options)
+			}
+			file, err := os.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			size := int64(-1)
+			if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+				size = info.Size()
+			}
+			return putObject(cmd, session, file, size, &options)
+		})
+	cmd.Flags().StringVar(&options.contentType, "content-type", "", "media `type` (default: by the key's extension)")
+	cmd.Flags().BoolVar(&options.shouldBeAbsent, "if-absent", false, "fail if the key exists")
+	cmd.Flags().StringVar(&options.expectedETag, "if-match", "", "fail unless the object has this `ETag`")
+	cmd.MarkFlagsMutuallyExclusive("if-absent", "if-match")
+	return cmd
+}
+
+// putObject uploads body. size is -1 if unknown.
+func putObject(cmd *cobra.Command, session *objectSession, body io.Reader, size int64, options *putOptions) error {
+	bar := newProgressBar(cmd, size, "uploading", true)
+	entry, inline, err := session.UploadBody(cmd.Context(), session.bucket, io.TeeReader(body, progressWriter{bar}), size)
+	_ = bar.Finish()
+	if err != nil {
+		return err
+	}
+	entry.Key = session.key
+	if contentType := cmp.Or(options.contentType, mime.TypeByExtension(path.Ext(session.key))); contentType != "" {
+		entry.Attributes = []object.Attribute{{Name: "content-type", Value: contentType}}
+	}
+	var condition wire.Condition
+	if options.shouldBeAbsent {
+		condition = wire.Condition{Kind: wire.IfAbsent}
+	} else if cmd.Flags().Changed("if-match") {
+		condition = wire.Condition{Kind: wire.IfETag, ETag: strings.Trim(options.expectedETag, `"`)}
+	}
+	result, err := session.Write(cmd.Context(), session.bucket, &entry, inline, dispatch.WriteOptions{Condition: condition})
+	if err != nil {
+		return err
+	}
+	stored := entry
+	stored.Version, stored.ModifiedAt = result.Version, result.ModifiedAt
+	return printMessage(cmd, describeEntry(session.bucket, &stored), "stored %s (%s, ETag %s)",
+		escapeText(session.bucket+"/"+session.key), formatBytes(stored.Size), stored.GetETag())
+}

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+)
+
+// isJSON reports whether --json was given.
+func isJSON(cmd *cobra.Command) bool {
+	isSet, _ := cmd.Flags().GetBool("json")
+	return isSet
+}
+
+// printResult writes value as JSON if --json was given. Otherwise it calls printText, and aligns the tab-separated
+// columns that printText writes.
+func printResult(cmd *cobra.Command, value any, printText func(w io.Writer)) error {
+	if isJSON(cmd) {
+		encoder := json.NewEncoder(cmd.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		encoder.SetEscapeHTML(false)
+		return encoder.Encode(value)
+	}
+	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	printText(table)
+	return table.Flush()
+}
+
+// printMessage writes value as JSON if --json was given, and one formatted line otherwise.
+func printMessage(cmd *cobra.Command, value any, format string, arguments ...any) error {
+	return printResult(cmd, value, func(w io.Writer) { fmt.Fprintf(w, format+"\n", arguments...) })
+}
+
+func isTerminal(stream any) bool {
+	file, isFile := stream.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
+}
+
+// escapeText returns text unchanged if it is safe to print, and as a quoted Go string if it holds control characters,
+// invisible characters or invalid UTF-8, or could be mistaken for a quoted or padded one.
+func escapeText(text string) string {
+	if !utf8.ValidString(text) || strings.ContainsFunc(text, isUnprintable) ||
+		strings.HasPrefix(text, `"`) || text != strings.TrimSpace(text) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+// escapeMessage escapes the unprintable characters of a message that may quote user input, and keeps its line breaks.
+func escapeMessage(message string) string {
+	var builder strings.Builder
+	for _, character := range message {
+		if character != '\n' && isUnprintable(character) {
+			builder.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+		} else {
+			builder.WriteRune(character)
+		}
+	}
+	return builder.String()
+}
+
+func isUnprintable(character rune) bool { return !strconv.IsPrint(character) }
+
+// formatBytes returns byteCount in binary units, such as "1.5 MiB".
+func formatBytes(byteCount int64) string {
+	if byteCount < 1024 {
+		return fmt.Sprintf("%d B", byteCount)
+	}
+	value, units := float64(byteCount)/1024, "KMGTPE"
+	for ; value >= 1024; units = units[1:] {
+		value /= 1024
+	}
+	return fmt.Sprintf("%.1f %ciB", value, units[0])
+}
+
+// formatTime returns instant in the local time zone, or "-" for the zero time.
+func formatTime(instant time.Time) string {
+	if instant.IsZero() {
+		return "-"
+	}
+	return instant.Local().Format(time.RFC3339)
+}
+
+func formatPercent(fraction float64) string { return fmt.Sprintf("%.1f%%", 100*fraction) }
+
+// joinNames returns the names separated by commas.
+func joinNames[Name ~string](names []Name) string {
+	texts := make([]string, len(names))
+	for index, name := range names {
+		texts[index] = escapeText(string(name))
+	}
+	return strings.Join(texts, ",")
+}
+
+// printNote writes one line to standard error, where it does not mix with the result.
+func printNote(cmd *cobra.Command, format string, arguments ...any) {
+	fmt.Fprintln(cmd.ErrOrStderr(), escapeMessage(fmt.Sprintf(format, arguments...)))
+}

@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/reelhouse/reelstore/internal/server"
+)
+
+func newServerCommand() *cobra.Command {
+	var config server.Config
+	var configPath string
+	var isCheckOnly bool
+	settings := pflag.NewFlagSet("server", pflag.ContinueOnError)
+	config.RegisterFlags(settings)
+	cmd := newCommand("server", "Run one node", func(cmd *cobra.Command, _ []string) error {
+		if err := config.Load(settings, configPath); err != nil {
+			return err
+		}
+		if isCheckOnly {
+			return printSettings(cmd, settings)
+		}
+		server.ConfigureGarbageCollector(&config)
+		return server.Run(cmd.Context(), config, server.NewLogger(&config, cmd.ErrOrStderr()))
+	})
+	cmd.Example = `  reelstore server --config /etc/reelstore/reelstore.toml
+  reelstore server --id s17 --zone b --address 10.0.0.17:7400 --data-dir /var/lib/reelstore \
+    --secret-file cluster.secret --join 10.0.0.1:7400`
+	cmd.Flags().StringVar(&configPath, "config", "", "TOML `file` whose keys are these flags, such as data_dir; flags override it")
+	cmd.Flags().BoolVar(&isCheckOnly, "check", false, "validate and print the settings, and exit")
+	cmd.Flags().AddFlagSet(settings)
+	return cmd
+}
+
+func printSettings(cmd *cobra.Command, settings *pflag.FlagSet) error {
+	values := make(map[string]string)
+	settings.VisitAll(func(flag *pflag.Flag) { values[flag.Name] = flag.Value.String() })
+	return printResult(cmd, values, func(w io.Writer) {
+		settings.VisitAll(func(flag *pflag.Flag) { fmt.Fprintf(w, "%s\t%s\n", flag.Name, escapeText(values[flag.Name])) })
+	})
+}

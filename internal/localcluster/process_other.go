@@ -1,0 +1,18 @@
+//go:build !linux
+
+package localcluster
+
+import (
+	"errors"
+	"syscall"
+)
+
+// newProcessAttributes leaves a node in its parent's process group, since only Linux can tie it to the parent's life.
+func newProcessAttributes() *syscall.SysProcAttr { return nil }
+
+func setThreadAffinity(cpus []int) error {
+	if len(cpus) > 0 {
+		return errors.New("pinning to CPUs requires Linux")
+	}
+	return nil
+}

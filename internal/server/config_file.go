@@ -1,0 +1,109 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+	"github.com/spf13/pflag"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Load fills in the settings that the command line left out from the TOML file at path, unless path is "", and
+// validates the result. flags is the parsed set that was passed to RegisterFlags. An error in the file names its line.
+func (c *Config) Load(flags *pflag.FlagSet, path string) error {
+	var lineNumbers map[string]int
+	if path != "" {
+		var err error
+		if lineNumbers, err = applyConfigFile(flags, path); err != nil {
+			return err
+		}
+	}
+	invalid := c.validate()
+	switch {
+	case invalid == nil:
+		return nil
+	case path == "" || flags.Changed(invalid.name):
+		return invalid
+	case lineNumbers[invalid.name] == 0:
+		return fmt.Errorf("%s: %s: %w", path, formatKey(invalid.name), invalid.cause)
+	}
+	return fmt.Errorf("%s: line %d: %s: %w", path, lineNumbers[invalid.name], formatKey(invalid.name), invalid.cause)
+}
+
+// applyConfigFile sets flags from the file at path, and returns the line of each key by flag name.
+func applyConfigFile(flags *pflag.FlagSet, path string) (map[string]int, error) {
+	content, err := os.ReadFile(path)
+	if err == nil {
+		content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read config file: %w", err)
+	}
+	var values map[string]any
+	if err := toml.Unmarshal(content, &values); err != nil {
+		if decodeError, hasPosition := errors.AsType[*toml.DecodeError](err); hasPosition {
+			line, column := decodeError.Position()
+			return nil, fmt.Errorf("%s: line %d, column %d: %w", path, line, column, err)
+		}
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+
+	// The decoded map has no positions, so the keys are visited through the parser.
+	lineNumbers := make(map[string]int)
+	var parser unstable.Parser
+	for parser.Reset(content); parser.NextExpression(); {
+		keyParts := parser.Expression().Key()
+		keyParts.Next()
+		key, line := string(keyParts.Node().Data), parser.Shape(keyParts.Node().Raw).Start.Line
+		flag := flags.Lookup(strings.ReplaceAll(strings.ToLower(key), "_", "-"))
+		switch {
+		case flag == nil:
+			err = errors.New("unknown setting; the keys are the flags of `reelstore server`, with no tables")
+		case lineNumbers[flag.Name] != 0:
+			err = fmt.Errorf("already set on line %d", lineNumbers[flag.Name])
+		case !flag.Changed:
+			err = setFlag(flag, values[key], filepath.Dir(path))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: line %d: %s: %w", path, line, key, err)
+		}
+		lineNumbers[flag.Name] = line
+	}
+	return lineNumbers, nil
+}
+
+// setFlag stores a decoded TOML value in flag. A relative path is resolved against baseDirectory.
+func setFlag(flag *pflag.Flag, value any, baseDirectory string) error {
+	switch value := value.(type) {
+	case []any:
+		if _, isList := flag.Value.(pflag.SliceValue); !isList {
+			return errors.New("expected one value, not an array")
+		}
+		for _, element := range value {
+			if err := setFlag(flag, element, baseDirectory); err != nil {
+				return err
+			}
+		}
+		return nil
+	case string, int64, bool:
+		text := fmt.Sprint(value)
+		placeholder, _ := pflag.UnquoteUsage(flag)
+		isPath := (placeholder == "file" || placeholder == "directory") && text != "" && text != noMarkDirectory
+		if isPath && !filepath.IsAbs(text) {
+			text = filepath.Join(baseDirectory, text)
+		}
+		if err := flag.Value.Set(text); err != nil {
+			return fmt.Errorf("invalid value %q: %w", text, err)
+		}
+		return nil
+	}
+	return fmt.Errorf("expected a quoted string, an integer or a boolean, not %v", value)
+}
+
+func formatKey(flagName string) string { return strings.ReplaceAll(flagName, "-", "_") }

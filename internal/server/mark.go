@@ -1,0 +1,89 @@
+package server
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/reelhouse/reelstore/internal/storage"
+)
+
+// noMarkDirectory is the value of --mark-dir that keeps no mark. Every start then counts as a reboot: safe, but the
+// node has to recover before it votes.
+const noMarkDirectory = "none"
+
+// PrepareDefaultMarkDirectory creates this user's directory for marks. It fails on a system without a tmpfs for it.
+func PrepareDefaultMarkDirectory() (string, error) {
+	directory := fmt.Sprintf("/dev/shm/reelstore-%d", os.Getuid())
+	if err := checkVolatileFilesystem(filepath.Dir(directory)); err != nil {
+		return "", err
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return "", err
+	}
+	// Anyone may create a name in /dev/shm, and whoever controls a mark can make a restored disk look current.
+	info, err := os.Lstat(directory)
+	if err != nil {
+		return "", err
+	}
+	owner, hasOwner := info.Sys().(*syscall.Stat_t)
+	if !info.IsDir() || !hasOwner || int(owner.Uid) != os.Getuid() || info.Mode().Perm()&0o022 != 0 {
+		return "", fmt.Errorf("%s is not a directory that only user %d can write", directory, os.Getuid())
+	}
+	return directory, nil
+}
+
+// GetMarkPath returns the path in markDirectory of the mark of nodeID, whose data is at the absolute path dataDirectory.
+func GetMarkPath(markDirectory, nodeID, dataDirectory string) string {
+	pathHash := sha256.Sum256([]byte(dataDirectory))
+	return filepath.Join(markDirectory, fmt.Sprintf("%s-%x.mark", nodeID, pathHash[:8]))
+}
+
+// openMark returns the node's high-water mark and the function that releases it.
+func openMark(config *Config, logger *slog.Logger) (storage.Mark, func() error, error) {
+	markDirectory, err := prepareMarkDirectory(config, logger)
+	if err != nil {
+		return nil, nil, fmt.Errorf("--mark-dir: %w", err)
+	}
+	if markDirectory == noMarkDirectory {
+		return new(storage.MemoryMark), func() error { return nil }, nil
+	}
+	mark, err := storage.OpenFileMark(GetMarkPath(markDirectory, config.NodeID, config.DataDirectory))
+	if err != nil {
+		return nil, nil, err
+	}
+	return mark, mark.Close, nil
+}
+
+// prepareMarkDirectory returns a directory whose files cannot be restored together with the data, or noMarkDirectory.
+func prepareMarkDirectory(config *Config, logger *slog.Logger) (string, error) {
+	switch config.MarkDirectory {
+	case noMarkDirectory:
+		return noMarkDirectory, nil
+	case "":
+		directory, err := PrepareDefaultMarkDirectory()
+		if err != nil {
+			logger.Warn("no high-water mark is kept, so this node recovers from its peers after every start; set --mark-dir", "error", err)
+			return noMarkDirectory, nil
+		}
+		return directory, nil
+	}
+	directory, err := filepath.Abs(config.MarkDirectory)
+	if err != nil {
+		return "", err
+	}
+	if relativePath, err := filepath.Rel(config.DataDirectory, directory); err == nil && filepath.IsLocal(relativePath) {
+		return "", fmt.Errorf("%s is inside the data directory, so a restored disk would bring its own mark", directory)
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return "", err
+	}
+	if err := checkVolatileFilesystem(directory); err != nil {
+		return "", fmt.Errorf("%w, so a mark there could be restored together with an old disk: use a directory under "+
+			"/run or /dev/shm, or %q", err, noMarkDirectory)
+	}
+	return directory, nil
+}

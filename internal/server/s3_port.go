@@ -1,0 +1,40 @@
+package server
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/multipart"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/s3"
+)
+
+func (s *server) startS3(listener net.Listener) {
+	gateway := s3.NewServer(s3.Options{
+		Dispatcher: s.node.Dispatcher, Directory: s.node.Directory, Admin: s.node.Admin, Admission: s.node.Admission,
+		Domains: s.config.S3Domains, IsBehindProxy: s.config.IsBehindProxy, MaxConnections: s.config.MaxS3Connections,
+		// The system's temporary directory may be in memory.
+		SpillDirectory: s.config.DataDirectory,
+		Logger:         s.logger, OnRequest: s.requests.ObserveS3Request,
+	})
+	s.drainS3 = gateway.Shutdown
+	s.serve(listener, gateway.Serve)
+}
+
+// startUploadSweeper expires the abandoned multipart uploads of this node's buckets. Any gateway may have created them,
+// so it runs also on a node without S3.
+func (s *server) startUploadSweeper() {
+	sweeper := multipart.NewSweeper(multipart.SweeperOptions{
+		NodeID: routing.NodeID(s.config.NodeID), Dispatcher: s.node.Dispatcher, Store: s.node.Store, ListConfigs: s.node.Directory.ListConfigs,
+		Logger: s.logger, Expiry: s.config.MultipartExpiry, Interval: min(s.config.MultipartExpiry/4, 5*time.Minute),
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { sweeper.Run(ctx) })
+	s.addCloser(func() {
+		cancel()
+		group.Wait()
+	})
+}
