@@ -49,7 +49,7 @@ type layoutNode struct {
 	pool       *pool
 	spareBytes int64
 	deviation  vector
-	hasSwapped bool
+	swapCount  int
 	copies     []*layoutCopy // Those that are not pinned.
 }
 

@@ -32,6 +32,7 @@ var searchWidths = []struct{ partnerCount, copyCount int }{{3, 64}, {24, 1024}}
 const (
 	swapPartnerCount = 2
 	swapCopyCount    = 32
+	maxSwapCount     = 2 // Per node.
 )
 
 // Bucket is a bucket's sources and load.
@@ -178,12 +179,11 @@ func (p *planner) correctNode(node *layoutNode) bool {
 			return true
 		}
 	}
-	// Exchanges cost twice the traffic, so a node gets one, and only if it is just outside the tolerance.
-	if deviation := node.deviation.getMagnitude(); node.hasSwapped || deviation <= Tolerance || deviation > 1.5*Tolerance {
+	// Exchanges cost twice the traffic, so a node gets few, and only if it is just outside the tolerance.
+	if deviation := node.deviation.getMagnitude(); node.swapCount == maxSwapCount || deviation <= Tolerance || deviation > 1.5*Tolerance {
 		return false
 	}
-	node.hasSwapped = p.swapCopies(node)
-	return node.hasSwapped
+	return p.swapCopies(node)
 }
 
 // swapCopies plans the most efficient exchange of two copies between node and a partner, and reports whether it found
@@ -210,6 +210,7 @@ func (p *planner) swapCopies(node *layoutNode) bool {
 	if bestOutgoing == nil {
 		return false
 	}
+	node.swapCount++
 	p.applyStep(bestOutgoing, bestIncoming.node)
 	p.applyStep(bestIncoming, node)
 	return true

@@ -96,7 +96,8 @@ func modelRepair(dead routing.NodeID, buckets []*placement.Bucket) (seconds, los
 	}
 	const deadTimeoutSeconds = 600
 	for _, exposure := range exposedUntil {
-		lossChance += math.Pow(modelFailuresPerYear*(deadTimeoutSeconds+exposure)/secondsPerYear, 2)
+		failureChance := modelFailuresPerYear * (deadTimeoutSeconds + exposure) / secondsPerYear
+		lossChance += failureChance * failureChance
 	}
 	return seconds, lossChance
 }
