@@ -1,0 +1,56 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// BucketInfo describes a bucket.
+type BucketInfo struct {
+	Name      string
+	CreatedAt time.Time
+}
+
+// CreateBucket creates a bucket with three copies. name follows the rules of S3. It fails with [ErrBucketExists] if the
+// name is taken.
+func (c *Client) CreateBucket(ctx context.Context, name string) error {
+	err := convertInvalid(routing.ValidateBucketName(name))
+	if err == nil {
+		_, err = c.admin.CreateBucket(ctx, adminapi.CreateBucketRequest{Name: name})
+	}
+	return wrapError(ctx, "create bucket", name, "", classifyBucketChange(err))
+}
+
+// DeleteBucket deletes a bucket. It fails with [ErrBucketNotEmpty] if the bucket holds an object.
+func (c *Client) DeleteBucket(ctx context.Context, name string) error {
+	err := convertInvalid(routing.ValidateBucketName(name))
+	if err == nil {
+		err = c.admin.DeleteBucket(ctx, name)
+	}
+	return wrapError(ctx, "delete bucket", name, "", classifyBucketChange(err))
+}
+
+// classifyBucketChange widens the errors that can interrupt a change of several steps to an unknown outcome.
+func classifyBucketChange(err error) error {
+	if code := wire.GetCode(err); code == wire.CodeUnavailable || code == wire.CodeInternal {
+		return wire.NewError(wire.CodeOutcomeUnknown, "%v", err)
+	}
+	return err
+}
+
+// ListBuckets returns the buckets on which the access key has a right, ordered by name.
+func (c *Client) ListBuckets(ctx context.Context) ([]BucketInfo, error) {
+	summaries, err := c.admin.ListBuckets(ctx)
+	if err != nil {
+		return nil, wrapError(ctx, "list buckets", "", "", err)
+	}
+	buckets := make([]BucketInfo, len(summaries))
+	for index := range summaries {
+		buckets[index] = BucketInfo{Name: summaries[index].Name, CreatedAt: summaries[index].CreatedAt}
+	}
+	return buckets, nil
+}

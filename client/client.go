@@ -1,0 +1,94 @@
+// Package client is the Go client of reelstore.
+//
+// A [Client] caches each bucket's routing config, sends requests straight to the bucket's sources, and follows moves,
+// hedges slow requests and retries by itself. Every key is linearizable: a read returns the last acknowledged write or
+// a later one.
+//
+// A failed write matches either [ErrRefused], in which case nothing was stored, or [ErrOutcomeUnknown].
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/clusterfile"
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/rpc"
+)
+
+const defaultMaxConnections = 256
+
+// Options configure a [Client].
+type Options struct {
+	// Addresses lists some of the cluster's nodes, as host:port. The client learns the others.
+	Addresses            []string
+	AccessKey, SecretKey string
+	// CACertificate is the cluster's CA certificate in PEM form.
+	CACertificate string
+	// Timeout bounds each request, retries included. A large body is many requests of 1 MiB each, so use a context to
+	// bound a whole transfer. The default is 3 s.
+	Timeout time.Duration
+	// MaxConnections bounds the connection pool. With a full pool, a connected node forwards requests for the client.
+	// The default of 256 suits a server; 4 suits a phone.
+	MaxConnections int
+	// IsPlaintext turns TLS off, for clusters that were started that way for benchmarks.
+	IsPlaintext bool
+}
+
+// Client is a connection to one cluster. It is safe for concurrent use, and a process should share one.
+type Client struct {
+	pool       *rpc.Pool
+	dispatcher *dispatch.Dispatcher
+	admin      *adminapi.Client
+}
+
+// LoadOptions reads a cluster file. An empty path selects $REELSTORE_CLUSTER, or else .reelstore/cluster.json.
+func LoadOptions(path string) (Options, error) {
+	file, err := clusterfile.Load(clusterfile.ResolvePath(path))
+	if err != nil {
+		return Options{}, fmt.Errorf("reelstore: %w", err)
+	}
+	return Options{Addresses: file.ListAddresses(), AccessKey: file.AccessKey, SecretKey: file.SecretKey,
+		CACertificate: file.CACertificate, IsPlaintext: file.IsPlaintext}, nil
+}
+
+// Open is [New] with the result of [LoadOptions].
+func Open(path string) (*Client, error) {
+	options, err := LoadOptions(path)
+	if err != nil {
+		return nil, err
+	}
+	return New(options)
+}
+
+// New returns a client, which connects on first use. The caller must close it.
+func New(options Options) (*Client, error) {
+	if options.Timeout < 0 || options.MaxConnections < 0 {
+		return nil, fmt.Errorf("reelstore: Timeout %v and MaxConnections %d must not be negative", options.Timeout, options.MaxConnections)
+	}
+	file := clusterfile.File{AccessKey: options.AccessKey, SecretKey: options.SecretKey, CACertificate: options.CACertificate,
+		IsPlaintext: options.IsPlaintext}
+	for _, index := range rand.Perm(len(options.Addresses)) { // The admin client starts with the first address.
+		file.Nodes = append(file.Nodes, clusterfile.Node{Address: options.Addresses[index]})
+	}
+	if err := file.Validate(); err != nil {
+		return nil, fmt.Errorf("reelstore: invalid options: %w", err)
+	}
+	poolOptions, err := file.NewPoolOptions()
+	if err != nil {
+		return nil, fmt.Errorf("reelstore: invalid options: %w", err)
+	}
+	poolOptions.MaxConnections = cmp.Or(options.MaxConnections, defaultMaxConnections)
+	pool, addresses := rpc.NewPool(poolOptions), file.ListAddresses()
+	return &Client{pool: pool, admin: adminapi.NewClient(pool, addresses), dispatcher: dispatch.New(dispatch.Options{
+		Transport: pool, Seeds: addresses, Timeout: options.Timeout, ConnectionLimit: poolOptions.MaxConnections})}, nil
+}
+
+// Close closes the connections and fails the requests in flight. It always returns nil.
+func (c *Client) Close() error {
+	c.pool.Close()
+	return nil
+}

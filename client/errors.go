@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// Every failed operation matches exactly one of these two with [errors.Is].
+var (
+	// ErrRefused means that the operation changed nothing and never will.
+	ErrRefused = errors.New("refused, nothing was stored")
+	// ErrOutcomeUnknown means that the write may have taken effect, or may do so later.
+	ErrOutcomeUnknown = errors.New("outcome unknown")
+)
+
+// An error that matches [ErrRefused] may also match one of these causes.
+var (
+	ErrNotFound           = errors.New("key not found")
+	ErrNoSuchBucket       = errors.New("no such bucket")
+	ErrPreconditionFailed = errors.New("precondition failed")
+	ErrOverloaded         = errors.New("cluster is overloaded")
+	ErrUnavailable        = errors.New("too few copies are reachable")
+	ErrAccessDenied       = errors.New("access denied")
+	ErrInvalid            = errors.New("invalid request")
+	ErrDiskFull           = errors.New("disk is full")
+	ErrBucketExists       = errors.New("bucket already exists")
+	ErrBucketNotEmpty     = errors.New("bucket is not empty")
+	// ErrBodyExpired means that a transfer outlasted its chunks: a download's object was replaced or deleted and its
+	// space reclaimed, or an upload stalled for minutes. Start the transfer again.
+	ErrBodyExpired = errors.New("body is no longer stored")
+)
+
+var causesByCode = map[wire.Code]error{
+	wire.CodeNotFound:           ErrNotFound,
+	wire.CodeNoSuchBucket:       ErrNoSuchBucket,
+	wire.CodePreconditionFailed: ErrPreconditionFailed,
+	wire.CodeOverloaded:         ErrOverloaded,
+	wire.CodeUnavailable:        ErrUnavailable,
+	wire.CodeDenied:             ErrAccessDenied,
+	wire.CodeInvalid:            ErrInvalid,
+	wire.CodeDiskFull:           ErrDiskFull,
+	wire.CodeAlreadyExists:      ErrBucketExists,
+	wire.CodeNotEmpty:           ErrBucketNotEmpty,
+	wire.CodeMissingChunk:       ErrBodyExpired,
+}
+
+// Error describes a failed operation. It matches the package's error values with [errors.Is], as well as the error of
+// an ended context and of the caller's reader.
+type Error struct {
+	Operation   string
+	Bucket, Key string
+	// RetryAfter is how long the cluster asked the client to wait, with [ErrOverloaded].
+	RetryAfter time.Duration
+
+	message string
+	causes  []error
+}
+
+func (e *Error) Error() string {
+	subject := e.Operation
+	if e.Bucket != "" || e.Key != "" {
+		subject = fmt.Sprintf("%s %q", e.Operation, e.Bucket+"/"+e.Key)
+	}
+	return "reelstore: " + subject + ": " + e.message
+}
+
+// Unwrap returns the errors that e matches.
+func (e *Error) Unwrap() []error { return e.causes }
+
+// wrapError returns nil if err is nil.
+func wrapError(ctx context.Context, operation, bucket, key string, err error) error {
+	if err == nil {
+		return nil
+	}
+	wrapped := &Error{Operation: operation, Bucket: bucket, Key: key, message: err.Error()}
+	status, isStatus := err.(*wire.Status) //nolint:errorlint // A wrapped status comes from the caller's reader.
+	switch {
+	case !isStatus:
+		wrapped.causes = []error{ErrRefused, err}
+	case status.Code == wire.CodeOutcomeUnknown:
+		wrapped.causes = []error{ErrOutcomeUnknown}
+	default:
+		wrapped.causes, wrapped.RetryAfter = []error{ErrRefused}, time.Duration(status.RetryAfterMicros)*time.Microsecond
+		if cause := causesByCode[status.Code]; cause != nil {
+			wrapped.causes = append(wrapped.causes, cause)
+		}
+	}
+	if ctx.Err() != nil {
+		wrapped.causes = append(wrapped.causes, ctx.Err())
+	} else if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) {
+		wrapped.causes = append(wrapped.causes, context.DeadlineExceeded) // The context's own timer has yet to fire.
+	}
+	return wrapped
+}
+
+// convertInvalid marks a local validation error, which may be nil, as [ErrInvalid].
+func convertInvalid(err error) error {
+	if err == nil {
+		return nil
+	}
+	return wire.NewError(wire.CodeInvalid, "%v", err)
+}

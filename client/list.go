@@ -1,0 +1,66 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// Pages grow from the first size to wire.MaxListLimit, so that both the first item and a long listing come fast.
+const (
+	firstPageSize = 250
+	pageGrowth    = 4
+)
+
+// ListOptions modify [Client.List].
+type ListOptions struct {
+	Prefix string
+	// Delimiter folds all keys that contain it after Prefix into one item per common prefix, like directories.
+	Delimiter string
+	// StartAfter skips the items up to and including this key or common prefix.
+	StartAfter string
+}
+
+// ListItem is an object, or a common prefix, of which only Key is set.
+type ListItem struct {
+	ObjectInfo
+	IsPrefix bool
+}
+
+// List iterates over a bucket in the byte order of its keys, fetching pages as needed. The listing reflects every write
+// that was acknowledged before it began. An error is the last value. options may be nil.
+func (c *Client) List(ctx context.Context, bucket string, options *ListOptions) iter.Seq2[ListItem, error] {
+	selected := *cmp.Or(options, &ListOptions{})
+	return func(yield func(ListItem, error) bool) {
+		request := dispatch.ListOptions{Prefix: selected.Prefix, Delimiter: selected.Delimiter, StartAfter: selected.StartAfter, Limit: firstPageSize}
+		for {
+			page, err := c.dispatcher.List(ctx, bucket, request)
+			if err != nil {
+				yield(ListItem{}, wrapError(ctx, "list", bucket, selected.Prefix, err))
+				return
+			}
+			for index := range page.Items {
+				if !yield(describeListItem(&page.Items[index]), nil) {
+					return
+				}
+			}
+			if !page.IsTruncated || len(page.Items) == 0 {
+				return
+			}
+			request.StartAfter, request.Limit = page.Items[len(page.Items)-1].Key, min(request.Limit*pageGrowth, wire.MaxListLimit)
+		}
+	}
+}
+
+func describeListItem(item *wire.ListItem) ListItem {
+	if item.IsPrefix {
+		return ListItem{ObjectInfo: ObjectInfo{Key: item.Key}, IsPrefix: true}
+	}
+	return ListItem{ObjectInfo: ObjectInfo{Key: item.Key, Size: item.Size, ETag: object.FormatETag(item.MD5, item.PartCount),
+		Version: Version{item.Version}, ModifiedAt: time.Unix(0, item.ModifiedAt)}}
+}

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// GetOptions modify [Client.Get].
+type GetOptions struct {
+	// Offset is the first byte to read. A negative Offset selects the last -Offset bytes. An Offset at or beyond the end
+	// gives an empty body.
+	Offset int64
+	// Length limits the bytes to read. 0 reads to the end.
+	Length int64
+	// OnProgress receives the number of bytes delivered so far, on the goroutine that reads.
+	OnProgress func(byteCount int64)
+}
+
+// Object is an open download. It streams one version, whatever is written to the key meanwhile, and verifies checksums
+// before it delivers any byte. It is not safe for concurrent use.
+type Object struct {
+	ObjectInfo
+	// Offset and Length locate the bytes that the Object delivers within the whole body of Size bytes.
+	Offset, Length int64
+
+	body      io.ReadCloser
+	progress  *progressWriter // May be nil.
+	wrapError func(error) error
+}
+
+// Get opens key for reading. ctx also governs the reading of the body. The caller must close the result. options may
+// be nil.
+func (c *Client) Get(ctx context.Context, bucket, key string, options *GetOptions) (*Object, error) {
+	options = cmp.Or(options, &GetOptions{})
+	wrap := func(err error) error { return wrapError(ctx, "get", bucket, key, err) }
+	selected := object.Range{Offset: options.Offset, Length: options.Length}
+	found, err := c.readEntry(ctx, bucket, key, dispatch.GetOptions{Range: selected})
+	if err != nil {
+		return nil, wrap(err)
+	}
+	start, end := selected.Resolve(found.Entry.Size)
+	opened := &Object{ObjectInfo: describeEntry(&found.Entry), Offset: start, Length: end - start,
+		body: c.dispatcher.OpenBody(ctx, found, selected), wrapError: wrap}
+	if options.OnProgress != nil {
+		opened.progress = &progressWriter{onProgress: options.OnProgress}
+	}
+	return opened, nil
+}
+
+// Stat describes key without reading its body.
+func (c *Client) Stat(ctx context.Context, bucket, key string) (ObjectInfo, error) {
+	found, err := c.readEntry(ctx, bucket, key, dispatch.GetOptions{IsHeadOnly: true})
+	if err != nil {
+		return ObjectInfo{}, wrapError(ctx, "stat", bucket, key, err)
+	}
+	return describeEntry(&found.Entry), nil
+}
+
+func (c *Client) readEntry(ctx context.Context, bucket, key string, options dispatch.GetOptions) (*dispatch.Object, error) {
+	if err := object.ValidateKey(key); err != nil {
+		return nil, convertInvalid(err)
+	}
+	if options.Range.Length < 0 {
+		return nil, wire.NewError(wire.CodeInvalid, "Length %d is negative", options.Range.Length)
+	}
+	return c.dispatcher.Get(ctx, bucket, key, options)
+}
+
+// Read implements [io.Reader].
+func (o *Object) Read(buffer []byte) (int, error) {
+	count, err := o.body.Read(buffer)
+	if o.progress != nil && count > 0 {
+		_, _ = o.progress.Write(buffer[:count]) // It never fails.
+	}
+	if errors.Is(err, io.EOF) {
+		return count, io.EOF
+	}
+	return count, o.wrapError(err)
+}
+
+// WriteTo implements [io.WriterTo], which saves [io.Copy] one copy of the body.
+func (o *Object) WriteTo(writer io.Writer) (int64, error) {
+	if o.progress != nil {
+		writer = io.MultiWriter(writer, o.progress)
+	}
+	count, err := io.Copy(writer, o.body)
+	return count, o.wrapError(err)
+}
+
+// Close ends the download and releases its memory.
+func (o *Object) Close() error { return o.wrapError(o.body.Close()) }
