@@ -1,0 +1,191 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// client is a production dispatcher whose operations are recorded in the history. It is safe for concurrent use.
+type client struct {
+	id         uint32
+	name       string
+	cluster    *cluster
+	dispatcher *dispatch.Dispatcher
+	isReadBack bool
+}
+
+// newClient completes options with a transport and seeds. Only a peer, such as the S3 gateway, may use hidden keys.
+func (c *cluster) newClient(options dispatch.Options, isPeer bool) *client {
+	created := &client{id: c.clientCount.Add(1), cluster: c}
+	created.name = fmt.Sprintf("client%d", created.id)
+	principal := rpc.Principal{IsPeer: true}
+	if !isPeer {
+		principal = rpc.Principal{AccessKey: accessKeyID}
+	}
+	options.Transport = &endpoint{network: c.network, name: created.name, principal: principal}
+	options.Seeds, options.OnAttempt = c.names, created.recordAttempt
+	created.dispatcher = dispatch.New(options)
+	return created
+}
+
+func (c *client) recordAttempt(attempt dispatch.Attempt) {
+	status, monitor := attempt.Status, c.cluster.monitor
+	if status == nil {
+		return
+	}
+	if status.Config != nil {
+		monitor.observeConfig(status.Config)
+	}
+	// A recovering source may redirect without a config, which the history's checker cannot tell from a violation.
+	isStored, isRedirected := attempt.Method == wire.MethodPut && status.Code == wire.CodeOK, status.Code == wire.CodeRedirect && status.Config != nil
+	if isStored || isRedirected && (attempt.Method == wire.MethodPut || attempt.Method == wire.MethodToken) {
+		monitor.updateHistory(func(recorded *history.History) {
+			recorded.Attempts = append(recorded.Attempts, history.Attempt{BucketID: attempt.BucketID, Address: attempt.Address,
+				Start: attempt.StartedAt.UnixNano(), End: time.Now().UnixNano(), NamedVersion: attempt.ConfigVersion,
+				ReplyVersion: status.Config.GetVersion(), IsStored: isStored, IsRedirected: isRedirected, MayForward: attempt.IsForwarded})
+		})
+	}
+}
+
+func (c *client) beginOperation(kind history.Kind, bucket, key string) history.Operation {
+	return history.Operation{Kind: kind, Client: c.id, Bucket: bucket, Key: key, Start: time.Now().UnixNano(), IsReadBack: c.isReadBack && kind == history.KindGet}
+}
+
+func (c *client) endOperation(operation history.Operation, err error) {
+	operation.End, operation.Outcome = time.Now().UnixNano(), history.ClassifyError(err)
+	name := [...]string{"get", "put", "delete"}[operation.Kind]
+	if operation.Condition != history.Unconditional {
+		name = "conditional " + name
+	}
+	c.cluster.trace.addEvent("client: %s %s/%s by %s: value %x, condition %d on %x, began %v ago: %v", name, operation.Bucket, operation.Key,
+		c.name, operation.Value, operation.Condition, operation.ExpectedValue, time.Duration(operation.End-operation.Start), err)
+	c.cluster.monitor.countEvent(name + [...]string{" succeeded", " found no key", " failed its condition", " was refused", " had an unknown outcome"}[operation.Outcome])
+	c.cluster.monitor.updateHistory(func(recorded *history.History) { recorded.Operations = append(recorded.Operations, operation) })
+}
+
+// getObject reads key and checks every byte. It returns nil and no error if the key is absent. It returns the content
+// and an error if only the download of the chunks fails.
+func (c *client) getObject(bucket, key string, options dispatch.GetOptions) (*content, error) {
+	ctx, operation := context.Background(), c.beginOperation(history.KindGet, bucket, key)
+	found, err := c.dispatcher.Get(ctx, bucket, key, options)
+	if err != nil {
+		if c.endOperation(operation, err); wire.GetCode(err) == wire.CodeNotFound {
+			return nil, nil
+		}
+		return nil, err
+	}
+	expected := c.cluster.contents.findContent(&found.Entry)
+	if operation.IsCorrupt = expected == nil; expected != nil {
+		operation.Value = expected.value
+	}
+	c.endOperation(operation, nil)
+	c.cluster.monitor.confirmVersion(bucket, found.ConfigVersion, key, found.Entry.Version, time.Unix(0, operation.Start))
+	if expected == nil || options.IsHeadOnly {
+		return expected, nil
+	}
+	reader := c.dispatcher.OpenBody(ctx, found, options.Range)
+	defer reader.Close()
+	body, err := io.ReadAll(reader)
+	if expectedBody := options.Range.Slice(expected.body); !bytes.HasPrefix(expectedBody, body) || err == nil && len(body) != len(expectedBody) {
+		c.cluster.monitor.reportViolation("%s received wrong bytes for range %v of %s/%s, value %x", c.name, options.Range, bucket, key, expected.value)
+	}
+	return expected, err
+}
+
+// write describes a put, or a delete if content is nil.
+type write struct {
+	bucket, key string
+	content     *content
+	// isChunked stores even a small body as two blobs, which exercises R6 at little cost.
+	isChunked bool
+	condition history.Condition
+	expected  *content // For history.IfValue.
+}
+
+func (w *write) getCondition() wire.Condition {
+	switch w.condition {
+	case history.IfAbsent:
+		return wire.Condition{Kind: wire.IfAbsent}
+	case history.IfPresent:
+		return wire.Condition{Kind: wire.IfPresent}
+	case history.IfValue:
+		return wire.Condition{Kind: wire.IfETag, ETag: w.expected.getETag()}
+	}
+	return wire.Condition{}
+}
+
+func (c *client) beginWrite(w write) history.Operation {
+	operation := c.beginOperation(history.KindDelete, w.bucket, w.key)
+	if operation.Condition = w.condition; w.condition == history.IfValue {
+		operation.ExpectedValue = w.expected.value
+	}
+	if w.content != nil {
+		operation.Kind, operation.Value, operation.Digest = history.KindPut, w.content.value, history.ComputeDigest(w.content.md5)
+	}
+	return operation
+}
+
+func (c *client) writeObject(w write) error {
+	ctx := context.Background()
+	entry, inline, err := c.uploadContent(ctx, w)
+	if err != nil {
+		return err
+	}
+	entry.Key = w.key
+	operation := c.beginWrite(w)
+	result, err := c.dispatcher.Write(ctx, w.bucket, &entry, inline, dispatch.WriteOptions{Condition: w.getCondition()})
+	if c.endOperation(operation, err); err == nil {
+		c.cluster.monitor.confirmVersion(w.bucket, result.ConfigVersion, w.key, result.Version, time.Unix(0, operation.Start))
+		if !entry.IsInline() {
+			c.cluster.monitor.countEvent("chunked put succeeded")
+		}
+	}
+	return err
+}
+
+func (c *client) uploadContent(ctx context.Context, w write) (entry object.Entry, inline []byte, err error) {
+	if w.content == nil {
+		return object.Entry{IsTombstone: true}, nil, nil
+	} else if !w.isChunked {
+		return c.dispatcher.UploadBody(ctx, w.bucket, bytes.NewReader(w.content.body), int64(len(w.content.body)))
+	}
+	entry = object.Entry{Size: int64(len(w.content.body)), MD5: w.content.md5}
+	for _, half := range w.content.splitBody() {
+		extent, err := c.dispatcher.UploadBlob(ctx, w.bucket, bytes.NewReader(half))
+		if err != nil {
+			return entry, nil, err
+		}
+		entry.Extents = append(entry.Extents, extent)
+	}
+	return entry, nil, nil
+}
+
+func (c *client) listObjects(bucket string, options dispatch.ListOptions) ([]history.ListedKey, error) {
+	listing := history.Listing{Client: c.id, Bucket: bucket, Prefix: options.Prefix, Delimiter: options.Delimiter,
+		StartAfter: options.StartAfter, Start: time.Now().UnixNano()}
+	page, err := c.dispatcher.List(context.Background(), bucket, options)
+	if err != nil {
+		return nil, err
+	}
+	listing.End, listing.IsTruncated = time.Now().UnixNano(), page.IsTruncated
+	for _, item := range page.Items {
+		listed := history.ListedKey{Key: item.Key, IsPrefix: item.IsPrefix}
+		if !item.IsPrefix {
+			listed.Digest = history.ComputeDigest(item.MD5)
+		}
+		listing.Items = append(listing.Items, listed)
+	}
+	c.cluster.trace.addEvent("client: listing by %s: %+v", c.name, listing)
+	c.cluster.monitor.countEvent("listing succeeded")
+	c.cluster.monitor.updateHistory(func(recorded *history.History) { recorded.Listings = append(recorded.Listings, listing) })
+	return listing.Items, nil
+}

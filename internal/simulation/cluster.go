@@ -1,0 +1,206 @@
+// Package simulation runs production nodes and clients inside testing/synctest, on a simulated network, simulated disks
+// and skewed clocks. Its tests are seeded random fault schedules and scripted interleavings; docs/guarantees.md
+// describes the fault model and what is checked. Nothing imports it.
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/node"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
+)
+
+const (
+	accessKeyID = "simulation"
+	// commandTimeout bounds one command of an operator.
+	commandTimeout = 5 * time.Second
+	// progressTimeout is the time in which a healed cluster must settle. It is the bound of the fifth promise.
+	progressTimeout = time.Minute
+)
+
+var errNodeStopped = errors.New("the node is not running")
+
+// cluster is a set of machines called a, b, c and so on. It must be created and closed inside one synctest bubble.
+type cluster struct {
+	random    random
+	trace     *trace
+	network   *network
+	monitor   *monitor
+	contents  contentTable
+	timing    node.Timing
+	names     []string
+	machines  []*machine
+	processes sync.WaitGroup
+	isClosed  atomic.Bool
+
+	clientCount atomic.Uint32
+}
+
+// newCluster returns a cluster of stopped machines with empty disks.
+func newCluster(seed uint64, machineCount int, timing node.Timing) *cluster {
+	c := &cluster{random: newRandom(seed), trace: new(trace), timing: timing}
+	c.network, c.monitor = newNetwork(c.random.deriveStream(), c.trace), newMonitor(c)
+	for index := range machineCount {
+		name := string(rune('a' + index))
+		c.names = append(c.names, name)
+		c.machines = append(c.machines, &machine{name: name, cluster: c, random: c.random.deriveStream(),
+			filesystem: vfs.NewCrashableMem(), mark: &storage.MemoryMark{}})
+	}
+	return c
+}
+
+func (c *cluster) getMachine(name string) *machine { return c.machines[name[0]-'a'] }
+
+func (c *cluster) listDestinations(names []string) (destinations []routing.Destination) {
+	for _, name := range names {
+		destinations = append(destinations, c.getMachine(name).getDestination())
+	}
+	return destinations
+}
+
+// initialize starts every machine, and creates the system bucket on systemNames and the clients' access key.
+func (c *cluster) initialize(systemNames []string) error {
+	c.removeFaults()
+	err := waitUntil(time.Second, c.checkRunning)
+	if err != nil {
+		return err
+	}
+	err = c.runCommand(systemNames[0], func(ctx context.Context, first *node.Node) error {
+		if err := first.Directory.Initialize(ctx, c.listDestinations(systemNames)); err != nil {
+			return err
+		}
+		return first.Directory.AccessKeys.Update(ctx, accessKeyID, func(*directory.AccessKey) (*directory.AccessKey, error) {
+			return &directory.AccessKey{ID: accessKeyID, Rights: map[string]directory.Right{directory.AllBuckets: directory.RightAdmin}}, nil
+		})
+	})
+	for _, name := range c.names {
+		if err == nil {
+			err = c.runCommand(name, func(ctx context.Context, joining *node.Node) error {
+				return errors.Join(joining.Directory.Join(ctx, systemNames[0]), joining.Directory.Refresh(ctx))
+			})
+		}
+	}
+	return err
+}
+
+// runCommand calls command on the node of one machine. The result is an error if the process crashes meanwhile.
+func (c *cluster) runCommand(name string, command func(context.Context, *node.Node) error) error {
+	host := c.getMachine(name)
+	running := host.getNode()
+	if running == nil {
+		return errNodeStopped
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
+	defer cancel()
+	if err := command(ctx, running); host.getNode() == running {
+		return err
+	}
+	return errNodeStopped
+}
+
+// runConfigCommand is runCommand for a command that returns a chosen config.
+func (c *cluster) runConfigCommand(name string, command func(context.Context, *node.Node) (*routing.Config, error)) (config *routing.Config, err error) {
+	err = c.runCommand(name, func(ctx context.Context, running *node.Node) (err error) {
+		config, err = command(ctx, running)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.monitor.observeConfig(config)
+	return config, nil
+}
+
+// createBucket creates bucket with sources on sourceNames, through the node on via.
+func (c *cluster) createBucket(via, bucket string, sourceNames []string) (*routing.Config, error) {
+	return c.runConfigCommand(via, func(ctx context.Context, running *node.Node) (*routing.Config, error) {
+		return running.Directory.CreateBucket(ctx, bucket, c.listDestinations(sourceNames))
+	})
+}
+
+// proposeConfig has the result of plan chosen, through the node on via. plan receives that node's time.
+func (c *cluster) proposeConfig(via string, bucketID routing.BucketID, plan func(current *routing.Config, now int64) (*routing.Config, error)) (*routing.Config, error) {
+	return c.runConfigCommand(via, func(ctx context.Context, running *node.Node) (*routing.Config, error) {
+		return running.Reconfigurer.Propose(ctx, bucketID, func(current *routing.Config) (*routing.Config, error) {
+			return plan(current, c.getMachine(via).getTime().UnixNano())
+		})
+	})
+}
+
+// startMove starts a move whose window opens after delay.
+func (c *cluster) startMove(via string, bucketID routing.BucketID, from, to string, delay time.Duration) (*routing.Config, error) {
+	return c.proposeConfig(via, bucketID, func(current *routing.Config, now int64) (*routing.Config, error) {
+		return current.StartMove(routing.NodeID(from), c.getMachine(to).getDestination(), now+int64(delay), now)
+	})
+}
+
+func (c *cluster) abortMove(via string, bucketID routing.BucketID) (*routing.Config, error) {
+	return c.proposeConfig(via, bucketID, func(current *routing.Config, now int64) (*routing.Config, error) {
+		return current.AbortMove("aborted by the operator", now)
+	})
+}
+
+func (c *cluster) deleteBucket(via string, bucketID routing.BucketID) error {
+	return c.runCommand(via, func(ctx context.Context, running *node.Node) error {
+		return running.Reconfigurer.DeleteBucket(ctx, bucketID)
+	})
+}
+
+func (c *cluster) confirmDisk(name string) error {
+	c.trace.addEvent("operator: confirms the disk of %s", name)
+	return c.runCommand(name, func(_ context.Context, running *node.Node) error { return running.Replicas.ConfirmDisk() })
+}
+
+// removeFaults heals the network, the disks and the clocks, and starts every stopped machine.
+func (c *cluster) removeFaults() {
+	c.trace.addEvent("fault: all faults end")
+	c.network.removeFaults()
+	for _, host := range c.machines {
+		host.removeFaults()
+	}
+}
+
+// close stops every node, and returns once every timer of the simulation has fired.
+func (c *cluster) close() {
+	c.isClosed.Store(true)
+	for _, host := range c.machines {
+		host.crashProcess()
+	}
+	c.processes.Wait()
+	time.Sleep(time.Hour)
+}
+
+// checkPromises returns the violations that the monitor has seen, and those in the clients' history. It must be called
+// after close and outside the bubble, where the checker's timeout works.
+func (c *cluster) checkPromises() error {
+	var failures []error
+	for _, violation := range c.monitor.violations {
+		failures = append(failures, errors.New(violation))
+	}
+	return errors.Join(append(failures, history.Check(&c.monitor.history, history.Options{}).GetError())...)
+}
+
+// waitUntil polls check until it returns nil, and returns its last error after timeout.
+func waitUntil(timeout time.Duration, check func() error) error {
+	start := time.Now()
+	for {
+		err := check()
+		elapsed := time.Since(start)
+		if err == nil {
+			return nil
+		} else if elapsed >= timeout {
+			return fmt.Errorf("after %v: %w", timeout, err)
+		}
+		time.Sleep(min(max(elapsed/4, time.Millisecond), 250*time.Millisecond))
+	}
+}

@@ -1,0 +1,76 @@
+package simulation
+
+import (
+	"sync"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+// diskBound enforces the fault bound: at most one disk has lost data and not yet recovered. A disk with bit rot never
+// counts as recovered, because the damage may stay unnoticed.
+type diskBound struct {
+	cluster *cluster
+
+	mutex   sync.Mutex
+	suspect *machine // The machine whose disk has lost data last, or nil.
+	// isCreationPending is set while a bucket may yet be created with the incarnations that its creator has read. A
+	// source whose node has lost that incarnation starts as lost, and two of those would exceed the bound.
+	isCreationPending bool
+}
+
+// permitLoss calls injectLoss if the bound lets the disk of host lose data now.
+func (b *diskBound) permitLoss(host *machine, injectLoss func()) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if suspect := b.findSuspect(); suspect != nil && suspect != host || b.isCreationPending {
+		return false
+	}
+	b.suspect = host
+	injectLoss()
+	return true
+}
+
+func (b *diskBound) setCreationPending(isPending bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isCreationPending = isPending
+}
+
+// confirmIntactDisk confirms the disk of host, as an operator would, unless that assertion may be false.
+func (b *diskBound) confirmIntactDisk(host *machine) {
+	b.mutex.Lock()
+	running, isIntact := host.getNode(), b.findSuspect() != host
+	b.mutex.Unlock()
+	if running != nil && isIntact && running.Replicas.ConfirmDisk() == nil {
+		b.cluster.trace.addEvent("operator: has confirmed the disk of %s", host.name)
+		b.cluster.monitor.countEvent("disk confirmed")
+	}
+}
+
+func (b *diskBound) findSuspect() *machine {
+	if b.suspect == nil || b.suspect.hasBitRot.Load() {
+		return b.suspect
+	}
+	b.cluster.observeMachines()
+	for _, config := range b.cluster.monitor.listNewestConfigs() {
+		if !b.hasRecovered(config) {
+			return b.suspect
+		}
+	}
+	b.suspect = nil
+	return nil
+}
+
+// hasRecovered reports whether the suspect votes under config, or is drained of its bucket in the sense of R10.
+func (b *diskBound) hasRecovered(config *routing.Config) bool {
+	running := b.suspect.getNode()
+	if config.FindSource(b.suspect.getNodeID()) != nil || running == nil {
+		return b.suspect.checkVoter(config) == nil
+	}
+	installed := config.SelectSources(func(source *routing.Source) bool {
+		return b.cluster.getMachine(source.Address).checkVoter(config) == nil
+	})
+	local := running.Replicas.GetReplica(config.BucketID)
+	return running.Directory.IsRecorded(config) && (config.Status == routing.StatusDeleted || installed.HasMajorityOf(config.GetNewSet())) &&
+		(local == nil || local.GetConfig().Version == config.Version)
+}

@@ -1,0 +1,97 @@
+package simulation
+
+import (
+	"maps"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/node"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+// readVersion returns the durable version of key in the node's copy of a bucket, which is zero if it has no copy.
+func readVersion(holder *node.Node, bucketID routing.BucketID, key string) (object.Version, error) {
+	local := holder.Replicas.GetReplica(bucketID)
+	if local == nil {
+		return object.Version{}, nil
+	}
+	stored, err := holder.Store.GetEntry(local.GetSourceID(), key)
+	return stored.Version, err
+}
+
+// confirmVersion records that a client's write or read, which began at start, has returned version under a config of
+// name. That version or a higher one must be durable on two copies now, and in every quorum from now on.
+func (m *monitor) confirmVersion(name string, configVersion uint64, key string, version object.Version, start time.Time) {
+	config := m.getConfig(name, configVersion)
+	if config == nil {
+		m.reportViolation("%s/%s was served under config version %d, which no node has installed", name, key, configVersion)
+		return
+	}
+	m.mutex.Lock()
+	if m.confirmed[config.BucketID] == nil {
+		m.confirmed[config.BucketID] = map[string]object.Version{}
+	}
+	isNew := m.confirmed[config.BucketID][key].IsBelow(version)
+	if isNew {
+		m.confirmed[config.BucketID][key] = version
+	}
+	m.mutex.Unlock()
+	if !isNew {
+		return
+	}
+	holderCount := 0
+	for _, host := range m.cluster.machines {
+		isHolder := false
+		if running := host.getNode(); running != nil {
+			held, err := readVersion(running, config.BucketID, key)
+			isHolder = err != nil || !held.IsBelow(version)
+		}
+		if isHolder || host.stoppedAt.Load() >= start.UnixNano() { // A process that has stopped since may have held it.
+			holderCount++
+		}
+	}
+	if holderCount < 2 && m.getNewestByID(config.BucketID).Status != routing.StatusDeleted {
+		m.reportViolation("%s/%s was acknowledged at version %v, which is durable on %d copies", name, key, version, holderCount)
+	}
+	m.checkQuorumsHold(config.BucketID, map[string]object.Version{key: version})
+}
+
+func (m *monitor) getNewestByID(bucketID routing.BucketID) *routing.Config {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.newest[bucketID]
+}
+
+// forgetConfirmed excuses the writes of a bucket that an operator has given up.
+func (m *monitor) forgetConfirmed(bucketID routing.BucketID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.confirmed, bucketID)
+}
+
+// checkQuorums applies checkQuorumsHold to every confirmed version of a bucket.
+func (m *monitor) checkQuorums(bucketID routing.BucketID) {
+	m.mutex.Lock()
+	confirmed := maps.Clone(m.confirmed[bucketID])
+	m.mutex.Unlock()
+	m.checkQuorumsHold(bucketID, confirmed)
+}
+
+// checkQuorumsHold reports a violation if the running voters that lack a confirmed version form a quorum of the newest
+// config. That finds a lost write even if no client reads from that quorum.
+func (m *monitor) checkQuorumsHold(bucketID routing.BucketID, confirmed map[string]object.Version) {
+	config := m.getNewestByID(bucketID)
+	for key, version := range confirmed {
+		var lacking routing.Set
+		for index, source := range config.Sources {
+			if running := m.cluster.getMachine(source.Address).getNode(); running != nil && running.Replicas.IsVoter(config) {
+				if stored, err := running.Store.GetEntry(source.ID, key); err == nil && stored.Version.IsBelow(version) {
+					lacking |= routing.NewSet(index)
+				}
+			}
+		}
+		if config.HasQuorum(lacking) && m.getNewestByID(bucketID) == config {
+			m.reportViolation("a quorum of %v (source indexes %b) lacks the acknowledged version %v of key %q", config, lacking, version, key)
+		}
+	}
+}

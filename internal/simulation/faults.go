@@ -1,0 +1,208 @@
+package simulation
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// faultInjector draws the faults of one seed.
+type faultInjector struct {
+	*run
+	random    random
+	faults    []func(*machine)
+	snapshots map[*machine][]*vfs.MemFS
+
+	mutex     sync.Mutex
+	isStopped bool
+}
+
+func newFaultInjector(r *run) *faultInjector {
+	f := &faultInjector{run: r, random: r.random.deriveStream(), snapshots: map[*machine][]*vfs.MemFS{}}
+	f.faults = drawActions(f.random, .35, f.crashProcess, f.rebootMachine, f.cutAllPower, f.pauseProcess, f.partitionNetwork, f.partitionNetwork,
+		f.blockWrites, f.jumpClock, f.wipeDisk, f.restoreDisk, f.restoreDisk, f.corruptDisk, f.slowDisk, f.fillDisk, f.failSync)
+	return f
+}
+
+// injectFaults injects a fault at intervals, and sometimes right after a config is chosen, until deadline.
+func (f *faultInjector) injectFaults(deadline time.Time) {
+	f.network.faults.Store(&f.profile.links)
+	if f.profile.isAntiEntropyBlocked {
+		f.network.dropMessages(matchRequests(wire.MethodAnnounce))
+	}
+	if f.profile.isDirectoryWriteFaulty {
+		f.network.dropMessages(matchRequests(wire.MethodReplicate), matchBucket(routing.SystemBucketID), func(*message) bool { return f.network.random.drawEvent(.8) })
+	}
+	for _, host := range f.machines {
+		f.snapshots[host] = []*vfs.MemFS{host.takeSnapshot()}
+	}
+	f.monitor.setConfigCallback(func(config *routing.Config) {
+		f.wakeClient()
+		if f.random.drawEvent(f.profile.configFaultRate) {
+			time.Sleep(f.random.drawHeavyTailed(50 * time.Millisecond))
+			f.injectFault(config)
+		}
+	})
+	for sleepUntil(deadline, f.random.drawUniform(f.profile.faultInterval*4/3)) {
+		f.injectFault(f.monitor.getNewestConfig(pickValue(f.random, mainBucket, mainBucket, routing.SystemBucketName)))
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isStopped = true
+}
+
+// injectFault prefers the sources of config.
+func (f *faultInjector) injectFault(config *routing.Config) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isStopped {
+		return
+	}
+	host := pickValue(f.random, f.machines...)
+	if f.random.drawEvent(.3) {
+		f.snapshots[host] = append(f.snapshots[host], host.takeSnapshot())
+	}
+	if len(config.Sources) > 0 && f.random.drawEvent(.8) {
+		host = f.getMachine(pickValue(f.random, config.Sources...).Address)
+	}
+	pickValue(f.random, f.faults...)(host)
+}
+
+func (f *faultInjector) drawDuration() time.Duration {
+	return f.random.drawUniform(f.profile.maxFaultDuration >> pickValue(f.random, 0, 0, 2, 6))
+}
+
+func (f *faultInjector) scheduleUndo(name string, undo func()) {
+	f.monitor.countEvent("fault: " + name)
+	time.AfterFunc(f.drawDuration(), undo)
+}
+
+func (f *faultInjector) crashProcess(host *machine) {
+	host.crashProcess()
+	f.scheduleUndo("crash", host.startProcess)
+}
+
+func (f *faultInjector) rebootMachine(host *machine) {
+	host.cutPower()
+	f.scheduleUndo("reboot", host.startProcess)
+}
+
+func (f *faultInjector) cutAllPower(*machine) {
+	if !f.random.drawEvent(.3) {
+		return
+	}
+	f.monitor.countEvent("fault: power cut of all machines")
+	for _, host := range f.machines {
+		host.cutPower()
+		time.AfterFunc(f.drawDuration()/4, host.startProcess)
+	}
+}
+
+func (f *faultInjector) pauseProcess(host *machine) {
+	f.monitor.countEvent("fault: pause")
+	host.pauseProcess(f.drawDuration())
+}
+
+// partitionNetwork cuts host, and perhaps other machines and clients, off from the rest, in one direction or both.
+func (f *faultInjector) partitionNetwork(host *machine) {
+	side, shareRate := []string{host.name}, pickValue(f.random, 0, .4)
+	for _, name := range slices.Concat(f.names, []string{"client1", "client2"}) {
+		if f.random.drawEvent(shareRate) {
+			side = append(side, name)
+		}
+	}
+	filters, direction := []filter{matchCrossing(side...)}, pickValue(f.random, "full", "full", "outbound", "inbound")
+	switch direction {
+	case "outbound":
+		filters = append(filters, matchSender(side...))
+	case "inbound":
+		filters = append(filters, matchReceiver(side...))
+	}
+	f.trace.addEvent("fault: %s partition of %v", direction, side)
+	f.scheduleUndo(direction+" partition", pickValue(f.random, f.network.dropMessages, f.network.holdMessages)(filters...).releaseMessages)
+}
+
+// blockWrites leaves host out of writes only, so that they rest on exactly two copies.
+func (f *faultInjector) blockWrites(host *machine) {
+	f.trace.addEvent("fault: writes to %s are blocked", host.name)
+	f.scheduleUndo("blocked writes", pickValue(f.random, f.network.dropMessages, f.network.holdMessages)(matchReceiver(host.name),
+		matchRequests(wire.MethodReplicate, wire.MethodReplicateChunk, wire.MethodInstancePaxos, wire.MethodPut)).releaseMessages)
+}
+
+func (f *faultInjector) jumpClock(host *machine) {
+	offset := f.drawClockOffset(f.random)
+	f.trace.addEvent("fault: the clock of %s is off by %v", host.name, offset)
+	f.monitor.countEvent("fault: clock jump")
+	host.clockOffset.Store(int64(offset))
+}
+
+func (f *faultInjector) wipeDisk(host *machine) { f.replaceDisk(host, "wipe", host.wipeDisk) }
+
+func (f *faultInjector) restoreDisk(host *machine) {
+	snapshot := pickValue(f.random, f.snapshots[host]...)
+	f.replaceDisk(host, "restore", func() { host.restoreDisk(snapshot) })
+}
+
+// replaceDisk may also reboot the machine, after which a restored disk cannot be told from an intact one.
+func (f *faultInjector) replaceDisk(host *machine, name string, replace func()) {
+	if !f.diskBound.permitLoss(host, replace) {
+		return
+	}
+	if f.random.drawEvent(.5) {
+		host.cutPower()
+	}
+	f.scheduleUndo(name, host.startProcess)
+}
+
+// corruptDisk flips bits in the bodies, the log's metadata, the index or one copy of the identity.
+func (f *faultInjector) corruptDisk(host *machine) {
+	if !f.diskBound.permitLoss(host, func() { host.hasBitRot.Store(true) }) {
+		return
+	}
+	filesystem := host.getFilesystem()
+	paths := slices.DeleteFunc(listFiles(filesystem, pickValue(f.random, dataDirectory, dataDirectory+"/log")),
+		func(path string) bool { return strings.HasSuffix(path, "IDENTITY.copy") })
+	for range min(len(paths), pickValue(f.random, 1, 4)) {
+		path := pickValue(f.random, paths...)
+		offset, err := flipBit(filesystem, path, func(content []byte) int {
+			if length := len(bytes.TrimRight(content, "\x00")); length > 0 {
+				return f.random.IntN(length)
+			}
+			return -1
+		})
+		if err == nil { // Compaction may have deleted the file.
+			f.trace.addEvent("fault: bit rot on %s at offset %d of %s", host.name, offset, path)
+			f.monitor.countEvent("fault: bit rot")
+		}
+	}
+	if f.random.drawEvent(.5) { // A restart empties the caches that would hide the damage.
+		f.crashProcess(host)
+	}
+}
+
+func (f *faultInjector) slowDisk(host *machine) {
+	latency := pickValue(f.random, 10*time.Millisecond, 100*time.Millisecond, time.Second)
+	f.trace.addEvent("fault: fsync on %s takes %v", host.name, latency)
+	host.diskFaults.extraLatency.Store(int64(latency))
+	f.scheduleUndo("slow disk", func() { host.diskFaults.extraLatency.Store(0) })
+}
+
+func (f *faultInjector) fillDisk(host *machine) {
+	f.trace.addEvent("fault: the disk of %s is nearly full", host.name)
+	host.diskFaults.isFull.Store(true)
+	f.scheduleUndo("full disk", func() { host.diskFaults.isFull.Store(false) })
+}
+
+func (f *faultInjector) failSync(host *machine) {
+	f.trace.addEvent("fault: the next fsync on %s fails", host.name)
+	f.monitor.countEvent("fault: failed fsync")
+	host.hasFailedSync.Store(true)
+	host.diskFaults.shouldFailSync.Store(true)
+}

@@ -1,0 +1,203 @@
+package simulation
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+// monitor checks the safety invariants while the cluster runs, and collects the history that is checked afterwards.
+// It sees each node's installed configs before any message leaves that node.
+type monitor struct {
+	cluster *cluster
+
+	mutex      sync.Mutex
+	onConfig   func(*routing.Config) // Called on a new goroutine for each new config. May be nil.
+	violations []string
+	counters   map[string]int
+	history    history.History
+	configs    map[configKey]*routing.Config
+	newest     map[routing.BucketID]*routing.Config
+	installed  map[copyKey]installedConfig
+	// confirmed holds the highest version of each key that a client has written or read.
+	confirmed map[routing.BucketID]map[string]object.Version
+}
+
+// configKey has a name rather than a bucket ID, because a re-created name continues its version numbers (R13).
+type configKey struct {
+	name    string
+	version uint64
+}
+
+type copyKey struct {
+	machine  *machine
+	bucketID routing.BucketID
+}
+
+type installedConfig struct {
+	config         *routing.Config
+	incarnation    routing.Incarnation
+	diskGeneration int64
+}
+
+func newMonitor(c *cluster) *monitor {
+	return &monitor{cluster: c, counters: map[string]int{}, configs: map[configKey]*routing.Config{},
+		newest: map[routing.BucketID]*routing.Config{}, installed: map[copyKey]installedConfig{},
+		confirmed: map[routing.BucketID]map[string]object.Version{}}
+}
+
+func (m *monitor) reportViolation(format string, arguments ...any) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.reportLocked(format, arguments...)
+}
+
+func (m *monitor) reportLocked(format string, arguments ...any) {
+	const maxViolationCount = 5
+	if violation := fmt.Sprintf(format, arguments...); len(m.violations) < maxViolationCount && !slices.Contains(m.violations, violation) {
+		m.violations = append(m.violations, violation)
+		m.cluster.trace.addEvent("VIOLATION: %s", violation)
+	}
+}
+
+// countEvent counts what a run has exercised.
+func (m *monitor) countEvent(name string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.counters[name]++
+}
+
+func (m *monitor) setConfigCallback(onConfig func(*routing.Config)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.onConfig = onConfig
+}
+
+func (m *monitor) updateHistory(update func(*history.History)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	update(&m.history)
+}
+
+// observeProcess records the configs that a process has installed. What a process does after its crash never happened.
+func (m *monitor) observeProcess(host *machine, running *process) {
+	observed := running.node.Load()
+	if observed == nil {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, local := range observed.Replicas.ListReplicas() {
+		current := installedConfig{local.GetConfig(), observed.Replicas.GetIncarnation(), host.diskGeneration.Load()}
+		key := copyKey{host, current.config.BucketID}
+		if previous := m.installed[key]; previous != current && host.process.Load() == running {
+			m.checkVersionOrder(host, previous, current)
+			m.installed[key] = current
+			m.cluster.trace.addEvent("config: %s has installed %v", host.name, current.config)
+			m.recordConfig(current.config)
+			now := time.Now().UnixNano()
+			m.history.ConfigReports = append(m.history.ConfigReports, history.ConfigReport{NodeID: host.getNodeID(), Address: host.name,
+				Incarnation: current.incarnation, Start: now, End: now, Config: *current.config})
+		}
+	}
+}
+
+// checkRestart checks that a process that has just started has forgotten no bucket.
+func (m *monitor) checkRestart(host *machine, running *process) {
+	m.observeProcess(host, running)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	started, generation := running.node.Load(), host.diskGeneration.Load()
+	for key, previous := range m.installed {
+		if key.machine == host && started != nil && started.Replicas.GetReplica(key.bucketID) == nil && host.process.Load() == running {
+			m.checkVersionOrder(host, previous, installedConfig{nil, started.Replicas.GetIncarnation(), generation})
+			delete(m.installed, key)
+		}
+	}
+}
+
+// checkVersionOrder lets a version fall only on a disk that has lost data, and only under a new incarnation.
+func (m *monitor) checkVersionOrder(host *machine, previous, current installedConfig) {
+	isDiskIntact := previous.diskGeneration == current.diskGeneration && !host.hasBitRot.Load()
+	if current.config.GetVersion() < previous.config.GetVersion() && (isDiskIntact || previous.incarnation == current.incarnation) {
+		m.reportLocked("the config version of node %s fell from %v to %v", host.name, previous.config, current.config)
+	}
+}
+
+// observeConfig records a config that a client or an operator has received.
+func (m *monitor) observeConfig(config *routing.Config) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.recordConfig(config)
+}
+
+func (m *monitor) recordConfig(config *routing.Config) {
+	key := configKey{config.Name, config.Version}
+	if first := m.configs[key]; first != nil {
+		if !first.IsEqual(config) {
+			m.reportLocked("one version has two configs: %v and %v", first, config)
+		}
+		return
+	}
+	m.configs[key] = config
+	m.cluster.trace.addEvent("config: chosen %v, ID %d", config, uint64(config.BucketID))
+	if previous := m.newest[config.BucketID]; previous.GetVersion() < config.Version {
+		m.newest[config.BucketID] = config
+		m.counters[describeTransition(previous, config)]++
+		onConfig := m.onConfig
+		go func() {
+			if m.checkQuorums(config.BucketID); onConfig != nil {
+				onConfig(config)
+			}
+		}()
+	}
+}
+
+func describeTransition(previous, next *routing.Config) string {
+	isRecovering := func(source *routing.Source) bool { return source.IsRecovering }
+	switch {
+	case previous == nil:
+		return "bucket created"
+	case previous.Status != next.Status:
+		return "bucket status changed to " + next.Status.String()
+	case previous.IsMoving() && !next.IsMoving() && next.Move.AbortReason != "":
+		return "move aborted"
+	case previous.IsMoving() && !next.IsMoving() && next.BucketID == routing.SystemBucketID:
+		return "move of the system bucket committed"
+	case previous.IsMoving() && !next.IsMoving():
+		return "move committed"
+	case next.SelectSources(isRecovering).Count() < previous.SelectSources(isRecovering).Count():
+		return "recovery ended"
+	}
+	return "other config chosen"
+}
+
+// getConfig returns the config of that name and version, or nil if none has been seen.
+func (m *monitor) getConfig(name string, version uint64) *routing.Config {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.configs[configKey{name, version}]
+}
+
+// listNewestConfigs returns the newest config of each bucket ID, deleted ones included, in ascending version order.
+func (m *monitor) listNewestConfigs() []*routing.Config {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.SortedFunc(maps.Values(m.newest), func(first, second *routing.Config) int { return int(first.Version) - int(second.Version) })
+}
+
+// getNewestConfig returns the newest config with that name, or nil.
+func (m *monitor) getNewestConfig(name string) (newest *routing.Config) {
+	for _, config := range m.listNewestConfigs() {
+		if config.Name == name {
+			newest = config
+		}
+	}
+	return newest
+}

@@ -1,0 +1,249 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	baseLatency     = 400 * time.Microsecond
+	maxMessageDelay = 6 * time.Second
+)
+
+var errConnectionReset = errors.New("connection reset")
+
+// linkFaults are the probabilities of the random faults of each message.
+type linkFaults struct {
+	lossRate, delayRate, duplicateRate float64
+	// Further loss and delay for the messages of single methods.
+	methodLossRates, methodDelayRates map[rpc.Method]float64
+}
+
+// network connects endpoints. Messages are reordered freely, and never corrupted.
+type network struct {
+	random       random
+	trace        *trace
+	faults       atomic.Pointer[linkFaults]
+	messageCount atomic.Uint64
+	interceptors atomic.Pointer[[]*interceptor]
+
+	mutex     sync.Mutex
+	listeners map[string]*endpoint
+}
+
+func newNetwork(random random, trace *trace) *network {
+	n := &network{random: random, trace: trace, listeners: map[string]*endpoint{}}
+	n.faults.Store(&linkFaults{})
+	n.interceptors.Store(new([]*interceptor))
+	return n
+}
+
+// endpoint is the rpc.Transport of one process. Nothing leaves it or reaches it once it is closed.
+type endpoint struct {
+	network    *network
+	name       string
+	principal  rpc.Principal
+	beforeSend func() // May be nil.
+	handler    rpc.Handler
+	isClosed   atomic.Bool
+}
+
+func (e *endpoint) startListening(handler rpc.Handler) {
+	e.network.mutex.Lock()
+	defer e.network.mutex.Unlock()
+	if !e.isClosed.Load() {
+		e.handler, e.network.listeners[e.name] = handler, e
+	}
+}
+
+func (n *network) findListener(name string) *endpoint {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if listener := n.listeners[name]; listener != nil && !listener.isClosed.Load() {
+		return listener
+	}
+	return nil
+}
+
+// IsConnected implements rpc.Transport.
+func (e *endpoint) IsConnected(string) bool { return true }
+
+// Send implements rpc.Transport.
+func (e *endpoint) Send(address string, request rpc.Request, done func(rpc.Response, error)) {
+	n := e.network
+	var isDone atomic.Bool
+	timeout := time.AfterFunc(request.Timeout, func() {
+		if !isDone.Swap(true) {
+			done(rpc.Response{}, rpc.ErrTimeout)
+		}
+	})
+	finish := func(response rpc.Response, err error) {
+		if !isDone.Swap(true) {
+			timeout.Stop()
+			done(response, err)
+		}
+	}
+	if n.findListener(address) == nil && n.random.drawEvent(.8) || e.isClosed.Load() {
+		time.AfterFunc(baseLatency, func() { finish(rpc.Response{}, rpc.ErrNotSent) })
+		return
+	}
+	sent := &message{id: n.messageCount.Add(1), from: e.name, to: address, request: &request}
+	e.sendMessage(sent, finish, func() { e.deliverRequest(sent, finish) })
+	if !isWrite(request.Method) {
+		e.drawDuplicate(sent)
+	}
+}
+
+// isWrite reports whether a refusal of method promises that nothing was stored. That promise relies on the real
+// transport's at-most-once delivery, so such a request is duplicated only after it has succeeded.
+func isWrite(method rpc.Method) bool {
+	return method == wire.MethodPut || method == wire.MethodReplicate
+}
+
+func (e *endpoint) drawDuplicate(request *message) {
+	if n := e.network; n.random.drawEvent(n.faults.Load().duplicateRate) && !e.isClosed.Load() {
+		time.AfterFunc(n.random.drawHeavyTailed(maxMessageDelay), func() {
+			n.deliverMessage(request, func() { e.deliverRequest(request, nil) })
+		})
+	}
+}
+
+// deliverRequest runs the receiver's handler. finish is nil for a duplicate, whose response is discarded.
+func (e *endpoint) deliverRequest(request *message, finish func(rpc.Response, error)) {
+	receiver := e.network.findListener(request.to)
+	if receiver == nil {
+		return
+	}
+	receiver.handler.HandleCall(&rpc.Call{Request: *request.request, Principal: e.principal, ReceivedAt: time.Now(), Respond: func(response rpc.Response) {
+		if finish == nil {
+			return
+		}
+		receiver.sendMessage(&message{request.id, request.to, request.from, request.request, &response}, finish, func() {
+			if !e.isClosed.Load() {
+				finish(response, nil)
+			}
+		})
+		if isWrite(request.request.Method) {
+			if _, err := wire.DecodeResponse(response, nil); err == nil {
+				e.drawDuplicate(request)
+			}
+		}
+	}})
+}
+
+// sendMessage draws the faults of m. Half of all losses reset the connection, which the caller learns through finish.
+func (e *endpoint) sendMessage(m *message, finish func(rpc.Response, error), deliver func()) {
+	if e.beforeSend != nil {
+		e.beforeSend()
+	}
+	if e.isClosed.Load() {
+		return
+	}
+	n := e.network
+	faults, delay := n.faults.Load(), n.random.drawUniform(baseLatency)
+	if n.random.drawEvent(faults.lossRate + faults.methodLossRates[m.request.Method]) {
+		n.trace.addEvent("lost %v", m)
+		if n.random.drawEvent(.5) {
+			time.AfterFunc(delay, func() { finish(rpc.Response{}, errConnectionReset) })
+		}
+		return
+	}
+	if n.random.drawEvent(faults.delayRate + faults.methodDelayRates[m.request.Method]) {
+		delay += n.random.drawHeavyTailed(maxMessageDelay)
+	}
+	time.AfterFunc(delay, func() { n.deliverMessage(m, deliver) })
+}
+
+func (n *network) deliverMessage(m *message, deliver func()) {
+	for _, candidate := range *n.interceptors.Load() {
+		if candidate.isMatch(m) && candidate.captureMessage(m, deliver) {
+			return
+		}
+	}
+	n.trace.addEvent("delivered %v", m)
+	deliver()
+}
+
+// interceptor holds or drops the messages that match, at the moment of their delivery.
+type interceptor struct {
+	network    *network
+	isMatch    filter
+	shouldHold bool
+
+	mutex        sync.Mutex
+	isRemoved    bool
+	captureCount int
+	held         []func()
+}
+
+// holdMessages delays the messages that match until the interceptor is released.
+func (n *network) holdMessages(filters ...filter) *interceptor {
+	return n.addInterceptor(&interceptor{network: n, isMatch: matchAll(filters...), shouldHold: true})
+}
+
+// dropMessages discards the messages that match until the interceptor is released.
+func (n *network) dropMessages(filters ...filter) *interceptor {
+	return n.addInterceptor(&interceptor{network: n, isMatch: matchAll(filters...)})
+}
+
+func (n *network) addInterceptor(added *interceptor) *interceptor {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.interceptors.Store(new(append(slices.Clone(*n.interceptors.Load()), added)))
+	return added
+}
+
+// removeFaults ends the random faults and releases every interceptor.
+func (n *network) removeFaults() {
+	n.faults.Store(&linkFaults{})
+	for _, active := range *n.interceptors.Load() {
+		active.releaseMessages()
+	}
+}
+
+func (i *interceptor) captureMessage(m *message, deliver func()) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.isRemoved {
+		return false
+	}
+	i.captureCount++
+	i.network.trace.addEvent("intercepted %v", m)
+	if i.shouldHold {
+		i.held = append(i.held, func() { i.network.deliverMessage(m, deliver) })
+	}
+	return true
+}
+
+func (i *interceptor) hasCaptured() bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.captureCount > 0
+}
+
+// stopCapturing lets later messages pass. The held ones stay held.
+func (i *interceptor) stopCapturing() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.isRemoved = true
+}
+
+// releaseMessages removes the interceptor and delivers what it holds. It may be called more than once.
+func (i *interceptor) releaseMessages() {
+	n := i.network
+	n.mutex.Lock()
+	n.interceptors.Store(new(slices.DeleteFunc(slices.Clone(*n.interceptors.Load()), func(other *interceptor) bool { return other == i })))
+	n.mutex.Unlock()
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for _, deliver := range i.held {
+		time.AfterFunc(n.random.drawUniform(baseLatency), deliver)
+	}
+	i.isRemoved, i.held = true, nil
+}

@@ -1,0 +1,166 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+// The buckets of a run. Only the scratch bucket is ever deleted.
+const (
+	mainBucket    = "main"
+	scratchBucket = "scratch"
+)
+
+// run is the simulation of one seed: set-up, a phase of faults, commands and operations, and then healing.
+type run struct {
+	*cluster
+	profile   profile
+	diskBound *diskBound
+	wakeups   chan struct{}
+}
+
+func newRun(seed uint64) *run {
+	profile := drawProfile(newRandom(seed).deriveStream())
+	c := newCluster(^seed, profile.machineCount, profile.timing)
+	c.trace.addEvent("profile: %+v", profile)
+	return &run{cluster: c, profile: profile, diskBound: &diskBound{cluster: c}, wakeups: make(chan struct{})}
+}
+
+// simulate returns an error if the cluster fails to start, or to make progress after healing. Violations of safety are
+// left to checkPromises.
+func (r *run) simulate() error {
+	if err := r.initialize(r.drawNames(r.random, r.profile.systemSourceCount)); err != nil {
+		return fmt.Errorf("initialize the cluster: %w", err)
+	}
+	for _, bucket := range []string{mainBucket, scratchBucket} {
+		if _, err := r.createBucket(r.names[0], bucket, r.drawNames(r.random, routing.CopyCount)); err != nil {
+			return fmt.Errorf("create bucket %s: %w", bucket, err)
+		}
+	}
+	var actors []func(deadline time.Time)
+	for range r.profile.clientCount {
+		actors = append(actors, newWorkload(r).runOperations)
+	}
+	actors = append(actors, newOperator(r).issueCommands)
+	injector, deadline := newFaultInjector(r), time.Now().Add(r.profile.duration)
+	var running sync.WaitGroup
+	for _, actor := range actors {
+		running.Go(func() { actor(deadline) })
+	}
+	injector.injectFaults(deadline)
+	r.removeFaults()
+	healedAt := time.Now()
+	running.Wait()
+	if err := waitUntil(progressTimeout-time.Since(healedAt), r.advanceHealing); err != nil {
+		return fmt.Errorf("the cluster has not settled: %w", err)
+	}
+	return r.checkAvailability()
+}
+
+// advanceHealing issues the two commands that the documented limits call for, and checks whether the cluster has settled.
+func (r *run) advanceHealing() error {
+	err := r.checkSettled()
+	if err == nil {
+		return nil
+	}
+	for _, config := range r.monitor.listNewestConfigs() {
+		// A wrong clock has scheduled this move for hours from now.
+		if scheduled := config.Move; config.IsMoving() && !config.IsJoint() && scheduled.ScheduledAt > scheduled.RequestedAt &&
+			time.Until(time.Unix(0, scheduled.ScheduledAt)) > 2*time.Second {
+			_, _ = r.abortMove(r.names[0], config.BucketID) // After a failure, the next call tries again.
+		}
+		if config.BucketID == routing.SystemBucketID && r.isSystemBucketBlocked(config) {
+			for _, host := range r.machines {
+				r.diskBound.confirmIntactDisk(host)
+			}
+		}
+	}
+	return err
+}
+
+// isSystemBucketBlocked reports whether a system bucket with three sources has too few acceptors and a lost disk. R12
+// then has no recovery quorum, and only an operator can end the wait.
+func (r *run) isSystemBucketBlocked(config *routing.Config) bool {
+	var acceptors, lost routing.Set
+	for index := range config.GetOldSet().All() {
+		running := r.getMachine(config.Sources[index].Address).getNode()
+		if running == nil || running.Replicas.GetReplica(config.BucketID) == nil {
+			return false
+		}
+		standing := running.Replicas.GetReplica(config.BucketID).GetVote(config).Standing
+		if config.IsAcceptor(index, standing) {
+			acceptors |= routing.NewSet(index)
+		}
+		if standing.IsLost {
+			lost |= routing.NewSet(index)
+		}
+	}
+	return config.GetOldSet().Count() == routing.CopyCount && lost != 0 && !acceptors.HasMajorityOf(config.GetOldSet())
+}
+
+// checkAvailability reads every key back in full, and then lists and writes, with a new client. Late messages may still
+// change a config, so each step has the time of a few retries.
+func (r *run) checkAvailability() error {
+	reader := r.newClient(dispatch.Options{}, false)
+	reader.isReadBack = true
+	var failures []error
+	for bucket, keys := range map[string][]string{mainBucket: objectKeys[:r.profile.keyCount], scratchBucket: objectKeys[:1]} {
+		failures = append(failures, waitUntil(maxMessageDelay, func() error {
+			if r.monitor.getNewestConfig(bucket).Status == routing.StatusDeleted {
+				if _, err := r.createBucket(r.names[0], bucket, r.names[:routing.CopyCount]); err != nil {
+					return fmt.Errorf("create bucket %s again: %w", bucket, err)
+				}
+			}
+			return reader.checkServes(bucket, keys)
+		}))
+	}
+	return errors.Join(failures...)
+}
+
+// checkServes returns an error unless bucket serves a read of each key, a listing and a write.
+func (c *client) checkServes(bucket string, keys []string) error {
+	for _, key := range keys {
+		if _, err := c.getObject(bucket, key, dispatch.GetOptions{}); err != nil {
+			return fmt.Errorf("read %s/%s back: %w", bucket, key, err)
+		}
+	}
+	if _, err := c.listObjects(bucket, dispatch.ListOptions{}); err != nil {
+		return fmt.Errorf("list bucket %s: %w", bucket, err)
+	}
+	const key = "written-after-healing"
+	if err := c.writeObject(write{bucket: bucket, key: key, content: c.cluster.contents.createContent(key, 0, false)}); err != nil {
+		return fmt.Errorf("write to bucket %s: %w", bucket, err)
+	}
+	return nil
+}
+
+// wakeClient ends the pause of one waiting client.
+func (r *run) wakeClient() {
+	select {
+	case r.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+// drawNames returns count distinct machines.
+func (r *run) drawNames(stream random, count int) []string {
+	names := slices.Clone(r.names)
+	stream.Shuffle(len(names), func(first, second int) { names[first], names[second] = names[second], names[first] })
+	return names[:count]
+}
+
+func (r *run) drawClockOffset(stream random) time.Duration {
+	return pickValue[time.Duration](stream, -1, 1) * stream.drawUniform(pickValue(stream, 10*time.Millisecond, time.Second, 6*time.Hour))
+}
+
+// sleepUntil sleeps for duration, or until deadline. It reports whether the deadline is still ahead.
+func sleepUntil(deadline time.Time, duration time.Duration) bool {
+	time.Sleep(min(duration, time.Until(deadline)))
+	return time.Now().Before(deadline)
+}

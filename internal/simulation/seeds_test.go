@@ -1,0 +1,126 @@
+package simulation
+
+import (
+	"cmp"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	seedRange      = flag.String("seeds", os.Getenv("SIMULATION_SEEDS"), "`FIRST-LAST` or one seed, for TestSeedRange (default $SIMULATION_SEEDS)")
+	seedShard      = flag.String("shard", os.Getenv("SIMULATION_SHARD"), "`INDEX/COUNT`: run the seeds with seed % COUNT == INDEX (default $SIMULATION_SHARD)")
+	traceDirectory = flag.String("traces", os.Getenv("SIMULATION_TRACES"), "`directory` for the traces of failed runs (default $SIMULATION_TRACES, or the temporary one)")
+)
+
+// hangTimeout is in real time. It ends a run whose simulated clock has stopped, because a goroutine spins or waits for a mutex.
+const hangTimeout = 3 * time.Minute
+
+// runInBubble runs simulate on the simulated clock, closes the cluster that it passes to setCluster, and checks the
+// promises. It saves the trace if the test has failed.
+func runInBubble(t *testing.T, simulate func(t *testing.T, setCluster func(*cluster))) (simulated *cluster) {
+	watchdog := time.AfterFunc(hangTimeout, func() {
+		debug.SetTraceback("all")
+		panic(fmt.Sprintf("%s has not ended after %v", t.Name(), hangTimeout))
+	})
+	defer watchdog.Stop()
+	defer func() {
+		if err := simulated.checkPromises(); err != nil {
+			t.Errorf("safety violation: %v", err)
+		}
+		if t.Failed() {
+			saveTrace(t, simulated)
+		}
+	}()
+	synctest.Test(t, func(t *testing.T) {
+		defer func() { simulated.close() }()
+		simulate(t, func(c *cluster) { simulated = c })
+	})
+	return simulated
+}
+
+func saveTrace(t *testing.T, c *cluster) {
+	directory := cmp.Or(*traceDirectory, os.TempDir())
+	path := filepath.Join(directory, strings.ReplaceAll(t.Name(), "/", "-")+".trace")
+	require.NoError(t, errors.Join(os.MkdirAll(directory, 0o755), os.WriteFile(path, []byte(c.trace.String()), 0o644)))
+	t.Logf("trace: %s", path)
+}
+
+// runSeeds runs each seed as a subtest, and returns how often each event has happened in all of them.
+func runSeeds(t *testing.T, seeds []uint64) map[string]int {
+	totals := map[string]int{}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			simulated := runInBubble(t, func(t *testing.T, setCluster func(*cluster)) {
+				seeded := newRun(seed)
+				setCluster(seeded.cluster)
+				if err := seeded.simulate(); err != nil {
+					t.Errorf("no progress: %v", err)
+				}
+			})
+			for name, count := range simulated.monitor.counters {
+				totals[name] += count
+			}
+		})
+	}
+	return totals
+}
+
+// parseSeeds returns the seeds that the values of the flags -seeds and -shard select.
+func parseSeeds(rangeText, shardText string) (seeds []uint64, err error) {
+	var first, last, shardIndex, shardCount uint64
+	if !strings.Contains(rangeText, "-") {
+		rangeText += "-" + rangeText
+	}
+	if _, err := fmt.Sscanf(rangeText+"\n", "%d-%d\n", &first, &last); err != nil || first > last {
+		return nil, fmt.Errorf("seed range is %q, expected FIRST-LAST with FIRST <= LAST", rangeText)
+	}
+	if _, err := fmt.Sscanf(cmp.Or(shardText, "0/1")+"\n", "%d/%d\n", &shardIndex, &shardCount); err != nil || shardIndex >= shardCount {
+		return nil, fmt.Errorf("shard is %q, expected INDEX/COUNT with INDEX < COUNT", shardText)
+	}
+	for offset := range last - first + 1 {
+		if seed := first + offset; seed%shardCount == shardIndex {
+			seeds = append(seeds, seed)
+		}
+	}
+	return seeds, nil
+}
+
+func TestShardsPartitionTheSeedRange(t *testing.T) {
+	for shard, expected := range map[string][]uint64{"": {4, 5, 6, 7}, "0/3": {6}, "1/3": {4, 7}, "2/3": {5}} {
+		seeds, err := parseSeeds("4-7", shard)
+		require.NoError(t, err)
+		require.Equal(t, expected, seeds)
+	}
+	for _, flags := range [][2]string{{"7-4", ""}, {"x", ""}, {"1-2x", ""}, {"1-2", "3/3"}, {"1-2", "0/0"}} {
+		_, err := parseSeeds(flags[0], flags[1])
+		require.Error(t, err, "flags %q", flags)
+	}
+}
+
+// TestSeedRange is the long search. See docs/guarantees.md.
+func TestSeedRange(t *testing.T) {
+	if *seedRange == "" {
+		t.Skip("neither -seeds nor SIMULATION_SEEDS is set")
+	}
+	seeds, err := parseSeeds(*seedRange, *seedShard)
+	require.NoError(t, err)
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	start := time.Now()
+	totals := runSeeds(t, seeds)
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		fmt.Printf("count %9d %s\n", totals[name], name)
+	}
+	fmt.Printf("ran %d seeds in %v\n", len(seeds), time.Since(start).Round(time.Millisecond))
+}

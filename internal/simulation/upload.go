@@ -1,0 +1,98 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/multipart"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// upload is one multipart upload with two parts. In the history it is one put, which lasts from the first call of
+// Complete until the first success of Complete or Abort.
+type upload struct {
+	client     *client
+	write      write
+	name       multipart.Name
+	references []multipart.PartReference
+
+	mutex                  sync.Mutex
+	operation              *history.Operation // Nil until Complete is called.
+	isCompleted, isAborted bool
+}
+
+func (c *client) newUploadService() *multipart.Service {
+	return &multipart.Service{Dispatcher: c.dispatcher, Clock: time.Now}
+}
+
+// startUpload creates an upload of key and adds its parts. The client must be a peer.
+func (c *client) startUpload(bucket, key string, size int) (*upload, error) {
+	ctx, service := context.Background(), c.newUploadService()
+	u := &upload{client: c, write: write{bucket: bucket, key: key, content: c.cluster.contents.createContent(key, size, true)}}
+	var err error
+	if u.name, err = service.Create(ctx, bucket, key, nil); err != nil {
+		return nil, err
+	}
+	for index, half := range u.write.content.splitBody() {
+		part := multipart.Part{Number: index + 1, MD5: md5.Sum(half)}
+		if part.Extent, err = c.dispatcher.UploadBlob(ctx, bucket, bytes.NewReader(half)); err != nil {
+			return nil, err
+		}
+		if err := service.AddPart(ctx, &multipart.Upload{Name: u.name}, part, dispatch.WriteOptions{}); err != nil {
+			return nil, err
+		}
+		u.references = append(u.references, multipart.PartReference{Number: part.Number, MD5: part.MD5})
+	}
+	return u, nil
+}
+
+// completeUpload calls Complete through gateway.
+func (u *upload) completeUpload(gateway *client) error {
+	u.mutex.Lock()
+	if u.operation == nil {
+		u.operation = new(u.client.beginWrite(u.write))
+	}
+	u.mutex.Unlock()
+	_, err := gateway.newUploadService().Complete(context.Background(), u.name, u.references, multipart.CompleteOptions{})
+	u.client.cluster.trace.addEvent("client: Complete of value %x by %s: %v", u.write.content.value, gateway.name, err)
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if err == nil && !u.isCompleted {
+		u.isCompleted = true
+		u.client.endOperation(*u.operation, nil)
+		u.client.cluster.monitor.countEvent("multipart upload completed")
+	}
+	return err
+}
+
+// abortUpload calls Abort through gateway.
+func (u *upload) abortUpload(gateway *client) error {
+	err := gateway.newUploadService().Abort(context.Background(), u.name)
+	u.client.cluster.trace.addEvent("client: Abort of value %x by %s: %v", u.write.content.value, gateway.name, err)
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if err == nil {
+		u.isAborted = true
+		u.client.cluster.monitor.countEvent("multipart upload aborted")
+	}
+	return err
+}
+
+// recordOutcome is called after the last Complete and Abort have returned.
+func (u *upload) recordOutcome() {
+	switch {
+	case u.isCompleted && u.isAborted:
+		u.client.cluster.monitor.reportViolation("the upload of value %x was both completed and aborted", u.write.content.value)
+	case u.isCompleted || u.operation == nil:
+	case u.isAborted:
+		u.client.endOperation(*u.operation, wire.NewError(wire.CodeUnavailable, "the upload was aborted"))
+	default:
+		u.client.endOperation(*u.operation, errors.New("no Complete succeeded"))
+	}
+}
