@@ -1,0 +1,164 @@
+// Package s3test runs S3 clients against a cluster of real processes.
+package s3test
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/clusterfile"
+	"github.com/reelhouse/reelstore/internal/localcluster"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+)
+
+const region = "us-east-1"
+
+// The tests share one cluster, and run one at a time. They never stop gateway, the node that clients call.
+var (
+	binary      string
+	cluster     *localcluster.Cluster
+	adminClient *adminapi.Client
+	gateway     clusterfile.Node
+	bucketCount atomic.Int64
+)
+
+func TestMain(m *testing.M) {
+	if err := runTests(m); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runTests(m *testing.M) error {
+	directory, err := os.MkdirTemp("", "reelstore-s3-test-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	if binary, err = localcluster.BuildBinary(directory); err != nil {
+		return err
+	}
+	if cluster, err = localcluster.Start(context.Background(), localcluster.Options{Binary: binary,
+		ServerArguments: []string{"--discard-grace", "1s", "--cache-size", "64MiB"}}); err != nil {
+		return err
+	}
+	defer cluster.Close()
+	poolOptions, err := cluster.File.NewPoolOptions()
+	if err != nil {
+		return err
+	}
+	pool := rpc.NewPool(poolOptions)
+	defer pool.Close()
+	adminClient, gateway = adminapi.NewClient(pool, cluster.File.ListAddresses()), cluster.File.Nodes[0]
+	m.Run()
+	return nil
+}
+
+func newSDKClient(modify ...func(*s3.Options)) *s3.Client {
+	file := cluster.GetFile()
+	return s3.New(s3.Options{Region: region, BaseEndpoint: &gateway.S3Endpoint, UsePathStyle: true,
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,
+		DisableLogOutputChecksumValidationSkipped: true,
+		Credentials: credentials.NewStaticCredentialsProvider(file.AccessKey, file.SecretKey, "")}, modify...)
+}
+
+func createBucket(t *testing.T) string {
+	name := fmt.Sprintf("bucket-%d", bucketCount.Add(1))
+	_, err := newSDKClient().CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &name})
+	require.NoError(t, err)
+	return name
+}
+
+func createData(size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(size), byte(size >> 8)}).Read(data)
+	return data
+}
+
+// findProgram skips the test if the program is not installed.
+func findProgram(t *testing.T, name string) string {
+	path, err := exec.LookPath(name)
+	if err != nil {
+		t.Skipf("%s is not on PATH", name)
+	}
+	return path
+}
+
+func listSources(bucket string) (nodeIDs []routing.NodeID, err error) {
+	shown, err := adminClient.ShowBucket(context.Background(), adminapi.ShowBucketRequest{Name: bucket})
+	if err != nil {
+		return nil, err
+	}
+	for _, source := range shown.Sources {
+		nodeIDs = append(nodeIDs, source.NodeID)
+	}
+	return nodeIDs, nil
+}
+
+// moveSource moves a random source of bucket, other than the one on pinned, to a random node.
+func moveSource(bucket string, pinned routing.NodeID) error {
+	sources, err := listSources(bucket)
+	if err != nil {
+		return err
+	}
+	var destinations []routing.NodeID
+	for _, node := range cluster.GetFile().Nodes {
+		if !slices.Contains(sources, routing.NodeID(node.ID)) {
+			destinations = append(destinations, routing.NodeID(node.ID))
+		}
+	}
+	sources = slices.DeleteFunc(sources, func(id routing.NodeID) bool { return id == pinned })
+	started, err := adminClient.MoveBucket(context.Background(),
+		adminapi.MoveRequest{Name: bucket, From: sources[rand.N(len(sources))], To: destinations[rand.N(len(destinations))]})
+	if err == nil {
+		_, err = adminClient.WaitForMove(context.Background(), started, nil)
+	}
+	return err
+}
+
+// selectVictim returns a source of bucket that a test may kill.
+func selectVictim(t *testing.T, bucket string) routing.NodeID {
+	sources, err := listSources(bucket)
+	require.NoError(t, err)
+	return sources[slices.IndexFunc(sources, func(id routing.NodeID) bool { return string(id) != gateway.ID })]
+}
+
+func restartNode(t *testing.T, nodeID routing.NodeID) {
+	if !cluster.IsNodeRunning(string(nodeID)) {
+		require.NoError(t, cluster.StartNode(string(nodeID)))
+		require.NoError(t, cluster.WaitForReady(context.Background(), string(nodeID)))
+	}
+}
+
+// startFaults moves bucket continuously until the test ends, and kills one of its sources once the first move has
+// committed. The killed node remains a source, so every later operation needs both others.
+func startFaults(t *testing.T, bucket string) {
+	victim := selectVictim(t, bucket)
+	moveCount, stopped := 0, make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for ; (t.Context().Err() == nil || moveCount == 0) && assert.NoError(t, moveSource(bucket, victim)); moveCount++ {
+			if moveCount == 0 {
+				assert.NoError(t, cluster.KillNode(string(victim)))
+			}
+		}
+	}()
+	t.Cleanup(func() {
+		<-stopped
+		t.Logf("%d moves committed, and %s was killed after the first", moveCount, victim)
+		restartNode(t, victim)
+	})
+}
