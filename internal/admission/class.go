@@ -3,6 +3,8 @@ package admission
 import (
 	"time"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -56,6 +58,17 @@ func classifyRequest(method rpc.Method, header []byte, isPeer bool) (Class, uint
 		return ClassContinuation, key
 	}
 	return ClassNew, key
+}
+
+// measureBucketPrefix returns how many bytes at the start of header identify its bucket, or 0 if it names none.
+func measureBucketPrefix(method rpc.Method, header []byte) int {
+	target, isFound := wire.PeekTarget(&rpc.Request{Method: method, Header: header})
+	if !isFound {
+		return 0
+	}
+	const arrayHeaderBytes = 2 // Of the request and of its Target.
+	var buffer [msgp.Uint64Size]byte
+	return arrayHeaderBytes + len(msgp.AppendUint64(buffer[:0], uint64(target.BucketID)))
 }
 
 // countSlots returns the weight of a running request. The response to a bulk request is presumed to hold a chunk.

@@ -39,7 +39,7 @@ type Controller struct {
 	queues              [ClassCount]*fairQueue
 	statistics          [ClassCount]ClassStatistics
 	probe               pollProbe
-	pauses              pauseSchedule
+	schedule            resumeSchedule
 	idleWorkers         []chan bool
 	workerCount         int
 	wakingCount         int // Workers that are woken and have not yet looked at the queues.
@@ -59,7 +59,7 @@ func NewController(options Options) *Controller {
 		refusals:       newRefusalTable(),
 		load:           loadGauge{epoch: time.Now()},
 		queues:         newQueues(),
-		pauses:         pauseSchedule{spacing: pauseSpacing / time.Duration(processorCount)},
+		schedule:       resumeSchedule{processorCount: processorCount},
 	}
 }
 
@@ -102,11 +102,28 @@ func (c *Controller) ScreenCall(preview *rpc.Preview) rpc.Verdict {
 	if !c.decideRefusal(class, key, preview.ReceivedAt, preview.Backlog) {
 		return rpc.Verdict{}
 	}
-	var pause time.Duration
-	if preview.WasRefused && !preview.HasPause && !preview.IsPeer {
-		pause = c.pauses.reservePause(preview.ReceivedAt, preview.AdmittedRate)
+	if c.queues[class].detector == nil {
+		return rpc.Verdict{Refusal: c.refusals.choose(0).header}
 	}
-	return rpc.Verdict{Refusal: c.refusals.choose(pause).header, Pause: pause}
+	return c.throttleConnection(preview, c.queues[class], key)
+}
+
+// throttleConnection returns the verdict for a refused client request. The caller holds the mutex.
+func (c *Controller) throttleConnection(preview *rpc.Preview, queue *fairQueue, key uint64) rpc.Verdict {
+	throttle, isFound := preview.GateState.(*connectionThrottle)
+	if !isFound {
+		throttle = new(connectionThrottle)
+		preview.GateState = throttle
+	}
+	duration, isIgnored := throttle.recordRefusal(&c.schedule, preview.ReceivedAt, preview.Backlog, key+uint64(preview.Method))
+	verdict := rpc.Verdict{Refusal: c.refusals.choose(duration).header, Throttle: duration}
+	if queue.activeCount <= queue.detector.queueLimit { // Otherwise there is no room for any bucket.
+		verdict.ScopeSize = measureBucketPrefix(preview.Method, preview.HeaderPrefix)
+	}
+	if isIgnored {
+		verdict.Pause = duration
+	}
+	return verdict
 }
 
 // HandleCall implements rpc.Handler.

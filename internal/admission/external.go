@@ -22,7 +22,7 @@ func (c *Controller) AdmitExternal(bucket string) (release func(), retryAfter ti
 	var pause time.Duration
 	c.mutex.Lock()
 	if !c.isClosed {
-		pause = c.pauses.reservePause(time.Now(), 0)
+		pause = c.schedule.reserveThrottle(time.Now(), 0)
 	}
 	c.mutex.Unlock()
 	time.Sleep(pause)

@@ -13,10 +13,11 @@ const (
 	probeInterval  = time.Millisecond
 	// Client requests start for a work period after a probe is sent, and then only once it has returned.
 	minWorkPeriod = 2 * time.Millisecond
-	maxWorkPeriod = 20 * time.Millisecond
-	// workFactor is the least ratio of a work period to the wait that preceded it. It keeps a goroutine that never
-	// blocks, or a flood of refusals, from starving the requests.
-	workFactor = 3
+	// A wait longer than starvationWait after a minimal work period is not due to the requests that started, but to a
+	// goroutine that never blocks or to a flood of refusals. The next work period is then workFactor times as long.
+	starvationWait = 8 * time.Millisecond
+	workFactor     = 3
+	maxWorkPeriod  = 50 * time.Millisecond
 )
 
 // pollProbe makes the queue of a saturated processor visible.
@@ -48,7 +49,11 @@ func (p *pollProbe) recordStart(now time.Time, slotCount int) {
 
 func (p *pollProbe) recordReturn(now time.Time) {
 	wait := now.Sub(p.sentAt) - p.workPeriod
-	p.isOutstanding, p.workPeriod = false, min(max((p.workPeriod+workFactor*wait)/2, minWorkPeriod), maxWorkPeriod)
+	isStarved := p.workPeriod == minWorkPeriod && wait > starvationWait
+	p.isOutstanding, p.workPeriod = false, minWorkPeriod
+	if isStarved {
+		p.workPeriod = min(workFactor*wait, maxWorkPeriod)
+	}
 }
 
 func (p *pollProbe) close() {

@@ -29,6 +29,8 @@ var (
 type outstandingCall struct {
 	done     func(Response, error)
 	deadline timestamp
+	method   Method
+	header   []byte // For the scope of a throttle.
 }
 
 // callerConnection is one connection of a Pool. It accepts calls while it is still connecting. One timer serves its
@@ -41,12 +43,14 @@ type callerConnection struct {
 	isEstablished atomic.Bool
 
 	// sender.mutex guards these.
-	calls        map[uint32]outstandingCall
-	lastID       uint32
-	usedAt       timestamp
-	waitingSince timestamp // When a call was sent on a connection that owed nothing.
-	timer        *time.Timer
-	timerAt      timestamp
+	calls          map[uint32]outstandingCall
+	throttles      throttleSet
+	throttledCalls []completion // Delivered by the timer, so that a caller that retries at once cannot spin.
+	lastID         uint32
+	usedAt         timestamp
+	waitingSince   timestamp // When a call was sent on a connection that owed nothing.
+	timer          *time.Timer
+	timerAt        timestamp
 }
 
 func startCallerConnection(pool *Pool, target route) *callerConnection {
@@ -103,12 +107,18 @@ func (c *callerConnection) send(request *Request, done func(Response, error)) er
 		c.mutex.Unlock()
 		return err
 	}
+	if refusal := c.throttles.findRefusal(request, now); refusal != nil {
+		c.throttledCalls = append(c.throttledCalls, completion{done: done, header: refusal})
+		c.scheduleTimer(now + minExpiryInterval)
+		c.mutex.Unlock()
+		return nil
+	}
 	isAlone := len(c.calls) == 0
 	if c.link != nil && !c.isOwedInput() {
 		c.waitingSince = now
 	}
 	c.lastID++
-	c.calls[c.lastID], c.usedAt = outstandingCall{done, deadline}, now
+	c.calls[c.lastID], c.usedAt = outstandingCall{done, deadline, request.Method, request.Header}, now
 	c.scheduleTimer(min(deadline, now+c.pool.options.SilenceTimeout))
 	c.enqueueAndUnlock(frame{kindRequest, request.Method, c.lastID, deadline, request.Header, request.Body}, isAlone)
 	return nil
@@ -124,7 +134,7 @@ func (c *callerConnection) checkCapacity() error {
 	switch {
 	case c.isClosed:
 		return net.ErrClosed
-	case c.queuedBytes.Load() > limit || len(c.calls) >= maxOutstandingCalls:
+	case c.queuedBytes.Load() > limit || len(c.calls)+len(c.throttledCalls) >= maxOutstandingCalls:
 		return errQueueFull
 	}
 	return nil
@@ -145,8 +155,8 @@ func (c *callerConnection) readResponses() error {
 			return err
 		case p.kind == kindHeartbeat:
 			continue
-		case p.kind != kindResponse:
-			return fmt.Errorf("server sent frame kind %d, expected a response", p.kind)
+		case p.kind == kindRequest:
+			return errors.New("server sent a request, expected a response")
 		}
 		var response Response
 		if response.Header, response.Body, err = reader.readPayload(&p, nil); err != nil {
@@ -155,6 +165,10 @@ func (c *callerConnection) readResponses() error {
 		c.mutex.Lock()
 		call, isOutstanding := c.calls[p.id]
 		delete(c.calls, p.id)
+		if p.kind == kindThrottle && isOutstanding && !c.pool.options.IgnoresThrottles {
+			scope := call.header[:min(int(p.method), len(call.header), HeaderPrefixSize)]
+			c.throttles.add(call.method, scope, response.Header, c.link.socket.receivedAt.load()+min(p.timeout, maxThrottle))
+		}
 		c.mutex.Unlock()
 		if isOutstanding {
 			call.done(response, nil)
@@ -171,14 +185,16 @@ func (c *callerConnection) scheduleTimer(at timestamp) {
 	}
 }
 
-type failedCall struct {
-	done func(Response, error)
-	err  error
+// completion is the outcome of a call that received no response.
+type completion struct {
+	done   func(Response, error)
+	header []byte
+	err    error
 }
 
 // removeCall fails a call with queuedErr if its request can no longer leave the queue, and otherwise with sentErr.
-func (c *callerConnection) removeCall(id uint32, queuedErr, sentErr error) failedCall {
-	failed := failedCall{c.calls[id].done, sentErr}
+func (c *callerConnection) removeCall(id uint32, queuedErr, sentErr error) completion {
+	failed := completion{done: c.calls[id].done, err: sentErr}
 	if int32(id-c.takenID) > 0 {
 		failed.err = queuedErr
 	}
@@ -186,9 +202,9 @@ func (c *callerConnection) removeCall(id uint32, queuedErr, sentErr error) faile
 	return failed
 }
 
-func completeCalls(calls []failedCall) {
+func completeCalls(calls []completion) {
 	for _, call := range calls {
-		call.done(Response{}, call.err)
+		call.done(Response{Header: call.header}, call.err)
 	}
 }
 
@@ -202,11 +218,12 @@ func (c *callerConnection) handleTimer() {
 	defer c.goroutines.Done()
 	now := getTimestamp()
 	next, cause := c.getCloseDeadline(now)
-	var expired []failedCall
 	if next <= now {
 		c.closeAndUnlock(cause)
 		return
 	}
+	expired := c.throttledCalls
+	c.throttledCalls = nil
 	for id, call := range c.calls {
 		if call.deadline <= now {
 			expired = append(expired, c.removeCall(id, errExpiredInQueue, ErrTimeout))
@@ -261,7 +278,8 @@ func (c *callerConnection) closeAndUnlock(cause error) {
 	if !errors.Is(cause, ErrUnauthenticated) {
 		queuedErr = fmt.Errorf("%w: %w", ErrNotSent, sentErr)
 	}
-	failed := make([]failedCall, 0, len(c.calls))
+	failed := c.throttledCalls
+	c.throttledCalls = nil
 	for id := range c.calls {
 		failed = append(failed, c.removeCall(id, queuedErr, sentErr))
 	}

@@ -18,16 +18,3 @@ func (e *backlogEstimator) measureBacklog(sentAt uint32, receivedAt timestamp, w
 	}
 	return time.Duration(excess) * time.Microsecond
 }
-
-// rateEstimator approximates events per second by a count that halves twice a second.
-type rateEstimator struct {
-	count  int
-	period int64
-}
-
-func (e *rateEstimator) getRate(now timestamp) int {
-	period := int64(now / (time.Second / 2))
-	e.count >>= max(period-e.period, 0)
-	e.period = period
-	return e.count
-}

@@ -13,6 +13,7 @@ type frameKind uint8
 const (
 	kindRequest frameKind = iota + 1
 	kindResponse
+	kindThrottle  // A response that the caller repeats for similar requests; see Verdict.
 	kindHeartbeat // From a server that owes responses, so that the caller can tell a slow call from a dead link.
 )
 
@@ -21,12 +22,12 @@ const prefixSize = 22
 // prefix is the fixed-size start of a frame. The header and the body follow it.
 type prefix struct {
 	kind       frameKind
-	method     Method
+	method     Method // For kindThrottle, the scope size.
 	id         uint32
 	headerSize int
 	bodySize   int
-	timeout    time.Duration // Requests only: what remained at sentAt.
-	sentAt     uint32        // Requests only: the sender's monotonic clock in microseconds, modulo 2^32.
+	timeout    time.Duration // What remained at sentAt of a request's timeout or of a throttle.
+	sentAt     uint32        // The sender's monotonic clock in microseconds, modulo 2^32.
 }
 
 func (p *prefix) getPayloadSize() int { return p.headerSize + p.bodySize }

@@ -89,7 +89,7 @@ func (h *serverHandshake) negotiate() (*link, error) {
 			return nil
 		}
 		h.tlsConn = tls.Server(socket, h.server.tlsConfig)
-		if err := h.tlsConn.Handshake(); err != nil { //nolint:noctx // Server.Close closes the connection.
+		if err := h.tlsConn.Handshake(); err != nil { // Server.Close closes the connection.
 			return nil, fmt.Errorf("TLS handshake: %w", err)
 		}
 	}

@@ -71,9 +71,9 @@ func (l *link) encodeFrames(frames []frame) error {
 	for index := range frames {
 		f := &frames[index]
 		p := prefix{kind: f.kind, method: f.method, id: f.id, headerSize: len(f.header), bodySize: len(f.body)}
-		if f.kind == kindRequest {
+		if f.deadline != 0 {
 			now := getTimestamp()
-			if p.timeout, p.sentAt = f.deadline-now, uint32(now.Microseconds()); p.timeout <= 0 {
+			if p.timeout, p.sentAt = max(f.deadline-now, 0), uint32(now.Microseconds()); p.timeout == 0 && f.kind == kindRequest {
 				continue
 			}
 		}

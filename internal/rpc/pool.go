@@ -47,7 +47,10 @@ type PoolOptions struct {
 	// IsPlaintext turns TLS off, for comparisons with systems that run without it. The server is then not
 	// authenticated and the traffic is not protected. journal/transport.md has the gain.
 	IsPlaintext bool
-	Dial        func(ctx context.Context, address string) (net.Conn, error)
+	// IgnoresThrottles sends every request, even one that the server has said it would refuse. It gains nothing, and
+	// exists to load-test a server's defence against such callers (journal/admission-policy.md).
+	IgnoresThrottles bool
+	Dial             func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // Pool is a Transport over TCP. It holds up to two connections per address, one of them for bulk calls. A Pool without

@@ -8,25 +8,19 @@ import (
 	"github.com/reelhouse/reelstore/internal/clock"
 )
 
-const (
-	// maxUnbudgetedSize is the largest client request that is received without a share of the Server's budget.
-	maxUnbudgetedSize = 8 << 10
-	// refusalMemory is how long Preview.WasRefused stays set.
-	refusalMemory = time.Second
-)
+// maxUnbudgetedSize is the largest client request that is received without a share of the Server's budget.
+const maxUnbudgetedSize = 8 << 10
 
 // requestReader is the state of the goroutine that reads a serverConnection.
 type requestReader struct {
-	connection *serverConnection
-	server     *Server
-	session    *session
-	socket     *socket
-	frames     frameReader
-	estimator  backlogEstimator
-	preview    Preview
-	refusedAt  timestamp
-	admitted   rateEstimator
-	pause      time.Duration // Begins when the backlog is consumed.
+	connection  *serverConnection
+	server      *Server
+	session     *session
+	socket      *socket
+	frames      frameReader
+	estimator   backlogEstimator
+	preview     Preview
+	pausedUntil timestamp // The pause begins when the backlog is consumed.
 }
 
 func newRequestReader(connection *serverConnection, session *session) *requestReader {
@@ -76,8 +70,12 @@ func (r *requestReader) receiveRequest(p *prefix) error {
 		r.server.expiredCount.Add(1)
 		return r.frames.discardPayload(p, headerPrefix)
 	}
-	if refusal := r.screenRequest(p, headerPrefix, receivedAt, backlog); refusal != nil {
-		c.sendFrame(frame{kind: kindResponse, id: p.id, header: refusal}, false)
+	if verdict := r.screenRequest(p, headerPrefix, receivedAt, backlog); verdict.Refusal != nil {
+		refusal := frame{kind: kindResponse, id: p.id, header: verdict.Refusal}
+		if verdict.Throttle > 0 {
+			refusal.kind, refusal.method, refusal.deadline = kindThrottle, Method(verdict.ScopeSize), receivedAt+verdict.Throttle
+		}
+		c.sendFrame(refusal, false)
 		return r.frames.discardPayload(p, headerPrefix)
 	}
 	header, body, err := r.readPayload(p, headerPrefix)
@@ -97,9 +95,9 @@ func (r *requestReader) receiveRequest(p *prefix) error {
 	return nil
 }
 
-func (r *requestReader) screenRequest(p *prefix, headerPrefix []byte, now timestamp, backlog time.Duration) []byte {
+func (r *requestReader) screenRequest(p *prefix, headerPrefix []byte, now timestamp, backlog time.Duration) Verdict {
 	if r.server.gate == nil {
-		return nil
+		return Verdict{}
 	}
 	r.preview = Preview{
 		Method:       p.method,
@@ -109,20 +107,13 @@ func (r *requestReader) screenRequest(p *prefix, headerPrefix []byte, now timest
 		IsPeer:       r.session.principal.IsPeer,
 		ReceivedAt:   epoch.Add(now),
 		Backlog:      backlog,
-		WasRefused:   now-r.refusedAt < refusalMemory,
-		AdmittedRate: r.admitted.getRate(now),
-		HasPause:     r.pause > 0,
+		GateState:    r.preview.GateState,
 	}
 	verdict := r.server.gate.ScreenCall(&r.preview)
-	if verdict.Refusal != nil {
-		r.refusedAt = now
-	} else {
-		r.admitted.count++
+	if verdict.Pause > 0 && !r.preview.IsPeer {
+		r.pausedUntil = now + verdict.Pause
 	}
-	if r.pause == 0 && !r.preview.IsPeer {
-		r.pause = verdict.Pause
-	}
-	return verdict.Refusal
+	return verdict
 }
 
 // readPayload bounds the memory of requests that clients deliver slowly. A complete request is the Handler's to bound.
@@ -155,14 +146,11 @@ func (r *requestReader) acquireBudget(size int64) error {
 // applyPause precedes each read from the kernel. Requests that arrive during a pause cost no wake-up, and are
 // afterwards read and answered in one batch.
 func (r *requestReader) applyPause() error {
-	if r.pause == 0 || !r.socket.isDrained || r.connection.holdsBudget.Load() {
+	if r.pausedUntil <= r.socket.receivedAt.load() || !r.socket.isDrained || r.connection.holdsBudget.Load() {
 		return nil
 	}
 	r.server.pauseCount.Add(1)
 	r.connection.isSuspended.Store(true)
 	defer r.connection.isSuspended.Store(false)
-	err := clock.Sleep(r.connection.ctx, r.pause)
-	r.refusedAt += r.pause
-	r.pause = 0
-	return err
+	return clock.Sleep(r.connection.ctx, r.pausedUntil-getTimestamp())
 }

@@ -21,7 +21,7 @@ type frame struct {
 	kind         frameKind
 	method       Method
 	id           uint32
-	deadline     timestamp // Requests only.
+	deadline     timestamp // When a request expires or a throttle ends.
 	header, body []byte
 }
 

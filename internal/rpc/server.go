@@ -35,7 +35,8 @@ const (
 // ServerOptions configure a Server. Zero fields other than Secret and Handler take defaults.
 type ServerOptions struct {
 	Secret auth.Secret
-	// LookupAccessSecret must not block. It is also called about twice a second for each key with an open connection.
+	// LookupAccessSecret is called by each handshake, and once a second for each key with an open connection. It may
+	// block briefly for an unknown key.
 	// If it is nil, only peers can connect.
 	LookupAccessSecret func(accessKey string) (string, bool)
 	Handler            Handler // May also be a Gate.
@@ -74,7 +75,7 @@ type Server struct {
 	gate             Gate        // Nil unless the Handler is one.
 	tlsConfig        *tls.Config // Nil for plaintext.
 	peerKeys         *callerKeys
-	ctx              context.Context //nolint:containedctx // It ends at Close.
+	ctx              context.Context // It ends at Close.
 	cancel           context.CancelFunc
 	goroutines       sync.WaitGroup
 	connections      connectionSet
@@ -122,6 +123,7 @@ func NewServer(options ServerOptions) (*Server, error) {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.goroutines.Go(s.runSweeper)
+	s.goroutines.Go(s.runRevocationChecks)
 	return s, nil
 }
 

@@ -22,7 +22,7 @@ type serverConnection struct {
 	server     *Server
 	conn       net.Conn
 	acceptedAt timestamp
-	ctx        context.Context //nolint:containedctx // It ends when the connection closes.
+	ctx        context.Context // It ends when the connection closes.
 	cancel     context.CancelFunc
 	session    atomic.Pointer[session] // Nil during the handshake.
 

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// sweepInterval paces heartbeats, the revocation check and the timeouts of a Server's connections.
-	sweepInterval = 500 * time.Millisecond
+	// sweepInterval paces heartbeats and the timeouts of a Server's connections.
+	sweepInterval      = 500 * time.Millisecond
+	revocationInterval = time.Second
 	// scarceStallTimeout replaces the stall timeout for a partly received request while others wait for its memory.
 	scarceStallTimeout = 2 * time.Second
 	// minReclaimInterval bounds the cost of scanning for slow readers.
@@ -35,36 +36,38 @@ func (s *Server) runSweeper() {
 }
 
 func (s *Server) sweepConnections() {
-	now, secrets := getTimestamp(), map[string]*string{}
+	now := getTimestamp()
 	for _, connection := range s.connections.listMembers() {
 		session := connection.session.Load()
-		switch {
-		case session == nil:
-		case s.isRevoked(session, secrets):
-			connection.evict(errors.New("access key is revoked"))
-		default:
-			if err := connection.checkTimeouts(session, now); err != nil {
-				connection.evict(err)
-			} else {
-				connection.sendHeartbeat(session)
-			}
+		if session == nil {
+			continue
+		}
+		if err := connection.checkTimeouts(session, now); err != nil {
+			connection.evict(err)
+		} else {
+			connection.sendHeartbeat(session)
 		}
 	}
 }
 
-// isRevoked looks each access key up once per sweep. secrets holds nil for an unknown key.
-func (s *Server) isRevoked(session *session, secrets map[string]*string) bool {
-	if session.principal.IsPeer {
-		return false
-	}
-	current, isCached := secrets[session.principal.AccessKey]
-	if !isCached {
-		if secret, isKnown := s.lookupAccessSecret(session.principal.AccessKey); isKnown {
-			current = &secret
+// runRevocationChecks has its own goroutine, because a lookup may block and heartbeats must go on.
+func (s *Server) runRevocationChecks() {
+	for clock.Sleep(s.ctx, revocationInterval) == nil {
+		byAccessKey := map[string][]*serverConnection{}
+		for _, connection := range s.connections.listMembers() {
+			if session := connection.session.Load(); session != nil && !session.principal.IsPeer {
+				byAccessKey[session.principal.AccessKey] = append(byAccessKey[session.principal.AccessKey], connection)
+			}
 		}
-		secrets[session.principal.AccessKey] = current
+		for accessKey, connections := range byAccessKey {
+			secret, isKnown := s.lookupAccessSecret(accessKey)
+			for _, connection := range connections {
+				if !isKnown || connection.session.Load().accessSecret != secret {
+					connection.evict(errors.New("access key is revoked"))
+				}
+			}
+		}
 	}
-	return current == nil || *current != session.accessSecret
 }
 
 func (c *serverConnection) checkTimeouts(session *session, now timestamp) error {

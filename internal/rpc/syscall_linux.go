@@ -19,7 +19,7 @@ func writeDescriptor(descriptor uintptr, buffer []byte) (int, error) {
 }
 
 func invokeRaw(trap, descriptor uintptr, buffer []byte) (int, error) {
-	//nolint:gosec // The kernel accesses only the bytes of buffer.
+	// The kernel accesses only the bytes of buffer.
 	count, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
 	if errno != 0 {
 		return 0, errno

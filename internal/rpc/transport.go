@@ -79,23 +79,23 @@ type Preview struct {
 	IsPeer       bool
 	ReceivedAt   time.Time
 	Backlog      time.Duration // How long the request waited behind earlier ones of its connection.
-	// WasRefused reports that a request of this connection was refused in the last second.
-	WasRefused bool
-	// AdmittedRate estimates how many requests of this connection are admitted per second.
-	AdmittedRate int
-	// HasPause reports that an earlier Verdict's Pause is yet to begin, so that this one's will be ignored.
-	HasPause bool
+	// GateState belongs to the Gate. What it stores here is in the next Preview of the same connection.
+	GateState any
 }
 
 // Verdict is a Gate's decision. The zero value admits the request.
 type Verdict struct {
 	Refusal []byte // If not nil, the payload is discarded and this is the response header.
-	// Pause is how long a connection stays unread once its backlog is consumed. It is ignored for peers.
+	// Throttle is how long the caller's Pool repeats Refusal itself, for requests on this connection that have the same
+	// method and the same first ScopeSize bytes of header. ScopeSize is at most len(Preview.HeaderPrefix).
+	Throttle  time.Duration
+	ScopeSize int
+	// Pause is how long the connection stays unread once its backlog is consumed. It is ignored for peers.
 	Pause time.Duration
 }
 
 // Gate is an optional interface of a Handler. It refuses requests before the Server allocates memory for them.
 type Gate interface {
-	// ScreenCall runs on the connection's reader and must not block or retain preview.
+	// ScreenCall runs on the connection's reader and must not block or retain preview itself.
 	ScreenCall(preview *Preview) Verdict
 }

@@ -1,0 +1,62 @@
+package rpc
+
+import (
+	"math/bits"
+	"time"
+)
+
+const (
+	maxThrottle      = 2 * time.Second
+	maxThrottleCount = 4096
+)
+
+type throttleScope struct {
+	method       Method
+	size         uint8
+	headerPrefix [HeaderPrefixSize]byte
+}
+
+func newThrottleScope(method Method, headerPrefix []byte) throttleScope {
+	scope := throttleScope{method: method, size: uint8(len(headerPrefix))}
+	copy(scope.headerPrefix[:], headerPrefix)
+	return scope
+}
+
+type throttle struct {
+	refusal []byte
+	endsAt  timestamp
+}
+
+// throttleSet holds the refusals that a server has asked a connection's caller to repeat. A request that is never sent
+// is the only kind that costs an overloaded server nothing. The zero value is empty.
+type throttleSet struct {
+	throttles  map[throttleScope]throttle
+	scopeSizes uint64    // Bit n is set if a scope has n bytes.
+	endsAt     timestamp // Of the last throttle.
+}
+
+func (s *throttleSet) add(method Method, headerPrefix, refusal []byte, endsAt timestamp) {
+	if s.throttles == nil || len(s.throttles) >= maxThrottleCount {
+		*s = throttleSet{throttles: map[throttleScope]throttle{}}
+	}
+	s.throttles[newThrottleScope(method, headerPrefix)] = throttle{refusal, endsAt}
+	s.scopeSizes |= 1 << len(headerPrefix)
+	s.endsAt = max(s.endsAt, endsAt)
+}
+
+// findRefusal returns the response header for request if a throttle covers it, and otherwise nil.
+func (s *throttleSet) findRefusal(request *Request, now timestamp) []byte {
+	if now >= s.endsAt {
+		*s = throttleSet{}
+	}
+	for sizes := s.scopeSizes; sizes != 0; sizes &= sizes - 1 {
+		size := bits.TrailingZeros64(sizes)
+		if size > len(request.Header) {
+			break
+		}
+		if found := s.throttles[newThrottleScope(request.Method, request.Header[:size])]; now < found.endsAt {
+			return found.refusal
+		}
+	}
+	return nil
+}
