@@ -1,0 +1,90 @@
+package operations
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+func TestConfirmDiskEndsTheWaitWhileTheSystemBucketIsDown(t *testing.T) {
+	c := startCluster(t, 3)
+	c.createBuckets(3, 10)
+	require.NoError(t, c.KillNode("node-1"))
+	require.NoError(t, c.RebootNode("node-2"))
+	require.NoError(t, c.StartNode("node-2"))
+	status := c.waitForStatus(func(status *adminapi.Status) bool {
+		return status.WaitingCount == 4 && findNode(status, "node-2").State == adminapi.NodeUp
+	})
+	assert.False(t, status.IsDirectoryAvailable)
+	for _, bucket := range status.Buckets {
+		assert.Equal(t, "reelstore node confirm-disk node-2", bucket.Command, bucket.Reason)
+	}
+	nodes, err := c.admin.ListNodes(c.ctx)
+	require.NoError(t, err)
+	assert.Equal(t, adminapi.NodeDown, nodes[0].State)
+	assert.Equal(t, "reelstore node confirm-disk node-2", c.showBucket("bucket-000").Command)
+
+	require.NoError(t, c.admin.ConfirmDisk(c.ctx, "node-2"))
+	assert.True(t, c.waitForHealth(adminapi.HealthDegraded).IsDirectoryAvailable)
+	c.requireContent(3, 10)
+}
+
+func TestStatusWorksWithoutAnySystemSource(t *testing.T) {
+	c := startCluster(t, 4)
+	for _, nodeID := range c.waitForHealth(adminapi.HealthOK).SystemNodeIDs {
+		require.NoError(t, c.KillNode(string(nodeID)))
+	}
+	status := c.waitForHealth(adminapi.HealthWaiting)
+	assert.False(t, status.IsDirectoryAvailable)
+	assert.Contains(t, status.Buckets[0].Reason, "no copy is reachable")
+}
+
+func TestForceRecoverRebuildsFromOneCopy(t *testing.T) {
+	c := startCluster(t, 6)
+	c.createBuckets(1, 50, "node-4", "node-5", "node-6")
+	request := adminapi.ForceRecoverRequest{Name: "bucket-000"}
+	c.requireCode(wire.CodePreconditionFailed, getError(c.admin.ForceRecover(c.ctx, request)))
+	c.waitForStatus(func(status *adminapi.Status) bool { return findNode(status, "node-4").ObjectCount == 50 })
+	require.NoError(t, c.WipeNode("node-5"))
+	require.NoError(t, c.WipeNode("node-6"))
+	assert.Equal(t, "reelstore bucket force-recover bucket-000", c.waitForHealth(adminapi.HealthWaiting).Buckets[0].Command)
+
+	statement, err := c.admin.ForceRecover(c.ctx, request)
+	require.NoError(t, err)
+	assert.True(t, !statement.IsStarted && statement.Survivor == "node-4" && statement.ObjectCount == 50, "%+v", statement)
+	assert.ElementsMatch(t, []routing.NodeID{"node-2", "node-3"}, statement.Destinations)
+	assert.Equal(t, adminapi.HealthWaiting, c.showBucket(request.Name).Health)
+
+	request.IsConfirmed = true
+	started, err := c.admin.ForceRecover(c.ctx, request)
+	require.NoError(t, err)
+	require.NoError(t, getError(c.admin.WaitForMove(c.ctx, started.Config, nil)))
+	assert.Equal(t, adminapi.HealthOK, c.showBucket(request.Name).Health)
+	c.requireContent(1, 50)
+}
+
+func TestForceRecoverRebuildsTheSystemBucket(t *testing.T) {
+	c := startCluster(t, 6)
+	c.createBuckets(1, 10, "node-4", "node-5", "node-6")
+	for _, nodeID := range []string{"node-1", "node-2", "node-3"} {
+		require.NoError(t, c.WipeNode(nodeID))
+	}
+	assert.Equal(t, "reelstore bucket force-recover _system", c.waitForHealth(adminapi.HealthWaiting).Buckets[0].Command)
+	started, err := c.admin.ForceRecover(c.ctx, adminapi.ForceRecoverRequest{Name: routing.SystemBucketName, IsConfirmed: true})
+	require.NoError(t, err)
+	require.NoError(t, getError(c.admin.WaitForMove(c.ctx, started.Config, nil)))
+	for _, nodeID := range []routing.NodeID{"node-1", "node-2", "node-3"} {
+		c.waitForStatus(func(status *adminapi.Status) bool { return findNode(status, nodeID).State == adminapi.NodeDown })
+		c.drainNode(adminapi.DrainRequest{NodeID: nodeID})
+		require.NoError(t, c.admin.WaitForDrain(c.ctx, nodeID, nil))
+		require.NoError(t, c.admin.RemoveNode(c.ctx, nodeID))
+	}
+	c.waitForHealth(adminapi.HealthOK)
+	require.NoError(t, getError(c.admin.CreateBucket(c.ctx, adminapi.CreateBucketRequest{Name: "after-recovery"})))
+	c.requireContent(1, 10)
+}
