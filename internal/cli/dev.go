@@ -42,7 +42,9 @@ func newDevCommand() *cobra.Command {
 }
 
 func runDevCluster(cmd *cobra.Command, options localcluster.Options) error {
-	options.OnExit = func(nodeID string, reason error) { printNote(cmd, "%s is down and is not restarted: %v", nodeID, reason) }
+	options.OnExit = func(nodeID string, reason error) {
+		printNote(cmd, "%s is down and is not restarted: %v", nodeID, reason)
+	}
 	cluster, err := localcluster.Start(cmd.Context(), options)
 	if err != nil {
 		return err

@@ -21,3 +21,18 @@ func BuildBinary(directory string) (string, error) {
 	}
 	return path, nil
 }
+
+// RunTests is the body of a TestMain. It builds the binary, stores its path in binaryPath, runs the tests, deletes the
+// binary and returns the exit code.
+func RunTests(tests interface{ Run() int }, binaryPath *string) int {
+	directory, err := os.MkdirTemp("", "reelstore-binary-")
+	if err == nil {
+		defer os.RemoveAll(directory)
+		*binaryPath, err = BuildBinary(directory)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	return tests.Run()
+}

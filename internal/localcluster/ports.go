@@ -52,3 +52,10 @@ func reserveFreePorts() (firstPort int, reservation io.Closer, err error) {
 	}
 	return firstPort, reservation, err
 }
+
+// ReserveAddress returns a free loopback address for a server that the caller starts. No local cluster takes it until
+// reservation is closed.
+func ReserveAddress() (address string, reservation io.Closer, err error) {
+	port, reservation, err := reserveFreePorts()
+	return formatAddress(port), reservation, err
+}

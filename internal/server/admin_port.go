@@ -55,17 +55,6 @@ func newMetricsHandler(sources ...prometheus.Collector) http.Handler {
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount})
 }
 
-func (s *server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
-	switch {
-	case s.isStopping.Load():
-		http.Error(w, "shutting down", http.StatusServiceUnavailable)
-	case !s.node.IsReady():
-		http.Error(w, "the node has not joined a cluster", http.StatusServiceUnavailable)
-	default:
-		fmt.Fprintln(w, "ready")
-	}
-}
-
 func (s *server) lookupAdminSecret(accessKey string) (secretKey string, isAdmin bool) {
 	key, isFound := s.node.Directory.AccessKeys.Get(accessKey)
 	if !isFound || !key.HasRight(directory.AllBuckets, directory.RightAdmin) {

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"net"
-	"sync"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/multipart"
@@ -23,18 +22,12 @@ func (s *server) startS3(listener net.Listener) {
 	s.serve(listener, gateway.Serve)
 }
 
-// startUploadSweeper expires the abandoned multipart uploads of this node's buckets. Any gateway may have created them,
+// sweepUploads expires the abandoned multipart uploads of this node's buckets. Any gateway may have created them,
 // so it runs also on a node without S3.
-func (s *server) startUploadSweeper() {
+func (s *server) sweepUploads(ctx context.Context) {
 	sweeper := multipart.NewSweeper(multipart.SweeperOptions{
 		NodeID: routing.NodeID(s.config.NodeID), Dispatcher: s.node.Dispatcher, Store: s.node.Store, ListConfigs: s.node.Directory.ListConfigs,
 		Logger: s.logger, Expiry: s.config.MultipartExpiry, Interval: min(s.config.MultipartExpiry/4, 5*time.Minute),
 	})
-	ctx, cancel := context.WithCancel(context.Background())
-	var group sync.WaitGroup
-	group.Go(func() { sweeper.Run(ctx) })
-	s.addCloser(func() {
-		cancel()
-		group.Wait()
-	})
+	sweeper.Run(ctx)
 }

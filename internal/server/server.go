@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -62,10 +63,13 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 	case failure = <-s.serveFailures:
 	}
 	s.logger.Error("stopping after a failure", "error", failure)
-	closed := make(chan error, 1)
-	go func() { closed <- s.close() }()
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		_ = s.close() // Its errors are consequences of the failure.
+	}()
 	select {
-	case <-closed: // Errors of the cleanup are consequences of the failure.
+	case <-closed:
 	case <-time.After(failureCloseTimeout):
 	}
 	return failure
@@ -95,7 +99,8 @@ func (s *server) start() error {
 	}
 	s.closers = append(s.closers, s.rpcServer.Close)
 	s.serve(sockets.native, s.rpcServer.Serve)
-	s.startUploadSweeper()
+	s.startTask(s.sweepUploads)
+	s.startTask(s.reportReadiness)
 	if sockets.s3 != nil {
 		s.startS3(sockets.s3)
 	}
@@ -139,8 +144,7 @@ func (s *server) startNode(secret auth.Secret) (err error) {
 		return err
 	}
 	s.closers = append(s.closers, s.node.Close)
-	s.node.Admission.StartPollProbe()
-	return nil
+	return s.node.Admission.StartPollProbe()
 }
 
 // serve runs an accept loop in the background. Its end is a failure unless a shutdown has begun.
@@ -167,6 +171,17 @@ func (s *server) drain() {
 		}
 	}
 	s.calls.drain(ctx)
+}
+
+// startTask runs task in the background until close.
+func (s *server) startTask(task func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { task(ctx) })
+	s.addCloser(func() {
+		cancel()
+		group.Wait()
+	})
 }
 
 func (s *server) addCloser(closeResource func()) {

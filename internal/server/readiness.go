@@ -1,0 +1,67 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/rpc"
+)
+
+const (
+	readinessPollInterval = 100 * time.Millisecond
+	firstWarningDelay     = 2 * time.Second
+	warningInterval       = 30 * time.Second
+	seedPingTimeout       = time.Second
+)
+
+func (s *server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
+	switch {
+	case s.isStopping.Load():
+		http.Error(w, "shutting down", http.StatusServiceUnavailable)
+	case !s.node.IsReady():
+		http.Error(w, "the node is not registered in a cluster", http.StatusServiceUnavailable)
+	default:
+		fmt.Fprintln(w, "ready")
+	}
+}
+
+// reportReadiness logs when the node becomes ready, and until then what it waits for.
+func (s *server) reportReadiness(ctx context.Context) {
+	for nextWarning := time.Now().Add(firstWarningDelay); !s.node.IsReady(); {
+		if time.Now().After(nextWarning) {
+			s.logger.Warn("not ready", "reason", s.diagnoseWait(ctx))
+			nextWarning = time.Now().Add(warningInterval)
+		}
+		if clock.Sleep(ctx, readinessPollInterval) != nil {
+			return
+		}
+	}
+	s.logger.Info("ready")
+}
+
+// diagnoseWait returns why the node is not ready.
+func (s *server) diagnoseWait(ctx context.Context) string {
+	if s.node.Directory.GetSystemConfig() != nil {
+		return "the system bucket has not accepted this node's registration; see `reelstore cluster status`"
+	}
+	reason := "waiting for `reelstore cluster init`; to join an existing cluster, set --join"
+	for _, seed := range s.config.Seeds {
+		if seed == s.config.Address {
+			continue
+		}
+		err := adminapi.Send(ctx, s.peerPool, seed, seedPingTimeout, adminapi.Envelope{Operation: adminapi.OperationPing}, nil, nil)
+		switch {
+		case err == nil:
+			return fmt.Sprintf("%s answers and is in no cluster; waiting for `reelstore cluster init`", seed)
+		case errors.Is(err, rpc.ErrUnauthenticated):
+			return fmt.Sprintf("%s has another cluster secret than %s: %v", seed, s.config.SecretFile, err)
+		}
+		reason = fmt.Sprintf("no node of --join answers; %s: %v", seed, err)
+	}
+	return reason
+}
