@@ -38,7 +38,7 @@ func (t *task) backfillSource(ctx context.Context) (time.Duration, error) {
 		return t.propose(ctx, config.ExtendWindow(now+max(int64(minExtension), 2*(now-config.Move.ScheduledAt))))
 	case err != nil:
 		return 0, err
-	case now < config.Move.ScheduledAt:
+	case max(now, config.Move.RequestedAt) < config.Move.ScheduledAt: // An immediate move waits for no clock.
 		t.setPhase("scheduled")
 		return min(time.Duration(config.Move.ScheduledAt-now), scheduledSyncInterval), nil
 	}
