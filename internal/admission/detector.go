@@ -50,6 +50,8 @@ func (d *overloadDetector) observe(now time.Time, length int) bool {
 	switch isDraining := length < d.startLength*9/10; {
 	case d.minLength <= d.queueLimit:
 		d.congestedCount = 0
+	case length > d.startLength+d.queueLimit && d.startCount > 0:
+		d.congestedCount += 2 // Arrivals outpace a working node. The backlog after a stall only shrinks.
 	case !isDraining:
 		d.congestedCount++
 	}

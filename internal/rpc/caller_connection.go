@@ -50,6 +50,7 @@ type callerConnection struct {
 	usedAt         timestamp
 	waitingSince   timestamp // When a call was sent on a connection that owed nothing.
 	timer          *time.Timer
+	dialErr        error // Set on closing, unless the connection was established. Constant afterwards.
 	timerAt        timestamp
 }
 
@@ -284,12 +285,13 @@ func (c *callerConnection) closeAndUnlock(cause error) {
 		failed = append(failed, c.removeCall(id, queuedErr, sentErr))
 	}
 	link := c.link
+	if link == nil {
+		c.dialErr = queuedErr
+	}
 	c.mutex.Unlock()
 	c.cancelDial()
-	if link == nil {
-		c.pool.removeConnection(c, queuedErr)
-	} else {
-		c.pool.removeConnection(c, nil)
+	c.pool.removeConnection(c)
+	if link != nil {
 		_ = link.socket.Close()
 	}
 	completeCalls(failed)

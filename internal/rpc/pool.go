@@ -109,7 +109,7 @@ func (p *Pool) Send(address string, request Request, done func(Response, error))
 			return
 		}
 		if errors.Is(err, net.ErrClosed) {
-			p.removeConnection(connection, nil)
+			p.removeConnection(connection)
 			err = nil
 		}
 	}
@@ -213,8 +213,9 @@ func (p *Pool) findLeastRecentlyUsed() (oldest *callerConnection) {
 	return oldest
 }
 
-// removeConnection forgets connection. If dialErr is not nil, Send reports it until the backoff ends.
-func (p *Pool) removeConnection(connection *callerConnection, dialErr error) {
+// removeConnection forgets a closed connection. If it was never established, Send reports why until the backoff ends.
+func (p *Pool) removeConnection(connection *callerConnection) {
+	dialErr := connection.dialErr
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.connections[connection.route] != connection {

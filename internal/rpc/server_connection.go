@@ -84,9 +84,7 @@ func (c *serverConnection) respond(id uint32, response Response) {
 	}
 	isAlone := c.callCount.Add(-1) == 0
 	c.sendFrame(frame{kind: kindResponse, id: id, header: response.Header, body: response.Body}, isAlone)
-	if c.totalBytes.Load() > c.server.getResponseLimit() {
-		signal(c.server.memoryPressure)
-	}
+	c.server.checkMemoryPressure()
 }
 
 func (c *serverConnection) sendFrame(f frame, isAlone bool) {

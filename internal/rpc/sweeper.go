@@ -31,6 +31,7 @@ func (s *Server) runSweeper() {
 		case <-s.memoryPressure:
 			s.evictSlowReaders()
 			_ = clock.Sleep(s.ctx, minReclaimInterval)
+			s.checkMemoryPressure() // A connection may not have been blocked yet.
 		}
 	}
 }
@@ -94,6 +95,12 @@ func (c *serverConnection) sendHeartbeat(session *session) {
 		c.hasSent.Store(false)
 	} else if c.queuedBytes.Load() == 0 && (c.callCount.Load() > 0 || c.isSuspended.Load() || isInputUnanswered) {
 		c.sendFrame(frame{kind: kindHeartbeat}, false)
+	}
+}
+
+func (s *Server) checkMemoryPressure() {
+	if s.queuedBytes.Load() > s.getResponseLimit() {
+		signal(s.memoryPressure)
 	}
 }
 
