@@ -115,13 +115,13 @@ func (c *Controller) throttleConnection(preview *rpc.Preview, queue *fairQueue, 
 		throttle = new(connectionThrottle)
 		preview.GateState = throttle
 	}
-	duration, isIgnored := throttle.recordRefusal(&c.schedule, preview.ReceivedAt, preview.Backlog, key+uint64(preview.Method))
+	duration, isIgnored := throttle.recordRefusal(&c.schedule, preview, key+uint64(preview.Method))
 	verdict := rpc.Verdict{Refusal: c.refusals.choose(duration).header, Throttle: duration}
 	if queue.activeCount <= queue.detector.queueLimit { // Otherwise there is no room for any bucket.
 		verdict.ScopeSize = measureBucketPrefix(preview.Method, preview.HeaderPrefix)
 	}
-	if isIgnored {
-		verdict.Pause = duration
+	if isIgnored && !preview.IsPeer {
+		verdict.Pause, verdict.IsSilent = duration, throttle.refusalCount > maxAnsweredRefusals
 	}
 	return verdict
 }

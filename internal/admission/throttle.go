@@ -3,6 +3,9 @@ package admission
 import (
 	"math/rand/v2"
 	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/rpc"
 )
 
 const (
@@ -16,6 +19,10 @@ const (
 	maxSpacing = 8 * time.Millisecond
 	// throttleGrace is how long requests may still arrive from a caller that obeys a throttle.
 	throttleGrace = 150 * time.Millisecond
+	// violationMemory is how long a caller that has ignored a throttle is treated as ignoring the next.
+	violationMemory = 3 * maxThrottle / 2
+	// maxAnsweredRefusals bounds the responses to such a caller per throttle, since each one provokes a retry.
+	maxAnsweredRefusals = 16
 )
 
 // resumeSchedule spaces the ends of throttles. A throttle therefore grows with the number of connections that are
@@ -36,18 +43,37 @@ func (s *resumeSchedule) reserveThrottle(now time.Time, refusalCount int) time.D
 	return duration
 }
 
-// connectionThrottle is the state of a connection that has been refused. All its throttles end together.
-type connectionThrottle struct {
+// throttlePeriod is a time during which a connection is throttled. All throttles of a connection end together.
+type throttlePeriod struct {
 	startedAt, endsAt time.Time
 	scope             uint64 // Identifies the first request that was throttled.
-	refusalCount      int
+}
+
+func (p *throttlePeriod) isViolatedBy(scope uint64, sentAt time.Time) bool {
+	return scope == p.scope && sentAt.Sub(p.startedAt) > throttleGrace && sentAt.Before(p.endsAt)
+}
+
+// connectionThrottle is the state of a connection that has been refused.
+type connectionThrottle struct {
+	current, previous throttlePeriod // The backlog of a paused connection was sent during the previous period.
+	refusalCount      int            // In the current period.
+	violatedAt        time.Time
 }
 
 // recordRefusal returns how long the connection's throttles still last, and whether its caller ignores them.
-func (t *connectionThrottle) recordRefusal(schedule *resumeSchedule, now time.Time, backlog time.Duration, scope uint64) (time.Duration, bool) {
-	if !now.Before(t.endsAt) {
-		*t = connectionThrottle{startedAt: now, endsAt: now.Add(schedule.reserveThrottle(now, t.refusalCount)), scope: scope}
+func (t *connectionThrottle) recordRefusal(schedule *resumeSchedule, preview *rpc.Preview, scope uint64) (time.Duration, bool) {
+	now, sentAt := preview.ReceivedAt, preview.ReceivedAt.Add(-preview.Backlog)
+	if t.current.isViolatedBy(scope, sentAt) || t.previous.isViolatedBy(scope, sentAt) {
+		t.violatedAt = now
+	}
+	isIgnored := now.Sub(t.violatedAt) < violationMemory
+	if !now.Before(t.current.endsAt) {
+		duration := schedule.reserveThrottle(now, t.refusalCount)
+		if isIgnored {
+			duration = max(duration, clock.AddJitter(2*throttleGrace)) // Long enough to observe the next violation.
+		}
+		t.previous, t.current, t.refusalCount = t.current, throttlePeriod{now, now.Add(duration), scope}, 0
 	}
 	t.refusalCount++
-	return t.endsAt.Sub(now), scope == t.scope && now.Sub(t.startedAt)-backlog > throttleGrace
+	return t.current.endsAt.Sub(now), isIgnored
 }

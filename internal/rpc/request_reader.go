@@ -75,7 +75,9 @@ func (r *requestReader) receiveRequest(p *prefix) error {
 		if verdict.Throttle > 0 {
 			refusal.kind, refusal.method, refusal.deadline = kindThrottle, Method(verdict.ScopeSize), receivedAt+verdict.Throttle
 		}
-		c.sendFrame(refusal, false)
+		if !verdict.IsSilent {
+			c.sendFrame(refusal, false)
+		}
 		return r.frames.discardPayload(p, headerPrefix)
 	}
 	header, body, err := r.readPayload(p, headerPrefix)

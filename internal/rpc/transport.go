@@ -85,7 +85,8 @@ type Preview struct {
 
 // Verdict is a Gate's decision. The zero value admits the request.
 type Verdict struct {
-	Refusal []byte // If not nil, the payload is discarded and this is the response header.
+	Refusal  []byte // If not nil, the payload is discarded and this is the response header.
+	IsSilent bool   // Refusal is not sent, and the call times out.
 	// Throttle is how long the caller's Pool repeats Refusal itself, for requests on this connection that have the same
 	// method and the same first ScopeSize bytes of header. ScopeSize is at most len(Preview.HeaderPrefix).
 	Throttle  time.Duration
