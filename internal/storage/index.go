@@ -50,6 +50,12 @@ func (s *Store) openIndex() (err error) {
 		options.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
 	s.flusher = flushState{}
+	defer func() {
+		// Pebble panics if the fsync of its directory fails.
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("open the index: %v", cause)
+		}
+	}()
 	s.index, err = pebble.Open(s.getPath(indexDirectoryName), options)
 	return err
 }

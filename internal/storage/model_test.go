@@ -19,7 +19,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
-var seedCount = flag.Uint64("seeds", 24, "number of seeds for the randomized tests")
+var seedCount = flag.Uint64("seeds", defaultSeedCount, "number of seeds for the randomized tests")
 
 const modelSourceCount = 3
 

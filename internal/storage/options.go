@@ -35,7 +35,7 @@ type Options struct {
 	SegmentBytes        int64         // Size at which a segment is sealed. Default: 64 MiB.
 	UploadExpiry        time.Duration // Lifetime of a never-pinned blob after its last chunk. Default: 24 h.
 	UnpinnedBlobExpiry  time.Duration // Lifetime of a blob after its last unpin. Default: 5 min.
-	ScrubInterval       time.Duration // Delay before each pass of the scrubber. Default: 24 h.
+	ScrubInterval       time.Duration // Delay between passes of the scrubber. Default: 24 h.
 	ScrubBytesPerSecond int64         // Default: 16 MiB.
 	// ReserveBytes is the free space below which IsNearlyFull is true. Default: 2% of the disk, from 256 MiB to 4 GiB.
 	ReserveBytes int64
@@ -47,10 +47,11 @@ type Options struct {
 
 // tuning holds the sizes that differ between production and simulation.
 type tuning struct {
-	memtableBytes   int64
-	maxReplayBytes  int64 // Log bytes after which the index is flushed even if its memtable is not full.
-	prewriteBytes   int64
-	cacheShardCount int
+	memtableBytes      int64
+	maxReplayBytes     int64 // Log bytes after which the index is flushed even if its memtable is not full.
+	prewriteBytes      int64
+	cacheShardCount    int
+	keyFilterWordCount int
 }
 
 func (o *Options) applyDefaults() (tuning, error) {
@@ -64,9 +65,9 @@ func (o *Options) applyDefaults() (tuning, error) {
 	case min(o.UploadExpiry, o.UnpinnedBlobExpiry, o.ScrubInterval) < 0:
 		return tuning{}, errors.New("UploadExpiry, UnpinnedBlobExpiry and ScrubInterval must not be negative")
 	}
-	sizes := tuning{memtableBytes: 16 << 20, maxReplayBytes: 512 << 20, prewriteBytes: 256 << 10, cacheShardCount: 1024}
+	sizes := tuning{memtableBytes: 16 << 20, maxReplayBytes: 512 << 20, prewriteBytes: 256 << 10, cacheShardCount: 1024, keyFilterWordCount: 1 << 20}
 	if o.IsSimulation {
-		sizes = tuning{memtableBytes: 128 << 10, maxReplayBytes: 256 << 10, prewriteBytes: 4 << 10, cacheShardCount: 4}
+		sizes = tuning{memtableBytes: 128 << 10, maxReplayBytes: 256 << 10, prewriteBytes: 4 << 10, cacheShardCount: 4, keyFilterWordCount: 16}
 		o.CacheBytes = cmp.Or(o.CacheBytes, 256<<10)
 		o.SegmentBytes = cmp.Or(o.SegmentBytes, 32<<10)
 		o.ScrubInterval = cmp.Or(o.ScrubInterval, time.Minute)

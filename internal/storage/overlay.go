@@ -87,7 +87,7 @@ func (t *Transaction) getSourceState(source routing.SourceID) sourceState {
 }
 
 // getEntryRow returns the live entry or the tombstone of key.
-func (t *Transaction) getEntryRow(source routing.SourceID, keyspace uint64, key string) (*operation, error) {
+func (t *Transaction) getEntryRow(keyspace uint64, key string) (*operation, error) {
 	var buffer [128]byte
 	rowKey := appendKeyspaceKey(buffer[:0], keyspace, subtableLive, key)
 	for _, g := range slices.Backward(t.store.appender.groups) {
@@ -101,7 +101,7 @@ func (t *Transaction) getEntryRow(source routing.SourceID, keyspace uint64, key 
 			return decodeOperation(tombstone)
 		}
 	}
-	return t.store.lookupEntry(source, keyspace, key, false)
+	return t.store.lookupEntry(keyspace, key, false)
 }
 
 // getCurrentRow returns the row that now has the key of o, in the keyspace of o.
@@ -110,7 +110,7 @@ func (t *Transaction) getCurrentRow(o *operation) (*operation, error) {
 	case o.Kind == kindSource || o.Kind != kindRecord && t.getSourceState(o.Source).keyspace != o.Keyspace:
 		return absentRow, nil
 	case o.Kind == kindEntry:
-		return t.getEntryRow(o.Source, o.Keyspace, o.Entry.Key)
+		return t.getEntryRow(o.Keyspace, o.Entry.Key)
 	}
 	return t.getOperation(buildRowKey(o))
 }

@@ -50,7 +50,9 @@ func (p *publisher) publishGroup(s *Store, g *group) error {
 	indexBytes := int64(batch.Len()) + int64(batch.Count())*memtableNodeBytes
 
 	// Reads of the changed keys bypass the cache during the commit, so no read sees an old entry after a new one.
+	filter := s.keyFilter.Load()
 	for _, key := range p.cacheKeys {
+		filter.addKey(key)
 		s.entryCache.BeginWrite(key)
 	}
 	if err := batch.Commit(pebble.NoSync); err != nil {
@@ -63,6 +65,9 @@ func (p *publisher) publishGroup(s *Store, g *group) error {
 	}
 	for _, key := range p.cacheKeys {
 		s.entryCache.EndWrite(key)
+	}
+	if filter.isFull() {
+		s.resetKeyFilter(g.end.sequence)
 	}
 	s.usage.setEnd(g.end.position)
 	return s.limitUnflushedData(indexBytes, logBytes)

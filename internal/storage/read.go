@@ -50,7 +50,7 @@ func (s *Store) getDurableEntry(source routing.SourceID, key string) (Stored, *o
 		return Stored{}, nil, ErrClosed
 	}
 	state := s.getSourceState(source)
-	row, err := s.lookupEntry(source, state.keyspace, key, true)
+	row, err := s.lookupEntry(state.keyspace, key, true)
 	if err != nil {
 		return Stored{}, nil, err
 	}
@@ -60,15 +60,14 @@ func (s *Store) getDurableEntry(source routing.SourceID, key string) (Stored, *o
 
 // lookupEntry returns the published row of key. A transaction passes isReader false: it runs while the index is open
 // anyway, and does not fill the cache with a row that it is about to replace.
-func (s *Store) lookupEntry(source routing.SourceID, keyspace uint64, key string, isReader bool) (*operation, error) {
+func (s *Store) lookupEntry(keyspace uint64, key string, isReader bool) (*operation, error) {
 	var buffer [128]byte
 	cacheKey := appendKeyspaceKey(buffer[:0], keyspace, subtableLive, key)
 	row, token, isHit := s.entryCache.Get(cacheKey)
 	if isHit {
 		return row, nil
 	}
-	state := s.getSourceState(source) // After Get, so that token covers tombstoneCount.
-	if keyspace == 0 || state.keyspace != keyspace {
+	if keyspace == 0 || s.keyFilter.Load().isAbsent(keyspace, cacheKey) {
 		return absentRow, nil
 	}
 	if isReader {
@@ -77,13 +76,7 @@ func (s *Store) lookupEntry(source routing.SourceID, keyspace uint64, key string
 		}
 		defer s.endRead()
 	}
-	row, err := readEntryRow(s.index, keyspace, key, state.tombstoneCount > 0)
-	if err == nil && isReader && !row.exists() && !s.entryCache.IsCurrent(cacheKey, token) {
-		// The key may have moved between the live and tombstone subtables while they were read.
-		snapshot := s.index.NewSnapshot()
-		row, err = readEntryRow(snapshot, keyspace, key, true)
-		err = errors.Join(err, snapshot.Close())
-	}
+	row, err := s.readEntryRow(keyspace, key)
 	if err == nil && isReader {
 		size := 0
 		if row.exists() {
@@ -94,14 +87,23 @@ func (s *Store) lookupEntry(source routing.SourceID, keyspace uint64, key string
 	return row, err
 }
 
-func readEntryRow(reader pebble.Reader, keyspace uint64, key string, hasTombstones bool) (*operation, error) {
-	rowKey := buildKeyspaceKey(keyspace, subtableLive, key)
-	row, err := readOperation(reader, rowKey)
-	if err != nil || row.exists() || !hasTombstones {
-		return row, err
+// readEntryRow reads both subtables through one iterator, because a write can move the key between them. Unlike
+// DB.Get, an iterator can also use the Bloom filters of the last level.
+func (s *Store) readEntryRow(keyspace uint64, key string) (row *operation, err error) {
+	iterator, err := s.index.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return absentRow, err
 	}
-	rowKey[subtableOffset] = subtableTombstone
-	return readOperation(reader, rowKey)
+	rowKey := buildKeyspaceKey(keyspace, subtableLive, key)
+	isFound := iterator.SeekPrefixGE(rowKey)
+	if !isFound && iterator.Error() == nil {
+		rowKey[subtableOffset] = subtableTombstone
+		isFound = iterator.SeekPrefixGE(rowKey)
+	}
+	if row = absentRow; isFound {
+		row, err = decodeOperation(iterator.Value())
+	}
+	return row, errors.Join(err, iterator.Close())
 }
 
 // ReadEntry returns the durable entry of key and the selected range of its inline body. The bytes are shared and must

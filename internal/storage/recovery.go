@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
@@ -21,6 +22,8 @@ type recovery struct {
 	segments   []seglog.SegmentID
 	publisher  publisher
 	frameCount int
+	// indexedEnd is the checkpoint of a discarded index, which proves that the log once reached it.
+	indexedEnd seglog.Position
 }
 
 // recoverState brings the index up to the end of the log, and decides on the incarnation.
@@ -40,6 +43,11 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	end := s.appender.getOpenGroup().end
+	if end.position < r.indexedEnd {
+		if err := r.reportUntracedDamage("the log ends before the checkpoint of the index", end.position); err != nil {
+			return err
+		}
+	}
 	if r.standing == "" {
 		if err := r.setStanding(s.identity.judgeDisk(r.mark, end.position), end.sequence); err != nil {
 			return err
@@ -108,7 +116,9 @@ func (r *recovery) replayIntoExistingIndex() error {
 	if _, err := r.options.FS.Stat(r.getPath(rebuildFileName)); err == nil || r.options.ShouldRebuildIndex {
 		return fmt.Errorf("%w: a rebuild was requested", errIndexUnusable)
 	}
-	if err := r.openIndex(); err != nil {
+	if err := r.openIndex(); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EMFILE) || errors.Is(err, fs.ErrPermission) {
+		return err // A rebuild would discard a sound index and fail in the same way.
+	} else if err != nil {
 		return fmt.Errorf("%w: %w", errIndexUnusable, err)
 	}
 	value, err := readValue(r.index, []byte{tableCheckpoint})
@@ -118,7 +128,11 @@ func (r *recovery) replayIntoExistingIndex() error {
 		return r.replayLog(r.getLogStart())
 	}
 	start, salt := decodeCheckpoint(value)
-	if salt != r.identity.Salt || !r.canResumeAt(start.position) {
+	if salt != r.identity.Salt || len(r.segments) == 0 {
+		return fmt.Errorf("%w: it belongs to another log", errIndexUnusable)
+	}
+	if !r.canResumeAt(start.position) {
+		r.indexedEnd = start.position
 		return fmt.Errorf("%w: the log does not continue at its checkpoint %v", errIndexUnusable, start.position)
 	}
 	return r.replayLog(start)
@@ -157,6 +171,7 @@ func (r *recovery) rebuildIndex() error {
 // loadTables reads the sources and the segment usage from the index, which is at start.
 func (r *recovery) loadTables(start checkpoint) error {
 	r.sources.Clear()
+	r.resetKeyFilter(start.sequence)
 	r.appender.groups = []*group{newGroup(start)}
 	r.appender.transaction.store = r.Store
 	r.usage.segments, r.usage.end = map[seglog.SegmentID]*segmentUsage{}, start.position

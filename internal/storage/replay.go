@@ -44,6 +44,12 @@ func (r *recovery) replaySegment(position seglog.Position, isNewest bool) error 
 	r.appender.getOpenGroup().end.position = position
 	var last *seglog.Frame
 	for frame, err := range r.log.IterateFrames(position) {
+		if seglog.IsDataLoss(err) {
+			if err := r.reportUntracedDamage(err.Error(), position); err != nil {
+				return err
+			}
+			break
+		}
 		if err == nil && last != nil {
 			err = r.replayFrame(last)
 		}

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,7 +16,8 @@ import (
 const minScrubPause = 20 * time.Millisecond
 
 func (s *Store) runScrubber(ctx context.Context) {
-	for clock.Sleep(ctx, clock.AddJitter(s.options.ScrubInterval)) == nil && s.getFailure() == nil {
+	delay := rand.N(s.options.ScrubInterval) // A node that restarts often still scrubs.
+	for ; clock.Sleep(ctx, delay) == nil && s.getFailure() == nil; delay = s.options.ScrubInterval {
 		if err := s.Scrub(ctx); err != nil && ctx.Err() == nil {
 			s.options.Logger.Warn("scrubbing failed", "error", err)
 		}
@@ -26,7 +28,9 @@ func (s *Store) runScrubber(ctx context.Context) {
 // entries and chunks, and queues segments with damaged metadata for compaction.
 func (s *Store) Scrub(ctx context.Context) error {
 	scrubber := &scrubber{store: s, ctx: ctx}
-	for _, usage := range s.usage.listSegments(func(*segmentUsage) bool { return true }) {
+	segments := s.usage.listSegments(func(*segmentUsage) bool { return true })
+	start := rand.N(len(segments) + 1) // Interrupted passes do not all cover the same segments.
+	for _, usage := range slices.Concat(segments[start:], segments[:start]) {
 		if err := scrubber.scrubSegment(usage.id); err != nil {
 			return err
 		}

@@ -42,6 +42,7 @@ type Store struct {
 	usage      usageTable
 	entryCache *cache.Cache[*operation] // By live index key; a zero operation for an absent key.
 	bodyCache  *cache.Cache[[]byte]     // By sequence.
+	keyFilter  atomic.Pointer[keyFilter]
 	flusher    flushState
 
 	appender  appendState

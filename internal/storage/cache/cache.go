@@ -68,21 +68,12 @@ func (c *Cache[V]) Get(key []byte) (value V, token Token, isHit bool) {
 	return found.value, s.generation, true
 }
 
-// IsCurrent reports whether no write to the shard of key has been in progress since Get returned token.
-func (c *Cache[V]) IsCurrent(key []byte, token Token) bool {
-	s := c.lockShard(maphash.Bytes(c.seed, key))
-	defer s.mutex.Unlock()
-	return s.isCurrent(token)
-}
-
-func (s *shard[V]) isCurrent(token Token) bool { return s.writerCount == 0 && s.generation == token }
-
-// Fill stores a value that occupies size bytes, unless token is no longer current.
+// Fill stores a value of size bytes, unless a write to its shard has overlapped the time since Get returned token.
 func (c *Cache[V]) Fill(key []byte, token Token, value V, size int) {
 	added := &item[V]{key: string(key), value: value, size: int64(size + len(key) + itemOverhead)}
 	s := c.lockShard(maphash.Bytes(c.seed, key))
 	defer s.mutex.Unlock()
-	if !s.isCurrent(token) || added.size > c.shardCapacity || s.items[added.key] != nil {
+	if s.writerCount > 0 || s.generation != token || added.size > c.shardCapacity || s.items[added.key] != nil {
 		return
 	}
 	for s.usedBytes+added.size > c.shardCapacity {

@@ -41,11 +41,14 @@ func (l *Log) IterateFrames(start Position) iter.Seq2[Frame, error] {
 	}
 }
 
-// findHeader returns the first valid header at or after position.
-func (l *Log) findHeader(position Position, fileSize int64) (header Header, isFound bool, err error) {
+// findHeader returns the first valid header at or after position. If there is none and some bytes were unreadable, it
+// returns their error, because they may have held frames.
+func (l *Log) findHeader(position Position, fileSize int64) (header Header, isFound bool, lossErr error) {
 	for windowSize := int64(HeaderSize); position.GetOffset()+HeaderSize <= fileSize; windowSize = searchWindowSize {
 		window := make([]byte, min(windowSize, fileSize-position.GetOffset()))
-		if err := l.ReadAt(window, position); err != nil && !IsDataLoss(err) {
+		if err := l.ReadAt(window, position); IsDataLoss(err) {
+			lossErr = err
+		} else if err != nil {
 			return Header{}, false, err
 		}
 		for offset := 0; ; offset++ {
@@ -60,7 +63,7 @@ func (l *Log) findHeader(position Position, fileSize int64) (header Header, isFo
 		}
 		position += Position(len(window) - HeaderSize + 1)
 	}
-	return Header{}, false, nil
+	return Header{}, false, lossErr
 }
 
 func (l *Log) readMetadata(frame *Frame, fileSize int64) error {

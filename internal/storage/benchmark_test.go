@@ -1,0 +1,230 @@
+package storage
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+var objectCount = flag.Int("objects", 200_000, "number of objects in the benchmarks that preload a store")
+
+const (
+	clipSize        = 6700
+	thumbnailSize   = 1000
+	importBatchSize = 256
+)
+
+func openDiskStore(b *testing.B, directory string) *Store {
+	store, err := Open(Options{Directory: directory, NodeID: "node-1"})
+	require.NoError(b, err)
+	b.Cleanup(func() { _ = store.Close() }) // The benchmark may have closed it.
+	return store
+}
+
+// formatKey scatters consecutive indexes over the key space.
+func formatKey(index int) string { return fmt.Sprintf("clips/%016x", uint64(index)*0x9e3779b97f4a7c15) }
+
+func getProcessorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // Cannot fail with these arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// runWorkers calls work for every index below count, and reports the processor time of the whole process per call.
+func runWorkers(b *testing.B, workerCount, count int, work func(index int) error) {
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	startTime := getProcessorTime()
+	for range workerCount {
+		workers.Go(func() {
+			for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+				if err := work(index); err != nil {
+					b.Error(err)
+					return
+				}
+			}
+		})
+	}
+	workers.Wait()
+	b.ReportMetric(float64(getProcessorTime()-startTime)/float64(b.N), "cpu-ns/op")
+}
+
+func importEntries(b *testing.B, store *Store, count int, template *object.Entry, body []byte) {
+	runWorkers(b, 4, (count+importBatchSize-1)/importBatchSize, func(batch int) error {
+		return store.UpdateBulk(b.Context(), int64(importBatchSize*len(body)), func(t *Transaction) error {
+			entry := *template
+			for index := batch * importBatchSize; index < min((batch+1)*importBatchSize, count); index++ {
+				entry.Key = formatKey(index)
+				if _, err := t.PutEntry(testSource, &entry, body); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+}
+
+func BenchmarkPutEntry(b *testing.B) {
+	for _, writerCount := range []int{1, 8, 256} {
+		b.Run(fmt.Sprint("writers=", writerCount), func(b *testing.B) {
+			store, body := openDiskStore(b, b.TempDir()), generateBody(1, clipSize)
+			template := buildEntry("", 1, body)
+			b.SetBytes(clipSize)
+			b.ReportAllocs()
+			b.ResetTimer()
+			runWorkers(b, writerCount, b.N, func(index int) error {
+				entry, source := *template, routing.SourceID(1+index%10_000)
+				entry.Key = formatKey(index)
+				if _, err := store.GetEntry(source, entry.Key); err != nil { // As the write token does.
+					return err
+				}
+				return putEntry(store, source, &entry, body)
+			})
+		})
+	}
+}
+
+func BenchmarkImport(b *testing.B) {
+	store, body := openDiskStore(b, b.TempDir()), generateBody(1, thumbnailSize)
+	b.ReportAllocs()
+	b.ResetTimer()
+	importEntries(b, store, b.N, buildEntry("", 1, body), body)
+}
+
+func putRandomChunk(ctx context.Context, store *Store, body []byte, checksum uint32, isBulk bool) error {
+	put := func(t *Transaction) error {
+		_, err := t.PutChunk(testSource, object.ChunkID{Index: rand.Uint32()}, checksum, body)
+		return err
+	}
+	if isBulk {
+		return store.UpdateBulk(ctx, object.ChunkSize, put)
+	}
+	return store.Update(put)
+}
+
+// BenchmarkPutEntryDuringUploads reports the latency of small commits beside 32 writers of chunks.
+func BenchmarkPutEntryDuringUploads(b *testing.B) {
+	for _, isBulk := range []bool{true, false} {
+		b.Run(fmt.Sprint("UpdateBulk=", isBulk), func(b *testing.B) {
+			store, chunk := openDiskStore(b, b.TempDir()), generateBody(1, object.ChunkSize)
+			checksum, body := object.ComputeChecksum(chunk), chunk[:clipSize]
+			ctx, cancel := context.WithCancel(b.Context())
+			var uploaders sync.WaitGroup
+			for range 32 {
+				uploaders.Go(func() {
+					for ctx.Err() == nil {
+						_ = putRandomChunk(ctx, store, chunk, checksum, isBulk) // A failure also fails putEntry below.
+					}
+				})
+			}
+			var latencies []time.Duration
+			for b.Loop() {
+				startTime := time.Now()
+				require.NoError(b, putEntry(store, testSource, buildEntry(formatKey(len(latencies)), 1, body), body))
+				latencies = append(latencies, time.Since(startTime))
+			}
+			b.ReportMetric(float64(store.GetStatistics().WrittenBytes)/1e6/b.Elapsed().Seconds(), "upload-MB/s")
+			cancel()
+			uploaders.Wait()
+			slices.Sort(latencies)
+			b.ReportMetric(latencies[len(latencies)/2].Seconds()*1e3, "p50-ms")
+			b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1e3, "p99-ms")
+		})
+	}
+}
+
+// BenchmarkPreloaded measures reads and recovery on one source of -objects thumbnails.
+func BenchmarkPreloaded(b *testing.B) {
+	directory, body := b.TempDir(), generateBody(1, thumbnailSize)
+	store := openDiskStore(b, directory)
+	importEntries(b, store, *objectCount, buildEntry("", 1, body), body)
+	keys := make([]string, *objectCount)
+	for index := range keys {
+		keys[index] = formatKey(index)
+	}
+	for _, keyCount := range []int{1000, len(keys)} {
+		b.Run(fmt.Sprint("GetEntry/keys=", keyCount), func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				if stored, err := store.GetEntry(testSource, keys[rand.IntN(keyCount)]); err != nil || !stored.IsLive() {
+					b.Fatal(stored, err)
+				}
+			}
+		})
+		b.Run(fmt.Sprint("ReadEntry/keys=", keyCount), func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				if _, read, err := store.ReadEntry(testSource, keys[rand.IntN(keyCount)], object.Range{}); err != nil || len(read) != len(body) {
+					b.Fatal(len(read), err)
+				}
+			}
+		})
+	}
+	b.Run("Scan", func(b *testing.B) { benchmarkScan(b, store) })
+	b.Run("OpenAfterCrash", func(b *testing.B) { store = benchmarkOpenAfterCrash(b, store, body) })
+	b.Run("Rebuild", func(b *testing.B) {
+		for b.Loop() {
+			_ = store.Close() // Already closed after OpenAfterCrash.
+			require.NoError(b, os.RemoveAll(filepath.Join(directory, indexDirectoryName)))
+			store = openDiskStore(b, directory)
+		}
+	})
+}
+
+func benchmarkScan(b *testing.B, store *Store) {
+	options, rowCount := ScanOptions{Limit: 1000}, 0
+	for b.Loop() {
+		rows, isTruncated, err := store.Scan(testSource, options)
+		require.NoError(b, err)
+		if rowCount, options.StartAfter = rowCount+len(rows), ""; isTruncated {
+			options.StartAfter = rows[len(rows)-1].Key
+		}
+	}
+	b.ReportMetric(float64(rowCount)/b.Elapsed().Seconds(), "keys/s")
+}
+
+// benchmarkOpenAfterCrash times Open with an almost full memtable to replay.
+func benchmarkOpenAfterCrash(b *testing.B, store *Store, body []byte) *Store {
+	for timestamp := uint64(2); b.Loop(); timestamp++ {
+		b.StopTimer()
+		require.NoError(b, store.Close())
+		store = openDiskStore(b, store.options.Directory)
+		importEntries(b, store, 30_000, buildEntry("", timestamp, body), body)
+		store.fail(errAborted) // Close then skips the flush of the index.
+		require.NoError(b, store.Close())
+		b.StartTimer()
+		store = openDiskStore(b, store.options.Directory)
+	}
+	return store
+}
+
+// BenchmarkListAfterDeletes times the first page of a prefix whose -objects keys have all been deleted.
+func BenchmarkListAfterDeletes(b *testing.B) {
+	store := openDiskStore(b, b.TempDir())
+	importEntries(b, store, *objectCount, buildEntry("", 1, nil), nil)
+	importEntries(b, store, *objectCount, buildTombstone("", 2), nil)
+	for _, delay := range []time.Duration{0, 10 * time.Second} {
+		time.Sleep(delay)
+		b.Run(fmt.Sprint("delay=", delay), func(b *testing.B) {
+			for b.Loop() {
+				rows, _, err := store.Scan(testSource, ScanOptions{Prefix: "clips/", Limit: 1000})
+				require.NoError(b, err)
+				require.Empty(b, rows)
+			}
+		})
+	}
+}
