@@ -3,7 +3,6 @@ package multipart
 import (
 	"context"
 	"crypto/md5"
-	"errors"
 	"fmt"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
@@ -131,14 +130,14 @@ func (s *Service) finishDecision(ctx context.Context, upload *Upload) (*Upload, 
 		return nil, err
 	}
 	_, err = s.Dispatcher.WriteWithToken(ctx, upload.Bucket, token, entry, nil)
-	if err != nil && token.WriterID != 0 {
-		err = s.resolveConditionalWrite(ctx, upload, token, err)
-	}
-	if errors.Is(err, errBaseLost) {
+	if wire.GetCode(err) == wire.CodeConflict {
+		// Another value was chosen for the token's base (R7), so no attempt with the token has had or will have an effect.
 		var reopened *Upload
 		if reopened, err = s.replaceRecord(ctx, upload, upload.createReopenedRecord()); err == nil {
 			return reopened, nil
 		}
+	} else if err != nil && token.WriterID != 0 {
+		err = s.resolveConditionalWrite(ctx, upload, token, err)
 	}
 	if err == nil {
 		// The parts may go only once no call can reopen the upload. After a failure, the Sweeper finishes both steps.
@@ -157,22 +156,23 @@ func (s *Service) finishDecision(ctx context.Context, upload *Upload) (*Upload, 
 	return nil, wire.NewError(wire.CodeOutcomeUnknown, "upload %s is decided, but writing its object failed: %v", upload.ID, err)
 }
 
-var errBaseLost = errors.New("another conditional write won the token's base")
-
-// resolveConditionalWrite finds out from the object whether a conditional write that failed with writeErr took effect.
-// It returns nil if it did, errBaseLost if it never can, and another error if that is unknown.
-//
-// CodeConflict alone does not tell: other nodes use the same token, and the dispatcher knows only of its own attempts.
+// resolveConditionalWrite examines the object after a conditional write with an unknown outcome. It returns nil if the
+// write took effect. If a later write hides the outcome for good, it discards the upload: the token can no longer
+// succeed, and a new one could resurrect a deleted object.
 func (s *Service) resolveConditionalWrite(ctx context.Context, upload *Upload, token wire.Token, writeErr error) error {
+	isSuperseded := false
 	found, err := s.Dispatcher.Get(ctx, upload.Bucket, upload.Key, dispatch.GetOptions{IsHeadOnly: true})
-	switch {
-	case err == nil && found.Entry.Version == token.Version && found.Entry.WriterID == token.WriterID:
-		return nil
-	case err == nil && found.Entry.Version == token.Version:
-		return errBaseLost
-	case err == nil && token.Version.IsBelow(found.Entry.Version),
-		wire.GetCode(err) == wire.CodeNotFound && wire.GetCode(writeErr) == wire.CodeConflict:
-		// The object was overwritten or deleted, possibly after this write. A new token could resurrect it.
+	if err == nil {
+		if found.Entry.Version == token.Version && found.Entry.WriterID == token.WriterID {
+			return nil
+		}
+		isSuperseded = token.Version.IsBelow(found.Entry.Version)
+	} else if wire.GetCode(err) == wire.CodeNotFound {
+		// A read does not reveal a tombstone's version, but a token for its successor does.
+		probe, err := s.Dispatcher.CreateToken(ctx, upload.Bucket, &object.Entry{Key: upload.Key}, dispatch.WriteOptions{Condition: wire.Condition{Kind: wire.IfAbsent}})
+		isSuperseded = err == nil && token.Version.IsBelow(probe.Version)
+	}
+	if isSuperseded {
 		_, _ = s.discardUpload(ctx, upload) // After a failure, the next attempt arrives here again.
 	}
 	return writeErr

@@ -82,7 +82,8 @@ func (s *Sweeper) Sweep(ctx context.Context) {
 	swept := make(map[routing.SourceID]sweptSource, len(s.swept))
 	for _, config := range s.options.ListConfigs() {
 		source := config.FindSource(s.options.NodeID)
-		if source == nil || !source.ServesClients() || config.Status != routing.StatusOpen || ctx.Err() != nil {
+		if source == nil || !source.ServesClients() || config.Status != routing.StatusOpen ||
+			config.BucketID == routing.SystemBucketID || ctx.Err() != nil {
 			continue
 		}
 		now, head, last := s.options.Clock(), s.options.Store.GetSummary(source.ID).Head, s.swept[source.ID]

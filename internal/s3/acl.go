@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/xml"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
@@ -28,9 +29,28 @@ func (r *request) checkObjectACL(acl string) error {
 		return nil
 	}
 	isPublic, err := parseCannedACL(acl)
-	if err == nil && isPublic != r.config.Settings.IsPublicRead {
-		return s3error.New(s3error.NotImplemented, "object ACL %q is not supported, because it differs from the ACL of bucket %q", acl, r.bucket)
+	if err != nil {
+		return err
 	}
+	return r.checkObjectVisibility(isPublic)
+}
+
+func (r *request) checkObjectVisibility(isPublic bool) error {
+	if isPublic != r.config.Settings.IsPublicRead {
+		return s3error.New(s3error.NotImplemented, "an object's ACL cannot differ from that of bucket %q", r.bucket)
+	}
+	return nil
+}
+
+// putObjectACL changes nothing. rejectUnsupportedFeatures has checked a canned ACL.
+func (r *request) putObjectACL() error {
+	if r.Headers.Get(aclHeader) == "" {
+		isPublic, err := r.readAccessControlPolicy()
+		if err := cmp.Or(err, r.checkObjectVisibility(isPublic)); err != nil {
+			return err
+		}
+	}
+	_, err := r.readObject(dispatch.GetOptions{IsHeadOnly: true})
 	return err
 }
 
@@ -50,12 +70,19 @@ func (r *request) readAccessControlPolicy() (isPublic bool, err error) {
 	if err := r.readXML(maxSettingsXMLSize, &input); err != nil {
 		return false, err
 	}
+	hasOwnerGrant, hasOtherGrant := false, false
 	for _, grant := range input.Grants {
-		if grant.URI == allUsersGroup && grant.Permission == "READ" {
+		switch {
+		case grant.URI == allUsersGroup && grant.Permission == "READ":
 			isPublic = true
-		} else if grant.ID != ownerID || grant.Permission != "FULL_CONTROL" {
-			return false, s3error.New(s3error.NotImplemented, "the only supported grants are FULL_CONTROL to %s and READ to AllUsers", ownerID)
+		case grant.ID == ownerID && grant.Permission == "FULL_CONTROL":
+			hasOwnerGrant = true
+		default:
+			hasOtherGrant = true
 		}
+	}
+	if !hasOwnerGrant || hasOtherGrant {
+		return false, s3error.New(s3error.NotImplemented, "an ACL must grant FULL_CONTROL to %s, may grant READ to AllUsers, and supports nothing else", ownerID)
 	}
 	return isPublic, nil
 }

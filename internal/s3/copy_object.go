@@ -13,7 +13,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/s3/payload"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
-	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // parseCopySource parses "[/]bucket/key[?versionId=null]", which is percent-encoded.
@@ -113,7 +112,7 @@ func (r *request) copyObject() error {
 }
 
 // writeCopy shares the source's blobs if the bucket is the same and no new checksum is requested.
-func (r *request) writeCopy(source *dispatch.Object, attributes []object.Attribute, algorithm *payload.Algorithm, condition wire.Condition) (entry object.Entry, err error) {
+func (r *request) writeCopy(source *dispatch.Object, attributes []object.Attribute, algorithm *payload.Algorithm, condition writeCondition) (entry object.Entry, err error) {
 	original := &source.Entry
 	if source.Bucket == r.bucket && algorithm == nil {
 		for _, attribute := range original.Attributes {

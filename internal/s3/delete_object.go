@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/s3/message"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -17,8 +18,8 @@ const (
 )
 
 // deleteKey succeeds on an absent key, whatever the condition. It is safe for concurrent use.
-func (r *request) deleteKey(key string, condition wire.Condition) (configVersion uint64, err error) {
-	result, err := r.server.options.Dispatcher.Write(r.ctx, r.bucket, &object.Entry{Key: key, IsTombstone: true}, nil, r.getWriteOptions(condition))
+func (r *request) deleteKey(key string, condition writeCondition) (configVersion uint64, err error) {
+	result, err := r.writeEntry(&object.Entry{Key: key, IsTombstone: true}, nil, condition)
 	if wire.GetCode(err) == wire.CodeNotFound {
 		return 0, nil
 	}
@@ -48,11 +49,10 @@ type deleteTarget struct {
 	LastModifiedTime, Size string
 }
 
-func (t *deleteTarget) validate() error {
-	if t.LastModifiedTime != "" || t.Size != "" {
-		return s3error.New(s3error.NotImplemented, "a delete cannot depend on LastModifiedTime or Size")
-	}
-	return cmp.Or(validateKey(t.Key), validateVersionID(t.VersionID))
+func (t *deleteTarget) parseCondition() (writeCondition, error) {
+	condition, err := parseWriteCondition(message.Fields{{Name: "if-match", Value: t.ETag}, {Name: ifSizeHeader, Value: t.Size},
+		{Name: ifModifiedAtHeader, Value: t.LastModifiedTime}})
+	return condition, cmp.Or(validateKey(t.Key), validateVersionID(t.VersionID), err)
 }
 
 func (r *request) deleteObjects() error {
@@ -68,8 +68,9 @@ func (r *request) deleteObjects() error {
 	deletes.SetLimit(deleteConcurrency)
 	for index, target := range input.Objects {
 		deletes.Go(func() error {
-			if failures[index] = target.validate(); failures[index] == nil && deleteCtx.Err() == nil {
-				configVersions[index], failures[index] = r.deleteKey(target.Key, createMatchCondition(target.ETag))
+			condition, err := target.parseCondition()
+			if failures[index] = err; err == nil && deleteCtx.Err() == nil {
+				configVersions[index], failures[index] = r.deleteKey(target.Key, condition)
 			}
 			// Such a failure would repeat for every key, and an SDK retries only a request that fails as a whole.
 			if code := wire.GetCode(failures[index]); code == wire.CodeNoSuchBucket || code == wire.CodeUnavailable {

@@ -3,6 +3,7 @@ package s3
 import (
 	"encoding/base64"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
@@ -21,6 +22,7 @@ const (
 type listQuery struct {
 	dispatch.ListOptions
 	isURLEncoded bool
+	isVersion1   bool // The request is a ListObjects of version 1.
 }
 
 // validateListText also keeps a prefix out of the hidden keys, which are not UTF-8.
@@ -47,12 +49,21 @@ func (r *request) parseListQuery(limitName, markerName string) (query listQuery,
 	return query, err
 }
 
+// needsURLEncoding reports whether URL decoding would change c, or XML 1.0 cannot carry it.
+func needsURLEncoding(c rune) bool {
+	return c == '%' || c == '+' || c < ' ' && c != '\t' && c != '\n' && c != '\r' || c == 0xFFFE || c == 0xFFFF
+}
+
 func (q *listQuery) startDocument(root string, isTruncated bool) *xmlDocument {
 	document := startDocument(root)
 	if document.isURLEncoded = q.isURLEncoded; q.isURLEncoded {
 		document.addText("EncodingType", "url")
 	}
-	document.addKey("Prefix", q.Prefix)
+	if q.isURLEncoded && q.isVersion1 && !strings.ContainsFunc(q.Prefix, needsURLEncoding) {
+		document.addText("Prefix", q.Prefix) // botocore does not decode this element, and other SDKs do.
+	} else {
+		document.addKey("Prefix", q.Prefix)
+	}
 	document.addOptionalKey("Delimiter", q.Delimiter)
 	document.addBool("IsTruncated", isTruncated)
 	return document
@@ -111,6 +122,7 @@ func (r *request) listObjects() error {
 	if err != nil {
 		return err
 	}
+	query.isVersion1 = true
 	document, items, nextMarker, err := r.listPage("ListBucketResult", query)
 	if err != nil {
 		return err

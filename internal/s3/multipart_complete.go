@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/multipart"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/s3/message"
@@ -49,7 +50,13 @@ func (r *request) readCompletion() (c completion, err error) {
 	if err := r.readXML(maxListXMLSize, &input); err != nil {
 		return c, err
 	}
-	if c.parts = input.Parts; len(c.parts) == 0 {
+	for index, part := range input.Parts {
+		// A client that has sent a part again may list it twice.
+		if index+1 == len(input.Parts) || input.Parts[index+1].PartNumber != part.PartNumber {
+			c.parts = append(c.parts, part)
+		}
+	}
+	if len(c.parts) == 0 {
 		return c, s3error.New(s3error.MalformedXML, "the request lists no part")
 	}
 	return c, nil
@@ -82,8 +89,11 @@ func (r *request) completeUpload() error {
 		_, uploadErr := r.server.uploads.GetUpload(r.ctx, name)
 		return cmp.Or(uploadErr, err)
 	}
-	result, err := r.server.uploads.Complete(r.ctx, name, references,
-		multipart.CompleteOptions{Write: r.getWriteOptions(condition), Finalize: completion.verifyParts})
+	var result multipart.Result
+	err = r.writeConditionally(r.key, condition, func(options dispatch.WriteOptions) (err error) {
+		result, err = r.server.uploads.Complete(r.ctx, name, references, multipart.CompleteOptions{Write: options, Finalize: completion.verifyParts})
+		return err
+	})
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/s3/postpolicy"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/s3/signature"
-	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // maxFormFieldBytes bounds what is read of a form before its signature is checked, MIME framing included.
@@ -94,7 +93,7 @@ func (r *request) postObject() error {
 	if err != nil {
 		return err
 	}
-	entry, err := r.storeObject(body, attributes, wire.Condition{})
+	entry, err := r.storeObject(body, attributes, writeCondition{})
 	if err != nil {
 		return err
 	}

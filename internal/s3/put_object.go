@@ -1,25 +1,18 @@
 package s3
 
 import (
-	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/s3/payload"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
-	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // maxPutSize bounds the body of one request: an object that is not multipart, or a part.
 const maxPutSize = 5 << 30
 
-// getWriteOptions returns the options that R5 requires of a client whose retries are new operations.
-func (r *request) getWriteOptions(condition wire.Condition) dispatch.WriteOptions {
-	return dispatch.WriteOptions{Condition: condition, ShouldReserve: true, BeforeStore: r.checkClientConnected}
-}
-
 // writeObject stores entry under the request's key, and sets its ModifiedAt.
-func (r *request) writeObject(entry object.Entry, inline []byte, condition wire.Condition) (object.Entry, error) {
+func (r *request) writeObject(entry object.Entry, inline []byte, condition writeCondition) (object.Entry, error) {
 	entry.Key = r.key
-	result, err := r.server.options.Dispatcher.Write(r.ctx, r.bucket, &entry, inline, r.getWriteOptions(condition))
+	result, err := r.writeEntry(&entry, inline, condition)
 	r.observeConfigVersion(result.ConfigVersion)
 	written := entry
 	written.ModifiedAt = result.ModifiedAt
@@ -27,7 +20,7 @@ func (r *request) writeObject(entry object.Entry, inline []byte, condition wire.
 }
 
 // storeObject receives body and stores it with its checksum under the request's key.
-func (r *request) storeObject(body *payload.Reader, attributes []object.Attribute, condition wire.Condition) (object.Entry, error) {
+func (r *request) storeObject(body *payload.Reader, attributes []object.Attribute, condition writeCondition) (object.Entry, error) {
 	upload, err := r.receiveBody(body, true)
 	if err != nil {
 		return object.Entry{}, err

@@ -97,6 +97,12 @@ func (r *request) writeError(err error) {
 		r.server.options.Logger.Error("S3 request failed", "operation", r.operation.name, "request_id", string(r.id[:]), "error", err)
 	}
 	r.http.SetStatusCode(failure.Code.Status)
+	switch failure.Code {
+	case s3error.NoSuchKey:
+		r.setHeader("x-amz-delete-marker", "false")
+	case s3error.BadDigest, s3error.ContentSHA256Mismatch, s3error.IncompleteBody:
+		r.http.SetConnectionClose() // The cause may be a wrong Content-Length, which hides where the next request starts.
+	}
 	if r.Method == http.MethodHead {
 		return
 	}

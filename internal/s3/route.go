@@ -81,6 +81,7 @@ var operations = map[routeKey]*operation{
 	{objectResource, "DELETE", ""}:         {name: "DeleteObject", right: writeRight, serve: (*request).deleteObject},
 	{objectResource, "GET", "attributes"}:  {name: "GetObjectAttributes", right: readRight, serve: (*request).getObjectAttributes},
 	{objectResource, "GET", "acl"}:         {name: "GetObjectAcl", right: readRight, serve: (*request).getObjectACL},
+	{objectResource, "PUT", "acl"}:         {name: "PutObjectAcl", right: writeRight, serve: (*request).putObjectACL},
 	{objectResource, "GET", "tagging"}:     {name: "GetObjectTagging", right: readRight, serve: (*request).getObjectTagging},
 	{objectResource, "POST", "uploads"}:    {name: "CreateMultipartUpload", right: writeRight, serve: (*request).createUpload},
 	{objectResource, "PUT", "uploadId"}:    uploadPartOperation,

@@ -2,6 +2,7 @@ package s3test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"mime/multipart"
@@ -62,27 +63,43 @@ func TestPresignedPost(t *testing.T) {
 	require.NoError(t, policy.SetKeyStartsWith("user/"))
 	require.NoError(t, policy.SetContentLengthRange(10, 3<<20))
 	require.NoError(t, policy.SetExpires(time.Now().Add(time.Hour)))
+	require.NoError(t, policy.SetSuccessStatusAction("201"))
 	target, fields, err := client.PresignedPostPolicy(t.Context(), policy)
 	require.NoError(t, err)
 	for _, test := range []struct {
 		key          string
 		size, status int
-	}{{"user/${filename}", 2 << 20, 204}, {"user/small", 9, 400}, {"user/large", 3<<20 + 1, 400}, {"other/a", 100, 403}} {
-		var body bytes.Buffer
-		form := multipart.NewWriter(&body)
+	}{{"user/${filename}", 2 << 20, 201}, {"user/small", 9, 400}, {"user/large", 3<<20 + 1, 400}, {"other/a", 100, 403}} {
 		fields["key"] = test.key
-		for name, value := range fields {
-			require.NoError(t, form.WriteField(name, value))
-		}
-		file, _ := form.CreateFormFile("file", "clip.mp4")
-		_, _ = file.Write(createData(test.size))
-		require.NoError(t, form.Close())
-		response, text := sendRequest(t, http.MethodPost, target.String(), body.String(), "Content-Type", form.FormDataContentType())
+		response, text := postForm(t, target.String(), fields, test.size)
 		require.Equal(t, test.status, response.StatusCode, text)
+		require.Equal(t, test.status == http.StatusCreated, strings.Contains(text, "<Location>"+target.String()+"user/clip.mp4</Location>"), text)
 	}
 	stored := map[string]int64{}
 	for listed := range client.ListObjectsIter(t.Context(), bucket, minio.ListObjectsOptions{Recursive: true}) {
 		stored[listed.Key] = listed.Size
 	}
 	require.Equal(t, map[string]int64{"user/clip.mp4": 2 << 20}, stored)
+}
+
+func TestPresignedPostRedirects(t *testing.T) {
+	bucket, policy := createBucket(t), minio.NewPostPolicy()
+	require.NoError(t, errors.Join(policy.SetBucket(bucket), policy.SetKey("a b"), policy.SetExpires(time.Now().Add(time.Hour)),
+		policy.SetSuccessActionRedirect(gateway.S3Endpoint+"/done?step=1")))
+	target, fields, err := newMinioClient(t).PresignedPostPolicy(t.Context(), policy)
+	require.NoError(t, err)
+	response, _ := postForm(t, target.String(), fields, 0)
+	require.Equal(t, "/done?step=1&bucket="+bucket+"&key=a+b&etag=%22d41d8cd98f00b204e9800998ecf8427e%22", response.Request.URL.RequestURI())
+}
+
+func postForm(t *testing.T, target string, fields map[string]string, fileSize int) (*http.Response, string) {
+	var body bytes.Buffer
+	form := multipart.NewWriter(&body)
+	for name, value := range fields {
+		require.NoError(t, form.WriteField(name, value))
+	}
+	file, _ := form.CreateFormFile("file", "clip.mp4")
+	_, _ = file.Write(createData(fileSize))
+	require.NoError(t, form.Close())
+	return sendRequest(t, http.MethodPost, target, body.String(), "Content-Type", form.FormDataContentType())
 }

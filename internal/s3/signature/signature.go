@@ -109,7 +109,7 @@ func (v *Verifier) Verify(claim *Claim, secret string, request *message.Request,
 		if claim.scheme == schemeV2Query {
 			request.CopyQueryToHeaders()
 		}
-		isValid = matchesV2(secret, claim.formatV2StringToSign(request, hostBucket), claim.signature)
+		isValid = claim.matchesV2Request(secret, request, hostBucket)
 	case schemeV2Form:
 		isValid = matchesV2(secret, claim.policy, claim.signature)
 	}

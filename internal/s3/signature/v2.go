@@ -50,7 +50,14 @@ func parseV2Query(query message.Fields, now time.Time) (Claim, error) {
 	return claim, nil
 }
 
-func (c *Claim) formatV2StringToSign(request *message.Request, hostBucket string) string {
+// matchesV2Request also tries "/bucket/" for the path "/bucket", which is what botocore signs.
+func (c *Claim) matchesV2Request(secret string, request *message.Request, hostBucket string) bool {
+	isBucketPath := hostBucket == "" && strings.Count(request.Path, "/") == 1
+	return matchesV2(secret, c.formatV2StringToSign(request, hostBucket, false), c.signature) ||
+		isBucketPath && matchesV2(secret, c.formatV2StringToSign(request, hostBucket, true), c.signature)
+}
+
+func (c *Claim) formatV2StringToSign(request *message.Request, hostBucket string, shouldAppendSlash bool) string {
 	headers := request.Headers
 	text := appendLines(nil, request.Method, headers.Get("content-md5"), headers.Get("content-type"), c.timestamp)
 	for _, header := range selectSorted(headers, func(name string) bool { return strings.HasPrefix(name, "x-amz-") }) {
@@ -60,6 +67,9 @@ func (c *Claim) formatV2StringToSign(request *message.Request, hostBucket string
 		text = append(text, "/"+hostBucket...)
 	}
 	text = append(text, request.RawPath...)
+	if shouldAppendSlash {
+		text = append(text, '/')
+	}
 	separator := "?"
 	for _, parameter := range selectSorted(request.Query, func(name string) bool {
 		return slices.Contains(v2SignedParameters, name) || strings.HasPrefix(name, "response-")

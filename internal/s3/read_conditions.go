@@ -9,7 +9,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/s3/message"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
-	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // conditionHeaders are the names of the four preconditions of a read.
@@ -68,28 +67,6 @@ func matchesIfRange(validator string, entry *object.Entry) bool {
 		return date.Unix() == time.Unix(0, entry.ModifiedAt).Unix()
 	}
 	return validator == "" || matchesETag(validator, entry, false)
-}
-
-// parseWriteCondition returns the condition of a PUT, a copy or a Complete.
-func parseWriteCondition(headers message.Fields) (wire.Condition, error) {
-	ifMatch, ifNoneMatch := headers.Get("if-match"), headers.Get("if-none-match")
-	switch {
-	case headers.Has("if-unmodified-since") || strings.Contains(ifMatch, ",") || ifNoneMatch != "" && (ifNoneMatch != "*" || ifMatch != ""):
-		return wire.Condition{}, s3error.New(s3error.NotImplemented, `a write supports one of "If-None-Match: *" and If-Match with one ETag`)
-	case ifNoneMatch != "":
-		return wire.Condition{Kind: wire.IfAbsent}, nil
-	}
-	return createMatchCondition(ifMatch), nil
-}
-
-func createMatchCondition(eTag string) wire.Condition {
-	switch eTag {
-	case "":
-		return wire.Condition{}
-	case "*":
-		return wire.Condition{Kind: wire.IfPresent}
-	}
-	return wire.Condition{Kind: wire.IfETag, ETag: strings.Trim(eTag, `"`)}
 }
 
 // pastAnyObject is an offset that no object reaches.

@@ -1,0 +1,96 @@
+package s3
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/s3/message"
+	"github.com/reelhouse/reelstore/internal/s3/s3error"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	ifSizeHeader       = "x-amz-if-match-size"
+	ifModifiedAtHeader = "x-amz-if-match-last-modified-time"
+	// maxConditionAttempts bounds how often the gateway tests a key that others keep changing.
+	maxConditionAttempts = 8
+)
+
+// writeCondition is the precondition of a write. The cluster tests the common ones itself. The gateway tests any other
+// on the entry that it reads, and makes the write conditional on that entry's version.
+type writeCondition struct {
+	native      wire.Condition
+	accepts     func(live *object.Entry) bool // nil if native says everything.
+	needsObject bool                          // With accepts: an absent key is CodeNotFound.
+}
+
+func parseWriteCondition(headers message.Fields) (writeCondition, error) {
+	ifMatch, ifNoneMatch := headers.Get(readConditions.ifMatch), headers.Get(readConditions.ifNoneMatch)
+	sizeText, modifiedAtText := headers.Get(ifSizeHeader), headers.Get(ifModifiedAtHeader)
+	if sizeText == "" && modifiedAtText == "" && !headers.Has(readConditions.ifUnmodifiedSince) {
+		switch {
+		case ifMatch == "" && ifNoneMatch == "":
+			return writeCondition{}, nil
+		case ifMatch == "" && ifNoneMatch == "*":
+			return writeCondition{native: wire.Condition{Kind: wire.IfAbsent}}, nil
+		case ifMatch == "*" && ifNoneMatch == "":
+			return writeCondition{native: wire.Condition{Kind: wire.IfPresent}}, nil
+		case ifNoneMatch == "" && !strings.Contains(ifMatch, ","):
+			return writeCondition{native: wire.Condition{Kind: wire.IfETag, ETag: strings.Trim(ifMatch, `"`)}}, nil
+		}
+	}
+	size, sizeErr := strconv.ParseInt(sizeText, 10, 64)
+	modifiedAt, isDate := parseDate(modifiedAtText)
+	if isoTime, err := time.Parse(time.RFC3339, modifiedAtText); err == nil {
+		modifiedAt, isDate = isoTime, true
+	}
+	if sizeText != "" && sizeErr != nil || modifiedAtText != "" && !isDate {
+		return writeCondition{}, s3error.New(s3error.InvalidArgument, "the expected size %q or modification time %q is malformed", sizeText, modifiedAtText)
+	}
+	names := readConditions
+	names.ifModifiedSince = "" // It applies only to reads.
+	return writeCondition{needsObject: ifMatch != "" || sizeText != "" || modifiedAtText != "", accepts: func(live *object.Entry) bool {
+		isNoneMatchViolated, err := names.evaluate(headers, live)
+		return err == nil && !isNoneMatchViolated && (sizeText == "" || size == live.Size) &&
+			(modifiedAtText == "" || modifiedAt.Unix() == time.Unix(0, live.ModifiedAt).Unix())
+	}}, nil
+}
+
+// getWriteOptions returns the options that R5 requires of a client whose retries are new operations.
+func (r *request) getWriteOptions(condition wire.Condition) dispatch.WriteOptions {
+	return dispatch.WriteOptions{Condition: condition, ShouldReserve: true, BeforeStore: r.checkClientConnected}
+}
+
+// writeConditionally calls write, which writes key, with options that enforce condition. It is safe for concurrent use.
+func (r *request) writeConditionally(key string, condition writeCondition, write func(dispatch.WriteOptions) error) error {
+	if condition.accepts == nil {
+		return write(r.getWriteOptions(condition.native))
+	}
+	for range maxConditionAttempts {
+		found, err := r.server.options.Dispatcher.Get(r.ctx, r.bucket, key, dispatch.GetOptions{IsHeadOnly: true})
+		unchanged := wire.Condition{Kind: wire.IfAbsent}
+		switch {
+		case err == nil && !condition.accepts(&found.Entry):
+			return errPreconditionFailed
+		case err == nil:
+			unchanged = wire.Condition{Kind: wire.IfVersion, Version: found.Entry.Version}
+		case wire.GetCode(err) != wire.CodeNotFound || condition.needsObject:
+			return err
+		}
+		if err = write(r.getWriteOptions(unchanged)); wire.GetCode(err) != wire.CodePreconditionFailed && wire.GetCode(err) != wire.CodeNotFound {
+			return err
+		}
+	}
+	return s3error.New(s3error.ConditionalRequestConflict, "key %q changed during each of %d attempts", key, maxConditionAttempts)
+}
+
+func (r *request) writeEntry(entry *object.Entry, inline []byte, condition writeCondition) (result dispatch.WriteResult, err error) {
+	err = r.writeConditionally(entry.Key, condition, func(options dispatch.WriteOptions) (err error) {
+		result, err = r.server.options.Dispatcher.Write(r.ctx, r.bucket, entry, inline, options)
+		return err
+	})
+	return result, err
+}
