@@ -35,7 +35,7 @@ func (d *Dispatcher) OpenBody(ctx context.Context, found *Object, selected objec
 type chunkReader struct {
 	dispatcher *Dispatcher
 	bucket     string
-	ctx        context.Context //nolint:containedctx // io.Reader has no parameter for it.
+	ctx        context.Context // io.Reader has no parameter for it.
 	cancel     context.CancelFunc
 
 	// The bytes that have not been requested: remaining bytes from offset in extents.

@@ -14,7 +14,7 @@ import (
 )
 
 // maxOutstandingCount bounds the concurrent attempts of one operation.
-const maxOutstandingCount = 4
+const maxOutstandingCount = 6
 
 // call describes one request, which an operation may send several times.
 type call struct {
@@ -69,7 +69,7 @@ type operation struct {
 	route        *route       // nil for a lookup.
 	isBusyClient bool
 	results      chan *attemptResult // Has room for every outstanding attempt and one refresh.
-	outstanding  []*server
+	outstanding  []*server           // In the order of sending.
 	attemptCount int
 	isRefreshing bool
 	stopRefresh  context.CancelFunc
@@ -185,6 +185,7 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 func (d *Dispatcher) recordAnswer(bucket *bucketState, served *route, result *attemptResult, now time.Time) {
 	status := result.status
 	d.connections.addServer(result.server)
+	result.server.suspectUntil.update(false, now)
 	if status.Config != nil {
 		bucket = d.advanceBucket(status.Config)
 		served = d.getRoute(bucket, status.Config)
@@ -220,7 +221,8 @@ func (o *operation) handleResult(result *attemptResult, now time.Time) (configVe
 		failure = o.adoptNewestRoute(now)
 		return 0, failure, failure != nil
 	}
-	o.outstanding = slices.DeleteFunc(o.outstanding, func(other *server) bool { return other == result.server })
+	index := slices.Index(o.outstanding, result.server)
+	o.outstanding = slices.Delete(o.outstanding, index, index+1)
 	status := result.status
 	switch {
 	case status == nil:
@@ -235,6 +237,9 @@ func (o *operation) handleResult(result *attemptResult, now time.Time) (configVe
 	configVersion = max(result.configVersion, status.Config.GetVersion())
 	if status.Code == wire.CodeOK {
 		o.call.servedBy = result.server
+		for _, overtaken := range o.outstanding[:index] {
+			overtaken.suspectUntil.store(now.Add(suspicionLifetime))
+		}
 		return configVersion, nil, true
 	}
 	failure = o.handleFailure(result, status, now)

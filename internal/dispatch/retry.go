@@ -20,7 +20,7 @@ const (
 	// hedgeDelayGrowth multiplies the delay before each further hedge.
 	hedgeDelayGrowth = 4
 	// forbiddenHedgeDelay is how long a request waits for a busy node before it suspects that the node is silent.
-	forbiddenHedgeDelay = 100 * time.Millisecond
+	forbiddenHedgeDelay = 45 * time.Millisecond
 	// connectAllowance is added to the hedge delay of an attempt that needs a handshake.
 	connectAllowance = time.Millisecond
 	// silenceBeforeRefresh is how long all sources must be silent before the client suspects its config.
@@ -162,7 +162,7 @@ func (o *operation) adoptNewestRoute(now time.Time) *wire.Status {
 func (o *operation) adoptRoute(newer *route, now time.Time) {
 	if newer.config.BucketID == o.route.config.BucketID && newer.config.Version > o.route.config.Version {
 		o.route, o.tried, o.hasSourceAnswered = newer, o.tried[:0], false
-		if len(o.outstanding) == 0 {
+		if !slices.ContainsFunc(newer.servers, o.isExcluded) {
 			o.scheduleAttempt(now, false)
 		}
 	}

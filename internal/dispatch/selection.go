@@ -18,6 +18,7 @@ const (
 	costForward      = 3 * time.Millisecond
 	maxLatencyCost   = 8 * time.Millisecond
 	fullLoadCost     = 8 * time.Millisecond
+	costSuspect      = 15 * time.Millisecond
 	costClosedWindow = 30 * time.Millisecond
 	costLastResort   = 60 * time.Millisecond // Forwarding while the pool has room, or connecting while it is full.
 	costUnreachable  = time.Second
@@ -131,6 +132,8 @@ func (s *selection) considerServer(target *server, cost time.Duration, isForward
 	}
 	if target.isUnreachable(s.now) {
 		cost += costUnreachable
+	} else if !target.suspectUntil.isBefore(s.now) {
+		cost += costSuspect
 	}
 	delay := min(target.endpoint.EstimateLatency(s.now), maxLatencyCost) + fullLoadCost*time.Duration(target.getLoad(s.now))/255
 	// The noise grows with the delay, so that clients with equal information do not all turn to the same node.

@@ -17,6 +17,7 @@ import (
 const (
 	unreachableHintLifetime = 10 * time.Second
 	loadHintLifetime        = 2 * time.Second
+	suspicionLifetime       = 5 * time.Second
 	cacheNodeHintLifetime   = 30 * time.Second
 )
 
@@ -43,6 +44,7 @@ type server struct {
 	endpoint            health.Endpoint
 	unreachableUntil    atomicTime
 	hedgeForbiddenUntil atomicTime
+	suspectUntil        atomicTime // A hedge overtook a request to this node, and the node has not answered since.
 	loadValidUntil      atomicTime
 	load                atomic.Uint32
 	isListed            atomic.Bool // In Dispatcher.connections.

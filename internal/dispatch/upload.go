@@ -2,7 +2,7 @@ package dispatch
 
 import (
 	"context"
-	"crypto/md5" //nolint:gosec // S3 defines the ETag as an MD5.
+	"crypto/md5" // S3 defines the ETag as an MD5.
 	"crypto/rand"
 	"fmt"
 	"hash"
@@ -42,7 +42,7 @@ func (d *Dispatcher) UploadBody(ctx context.Context, bucket string, body io.Read
 	if isEnd && len(first) <= object.MaxInlineSize {
 		return DescribeInlineBody(first), first, nil
 	}
-	digest := md5.New() //nolint:gosec // See the import.
+	digest := md5.New()
 	extent, err := d.uploadChunks(ctx, bucket, first, isEnd, body, sizeHint, digest)
 	if err != nil {
 		return entry, nil, err
@@ -52,7 +52,7 @@ func (d *Dispatcher) UploadBody(ctx context.Context, bucket string, body io.Read
 
 // DescribeInlineBody returns an entry with the Size, Checksum and MD5 of body, which has at most object.MaxInlineSize bytes.
 func DescribeInlineBody(body []byte) object.Entry {
-	return object.Entry{Size: int64(len(body)), Checksum: object.ComputeChecksum(body), MD5: md5.Sum(body)} //nolint:gosec // See the import.
+	return object.Entry{Size: int64(len(body)), Checksum: object.ComputeChecksum(body), MD5: md5.Sum(body)}
 }
 
 // uploadChunks uploads chunk and then the rest of body. It overlaps reading, hashing into digest (which may be nil)
@@ -124,7 +124,7 @@ func readChunk(body io.Reader, sizeHint int64) (chunk []byte, isEnd bool, err er
 		}
 		count, err := body.Read(chunk[len(chunk):min(cap(chunk), object.ChunkSize)])
 		chunk = chunk[:len(chunk)+count]
-		if err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a failure, not the end.
+		if err == io.EOF { // A wrapped io.EOF is a failure, not the end.
 			return chunk, true, nil
 		} else if err != nil {
 			return nil, false, fmt.Errorf("read body: %w", err)

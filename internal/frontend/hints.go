@@ -3,6 +3,7 @@ package frontend
 import (
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/hotcache"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -53,7 +54,7 @@ func (f *Frontend) createHints(config *routing.Config, isForwarded bool) *wire.H
 	}
 	var loads [routing.MaxSourceCount]uint8
 	copy(loads[:], hints.Loads)
-	if ownLoad := f.balancer.GetLoad(); ownIndex >= 0 && (ownLoad > 0 || len(hints.CacheAddresses) > 0) {
+	if ownLoad := f.balancer.GetLoad(); ownIndex >= 0 && (ownLoad >= hotcache.NoticeableLoad || len(hints.CacheAddresses) > 0) {
 		for index := range config.Sources {
 			loads[index] = f.balancer.GetPeerLoad(config.Sources[index].Address, now)
 		}

@@ -92,7 +92,9 @@ func (b *Balancer) Register(mux *wire.Mux) {
 	wire.Register(mux, methodDemand, func(_ context.Context, _ *rpc.Call, request *DemandRequest) (wire.Reply, error) {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		if len(request.CacheAddresses) > 0 {
+		// Sources differ in how many cache nodes they name. The longest list holds while its source renews it.
+		held := b.announcements[request.BucketID]
+		if count := len(request.CacheAddresses); count > 0 && (count >= len(held.cacheAddresses) || time.Since(held.receivedAt) > 2*balanceInterval) {
 			b.announcements[request.BucketID] = announcement{request.CacheAddresses, time.Now()}
 			b.signalWork()
 		}
@@ -211,13 +213,15 @@ func (b *Balancer) planPolls(demands map[routing.BucketID]Demand, now time.Time)
 		if len(request.CacheAddresses) > len(cacheNodes[bucketID]) {
 			cacheNodes[bucketID] = request.CacheAddresses
 		}
-		for _, address := range cacheNodes[bucketID] {
-			polls = append(polls, poll{address, request})
-		}
+		addresses := slices.Concat(request.CacheAddresses, cacheNodes[bucketID])
 		for _, source := range config.Sources {
 			if source.NodeID != b.options.NodeID {
-				polls = append(polls, poll{source.Address, request})
+				addresses = append(addresses, source.Address)
 			}
+		}
+		slices.Sort(addresses)
+		for _, address := range slices.Compact(addresses) {
+			polls = append(polls, poll{address, request})
 		}
 	}
 	b.cacheNodes.Store(&cacheNodes)

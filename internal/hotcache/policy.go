@@ -10,6 +10,9 @@ import (
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
+// NoticeableLoad is the load below which a node counts as idle.
+const NoticeableLoad = 32
+
 const (
 	// A node is saturated by a bucket at saturatedLoad (75% of its CPU, or a standing queue), if the bucket has at
 	// least minHotShare of its reads and minHotRate reads a second.
@@ -18,8 +21,11 @@ const (
 	minHotRate    = 200.0
 	// headroom is the fraction of a saturating rate that each node should then carry.
 	headroom = 0.6
-	// relaxation raises that rate per interval while every node is far from saturation.
+	// relaxation raises that rate per interval while the nodes carry most of it and stay far from saturation.
 	relaxation = 1.02
+	// settlingIntervalCount is for how many intervals saturation must last before its rate is believed. Reports lag,
+	// and an interval in which the load changed pairs a high load with a low rate.
+	settlingIntervalCount = 3
 	// shrinkIntervalCount is for how many intervals fewer cache nodes must suffice before some leave.
 	shrinkIntervalCount = 5
 	maxCacheNodeCount   = 64
@@ -28,9 +34,10 @@ const (
 // scaler decides how many cache nodes one bucket needs. It learns a node's capacity from the rate at which one
 // saturates, so it needs no tuning for the hardware or the object size.
 type scaler struct {
-	cacheNodeCount       int
-	ratePerNode          float64 // 0 until a node has saturated.
-	surplusIntervalCount int
+	cacheNodeCount         int
+	ratePerNode            float64 // 0 until a node has saturated.
+	surplusIntervalCount   int
+	saturatedIntervalCount int // Consecutive, since cache nodes were last added.
 }
 
 func (d Demand) isSaturated() bool {
@@ -47,15 +54,24 @@ func (s *scaler) updateCount(demands []Demand, sourceCount int) {
 			saturatingRate = max(saturatingRate, demand.ReadRate)
 		}
 	}
+	if s.saturatedIntervalCount++; saturatingRate == 0 {
+		s.saturatedIntervalCount = 0
+	}
+	// One slow node says little about the others, so the mean rate bounds the estimate from below.
+	meanRate := totalRate / float64(len(demands))
+	estimate := headroom * max(saturatingRate, meanRate)
 	switch {
-	case saturatingRate > 0 && (s.ratePerNode == 0 || saturatingRate*headroom < s.ratePerNode):
-		s.ratePerNode = saturatingRate * headroom
+	case s.saturatedIntervalCount >= settlingIntervalCount && (s.ratePerNode == 0 || estimate < s.ratePerNode):
+		s.ratePerNode = estimate
 	case s.ratePerNode == 0:
 		return
-	case highestLoad == 0:
+	case highestLoad < NoticeableLoad && meanRate > headroom*s.ratePerNode:
 		s.ratePerNode *= relaxation
 	}
 	neededCount := min(max(int(math.Ceil(totalRate/s.ratePerNode))-sourceCount, 0), maxCacheNodeCount)
+	if neededCount > s.cacheNodeCount {
+		s.saturatedIntervalCount = 0
+	}
 	if neededCount >= s.cacheNodeCount || saturatingRate > 0 {
 		s.cacheNodeCount, s.surplusIntervalCount = max(neededCount, s.cacheNodeCount), 0
 	} else if s.surplusIntervalCount++; s.surplusIntervalCount >= shrinkIntervalCount {

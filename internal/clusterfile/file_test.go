@@ -1,0 +1,38 @@
+package clusterfile
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSavedFileIsPrivateAndLoadsAgain(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "cluster.json")
+	saved := &File{AccessKey: "id", SecretKey: "secret", Nodes: []Node{{ID: "node-1", Address: "127.0.0.1:7400"}}}
+	require.NoError(t, saved.Save(path))
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.Equal(t, fs.FileMode(0o600), info.Mode().Perm())
+	loaded, err := Load(path)
+	require.NoError(t, err)
+	require.Equal(t, saved, loaded)
+}
+
+func TestLoadNamesTheDefect(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "cluster.json")
+	_, err := Load(path)
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	for content, expected := range map[string]string{
+		`{`:                                      "unexpected end of JSON",
+		`{}`:                                     "access key",
+		`{"access_key": "a", "secret_key": "b"}`: "no node",
+		`{"access_key": "a", "secret_key": "b", "nodes": [{}]}`: "has no address",
+	} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		_, err := Load(path)
+		require.ErrorContains(t, err, expected)
+	}
+}
