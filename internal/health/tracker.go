@@ -38,6 +38,7 @@ type Endpoint struct {
 	silentSince      time.Time // When the server last answered, or was sent a request with none outstanding.
 	failingSince     time.Time // Start of the first request that failed since the last answer, or zero.
 	lastActivity     time.Time
+	lastAnswer       time.Time
 }
 
 // BeginRequest records that a request is sent, and returns the value to pass to EndRequest.
@@ -75,7 +76,7 @@ func (e *Endpoint) RecordOutcome(isAnswered bool) {
 func (e *Endpoint) recordOutcome(start, now time.Time, isAnswered bool) {
 	e.lastActivity = now
 	if isAnswered {
-		e.silentSince, e.failingSince = now, time.Time{}
+		e.silentSince, e.lastAnswer, e.failingSince = now, now, time.Time{}
 	} else if e.failingSince.IsZero() {
 		e.failingSince = start
 	}
@@ -102,6 +103,14 @@ func (e *Endpoint) GetAverageLatency() time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return e.averageLatency
+}
+
+// IsResponsive reports whether the server has answered very recently. A server that is sent nothing is neither
+// responsive nor unreachable.
+func (e *Endpoint) IsResponsive(now time.Time) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.failingSince.IsZero() && now.Sub(e.lastAnswer) < silenceThreshold
 }
 
 // IsUnreachable reports whether the last request failed or the outstanding ones have met silence.

@@ -17,6 +17,8 @@ import (
 // DefaultTimeout applies to requests that take one round trip and at most one fsync.
 const DefaultTimeout = 2 * time.Second
 
+const promptTimeout = 50 * time.Millisecond
+
 // Caller is one node's connection to its peers.
 type Caller struct {
 	NodeID    routing.NodeID
@@ -129,6 +131,20 @@ func (c *Caller) SelectReachable(config *routing.Config, set routing.Set) routin
 		}
 	}
 	return set
+}
+
+// SelectResponsive returns the sources in set that have just answered, or that answer a probe promptly. A transfer that
+// starts with one of them does not wait out a timeout on a silent source.
+func (c *Caller) SelectResponsive(ctx context.Context, config *routing.Config, set routing.Set) routing.Set {
+	now := time.Now()
+	responsive := set & config.SelectSources(func(source *routing.Source) bool { return c.Health.GetEndpoint(source.Address).IsResponsive(now) })
+	if unknown := c.SelectReachable(config, set) &^ responsive; unknown != 0 {
+		ctx, cancel := context.WithTimeout(ctx, promptTimeout)
+		defer cancel()
+		replies, _ := c.Probe(ctx, config, unknown, nil) // The transfer meets any error again.
+		responsive |= replies.Responders
+	}
+	return responsive
 }
 
 // SortByLatency appends the indexes in set to order, this node first and then the fastest.

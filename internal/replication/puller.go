@@ -134,7 +134,7 @@ func (p *Puller) SyncUntil(ctx context.Context, local *replica.Replica, config *
 		if untried == 0 || ctx.Err() != nil {
 			return evidence, peer.DescribeFailure(config, candidates&^routing.NewSet(ownIndex), evidence.Voters, evidence.Synced, errs)
 		}
-		index := p.selectNextSource(config, untried)
+		index := p.selectNextSource(ctx, config, untried)
 		untried &^= routing.NewSet(index)
 		local.UpdateProgress(func(progress *wire.Progress) { progress.BackfillSource = config.Sources[index].NodeID })
 		standing, err := p.Sync(ctx, local, config, index)
@@ -148,10 +148,10 @@ func (p *Puller) SyncUntil(ctx context.Context, local *replica.Replica, config *
 	return evidence, nil
 }
 
-// selectNextSource prefers a reachable voter, and among those the outgoing source, which has the least to do for clients.
-func (p *Puller) selectNextSource(config *routing.Config, candidates routing.Set) int {
+// selectNextSource prefers a responsive voter, and among those the outgoing source, which has the least to do for clients.
+func (p *Puller) selectNextSource(ctx context.Context, config *routing.Config, candidates routing.Set) int {
 	outgoing := config.SelectSources(func(source *routing.Source) bool { return source.WriteUntil != 0 })
-	for _, preferred := range []routing.Set{p.caller.SelectReachable(config, candidates), config.GetPossibleVoters(), outgoing} {
+	for _, preferred := range []routing.Set{p.caller.SelectResponsive(ctx, config, candidates), p.caller.SelectReachable(config, candidates), config.GetPossibleVoters(), outgoing} {
 		if candidates&preferred != 0 {
 			candidates &= preferred
 		}
