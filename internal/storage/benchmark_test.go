@@ -60,7 +60,9 @@ func runWorkers(b *testing.B, workerCount, count int, work func(index int) error
 		})
 	}
 	workers.Wait()
-	b.ReportMetric(float64(getProcessorTime()-startTime)/float64(b.N), "cpu-ns/op")
+	if b.N > 0 { // It is 0 inside b.Loop.
+		b.ReportMetric(float64(getProcessorTime()-startTime)/float64(b.N), "cpu-ns/op")
+	}
 }
 
 func importEntries(b *testing.B, store *Store, count int, template *object.Entry, body []byte) {
@@ -226,5 +228,25 @@ func BenchmarkListAfterDeletes(b *testing.B) {
 				require.Empty(b, rows)
 			}
 		})
+	}
+}
+
+// BenchmarkIdle reports the processor time of a store with 10,000 sources and no requests.
+func BenchmarkIdle(b *testing.B) {
+	store := openDiskStore(b, b.TempDir())
+	runWorkers(b, 64, 10_000, func(index int) error {
+		return putEntry(store, routing.SourceID(index+1), buildEntry("key", 1, nil), nil)
+	})
+	time.Sleep(3 * maintenanceDelay)
+	startTime := getProcessorTime()
+	for b.Loop() {
+		time.Sleep(5 * time.Second)
+	}
+	b.ReportMetric(100*float64(getProcessorTime()-startTime)/float64(b.Elapsed()), "cpu-%")
+}
+
+func BenchmarkOpenSimulation(b *testing.B) {
+	for b.Loop() {
+		newFixture(b).closeStore()
 	}
 }

@@ -1,9 +1,11 @@
 package storage
 
 import (
-	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,7 +26,7 @@ const (
 // checkpoint of some earlier batch.
 func (s *Store) openIndex() (err error) {
 	options := &pebble.Options{
-		FS:                 s.options.FS,
+		FS:                 indexFS{s.options.FS, s},
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             indexLogger{s},
@@ -43,20 +45,40 @@ func (s *Store) openIndex() (err error) {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.handleIndexCorruption(info.Details) },
 		},
 	}
+	// The default scheduler polls every 100 ms, which only a varying concurrency limit needs, and leaks its goroutine if
+	// Open fails. This is the same scheduler without the polling.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.TargetFileSizes[0] = s.tuning.memtableBytes / 2
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 		options.Levels[level].IndexBlockSize = 32 << 10
 		options.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	}
-	s.flusher = flushState{}
-	defer func() {
-		// Pebble panics if the fsync of its directory fails.
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("open the index: %v", cause)
-		}
-	}()
+	if s.options.IsSimulation {
+		options.Experimental.FileCacheShards = 1 // Each shard has a goroutine.
+	}
+	if err := s.removeEmptyWALs(); err != nil {
+		return err
+	}
+	options.EnsureDefaults()
+	s.flusher, s.tableOptions = flushState{}, options.MakeReaderOptions()
 	s.index, err = pebble.Open(s.getPath(indexDirectoryName), options)
+	return err
+}
+
+// removeEmptyWALs removes the files that Pebble creates even with DisableWAL. If it finds one, its Open waits for a
+// flush, which it retries forever on a disk that refuses writes.
+func (s *Store) removeEmptyWALs() error {
+	directory := s.getPath(indexDirectoryName)
+	names, err := s.options.FS.List(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, ".log") {
+			err = errors.Join(err, s.options.FS.Remove(s.options.FS.PathJoin(directory, name)))
+		}
+	}
 	return err
 }
 
@@ -66,6 +88,54 @@ func (s *Store) closeIndex() error {
 		return nil
 	}
 	return index.Close()
+}
+
+// verifyIndexTable checks the block checksums of the table file called name.
+func (s *Store) verifyIndexTable(name string) error {
+	file, err := s.options.FS.Open(s.options.FS.PathJoin(s.getPath(indexDirectoryName), name))
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, s.tableOptions)
+	if err != nil {
+		_ = readable.Close() // Read-only, so no data is at stake.
+		return err
+	}
+	defer reader.Close()
+	return reader.ValidateBlockChecksums()
+}
+
+// indexFS turns a failed fsync of the index directory, on which Pebble would panic, into a failure of the store. From
+// then on no segment is deleted, so the log can repair whatever state Pebble leaves.
+type indexFS struct {
+	vfs.FS
+	store *Store
+}
+
+func (f indexFS) Unwrap() vfs.FS { return f.FS }
+
+func (f indexFS) OpenDir(name string) (vfs.File, error) {
+	file, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return indexDirectory{file, f.store}, nil
+}
+
+type indexDirectory struct {
+	vfs.File
+	store *Store
+}
+
+func (d indexDirectory) Sync() error {
+	if err := d.File.Sync(); err != nil {
+		d.store.fail(fmt.Errorf("fsync of the index directory: %w", err))
+	}
+	return nil
 }
 
 // indexLogger adapts Pebble's log to the store's.
@@ -163,83 +233,4 @@ func (s *Store) waitForFlush(flushed <-chan struct{}) error {
 	case <-s.failed:
 	}
 	return s.getFailure()
-}
-
-// readValue returns a copy of the value of key, or nil. No index value is empty.
-func readValue(reader pebble.Reader, key []byte) ([]byte, error) {
-	value, closer, err := reader.Get(key)
-	if err != nil {
-		return nil, ignoreNotFound(err)
-	}
-	return bytes.Clone(value), closer.Close()
-}
-
-// readOperation returns the operation stored under key, or the zero operation.
-func readOperation(reader pebble.Reader, key []byte) (*operation, error) {
-	value, closer, err := reader.Get(key)
-	if err != nil {
-		return absentRow, ignoreNotFound(err)
-	}
-	decoded, err := decodeOperation(value)
-	return decoded, errors.Join(err, closer.Close())
-}
-
-// absentRow is the zero operation. It is never modified.
-var absentRow = &operation{}
-
-func ignoreNotFound(err error) error {
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	}
-	return err
-}
-
-// errStopScan ends scanRange without an error.
-var errStopScan = errors.New("scan stopped")
-
-// scanRange visits the durable rows from lower up to, but excluding, upper. The arguments of visit are valid only
-// during the call.
-func (s *Store) scanRange(lower, upper []byte, visit func(key, value []byte) error) error {
-	if err := s.beginRead(); err != nil {
-		return err
-	}
-	defer s.endRead()
-	iterator, err := s.index.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-	if err != nil {
-		return err
-	}
-	return errors.Join(visitRows(iterator, visit), iterator.Close())
-}
-
-func visitRows(iterator *pebble.Iterator, visit func(key, value []byte) error) error {
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		value, err := iterator.ValueAndErr()
-		if err == nil {
-			err = visit(iterator.Key(), value)
-		}
-		if errors.Is(err, errStopScan) {
-			break
-		} else if err != nil {
-			return err
-		}
-	}
-	return iterator.Error()
-}
-
-func (s *Store) scanPrefix(prefix []byte, visit func(key, value []byte) error) error {
-	return s.scanRange(prefix, computePrefixEnd(prefix), visit)
-}
-
-// scanOperations visits the entries, chunks, records, removals or damage rows whose keys start with prefix.
-func (s *Store) scanOperations(prefix []byte, visit func(*operation) error) error {
-	return s.scanPrefix(prefix, func(key, value []byte) error {
-		if key[0] == tableKeyspace && !isOperationRow(key) {
-			return nil
-		}
-		decoded, err := decodeOperation(value)
-		if err != nil {
-			return err
-		}
-		return visit(decoded)
-	})
 }

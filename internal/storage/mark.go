@@ -100,6 +100,8 @@ func OpenFileMark(path string) (*FileMark, error) {
 	return mark, nil
 }
 
+// mapMarkFile locks file and maps it through a second descriptor. A mapping can outlive a killed process for a moment,
+// and would keep the lock of its descriptor.
 func mapMarkFile(file *os.File) ([]byte, error) {
 	const size = int64(unsafe.Sizeof(markWords{}))
 	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
@@ -114,7 +116,12 @@ func mapMarkFile(file *os.File) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return unix.Mmap(int(file.Fd()), 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	mapped, err := os.OpenFile(file.Name(), os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer mapped.Close()
+	return unix.Mmap(int(mapped.Fd()), 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
 // Load implements Mark.

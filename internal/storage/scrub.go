@@ -3,9 +3,12 @@ package storage
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/object"
@@ -80,24 +83,25 @@ func (c *scrubber) scrubSegment(segment seglog.SegmentID) error {
 	})
 }
 
-// scrubIndex reads every row, which makes Pebble verify the blocks that it has not cached. Each batch has its own
-// iterator, so that no obsolete table stays pinned during a pause.
+// scrubIndex verifies every block of every index table, Bloom filters included, without the block cache.
 func (c *scrubber) scrubIndex() error {
-	for cursor := []byte{0}; cursor != nil; {
-		var next []byte
-		var byteCount int64
-		err := c.store.scanRange(cursor, nil, func(key, value []byte) error {
-			if byteCount >= object.ChunkSize {
-				next = append(next, key...)
-				return errStopScan
-			}
-			byteCount += int64(len(key) + len(value))
-			return nil
-		})
-		if err = errors.Join(err, c.paceBytes(byteCount)); err != nil {
+	s := c.store
+	if err := s.beginRead(); err != nil {
+		return err
+	}
+	levels, err := s.index.SSTables()
+	s.endRead()
+	for _, table := range slices.Concat(levels...) {
+		err := s.verifyIndexTable(table.BackingSSTNum.String() + ".sst")
+		if pebble.IsCorruptionError(err) {
+			s.handleIndexCorruption(err)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // Pebble has compacted it.
+		}
+		if err = errors.Join(err, c.paceBytes(int64(table.Size))); err != nil {
 			return err
 		}
-		cursor = next
 	}
-	return nil
+	return err
 }

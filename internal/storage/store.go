@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/reelhouse/reelstore/internal/object"
@@ -37,13 +38,14 @@ type Store struct {
 	writer        *seglog.Writer
 
 	// Durable state, changed only by publishGroup.
-	index      *pebble.DB
-	sources    sync.Map // routing.SourceID to *sourceState.
-	usage      usageTable
-	entryCache *cache.Cache[*operation] // By live index key; a zero operation for an absent key.
-	bodyCache  *cache.Cache[[]byte]     // By sequence.
-	keyFilter  atomic.Pointer[keyFilter]
-	flusher    flushState
+	index        *pebble.DB
+	tableOptions sstable.ReaderOptions
+	sources      sync.Map // routing.SourceID to *sourceState.
+	usage        usageTable
+	entryCache   *cache.Cache[*operation] // By live index key; a zero operation for an absent key.
+	bodyCache    *cache.Cache[[]byte]     // By sequence.
+	keyFilter    atomic.Pointer[keyFilter]
+	flusher      flushState
 
 	appender  appendState
 	bulkSlots *semaphore.Weighted
