@@ -142,7 +142,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	if err != nil {
 		return nil, err
 	}
-	n.repairer.Store(replication.NewRepairer(n.Puller))
+	n.repairer.Store(replication.NewRepairer(n.Puller, n.advanceConfig))
 	n.Reconfigurer = reconfig.New(reconfig.Options{Address: options.Address, Caller: caller, Replicas: n.Replicas, Coordinator: quorums,
 		Puller: n.Puller, Directory: n.Directory, Clock: options.Clock, Logger: options.Logger,
 		DiscardGrace: options.Timing.DiscardGrace, AbortTimeout: options.Timing.AbortTimeout, DeadTimeout: options.Timing.DeadTimeout}, mux)
@@ -164,6 +164,11 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	wire.Register(mux, wire.MethodInspect, n.serveInspect)
 	antiEntropy := replication.NewAntiEntropy(n.Puller, mux)
 	return []func(context.Context){n.Directory.Run, antiEntropy.Run, n.registerSelf, clients.Run, n.Admin.Run}, nil
+}
+
+// advanceConfig has an unchanged successor chosen, which fences the requests of earlier versions.
+func (n *Node) advanceConfig(ctx context.Context, bucketID routing.BucketID) (*routing.Config, error) {
+	return n.Reconfigurer.Propose(ctx, bucketID, func(current *routing.Config) (*routing.Config, error) { return current.CreateSuccessor(), nil })
 }
 
 // installConfigs receives the chosen configs that peers reveal.

@@ -76,6 +76,23 @@ func (r *Replica) applyItem(transaction *storage.Transaction, sourceID routing.S
 	return err
 }
 
+// RollBack replaces damaged by replacement, which has a lower version, or the zero version to leave no entry. It does
+// nothing if the entry has been stored again since damaged was read.
+func (r *Replica) RollBack(version uint64, damaged *storage.Stored, replacement Item) error {
+	return r.updateFenced(version, len(replacement.Body), func(transaction *storage.Transaction, sourceID routing.SourceID) error {
+		held, err := transaction.GetEntry(sourceID, damaged.Key)
+		if err != nil || !held.IsDamaged || held.Sequence != damaged.Sequence {
+			return err
+		}
+		transaction.OnCommit(r.markChanged)
+		if err := transaction.RemoveEntry(sourceID, damaged.Key); err != nil || replacement.Entry.Version.IsZero() {
+			return err
+		}
+		_, err = transaction.PutEntry(sourceID, replacement.Entry, replacement.Body)
+		return err
+	})
+}
+
 // ApplyChunk stores a chunk under the fence of version.
 func (r *Replica) ApplyChunk(version uint64, chunk object.ChunkID, checksum uint32, body []byte) error {
 	if actual := object.ComputeChecksum(body); actual != checksum || len(body) > object.ChunkSize {

@@ -107,10 +107,12 @@ func (t transfer) importBatch(ctx context.Context, batch []*wire.FeedRow) (lacki
 	if lacking[0].Key != "" {
 		return lacking, t.importEntries(ctx, lacking)
 	}
-	// A source drops a chunk only when no entry refers to it, so a chunk that has gone needs no import.
-	if err := t.fetchChunk(ctx, t.index, lacking[0].Chunk); wire.GetCode(err) == wire.CodeMissingChunk {
-		return lacking, t.importChunk(ctx, lacking[0].Chunk)
-	} else if wire.GetCode(err) != wire.CodeNotFound {
+	if err = t.fetchChunk(ctx, t.index, lacking[0].Chunk); wire.GetCode(err) == wire.CodeMissingChunk {
+		err = t.importChunk(ctx, lacking[0].Chunk)
+	}
+	// A chunk that has expired, or is damaged and has no other copy, must not stall the feed. If an entry refers to it,
+	// the import of that entry fails.
+	if code := wire.GetCode(err); code != wire.CodeNotFound && code != wire.CodeMissingChunk {
 		return lacking, err
 	}
 	return nil, nil

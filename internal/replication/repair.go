@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
@@ -20,8 +21,9 @@ const (
 
 // Repairer replaces damaged entries and chunks with copies from peers.
 type Repairer struct {
-	puller *Puller
-	queue  *workqueue.Queue[damageKey]
+	puller        *Puller
+	advanceConfig func(context.Context, routing.BucketID) (*routing.Config, error)
+	queue         *workqueue.Queue[damageKey]
 }
 
 // damageKey is a comparable storage.Damage.
@@ -31,9 +33,9 @@ type damageKey struct {
 	chunk    object.ChunkID
 }
 
-// NewRepairer returns an idle Repairer.
-func NewRepairer(puller *Puller) *Repairer {
-	r := &Repairer{puller: puller}
+// NewRepairer returns an idle Repairer. advanceConfig has an unchanged successor of a bucket's newest config chosen.
+func NewRepairer(puller *Puller, advanceConfig func(context.Context, routing.BucketID) (*routing.Config, error)) *Repairer {
+	r := &Repairer{puller: puller, advanceConfig: advanceConfig}
 	r.queue = workqueue.New(repairConcurrency, r.runRepair)
 	return r
 }
@@ -73,5 +75,10 @@ func (r *Repairer) repairDamage(ctx context.Context, local *replica.Replica, con
 	if err != nil || !stored.IsDamaged {
 		return err
 	}
-	return repair.importEntries(ctx, []*wire.FeedRow{{Key: damage.key, Version: stored.Version}})
+	if err := repair.importEntries(ctx, []*wire.FeedRow{{Key: damage.key, Version: stored.Version}}); err != nil {
+		if repairError := r.repairSoleCopy(ctx, local, config, &stored); repairError != nil {
+			return errors.Join(err, repairError)
+		}
+	}
+	return nil
 }

@@ -18,6 +18,11 @@ func (e *SyncEvidence) Add(config *Config, index int, standing Standing) {
 	}
 }
 
+// CoversSet reports whether the synced sources include a majority of the voters of set, or a recovery quorum of it.
+func (e *SyncEvidence) CoversSet(set Set) bool {
+	return e.Voters.HasMajorityOf(set) || e.Synced.HasRecoveryQuorumOf(set, e.Lost)
+}
+
 // HasCaughtUp is the part of R9 that each source of the new set must satisfy: it has synced from voters that form a
 // majority of the old set. evidence includes the source itself.
 func (c *Config) HasCaughtUp(evidence SyncEvidence) bool {
@@ -33,7 +38,7 @@ func (c *Config) CanCommit(caughtUp Set) bool {
 // majority of voters or from a recovery quorum. evidence includes the source itself.
 func (c *Config) HasRecovered(index int, evidence SyncEvidence) bool {
 	for _, set := range []Set{c.GetOldSet(), c.GetNewSet()} {
-		if set.Contains(index) && !evidence.Voters.HasMajorityOf(set) && !evidence.Synced.HasRecoveryQuorumOf(set, evidence.Lost) {
+		if set.Contains(index) && !evidence.CoversSet(set) {
 			return false
 		}
 	}

@@ -1,0 +1,84 @@
+package replication
+
+import (
+	"context"
+
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// repairSoleCopy handles a damaged entry that no other source has supplied. A conditional write has been chosen, and
+// nodes may have copied it into their directories, so it is rebuilt from the value that the acceptors hold (R7).
+func (r *Repairer) repairSoleCopy(ctx context.Context, local *replica.Replica, config *routing.Config, damaged *storage.Stored) error {
+	if _, _, isInstance := replica.ParseInstanceKey(damaged.Key); damaged.WriterID == 0 || isInstance {
+		return r.rollBackEntry(ctx, local, config, damaged)
+	}
+	base := damaged.Version
+	base.CASCount--
+	accepted, err := r.fetchHighestEntry(ctx, config, replica.FormatInstanceKey(damaged.Key, base))
+	if err != nil {
+		return err
+	}
+	if accepted.Entry.WriterID != damaged.WriterID {
+		return r.rollBackEntry(ctx, local, config, damaged)
+	}
+	return r.puller.newRepair(local, config, wire.MethodBackfillChunk).storeWithChunks(ctx, func() error {
+		return local.Apply(config.Version, replica.Item{Entry: &damaged.Entry, Body: accepted.Body})
+	})
+}
+
+// rollBackEntry replaces a damaged entry that no other source holds by the highest version that they do hold. Such an
+// entry is a write that was never acknowledged, and it would otherwise stall this source's feed for good.
+//
+// This source's vote for the write may still be in flight. So the other sources are asked again under a new config
+// version, where that vote no longer counts (R3).
+func (r *Repairer) rollBackEntry(ctx context.Context, local *replica.Replica, config *routing.Config, damaged *storage.Stored) error {
+	if _, err := r.fetchLowerEntry(ctx, config, damaged); err != nil {
+		return err
+	}
+	fenced, err := r.advanceConfig(ctx, config.BucketID)
+	if err != nil {
+		return err
+	}
+	replacement, err := r.fetchLowerEntry(ctx, fenced, damaged)
+	if err != nil {
+		return err
+	}
+	r.puller.logger.Warn("discarding a damaged write that was never acknowledged", "bucket", config.Name, "key", damaged.Key, "version", damaged.Version.String())
+	return r.puller.newRepair(local, fenced, wire.MethodBackfillChunk).storeWithChunks(ctx, func() error {
+		return local.RollBack(fenced.Version, damaged, replacement)
+	})
+}
+
+// fetchLowerEntry is fetchHighestEntry, but returns an error unless the result is below damaged.
+func (r *Repairer) fetchLowerEntry(ctx context.Context, config *routing.Config, damaged *storage.Stored) (replica.Item, error) {
+	highest, err := r.fetchHighestEntry(ctx, config, damaged.Key)
+	if err == nil && !highest.Entry.Version.IsBelow(damaged.Version) {
+		err = wire.NewError(wire.CodeUnavailable, "another source holds key %q at version %s, but its import failed", damaged.Key, highest.Entry.Version)
+	}
+	return highest, err
+}
+
+// fetchHighestEntry returns the highest entry of the other sources, whose version is zero if they have none. It returns
+// an error unless their replies would suffice for this source to recover from a lost disk (R11).
+func (r *Repairer) fetchHighestEntry(ctx context.Context, config *routing.Config, key string) (highest replica.Item, err error) {
+	own := routing.NewSet(config.FindIndex(r.puller.caller.NodeID))
+	_, err = peer.Gather(ctx, r.puller.caller, peer.Request{Config: config, Targets: config.GetMembers() &^ own, Method: wire.MethodBackfill,
+		Message: &wire.FetchRequest{Fence: wire.NewFence(config), Keys: []string{key}},
+	}, func(replies *peer.Replies[wire.FetchReply]) bool {
+		evidence := routing.SyncEvidence{Synced: own, Lost: own}
+		for index := range replies.Responders.All() {
+			if items, err := replica.SplitFetched(replies.Messages[index], replies.Bodies[index]); err == nil && items[0].Entry != nil {
+				evidence.Add(config, index, replies.Messages[index].Standing)
+				if highest.Entry == nil || highest.Entry.Version.IsBelow(items[0].Entry.Version) {
+					highest = items[0]
+				}
+			}
+		}
+		return evidence.CoversSet(config.GetOldSet()) && evidence.CoversSet(config.GetNewSet())
+	})
+	return highest, err
+}
