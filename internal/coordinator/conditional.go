@@ -56,7 +56,9 @@ func (w *conditionalWrite) resolveInstance(ctx context.Context, config *routing.
 			_, err = w.coordinator.replicateEntry(ctx, config, *chosen, 0, false)
 			return chosen.Entry.WriterID, err
 		}
-		if errors.Is(err, errPreempted) { // Leave the other proposer about as long as a round takes.
+		// Leave the other proposer about as long as a round takes. A source that holds a higher version damaged
+		// refuses every round until it is repaired.
+		if errors.Is(err, errPreempted) || attempt > 0 && errors.Is(err, errSuperseded) {
 			err = clock.Sleep(ctx, clock.ComputeBackoff(attempt, 2*max(time.Since(start), time.Millisecond), 200*time.Millisecond))
 			if err != nil {
 				return 0, errPreempted

@@ -4,6 +4,7 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -35,8 +36,10 @@ type Coordinator struct {
 func (c *Coordinator) AdmitClient(ctx context.Context, target wire.Target) (*routing.Config, error) {
 	local := c.Replicas.GetReplica(target.BucketID)
 	if local == nil || local.GetConfig().Version < target.ConfigVersion {
-		c.catchUp(ctx, target)
-		local = c.Replicas.GetReplica(target.BucketID)
+		err := c.catchUp(ctx, target)
+		if local = c.Replicas.GetReplica(target.BucketID); err != nil && local != nil && local.GetConfig().Version < target.ConfigVersion {
+			return nil, wire.NewError(wire.CodeUnknownBucket, "node %s has not reached config version %d: %v", c.Caller.NodeID, target.ConfigVersion, err)
+		}
 	}
 	var config *routing.Config
 	if local != nil {
@@ -58,15 +61,16 @@ func (c *Coordinator) AdmitClient(ctx context.Context, target wire.Target) (*rou
 }
 
 // catchUp asks the bucket's sources for the config that a client has named. A client's word installs nothing (R2).
-func (c *Coordinator) catchUp(ctx context.Context, target wire.Target) {
+// It also succeeds if a quorum has nothing newer than this node, which then serves under the config that it has.
+func (c *Coordinator) catchUp(ctx context.Context, target wire.Target) error {
 	config := c.GetKnownConfig(target.BucketID)
 	if local := c.Replicas.GetReplica(target.BucketID); local != nil && local.GetConfig().Version > config.GetVersion() {
 		config = local.GetConfig()
 	}
 	if config == nil {
-		return
+		return nil
 	}
-	done := c.catchUps.DoChan(target.BucketID.String(), func() (any, error) {
+	done := c.catchUps.DoChan(fmt.Sprint(target.BucketID, target.ConfigVersion), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), catchUpTimeout)
 		defer cancel()
 		if err := c.Caller.Install(config); err != nil {
@@ -76,14 +80,21 @@ func (c *Coordinator) catchUp(ctx context.Context, target wire.Target) {
 			if config.Version >= target.ConfigVersion {
 				return nil
 			}
-			_, err := c.Caller.Probe(ctx, config, c.Caller.SelectReachable(config, config.GetAllSources()), nil)
-			return err
+			replies, err := c.Caller.Probe(ctx, config, c.Caller.SelectReachable(config, config.GetAllSources()), nil)
+			switch {
+			case peer.GetNewerConfig(config, err) != nil:
+				return err
+			case config.HasQuorum(replies.Responders):
+				return nil
+			}
+			return peer.DescribeFailure(config, config.GetMembers(), replies.Responders, replies.Responders, replies.Errors)
 		})
 	})
-	// After a failure the node serves under the config that it has, which the fence makes safe.
 	select {
-	case <-done:
+	case result := <-done:
+		return result.Err
 	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
