@@ -62,13 +62,6 @@ func (m *monitor) getNewestByID(bucketID routing.BucketID) *routing.Config {
 	return m.newest[bucketID]
 }
 
-// forgetConfirmed excuses the writes of a bucket that an operator has given up.
-func (m *monitor) forgetConfirmed(bucketID routing.BucketID) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	delete(m.confirmed, bucketID)
-}
-
 // checkQuorums applies checkQuorumsHold to every confirmed version of a bucket.
 func (m *monitor) checkQuorums(bucketID routing.BucketID) {
 	m.mutex.Lock()

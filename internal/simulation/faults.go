@@ -126,7 +126,7 @@ func (f *faultInjector) partitionNetwork(host *machine) {
 		filters = append(filters, matchReceiver(side...))
 	}
 	f.trace.addEvent("fault: %s partition of %v", direction, side)
-	f.scheduleUndo(direction+" partition", pickValue(f.random, f.network.dropMessages, f.network.holdMessages)(filters...).releaseMessages)
+	f.scheduleUndo(direction+" partition", pickValue(f.random, f.network.dropMessages, f.network.holdMessages, f.network.rejectMessages)(filters...).releaseMessages)
 }
 
 // blockWrites leaves host out of writes only, so that they rest on exactly two copies.
@@ -169,14 +169,9 @@ func (f *faultInjector) corruptDisk(host *machine) {
 	filesystem := host.getFilesystem()
 	paths := slices.DeleteFunc(listFiles(filesystem, pickValue(f.random, dataDirectory, dataDirectory+"/log")),
 		func(path string) bool { return strings.HasSuffix(path, "IDENTITY.copy") })
-	for range min(len(paths), pickValue(f.random, 1, 4)) {
-		path := pickValue(f.random, paths...)
-		offset, err := flipBit(filesystem, path, func(content []byte) int {
-			if length := len(bytes.TrimRight(content, "\x00")); length > 0 {
-				return f.random.IntN(length)
-			}
-			return -1
-		})
+	for range min(len(paths), 1) * pickValue(f.random, 1, 4) {
+		path := pickValue(f.random, pickValue(f.random, paths...), paths[len(paths)-1]) // The last is the newest segment.
+		offset, err := flipBit(filesystem, path, f.drawOffset)
 		if err == nil { // Compaction may have deleted the file.
 			f.trace.addEvent("fault: bit rot on %s at offset %d of %s", host.name, offset, path)
 			f.monitor.countEvent("fault: bit rot")
@@ -185,6 +180,12 @@ func (f *faultInjector) corruptDisk(host *machine) {
 	if f.random.drawEvent(.5) { // A restart empties the caches that would hide the damage.
 		f.crashProcess(host)
 	}
+}
+
+// drawOffset prefers the end of a file, where a log holds the entries that are still current. It skips trailing zeros.
+func (f *faultInjector) drawOffset(content []byte) int {
+	length := len(bytes.TrimRight(content, "\x00"))
+	return length - 1 - f.random.IntN(max(min(length, pickValue(f.random, length, 2000)), 1))
 }
 
 func (f *faultInjector) slowDisk(host *machine) {

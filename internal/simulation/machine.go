@@ -14,8 +14,11 @@ import (
 	"github.com/reelhouse/reelstore/internal/storage"
 )
 
-// supervisorDelay is how long a machine waits before it restarts a node that has failed.
-const supervisorDelay = 100 * time.Millisecond
+const (
+	// supervisorDelay is how long a machine waits before it restarts a node that has failed.
+	supervisorDelay = 100 * time.Millisecond
+	scrubInterval   = 6 * time.Second
+)
 
 // machine is a disk, a clock, a high-water mark and at most one running process. Its name is the node's ID and address.
 type machine struct {
@@ -75,7 +78,7 @@ func (m *machine) startProcess() {
 		Clock: m.getTime, Timing: c.timing,
 		Logger: slog.New(slog.NewTextHandler(c.trace, nil)).With("node", m.name),
 		Store: storage.Options{FS: &disk{m.filesystem, &m.diskFaults, m.random, started.stopped}, Directory: dataDirectory,
-			Mark: m.mark, IsSimulation: true}}
+			Mark: m.mark, IsSimulation: true, ScrubInterval: scrubInterval}}
 	m.process.Store(started)
 	c.trace.addEvent("fault: %s starts", m.name)
 	c.processes.Go(func() {

@@ -17,6 +17,8 @@ type message struct {
 	from, to string
 	request  *rpc.Request
 	response *rpc.Response // Nil in a request.
+	// finish ends the call. Only its first use has an effect.
+	finish func(rpc.Response, error)
 }
 
 // getFence returns the bucket and config version that the request names, or zeros.

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -93,8 +92,8 @@ func (e *endpoint) Send(address string, request rpc.Request, done func(rpc.Respo
 		time.AfterFunc(baseLatency, func() { finish(rpc.Response{}, rpc.ErrNotSent) })
 		return
 	}
-	sent := &message{id: n.messageCount.Add(1), from: e.name, to: address, request: &request}
-	e.sendMessage(sent, finish, func() { e.deliverRequest(sent, finish) })
+	sent := &message{id: n.messageCount.Add(1), from: e.name, to: address, request: &request, finish: finish}
+	e.sendMessage(sent, func() { e.deliverRequest(sent, false) })
 	if !isWrite(request.Method) {
 		e.drawDuplicate(sent)
 	}
@@ -108,25 +107,27 @@ func isWrite(method rpc.Method) bool {
 
 func (e *endpoint) drawDuplicate(request *message) {
 	if n := e.network; n.random.drawEvent(n.faults.Load().duplicateRate) && !e.isClosed.Load() {
+		duplicate := *request
+		duplicate.finish = func(rpc.Response, error) {}
 		time.AfterFunc(n.random.drawHeavyTailed(maxMessageDelay), func() {
-			n.deliverMessage(request, func() { e.deliverRequest(request, nil) })
+			n.deliverMessage(&duplicate, func() { e.deliverRequest(&duplicate, true) })
 		})
 	}
 }
 
-// deliverRequest runs the receiver's handler. finish is nil for a duplicate, whose response is discarded.
-func (e *endpoint) deliverRequest(request *message, finish func(rpc.Response, error)) {
+// deliverRequest runs the receiver's handler. The response to a duplicate is discarded.
+func (e *endpoint) deliverRequest(request *message, isDuplicate bool) {
 	receiver := e.network.findListener(request.to)
 	if receiver == nil {
 		return
 	}
 	receiver.handler.HandleCall(&rpc.Call{Request: *request.request, Principal: e.principal, ReceivedAt: time.Now(), Respond: func(response rpc.Response) {
-		if finish == nil {
+		if isDuplicate {
 			return
 		}
-		receiver.sendMessage(&message{request.id, request.to, request.from, request.request, &response}, finish, func() {
+		receiver.sendMessage(&message{request.id, request.to, request.from, request.request, &response, request.finish}, func() {
 			if !e.isClosed.Load() {
-				finish(response, nil)
+				request.finish(response, nil)
 			}
 		})
 		if isWrite(request.request.Method) {
@@ -137,8 +138,8 @@ func (e *endpoint) deliverRequest(request *message, finish func(rpc.Response, er
 	}})
 }
 
-// sendMessage draws the faults of m. Half of all losses reset the connection, which the caller learns through finish.
-func (e *endpoint) sendMessage(m *message, finish func(rpc.Response, error), deliver func()) {
+// sendMessage draws the faults of m. Half of all losses reset the connection, which ends the call.
+func (e *endpoint) sendMessage(m *message, deliver func()) {
 	if e.beforeSend != nil {
 		e.beforeSend()
 	}
@@ -150,7 +151,7 @@ func (e *endpoint) sendMessage(m *message, finish func(rpc.Response, error), del
 	if n.random.drawEvent(faults.lossRate + faults.methodLossRates[m.request.Method]) {
 		n.trace.addEvent("lost %v", m)
 		if n.random.drawEvent(.5) {
-			time.AfterFunc(delay, func() { finish(rpc.Response{}, errConnectionReset) })
+			time.AfterFunc(delay, m.resetConnection)
 		}
 		return
 	}
@@ -170,80 +171,4 @@ func (n *network) deliverMessage(m *message, deliver func()) {
 	deliver()
 }
 
-// interceptor holds or drops the messages that match, at the moment of their delivery.
-type interceptor struct {
-	network    *network
-	isMatch    filter
-	shouldHold bool
-
-	mutex        sync.Mutex
-	isRemoved    bool
-	captureCount int
-	held         []func()
-}
-
-// holdMessages delays the messages that match until the interceptor is released.
-func (n *network) holdMessages(filters ...filter) *interceptor {
-	return n.addInterceptor(&interceptor{network: n, isMatch: matchAll(filters...), shouldHold: true})
-}
-
-// dropMessages discards the messages that match until the interceptor is released.
-func (n *network) dropMessages(filters ...filter) *interceptor {
-	return n.addInterceptor(&interceptor{network: n, isMatch: matchAll(filters...)})
-}
-
-func (n *network) addInterceptor(added *interceptor) *interceptor {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.interceptors.Store(new(append(slices.Clone(*n.interceptors.Load()), added)))
-	return added
-}
-
-// removeFaults ends the random faults and releases every interceptor.
-func (n *network) removeFaults() {
-	n.faults.Store(&linkFaults{})
-	for _, active := range *n.interceptors.Load() {
-		active.releaseMessages()
-	}
-}
-
-func (i *interceptor) captureMessage(m *message, deliver func()) bool {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if i.isRemoved {
-		return false
-	}
-	i.captureCount++
-	i.network.trace.addEvent("intercepted %v", m)
-	if i.shouldHold {
-		i.held = append(i.held, func() { i.network.deliverMessage(m, deliver) })
-	}
-	return true
-}
-
-func (i *interceptor) hasCaptured() bool {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	return i.captureCount > 0
-}
-
-// stopCapturing lets later messages pass. The held ones stay held.
-func (i *interceptor) stopCapturing() {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.isRemoved = true
-}
-
-// releaseMessages removes the interceptor and delivers what it holds. It may be called more than once.
-func (i *interceptor) releaseMessages() {
-	n := i.network
-	n.mutex.Lock()
-	n.interceptors.Store(new(slices.DeleteFunc(slices.Clone(*n.interceptors.Load()), func(other *interceptor) bool { return other == i })))
-	n.mutex.Unlock()
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	for _, deliver := range i.held {
-		time.AfterFunc(n.random.drawUniform(baseLatency), deliver)
-	}
-	i.isRemoved, i.held = true, nil
-}
+func (m *message) resetConnection() { m.finish(rpc.Response{}, errConnectionReset) }

@@ -109,6 +109,28 @@ func TestShardsPartitionTheSeedRange(t *testing.T) {
 	}
 }
 
+// TestFixedSeeds also requires that the seeds exercise what the simulation claims to.
+func TestFixedSeeds(t *testing.T) {
+	seeds, err := parseSeeds("1-60", "")
+	require.NoError(t, err)
+	totals := runSeeds(t, seeds)
+	for _, name := range []string{"put succeeded", "put had an unknown outcome", "put was refused", "delete succeeded", "get succeeded",
+		"conditional put succeeded", "conditional put failed its condition", "chunked put succeeded", "listing succeeded",
+		"multipart upload completed", "multipart upload aborted", "move committed", "move scheduled", "move aborted", "moves raced",
+		"move of the system bucket committed", "recovery ended", "bucket created again", "disk confirmed",
+		"fault: crash", "fault: reboot", "fault: power cut of all machines", "fault: pause", "fault: full partition",
+		"fault: inbound partition", "fault: outbound partition", "fault: clock jump", "fault: wipe", "fault: restore", "fault: bit rot",
+		"fault: slow disk", "fault: full disk", "fault: failed fsync"} {
+		require.Positive(t, totals[name], "count of %q", name)
+	}
+}
+
+// TestSeedsThatHaveFailed keeps each seed that has found a bug. A seed fixes the faults but not the goroutine schedule, so
+// the bugs have scripted tests too; journal/fault-simulation.md names them.
+func TestSeedsThatHaveFailed(t *testing.T) {
+	runSeeds(t, []uint64{334, 387, 707, 716, 807, 4227, 9105, 12563})
+}
+
 // TestSeedRange is the long search. See docs/guarantees.md.
 func TestSeedRange(t *testing.T) {
 	if *seedRange == "" {

@@ -39,5 +39,5 @@ func (t *trace) String() string {
 	for _, event := range t.events {
 		fmt.Fprintf(&text, "%s %s\n", event.time.UTC().Format("15:04:05.000000"), fmt.Sprintf(event.format, event.arguments...))
 	}
-	return text.String()
+	return strings.ToValidUTF8(strings.ReplaceAll(text.String(), "\x00", "?"), "?") // Hidden keys are binary.
 }
