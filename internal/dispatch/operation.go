@@ -168,7 +168,8 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 			now := time.Now()
 			result.status, _ = wire.DecodeResponse(response, &result.header)
 			dispatcher.recordAnswer(bucket, served, result, now)
-			if result.status.Code == wire.CodeOK && chosen.isConnected {
+			// Handshakes and standing queues have their own allowances.
+			if result.status.Code == wire.CodeOK && chosen.isConnected && chosen.server.hedgeForbiddenUntil.isBefore(now) {
 				dispatcher.hedgeDelays[class].recordLatency(class, now.Sub(attempt.StartedAt)-extraDelay)
 			}
 		}

@@ -73,6 +73,9 @@ var minHedgeDelays = [requestClassCount]time.Duration{
 	classPutChunk: 100 * time.Millisecond,
 }
 
+// maxHedgeDelayRatio is how far above a measured latency the hedge delay may stay.
+const maxHedgeDelayRatio = 8
+
 // hedgeDelay tracks the 98th percentile of one class's latency. It moves by bounded steps, so that, unlike a mean and a
 // deviation, it is not inflated by the few slow answers that hedging exists to hide.
 type hedgeDelay struct{ nanoseconds atomic.Int64 }
@@ -83,9 +86,14 @@ func (h *hedgeDelay) getDelay(class requestClass) time.Duration {
 
 // recordLatency may lose a concurrent update, which only delays convergence.
 func (h *hedgeDelay) recordLatency(class requestClass, latency time.Duration) {
-	if delay := h.getDelay(class); latency > delay {
+	switch delay := h.getDelay(class); {
+	case latency > delay:
 		h.nanoseconds.Store(int64(delay + delay/8))
-	} else if delay > minHedgeDelays[class] {
+	case delay == minHedgeDelays[class]:
+	case delay > maxHedgeDelayRatio*latency:
+		// The delay dates from a slow period. At three requests a second, small steps would take minutes to forget it.
+		h.nanoseconds.Store(int64(max(delay/2, maxHedgeDelayRatio*latency)))
+	default:
 		h.nanoseconds.Store(int64(delay - delay/400))
 	}
 }

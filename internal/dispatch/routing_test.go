@@ -159,6 +159,21 @@ func TestHedgesStayRareAndLoadSpreadsAtAnyLatency(t *testing.T) {
 	}
 }
 
+func TestHedgeDelayRecoversSoonAfterASlowPeriod(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		dispatcher := cluster.createDispatcher(Options{})
+		cluster.script = answerFrom(scriptedAnswer{delay: 200 * time.Millisecond}, "a", "b", "c")
+		for range 100 {
+			measureGet(t, dispatcher)
+		}
+		cluster.script = nil
+		for range 7 {
+			measureGet(t, dispatcher)
+		}
+		require.Equal(t, minHedgeDelays[classRead], dispatcher.hedgeDelays[classRead].getDelay(classRead))
+	})
+}
+
 func TestSlowSourceIsAvoided(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.script = answerFrom(scriptedAnswer{delay: 40 * time.Millisecond}, "a")

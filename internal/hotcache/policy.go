@@ -69,6 +69,12 @@ func (s *scaler) updateCount(demands []Demand, sourceCount int) {
 		s.ratePerNode *= relaxation
 	}
 	neededCount := min(max(int(math.Ceil(totalRate/s.ratePerNode))-sourceCount, 0), maxCacheNodeCount)
+	// Without saturation, a jump in the total is more likely noise, or reports of different ages.
+	if highestLoad < NoticeableLoad {
+		neededCount = min(neededCount, s.cacheNodeCount)
+	} else if saturatingRate == 0 {
+		neededCount = min(neededCount, s.cacheNodeCount+1)
+	}
 	if neededCount > s.cacheNodeCount {
 		s.saturatedIntervalCount = 0
 	}
