@@ -128,6 +128,15 @@ var errClientDisconnected = s3error.New(s3error.RequestTimeout, "the client clos
 // checkClientConnected runs between a write's token and its storing (R5). A client that has given up may already have
 // retried and then written a newer value, which a token obtained after that would overwrite.
 func (r *request) checkClientConnected() error {
+	isClosed := false
+	if err := r.controlSocket(func(descriptor uintptr) { isClosed = isPeerClosed(descriptor) }); isClosed || err != nil {
+		return errClientDisconnected
+	}
+	return nil
+}
+
+// controlSocket calls control with the descriptor of the request's connection, if that has one.
+func (r *request) controlSocket(control func(descriptor uintptr)) error {
 	connection := r.http.Conn()
 	if tlsConnection, isTLS := connection.(*tls.Conn); isTLS {
 		connection = tlsConnection.NetConn()
@@ -136,15 +145,11 @@ func (r *request) checkClientConnected() error {
 	if !isSocket {
 		return nil
 	}
-	isClosed := false
 	rawSocket, err := socket.SyscallConn()
-	if err == nil {
-		err = rawSocket.Control(func(descriptor uintptr) { isClosed = isPeerClosed(descriptor) })
+	if err != nil {
+		return err
 	}
-	if isClosed || err != nil {
-		return errClientDisconnected
-	}
-	return nil
+	return rawSocket.Control(control)
 }
 
 // responseStream is the body of a download. Each write has the client timeout.

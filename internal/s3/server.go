@@ -78,7 +78,7 @@ type Options struct {
 	// IsBehindProxy takes the host from X-Forwarded-Host, for a proxy that rewrites Host.
 	IsBehindProxy  bool
 	MaxConnections int
-	// TransferMemory bounds the bytes that all uploads and downloads hold, beyond 32 KiB each.
+	// TransferMemory bounds the bytes that all uploads and downloads hold, beyond 16 KiB each.
 	TransferMemory int64
 	// SpillDirectory holds the partial chunks of slow uploads, in unlinked files. "" means os.TempDir.
 	SpillDirectory string

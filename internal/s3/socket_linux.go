@@ -12,3 +12,10 @@ func isPeerClosed(descriptor uintptr) bool {
 		}
 	}
 }
+
+// limitUnsentBytes keeps a stalled download from holding megabytes of the kernel's TCP memory, which all sockets share.
+// It does not limit the bytes in flight.
+func limitUnsentBytes(descriptor uintptr) {
+	const maxUnsentBytes = 128 << 10
+	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes) // Only memory depends on it.
+}

@@ -9,3 +9,6 @@ func isPeerClosed(descriptor uintptr) bool {
 	count, _, err := unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
 	return err == nil && count == 0 || err == unix.ECONNRESET //nolint:errorlint // A system call's error is not wrapped.
 }
+
+// limitUnsentBytes is implemented only on Linux.
+func limitUnsentBytes(uintptr) {}

@@ -15,7 +15,7 @@ import (
 )
 
 // smallBufferSize is the memory that any transfer may use outside the limit.
-const smallBufferSize = 32 << 10
+const smallBufferSize = 16 << 10
 
 // ChunkStore is the part of *dispatch.Dispatcher that transfers use.
 type ChunkStore interface {
