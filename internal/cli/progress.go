@@ -31,9 +31,9 @@ func (r *waitReporter) update(fraction float64, description, waitReason string) 
 		printNote(r.cmd, "waiting: %s", waitReason)
 		r.lastReason = waitReason
 	}
-	r.bar.Describe(escapeMessage(description))
 	// A full bar would count as finished and ignore later updates. Drawing errors do not concern the work.
 	_ = r.bar.Set(min(max(int(fraction*waitReporterSteps), 0), waitReporterSteps-1))
+	r.bar.Describe(escapeMessage(description))
 }
 
 func (r *waitReporter) updateWork(progress *adminapi.WorkProgress) {

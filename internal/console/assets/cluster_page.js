@@ -44,11 +44,12 @@ function renderNodeMap(nodes) {
 function renderMoves(status) {
   const rows = [
     ...(status.drains ?? []).map((drain) =>
-      [["Drain of ", ui.renderNodeLink(drain.node_id)], drain.done ? "drained" : ui.renderWork(drain), ui.renderCancelButton(drain.node_id)]),
+      [h("span", { class: "nowrap" }, "Drain of ", ui.renderNodeLink(drain.node_id)),
+        drain.done ? "drained" : ui.renderWork(drain), ui.renderCancelButton(drain.node_id)]),
     ...(status.rebalance ? [["Rebalance", ui.renderWork(status.rebalance), ""]] : []),
     ...(status.buckets ?? []).filter((bucket) => bucket.move).map((bucket) => [
-      [ui.renderBucketLink(bucket.name), ` from ${bucket.move.from} to ${bucket.move.to}`],
-      [ui.renderProgress(bucket.move_progress ?? 0), " ", h("span", { class: "muted" }, bucket.reason)],
+      ui.renderBucketLink(bucket.name),
+      [ui.renderProgress(bucket.move_progress ?? 0), h("span", { class: "muted" }, " · ", bucket.reason)],
       ui.renderAbortButton(bucket.name),
     ]),
   ];

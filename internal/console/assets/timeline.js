@@ -7,7 +7,10 @@ const TICK_COUNT = 5;
 const MAX_FORMER_WINDOW_COUNT = 5;
 
 function createWindow(source, state) {
-  return { nodeID: source.node_id, state, start: Date.parse(source.write_from), end: source.write_until ? Date.parse(source.write_until) : Infinity };
+  const start = Date.parse(source.write_from);
+  const end = source.write_until ? Date.parse(source.write_until) : Infinity;
+  const label = end < Infinity ? `${state}: ${formatTime(start)} to ${formatTime(end)}` : `${state}: from ${formatTime(start)}`;
+  return { nodeID: source.node_id, state, start, end, label };
 }
 
 /** Returns the windows of the sources that committed moves removed, and then those of the current config. */
@@ -34,11 +37,10 @@ export function renderTimeline(bucket, now) {
   const getOffset = (instant) => `${(100 * Math.min(Math.max((instant - axis.start) / (axis.end - axis.start), 0), 1)).toFixed(2)}%`;
   const ticks = Array.from({ length: TICK_COUNT }, (_, index) => axis.start + ((index + 0.5) * (axis.end - axis.start)) / TICK_COUNT);
   return h("div", { class: "timeline" },
-    windows.map(({ nodeID, state, start, end }) => [
+    windows.map(({ nodeID, state, start, end, label }) => [
       h("span", {}, renderNodeLink(nodeID)),
       h("div", { class: "track" },
-        h("div", { class: `window ${state}`, style: `left: ${getOffset(start)}; right: calc(100% - ${getOffset(end)});` },
-          `${state}: from ${formatTime(start)}`, end < Infinity && ` until ${formatTime(end)}`),
+        h("div", { class: `window ${state}`, title: label, style: `left: ${getOffset(start)}; right: calc(100% - ${getOffset(end)});` }, label),
         h("div", { class: "now", style: `left: ${getOffset(now)};` })),
     ]),
     h("span"),

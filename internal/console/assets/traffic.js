@@ -31,7 +31,7 @@ function renderChart(id, title, formatValue, labels) {
   const names = Object.keys(labels);
   const peak = Math.max(1, ...samples.flatMap((sample) => names.map((name) => sample[name])));
   const listPoints = (name) => samples.map((sample, index) =>
-    `${SAMPLE_COUNT - samples.length + index},${(98 - (92 * sample[name]) / peak).toFixed(1)}`).join(" ");
+    `${SAMPLE_COUNT - samples.length + index},${(99 - (98 * sample[name]) / peak).toFixed(1)}`).join(" ");
   return h("section", { id, class: "panel" },
     h("h2", {}, title, h("span", { class: "legend" }, names.map((name, index) =>
       h("span", {}, h("i", { class: `series-${index}` }), `${labels[name]} ${formatValue(samples.at(-1)[name])}`)))),

@@ -52,7 +52,7 @@ export function renderWork(work) {
   return [
     renderProgress(work.total_count ? doneCount / work.total_count : 1),
     h("span", { class: "muted" },
-      ` ${doneCount} of ${work.total_count} moves, ${formatBytes(work.remaining_bytes)} to go`,
+      ` · ${doneCount} of ${work.total_count} moves, ${formatBytes(work.remaining_bytes)} to go`,
       work.seconds_left > 0 && `, about ${formatDuration(work.seconds_left)} left`,
       work.wait_reason && `; ${work.wait_reason}`),
   ];
