@@ -18,6 +18,10 @@ const (
 	minRateInterval = 500 * time.Millisecond
 	// countInterval is how often background polls receive the copies of which only the counts and rates changed.
 	countInterval = 15 * time.Second
+	// Reading a copy takes about 2 µs, so these intervals per copy keep background polls below 0.5% of a core while no
+	// copy has work, and below 4% otherwise.
+	idleSampleInterval = 500 * time.Microsecond
+	busySampleInterval = 50 * time.Microsecond
 	// These two keep a report within rpc.MaxFrameSize.
 	maxCopiesPerReport  = 10_000
 	maxWaitReasonLength = 300
@@ -42,6 +46,7 @@ type Reporter struct {
 	copies                        map[routing.BucketID]*trackedCopy
 	sequence                      uint64
 	requestRate                   float64
+	nextSampleAt                  time.Time // For background polls.
 	ratesMeasuredAt, countsSentAt time.Time
 }
 
@@ -72,7 +77,9 @@ func (r *Reporter) CreateReport(request *ReportRequest) *Report {
 		}
 		return report
 	}
-	r.sampleCopies(request.IsExact)
+	if request.IsExact || !time.Now().Before(r.nextSampleAt) {
+		r.sampleCopies(request.IsExact)
+	}
 	report.Node.RequestRate, report.Sequence = r.requestRate, r.sequence
 	changed := r.listChanges(request)
 	if len(changed) > maxCopiesPerReport {
@@ -113,7 +120,11 @@ func (r *Reporter) sampleCopies(isExact bool) {
 		}
 		return 0
 	}
+	interval := idleSampleInterval
 	for current := range r.local.ReadCopies() {
+		if current.Phase != "" {
+			interval = busySampleInterval
+		}
 		tracked := r.copies[current.BucketID]
 		if tracked == nil {
 			tracked = new(trackedCopy)
@@ -132,6 +143,7 @@ func (r *Reporter) sampleCopies(isExact bool) {
 			tracked.published, tracked.sequence = current, r.sequence
 		}
 	}
+	r.nextSampleAt = now.Add(time.Duration(len(r.copies)) * interval)
 	if shouldMeasure {
 		r.ratesMeasuredAt, r.requestRate = now, float64(requestCount)/elapsed.Seconds()
 	}

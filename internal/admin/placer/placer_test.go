@@ -253,3 +253,12 @@ func TestCancelledRebalanceAbortsItsMoves(t *testing.T) {
 	require.NoError(t, f.CancelRebalance(f.Context(), 1))
 	assert.Empty(t, f.runPass())
 }
+
+func TestRebalanceIgnoresTheSizeOfTheSystemBucket(t *testing.T) {
+	f := newFixture(t, 6, 4)
+	f.addBuckets(50, "n0", "n1", "n2")
+	bucketID := f.addBuckets(51, "n3", "n4", "n5")
+	f.configs[bucketID].BucketID = routing.SystemBucketID
+	f.view["n3"].Copies[routing.SystemBucketID] = monitor.CopyReport{ByteCount: 40_000}
+	assert.Empty(t, placer.PlanRebalance(f.TakeSnapshot()).Moves)
+}

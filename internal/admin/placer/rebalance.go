@@ -30,14 +30,18 @@ type plannedMove struct {
 	started *routing.Config // The config that started the move, or nil.
 }
 
-// PlanRebalance returns the plan for snapshot. It leaves out the nodes that are down, dead or draining.
+// PlanRebalance returns the plan for snapshot. It leaves out the nodes that are down, dead or draining, and the system
+// bucket, which would outweigh the users' buckets in a cluster that holds little data.
 func PlanRebalance(snapshot *monitor.Snapshot) placement.Plan {
 	evacuations := findEvacuations(snapshot)
 	buckets := make([]placement.Bucket, 0, len(snapshot.Configs))
 	for _, config := range snapshot.Configs {
+		if config.BucketID == routing.SystemBucketID {
+			continue
+		}
 		load := snapshot.GetLoad(config)
 		bucket := placement.Bucket{ID: config.BucketID, ByteCount: load.ByteCount, RequestRate: load.RequestRate,
-			IsPinned: config.BucketID == routing.SystemBucketID || monitor.GetHealth(config, snapshot.SelectVoters(config)) != adminapi.HealthOK}
+			IsPinned: monitor.GetHealth(config, snapshot.SelectVoters(config)) != adminapi.HealthOK}
 		for index := range monitor.SelectFinalSources(config).All() {
 			source := &config.Sources[index]
 			_, isEvacuated := evacuations[source.NodeID]
