@@ -24,10 +24,11 @@ const (
 
 // Header describes the process that recorded a history file.
 type Header struct {
-	RunID      string `json:"run_id"`
-	Host       string `json:"host"` // Histories from different hosts have different clocks.
-	ShardIndex int    `json:"shard_index"`
-	ShardCount int    `json:"shard_count"`
+	RunID       string `json:"run_id"`
+	Host        string `json:"host"` // Histories from different hosts have different clocks.
+	ShardIndex  int    `json:"shard_index"`
+	ShardCount  int    `json:"shard_count"`
+	HasReadBack bool   `json:"has_read_back"` // The process read back every key that its shard wrote.
 }
 
 // Writer appends to a history file. It is safe for concurrent use.
@@ -90,7 +91,7 @@ func ReadFile(path string, visit func(*History)) (Header, error) {
 	if err != nil {
 		return Header{}, fmt.Errorf("open history file: %w", err)
 	}
-	defer file.Close() //nolint:errcheck // The file is only read.
+	defer file.Close()
 	reader := bufio.NewReader(file)
 	header, err := readHeader(reader)
 	if err == nil && visit != nil {

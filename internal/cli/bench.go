@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reelhouse/reelstore/internal/workload"
+	"github.com/reelhouse/reelstore/internal/workload/spec"
+)
+
+type benchFlags struct {
+	options                  workload.Options
+	output                   summaryOutput
+	shard, startAt, protocol string
+	rate, scale              float64
+	nodeCount                int
+}
+
+func newBenchCommand() *cobra.Command {
+	var bench benchFlags
+	cmd := newCommand("bench WORKLOAD.toml", "Run a workload, check every answer, and report latency per event", bench.runBench)
+	cmd.Long = cmd.Short + ".\n\nWithout --cluster, REELSTORE_CLUSTER or --s3-endpoint, bench starts a local cluster and deletes it afterwards.\n" +
+		"docs/bench.md describes workload files and runs on several machines."
+	options, flags := &bench.options, cmd.Flags()
+	addRunFlags(cmd, options, &bench.output)
+	flags.Float64Var(&bench.scale, "scale", 1, "multiply the rate, the clients and the data by this factor")
+	flags.Float64Var(&bench.rate, "rate", 0, "operations per second over all shards, instead of the file's")
+	flags.IntVar(&bench.nodeCount, "nodes", 0, "size of the cluster that bench starts, instead of the file's")
+	flags.StringVar(&bench.protocol, "protocol", "", "protocol of all clients, instead of the file's: native or s3")
+	flags.StringSliceVar(&options.Target.Endpoints, "s3-endpoint", nil, "`URL`s of an S3 server; credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	flags.StringVar(&options.Target.Region, "s3-region", "us-east-1", "region in S3 signatures")
+	flags.IntSliceVar(&options.Target.ServerPIDs, "server-pid", nil, "local `PID`s whose CPU time counts as the servers'")
+	flags.StringVar(&options.RunID, "run-id", "", "prefix of the bucket names; the same in all shards and phases of a run (default: random)")
+	flags.StringVar(&bench.shard, "shard", "0/1", "run part `I/N` of the workload, with I from 0 to N-1")
+	flags.StringSliceVar(&options.Phases, "phase", nil, "`PHASE`s to run: preload, plan, run, verify (default: preload,run,verify)")
+	flags.StringVar(&bench.startAt, "start-at", "", "start of the measured load, in Unix seconds or RFC 3339 `TIME`")
+	flags.StringSliceVar(&options.PriorHistoryPaths, "prior", nil, "this shard's history `FILE`s from earlier phases")
+	flags.BoolVar(&options.HasExternalFaults, "external-faults", false, "something else injects the timeline's faults")
+	return cmd
+}
+
+func (b *benchFlags) runBench(cmd *cobra.Command, arguments []string) error {
+	parsed, err := spec.Load(arguments[0])
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(b.applyOverrides(cmd, parsed), b.parseShard(), b.parseStartTime(), b.selectTarget(cmd)); err != nil {
+		return err
+	}
+	return runWorkload(cmd, parsed, b.options, &b.output)
+}
+
+// applyOverrides leaves the validation of the resulting workload to workload.Run.
+func (b *benchFlags) applyOverrides(cmd *cobra.Command, parsed *spec.Workload) error {
+	if !(b.scale > 0 && b.scale <= 1000) {
+		return fmt.Errorf("invalid --scale %g: expected a factor above 0 and up to 1000", b.scale)
+	}
+	if parsed.Scale(b.scale); cmd.Flags().Changed("rate") {
+		parsed.Rate, parsed.IsClosedLoop = b.rate, false
+	}
+	if cmd.Flags().Changed("nodes") {
+		parsed.Cluster.NodeCount = b.nodeCount
+	}
+	for index := 0; index < len(parsed.Clients) && b.protocol != ""; index++ {
+		parsed.Clients[index].Protocol = b.protocol
+	}
+	return nil
+}
+
+func (b *benchFlags) parseShard() error {
+	indexText, countText, _ := strings.Cut(b.shard, "/")
+	index, indexErr := strconv.Atoi(indexText)
+	count, countErr := strconv.Atoi(countText)
+	if indexErr != nil || countErr != nil || count < 1 {
+		return fmt.Errorf("invalid --shard %q: expected I/N, such as 0/4", b.shard)
+	}
+	b.options.Shard = workload.Shard{Index: index, Count: count}
+	return nil
+}
+
+func (b *benchFlags) parseStartTime() (err error) {
+	if b.startAt == "" {
+		return nil
+	}
+	if seconds, err := strconv.ParseInt(b.startAt, 10, 64); err == nil {
+		b.options.StartAt = time.Unix(seconds, 0)
+	} else if b.options.StartAt, err = time.Parse(time.RFC3339, b.startAt); err != nil {
+		return fmt.Errorf("invalid --start-at %q: expected Unix seconds or a time such as 2027-01-07T20:00:00Z", b.startAt)
+	}
+	if delay := time.Until(b.options.StartAt); delay < 0 || delay > 24*time.Hour {
+		return fmt.Errorf("--start-at %s is not within the next 24 hours", b.options.StartAt.Format(time.RFC3339))
+	}
+	return nil
+}
+
+func (b *benchFlags) selectTarget(cmd *cobra.Command) (err error) {
+	target := &b.options.Target
+	_, isExplicit := getClusterPath(cmd)
+	if len(target.Endpoints) > 0 && !cmd.Flags().Changed("cluster") {
+		if target.AccessKey, target.SecretKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY"); target.AccessKey == "" || target.SecretKey == "" {
+			return errors.New("--s3-endpoint needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or --cluster")
+		}
+	} else if isExplicit {
+		target.Cluster, err = loadClusterFile(cmd)
+	}
+	return err
+}

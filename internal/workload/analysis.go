@@ -1,0 +1,125 @@
+package workload
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/workload/report"
+	"github.com/reelhouse/reelstore/internal/workload/spec"
+)
+
+// analysis sorts the samples of a finished load into the tables of a report.
+type analysis struct {
+	workload *spec.Workload
+	load     *report.Load
+	// Of the bucket that is being added:
+	exposures []exposure
+	outages   []interval
+}
+
+func (r *run) analyzeLoad(load *report.Load) {
+	load.Duration, load.Errors = r.workload.Duration.Duration, map[string]int64{}
+	load.Seconds = make([]report.Traffic, len(r.catalog.hottest.requestCounts))
+	for _, group := range r.workload.Clients {
+		load.ClientGroups = append(load.ClientGroups, report.ClientGroup{Name: group.Name})
+	}
+	for cause, failures := range r.recorder.errors {
+		load.Errors[cause] = failures.count
+		r.logf("Example of a failure: %s", failures.example)
+	}
+	exposures := make([][]exposure, len(r.catalog.buckets))
+	for _, event := range r.events {
+		load.Events = append(load.Events, report.Event{Name: event.Name, Detail: event.detail, Start: math.MaxInt64})
+	}
+	for index, target := range r.catalog.buckets {
+		exposures[index] = r.listExposures(target)
+		for _, exposed := range exposures[index] {
+			event := &load.Events[exposed.eventIndex]
+			event.Start, event.End = min(event.Start, exposed.start), max(event.End, exposed.end)
+		}
+	}
+	for index := range load.Events {
+		if event := &load.Events[index]; event.Start > event.End {
+			event.Start, event.End = r.events[index].At.Duration, r.events[index].At.Duration
+		}
+	}
+	var samples [][]sample
+	samples, load.ByteCount = r.recorder.takeSamples(len(r.catalog.buckets))
+	for index, target := range r.catalog.buckets {
+		current := analysis{workload: r.workload, load: load, exposures: exposures[index], outages: r.findOutages(target, exposures[index])}
+		current.addBucket(target, samples[index])
+		samples[index] = nil
+	}
+	if r.Shard.Index == 0 {
+		load.Moves = r.listMoveReports()
+	}
+}
+
+func (a *analysis) addBucket(target *bucket, samples []sample) {
+	slices.SortFunc(samples, func(x, y sample) int { return cmp.Compare(x.getEnd(), y.getEnd()) })
+	operationCounts := make([]int64, len(target.requestCounts))
+	lastCompletions := map[bool]time.Duration{} // By sample.isWrite.
+	var tables []*report.Traffic
+	for index := range samples {
+		current := &samples[index]
+		latency, lag := current.getEnd()-current.intendedAt, time.Duration(current.lagMicros)*time.Microsecond
+		// The bucket has been asked since the later of this request and its last completion, and has completed nothing.
+		stall := current.getEnd() - max(current.intendedAt, lastCompletions[current.isWrite])
+		switch current.status {
+		case statusSucceeded:
+			lastCompletions[current.isWrite] = current.getEnd()
+		case statusFailed:
+			latency = report.Infinite
+		case statusNeverSent:
+			latency, lag = report.Infinite, report.Infinite
+		}
+		if !a.workload.IsClosedLoop {
+			a.load.SendLag.Record(lag)
+		}
+		operationCounts[current.intendedAt/time.Second]++
+		tables = a.appendTables(tables[:0], interval{current.intendedAt, current.getEnd()}, &a.load.ClientGroups[current.groupIndex].Traffic,
+			a.workload.Clients[current.groupIndex].Protocol == spec.ProtocolNative)
+		for _, table := range tables {
+			if table.LongestStall = max(table.LongestStall, stall); current.isWrite {
+				table.Writes.Record(latency)
+			} else {
+				table.Reads.Record(latency)
+			}
+		}
+	}
+	for second, operationCount := range operationCounts {
+		middle := time.Duration(second)*time.Second + time.Second/2
+		tables = a.appendTables(tables[:0], interval{middle, middle}, nil, false)
+		for _, table := range tables {
+			table.RequestCount += int64(target.requestCounts[second].Load())
+			table.SampledCount += operationCount
+		}
+	}
+}
+
+// appendTables appends the tables that count a request which was in flight during span. clientGroup may be nil.
+func (a *analysis) appendTables(tables []*report.Traffic, span interval, clientGroup *report.Traffic, isNative bool) []*report.Traffic {
+	tables = append(tables, &a.load.Seconds[span.start/time.Second])
+	if slices.ContainsFunc(a.outages, func(outage interval) bool { return outage.contains(span.start) || outage.contains(span.end) }) {
+		return append(tables, &a.load.Excused)
+	}
+	if tables = append(tables, &a.load.Total); clientGroup != nil {
+		tables = append(tables, clientGroup)
+	}
+	isAffected := false
+	for _, exposed := range a.exposures {
+		if event := &a.load.Events[exposed.eventIndex]; exposed.affects(span.start) || exposed.affects(span.end) {
+			if tables, isAffected = append(tables, &event.Affected), true; isNative {
+				tables = append(tables, &event.AffectedNative)
+			}
+		}
+	}
+	for index := 0; index < len(a.load.Events) && !isAffected; index++ {
+		if event := &a.load.Events[index]; (interval{event.Start, event.End + affectedTail}).contains(span.start) {
+			tables = append(tables, &event.Unaffected)
+		}
+	}
+	return tables
+}

@@ -1,0 +1,105 @@
+package workload
+
+import (
+	"math"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"github.com/reelhouse/reelstore/internal/workload/spec"
+)
+
+// bucket is one bucket of the workload. Its preloaded objects are numbered by their rank in popularity.
+type bucket struct {
+	index     int
+	name      string // With the run ID.
+	shortName string
+	group     *bucketGroup
+	weight    float64 // Fraction of all requests.
+	configs   configLog
+	// isMovePlanned is set before the load starts.
+	isMovePlanned bool
+	// The keys that this process most recently created, and most recently wrote in any way.
+	lastUpload, lastWrite atomic.Pointer[string]
+	// requestCounts counts the requests on the wire in each second of the measured load.
+	requestCounts []atomic.Int32
+}
+
+type bucketGroup struct {
+	*spec.BucketGroup
+	keyPrefix, keySuffix string
+	popularity           zipf
+}
+
+// catalog is the data set. It depends only on the workload and the run ID, so all shards agree on it.
+type catalog struct {
+	buckets    []*bucket
+	byName     map[string]*bucket
+	popularity weightedChoice
+	hottest    *bucket
+}
+
+func newCatalog(workload *spec.Workload, runID string) *catalog {
+	c := &catalog{byName: map[string]*bucket{}}
+	var weights []float64
+	totalShare := 0.0
+	for _, group := range workload.Buckets {
+		totalShare += group.Share
+	}
+	for groupIndex := range workload.Buckets {
+		group := &bucketGroup{BucketGroup: &workload.Buckets[groupIndex]}
+		group.keyPrefix, group.keySuffix, _ = strings.Cut(group.KeyPattern, "{n}")
+		group.popularity = newZipf(max(group.ObjectCount, 1), group.KeySkew)
+		weightSum := 0.0
+		for rank := range group.Count {
+			weightSum += math.Pow(float64(rank+1), -group.BucketSkew)
+		}
+		for rank := range group.Count {
+			added := &bucket{index: len(c.buckets), shortName: group.GetBucketName(rank), group: group,
+				weight: group.Share / totalShare * math.Pow(float64(rank+1), -group.BucketSkew) / weightSum}
+			added.name = runID + "-" + added.shortName
+			c.buckets, c.byName[added.name], weights = append(c.buckets, added), added, append(weights, added.weight)
+			if c.hottest == nil || added.weight > c.hottest.weight {
+				c.hottest = added
+			}
+		}
+	}
+	c.popularity = newWeightedChoice(weights)
+	return c
+}
+
+// findBucket resolves a validated spec.Event.Bucket. The default is the hottest bucket.
+func (c *catalog) findBucket(reference string) *bucket {
+	for _, candidate := range c.buckets {
+		if candidate.shortName == reference {
+			return candidate
+		}
+	}
+	return c.hottest
+}
+
+// getKey returns the key of the preloaded object at rank. Ranks are permuted, so that popular keys are not neighbours.
+func (b *bucket) getKey(rank int) string {
+	const prime = 2_654_435_761 // Above any object count, so the product is a permutation.
+	const padding = 1_000_000_000
+	number := uint64(rank+1) * prime % uint64(max(b.group.ObjectCount, 1))
+	var digits [20]byte
+	return b.group.keyPrefix + string(strconv.AppendUint(digits[:0], padding+number, 10)[1:]) + b.group.keySuffix
+}
+
+// Shard is one of Count processes that share a run. Each key is written by one shard only, so that the shard's own
+// history decides whether that key lost a write.
+type Shard struct{ Index, Count int }
+
+// getFirstRank returns the lowest rank in b that the shard owns. It also owns every Count-th rank after it.
+func (s Shard) getFirstRank(b *bucket) int { return (s.Index + b.index) % s.Count }
+
+func (s Shard) ownsRank(b *bucket, rank int) bool { return rank%s.Count == s.getFirstRank(b) }
+
+// findOwnedRank returns a rank near rank that the shard owns. isFound is false if it owns none in b.
+func (s Shard) findOwnedRank(b *bucket, rank int) (owned int, isFound bool) {
+	if owned = rank - rank%s.Count + s.getFirstRank(b); owned >= b.group.ObjectCount {
+		owned -= s.Count
+	}
+	return owned, owned >= 0
+}

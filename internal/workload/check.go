@@ -1,0 +1,104 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/workload/report"
+)
+
+// MergeFiles merges the summaries among paths, and checks the histories among them as one. The verdicts on the
+// histories replace those in the summaries, which judge the same operations, unless those report a failure.
+func MergeFiles(ctx context.Context, paths []string, options history.Options, isClockErrorStated bool) (*report.Summary, error) {
+	if options.ClockError < 0 {
+		return nil, fmt.Errorf("clock error %s is negative", options.ClockError)
+	}
+	var merged *report.Summary
+	var historyPaths []string
+	var headers []history.Header
+	for index, path := range paths {
+		if slices.Contains(paths[:index], path) {
+			return nil, fmt.Errorf("%s is given twice", path)
+		}
+		var summary *report.Summary
+		var err error
+		if isSummaryFile(path) {
+			summary, err = report.ReadFile(path)
+		} else {
+			var header history.Header
+			header, err = history.ReadFile(path, nil)
+			summary = &report.Summary{FormatVersion: report.FormatVersion, RunID: header.RunID, ShardCount: header.ShardCount, CheckShards: []int{header.ShardIndex}}
+			historyPaths, headers = append(historyPaths, path), append(headers, header)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if merged == nil {
+			merged = summary
+		} else if err := merged.Merge(summary); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if len(headers) == 0 {
+		return merged, nil
+	}
+	for _, header := range headers {
+		if header.Host != headers[0].Host && !isClockErrorStated {
+			return nil, fmt.Errorf("the histories come from hosts %q and %q: state with --clock-error how far each clock may be from the true time",
+				headers[0].Host, header.Host)
+		}
+	}
+	// A read-back can be required only if every shard made one.
+	options.ShouldRequireReadBack = !slices.ContainsFunc(headers, func(header history.Header) bool {
+		return !slices.ContainsFunc(headers, func(other history.Header) bool { return other.ShardIndex == header.ShardIndex && other.HasReadBack })
+	})
+	result, err := checkFiles(ctx, historyPaths, options)
+	if err != nil {
+		return nil, err
+	}
+	if merged.Check != nil && merged.Check.GetError() != nil {
+		result.Merge(merged.Check)
+	}
+	merged.Check = result
+	return merged, nil
+}
+
+func isSummaryFile(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var first [1]byte
+	_, err = file.Read(first[:])
+	return err == nil && first[0] == '{'
+}
+
+// checkFiles checks the union of the history files at paths.
+func checkFiles(ctx context.Context, paths []string, options history.Options) (*history.Result, error) {
+	type outcome struct {
+		result *history.Result
+		err    error
+	}
+	outcomes := make(chan outcome, 1)
+	go func() {
+		checker := history.NewChecker(options)
+		for _, path := range paths {
+			if _, err := history.ReadFile(path, checker.Add); err != nil || ctx.Err() != nil {
+				outcomes <- outcome{err: errors.Join(err, ctx.Err())}
+				return
+			}
+		}
+		outcomes <- outcome{result: checker.Check()}
+	}()
+	select {
+	case finished := <-outcomes:
+		return finished.result, finished.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

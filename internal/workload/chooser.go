@@ -1,0 +1,104 @@
+package workload
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/workload/spec"
+)
+
+// chooser draws requests from the workload's distributions. It performs no I/O, and belongs to one goroutine.
+type chooser struct {
+	run         *run
+	random      *rand.Rand
+	mix         weightedChoice
+	viralBucket map[*spec.Event]*bucket
+	keyPrefix   string // Of new keys; unique to this chooser.
+	uploads     []objectName
+}
+
+// objectName names an object that the load created.
+type objectName struct {
+	bucket *bucket
+	key    string
+}
+
+func (r *run) newChooser(index int) *chooser {
+	c := &chooser{run: r, random: rand.New(rand.NewPCG(^r.workload.Seed, uint64(r.Shard.Index)<<32|uint64(index))),
+		mix: newWeightedChoice(r.workload.Mix.ListWeights()), viralBucket: map[*spec.Event]*bucket{},
+		keyPrefix: fmt.Sprintf("%s%012x-", spec.UploadPrefix, rand.Uint64()>>16)}
+	for index := range r.workload.Events {
+		if event := &r.workload.Events[index]; event.Action == spec.ActionViral {
+			c.viralBucket[event] = r.catalog.findBucket(event.Bucket)
+		}
+	}
+	return c
+}
+
+// isActive reports whether a client event applies at offset. One without a duration lasts to the end.
+func isActive(event *spec.Event, offset time.Duration) bool {
+	return offset >= event.At.Duration && (event.Duration.Duration == 0 || offset < event.At.Duration+event.Duration.Duration)
+}
+
+// drawRequest returns the next request of sender, which is due offset after the start of the measured load.
+func (c *chooser) drawRequest(sender *client, offset time.Duration) request {
+	call := request{client: sender, operation: spec.Get}
+	for event, target := range c.viralBucket {
+		if isActive(event, offset) && c.random.Float64() < event.Fraction {
+			call.bucket = target
+			c.selectRank(&call, 0)
+			return call
+		}
+	}
+	if sender.buckets == nil {
+		call.bucket = c.run.catalog.buckets[c.run.catalog.popularity.drawIndex(c.random)]
+	} else {
+		call.bucket = sender.buckets[c.random.IntN(len(sender.buckets))]
+	}
+	call.operation, call.rangeSeed = spec.Operation(c.mix.drawIndex(c.random)), c.random.Uint64()
+	c.selectKey(&call)
+	return call
+}
+
+func (c *chooser) selectKey(call *request) {
+	target, isFirstVariant := call.bucket, call.rangeSeed&1 == 0
+	lastUpload, lastWrite := target.lastUpload.Load(), target.lastWrite.Load()
+	switch {
+	case call.operation == spec.RecentGet && lastWrite != nil:
+		call.key, call.isForeign = *lastWrite, !c.run.hasFullHistory
+	case call.operation == spec.List && lastUpload != nil && isFirstVariant:
+		call.prefix, call.key = spec.UploadPrefix, (*lastUpload)[:len(*lastUpload)-1]
+	case call.operation == spec.List:
+		call.prefix, call.key = target.group.keyPrefix, target.getKey(c.random.IntN(target.group.popularity.count))
+	case lastUpload != nil && (call.operation == spec.Conditional || call.operation == spec.Delete && isFirstVariant):
+		call.key = *lastUpload
+	case call.operation == spec.Delete:
+		// Deletes are uniform. Otherwise most reads of the popular keys would get a cheap "not found".
+		c.selectOwnedRank(call, c.random.IntN(target.group.popularity.count))
+	case call.operation == spec.Overwrite:
+		c.selectOwnedRank(call, target.group.popularity.drawRank(c.random))
+	case call.operation == spec.Upload || call.operation == spec.Conditional:
+		c.selectNewKey(call)
+	default:
+		c.selectRank(call, target.group.popularity.drawRank(c.random))
+	}
+}
+
+func (c *chooser) selectRank(call *request, rank int) {
+	call.key, call.isForeign = call.bucket.getKey(rank), !c.run.hasFullHistory || !c.run.Shard.ownsRank(call.bucket, rank)
+}
+
+func (c *chooser) selectOwnedRank(call *request, rank int) {
+	if owned, isFound := c.run.Shard.findOwnedRank(call.bucket, rank); isFound {
+		c.selectRank(call, owned)
+	} else {
+		call.operation = spec.Upload
+		c.selectNewKey(call)
+	}
+}
+
+func (c *chooser) selectNewKey(call *request) {
+	call.key = fmt.Sprintf("%s%08x", c.keyPrefix, len(c.uploads))
+	c.uploads = append(c.uploads, objectName{call.bucket, call.key})
+}

@@ -1,0 +1,147 @@
+package workload
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/workload/driver"
+	"github.com/reelhouse/reelstore/internal/workload/spec"
+)
+
+// client is one logical client, with its own config cache, connections and retry state.
+type client struct {
+	driver.Driver
+	id         uint32
+	group      *spec.ClientGroup
+	groupIndex int
+	buckets    []*bucket // nil if it uses all.
+}
+
+// createClients returns this shard's clients by group. Client IDs are dealt to the shards in turn.
+func (r *run) createClients() ([][]*client, error) {
+	groups, id := make([][]*client, len(r.workload.Clients)), 0
+	for groupIndex := range groups {
+		group := &r.workload.Clients[groupIndex]
+		staleCount := 0
+		for index := range group.Count {
+			id++
+			// Stale clients are spaced evenly, so that a small group has its exact share too.
+			versionsBehind := 0
+			if float64(staleCount)+0.5 <= float64(index+1)*group.StaleFraction {
+				versionsBehind = group.VersionsBehind[staleCount%len(group.VersionsBehind)]
+				staleCount++
+			}
+			if id%r.Shard.Count != r.Shard.Index {
+				continue
+			}
+			created, err := r.createClient(id, group, versionsBehind)
+			if err != nil {
+				return groups, fmt.Errorf("create a client of group %q: %w", group.Name, err)
+			}
+			created.groupIndex = groupIndex
+			groups[groupIndex] = append(groups[groupIndex], created)
+		}
+	}
+	return groups, nil
+}
+
+func (r *run) createClient(id int, group *spec.ClientGroup, versionsBehind int) (created *client, err error) {
+	random := rand.New(rand.NewPCG(r.workload.Seed, uint64(id)))
+	created = &client{id: uint32(id), group: group}
+	for range group.BucketCount {
+		created.buckets = append(created.buckets, r.catalog.buckets[r.catalog.popularity.drawIndex(random)])
+	}
+	if group.Protocol != spec.ProtocolNative {
+		created.Driver, err = driver.NewHTTP(group.Protocol, driver.HTTPOptions{Endpoints: r.Target.Endpoints, FirstEndpoint: id,
+			AccessKey: r.Target.AccessKey, SecretKey: r.Target.SecretKey, Region: r.Target.Region,
+			MaxConnections: group.MaxConnections, Timeout: group.AttemptTimeout.Duration,
+			OnRequest: func(bucketName string) { r.countRequest(r.catalog.byName[bucketName], time.Now()) }})
+		return created, err
+	}
+	poolOptions, isImmediate := r.poolOptions, group.Retry == spec.RetryImmediate
+	poolOptions.MaxConnections, poolOptions.IgnoresThrottles = group.MaxConnections, isImmediate
+	options := dispatch.Options{Seeds: r.addresses, Timeout: r.workload.Timeout.Duration, IsBackoffDisabled: isImmediate, OnAttempt: r.recordAttempt}
+	if random.Float64() < group.SlowClockFraction {
+		options.Clock = func() time.Time { return time.Now().Add(-group.ClockLag.Duration) }
+	}
+	if versionsBehind > 0 {
+		options.PinConfig = func(own *routing.Config) *routing.Config {
+			return r.catalog.byName[own.Name].configs.findStaleConfig(own, uint64(versionsBehind))
+		}
+	}
+	created.Driver = driver.NewNative(poolOptions, options)
+	return created, nil
+}
+
+func closeClients(groups ...[]*client) {
+	for _, clients := range groups {
+		for _, closed := range clients {
+			closed.Close()
+		}
+	}
+}
+
+func (r *run) countRequest(target *bucket, sentAt time.Time) {
+	if start := r.loadStart.Load(); start != nil && target != nil && !sentAt.Before(*start) {
+		if second := int(sentAt.Sub(*start) / time.Second); second < len(target.requestCounts) {
+			target.requestCounts[second].Add(1)
+		}
+	}
+}
+
+// recordAttempt keeps the evidence for promises 3 and 4: every config handed to a client, and each answered write
+// request to a bucket whose config changes.
+func (r *run) recordAttempt(attempt dispatch.Attempt) {
+	target, status := r.catalog.byName[attempt.Bucket], attempt.Status
+	r.countRequest(target, attempt.StartedAt)
+	if status == nil || target == nil {
+		return
+	}
+	if status.Config != nil {
+		r.recordConfig(target, status.Config)
+	}
+	isWrite := attempt.Method == wire.MethodToken || attempt.Method == wire.MethodPut
+	if isWrite && r.loadStart.Load() != nil && (target.isMovePlanned || len(target.configs.listConfigs()) > 1) {
+		record := history.Attempt{BucketID: attempt.BucketID, Address: attempt.Address, Start: r.convertTime(attempt.StartedAt),
+			End: r.getTime(), NamedVersion: attempt.ConfigVersion, ReplyVersion: status.Config.GetVersion(), MayForward: attempt.IsForwarded,
+			IsStored: attempt.Method == wire.MethodPut && status.Code == wire.CodeOK, IsRedirected: status.Code == wire.CodeRedirect}
+		r.recorder.addRecord(func(batch *history.History) { batch.Attempts = append(batch.Attempts, record) })
+	}
+}
+
+func (r *run) recordConfig(target *bucket, config *routing.Config) {
+	if now := r.getTime(); target.configs.addConfig(config, now) {
+		r.recorder.addConfigReport(&history.ConfigReport{Start: now, End: now, Config: *config})
+	}
+}
+
+// checkDescriptorLimit fails if this shard's clients would need more sockets than the process may open.
+func (r *run) checkDescriptorLimit() error {
+	const reservedCount = 500
+	socketCount := 0
+	for _, group := range r.workload.Clients {
+		perClient := 1
+		if group.Protocol == spec.ProtocolNative {
+			perClient = min(group.MaxConnections, len(r.addresses))
+		}
+		socketCount += perClient * group.Count
+	}
+	process, err := procfs.Self()
+	if err != nil {
+		return nil // Only Linux has /proc.
+	}
+	if limits, err := process.Limits(); err == nil && limits.OpenFiles > reservedCount {
+		if available := limits.OpenFiles - reservedCount; uint64(socketCount/r.Shard.Count) > available {
+			return fmt.Errorf("the clients need up to %d sockets, and a process may open %d files: split the run over at least %d "+
+				"shards, or lower --scale or max_connections", socketCount, limits.OpenFiles, uint64(socketCount)/available+1)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,81 @@
+package driver
+
+import (
+	"bytes"
+	"context"
+	"io"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+type native struct {
+	*rpc.Pool
+	dispatcher *dispatch.Dispatcher
+	seeds      []string
+}
+
+// NewNative returns a driver for the binary protocol. It sets the transport of options.
+func NewNative(poolOptions rpc.PoolOptions, options dispatch.Options) Driver {
+	pool := rpc.NewPool(poolOptions)
+	options.Transport, options.ConnectionLimit = pool, poolOptions.MaxConnections
+	return &native{Pool: pool, dispatcher: dispatch.New(options), seeds: options.Seeds}
+}
+
+func (n *native) CreateBucket(ctx context.Context, bucket string, nodeIDs []string) error {
+	request := adminapi.CreateBucketRequest{Name: bucket}
+	for _, nodeID := range nodeIDs {
+		request.NodeIDs = append(request.NodeIDs, routing.NodeID(nodeID))
+	}
+	// Spread the creations over the nodes.
+	first := int(object.ComputeChecksum([]byte(bucket)) % uint32(len(n.seeds)))
+	addresses := append(append([]string(nil), n.seeds[first:]...), n.seeds[:first]...)
+	if _, err := adminapi.NewClient(n.Pool, addresses).CreateBucket(ctx, request); wire.GetCode(err) != wire.CodeAlreadyExists {
+		return err
+	}
+	return nil
+}
+
+func (n *native) Get(ctx context.Context, bucket, key string, selected object.Range, sink io.Writer) ([16]byte, error) {
+	found, err := n.dispatcher.Get(ctx, bucket, key, dispatch.GetOptions{Range: selected})
+	if err != nil {
+		return [16]byte{}, err
+	}
+	if found.Entry.IsInline() {
+		_, err = sink.Write(found.Body)
+		return found.Entry.MD5, err
+	}
+	body := n.dispatcher.OpenBody(ctx, found, selected)
+	defer body.Close()
+	_, err = io.Copy(sink, body)
+	return found.Entry.MD5, err
+}
+
+func (n *native) Put(ctx context.Context, bucket, key string, body []byte, condition wire.Condition) ([16]byte, error) {
+	var entry object.Entry
+	var err error
+	if len(body) <= object.MaxInlineSize {
+		entry = dispatch.DescribeInlineBody(body)
+	} else if entry, body, err = n.dispatcher.UploadBody(ctx, bucket, bytes.NewReader(body), int64(len(body))); err != nil {
+		return entry.MD5, err
+	}
+	entry.Key = key
+	_, err = n.dispatcher.Write(ctx, bucket, &entry, body, dispatch.WriteOptions{Condition: condition})
+	return entry.MD5, err
+}
+
+func (n *native) Delete(ctx context.Context, bucket, key string) error {
+	_, err := n.dispatcher.Write(ctx, bucket, &object.Entry{Key: key, IsTombstone: true}, nil, dispatch.WriteOptions{})
+	return err
+}
+
+func (n *native) List(ctx context.Context, bucket, prefix, startAfter string, limit int) (*wire.ListReply, error) {
+	return n.dispatcher.List(ctx, bucket, dispatch.ListOptions{Prefix: prefix, StartAfter: startAfter, Limit: limit})
+}
+
+// IsRetryable is false because the dispatcher has retried already.
+func (*native) IsRetryable(error) bool { return false }

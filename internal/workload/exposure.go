@@ -1,0 +1,133 @@
+package workload
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/workload/report"
+	"github.com/reelhouse/reelstore/internal/workload/spec"
+)
+
+// affectedTail is how long a bucket stays affected after an event.
+const affectedTail = 2 * time.Second
+
+// interval is a closed interval of offsets from the start of the measured load.
+type interval struct{ start, end time.Duration }
+
+func (i interval) contains(offset time.Duration) bool { return offset >= i.start && offset <= i.end }
+
+func (i interval) intersect(other interval) interval {
+	return interval{max(i.start, other.start), min(i.end, other.end)}
+}
+
+// exposure is an interval in which an event affects a bucket, without affectedTail.
+type exposure struct {
+	interval
+	eventIndex int
+}
+
+func (e exposure) affects(offset time.Duration) bool {
+	return offset >= e.start && offset <= e.end+affectedTail
+}
+
+func (r *run) convertInterval(start, end int64) interval {
+	origin := r.convertOffset(0)
+	return interval{time.Duration(start - origin), time.Duration(end - origin)}
+}
+
+// getMoveInterval returns the duration of the move in config. One that has not ended lasts until now.
+func (r *run) getMoveInterval(config *routing.Config) interval {
+	if config.IsMoving() {
+		return r.convertInterval(config.Move.RequestedAt, r.getTime())
+	}
+	return r.convertInterval(config.Move.RequestedAt, config.Move.EndedAt)
+}
+
+// listExposures returns when each event affected target, according to the configs that this process saw.
+func (r *run) listExposures(target *bucket) []exposure {
+	var exposures []exposure
+	moves := target.configs.listMoves()
+	for index, event := range r.events {
+		addExposure := func(affected interval) {
+			if affected.start <= affected.end {
+				exposures = append(exposures, exposure{affected, index})
+			}
+		}
+		switch span := r.convertInterval(event.start, event.end); {
+		case event.IsFault():
+			addExposure(span.intersect(r.findResidence(target, event.node)))
+		case event.Action == spec.ActionViral && r.catalog.findBucket(event.Bucket) != target:
+		case event.IsClientEvent():
+			addExposure(span)
+		default:
+			for position, config := range moves {
+				from, to := string(config.Move.From), string(config.Move.To)
+				if event.Action == spec.ActionDrain && from == event.node || target.isMovePlanned && slices.ContainsFunc(event.moves,
+					func(move *plannedMove) bool { return move.bucket == target && move.from == from && move.to == to }) {
+					addExposure(r.getMoveInterval(config))
+					moves = slices.Delete(moves, position, position+1)
+					break
+				}
+			}
+		}
+	}
+	return exposures
+}
+
+// findResidence returns the interval from the first to the last config of target that lists nodeID. It may be empty.
+func (r *run) findResidence(target *bucket, nodeID string) interval {
+	residence, versions := interval{math.MaxInt64, math.MinInt64}, target.configs.listConfigs()
+	for index, seen := range versions {
+		if seen.FindSource(routing.NodeID(nodeID)) == nil {
+			continue
+		}
+		current := interval{math.MinInt64, math.MaxInt64}
+		if index > 0 {
+			current.start = r.getMoveInterval(seen.Config).start
+		}
+		if index+1 < len(versions) {
+			current.end = r.convertInterval(0, versions[index+1].seenAt).end
+		}
+		residence = interval{min(residence.start, current.start), max(residence.end, current.end)}
+	}
+	return residence
+}
+
+// findOutages returns the intervals in which faults left target fewer than two copies. It records those in which that is
+// certain, so that the checker can require that writes were refused.
+func (r *run) findOutages(target *bucket, exposures []exposure) []interval {
+	var outages []interval
+	for index, first := range exposures {
+		for _, second := range exposures[:index] {
+			a, b, overlap := r.events[first.eventIndex], r.events[second.eventIndex], first.intersect(second.interval)
+			if !a.IsFault() || !b.IsFault() || a.node == b.node || overlap.start >= overlap.end {
+				continue
+			}
+			outages = append(outages, overlap)
+			outage := history.Outage{Bucket: target.name, Start: max(a.downFrom, b.downFrom), End: min(a.downUpTo, b.downUpTo)}
+			if len(target.configs.listMoves()) == 0 && outage.Start < outage.End {
+				r.recorder.addRecord(func(batch *history.History) { batch.Outages = append(batch.Outages, outage) })
+			}
+		}
+	}
+	return outages
+}
+
+// listMoveReports returns every move that began during the run.
+func (r *run) listMoveReports() []report.Move {
+	var moves []report.Move
+	for _, target := range r.catalog.buckets {
+		for _, config := range target.configs.listMoves() {
+			record, span := &config.Move, r.getMoveInterval(config)
+			moves = append(moves, report.Move{Bucket: target.shortName, From: string(record.From), To: string(record.To),
+				State: string(adminapi.NewMove(config).State), ObjectCount: target.group.ObjectCount, Start: span.start,
+				Duration: span.end - span.start, IsScheduled: record.ScheduledAt > record.RequestedAt,
+				VerifiedCount: record.VerifiedCount, GapCount: record.GapCount})
+		}
+	}
+	return moves
+}

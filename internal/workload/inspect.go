@@ -1,0 +1,112 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	inspectTimeout   = time.Second
+	adminConcurrency = 64
+	// persistenceTimeout is how long a step outside the measured load is retried.
+	persistenceTimeout = time.Minute
+)
+
+// inspectCopy asks one node about its copy of target, and records the config that it reports.
+func (r *run) inspectCopy(ctx context.Context, target *bucket, address string) (*wire.InspectReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
+	defer cancel()
+	return r.inspectRows(ctx, target, address, wire.InspectRequest{BucketID: target.configs.getNewest().BucketID})
+}
+
+func (r *run) inspectRows(ctx context.Context, target *bucket, address string, request wire.InspectRequest) (*wire.InspectReply, error) {
+	start := r.getTime()
+	reply, err := dispatch.Inspect(ctx, r.pool, address, request)
+	if err != nil {
+		return nil, err
+	}
+	config := reply.Config // A copy, so that the log does not retain the rows.
+	target.configs.addConfig(&config, r.getTime())
+	r.recorder.addConfigReport(&history.ConfigReport{NodeID: reply.NodeID, Address: address, Incarnation: reply.Standing.Incarnation,
+		Start: start, End: r.getTime(), Config: config})
+	return reply, nil
+}
+
+// isNodeDown reports whether the node at address fails to answer at all.
+func (r *run) isNodeDown(ctx context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
+	defer cancel()
+	_, err := dispatch.Inspect(ctx, r.pool, address, wire.InspectRequest{BucketID: r.catalog.hottest.configs.getNewest().BucketID})
+	return ctx.Err() != nil || wire.GetCode(err) == wire.CodeUnavailable
+}
+
+// refreshConfigs looks up the newest config of each of buckets. shouldWait waits for buckets that do not exist yet.
+func (r *run) refreshConfigs(ctx context.Context, buckets []*bucket, shouldWait bool) error {
+	return runParallel(ctx, adminConcurrency, slices.Values(buckets), func(ctx context.Context, _ int, target *bucket) error {
+		var missing error
+		err := retryUntilTimeout(ctx, func() error {
+			config, err := r.dispatcher.RefreshConfig(ctx, target.name)
+			if err == nil {
+				r.recordConfig(target, config)
+			} else if wire.GetCode(err) == wire.CodeNoSuchBucket && !shouldWait {
+				missing, err = fmt.Errorf("bucket %s does not exist: run the preload phase with the same run ID and scale first", target.name), nil
+			}
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("look up bucket %s: %w", target.name, err)
+		}
+		return missing
+	})
+}
+
+// retryUntilTimeout calls attempt until it succeeds, fails for good, or persistenceTimeout has passed.
+func retryUntilTimeout(ctx context.Context, attempt func() error) error {
+	deadline := time.Now().Add(persistenceTimeout)
+	for count := 0; ; count++ {
+		err := attempt()
+		if code := wire.GetCode(err); code == wire.CodeOK || code == wire.CodeDenied || code == wire.CodeInvalid || code == wire.CodeDiskFull ||
+			time.Now().After(deadline) || clock.Sleep(ctx, clock.ComputeBackoff(count, 10*time.Millisecond, time.Second)) != nil {
+			return err
+		}
+	}
+}
+
+// runParallel calls process for each item on workerCount goroutines, and stops at the first error.
+func runParallel[Item any](ctx context.Context, workerCount int, items iter.Seq[Item], process func(ctx context.Context, worker int, item Item) error) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	queue := make(chan Item, workerCount)
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			ctx, cancel := context.WithCancel(ctx) // Selects on one shared channel would contend for its lock.
+			defer cancel()
+			for item := range queue {
+				if ctx.Err() != nil {
+					continue
+				}
+				if err := process(ctx, worker, item); err != nil {
+					fail(err)
+				}
+			}
+		})
+	}
+	for item := range items {
+		if queue <- item; ctx.Err() != nil {
+			break
+		}
+	}
+	close(queue)
+	workers.Wait()
+	return context.Cause(ctx)
+}

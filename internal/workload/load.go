@@ -1,0 +1,170 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/workload/spec"
+)
+
+const (
+	// operationsPerPacer is the rate for which one goroutine draws and dispatches requests.
+	operationsPerPacer = 25_000
+	// maxIdleWorkerCount bounds the goroutines that a pacer keeps, with their grown stacks, for later requests.
+	maxIdleWorkerCount = 512
+)
+
+var errNeverSent = errors.New("max_outstanding operations were in flight")
+
+// generateLoad runs the warm-up and the measured load, and returns when every request has ended.
+func (r *run) generateLoad(ctx context.Context, groups [][]*client) {
+	var choosers []*chooser
+	var senders sync.WaitGroup
+	addSender := func(send func(*chooser)) {
+		added := r.newChooser(len(choosers))
+		choosers = append(choosers, added)
+		senders.Go(func() { send(added) })
+	}
+	if r.workload.IsClosedLoop {
+		for _, sender := range slices.Concat(groups...) {
+			addSender(func(c *chooser) { r.runClosedLoop(ctx, c, sender) })
+		}
+	} else {
+		// Each client has its own rate, so a shard's rate follows from the clients that it holds.
+		rates, totalShare := make([]float64, len(groups)), 0.0
+		for _, group := range r.workload.Clients {
+			totalShare += group.Share
+		}
+		for index, group := range r.workload.Clients {
+			rates[index] = r.workload.Rate * group.Share / totalShare * float64(len(groups[index])) / float64(group.Count)
+		}
+		groupChoice, peakFactor := newWeightedChoice(rates), 1.0
+		for _, event := range r.workload.Events {
+			peakFactor = max(peakFactor, r.getRateFactor(event.At.Duration))
+		}
+		rate := groupChoice[len(groupChoice)-1]
+		pacerCount := min(int(math.Ceil(rate*peakFactor/operationsPerPacer)), runtime.GOMAXPROCS(0))
+		for range pacerCount {
+			p := &pacer{run: r, groups: groups, groupChoice: groupChoice, rate: rate / float64(pacerCount),
+				maxOutstanding: int32(max(r.workload.MaxOutstanding/pacerCount, 1)), requests: make(chan request)}
+			addSender(func(c *chooser) { p.sendRequests(ctx, c) })
+		}
+	}
+	senders.Wait()
+	for _, finished := range choosers {
+		r.uploads = append(r.uploads, finished.uploads...)
+	}
+}
+
+func (r *run) getRateFactor(offset time.Duration) float64 {
+	factor := 1.0
+	for index := range r.workload.Events {
+		if event := &r.workload.Events[index]; event.Action == spec.ActionRate && isActive(event, offset) {
+			factor *= event.Factor
+		}
+	}
+	return factor
+}
+
+func (r *run) runClosedLoop(ctx context.Context, c *chooser, sender *client) {
+	start := *r.loadStart.Load()
+	for ctx.Err() == nil && time.Since(start) < r.workload.Duration.Duration {
+		call := c.drawRequest(sender, time.Since(start))
+		call.intendedAt = time.Now()
+		r.measureRequest(ctx, &call)
+	}
+}
+
+// pacer sends requests at the times of a Poisson process, however long earlier ones take.
+type pacer struct {
+	run            *run
+	groups         [][]*client
+	groupChoice    weightedChoice
+	rate           float64
+	maxOutstanding int32
+	requests       chan request // To an idle worker.
+	workerCount    atomic.Int32
+	idleCount      atomic.Int32
+}
+
+func (p *pacer) sendRequests(ctx context.Context, c *chooser) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer close(p.requests)
+	workload, start := p.run.workload, *p.run.loadStart.Load()
+	for offset := -workload.Warmup.Duration; ctx.Err() == nil; {
+		offset += time.Duration(c.random.ExpFloat64() / (p.rate * p.run.getRateFactor(offset)) * float64(time.Second))
+		if offset >= workload.Duration.Duration {
+			return
+		}
+		clients := p.groups[p.groupChoice.drawIndex(c.random)]
+		call := c.drawRequest(clients[c.random.IntN(len(clients))], offset)
+		call.intendedAt = start.Add(offset)
+		if delay := time.Until(call.intendedAt); delay > time.Second {
+			_ = clock.Sleep(ctx, delay) // The loop condition handles a cancellation.
+		} else {
+			time.Sleep(delay)
+		}
+		select {
+		case p.requests <- call:
+			continue
+		default:
+		}
+		if p.workerCount.Load() >= p.maxOutstanding {
+			p.run.recordSample(&call, time.Now(), 0, errNeverSent)
+		} else {
+			p.workerCount.Add(1)
+			first := call
+			workers.Go(func() { p.serveRequests(ctx, first) })
+		}
+	}
+}
+
+func (p *pacer) serveRequests(ctx context.Context, call request) {
+	defer p.workerCount.Add(-1)
+	// Each worker has its own context, because selects on one shared channel contend for its lock.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for isOpen := true; isOpen; {
+		p.run.measureRequest(ctx, &call)
+		if isOpen = p.idleCount.Add(1) <= maxIdleWorkerCount; isOpen {
+			call, isOpen = <-p.requests
+		}
+		p.idleCount.Add(-1)
+	}
+}
+
+func (r *run) measureRequest(ctx context.Context, call *request) {
+	startedAt := time.Now()
+	byteCount, err := r.performRequest(ctx, call)
+	r.recordSample(call, startedAt, byteCount, err)
+	if err == nil && call.operation >= spec.Upload {
+		key := call.key
+		if call.bucket.lastWrite.Store(&key); call.operation == spec.Upload {
+			call.bucket.lastUpload.Store(&key)
+		}
+	}
+}
+
+func (r *run) recordSample(call *request, startedAt time.Time, byteCount int64, err error) {
+	measured := sample{intendedAt: call.intendedAt.Sub(*r.loadStart.Load()), bucketIndex: int32(call.bucket.index),
+		latencyMicros: uint32(time.Since(call.intendedAt).Microseconds()), lagMicros: uint32(startedAt.Sub(call.intendedAt).Microseconds()),
+		groupIndex: uint16(call.client.groupIndex), isWrite: call.operation >= spec.Upload}
+	if errors.Is(err, errNeverSent) {
+		measured.status = statusNeverSent
+	} else if err != nil {
+		measured.status = statusFailed
+		r.recorder.countError(call.client.group.Protocol+" "+wire.GetCode(err).String(), err)
+	}
+	if measured.intendedAt >= 0 && measured.intendedAt < r.workload.Duration.Duration {
+		r.recorder.addSample(measured, byteCount)
+	}
+}

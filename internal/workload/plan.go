@@ -1,0 +1,210 @@
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clusterfile"
+	"github.com/reelhouse/reelstore/internal/workload/spec"
+)
+
+// plannedEvent is an event whose buckets and nodes have been chosen.
+type plannedEvent struct {
+	*spec.Event
+	node  string
+	moves []*plannedMove // For a fault of a backfill source, the one move that it interrupts.
+	// The outcome, set by the event's goroutine. Times are on the history's clock.
+	start, end         int64
+	downFrom, downUpTo int64 // The part of a fault in which the node was certainly down.
+	detail             string
+}
+
+type plannedMove struct {
+	bucket   *bucket
+	from, to string
+	at       time.Duration
+	previous *plannedMove  // Of the same bucket.
+	ended    chan struct{} // Closed by shard 0.
+}
+
+// planner resolves the timeline without I/O. Its choices depend only on the seed, the node list and the configs from
+// before the run, so all shards make the same ones.
+type planner struct {
+	catalog   *catalog
+	nodes     []clusterfile.Node
+	random    *rand.Rand
+	sources   map[*bucket][]string // As they will be after the moves planned so far.
+	lastMoves map[*bucket]*plannedMove
+	isSpared  map[string]bool // Nodes that fail or drain, which moves avoid.
+	faultZone string
+}
+
+func planEvents(workload *spec.Workload, data *catalog, nodes []clusterfile.Node) ([]*plannedEvent, error) {
+	p := &planner{catalog: data, nodes: nodes, random: rand.New(rand.NewPCG(workload.Seed, 0)),
+		sources: map[*bucket][]string{}, lastMoves: map[*bucket]*plannedMove{}, isSpared: map[string]bool{"": true}}
+	for _, current := range data.buckets {
+		if config := current.configs.getNewest(); config != nil {
+			for index := range config.GetNewSet().All() {
+				p.sources[current] = append(p.sources[current], string(config.Sources[index].NodeID))
+			}
+			slices.Sort(p.sources[current])
+		}
+	}
+	var events []*plannedEvent
+	crashedSources := map[*bucket]string{}
+	for index := range workload.Events {
+		events = append(events, &plannedEvent{Event: &workload.Events[index], node: workload.Events[index].Node})
+	}
+	slices.SortStableFunc(events, func(a, b *plannedEvent) int { return cmp.Compare(a.At.Duration, b.At.Duration) })
+	for _, event := range events {
+		if event.IsClientEvent() {
+			continue
+		}
+		if len(nodes) == 0 {
+			return nil, fmt.Errorf("event %q needs a reelstore cluster", event.Name)
+		}
+		if event.Node == spec.BusiestNode {
+			event.node = p.selectBusiestSource(data.findBucket(event.Bucket), workload)
+		}
+		for _, nodeID := range []string{event.node, event.To} {
+			if nodeID != "" && nodeID != spec.BackfillSource && p.findNode(nodeID) == nil {
+				return nil, fmt.Errorf("event %q: the cluster file lists no node %q", event.Name, nodeID)
+			}
+		}
+		if event.Action != spec.ActionMove && event.node != spec.BackfillSource {
+			p.isSpared[event.node], p.faultZone = true, cmp.Or(p.faultZone, p.findNode(event.node).Zone)
+		}
+	}
+	for _, event := range events {
+		if target := data.findBucket(event.Bucket); event.Node == spec.BackfillSource {
+			// A pending copy pulls from the outgoing one. That one is chosen in the zone of the other faults.
+			event.node = p.selectBest(p.sources[target], func(node *clusterfile.Node) float64 {
+				return 2*convertBool(node.Zone == p.faultZone) + convertBool(!p.isSpared[node.ID])
+			})
+			p.isSpared[event.node], crashedSources[target] = true, event.node
+		}
+	}
+	for _, event := range events {
+		if event.Action == spec.ActionMove {
+			if err := p.planMoves(event, workload, crashedSources); err != nil {
+				return nil, fmt.Errorf("event %q: %w", event.Name, err)
+			}
+		}
+	}
+	for _, event := range events {
+		if event.Node == spec.BackfillSource {
+			move := p.lastMoves[data.findBucket(event.Bucket)]
+			for move.previous != nil {
+				move = move.previous
+			}
+			event.moves, event.node = []*plannedMove{move}, move.from
+		}
+	}
+	return events, nil
+}
+
+func (p *planner) findNode(nodeID string) *clusterfile.Node { return findNode(p.nodes, nodeID) }
+
+func findNode(nodes []clusterfile.Node, nodeID string) *clusterfile.Node {
+	if index := slices.IndexFunc(nodes, func(node clusterfile.Node) bool { return node.ID == nodeID }); index >= 0 {
+		return &nodes[index]
+	}
+	return nil
+}
+
+func convertBool(isTrue bool) float64 {
+	if isTrue {
+		return 1
+	}
+	return 0
+}
+
+// selectBest returns the candidate with the highest score that is not negative, or "". Ties are broken at random.
+func (p *planner) selectBest(candidates []string, computeScore func(*clusterfile.Node) float64) string {
+	best, bestScore := "", -1e-9
+	for _, index := range p.random.Perm(len(candidates)) {
+		if node := p.findNode(candidates[index]); node != nil {
+			if score := computeScore(node); score > bestScore {
+				best, bestScore = node.ID, score
+			}
+		}
+	}
+	return best
+}
+
+// selectBusiestSource returns the source of target that holds the largest share of all requests. It avoids nodes that
+// hold a bucket whose backfill source will fail, so that the two faults hit different nodes.
+func (p *planner) selectBusiestSource(target *bucket, workload *spec.Workload) string {
+	return p.selectBest(p.sources[target], func(node *clusterfile.Node) float64 {
+		score := 2.0
+		for _, event := range workload.Events {
+			if event.Node == spec.BackfillSource && slices.Contains(p.sources[p.catalog.findBucket(event.Bucket)], node.ID) {
+				score = 0
+			}
+		}
+		for _, other := range p.catalog.buckets {
+			score += other.weight * convertBool(slices.Contains(p.sources[other], node.ID))
+		}
+		return score
+	})
+}
+
+func (p *planner) planMoves(event *plannedEvent, workload *spec.Workload, crashedSources map[*bucket]string) error {
+	targets := []*bucket{p.catalog.findBucket(event.Bucket)}
+	if event.Bucket == "" {
+		targets = slices.Clone(p.catalog.buckets)
+		for _, other := range workload.Events {
+			if other.Action == spec.ActionMove && other.Bucket != "" {
+				named := p.catalog.findBucket(other.Bucket)
+				targets = slices.DeleteFunc(targets, func(candidate *bucket) bool { return candidate == named })
+			}
+		}
+		p.random.Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
+		targets = targets[:min(int(math.Ceil(event.Fraction*float64(len(p.catalog.buckets)))), len(targets))]
+	}
+	nodeIDs := make([]string, len(p.nodes))
+	for index, node := range p.nodes {
+		nodeIDs[index] = node.ID
+	}
+	for index, target := range targets {
+		sources := p.sources[target]
+		move := &plannedMove{bucket: target, previous: p.lastMoves[target], ended: make(chan struct{}),
+			at: event.At.Duration + event.Duration.Duration*time.Duration(index)/time.Duration(len(targets))}
+		move.from = cmp.Or(event.node, crashedSources[target], p.selectBest(sources, func(node *clusterfile.Node) float64 {
+			return convertBool(!p.isSpared[node.ID]) + convertBool(node.Zone != p.faultZone)
+		}))
+		delete(crashedSources, target)
+		if !slices.Contains(sources, move.from) {
+			return fmt.Errorf("bucket %s has no copy on node %q, only on %v", target.shortName, move.from, sources)
+		}
+		zone := p.findNode(move.from).Zone
+		move.to = cmp.Or(event.To, p.selectBest(nodeIDs, func(node *clusterfile.Node) float64 {
+			return 2*convertBool(node.Zone == zone) + convertBool(!p.isSpared[node.ID]) - 4*convertBool(slices.Contains(sources, node.ID))
+		}))
+		if move.to == "" || slices.Contains(sources, move.to) {
+			return fmt.Errorf("bucket %s, with copies on %v, has no destination", target.shortName, sources)
+		}
+		sources[slices.Index(sources, move.from)] = move.to
+		event.moves, p.lastMoves[target], target.isMovePlanned = append(event.moves, move), move, true
+	}
+	return nil
+}
+
+// describeEvent returns one line of the plan, from which an operator can inject the faults from outside.
+func describeEvent(event *plannedEvent, nodes []clusterfile.Node) string {
+	line := fmt.Sprintf("at %s for %s: %s", event.At, event.Duration, event.Action)
+	switch {
+	case event.Action == spec.ActionMove && len(event.moves) == 1:
+		return fmt.Sprintf("%s %s from %s to %s", line, event.moves[0].bucket.name, event.moves[0].from, event.moves[0].to)
+	case event.Action == spec.ActionMove:
+		return fmt.Sprintf("%s %d buckets", line, len(event.moves))
+	case event.node != "":
+		node := findNode(nodes, event.node)
+		return fmt.Sprintf("%s %s (%s, zone %s)", line, node.ID, node.Address, node.Zone)
+	}
+	return line
+}

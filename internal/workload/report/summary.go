@@ -1,0 +1,237 @@
+// Package report defines the summary of a run, which is small and can be merged with those of other shards, and prints it.
+package report
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/history"
+)
+
+// FormatVersion is the version of the JSON form of a Summary.
+const FormatVersion = 1
+
+// MaxSendLag is how late the 99th percentile of operations may be sent before the generator counts as behind.
+const MaxSendLag = 10 * time.Millisecond
+
+// Traffic describes a set of operations. Latencies count from the intended send time.
+type Traffic struct {
+	Reads        Latency       `json:"reads"`
+	Writes       Latency       `json:"writes"`
+	LongestStall time.Duration `json:"longest_stall_ns"`
+	// RequestCount requests went on the wire for SampledCount operations. Both count whole seconds only.
+	RequestCount int64 `json:"request_count"`
+	SampledCount int64 `json:"sampled_count"`
+}
+
+// Merge adds other to t.
+func (t *Traffic) Merge(other *Traffic) {
+	t.Reads.Merge(&other.Reads)
+	t.Writes.Merge(&other.Writes)
+	t.LongestStall = max(t.LongestStall, other.LongestStall)
+	t.RequestCount += other.RequestCount
+	t.SampledCount += other.SampledCount
+}
+
+// GetCount returns the number of operations.
+func (t *Traffic) GetCount() int64 { return t.Reads.GetCount() + t.Writes.GetCount() }
+
+// GetSuccessCount returns the number of operations that did not fail.
+func (t *Traffic) GetSuccessCount() int64 {
+	return t.Reads.GetSuccessCount() + t.Writes.GetSuccessCount()
+}
+
+// Event is the result of one entry of the timeline.
+type Event struct {
+	Name   string        `json:"name"`
+	Detail string        `json:"detail"`
+	Start  time.Duration `json:"start_ns"`
+	End    time.Duration `json:"end_ns"`
+	// Affected counts requests to the buckets that the event touches, until 2 s after it. AffectedNative is the part
+	// that used the native protocol. Unaffected counts the requests of the same time to buckets that no event touches.
+	Affected       Traffic `json:"affected"`
+	AffectedNative Traffic `json:"affected_native"`
+	Unaffected     Traffic `json:"unaffected"`
+}
+
+// Move is one move of a bucket.
+type Move struct {
+	Bucket        string        `json:"bucket"`
+	From          string        `json:"from"`
+	To            string        `json:"to"`
+	State         string        `json:"state"`
+	ObjectCount   int           `json:"preloaded_object_count"`
+	Start         time.Duration `json:"start_ns"`
+	Duration      time.Duration `json:"duration_ns"`
+	IsScheduled   bool          `json:"scheduled"`
+	VerifiedCount uint64        `json:"verified_count"`
+	GapCount      uint64        `json:"gap_count"`
+	IsDiscarded   bool          `json:"discarded"` // The outgoing copy was deleted before the read-back.
+}
+
+// ClientGroup is the traffic of one group of clients.
+type ClientGroup struct {
+	Name    string  `json:"name"`
+	Traffic Traffic `json:"traffic"`
+}
+
+// Load is the result of the measured part of a run.
+type Load struct {
+	Duration time.Duration `json:"duration_ns"`
+	Total    Traffic       `json:"total"`
+	// Excused counts requests to buckets with fewer than two copies reachable. They are in no other table but Seconds.
+	Excused      Traffic          `json:"excused"`
+	ClientGroups []ClientGroup    `json:"client_groups"`
+	Events       []Event          `json:"events"`
+	Moves        []Move           `json:"moves"`
+	Seconds      []Traffic        `json:"seconds"` // By intended send time.
+	Errors       map[string]int64 `json:"errors"`  // Failed operations by cause, the warm-up included.
+	ByteCount    int64            `json:"byte_count"`
+	SendLag      Latency          `json:"send_lag"` // An operation that max_outstanding kept from being sent counts as failed.
+	// ExpectsStaleWrites is set if the run counts only when stale writes reached outgoing copies.
+	ExpectsStaleWrites   bool    `json:"expects_stale_writes"`
+	GeneratorCoreSeconds float64 `json:"generator_core_seconds"`
+	ServerCoreSeconds    float64 `json:"server_core_seconds"` // 0 if unknown.
+	BusiestServerCores   float64 `json:"busiest_server_cores"`
+	MaxServerMemoryBytes int64   `json:"max_server_memory_bytes"`
+}
+
+// IsGeneratorBehind reports whether the generator failed to offer the load on time.
+func (l *Load) IsGeneratorBehind() bool {
+	return l.SendLag.GetQuantile(0.99) > MaxSendLag || l.SendLag.FailureCount > 0
+}
+
+// Summary is the result of one process, or of several after Merge.
+type Summary struct {
+	FormatVersion   int             `json:"format_version"`
+	RunID           string          `json:"run_id"`
+	ShardCount      int             `json:"shard_count"`
+	LoadShards      []int           `json:"load_shards"`  // The shards that Load covers.
+	CheckShards     []int           `json:"check_shards"` // The shards that Check covers.
+	Plan            []string        `json:"plan,omitempty"`
+	PreloadCount    int64           `json:"preload_count"`
+	PreloadDuration time.Duration   `json:"preload_duration_ns"`
+	Load            *Load           `json:"load,omitempty"`
+	Check           *history.Result `json:"check,omitempty"`
+	Problems        []string        `json:"problems"` // Reasons why the run does not count.
+}
+
+// ReadFile reads a summary in JSON.
+func ReadFile(path string) (*Summary, error) {
+	document, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read summary: %w", err)
+	}
+	summary := new(Summary)
+	if err := json.Unmarshal(document, summary); err != nil {
+		return nil, fmt.Errorf("read summary %s: %w", path, err)
+	}
+	if summary.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("summary %s has format version %d; this program reads version %d", path, summary.FormatVersion, FormatVersion)
+	}
+	return summary, nil
+}
+
+// WriteFile writes the summary as JSON.
+func (s *Summary) WriteFile(path string) error {
+	document, err := json.Marshal(s)
+	if err == nil {
+		err = os.WriteFile(path, document, 0o666)
+	}
+	if err != nil {
+		return fmt.Errorf("write summary: %w", err)
+	}
+	return nil
+}
+
+// Merge adds the summary of another shard or phase of the same run.
+func (s *Summary) Merge(other *Summary) error {
+	if s.RunID != other.RunID || s.ShardCount != other.ShardCount {
+		return fmt.Errorf("run %q with %d shards differs from run %q with %d shards", other.RunID, other.ShardCount, s.RunID, s.ShardCount)
+	}
+	if slices.ContainsFunc(other.LoadShards, func(index int) bool { return slices.Contains(s.LoadShards, index) }) {
+		return fmt.Errorf("the load of shards %v of run %q is given twice", other.LoadShards, s.RunID)
+	}
+	s.LoadShards, s.CheckShards = append(s.LoadShards, other.LoadShards...), append(s.CheckShards, other.CheckShards...)
+	s.PreloadCount, s.PreloadDuration = s.PreloadCount+other.PreloadCount, max(s.PreloadDuration, other.PreloadDuration)
+	s.Problems = append(s.Problems, other.Problems...)
+	if s.Check == nil {
+		s.Check = other.Check
+	} else if other.Check != nil {
+		s.Check.Merge(other.Check)
+	}
+	if s.Load == nil || other.Load == nil {
+		s.Load = cmp.Or(s.Load, other.Load)
+		return nil
+	}
+	return s.Load.merge(other.Load)
+}
+
+func (l *Load) merge(other *Load) error {
+	if len(l.Events) != len(other.Events) || len(l.Seconds) != len(other.Seconds) || len(l.ClientGroups) != len(other.ClientGroups) {
+		return errors.New("the summaries come from different workload files")
+	}
+	l.Total.Merge(&other.Total)
+	l.Excused.Merge(&other.Excused)
+	l.SendLag.Merge(&other.SendLag)
+	for index := range l.Events {
+		event, addend := &l.Events[index], &other.Events[index]
+		event.Affected.Merge(&addend.Affected)
+		event.AffectedNative.Merge(&addend.AffectedNative)
+		event.Unaffected.Merge(&addend.Unaffected)
+		event.Detail = cmp.Or(event.Detail, addend.Detail)
+	}
+	for index := range l.Seconds {
+		l.Seconds[index].Merge(&other.Seconds[index])
+	}
+	for index := range l.ClientGroups {
+		l.ClientGroups[index].Traffic.Merge(&other.ClientGroups[index].Traffic)
+	}
+	if l.Errors == nil {
+		l.Errors = map[string]int64{}
+	}
+	for cause, count := range other.Errors {
+		l.Errors[cause] += count
+	}
+	// Only shard 0 reports moves and the servers' usage.
+	l.Moves = append(l.Moves, other.Moves...)
+	l.ByteCount += other.ByteCount
+	l.GeneratorCoreSeconds += other.GeneratorCoreSeconds
+	l.ServerCoreSeconds += other.ServerCoreSeconds
+	l.BusiestServerCores += other.BusiestServerCores
+	l.MaxServerMemoryBytes += other.MaxServerMemoryBytes
+	return nil
+}
+
+// ListProblems returns the reasons why the run does not count.
+func (s *Summary) ListProblems() []string {
+	problems := slices.Clone(s.Problems)
+	if s.Load == nil || len(s.LoadShards) < s.ShardCount {
+		return problems
+	}
+	if s.Load.Total.GetSuccessCount() == 0 {
+		problems = append(problems, "no operation succeeded")
+	}
+	if s.Load.ExpectsStaleWrites && s.Check != nil && s.Check.LateStaleWriteCount == 0 {
+		problems = append(problems, "no stale client's write arrived at an outgoing copy after backfill")
+	}
+	return problems
+}
+
+// GetError returns an error if a promise is violated or undecided, or if the run does not count.
+func (s *Summary) GetError() error {
+	if s.Check != nil {
+		if err := s.Check.GetError(); err != nil {
+			return err
+		}
+	}
+	if problems := s.ListProblems(); len(problems) > 0 {
+		return fmt.Errorf("the run does not count: %s", problems[0])
+	}
+	return nil
+}

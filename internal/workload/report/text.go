@@ -1,0 +1,162 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"text/tabwriter"
+	"time"
+)
+
+const (
+	trafficHeader   = "operations\tread p99\twrite p99\tsuccess\tlongest stall\trequests/op"
+	maxPrintedMoves = 12
+)
+
+// Print writes the summary as text. shouldPrintSeconds adds a row for each second of the load.
+func (s *Summary) Print(output io.Writer, shouldPrintSeconds bool) {
+	w := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	defer w.Flush()
+	for _, line := range s.Plan {
+		fmt.Fprintln(w, line)
+	}
+	if s.PreloadCount > 0 {
+		fmt.Fprintf(w, "Preloaded %d objects in %s.\n", s.PreloadCount, formatDuration(s.PreloadDuration))
+	}
+	if s.ShardCount > 1 && s.Load != nil {
+		fmt.Fprintf(w, "The load figures cover %d of %d shards.\n", len(s.LoadShards), s.ShardCount)
+	}
+	if s.Load != nil {
+		s.Load.printTotals(w, len(s.LoadShards) == s.ShardCount)
+		s.Load.printTraffic(w)
+		s.Load.printMoves(w)
+		if shouldPrintSeconds {
+			s.Load.printSeconds(w)
+		}
+	}
+	if s.Check != nil {
+		s.printCheck(w)
+	}
+	for _, problem := range s.ListProblems() {
+		fmt.Fprintf(w, "The run does not count: %s.\n", problem)
+	}
+}
+
+func (l *Load) printTotals(w io.Writer, isComplete bool) {
+	seconds, successCount := l.Duration.Seconds(), float64(l.Total.GetSuccessCount())
+	fmt.Fprintf(w, "Completed %.0f operations/s and %.1f MB/s for %s. Median latency: reads %s, writes %s.\n", successCount/seconds,
+		float64(l.ByteCount)/seconds/1e6, l.Duration, formatDuration(l.Total.Reads.GetQuantile(0.5)), formatDuration(l.Total.Writes.GetQuantile(0.5)))
+	if l.ServerCoreSeconds > 0 && isComplete {
+		fmt.Fprintf(w, "Servers: %.0f operations per core-second on %.1f cores; the busiest used %.1f cores, the largest %d MB.\n",
+			successCount/l.ServerCoreSeconds, l.ServerCoreSeconds/seconds, l.BusiestServerCores, l.MaxServerMemoryBytes/1e6)
+	}
+	fmt.Fprintf(w, "Generator: %.1f cores", l.GeneratorCoreSeconds/seconds)
+	if l.SendLag.GetCount() > 0 {
+		status := "it kept up"
+		if l.IsGeneratorBehind() {
+			status = fmt.Sprintf("IT FELL BEHIND, and the latencies include its lag (%d operations were never sent)", l.SendLag.FailureCount)
+		}
+		fmt.Fprintf(w, ", send lag p99 %s; %s", formatDuration(l.SendLag.GetQuantile(0.99)), status)
+	}
+	fmt.Fprintln(w, ".")
+	for _, cause := range slices.Sorted(maps.Keys(l.Errors)) {
+		fmt.Fprintf(w, "Failed: %d x %s\n", l.Errors[cause], cause)
+	}
+}
+
+func (l *Load) printTraffic(w io.Writer) {
+	fmt.Fprintf(w, "\nrequests\t\t%s\n", trafficHeader)
+	l.Total.printRow(w, "whole run\tall")
+	for index := 0; index < len(l.ClientGroups) && len(l.ClientGroups) > 1; index++ {
+		l.ClientGroups[index].Traffic.printRow(w, "\t"+l.ClientGroups[index].Name)
+	}
+	if l.Excused.GetCount() > 0 {
+		l.Excused.printRow(w, "\twithout a quorum")
+	}
+	for index := range l.Events {
+		event := &l.Events[index]
+		event.Affected.printRow(w, event.Name+"\taffected")
+		if count := event.AffectedNative.GetCount(); count > 0 && count < event.Affected.GetCount() {
+			event.AffectedNative.printRow(w, "\taffected, native")
+		}
+		if event.Unaffected.GetCount() > 0 {
+			event.Unaffected.printRow(w, "\tunaffected")
+		}
+	}
+	if len(l.Events) > 0 {
+		fmt.Fprintln(w, "\nevent\tfrom\tto\t")
+	}
+	for _, event := range l.Events {
+		fmt.Fprintf(w, "%s\t%.1f s\t%.1f s\t%s\n", event.Name, event.Start.Seconds(), event.End.Seconds(), event.Detail)
+	}
+}
+
+func (t *Traffic) printRow(w io.Writer, label string) {
+	success, requests := "-", "-"
+	if t.GetCount() > 0 {
+		success = fmt.Sprintf("%.3f%%", math.Floor(1e5*float64(t.GetSuccessCount())/float64(t.GetCount()))/1e3)
+	}
+	if t.SampledCount > 0 {
+		requests = fmt.Sprintf("%.2f", float64(t.RequestCount)/float64(t.SampledCount))
+	}
+	fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\t%s\t%s\n", label, t.GetCount(), formatDuration(t.Reads.GetQuantile(0.99)),
+		formatDuration(t.Writes.GetQuantile(0.99)), success, formatDuration(t.LongestStall), requests)
+}
+
+func (l *Load) printMoves(w io.Writer) {
+	if len(l.Moves) == 0 {
+		return
+	}
+	moves := slices.SortedFunc(slices.Values(l.Moves), func(a, b Move) int { return cmp.Compare(b.Duration, a.Duration) })
+	fmt.Fprintln(w, "\nmove\tobjects\tfrom\tto\tstart\tduration\tverified\tgaps\tresult")
+	for _, move := range moves[:min(len(moves), maxPrintedMoves)] {
+		result := move.State
+		if move.IsScheduled {
+			result += " on a schedule"
+		}
+		if move.IsDiscarded {
+			result += ", old copy deleted"
+		}
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%.1f s\t%s\t%d\t%d\t%s\n", move.Bucket, move.ObjectCount, move.From, move.To,
+			move.Start.Seconds(), formatDuration(move.Duration), move.VerifiedCount, move.GapCount, result)
+	}
+	if len(moves) > maxPrintedMoves {
+		fmt.Fprintf(w, "These are the slowest of %d moves. The median took %s.\n", len(moves), formatDuration(moves[len(moves)/2].Duration))
+	}
+}
+
+func (l *Load) printSeconds(w io.Writer) {
+	fmt.Fprintf(w, "\nsecond\tsucceeded\t%s\n", trafficHeader)
+	for second := range l.Seconds {
+		l.Seconds[second].printRow(w, fmt.Sprintf("%d\t%d", second, l.Seconds[second].GetSuccessCount()))
+	}
+}
+
+func (s *Summary) printCheck(w io.Writer) {
+	fmt.Fprintln(w)
+	if shards := slices.Compact(slices.Sorted(slices.Values(s.CheckShards))); len(shards) < s.ShardCount {
+		fmt.Fprintf(w, "The verdicts cover %d of %d shards.\n", len(shards), s.ShardCount)
+	}
+	if s.Check.LateStaleWriteCount > 0 {
+		fmt.Fprintf(w, "%d write requests of stale clients arrived at outgoing copies after backfill, and were redirected.\n", s.Check.LateStaleWriteCount)
+	}
+	if s.Check.ConvergenceTime > 0 {
+		fmt.Fprintf(w, "All copies matched within %s after the load and the faults had ended.\n", formatDuration(s.Check.ConvergenceTime))
+	}
+	fmt.Fprint(w, s.Check.String())
+}
+
+func formatDuration(duration time.Duration) string {
+	switch {
+	case duration == 0:
+		return "-"
+	case duration == Infinite:
+		return "infinite"
+	case duration < time.Second:
+		return fmt.Sprintf("%.1f ms", duration.Seconds()*1000)
+	}
+	return fmt.Sprintf("%.2f s", duration.Seconds())
+}

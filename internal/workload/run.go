@@ -1,0 +1,297 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/clusterfile"
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/localcluster"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/workload/report"
+	"github.com/reelhouse/reelstore/internal/workload/spec"
+)
+
+// run is the state of one process's part of a run.
+type run struct {
+	Options
+	workload *spec.Workload
+	catalog  *catalog
+	recorder *recorder
+	events   []*plannedEvent
+	uploads  []objectName
+	// hasFullHistory is set if the check will see every write of the keys that this shard owns.
+	hasFullHistory bool
+	createdAt      time.Time
+	loadStart      atomic.Pointer[time.Time] // Of the measured load.
+	progress       atomic.Int64
+	watchers       sync.WaitGroup
+
+	// Unset unless the target is a reelstore cluster. The pool carries everything but the clients' requests.
+	nodes       []clusterfile.Node
+	addresses   []string
+	poolOptions rpc.PoolOptions
+	pool        *rpc.Pool
+	dispatcher  *dispatch.Dispatcher
+	admin       *adminapi.Client
+
+	problemMutex sync.Mutex
+	summary      *report.Summary
+}
+
+// Run performs the phases of workload. An error means that there is no result; report.Summary.GetError judges a result.
+// After a failure, it keeps the history and the logs of a cluster that it started, and logs where they are.
+func Run(ctx context.Context, workload *spec.Workload, options Options) (summary *report.Summary, err error) {
+	options.Shard.Count = cmp.Or(options.Shard.Count, 1)
+	if len(options.Phases) == 0 {
+		options.Phases = []string{PhasePreload, PhaseRun, PhaseVerify}
+	}
+	if err := cmp.Or(workload.Validate(), options.validate(workload)); err != nil {
+		return nil, err
+	}
+	options.RunID = cmp.Or(options.RunID, fmt.Sprintf("b%06x", rand.Uint32()>>8))
+	r := &run{Options: options, workload: workload, catalog: newCatalog(workload, options.RunID), createdAt: time.Now(),
+		hasFullHistory: options.hasPhase(PhasePreload) || len(options.PriorHistoryPaths) > 0,
+		summary:        &report.Summary{FormatVersion: report.FormatVersion, RunID: options.RunID, ShardCount: options.Shard.Count}}
+	directory, err := os.MkdirTemp(options.Directory, "reelstore-bench-")
+	if err != nil {
+		return nil, fmt.Errorf("create a working directory: %w", err)
+	}
+	r.HistoryPath = cmp.Or(r.HistoryPath, filepath.Join(directory, "history"))
+	defer func() {
+		if summary != nil && summary.GetError() != nil || err != nil && ctx.Err() == nil && r.Target.Local != options.Target.Local {
+			r.logf("The history and any node logs are kept in %s.", directory)
+		} else {
+			_ = os.RemoveAll(directory)
+		}
+	}()
+	if err := r.recordPhases(ctx, directory); err != nil {
+		return nil, err
+	}
+	if r.hasPhase(PhaseRun) || r.hasPhase(PhaseVerify) {
+		r.logf("Checking the history.")
+		r.summary.CheckShards = []int{r.Shard.Index}
+		r.summary.Check, err = checkFiles(ctx, append(slices.Clone(r.PriorHistoryPaths), r.HistoryPath),
+			history.Options{ShouldRequireReadBack: r.hasPhase(PhaseVerify)})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return r.summary, nil
+}
+
+// recordPhases connects to the target, performs the phases and completes the history file.
+func (r *run) recordPhases(ctx context.Context, directory string) (err error) {
+	host, _ := os.Hostname() // An unknown host only makes `check` ask for a clock error.
+	writer, err := history.CreateFile(r.HistoryPath, history.Header{RunID: r.RunID, Host: host, ShardIndex: r.Shard.Index, ShardCount: r.Shard.Count,
+		HasReadBack: r.hasPhase(PhaseVerify)})
+	if err != nil {
+		return err
+	}
+	r.recorder = &recorder{writer: writer, errors: map[string]*errorCount{}}
+	defer func() { err = errors.Join(err, r.recorder.closeHistory()) }()
+	if r.Target.Cluster == nil && len(r.Target.Endpoints) == 0 {
+		if err := r.startCluster(ctx, directory); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, r.destroyCluster(directory)) }()
+	}
+	if err := r.connectCluster(); err != nil {
+		return err
+	}
+	if r.pool != nil {
+		defer r.pool.Close()
+	}
+	return r.performPhases(ctx)
+}
+
+func (r *run) startCluster(ctx context.Context, directory string) (err error) {
+	settings := &r.workload.Cluster
+	r.logf("Starting %d nodes.", settings.NodeCount)
+	r.Target.Local, err = localcluster.Start(ctx, localcluster.Options{Binary: r.Binary, Directory: filepath.Join(directory, "cluster"),
+		NodeCount: settings.NodeCount, ServerArguments: settings.ServerArguments, IsPlaintext: settings.IsPlaintext, CPUs: settings.CPUs,
+		OnExit: func(nodeID string, reason error) {
+			r.logf("Node %s exited by itself: %v", nodeID, reason)
+			r.addProblem("node %s exited by itself: %v", nodeID, reason)
+		}})
+	if err != nil {
+		return fmt.Errorf("start a local cluster: %w", err)
+	}
+	r.Target.Cluster = r.Target.Local.GetFile()
+	return nil
+}
+
+// destroyCluster deletes the nodes' data, and moves their logs to directory.
+func (r *run) destroyCluster(directory string) error {
+	for _, node := range r.Target.Cluster.Nodes {
+		_ = os.Rename(r.Target.Local.GetLogPath(node.ID), filepath.Join(directory, node.ID+".log")) // A missing log is no failure.
+	}
+	return r.Target.Local.Destroy()
+}
+
+func (r *run) connectCluster() (err error) {
+	target := &r.Target
+	if target.Region = cmp.Or(target.Region, "us-east-1"); target.Cluster == nil {
+		return nil
+	}
+	if r.poolOptions, err = target.Cluster.NewPoolOptions(); err != nil {
+		return err
+	}
+	r.nodes, r.addresses = target.Cluster.Nodes, target.Cluster.ListAddresses()
+	poolOptions := r.poolOptions
+	poolOptions.MaxConnections = 2*len(r.nodes) + 16
+	r.pool = rpc.NewPool(poolOptions)
+	r.dispatcher, r.admin = dispatch.New(dispatch.Options{Transport: r.pool, Seeds: r.addresses}), adminapi.NewClient(r.pool, r.addresses)
+	target.AccessKey, target.SecretKey = cmp.Or(target.AccessKey, target.Cluster.AccessKey), cmp.Or(target.SecretKey, target.Cluster.SecretKey)
+	if len(target.Endpoints) == 0 {
+		for _, node := range r.nodes {
+			if node.S3Endpoint != "" {
+				target.Endpoints = append(target.Endpoints, node.S3Endpoint)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *run) performPhases(ctx context.Context) (err error) {
+	if r.hasPhase(PhaseRun) {
+		err = r.checkDescriptorLimit()
+	}
+	if err == nil && r.hasPhase(PhasePreload) {
+		err = r.createBuckets(ctx)
+	}
+	if err == nil && r.Target.Cluster != nil {
+		err = r.refreshConfigs(ctx, r.catalog.buckets, r.hasPhase(PhasePreload))
+	}
+	if err == nil && (r.hasPhase(PhasePlan) || r.hasPhase(PhaseRun)) {
+		r.events, err = planEvents(r.workload, r.catalog, r.nodes)
+	}
+	if err == nil && r.hasPhase(PhasePreload) {
+		err = r.preloadObjects(ctx)
+	}
+	for index := 0; index < len(r.events) && r.hasPhase(PhasePlan); index++ {
+		r.summary.Plan = append(r.summary.Plan, describeEvent(r.events[index], r.nodes))
+	}
+	var load *report.Load
+	if err == nil && r.hasPhase(PhaseRun) {
+		load, err = r.runLoad(ctx)
+	}
+	if err == nil && r.hasPhase(PhaseVerify) && r.Target.Cluster != nil {
+		err = r.compareAllCopies(ctx, r.getTime())
+	}
+	if err == nil && load != nil {
+		err = r.finishLoad(ctx, load)
+	}
+	if err == nil && r.hasPhase(PhaseVerify) {
+		err = r.readBackObjects(ctx)
+	}
+	return err
+}
+
+// runLoad returns when the load and all events have ended.
+func (r *run) runLoad(ctx context.Context) (*report.Load, error) {
+	groups, err := r.createClients()
+	defer closeClients(groups...)
+	if err != nil {
+		return nil, err
+	}
+	for _, target := range r.catalog.buckets {
+		target.requestCounts = make([]atomic.Int32, int(math.Ceil(r.workload.Duration.Seconds())))
+	}
+	start := time.Now().Add(r.workload.Warmup.Duration)
+	if !r.StartAt.IsZero() {
+		delay := r.StartAt.Sub(start)
+		if delay < 0 {
+			return nil, fmt.Errorf("the shard was ready %s too late for the warm-up before --start-at", -delay.Round(time.Millisecond))
+		}
+		start = start.Add(delay)
+	}
+	r.loadStart.Store(&start)
+	if err := r.sleepUntil(ctx, -r.workload.Warmup.Duration); err != nil {
+		return nil, err
+	}
+	r.logf("Running %d clients for %s after a warm-up of %s.", len(slices.Concat(groups...)), r.workload.Duration, r.workload.Warmup)
+	load := new(report.Load)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { r.runTimeline(ctx, groups) })
+	tasks.Go(func() { r.measureUsage(ctx, load) })
+	r.generateLoad(ctx, groups)
+	tasks.Wait()
+	return load, ctx.Err()
+}
+
+// finishLoad learns how the moves ended, and completes the report of the load.
+func (r *run) finishLoad(ctx context.Context, load *report.Load) error {
+	isDrained := slices.ContainsFunc(r.events, func(event *plannedEvent) bool { return event.Action == spec.ActionDrain })
+	moved := slices.DeleteFunc(slices.Clone(r.catalog.buckets), func(other *bucket) bool { return !isDrained && !other.isMovePlanned })
+	if err := r.refreshConfigs(ctx, moved, false); err != nil {
+		return err
+	}
+	r.analyzeLoad(load)
+	load.ExpectsStaleWrites = len(moved) > 0 && slices.ContainsFunc(r.workload.Clients, func(group spec.ClientGroup) bool {
+		return group.StaleFraction > 0 && group.Protocol == spec.ProtocolNative
+	})
+	r.summary.Load, r.summary.LoadShards = load, []int{r.Shard.Index}
+	return nil
+}
+
+// convertTime returns instant on the history's clock, which starts at the wall-clock time and never jumps.
+func (r *run) convertTime(instant time.Time) int64 {
+	return r.createdAt.UnixNano() + int64(instant.Sub(r.createdAt))
+}
+
+func (r *run) getTime() int64 { return r.createdAt.UnixNano() + int64(time.Since(r.createdAt)) }
+
+// convertOffset returns the time on the history's clock that is offset after the start of the measured load.
+func (r *run) convertOffset(offset time.Duration) int64 {
+	return r.convertTime(r.loadStart.Load().Add(offset))
+}
+
+func (r *run) addProblem(format string, arguments ...any) {
+	r.problemMutex.Lock()
+	defer r.problemMutex.Unlock()
+	r.summary.Problems = append(r.summary.Problems, fmt.Sprintf(format, arguments...))
+}
+
+func (r *run) logf(format string, arguments ...any) {
+	if r.Logf != nil {
+		r.Logf("%5.1f s  %s", time.Since(r.createdAt).Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+// showProgress displays r.progress until the returned function is called.
+func (r *run) showProgress(description string, total int64) (stop func()) {
+	if r.progress.Store(0); r.StartProgress == nil {
+		return func() {}
+	}
+	update, finish := r.StartProgress(description, total)
+	stopped := make(chan struct{})
+	var display sync.WaitGroup
+	display.Go(func() {
+		defer finish()
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(100 * time.Millisecond):
+				update(r.progress.Load())
+			}
+		}
+	})
+	return func() {
+		close(stopped)
+		display.Wait()
+	}
+}

@@ -1,0 +1,207 @@
+// Package spec defines, parses and validates workload files. docs/bench.md describes every field.
+package spec
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Duration is a time.Duration written as a string such as "1.5s".
+type Duration struct{ time.Duration }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	if d.Duration, err = time.ParseDuration(string(text)); err != nil || d.Duration < 0 {
+		return fmt.Errorf("invalid duration %q: expected a string such as \"250ms\" or \"2m\"", text)
+	}
+	return nil
+}
+
+// Workload is the content of a workload file.
+type Workload struct {
+	Seed           uint64   `toml:"seed"`
+	Duration       Duration `toml:"duration"` // Of the measured load. Event times count from its start.
+	Warmup         Duration `toml:"warmup"`   // Load before the measurement, which is checked but not timed.
+	Rate           float64  `toml:"rate"`     // Operations per second over all shards.
+	IsClosedLoop   bool     `toml:"closed_loop"`
+	Timeout        Duration `toml:"timeout"`
+	MaxOutstanding int      `toml:"max_outstanding"` // Per process.
+	// DiscardTimeout is how long the read-back waits for the deletion of the outgoing copies.
+	DiscardTimeout Duration      `toml:"discard_timeout"`
+	Cluster        Cluster       `toml:"cluster"`
+	Mix            Mix           `toml:"mix"`
+	Buckets        []BucketGroup `toml:"buckets"`
+	Clients        []ClientGroup `toml:"clients"`
+	Events         []Event       `toml:"events"`
+}
+
+// Cluster describes the cluster that bench starts if it is given none.
+type Cluster struct {
+	NodeCount       int      `toml:"nodes"`
+	CPUs            []int    `toml:"cpus"`
+	IsPlaintext     bool     `toml:"plaintext"`
+	ServerArguments []string `toml:"server_arguments"`
+}
+
+// Mix holds the relative weight of each operation.
+type Mix struct {
+	Get         float64 `toml:"get"`
+	RecentGet   float64 `toml:"recent_get"`
+	RangeGet    float64 `toml:"range_get"`
+	List        float64 `toml:"list"`
+	Upload      float64 `toml:"upload"`
+	Overwrite   float64 `toml:"overwrite"`
+	Conditional float64 `toml:"conditional"`
+	Delete      float64 `toml:"delete"`
+}
+
+// Operation is an index into the result of Mix.ListWeights.
+type Operation uint8
+
+// Operations. Those from Upload on are writes.
+const (
+	Get Operation = iota
+	RecentGet
+	RangeGet
+	List
+	Upload
+	Overwrite
+	Conditional
+	Delete
+)
+
+// ListWeights returns the weight of each Operation.
+func (m *Mix) ListWeights() []float64 {
+	return []float64{m.Get, m.RecentGet, m.RangeGet, m.List, m.Upload, m.Overwrite, m.Conditional, m.Delete}
+}
+
+// BucketGroup describes buckets of one kind.
+type BucketGroup struct {
+	Name        string   `toml:"name"`
+	Count       int      `toml:"count"`
+	ObjectCount int      `toml:"objects"` // Per bucket.
+	Size        Size     `toml:"size"`
+	KeyPattern  string   `toml:"key_pattern"`
+	Share       float64  `toml:"share"`       // Relative share of the requests.
+	BucketSkew  float64  `toml:"bucket_skew"` // Zipf exponent over the group's buckets.
+	KeySkew     float64  `toml:"key_skew"`    // Zipf exponent over a bucket's keys.
+	NodeIDs     []string `toml:"nodes"`
+}
+
+// Size is a distribution of object sizes in bytes.
+type Size struct {
+	Distribution string  `toml:"distribution"`
+	Mean         int64   `toml:"mean"`
+	Sigma        float64 `toml:"sigma"`
+}
+
+// Size distributions.
+const (
+	Fixed     = "fixed"
+	Uniform   = "uniform"
+	LogNormal = "lognormal"
+)
+
+// ClientGroup describes logical clients of one kind.
+type ClientGroup struct {
+	Name           string   `toml:"name"`
+	Count          int      `toml:"count"` // Over all shards.
+	Share          float64  `toml:"share"`
+	Protocol       string   `toml:"protocol"`
+	BucketCount    int      `toml:"buckets"` // That each client uses; 0 means all.
+	MaxConnections int      `toml:"max_connections"`
+	Retry          string   `toml:"retry"`
+	AttemptTimeout Duration `toml:"attempt_timeout"` // HTTP protocols only.
+	StaleFraction  float64  `toml:"stale_fraction"`
+	// VersionsBehind is dealt to the stale clients in turn. A client never goes behind the config from before the run.
+	VersionsBehind    []int    `toml:"versions_behind"`
+	SlowClockFraction float64  `toml:"slow_clock_fraction"`
+	ClockLag          Duration `toml:"clock_lag"`
+}
+
+// Values of ClientGroup.Protocol and ClientGroup.Retry.
+const (
+	ProtocolNative = "native"
+	ProtocolS3     = "s3"
+	RetryBackoff   = "backoff"
+	RetryImmediate = "immediate"
+)
+
+// Event is one entry of the timeline.
+type Event struct {
+	Name          string   `toml:"name"`
+	At            Duration `toml:"at"`
+	Action        string   `toml:"action"`
+	Duration      Duration `toml:"duration"`
+	Bucket        string   `toml:"bucket"`
+	Node          string   `toml:"node"`
+	To            string   `toml:"to"`
+	Fraction      float64  `toml:"fraction"`
+	Factor        float64  `toml:"factor"`
+	ScheduleAfter Duration `toml:"schedule_after"`
+}
+
+// Values of Event.Action.
+const (
+	ActionMove      = "move"
+	ActionDrain     = "drain"
+	ActionKill      = "kill"
+	ActionPause     = "pause"
+	ActionRestart   = "restart"
+	ActionReboot    = "reboot"
+	ActionWipe      = "wipe"
+	ActionReconnect = "reconnect"
+	ActionRate      = "rate"
+	ActionViral     = "viral"
+)
+
+// Selectors for Event.Bucket and Event.Node.
+const (
+	HottestBucket  = "hottest"
+	BusiestNode    = "busiest"
+	BackfillSource = "backfill-source"
+)
+
+// IsFault reports whether the event takes a node down.
+func (e *Event) IsFault() bool {
+	return slices.Contains([]string{ActionKill, ActionPause, ActionRestart, ActionReboot, ActionWipe}, e.Action)
+}
+
+// IsClientEvent reports whether the event changes only what the clients do.
+func (e *Event) IsClientEvent() bool {
+	return e.Action == ActionReconnect || e.Action == ActionRate || e.Action == ActionViral
+}
+
+// GetBucketName returns the name, without the run ID, of the group's bucket at index.
+func (g *BucketGroup) GetBucketName(index int) string {
+	if g.Count == 1 {
+		return g.Name
+	}
+	return g.Name + "-" + strconv.Itoa(index)
+}
+
+func (g *BucketGroup) hasBucket(name string) bool {
+	index, _ := strconv.Atoi(strings.TrimPrefix(name, g.Name+"-"))
+	return index >= 0 && index < g.Count && g.GetBucketName(index) == name
+}
+
+// Scale multiplies the rate, the client counts and the data by factor. A group of several buckets gets fewer or more
+// buckets, and a single bucket fewer or more objects.
+func (w *Workload) Scale(factor float64) {
+	scale := func(count, minimum int) int { return max(int(math.Round(float64(count)*factor)), min(count, minimum)) }
+	w.Rate *= factor
+	for index := range w.Clients {
+		w.Clients[index].Count = scale(w.Clients[index].Count, 1)
+	}
+	for index := range w.Buckets {
+		if group := &w.Buckets[index]; group.Count > 1 {
+			group.Count = scale(group.Count, 2)
+		} else {
+			group.ObjectCount = scale(group.ObjectCount, 1)
+		}
+	}
+}

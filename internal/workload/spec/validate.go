@@ -1,0 +1,139 @@
+package spec
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/workload/content"
+	"github.com/reelhouse/reelstore/internal/workload/driver"
+)
+
+// UploadPrefix starts the key of every object that the load creates.
+const UploadPrefix = "uploads/"
+
+// Limits that keep the generator's own memory bounded.
+const (
+	maxMeanSize = 256 << 20
+	maxCount    = 10_000_000
+	maxRate     = 100_000_000
+	maxSkew     = 4
+)
+
+// FieldError is an invalid value of the field at Path, such as "events[2].node".
+type FieldError struct{ Path, Message string }
+
+func (e *FieldError) Error() string { return e.Path + ": " + e.Message }
+
+// validator keeps the first failure.
+type validator struct {
+	prefix string
+	err    error
+}
+
+func (v *validator) require(isValid bool, field, format string, arguments ...any) {
+	if !isValid && v.err == nil {
+		v.err = &FieldError{Path: v.prefix + field, Message: fmt.Sprintf(format, arguments...)}
+	}
+}
+
+func requireRange[Number int | int64 | float64](v *validator, field string, value, minimum, maximum Number) {
+	v.require(value >= minimum && value <= maximum, field, "value is %v; expected %v to %v", value, minimum, maximum)
+}
+
+func (v *validator) requireOneOf(field, value string, choices ...string) {
+	v.require(slices.Contains(choices, value), field, "value is %q; expected one of %s", value, strings.Join(choices, ", "))
+}
+
+// Validate returns a *FieldError for the first invalid field.
+func (w *Workload) Validate() error {
+	v := new(validator)
+	v.require(w.Duration.Duration > 0, "duration", "expected a positive duration such as \"30s\"")
+	requireRange(v, "rate", w.Rate, 0, maxRate)
+	v.require(w.IsClosedLoop == (w.Rate == 0), "rate", "expected either a positive rate or closed_loop = true")
+	requireRange(v, "max_outstanding", w.MaxOutstanding, 1, maxCount)
+	requireRange(v, "cluster.nodes", w.Cluster.NodeCount, routing.CopyCount, 1000)
+	weights := w.Mix.ListWeights()
+	v.require(slices.Min(weights) >= 0 && slices.Max(weights) > 0 && slices.Max(weights) <= maxRate, "mix",
+		"expected weights from 0 to %d, at least one of them positive", maxRate)
+	v.require(len(w.Buckets) > 0, "buckets", "expected at least one [[buckets]] table")
+	v.require(len(w.Clients) > 0, "clients", "expected at least one [[clients]] table")
+	for index := range w.Buckets {
+		v.prefix = fmt.Sprintf("buckets[%d].", index)
+		w.validateBuckets(v, index)
+	}
+	for index := range w.Clients {
+		v.prefix = fmt.Sprintf("clients[%d].", index)
+		w.Clients[index].validate(v)
+	}
+	for index := range w.Events {
+		v.prefix = fmt.Sprintf("events[%d].", index)
+		w.validateEvent(v, &w.Events[index])
+	}
+	return v.err
+}
+
+func (w *Workload) validateBuckets(v *validator, index int) {
+	group := &w.Buckets[index]
+	v.require(routing.ValidateBucketName("run-"+group.Name) == nil && len(group.Name) <= 32 && group.Name != HottestBucket, "name",
+		"value is %q; expected 1 to 32 lower-case letters, digits or hyphens, and not %q", group.Name, HottestBucket)
+	for _, earlier := range w.Buckets[:index] {
+		v.require(earlier.Name != group.Name && !earlier.hasBucket(group.Name) && !group.hasBucket(earlier.Name), "name",
+			"group %q collides with group %q", group.Name, earlier.Name)
+	}
+	requireRange(v, "count", group.Count, 1, maxCount)
+	requireRange(v, "objects", group.ObjectCount, 0, 1_000_000_000)
+	requireRange(v, "size.mean", group.Size.Mean, content.MinSize, maxMeanSize)
+	requireRange(v, "size.sigma", group.Size.Sigma, 0, 2)
+	v.requireOneOf("size.distribution", group.Size.Distribution, Fixed, Uniform, LogNormal)
+	v.require(strings.Count(group.KeyPattern, "{n}") == 1 && !strings.HasPrefix(group.KeyPattern, UploadPrefix) &&
+		object.ValidateKey(group.KeyPattern+"0123456789") == nil, "key_pattern",
+		"value is %q; expected a key with one {n} that does not start with %s", group.KeyPattern, UploadPrefix)
+	requireRange(v, "share", group.Share, 0, maxRate)
+	requireRange(v, "bucket_skew", group.BucketSkew, 0, maxSkew)
+	requireRange(v, "key_skew", group.KeySkew, 0, maxSkew)
+	v.require(len(group.NodeIDs) == 0 || len(group.NodeIDs) == routing.CopyCount, "nodes", "expected %d node IDs", routing.CopyCount)
+}
+
+func (g *ClientGroup) validate(v *validator) {
+	requireRange(v, "count", g.Count, 1, maxCount)
+	requireRange(v, "share", g.Share, 0, maxRate)
+	v.requireOneOf("protocol", g.Protocol, append([]string{ProtocolNative}, driver.ListHTTPProtocols()...)...)
+	requireRange(v, "buckets", g.BucketCount, 0, 10_000)
+	requireRange(v, "max_connections", g.MaxConnections, 1, 100_000)
+	v.requireOneOf("retry", g.Retry, RetryBackoff, RetryImmediate)
+	requireRange(v, "stale_fraction", g.StaleFraction, 0, 1)
+	requireRange(v, "versions_behind", slices.Min(g.VersionsBehind), 1, maxCount)
+	requireRange(v, "slow_clock_fraction", g.SlowClockFraction, 0, 1)
+	v.require(g.SlowClockFraction == 0 || g.ClockLag.Duration > 0, "clock_lag", "slow_clock_fraction needs a positive clock_lag")
+}
+
+func (w *Workload) validateEvent(v *validator, event *Event) {
+	v.requireOneOf("action", event.Action, ActionMove, ActionDrain, ActionKill, ActionPause, ActionRestart, ActionReboot,
+		ActionWipe, ActionReconnect, ActionRate, ActionViral)
+	v.require(event.At.Duration < w.Duration.Duration, "at", "%s is not within the duration of %s", event.At, w.Duration)
+	v.require(event.Bucket == "" || event.Bucket == HottestBucket ||
+		slices.ContainsFunc(w.Buckets, func(group BucketGroup) bool { return group.hasBucket(event.Bucket) }), "bucket",
+		"no bucket is called %q; expected %q, the name of a group of one bucket, or NAME-INDEX", event.Bucket, HottestBucket)
+	requireRange(v, "fraction", event.Fraction, 0, 1)
+	v.require(event.Action == ActionMove || event.To == "" && event.ScheduleAfter.Duration == 0, "action", "only a move takes to and schedule_after")
+	v.require(event.Action == ActionRate || event.Factor == 0, "factor", "only the action rate takes a factor")
+	v.require(!event.IsClientEvent() || event.Node == "", "node", "the action %s takes no node", event.Action)
+	switch {
+	case event.Action == ActionMove:
+		v.require((event.Bucket == "") != (event.Fraction == 0), "bucket", "a move needs either bucket or fraction")
+	case event.Action == ActionRate:
+		v.require(!w.IsClosedLoop, "action", "a closed loop has no rate to change")
+		requireRange(v, "factor", event.Factor, 0.001, 1000)
+	case event.Action == ActionViral:
+		v.require(event.Fraction > 0, "fraction", "expected the fraction of the requests that go to the viral key")
+	case event.Node == BackfillSource:
+		v.require(event.IsFault() && slices.ContainsFunc(w.Events, func(move Event) bool {
+			return move.Action == ActionMove && move.Bucket != "" && move.Bucket == event.Bucket
+		}), "bucket", "node %q needs a fault, and a bucket that another event moves", BackfillSource)
+	case event.Action != ActionReconnect:
+		v.require(event.Node != "", "node", "expected a node ID, %q or %q", BusiestNode, BackfillSource)
+	}
+}

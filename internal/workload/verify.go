@@ -1,0 +1,145 @@
+package workload
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/workload/spec"
+)
+
+const comparisonInterval = 100 * time.Millisecond
+
+// readBackObjects reads every key that this shard wrote. It comes after the comparison, because a read repairs a copy.
+func (r *run) readBackObjects(ctx context.Context) error {
+	r.waitForDiscards(ctx)
+	if err := r.addPriorUploads(); err != nil {
+		return err
+	}
+	objects := func(yield func(objectName) bool) {
+		for name := range r.iterateOwnedObjects() {
+			if !yield(name) {
+				return
+			}
+		}
+		slices.Values(r.uploads)(yield)
+	}
+	count := r.countOwnedObjects() + int64(len(r.uploads))
+	r.logf("Reading back %d keys.", count)
+	err := r.performBulk(ctx, "read back", objects, count, request{operation: spec.Get, isReadBack: true, isForeign: !r.hasFullHistory})
+	if err != nil && ctx.Err() == nil {
+		r.addProblem("%v", err) // The check still runs, and names the keys that were not read back.
+		return nil
+	}
+	return err
+}
+
+// addPriorUploads adds the keys that the loads of earlier phases created.
+func (r *run) addPriorUploads() error {
+	seen := map[objectName]bool{}
+	for _, path := range r.PriorHistoryPaths {
+		_, err := history.ReadFile(path, func(batch *history.History) {
+			for _, operation := range batch.Operations {
+				if operation.Kind != history.KindPut || !strings.HasPrefix(operation.Key, spec.UploadPrefix) {
+					continue
+				}
+				if name := (objectName{r.catalog.byName[operation.Bucket], operation.Key}); name.bucket != nil && !seen[name] {
+					seen[name], r.uploads = true, append(r.uploads, name)
+				}
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compareAllCopies compares the copies of each bucket until they match or the convergence limit has passed.
+func (r *run) compareAllCopies(ctx context.Context, healedAt int64) error {
+	r.logf("Comparing the copies of each bucket.")
+	pending := r.listOwnedBuckets()
+	defer r.showProgress("compare copies", int64(len(pending)))()
+	for len(pending) > 0 {
+		var mutex sync.Mutex
+		var differing []*bucket
+		err := runParallel(ctx, adminConcurrency, slices.Values(pending), func(ctx context.Context, _ int, target *bucket) error {
+			comparison := r.compareCopies(ctx, target, healedAt)
+			r.recorder.addRecord(func(batch *history.History) { batch.Comparisons = append(batch.Comparisons, comparison) })
+			if comparison.IsMatch() || time.Duration(comparison.Start-healedAt) >= history.ConvergenceLimit {
+				r.progress.Add(1)
+				return nil
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			differing = append(differing, target)
+			return nil
+		})
+		if pending = differing; err == nil && len(pending) > 0 {
+			err = clock.Sleep(ctx, comparisonInterval)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compareCopies lists the copies that stay. Only a copy whose node does not answer at all is left out, and only on a
+// cluster whose faults are injected from outside; any other failure shows as a KeyCount of -1.
+func (r *run) compareCopies(ctx context.Context, target *bucket, healedAt int64) history.Comparison {
+	comparison := history.Comparison{Bucket: target.name, HealedAt: healedAt, Start: r.getTime()}
+	config := target.configs.getNewest()
+	var mutex sync.Mutex
+	var listings sync.WaitGroup
+	for index := range config.GetNewSet().All() {
+		source := &config.Sources[index]
+		listings.Go(func() {
+			listing, err := history.ReadCopyListing(config.BucketID, func(request wire.InspectRequest) (*wire.InspectReply, error) {
+				return r.inspectRows(ctx, target, source.Address, request)
+			})
+			if err != nil {
+				if r.Target.Local == nil && r.isNodeDown(ctx, source.Address) {
+					return
+				}
+				listing = history.CopyListing{NodeID: source.NodeID, KeyCount: -1, Fingerprint: uint64(index)}
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			comparison.Copies = append(comparison.Copies, listing)
+		})
+	}
+	listings.Wait()
+	return comparison
+}
+
+// waitForDiscards waits until the outgoing copies have been deleted, so that they cannot serve the read-back.
+func (r *run) waitForDiscards(ctx context.Context) {
+	if r.summary.Load == nil {
+		return
+	}
+	deadline := time.Now().Add(r.workload.DiscardTimeout.Duration)
+	for index := range r.summary.Load.Moves {
+		move := &r.summary.Load.Moves[index]
+		target, outgoing := r.catalog.findBucket(move.Bucket), findNode(r.nodes, move.From)
+		if outgoing == nil || target.configs.getNewest().FindSource(routing.NodeID(move.From)) != nil {
+			continue
+		}
+		for {
+			reply, err := r.inspectCopy(ctx, target, outgoing.Address)
+			move.IsDiscarded = err == nil && !reply.HasData || wire.GetCode(err) == wire.CodeUnknownBucket
+			if move.IsDiscarded || time.Now().After(deadline) || clock.Sleep(ctx, comparisonInterval) != nil {
+				break
+			}
+		}
+		if !move.IsDiscarded && r.workload.DiscardTimeout.Duration > 0 {
+			r.addProblem("node %s did not delete its copy of %s within discard_timeout = %s", move.From, move.Bucket, r.workload.DiscardTimeout)
+		}
+	}
+}
