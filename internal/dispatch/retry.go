@@ -23,6 +23,8 @@ const (
 	forbiddenHedgeDelay = 45 * time.Millisecond
 	// connectAllowance is added to the hedge delay of an attempt that needs a handshake.
 	connectAllowance = time.Millisecond
+	// slowHandshakeDelay spaces further handshakes, so that clients that start together do not each dial every node.
+	slowHandshakeDelay = 50 * time.Millisecond
 	// silenceBeforeRefresh is how long all sources must be silent before the client suspects its config.
 	silenceBeforeRefresh = 250 * time.Millisecond
 	// limitedRoundCount ends an operation that further rounds are unlikely to help.
@@ -96,8 +98,11 @@ func (o *operation) scheduleHedge(sent candidate, now time.Time) {
 	case !sent.server.hedgeForbiddenUntil.isBefore(now) && !o.dispatcher.options.IsBackoffDisabled:
 		o.scheduleAttempt(now.Add(max(delay*hedgeDelayGrowth, clock.AddJitter(forbiddenHedgeDelay))), true)
 	case o.isFreeRetryUsed:
+		if !sent.isConnected {
+			delay = max(delay, slowHandshakeDelay)
+		}
 		for range len(o.outstanding) - 1 {
-			delay *= hedgeDelayGrowth
+			delay = max(delay, min(delay*hedgeDelayGrowth, silenceBeforeRefresh))
 		}
 		o.scheduleAttempt(now.Add(clock.AddJitter(delay)), true)
 	default:

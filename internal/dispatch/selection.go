@@ -22,6 +22,9 @@ const (
 	costClosedWindow = 30 * time.Millisecond
 	costLastResort   = 60 * time.Millisecond // Forwarding while the pool has room, or connecting while it is full.
 	costUnreachable  = time.Second
+	// A hedge prefers any connected node to a handshake, because slow handshakes may be what it is hedging against.
+	costHedgeForward = 10 * time.Millisecond
+	costHedgeConnect = 20 * time.Millisecond
 )
 
 // sampleSize is how many connected nodes, and how many seeds, one choice considers.
@@ -64,6 +67,8 @@ func (o *operation) selectCandidate(now time.Time) candidate {
 		cost := costLastResort
 		if s.isPoolFull {
 			cost = costForward
+		} else if len(o.outstanding) > 0 {
+			cost = costHedgeForward
 		}
 		for _, connected := range o.dispatcher.connections.sampleServers(o.dispatcher.options.Transport) {
 			s.considerForwarder(connected, cost)
@@ -124,6 +129,8 @@ func (s *selection) considerServer(target *server, cost time.Duration, isForward
 	case isConnected:
 	case s.isPoolFull:
 		cost += costLastResort
+	case len(s.operation.outstanding) > 0:
+		cost += costHedgeConnect
 	case !s.operation.isBusyClient && !s.operation.call.isRefresh:
 		cost += costConnect
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -35,15 +36,42 @@ type generator struct {
 	writeCount   uint64
 	staleCount   atomic.Int64
 
-	mutex  sync.Mutex
-	second sample
+	shards [256]shard // One lock would limit the rate.
+}
+
+type shard struct {
+	mutex sync.Mutex
+	sample
+}
+
+func (g *generator) lockRandomShard() *shard {
+	locked := &g.shards[rand.N(len(g.shards))]
+	locked.mutex.Lock()
+	return locked
+}
+
+// takeSample merges and resets the shards.
+func (g *generator) takeSample() (total sample) {
+	total.servingNodes = make(map[string]bool)
+	for index := range g.shards {
+		part := &g.shards[index]
+		part.mutex.Lock()
+		total.latencies = append(total.latencies, part.latencies...)
+		total.failedCount += part.failedCount
+		total.attemptCount += part.attemptCount
+		total.forwardedCount += part.forwardedCount
+		maps.Copy(total.servingNodes, part.servingNodes)
+		part.sample = sample{servingNodes: make(map[string]bool)}
+		part.mutex.Unlock()
+	}
+	return total
 }
 
 // sample covers the reads that ended in one second.
 type sample struct {
 	latencies                                 []time.Duration // From the intended send time.
 	failedCount, attemptCount, forwardedCount int
-	servedByNode                              map[string]int
+	servingNodes                              map[string]bool
 }
 
 func startGenerator(ctx context.Context, cluster *localcluster.Cluster, o options) (*generator, error) {
@@ -51,7 +79,8 @@ func startGenerator(ctx context.Context, cluster *localcluster.Cluster, o option
 	if err != nil {
 		return nil, err
 	}
-	g := &generator{cluster: cluster, options: o, acknowledged: make([]atomic.Uint64, o.bucketCount), second: sample{servedByNode: map[string]int{}}}
+	g := &generator{cluster: cluster, options: o, acknowledged: make([]atomic.Uint64, o.bucketCount)}
+	g.takeSample()
 	addresses := cluster.File.ListAddresses()
 	for index := range o.clientCount + 1 {
 		if poolOptions.MaxConnections = o.poolSize; index == o.clientCount {
@@ -99,13 +128,13 @@ func (g *generator) recordAttempt(attempt dispatch.Attempt) {
 	if attempt.Method != wire.MethodGet {
 		return
 	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.second.attemptCount++; attempt.IsForwarded {
-		g.second.forwardedCount++
+	second := g.lockRandomShard()
+	defer second.mutex.Unlock()
+	if second.attemptCount++; attempt.IsForwarded {
+		second.forwardedCount++
 	}
 	if attempt.Status != nil && attempt.Status.Code == wire.CodeOK {
-		g.second.servedByNode[attempt.Address]++
+		second.servingNodes[attempt.Address] = true
 	}
 }
 
@@ -117,13 +146,13 @@ func (g *generator) readKey(ctx context.Context, intendedAt time.Time) {
 		g.staleCount.Add(1)
 	}
 	latency := time.Since(intendedAt)
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+	second := g.lockRandomShard()
+	defer second.mutex.Unlock()
 	if err != nil {
 		latency = failureLatency
-		g.second.failedCount++
+		second.failedCount++
 	}
-	g.second.latencies = append(g.second.latencies, latency)
+	second.latencies = append(second.latencies, latency)
 }
 
 func (g *generator) runStep(ctx context.Context, current step) error {
@@ -163,11 +192,8 @@ func (g *generator) runStep(ctx context.Context, current step) error {
 }
 
 func (g *generator) reportSecond(rate int, cpuTime time.Duration) {
-	g.mutex.Lock()
-	second := g.second
-	g.second = sample{servedByNode: map[string]int{}}
-	g.mutex.Unlock()
 	go func() { // Sorting must not delay the next reads.
+		second := g.takeSample()
 		second.latencies = append(second.latencies, 0)
 		slices.Sort(second.latencies)
 		readCount, connectionCount := len(second.latencies), 0
@@ -178,6 +204,6 @@ func (g *generator) reportSecond(rate int, cpuTime time.Duration) {
 		fmt.Printf("%9d %9d %7d %7.1f %7.1f %14.2f %9.0f%% %6d %12d %15.1f\n", rate, servedCount, second.failedCount,
 			second.latencies[readCount/2].Seconds()*1000, second.latencies[readCount*99/100].Seconds()*1000,
 			float64(second.attemptCount)/float64(readCount), 100*float64(second.forwardedCount)/float64(max(second.attemptCount, 1)),
-			len(second.servedByNode), connectionCount, float64(cpuTime.Microseconds())/float64(servedCount))
+			len(second.servingNodes), connectionCount, float64(cpuTime.Microseconds())/float64(servedCount))
 	}()
 }

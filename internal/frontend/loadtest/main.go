@@ -60,7 +60,7 @@ func runTest(o options) (err error) {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
-	cluster, err := localcluster.Start(ctx, localcluster.Options{Binary: o.binary, NodeCount: o.nodeCount, Environment: []string{"GOMAXPROCS=1"}})
+	cluster, err := localcluster.Start(ctx, localcluster.Options{Binary: o.binary, NodeCount: o.nodeCount, Environment: []string{"GOMAXPROCS=1", "GOGC=", "GOMEMLIMIT="}})
 	if err != nil {
 		return err
 	}
