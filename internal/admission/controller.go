@@ -117,7 +117,7 @@ func (c *Controller) throttleConnection(preview *rpc.Preview, queue *fairQueue, 
 	}
 	duration, isIgnored := throttle.recordRefusal(&c.schedule, preview, key+uint64(preview.Method))
 	verdict := rpc.Verdict{Refusal: c.refusals.choose(duration).header, Throttle: duration}
-	if queue.activeCount <= queue.detector.queueLimit { // Otherwise there is no room for any bucket.
+	if queue.activeCount <= queue.detector.queueLimit || queue.hasQueuedTasks(key) { // Otherwise there is no room for any bucket.
 		verdict.ScopeSize = measureBucketPrefix(preview.Method, preview.HeaderPrefix)
 	}
 	if isIgnored && !preview.IsPeer {

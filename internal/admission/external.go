@@ -12,7 +12,7 @@ const maxExternalRequests = 1 << 14
 // read. The request queues in ClassNew but then holds no slot, so a slow caller delays nobody. If it is admitted, the
 // caller calls release once when it ends.
 //
-// Under overload AdmitExternal blocks for the queueing delay, and for up to a second before a refusal. An HTTP/1.1
+// Under overload AdmitExternal blocks for the queueing delay, and for up to 1.5 s before a refusal. An HTTP/1.1
 // connection is not read meanwhile, which bounds the cost of callers that never back off.
 func (c *Controller) AdmitExternal(bucket string) (release func(), retryAfter time.Duration, isAdmitted bool) {
 	if c.isDisabled || c.waitForTurn(maphash.String(c.hashSeed, bucket)) {

@@ -61,10 +61,15 @@ func (q *fairQueue) isFull(key uint64) bool {
 
 // countTasksAhead estimates how many tasks would start before a new one of the flow with key.
 func (q *fairQueue) countTasksAhead(key uint64) int {
-	if f := q.flows[key]; f != nil && f.length > 0 {
-		return (f.length + 1) * q.activeCount
+	if q.hasQueuedTasks(key) {
+		return min((q.flows[key].length+1)*q.activeCount, q.length)
 	}
 	return q.activeCount
+}
+
+func (q *fairQueue) hasQueuedTasks(key uint64) bool {
+	f := q.flows[key]
+	return f != nil && f.length > 0
 }
 
 func (q *fairQueue) push(key uint64, t *task) {

@@ -9,18 +9,18 @@ import (
 )
 
 const (
-	maxThrottle = time.Second
+	maxThrottle = 1500 * time.Millisecond
 	// Throttled connections resume one after another. Per processor, they are resumeSpacing apart, plus refusalSpacing
-	// for each refusal that the connection drew the last time. Both are about 20 times the CPU time that they stand
-	// for, which limits refusals to about 5% of the processor.
-	resumeSpacing  = 400 * time.Microsecond
-	refusalSpacing = 50 * time.Microsecond
+	// for each refusal that the connection drew the last time. Both are about 40 times the CPU time that they stand
+	// for, which limits refusals to a few percent of the processor.
+	resumeSpacing  = 800 * time.Microsecond
+	refusalSpacing = 100 * time.Microsecond
 	// maxSpacing is below targetDelay, so that the queue cannot run empty between two connections.
 	maxSpacing = 8 * time.Millisecond
 	// throttleGrace is how long requests may still arrive from a caller that obeys a throttle.
-	throttleGrace = 150 * time.Millisecond
+	throttleGrace = 100 * time.Millisecond
 	// violationMemory is how long a caller that has ignored a throttle is treated as ignoring the next.
-	violationMemory = 3 * maxThrottle / 2
+	violationMemory = maxThrottle + 3*throttleGrace
 	// maxAnsweredRefusals bounds the responses to such a caller per throttle, since each one provokes a retry.
 	maxAnsweredRefusals = 16
 )
@@ -45,12 +45,21 @@ func (s *resumeSchedule) reserveThrottle(now time.Time, refusalCount int) time.D
 
 // throttlePeriod is a time during which a connection is throttled. All throttles of a connection end together.
 type throttlePeriod struct {
-	startedAt, endsAt time.Time
-	scope             uint64 // Identifies the first request that was throttled.
+	endsAt     time.Time
+	observedAt time.Time // The start, or when the last late request was sent.
+	lateCount  int
+	scope      uint64 // Identifies the first request that was throttled.
 }
 
-func (p *throttlePeriod) isViolatedBy(scope uint64, sentAt time.Time) bool {
-	return scope == p.scope && sentAt.Sub(p.startedAt) > throttleGrace && sentAt.Before(p.endsAt)
+// recordRequest reports whether a request shows that its caller ignores the throttle. One late request proves nothing:
+// sentAt omits the time that the connection waited for the poller, so the request may precede the throttle.
+func (p *throttlePeriod) recordRequest(scope uint64, sentAt time.Time) bool {
+	if scope != p.scope || sentAt.Sub(p.observedAt) <= throttleGrace || !sentAt.Before(p.endsAt) {
+		return false
+	}
+	p.observedAt = sentAt
+	p.lateCount++
+	return p.lateCount > 1
 }
 
 // connectionThrottle is the state of a connection that has been refused.
@@ -63,16 +72,16 @@ type connectionThrottle struct {
 // recordRefusal returns how long the connection's throttles still last, and whether its caller ignores them.
 func (t *connectionThrottle) recordRefusal(schedule *resumeSchedule, preview *rpc.Preview, scope uint64) (time.Duration, bool) {
 	now, sentAt := preview.ReceivedAt, preview.ReceivedAt.Add(-preview.Backlog)
-	if t.current.isViolatedBy(scope, sentAt) || t.previous.isViolatedBy(scope, sentAt) {
+	if t.current.recordRequest(scope, sentAt) || t.previous.recordRequest(scope, sentAt) {
 		t.violatedAt = now
 	}
 	isIgnored := now.Sub(t.violatedAt) < violationMemory
 	if !now.Before(t.current.endsAt) {
 		duration := schedule.reserveThrottle(now, t.refusalCount)
 		if isIgnored {
-			duration = max(duration, clock.AddJitter(2*throttleGrace)) // Long enough to observe the next violation.
+			duration = max(duration, clock.AddJitter(4*throttleGrace)) // Long enough to observe the next violation.
 		}
-		t.previous, t.current, t.refusalCount = t.current, throttlePeriod{now, now.Add(duration), scope}, 0
+		t.previous, t.current, t.refusalCount = t.current, throttlePeriod{observedAt: now, endsAt: now.Add(duration), scope: scope}, 0
 	}
 	t.refusalCount++
 	return t.current.endsAt.Sub(now), isIgnored

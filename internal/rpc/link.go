@@ -15,7 +15,7 @@ type link struct {
 
 // clientRecordSize is the record size of a client's requests. crypto/tls keeps an input buffer for the largest record
 // that a connection has ever received, and a server has thousands of client connections.
-const clientRecordSize = 4 << 10
+const clientRecordSize = 2 << 10
 
 func newLink(socket *socket, tlsConn *tls.Conn) *link {
 	if tlsConn == nil {

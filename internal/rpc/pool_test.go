@@ -47,7 +47,7 @@ func TestConcurrentCallsOfAllSizesGetTheirOwnResponses(t *testing.T) {
 	t.Parallel()
 	data := make([]byte, MaxFrameSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	sizes := []int{0, 1, 31, 32, 33, 4074, 4096, 6700, maxRecordSize, maxInlineBytes, flushSize, 1 << 20}
+	sizes := []int{0, 1, 31, 32, 33, clientRecordSize - prefixSize, clientRecordSize, 6700, maxRecordSize, maxInlineBytes, flushSize, 1 << 20}
 	for _, isPlaintext := range []bool{false, true} {
 		server := startServer(t, ServerOptions{IsPlaintext: isPlaintext, Handler: handlerFunc(func(call *Call) {
 			if call.Method%2 == 0 {

@@ -26,7 +26,7 @@ const (
 	defaultServerIdleTimeout = 5 * time.Minute // Above the callers' default, so that they close first.
 	defaultStallTimeout      = 30 * time.Second
 	defaultHandshakeRate     = 1500 // Per second and processor.
-	handshakeBurst           = 512
+	handshakeBurst           = 32   // Handshakes that start together delay the established connections.
 	defaultMaxBufferedBytes  = 192 << 20
 	maxDefaultConnections    = 1 << 15
 	acceptRetryDelay         = 20 * time.Millisecond
