@@ -5,12 +5,15 @@ import (
 	"crypto/md5"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
@@ -179,4 +182,38 @@ func TestKeyCommands(t *testing.T) {
 	require.NotContains(t, listing, key.SecretKey)
 	admin.requireSuccess("key", "revoke", key.AccessKey)
 	require.NotContains(t, admin.requireSuccess("key", "list"), key.AccessKey)
+}
+
+func TestRecoveryCommands(t *testing.T) {
+	t.Parallel()
+	cluster, r := startLocalCluster(t, 9)
+	// The bucket's nodes hold no copy of the system bucket, which therefore keeps its quorum.
+	var nodeIDs []string
+	for _, node := range requireJSON[[]adminapi.Node](r, "node", "list") {
+		if !node.IsSystemSource && len(nodeIDs) < 3 {
+			nodeIDs = append(nodeIDs, string(node.ID))
+		}
+	}
+	r.requireSuccess("bucket", "create", "clips", "--nodes", strings.Join(nodeIDs, ","))
+	r.stdin = "content"
+	r.requireSuccess("put", "clips/key", "-")
+	r.requireSuccess("bucket", "verify", "clips")
+	r.requireFailure("precondition failed", "bucket", "force-recover", "clips", "--yes")
+	waitForOutput := func(expectedText string, arguments ...string) {
+		require.EventuallyWithT(t, func(collector *assert.CollectT) {
+			_, stdout, stderr := r.runCommand(arguments)
+			assert.Contains(collector, stdout, expectedText, stderr)
+		}, 30*time.Second, 100*time.Millisecond)
+	}
+
+	require.NoError(t, errors.Join(cluster.KillNode(nodeIDs[0]), cluster.RebootNode(nodeIDs[1]), cluster.StartNode(nodeIDs[1])))
+	waitForOutput("reelstore node confirm-disk "+nodeIDs[1], "cluster", "status")
+	r.requireSuccess("node", "confirm-disk", nodeIDs[1])
+	waitForOutput("content", "get", "clips/key")
+
+	require.NoError(t, cluster.KillNode(nodeIDs[1]))
+	waitForOutput("reelstore bucket force-recover clips", "cluster", "status")
+	r.requireFailure("nothing was changed", "bucket", "force-recover", "clips")
+	require.Equal(t, nodeIDs[2], string(requireJSON[adminapi.ForceRecoverReply](r, "bucket", "force-recover", "clips", "--yes").Survivor))
+	require.Equal(t, "content", r.requireSuccess("get", "clips/key"))
 }
