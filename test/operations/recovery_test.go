@@ -2,6 +2,7 @@ package operations
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -87,4 +88,24 @@ func TestForceRecoverRebuildsTheSystemBucket(t *testing.T) {
 	c.waitForHealth(adminapi.HealthOK)
 	require.NoError(t, getError(c.admin.CreateBucket(c.ctx, adminapi.CreateBucketRequest{Name: "after-recovery"})))
 	c.requireContent(1, 10)
+}
+
+func TestForcedRecoveryOutlivesADestination(t *testing.T) {
+	c := startCluster(t, 9, "--dead-timeout", "3s")
+	c.objectSize = 200_000 // The bucket must exceed the burst that the bandwidth limit allows.
+	c.createBuckets(1, 30, "node-7", "node-8", "node-9")
+	c.waitForStatus(func(status *adminapi.Status) bool { return findNode(status, "node-7").ObjectCount == 30 })
+	c.setLimits(16, 500_000)
+	require.NoError(t, c.WipeNode("node-8"))
+	require.NoError(t, c.WipeNode("node-9"))
+	time.Sleep(2 * time.Second) // Every node reads the limits from its copy of the directory.
+	started, err := c.admin.ForceRecover(c.ctx, adminapi.ForceRecoverRequest{Name: "bucket-000", IsConfirmed: true})
+	require.NoError(t, err)
+	require.NoError(t, c.WipeNode(string(started.Destinations[1])))
+	c.setLimits(16, 0)
+	move, err := c.admin.WaitForMove(c.ctx, started.Config, nil)
+	require.NoError(t, err)
+	assert.NotEqual(t, started.Destinations[1], move.To)
+	assert.Equal(t, adminapi.HealthOK, c.showBucket("bucket-000").Health)
+	c.requireContent(1, 30)
 }

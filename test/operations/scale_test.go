@@ -18,7 +18,7 @@ import (
 )
 
 // BenchmarkManyBuckets times the admin operations with 20,000 empty buckets on 6 nodes. It reads CPU times from /proc.
-// Run it with -benchtime 1x.
+// Run it with -benchtime 1x. It raises the limit of concurrent moves per node to 128.
 func BenchmarkManyBuckets(b *testing.B) {
 	const bucketCount, creatorCount = 20_000, 128
 	for b.Loop() {
@@ -55,6 +55,7 @@ func BenchmarkManyBuckets(b *testing.B) {
 		measure("status", func() error { return getError(admin.GetStatus(ctx, adminapi.StatusRequest{})) })
 		measure("list", func() error { return getError(admin.ListBuckets(ctx)) })
 		require.NoError(b, getError(cluster.AddNode(ctx)))
+		require.NoError(b, getError(admin.UpdateLimits(ctx, adminapi.LimitsRequest{MovesPerNode: new(128)})))
 		measure("rebalance", func() error { return runRebalance(ctx, b, admin) })
 		measure("drain", func() error {
 			progress, err := admin.DrainNode(ctx, adminapi.DrainRequest{NodeID: "node-2"})

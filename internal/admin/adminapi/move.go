@@ -54,7 +54,7 @@ func NewMove(config *routing.Config) *Move {
 
 // IsSameMove reports whether both records describe one move, possibly at different stages. other may be nil.
 func (m *Move) IsSameMove(other *Move) bool {
-	return other != nil && m.From == other.From && m.To == other.To && m.RequestedAt.Equal(other.RequestedAt)
+	return other != nil && m.From == other.From && m.RequestedAt.Equal(other.RequestedAt)
 }
 
 // MoveRequest replaces the source on From. Repeating it changes nothing, except that another At reschedules the move.

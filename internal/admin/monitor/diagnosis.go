@@ -93,6 +93,8 @@ func (v View) findRemedy(config *routing.Config, voters routing.Set) (remedy, co
 	switch {
 	case voters.HasMajorityOf(members) && members.Count() >= routing.CopyCount:
 		return "the new set of the move has no majority, and the old set has one", "reelstore bucket abort-move " + config.Name
+	case voters.HasMajorityOf(members):
+		return "the destinations of the forced recovery do not vote; start them, or force another recovery", "reelstore bucket force-recover " + config.Name
 	case (voters | confirmed).HasMajorityOf(members) || (members&^down).HasRecoveryQuorumOf(members, lost) && (lost == 0 || config.BucketID != routing.SystemBucketID):
 		return "the sources that are up recover by themselves", ""
 	case intact.HasMajorityOf(members) && down&members != 0:

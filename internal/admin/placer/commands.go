@@ -71,7 +71,7 @@ func (p *Placer) UpdateDrain(ctx context.Context, request *adminapi.DrainRequest
 	var actions []action
 	for _, config := range snapshot.Configs {
 		switch {
-		case !config.IsMoving() || config.Move.From != request.NodeID || config.GetOldSet().Count() < routing.CopyCount:
+		case !config.IsMoving() || config.Move.From != request.NodeID || isRebuilding(config):
 		case request.ShouldCancel && !snapshot.IsDead(request.NodeID):
 			actions = append(actions, action{bucketID: config.BucketID, nodeID: request.NodeID, plan: PlanAbort(config.Move, "the drain was cancelled", now)})
 		case updated.DrainAt > previous.DrainAt && config.Move.ScheduledAt == previous.DrainAt:

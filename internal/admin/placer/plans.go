@@ -9,6 +9,27 @@ func IsScheduled(config *routing.Config, instant int64) bool {
 	return config.IsMoving() && !config.IsJoint() && config.Move.ScheduledAt > max(instant, config.Move.RequestedAt)
 }
 
+// isRebuilding reports whether config is the joint config of a forced recovery, whose old set is the survivor alone.
+func isRebuilding(config *routing.Config) bool {
+	return config.IsJoint() && config.GetOldSet().Count() < routing.CopyCount
+}
+
+// replaceJoiningSource returns the successor of a rebuilding config in which destination joins instead of the source on
+// nodeID. A rebuild cannot be aborted, and commits only with all its joining sources. Every quorum so far has included
+// the survivor, so a new joint phase with another new set loses nothing.
+func replaceJoiningSource(config *routing.Config, nodeID routing.NodeID, destination routing.Destination, now int64) *routing.Config {
+	if config.FindSource(nodeID).State != routing.StateJoining {
+		return nil
+	}
+	successor := config.CreateSuccessor()
+	*successor.FindSource(nodeID) = routing.Source{ID: routing.DrawID[routing.SourceID](), NodeID: destination.NodeID,
+		Incarnation: destination.Incarnation, Address: destination.Address, Zone: destination.Zone, State: routing.StateJoining, WriteFrom: now}
+	if successor.JointVersion = successor.Version; successor.Move.To == nodeID {
+		successor.Move.To = destination.NodeID
+	}
+	return successor
+}
+
 // isRunning reports whether move is in progress in config.
 func isRunning(config *routing.Config, move routing.MoveRecord) bool {
 	return config.IsMoving() && config.Move.From == move.From && config.Move.To == move.To && config.Move.RequestedAt == move.RequestedAt
@@ -32,7 +53,9 @@ func PlanReschedule(move routing.MoveRecord, switchAt, now int64) func(*routing.
 			return nil, nil
 		}
 		rescheduled := *current
-		rescheduled.Move.ScheduledAt = max(switchAt, now)
-		return rescheduled.ExtendWindow(rescheduled.Move.ScheduledAt), nil
+		if rescheduled.Move.ScheduledAt = switchAt; switchAt <= now {
+			rescheduled.Move.ScheduledAt = min(now, move.RequestedAt) // Such a move waits for no node's clock.
+		}
+		return rescheduled.ExtendWindow(max(switchAt, now)), nil
 	}
 }

@@ -182,7 +182,7 @@ func (p *pass) inspectBucket(config *routing.Config, from routing.NodeID) (neede
 			p.waitReasons[from] = fmt.Sprintf("bucket %s waits: %s", config.Name, p.Diagnose(config, p.Now, p.DeadTimeout).Reason)
 		}
 	case p.isDeferred(config.BucketID):
-	case config.IsMoving():
+	case config.IsMoving() && (!isRebuilding(config) || !p.evacuations[from].isDead):
 		p.adjustMove(config, from)
 	default:
 		needed = replacement{config: config, from: from, rank: [3]int{voters.Count() - config.GetOldSet().Count()/2, 1, 1}}
@@ -241,6 +241,9 @@ func (p *pass) startMove(added action, config *routing.Config, from routing.Node
 	added.plan = func(current *routing.Config) (*routing.Config, error) {
 		if !slices.EqualFunc(current.Sources, config.Sources, func(left, right routing.Source) bool { return left.ID == right.ID }) {
 			return nil, nil
+		}
+		if isRebuilding(current) {
+			return replaceJoiningSource(current, from, destination.Destination, now), nil
 		}
 		return current.StartMove(from, destination.Destination, switchAt, now)
 	}
