@@ -113,15 +113,20 @@ func TestCrashAtAnyWriteKeepsAcknowledgedUpdates(t *testing.T) {
 	})
 }
 
-func TestWriteErrorsLoseNoAcknowledgedUpdate(t *testing.T) {
+func TestWriteErrorsLoseNoAcknowledgedUpdate(t *testing.T) { runWriteErrors(t, true) }
+
+func TestSingleWriteErrorLosesNoAcknowledgedUpdate(t *testing.T) { runWriteErrors(t, false) }
+
+func runWriteErrors(t *testing.T, isPermanent bool) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		var countdown atomic.Int64
 		var isFailing atomic.Bool
 		r := newModelRun(t, seed, interceptWrites(func(errorfs.Op) error {
-			if countdown.Add(-1) == 0 {
+			isFirst := countdown.Add(-1) == 0
+			if isFirst {
 				isFailing.Store(true)
 			}
-			if isFailing.Load() {
+			if isFirst || isPermanent && isFailing.Load() {
 				return errorfs.ErrInjected
 			}
 			return nil

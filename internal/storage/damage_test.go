@@ -233,3 +233,46 @@ func TestRandomRotInTheIndexIsRebuilt(t *testing.T) {
 		}
 	})
 }
+
+func TestRotInTheManifestIsRebuilt(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", 2, []byte("body"))
+	f.closeStore()
+	f.openStore()
+	f.closeStore() // This flush starts a MANIFEST whose first record lists the table, without a sequence number.
+	directory := f.getPath(indexDirectoryName)
+	names, err := f.fs.List(directory)
+	require.NoError(t, err)
+	path := f.fs.PathJoin(directory, slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") })))
+	info, err := f.fs.Stat(path)
+	require.NoError(t, err)
+	intact := f.fs
+	for offset := int64(0); offset < info.Size(); offset += 5 {
+		f.fs = intact.CrashClone(vfs.CrashCloneCfg{})
+		f.mark = &MemoryMark{}
+		f.flipFileBit(path, offset)
+		f.openStore()
+		require.NoError(t, errors.Join(f.flushIndex(), f.index.Compact(t.Context(), []byte{0}, []byte{0xff}, false)))
+		rows, _, err := f.Scan(testSource, ScanOptions{})
+		require.NoError(t, err)
+		require.Len(t, rows, 1)
+		require.EqualValues(t, 2, rows[0].Version.Timestamp)
+		f.closeStore()
+	}
+}
+
+// The header and the metadata of the last frame reached the disk, but a block of its body did not.
+func TestTornBodyDiscardsTheWholeUpdate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.putObject("key", 1, []byte("acknowledged"))
+		identity, mark := f.GetIdentity(), f.mark.Clone()
+		f.putObject("key", 2, []byte("torn"))
+		f.flipLogBit(f.getBodyPosition("key"))
+		f.crashStore(0, nil)
+		f.mark = mark
+		f.openStore()
+		f.requireBody("key", []byte("acknowledged"))
+		require.Equal(t, identity, f.GetIdentity())
+	})
+}

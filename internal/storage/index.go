@@ -118,6 +118,14 @@ type indexFS struct {
 
 func (f indexFS) Unwrap() vfs.FS { return f.FS }
 
+// Create fails once the store has, so that Pebble cannot record a second copy of a flush whose outcome is unknown.
+func (f indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if f.store.getFailure() != nil {
+		return nil, fmt.Errorf("create %s: the store has failed", name)
+	}
+	return f.FS.Create(name, category)
+}
+
 func (f indexFS) OpenDir(name string) (vfs.File, error) {
 	file, err := f.FS.OpenDir(name)
 	if err != nil {
@@ -149,8 +157,10 @@ func (l indexLogger) Errorf(format string, arguments ...any) {
 	l.store.options.Logger.Warn("index", "message", fmt.Sprintf(format, arguments...))
 }
 
+// Fatalf reports a failed write of the MANIFEST. Pebble expects the process to exit here, so what it writes afterwards
+// cannot be trusted.
 func (l indexLogger) Fatalf(format string, arguments ...any) {
-	l.store.fail(fmt.Errorf("index: "+format, arguments...))
+	l.store.handleIndexCorruption(fmt.Errorf(format, arguments...))
 }
 
 func (s *Store) handleIndexError(err error) {

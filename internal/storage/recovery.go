@@ -125,6 +125,11 @@ func (r *recovery) replayIntoExistingIndex() error {
 	if err != nil {
 		return err
 	} else if value == nil {
+		// Pebble ignores a MANIFEST from its first damaged record on. If no record with a sequence number remains, it
+		// hides the rows of its tables and then reuses their numbers.
+		if levels, err := r.index.SSTables(); err != nil || len(slices.Concat(levels...)) > 0 {
+			return fmt.Errorf("%w: it has tables but no checkpoint", errIndexUnusable)
+		}
 		return r.replayLog(r.getLogStart())
 	}
 	start, salt := decodeCheckpoint(value)

@@ -166,3 +166,13 @@ func TestNearlyFullFollowsTheFilesystem(t *testing.T) {
 		}
 	})
 }
+
+func TestHeadSurvivesCompactionOfARemovedEntry(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", 1, make([]byte, 10_000))
+	f.runUpdate(func(t *Transaction) error { return t.RemoveEntry(testSource, "key") })
+	require.NoError(t, f.Compact(t.Context()))
+	require.Positive(t, f.GetStatistics().CompactedSegmentCount)
+	f.rebuildIndex()
+	require.Equal(t, Summary{Head: 1}, f.GetSummary(testSource))
+}
