@@ -54,6 +54,11 @@ remaining cost of an import is Pebble's compaction, at 35% of the CPU.
 The entry and body caches are a small CLOCK cache rather than otter. A fill must be refused if a write overlapped it, and a key must
 bypass the cache while its batch commits, or a read could return an old entry after a scan had returned the new one. otter was not measured.
 
+## Reads for a backfill
+
+`ReadEntry` for each key evicted hot data. `ReadEntries` uses one iterator, fills no cache and reads neighboring bodies together. On
+1 million objects, in one run, it took 12 µs per entry in feed order; `ReadEntry` of uniformly random keys took 39 µs.
+
 ## Compaction without resurrection
 
 Only current rows and still-needed removals are appended again, so log order alone decides a rebuild. Removals also have index rows.

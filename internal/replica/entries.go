@@ -177,20 +177,18 @@ const maxFetchBytes = 2 << 20
 
 // Fetch returns the current entries of a prefix of the request's keys, and their concatenated inline bodies.
 func (r *Replica) Fetch(request *wire.FetchRequest) (*wire.FetchReply, [][]byte, error) {
-	reply := &wire.FetchReply{Entries: make([]wire.FetchedEntry, 0, len(request.Keys))}
-	bodies, byteCount := make([][]byte, 0, len(request.Keys)), 0
-	for _, key := range request.Keys {
-		stored, body, err := r.ReadEntry(request.ConfigVersion, key, object.Range{})
-		if err != nil {
-			return nil, nil, err
-		}
-		if stored.Key = key; stored.IsDamaged {
-			body = nil
-		}
-		reply.Entries, bodies = append(reply.Entries, wire.FetchedEntry{Entry: stored.Entry, IsDamaged: stored.IsDamaged}), append(bodies, body)
-		if byteCount += stored.Msgsize() + len(body); byteCount > maxFetchBytes {
-			break
-		}
+	var entries []storage.Stored
+	var bodies [][]byte
+	err := r.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) (err error) {
+		entries, bodies, err = r.registry.store.ReadEntries(sourceID, request.Keys, maxFetchBytes)
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	reply := &wire.FetchReply{Entries: make([]wire.FetchedEntry, len(entries))}
+	for index := range entries {
+		reply.Entries[index] = wire.FetchedEntry{Entry: entries[index].Entry, IsDamaged: entries[index].IsDamaged}
 	}
 	return reply, bodies, nil
 }

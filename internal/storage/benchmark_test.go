@@ -176,6 +176,15 @@ func BenchmarkPreloaded(b *testing.B) {
 			}
 		})
 	}
+	b.Run("ReadEntries", func(b *testing.B) {
+		for b.Loop() {
+			batch := keys[rand.IntN(len(keys)-importBatchSize):][:importBatchSize]
+			_, bodies, err := store.ReadEntries(testSource, batch, 1<<20)
+			require.NoError(b, err)
+			require.Len(b, bodies, importBatchSize)
+		}
+		b.ReportMetric(float64(b.Elapsed())/float64(b.N)/importBatchSize, "ns/entry")
+	})
 	b.Run("Scan", func(b *testing.B) { benchmarkScan(b, store) })
 	b.Run("OpenAfterCrash", func(b *testing.B) { store = benchmarkOpenAfterCrash(b, store, body) })
 	b.Run("Rebuild", func(b *testing.B) {

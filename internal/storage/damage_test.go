@@ -276,3 +276,30 @@ func TestTornBodyDiscardsTheWholeUpdate(t *testing.T) {
 		require.Equal(t, identity, f.GetIdentity())
 	})
 }
+
+func TestReadEntriesAgreesWithReadEntry(t *testing.T) {
+	f := newFixture(t)
+	keys := []string{"absent", "deleted"}
+	require.NoError(t, putEntry(f.Store, testSource, buildTombstone("deleted", 1), nil))
+	for index := range 40 {
+		keys = append(keys, fmt.Sprint(index))
+		f.putObject(fmt.Sprint(index), 1, generateBody(uint64(index), index%10*500))
+	}
+	keys = append(keys, "39", "38", "deleted", "1")
+	entries, _, err := f.ReadEntries(testSource, keys, 0)
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+	require.Zero(t, f.GetStatistics().EntryCache.UsedBytes)
+
+	f.flipLogBit(f.getBodyPosition("5"))
+	entries, bodies, err := f.ReadEntries(testSource, keys, 1<<20)
+	require.NoError(t, err)
+	require.Zero(t, f.GetStatistics().BodyCache.UsedBytes)
+	f.requireDamage(Damage{Source: testSource, Key: "5"})
+	for index, key := range keys {
+		expected, expectedBody, err := f.ReadEntry(testSource, key, object.Range{})
+		require.Equal(t, key == "5", err != nil)
+		require.Equal(t, expected, entries[index])
+		require.Equal(t, expectedBody, bodies[index])
+	}
+}

@@ -94,16 +94,20 @@ func (s *Store) readEntryRow(keyspace uint64, key string) (row *operation, err e
 	if err != nil {
 		return absentRow, err
 	}
-	rowKey := buildKeyspaceKey(keyspace, subtableLive, key)
-	isFound := iterator.SeekPrefixGE(rowKey)
-	if !isFound && iterator.Error() == nil {
-		rowKey[subtableOffset] = subtableTombstone
-		isFound = iterator.SeekPrefixGE(rowKey)
-	}
-	if row = absentRow; isFound {
-		row, err = decodeOperation(iterator.Value())
-	}
+	row, err = seekEntryRow(iterator, keyspace, key)
 	return row, errors.Join(err, iterator.Close())
+}
+
+func seekEntryRow(iterator *pebble.Iterator, keyspace uint64, key string) (*operation, error) {
+	rowKey := buildKeyspaceKey(keyspace, subtableLive, key)
+	for _, subtable := range [...]byte{subtableLive, subtableTombstone} {
+		if rowKey[subtableOffset] = subtable; iterator.SeekPrefixGE(rowKey) {
+			return decodeOperation(iterator.Value())
+		} else if iterator.Error() != nil {
+			break
+		}
+	}
+	return absentRow, iterator.Error()
 }
 
 // ReadEntry returns the durable entry of key and the selected range of its inline body. The bytes are shared and must

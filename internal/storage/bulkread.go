@@ -1,0 +1,86 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+// maxReadGap is the number of unneeded bytes between two bodies up to which one read is cheaper than two.
+const maxReadGap = 2048
+
+// ReadEntries is ReadEntry for a backfill. It returns the entries and inline bodies of a prefix of keys, which ends
+// with the entry that takes their size above maxBytes. A damaged entry has IsDamaged set and no body. It fills neither
+// the entry cache nor the body cache, and reads neighboring bodies together.
+func (s *Store) ReadEntries(source routing.SourceID, keys []string, maxBytes int64) ([]Stored, [][]byte, error) {
+	state := s.getSourceState(source)
+	rows, err := s.readEntryRows(state.keyspace, keys, maxBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	entries, bodies := make([]Stored, len(rows)), make([][]byte, len(rows))
+	for start := 0; start < len(rows); {
+		start += s.readAdjacentBodies(rows[start:], bodies[start:])
+	}
+	for index, row := range rows {
+		if int64(len(bodies[index])) == row.getBodySize() {
+			entries[index], err = buildStored(row, keys[index], state, s.getDurableValue)
+		} else {
+			// The body is damaged, relocated or unreadable. ReadEntry tells these apart.
+			entries[index], bodies[index], err = s.ReadEntry(source, keys[index], object.Range{})
+		}
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return nil, nil, err
+		}
+	}
+	return entries, bodies, nil
+}
+
+func (s *Store) readEntryRows(keyspace uint64, keys []string, maxBytes int64) (rows []*operation, err error) {
+	if err := s.beginRead(); err != nil {
+		return nil, err
+	}
+	defer s.endRead()
+	iterator, err := s.index.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return nil, err
+	}
+	rows = make([]*operation, 0, len(keys))
+	for byteCount := int64(0); len(rows) < len(keys) && byteCount <= maxBytes && err == nil; {
+		var row *operation
+		row, err = seekEntryRow(iterator, keyspace, keys[len(rows)])
+		byteCount += int64(row.Entry.Msgsize()+len(keys[len(rows)])) + row.getBodySize()
+		rows = append(rows, row)
+	}
+	return rows, errors.Join(err, iterator.Close())
+}
+
+// readAdjacentBodies reads, with one system call, the bodies of the first rows that follow each other in the log. It
+// sets the elements of bodies that pass verification, and returns the number of rows that it has covered.
+func (s *Store) readAdjacentBodies(rows []*operation, bodies [][]byte) (count int) {
+	if rows[0].getBodySize() == 0 {
+		return 1
+	}
+	start, length := rows[0].Position, int64(0)
+	for ; count < len(rows); count++ {
+		offset, size := int64(rows[count].Position-start), rows[count].getBodySize()
+		if size == 0 || offset < length || offset > length+maxReadGap {
+			break
+		}
+		length = offset + size
+	}
+	buffer := make([]byte, length)
+	if s.log.ReadAt(buffer, start) != nil {
+		return count
+	}
+	for index, row := range rows[:count] {
+		if body := buffer[row.Position-start:][:row.Entry.Size]; row.verifyBlocks(body, 0) {
+			bodies[index] = slices.Clip(body)
+		}
+	}
+	return count
+}
