@@ -106,9 +106,14 @@ type write struct {
 	bucket, key string
 	content     *content
 	// isChunked stores even a small body as two blobs, which exercises R6 at little cost.
-	isChunked bool
-	condition history.Condition
-	expected  *content // For history.IfValue.
+	isChunked     bool
+	shouldReserve bool
+	condition     history.Condition
+	expected      *content // For history.IfValue.
+}
+
+func (w *write) getOptions() dispatch.WriteOptions {
+	return dispatch.WriteOptions{Condition: w.getCondition(), ShouldReserve: w.shouldReserve}
 }
 
 func (w *write) getCondition() wire.Condition {
@@ -142,7 +147,7 @@ func (c *client) writeObject(w write) error {
 	}
 	entry.Key = w.key
 	operation := c.beginWrite(w)
-	result, err := c.dispatcher.Write(ctx, w.bucket, &entry, inline, dispatch.WriteOptions{Condition: w.getCondition()})
+	result, err := c.dispatcher.Write(ctx, w.bucket, &entry, inline, w.getOptions())
 	if c.endOperation(operation, err); err == nil {
 		c.cluster.monitor.confirmVersion(w.bucket, result.ConfigVersion, w.key, result.Version, time.Unix(0, operation.Start))
 		if !entry.IsInline() {

@@ -14,7 +14,7 @@ import (
 func (s *scenario) flipBodyBit(name string, body []byte) {
 	filesystem, corruptedCount := s.getMachine(name).getFilesystem(), 0
 	for _, path := range listFiles(filesystem, dataDirectory+"/log") {
-		if _, err := flipBit(filesystem, path, func(content []byte) int { return bytes.Index(content, body) }); err == nil {
+		if _, err := flipBit(filesystem, path, func(content []byte) int { return bytes.LastIndex(content, body) }); err == nil {
 			corruptedCount++
 		}
 	}

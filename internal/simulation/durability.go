@@ -4,19 +4,25 @@ import (
 	"maps"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/node"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
 )
 
-// readVersion returns the durable version of key in the node's copy of a bucket, which is zero if it has no copy.
-func readVersion(holder *node.Node, bucketID routing.BucketID, key string) (object.Version, error) {
-	local := holder.Replicas.GetReplica(bucketID)
-	if local == nil {
-		return object.Version{}, nil
+// isLacking reports whether a source certainly lacks version of key: it has a lower one, or the entry without all its
+// chunks (R6). Damage does not count, because the source knows of it.
+func isLacking(store *storage.Store, sourceID routing.SourceID, key string, version object.Version) bool {
+	stored, err := store.GetEntry(sourceID, key)
+	if err != nil || stored.Version.IsBelow(version) {
+		return err == nil
 	}
-	stored, err := holder.Store.GetEntry(local.GetSourceID(), key)
-	return stored.Version, err
+	for chunk := range stored.IterateChunks() {
+		if isHeld, err := store.HasChunk(sourceID, chunk); err == nil && !isHeld {
+			current, err := store.GetEntry(sourceID, key)
+			return err == nil && current.Version == stored.Version && !current.IsDamaged
+		}
+	}
+	return false
 }
 
 // confirmVersion records that a client's write or read, which began at start, has returned version under a config of
@@ -43,8 +49,8 @@ func (m *monitor) confirmVersion(name string, configVersion uint64, key string, 
 	for _, host := range m.cluster.machines {
 		isHolder := false
 		if running := host.getNode(); running != nil {
-			held, err := readVersion(running, config.BucketID, key)
-			isHolder = err != nil || !held.IsBelow(version)
+			local := running.Replicas.GetReplica(config.BucketID)
+			isHolder = local != nil && !isLacking(running.Store, local.GetSourceID(), key, version)
 		}
 		if isHolder || host.stoppedAt.Load() >= start.UnixNano() { // A process that has stopped since may have held it.
 			holderCount++
@@ -78,7 +84,7 @@ func (m *monitor) checkQuorumsHold(bucketID routing.BucketID, confirmed map[stri
 		var lacking routing.Set
 		for index, source := range config.Sources {
 			if running := m.cluster.getMachine(source.Address).getNode(); running != nil && running.Replicas.IsVoter(config) {
-				if stored, err := running.Store.GetEntry(source.ID, key); err == nil && stored.Version.IsBelow(version) {
+				if isLacking(running.Store, source.ID, key, version) {
 					lacking |= routing.NewSet(index)
 				}
 			}

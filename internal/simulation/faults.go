@@ -26,8 +26,16 @@ type faultInjector struct {
 
 func newFaultInjector(r *run) *faultInjector {
 	f := &faultInjector{run: r, random: r.random.deriveStream(), snapshots: map[*machine][]*vfs.MemFS{}}
-	f.faults = drawActions(f.random, .35, f.crashProcess, f.rebootMachine, f.cutAllPower, f.pauseProcess, f.partitionNetwork, f.partitionNetwork,
-		f.blockWrites, f.jumpClock, f.wipeDisk, f.restoreDisk, f.restoreDisk, f.corruptDisk, f.slowDisk, f.fillDisk, f.failSync)
+	switch r.profile.focus {
+	case focusMixed:
+		f.faults = drawActions(f.random, .35, f.crashProcess, f.rebootMachine, f.cutAllPower, f.pauseProcess, f.partitionNetwork, f.partitionNetwork,
+			f.cutLink, f.blockWrites, f.jumpClock, f.wipeDisk, f.restoreDisk, f.restoreDisk, f.corruptDisk, f.slowDisk, f.fillDisk, f.failSync)
+	case focusRecovery:
+		f.faults = append(drawActions(f.random, .6, f.wipeDisk, f.restoreDisk, f.restoreDisk, f.corruptDisk),
+			drawActions(f.random, .5, f.rebootMachine, f.cutAllPower, f.cutLink, f.partitionNetwork, f.blockWrites)...)
+	default:
+		f.faults = drawActions(f.random, .4, f.cutLink, f.cutLink, f.blockWrites, f.partitionNetwork, f.crashProcess, f.rebootMachine, f.restoreDisk)
+	}
 	return f
 }
 
@@ -58,21 +66,24 @@ func (f *faultInjector) injectFaults(deadline time.Time) {
 	f.isStopped = true
 }
 
-// injectFault prefers the sources of config.
 func (f *faultInjector) injectFault(config *routing.Config) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isStopped {
 		return
 	}
-	host := pickValue(f.random, f.machines...)
-	if f.random.drawEvent(.3) {
+	if host := f.pickMachine(config); f.random.drawEvent(.5) {
 		f.snapshots[host] = append(f.snapshots[host], host.takeSnapshot())
 	}
+	pickValue(f.random, f.faults...)(f.pickMachine(config))
+}
+
+// pickMachine prefers the sources of config.
+func (f *faultInjector) pickMachine(config *routing.Config) *machine {
 	if len(config.Sources) > 0 && f.random.drawEvent(.8) {
-		host = f.getMachine(pickValue(f.random, config.Sources...).Address)
+		return f.getMachine(pickValue(f.random, config.Sources...).Address)
 	}
-	pickValue(f.random, f.faults...)(host)
+	return pickValue(f.random, f.machines...)
 }
 
 func (f *faultInjector) drawDuration() time.Duration {
@@ -129,10 +140,17 @@ func (f *faultInjector) partitionNetwork(host *machine) {
 	f.scheduleUndo(direction+" partition", pickValue(f.random, f.network.dropMessages, f.network.holdMessages, f.network.rejectMessages)(filters...).releaseMessages)
 }
 
+// cutLink separates host from one other machine, while both still reach the rest.
+func (f *faultInjector) cutLink(host *machine) {
+	other := pickValue(f.random, f.names...)
+	f.trace.addEvent("fault: the link between %s and %s is cut", host.name, other)
+	f.scheduleUndo("cut link", f.network.rejectMessages(matchSender(host.name, other), matchReceiver(host.name, other)).releaseMessages)
+}
+
 // blockWrites leaves host out of writes only, so that they rest on exactly two copies.
 func (f *faultInjector) blockWrites(host *machine) {
 	f.trace.addEvent("fault: writes to %s are blocked", host.name)
-	f.scheduleUndo("blocked writes", pickValue(f.random, f.network.dropMessages, f.network.holdMessages)(matchReceiver(host.name),
+	f.scheduleUndo("blocked writes", pickValue(f.random, f.network.dropMessages, f.network.holdMessages, f.network.rejectMessages)(matchReceiver(host.name),
 		matchRequests(wire.MethodReplicate, wire.MethodReplicateChunk, wire.MethodInstancePaxos, wire.MethodPut)).releaseMessages)
 }
 
@@ -146,7 +164,8 @@ func (f *faultInjector) jumpClock(host *machine) {
 func (f *faultInjector) wipeDisk(host *machine) { f.replaceDisk(host, "wipe", host.wipeDisk) }
 
 func (f *faultInjector) restoreDisk(host *machine) {
-	snapshot := pickValue(f.random, f.snapshots[host]...)
+	snapshots := f.snapshots[host]
+	snapshot := pickValue(f.random, pickValue(f.random, snapshots...), snapshots[len(snapshots)-1])
 	f.replaceDisk(host, "restore", func() { host.restoreDisk(snapshot) })
 }
 

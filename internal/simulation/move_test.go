@@ -62,6 +62,21 @@ func TestJointReadNeedsNewSet(t *testing.T) {
 	})
 }
 
+// R3: c has missed the whole move, and reaches only the removed source a, which still has its old data.
+func TestRemovedSourceDoesNotConfirmRead(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putOn("a", "b", "c")
+		isolation := s.isolateMachines("c")
+		s.beginMove("a", "d")
+		s.waitForSources("bcd")
+		s.waitForVoter("b")
+		s.putOn("b", "d")
+		s.isolateMachines("a", "c")
+		isolation.releaseMessages()
+		s.requireReadRefused("c")
+	})
+}
+
 // R9: a write is on a and b. d replaces a, and can reach only c.
 func TestMoveSyncsFromTwoSources(t *testing.T) {
 	runScenario(t, func(s *scenario) {

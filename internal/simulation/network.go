@@ -20,6 +20,7 @@ var errConnectionReset = errors.New("connection reset")
 // linkFaults are the probabilities of the random faults of each message.
 type linkFaults struct {
 	lossRate, delayRate, duplicateRate float64
+	resetRate                          float64 // Share of the losses that reset the connection, which ends the call before its timeout.
 	// Further loss and delay for the messages of single methods.
 	methodLossRates, methodDelayRates map[rpc.Method]float64
 }
@@ -138,7 +139,7 @@ func (e *endpoint) deliverRequest(request *message, isDuplicate bool) {
 	}})
 }
 
-// sendMessage draws the faults of m. Half of all losses reset the connection, which ends the call.
+// sendMessage draws the faults of m.
 func (e *endpoint) sendMessage(m *message, deliver func()) {
 	if e.beforeSend != nil {
 		e.beforeSend()
@@ -150,7 +151,7 @@ func (e *endpoint) sendMessage(m *message, deliver func()) {
 	faults, delay := n.faults.Load(), n.random.drawUniform(baseLatency)
 	if n.random.drawEvent(faults.lossRate + faults.methodLossRates[m.request.Method]) {
 		n.trace.addEvent("lost %v", m)
-		if n.random.drawEvent(.5) {
+		if n.random.drawEvent(faults.resetRate) {
 			time.AfterFunc(delay, m.resetConnection)
 		}
 		return

@@ -23,6 +23,9 @@ type operator struct {
 func newOperator(r *run) *operator {
 	o := &operator{run: r, random: r.random.deriveStream(), client: r.newClient(dispatch.Options{}, false), recreationLock: make(chan struct{}, 1)}
 	o.commands = drawActions(o.random, .6, o.moveBucket, o.moveBucket, o.moveBucket, o.raceMoves, o.moveAndAbort, o.recreateBucket, o.confirmRandomDisk)
+	if r.profile.focus != focusMixed {
+		o.commands = append(o.commands, o.moveBucket, o.moveBucket)
+	}
 	return o
 }
 
@@ -50,7 +53,7 @@ func (o *operator) moveRandomSource(r random, config *routing.Config) {
 		return
 	}
 	via, from, to := pickValue(r, o.names...), pickValue(r, config.Sources...).Address, pickValue(r, spares...)
-	delay := pickValue(r, 0, 0, r.drawUniform(2*time.Second))
+	delay := pickValue(r, 0, r.drawHeavyTailed(2*time.Second))
 	_, err := o.startMove(via, config.BucketID, from, to, delay)
 	o.trace.addEvent("operator: move of %s from %s to %s in %v through %s: %v", config.Name, from, to, delay, via, err)
 	if err == nil && delay > 0 {

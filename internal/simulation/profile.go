@@ -8,9 +8,21 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
+// focus is the part of the protocol that a seed concentrates on.
+type focus string
+
+// A focus other than focusMixed disables most faults, so that many moves or recoveries complete in one run.
+const (
+	focusMixed       focus = "mixed"
+	focusMoves       focus = "moves"
+	focusRecovery    focus = "recovery"
+	focusConditional focus = "conditional writes"
+)
+
 // profile holds the parameters of one seed. Each seed disables a random subset of the faults and commands, because a
 // run with all of them at once rarely gets far (swarm testing).
 type profile struct {
+	focus                           focus
 	machineCount, systemSourceCount int
 	timing                          node.Timing
 	duration                        time.Duration // Of the phase with faults.
@@ -28,6 +40,7 @@ type profile struct {
 	clientCount, keyCount int
 	clientInterval        time.Duration
 	// Probabilities of a write among operations, and of each kind among writes.
+	newKeyRate                                                                    float64 // A key that is written once keeps the evidence of a loss, which an overwrite would erase.
 	writeRate, deleteRate, conditionalRate, chunkedRate, largeRate, multipartRate float64
 }
 
@@ -38,7 +51,7 @@ func drawProfile(r random) profile {
 			DeadTimeout: pickValue(r, 5*time.Second, node.DefaultDeadTimeout)},
 		duration: pickValue(r, 4*time.Second, 8*time.Second, 12*time.Second),
 
-		links: linkFaults{lossRate: pickValue(r, 0, 0, .005, .03), delayRate: pickValue(r, 0, .01, .05, .15), duplicateRate: pickValue(r, 0, .05),
+		links: linkFaults{lossRate: pickValue(r, 0, 0, .005, .03), delayRate: pickValue(r, 0, .01, .05, .15), duplicateRate: pickValue(r, 0, .05), resetRate: pickValue(r, .3, .9),
 			methodLossRates: map[rpc.Method]float64{wire.MethodReplicate: pickValue(r, 0, .15, .3), wire.MethodReplicateChunk: pickValue(r, 0, .2),
 				wire.MethodConfigPaxos: pickValue(r, 0, 0, .1), wire.MethodInstancePaxos: pickValue(r, 0, .15), wire.MethodExchangeConfig: pickValue(r, 0, .3)},
 			methodDelayRates: map[rpc.Method]float64{wire.MethodReplicate: pickValue(r, 0, .3), wire.MethodPut: pickValue(r, 0, .3),
@@ -53,12 +66,38 @@ func drawProfile(r random) profile {
 		clientCount: pickValue(r, 3, 5), keyCount: pickValue(r, 1, 2, len(objectKeys)),
 		clientInterval: pickValue(r, 500*time.Millisecond, time.Second, 3*time.Second),
 		writeRate:      pickValue(r, .3, .6, .9), deleteRate: pickValue(r, 0, .2, .4), conditionalRate: pickValue(r, 0, .3, .9),
-		chunkedRate: pickValue(r, 0, .3), largeRate: pickValue(r, 0, 0, 0, 0, .03), multipartRate: pickValue(r, 0, 0, .15),
+		newKeyRate: pickValue(r, 0, .3), chunkedRate: pickValue(r, 0, .3), largeRate: pickValue(r, 0, 0, 0, 0, .03), multipartRate: pickValue(r, 0, 0, .15),
 	}
 	if p.machineCount == 6 && r.drawEvent(.7) {
 		p.systemSourceCount = 5
 	}
+	p.applyFocus(r)
 	return p
+}
+
+func (p *profile) applyFocus(r random) {
+	if p.focus = pickValue(r, focusMixed, focusMixed, focusMixed, focusMoves, focusMoves, focusRecovery, focusRecovery, focusConditional); p.focus == focusMixed {
+		return
+	}
+	// Most writes rest on exactly two copies, and syncs often fall back to another source.
+	p.links = linkFaults{delayRate: pickValue(r, 0, .01), duplicateRate: p.links.duplicateRate, resetRate: 1,
+		methodLossRates: map[rpc.Method]float64{wire.MethodReplicate: .15, wire.MethodReplicateChunk: .15, wire.MethodFeed: pickValue(r, 0, .25),
+			wire.MethodExchangeConfig: pickValue(r, 0, .4), wire.MethodInstancePaxos: .15, wire.MethodConfigPaxos: pickValue(r, 0, .1)},
+		methodDelayRates: map[rpc.Method]float64{wire.MethodReplicate: pickValue(r, 0, .2), wire.MethodPut: pickValue(r, 0, .1),
+			wire.MethodBackfill: pickValue(r, 0, .2), wire.MethodConfigPaxos: pickValue(r, 0, .2)}}
+	p.duration, p.faultInterval, p.maxFaultDuration = 4*time.Second, 300*time.Millisecond, pickValue(r, 200*time.Millisecond, time.Second)
+	p.isAntiEntropyBlocked, p.isDirectoryWriteFaulty, p.largeRate, p.clientInterval = true, r.drawEvent(.05), 0, time.Second
+	p.writeRate, p.newKeyRate, p.systemMoveRate = .8, .6, pickValue(r, 0, 0, .3)
+	switch p.focus {
+	case focusMoves:
+		p.commandInterval = 200 * time.Millisecond
+	case focusRecovery:
+		p.commandInterval = pickValue(r, 500*time.Millisecond, 3*time.Second)
+	case focusConditional:
+		p.duration, p.commandInterval, p.clientInterval, p.clientCount = 2*time.Second, 150*time.Millisecond, 200*time.Millisecond, 5
+		p.keyCount, p.newKeyRate, p.conditionalRate, p.deleteRate = 1, 0, .9, pickValue(r, .1, .4)
+		p.links.methodLossRates[wire.MethodReplicate], p.links.methodDelayRates[wire.MethodInstancePaxos] = .3, pickValue(r, 0, .2)
+	}
 }
 
 // drawActions returns a random, non-empty subset of actions.

@@ -276,3 +276,16 @@ func TestSystemRecoveryQuorumConsultsOtherNodes(t *testing.T) {
 		s.healCluster()
 	})
 }
+
+// R12 for the system bucket: no participant may be lost, so with three sources a wipe and a reboot need an operator.
+func TestSystemBucketWithLostDiskWaitsForConfirmation(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.getMachine("f").wipeDisk()
+		s.getMachine("g").cutPower()
+		s.startMachines("f", "g")
+		time.Sleep(observationTime)
+		require.EqualValues(s.t, 1, s.monitor.getNewestConfig(routing.SystemBucketName).Version)
+		require.NoError(s.t, s.confirmDisk("g"))
+		s.healCluster()
+	})
+}

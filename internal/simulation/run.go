@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
@@ -20,9 +21,10 @@ const (
 // run is the simulation of one seed: set-up, a phase of faults, commands and operations, and then healing.
 type run struct {
 	*cluster
-	profile   profile
-	diskBound *diskBound
-	wakeups   chan struct{}
+	profile     profile
+	diskBound   *diskBound
+	wakeups     chan struct{}
+	newKeyCount atomic.Int64
 }
 
 func newRun(seed uint64) *run {
@@ -110,7 +112,11 @@ func (r *run) checkAvailability() error {
 	reader := r.newClient(dispatch.Options{}, false)
 	reader.isReadBack = true
 	var failures []error
-	for bucket, keys := range map[string][]string{mainBucket: objectKeys[:r.profile.keyCount], scratchBucket: objectKeys[:1]} {
+	mainKeys := slices.Clone(objectKeys[:r.profile.keyCount])
+	for index := range r.newKeyCount.Load() {
+		mainKeys = append(mainKeys, formatNewKey(index+1))
+	}
+	for bucket, keys := range map[string][]string{mainBucket: mainKeys, scratchBucket: objectKeys[:1]} {
 		failures = append(failures, waitUntil(maxMessageDelay, func() error {
 			if r.monitor.getNewestConfig(bucket).Status == routing.StatusDeleted {
 				if _, err := r.createBucket(r.names[0], bucket, r.names[:routing.CopyCount]); err != nil {

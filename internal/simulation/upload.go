@@ -59,7 +59,7 @@ func (u *upload) completeUpload(gateway *client) error {
 		u.operation = new(u.client.beginWrite(u.write))
 	}
 	u.mutex.Unlock()
-	_, err := gateway.newUploadService().Complete(context.Background(), u.name, u.references, multipart.CompleteOptions{})
+	_, err := gateway.newUploadService().Complete(context.Background(), u.name, u.references, multipart.CompleteOptions{Write: u.write.getOptions()})
 	u.client.cluster.trace.addEvent("client: Complete of value %x by %s: %v", u.write.content.value, gateway.name, err)
 	u.mutex.Lock()
 	defer u.mutex.Unlock()

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"sync"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 
 // objectKeys share prefixes, so that listings with a delimiter depend on several keys.
 var objectKeys = []string{"p/x", "p/y", "q", "r/s/t"}
+
+func formatNewKey(number int64) string { return fmt.Sprint("n/", number) }
 
 // workload is the random operations of one client.
 type workload struct {
@@ -63,6 +66,8 @@ func (w *workload) runOperation() {
 	bucket, key, deleteRate := mainBucket, objectKeys[r.IntN(p.keyCount)], p.deleteRate
 	if r.drawEvent(.15) {
 		bucket, key, deleteRate = scratchBucket, objectKeys[0], .5
+	} else if r.drawEvent(p.newKeyRate) {
+		key = formatNewKey(w.newKeyCount.Add(1))
 	}
 	// The history holds each outcome, so errors need no handling here.
 	switch isWrite := r.drawEvent(p.writeRate); {
@@ -84,7 +89,8 @@ func (w *workload) runOperation() {
 
 func (w *workload) drawWrite(bucket, key string, deleteRate float64) write {
 	r := w.random
-	drawn := write{bucket: bucket, key: key, isChunked: r.drawEvent(w.profile.chunkedRate), expected: w.lastSeen[bucket+"/"+key]}
+	drawn := write{bucket: bucket, key: key, isChunked: r.drawEvent(w.profile.chunkedRate), shouldReserve: r.drawEvent(.2),
+		expected: w.lastSeen[bucket+"/"+key]}
 	if !r.drawEvent(deleteRate) {
 		size := r.IntN(pickValue(r, 100, 100, 4000))
 		if r.drawEvent(w.profile.largeRate) {
@@ -110,6 +116,9 @@ func (w *workload) runUpload(bucket, key string) {
 	started, err := w.gateway.startUpload(bucket, key, r.IntN(1000))
 	if err != nil {
 		return
+	}
+	if r.drawEvent(w.profile.conditionalRate) {
+		started.write.condition = pickValue(r, history.IfAbsent, history.IfPresent)
 	}
 	var calls sync.WaitGroup
 	for _, call := range []func(*client) error{started.completeUpload, pickValue(r, started.completeUpload, started.abortUpload)} {
