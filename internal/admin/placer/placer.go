@@ -59,6 +59,7 @@ type Placer struct {
 	proposed      map[routing.BucketID]*routing.Config // Results of proposals that the directory does not show yet.
 	failures      map[routing.BucketID]failure
 	waitReasons   map[routing.NodeID]string
+	passedAt      time.Time
 	drainTrackers map[routing.NodeID]progressTracker
 	rebalance     *rebalance
 }
@@ -117,7 +118,7 @@ func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
 			decisions.waitReasons[recent.nodeID] = recent.message
 		}
 	}
-	p.waitReasons = decisions.waitReasons
+	p.waitReasons, p.passedAt = decisions.waitReasons, time.Now()
 	p.mutex.Unlock()
 
 	if err := p.proposeActions(ctx, decisions.actions); err != nil && ctx.Err() == nil {

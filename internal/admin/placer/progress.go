@@ -14,6 +14,9 @@ import (
 // maxDiscardOutage is how long a drained node must be down before its drain is done without the discard (R10).
 const maxDiscardOutage = 5 * time.Second
 
+// maxPassInterval is the time without a pass after which this node is evidently not the placer.
+const maxPassInterval = 30 * time.Second
+
 // progressTracker estimates the time left from the rate since its first observation.
 type progressTracker struct {
 	startedAt  time.Time
@@ -89,6 +92,8 @@ func (p *Placer) MeasureDrains(snapshot *monitor.Snapshot, records []*directory.
 		drain.IsDone = isDirectoryAvailable && drain.RemainingCount == 0 && (isGone || drain.IsDraining && node.HasReport() && !node.IsDown() && drain.DiscardCount == 0)
 		if !isDirectoryAvailable {
 			drain.WaitReason = "the system bucket does not answer"
+		} else if drain.RemainingCount > drain.MovingCount && time.Since(p.passedAt) > maxPassInterval {
+			drain.WaitReason = "the placer does not answer; another source of the system bucket takes over shortly"
 		} else if drain.RemainingCount > 0 {
 			drain.WaitReason = cmp.Or(p.waitReasons[record.NodeID], drain.WaitReason)
 		} else if !drain.IsDone {
