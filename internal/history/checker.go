@@ -18,6 +18,8 @@ type Options struct {
 	SearchTimeout time.Duration
 	// ShouldRequireReadBack leaves promise 1 undecided for each key with an acknowledged write and no read-back.
 	ShouldRequireReadBack bool
+	// HasUnknownInitialState lets each key start with one value whose put is not in the history.
+	HasUnknownInitialState bool
 }
 
 // Checker accumulates records and checks them. It is not safe for concurrent use.
@@ -56,13 +58,14 @@ func (c *Checker) Add(batch *History) {
 		bucket := c.getBucket(operation.Bucket)
 		keyRegister := bucket.registers[operation.Key]
 		if keyRegister == nil {
-			keyRegister = &register{key: operation.Key}
+			keyRegister = &register{key: operation.Key, hasUnknownStart: c.options.HasUnknownInitialState}
 			bucket.registers[operation.Key] = keyRegister
 		}
 		keyRegister.addOperation(operation, allowance)
 	}
 	for _, listing := range batch.Listings {
 		listing.Start, listing.End = listing.Start-allowance, listing.End+allowance
+		listing.IsPartial = listing.IsPartial || c.options.HasUnknownInitialState
 		bucket := c.getBucket(listing.Bucket)
 		bucket.listings = append(bucket.listings, listing)
 	}

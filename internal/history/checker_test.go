@@ -126,6 +126,16 @@ func TestForeignReadsMustAgreeWithEachOther(t *testing.T) {
 	require.Error(t, Check(history, Options{}).GetError())
 }
 
+func TestUnknownInitialStateAllowsOnlyOneEarlyValue(t *testing.T) {
+	history := &History{Operations: []Operation{createOperation(KindGet, "k", 9, 0, 10), createOperation(KindPut, "k", 1, 20, 30)}}
+	options := Options{HasUnknownInitialState: true}
+	require.Error(t, Check(history, Options{}).GetError())
+	require.NoError(t, Check(history, options).GetError())
+	for _, read := range []Operation{createOperation(KindGet, "k", 9, 40, 50), createOperation(KindGet, "k", 8, 0, 10)} {
+		require.Error(t, Check(&History{Operations: append([]Operation{read}, history.Operations...)}, options).GetError())
+	}
+}
+
 func TestFileRoundTripsAndDetectsDamage(t *testing.T) {
 	path, expectedHeader := filepath.Join(t.TempDir(), "history"), Header{RunID: "run", Host: "host", ShardCount: 2}
 	writer, err := CreateFile(path, expectedHeader)

@@ -24,11 +24,11 @@ const (
 
 // Header describes the process that recorded a history file.
 type Header struct {
-	RunID       string `json:"run_id"`
-	Host        string `json:"host"` // Histories from different hosts have different clocks.
-	ShardIndex  int    `json:"shard_index"`
-	ShardCount  int    `json:"shard_count"`
-	HasReadBack bool   `json:"has_read_back"` // The process read back every key that its shard wrote.
+	RunID      string   `json:"run_id"`
+	Host       string   `json:"host"` // Histories from different hosts have different clocks.
+	ShardIndex int      `json:"shard_index"`
+	ShardCount int      `json:"shard_count"`
+	Phases     []string `json:"phases"`
 }
 
 // Writer appends to a history file. It is safe for concurrent use.

@@ -35,7 +35,7 @@ func (r *register) isListable(listing *Listing, isLive bool, digest uint64) bool
 	candidates := r.writes
 	if acknowledgedCount := findEnd(listing.Start); acknowledgedCount > 0 {
 		candidates = r.writes[findEnd(r.writes[acknowledgedCount-1].latestStart):]
-	} else if !isLive {
+	} else if !isLive || r.hasUnknownStart {
 		return true
 	}
 	return !r.isComplete || slices.ContainsFunc(candidates, func(write listedWrite) bool {

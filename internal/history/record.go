@@ -75,7 +75,8 @@ const (
 	IfValue // The key holds Operation.ExpectedValue.
 )
 
-// Operation is one logical call on one key, retries included. Every key starts absent.
+// Operation is one logical call on one key, retries included. Every key starts absent, unless
+// Options.HasUnknownInitialState is set.
 type Operation struct {
 	Kind    Kind
 	Outcome Outcome

@@ -60,7 +60,7 @@ func formatValue(value uint64) string {
 }
 
 func formatTime(instant int64) string {
-	if instant == beginning || instant == never {
+	if instant <= beginning+1 || instant == never {
 		return "an unknown time"
 	}
 	return time.Unix(0, instant).UTC().Format("15:04:05.000000")
@@ -68,10 +68,11 @@ func formatTime(instant int64) string {
 
 // register is the history of one key.
 type register struct {
-	key        string
-	events     []event
-	writes     []listedWrite // For the listing check.
-	isComplete bool          // The events include every write of the key.
+	key             string
+	events          []event
+	writes          []listedWrite // For the listing check.
+	isComplete      bool          // The events include every write of the key.
+	hasUnknownStart bool          // The key may have held a value before the events.
 }
 
 func (r *register) addOperation(operation *Operation, clockError int64) {
@@ -118,6 +119,8 @@ func (r *register) check(bucket *bucketHistory, options Options, result *Result)
 	r.events = nil
 	if !r.isComplete {
 		events = addForeignWrites(events)
+	} else if r.hasUnknownStart {
+		events = addInitialPut(events)
 	}
 	found := checkLinearizability(events, options.SearchTimeout)
 	if found.isTimeout {
@@ -172,6 +175,22 @@ func (r *register) checkReadBack(bucket *bucketHistory, options Options, verdict
 	case options.ShouldRequireReadBack:
 		verdict.addUndecided("%s/%s was not read back", bucket.name, r.key)
 	}
+}
+
+// addInitialPut returns events with a put, before all of them, of the first observed value that none of them wrote.
+func addInitialPut(events []event) []event {
+	isWritten := map[uint64]bool{absent: true}
+	for index := range events {
+		if events[index].isWrite() {
+			isWritten[events[index].value] = true
+		}
+	}
+	for index := range events {
+		if value, isObserved := events[index].getObservation(); isObserved && !isWritten[value] {
+			return append(events, event{kind: KindPut, value: value, start: beginning + 1, end: beginning + 1})
+		}
+	}
+	return events
 }
 
 // addForeignWrites returns events with the weakest assumptions about writes that are recorded elsewhere: each value

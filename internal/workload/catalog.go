@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/workload/spec"
 )
 
@@ -17,6 +18,7 @@ type bucket struct {
 	group     *bucketGroup
 	weight    float64 // Fraction of all requests.
 	configs   configLog
+	moves     []*adminapi.Move // Those that began during the run. Set after the load.
 	// isMovePlanned is set before the load starts.
 	isMovePlanned bool
 	// The keys that this process most recently created, and most recently wrote in any way.

@@ -52,10 +52,6 @@ func MergeFiles(ctx context.Context, paths []string, options history.Options, is
 				headers[0].Host, header.Host)
 		}
 	}
-	// A read-back can be required only if every shard made one.
-	options.ShouldRequireReadBack = !slices.ContainsFunc(headers, func(header history.Header) bool {
-		return !slices.ContainsFunc(headers, func(other history.Header) bool { return other.ShardIndex == header.ShardIndex && other.HasReadBack })
-	})
 	result, err := checkFiles(ctx, historyPaths, options)
 	if err != nil {
 		return nil, err
@@ -78,8 +74,30 @@ func isSummaryFile(path string) bool {
 	return err == nil && first[0] == '{'
 }
 
+// adaptOptions sets the options that follow from the phases which the history files at paths cover.
+func adaptOptions(paths []string, options history.Options) (history.Options, error) {
+	phasesByShard := map[int][]string{}
+	for _, path := range paths {
+		header, err := history.ReadFile(path, nil)
+		if err != nil {
+			return options, err
+		}
+		phasesByShard[header.ShardIndex] = append(phasesByShard[header.ShardIndex], header.Phases...)
+	}
+	options.ShouldRequireReadBack = true
+	for _, phases := range phasesByShard {
+		options.ShouldRequireReadBack = options.ShouldRequireReadBack && slices.Contains(phases, PhaseVerify)
+		options.HasUnknownInitialState = options.HasUnknownInitialState || !slices.Contains(phases, PhasePreload)
+	}
+	return options, nil
+}
+
 // checkFiles checks the union of the history files at paths.
 func checkFiles(ctx context.Context, paths []string, options history.Options) (*history.Result, error) {
+	options, err := adaptOptions(paths, options)
+	if err != nil {
+		return nil, err
+	}
 	type outcome struct {
 		result *history.Result
 		err    error

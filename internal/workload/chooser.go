@@ -66,7 +66,7 @@ func (c *chooser) selectKey(call *request) {
 	lastUpload, lastWrite := target.lastUpload.Load(), target.lastWrite.Load()
 	switch {
 	case call.operation == spec.RecentGet && lastWrite != nil:
-		call.key, call.isForeign = *lastWrite, !c.run.hasFullHistory
+		call.key = *lastWrite
 	case call.operation == spec.List && lastUpload != nil && isFirstVariant:
 		call.prefix, call.key = spec.UploadPrefix, (*lastUpload)[:len(*lastUpload)-1]
 	case call.operation == spec.List:
@@ -86,7 +86,7 @@ func (c *chooser) selectKey(call *request) {
 }
 
 func (c *chooser) selectRank(call *request, rank int) {
-	call.key, call.isForeign = call.bucket.getKey(rank), !c.run.hasFullHistory || !c.run.Shard.ownsRank(call.bucket, rank)
+	call.key, call.isForeign = call.bucket.getKey(rank), !c.run.Shard.ownsRank(call.bucket, rank)
 }
 
 func (c *chooser) selectOwnedRank(call *request, rank int) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
@@ -68,18 +69,16 @@ func (l *configLog) findStaleConfig(own *routing.Config, versionsBehind uint64) 
 	return versions[0].Config
 }
 
-// listMoves returns the last known config of each move that was requested after the first config, in ascending order.
-func (l *configLog) listMoves() []*routing.Config {
-	var moves []*routing.Config
+// listMoves returns the last known record of each move that was requested after the first config, in ascending order.
+func (l *configLog) listMoves() []*adminapi.Move {
+	var moves []*adminapi.Move
 	versions := l.listConfigs()
 	for _, seen := range versions {
-		if seen.Move.RequestedAt == versions[0].Move.RequestedAt {
+		move := adminapi.NewMove(seen.Config)
+		if move == nil || seen.Move.RequestedAt == versions[0].Move.RequestedAt {
 			continue
 		}
-		if len(moves) > 0 && moves[len(moves)-1].Move.RequestedAt == seen.Move.RequestedAt {
-			moves = moves[:len(moves)-1]
-		}
-		moves = append(moves, seen.Config)
+		moves = append(slices.DeleteFunc(moves, move.IsSameMove), move)
 	}
 	return moves
 }

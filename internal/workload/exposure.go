@@ -39,18 +39,18 @@ func (r *run) convertInterval(start, end int64) interval {
 	return interval{time.Duration(start - origin), time.Duration(end - origin)}
 }
 
-// getMoveInterval returns the duration of the move in config. One that has not ended lasts until now.
-func (r *run) getMoveInterval(config *routing.Config) interval {
-	if config.IsMoving() {
-		return r.convertInterval(config.Move.RequestedAt, r.getTime())
+// getMoveInterval returns the duration of move by the servers' clocks. One that has not ended lasts until now.
+func (r *run) getMoveInterval(move *adminapi.Move) interval {
+	if move.State == adminapi.MoveRunning {
+		return r.convertInterval(move.RequestedAt.UnixNano(), r.getTime())
 	}
-	return r.convertInterval(config.Move.RequestedAt, config.Move.EndedAt)
+	return r.convertInterval(move.RequestedAt.UnixNano(), move.EndedAt.UnixNano())
 }
 
 // listExposures returns when each event affected target, according to the configs that this process saw.
 func (r *run) listExposures(target *bucket) []exposure {
 	var exposures []exposure
-	moves := target.configs.listMoves()
+	moves := slices.Clone(target.moves)
 	for index, event := range r.events {
 		addExposure := func(affected interval) {
 			if affected.start <= affected.end {
@@ -64,11 +64,11 @@ func (r *run) listExposures(target *bucket) []exposure {
 		case event.IsClientEvent():
 			addExposure(span)
 		default:
-			for position, config := range moves {
-				from, to := string(config.Move.From), string(config.Move.To)
+			for position, observed := range moves {
+				from, to := string(observed.From), string(observed.To)
 				if event.Action == spec.ActionDrain && from == event.node || target.isMovePlanned && slices.ContainsFunc(event.moves,
 					func(move *plannedMove) bool { return move.bucket == target && move.from == from && move.to == to }) {
-					addExposure(r.getMoveInterval(config))
+					addExposure(r.getMoveInterval(observed))
 					moves = slices.Delete(moves, position, position+1)
 					break
 				}
@@ -87,7 +87,7 @@ func (r *run) findResidence(target *bucket, nodeID string) interval {
 		}
 		current := interval{math.MinInt64, math.MaxInt64}
 		if index > 0 {
-			current.start = r.getMoveInterval(seen.Config).start
+			current.start = r.convertInterval(seen.Move.RequestedAt, 0).start
 		}
 		if index+1 < len(versions) {
 			current.end = r.convertInterval(0, versions[index+1].seenAt).end
@@ -109,7 +109,7 @@ func (r *run) findOutages(target *bucket, exposures []exposure) []interval {
 			}
 			outages = append(outages, overlap)
 			outage := history.Outage{Bucket: target.name, Start: max(a.downFrom, b.downFrom), End: min(a.downUpTo, b.downUpTo)}
-			if len(target.configs.listMoves()) == 0 && outage.Start < outage.End {
+			if len(target.moves) == 0 && outage.Start < outage.End {
 				r.recorder.addRecord(func(batch *history.History) { batch.Outages = append(batch.Outages, outage) })
 			}
 		}
@@ -121,12 +121,12 @@ func (r *run) findOutages(target *bucket, exposures []exposure) []interval {
 func (r *run) listMoveReports() []report.Move {
 	var moves []report.Move
 	for _, target := range r.catalog.buckets {
-		for _, config := range target.configs.listMoves() {
-			record, span := &config.Move, r.getMoveInterval(config)
-			moves = append(moves, report.Move{Bucket: target.shortName, From: string(record.From), To: string(record.To),
-				State: string(adminapi.NewMove(config).State), ObjectCount: target.group.ObjectCount, Start: span.start,
-				Duration: span.end - span.start, IsScheduled: record.ScheduledAt > record.RequestedAt,
-				VerifiedCount: record.VerifiedCount, GapCount: record.GapCount})
+		for _, move := range target.moves {
+			span := r.getMoveInterval(move)
+			moves = append(moves, report.Move{Bucket: target.shortName, From: string(move.From), To: string(move.To),
+				State: string(move.State), ObjectCount: target.group.ObjectCount, Start: span.start,
+				Duration: span.end - span.start, IsScheduled: move.ScheduledAt.After(move.RequestedAt),
+				VerifiedCount: move.VerifiedCount, GapCount: move.GapCount})
 		}
 	}
 	return moves

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/history"
@@ -67,6 +68,27 @@ func (r *run) refreshConfigs(ctx context.Context, buckets []*bucket, shouldWait 
 		}
 		return missing
 	})
+}
+
+// resolveMoves returns the moves of target. The end of one that a later move has superseded is read from the bucket's
+// config history; if that fails, the move is reported as running.
+func (r *run) resolveMoves(ctx context.Context, target *bucket) []*adminapi.Move {
+	moves := target.configs.listMoves()
+	for index, move := range moves {
+		if move.State != adminapi.MoveRunning || index == len(moves)-1 {
+			continue
+		}
+		shown, err := r.admin.ShowBucket(ctx, adminapi.ShowBucketRequest{Name: target.name, HistoryLimit: adminapi.MaxPageSize})
+		if err != nil {
+			break
+		}
+		for _, record := range shown.Moves {
+			if move.IsSameMove(&record) {
+				moves[index] = &record
+			}
+		}
+	}
+	return moves
 }
 
 // retryUntilTimeout calls attempt until it succeeds, fails for good, or persistenceTimeout has passed.

@@ -122,7 +122,7 @@ func (r *run) putObject(ctx context.Context, call *request, record history.Opera
 
 func (r *run) listObjects(ctx context.Context, call *request) error {
 	record := history.Listing{Client: call.client.id, Bucket: call.bucket.name, Prefix: call.prefix, StartAfter: call.key,
-		Start: r.getTime(), IsPartial: r.Shard.Count > 1 || !r.hasFullHistory}
+		Start: r.getTime(), IsPartial: r.Shard.Count > 1}
 	page, err := call.client.List(ctx, record.Bucket, record.Prefix, record.StartAfter, listLimit)
 	if err != nil {
 		return err

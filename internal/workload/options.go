@@ -84,6 +84,8 @@ func (o *Options) validate(workload *spec.Workload) error {
 		return fmt.Errorf("invalid run ID %q: expected a lower-case letter and up to 15 more letters or digits", o.RunID)
 	case o.Shard.Count > 1 && o.hasPhase(PhaseRun) && o.StartAt.IsZero():
 		return errors.New("the run phase of a shard needs --start-at")
+	case o.hasPhase(PhaseVerify) && !o.hasPhase(PhaseRun) && !o.hasPhase(PhasePreload) && len(o.PriorHistoryPaths) == 0:
+		return errors.New("the verify phase needs --prior with the histories of the earlier phases")
 	case o.HasExternalFaults && !hasTarget:
 		return errors.New("--external-faults needs --cluster")
 	case slices.Contains(o.PriorHistoryPaths, o.HistoryPath):

@@ -27,17 +27,15 @@ import (
 // run is the state of one process's part of a run.
 type run struct {
 	Options
-	workload *spec.Workload
-	catalog  *catalog
-	recorder *recorder
-	events   []*plannedEvent
-	uploads  []objectName
-	// hasFullHistory is set if the check will see every write of the keys that this shard owns.
-	hasFullHistory bool
-	createdAt      time.Time
-	loadStart      atomic.Pointer[time.Time] // Of the measured load.
-	progress       atomic.Int64
-	watchers       sync.WaitGroup
+	workload  *spec.Workload
+	catalog   *catalog
+	recorder  *recorder
+	events    []*plannedEvent
+	uploads   []objectName
+	createdAt time.Time
+	loadStart atomic.Pointer[time.Time] // Of the measured load.
+	progress  atomic.Int64
+	watchers  sync.WaitGroup
 
 	// Unset unless the target is a reelstore cluster. The pool carries everything but the clients' requests.
 	nodes       []clusterfile.Node
@@ -63,8 +61,7 @@ func Run(ctx context.Context, workload *spec.Workload, options Options) (summary
 	}
 	options.RunID = cmp.Or(options.RunID, fmt.Sprintf("b%06x", rand.Uint32()>>8))
 	r := &run{Options: options, workload: workload, catalog: newCatalog(workload, options.RunID), createdAt: time.Now(),
-		hasFullHistory: options.hasPhase(PhasePreload) || len(options.PriorHistoryPaths) > 0,
-		summary:        &report.Summary{FormatVersion: report.FormatVersion, RunID: options.RunID, ShardCount: options.Shard.Count}}
+		summary: &report.Summary{FormatVersion: report.FormatVersion, RunID: options.RunID, ShardCount: options.Shard.Count}}
 	directory, err := os.MkdirTemp(options.Directory, "reelstore-bench-")
 	if err != nil {
 		return nil, fmt.Errorf("create a working directory: %w", err)
@@ -83,8 +80,7 @@ func Run(ctx context.Context, workload *spec.Workload, options Options) (summary
 	if r.hasPhase(PhaseRun) || r.hasPhase(PhaseVerify) {
 		r.logf("Checking the history.")
 		r.summary.CheckShards = []int{r.Shard.Index}
-		r.summary.Check, err = checkFiles(ctx, append(slices.Clone(r.PriorHistoryPaths), r.HistoryPath),
-			history.Options{ShouldRequireReadBack: r.hasPhase(PhaseVerify)})
+		r.summary.Check, err = checkFiles(ctx, append(slices.Clone(r.PriorHistoryPaths), r.HistoryPath), history.Options{})
 		if err != nil {
 			return nil, err
 		}
@@ -96,7 +92,7 @@ func Run(ctx context.Context, workload *spec.Workload, options Options) (summary
 func (r *run) recordPhases(ctx context.Context, directory string) (err error) {
 	host, _ := os.Hostname() // An unknown host only makes `check` ask for a clock error.
 	writer, err := history.CreateFile(r.HistoryPath, history.Header{RunID: r.RunID, Host: host, ShardIndex: r.Shard.Index, ShardCount: r.Shard.Count,
-		HasReadBack: r.hasPhase(PhaseVerify)})
+		Phases: r.Phases})
 	if err != nil {
 		return err
 	}
@@ -235,9 +231,14 @@ func (r *run) runLoad(ctx context.Context) (*report.Load, error) {
 // finishLoad learns how the moves ended, and completes the report of the load.
 func (r *run) finishLoad(ctx context.Context, load *report.Load) error {
 	isDrained := slices.ContainsFunc(r.events, func(event *plannedEvent) bool { return event.Action == spec.ActionDrain })
-	moved := slices.DeleteFunc(slices.Clone(r.catalog.buckets), func(other *bucket) bool { return !isDrained && !other.isMovePlanned })
+	moved := slices.DeleteFunc(slices.Clone(r.catalog.buckets), func(other *bucket) bool {
+		return !isDrained && !other.isMovePlanned && len(other.configs.listMoves()) == 0
+	})
 	if err := r.refreshConfigs(ctx, moved, false); err != nil {
 		return err
+	}
+	for _, target := range moved {
+		target.moves = r.resolveMoves(ctx, target)
 	}
 	r.analyzeLoad(load)
 	load.ExpectsStaleWrites = len(moved) > 0 && slices.ContainsFunc(r.workload.Clients, func(group spec.ClientGroup) bool {

@@ -73,16 +73,28 @@ func (r *run) performEvent(ctx context.Context, event *plannedEvent, groups [][]
 		r.logf("%s.", event.detail)
 	case r.Shard.Index > 0:
 	case event.Action == spec.ActionDrain:
-		event.detail = event.node
-		r.logf("Draining %s.", event.node)
-		if _, err := r.admin.DrainNode(ctx, adminapi.DrainRequest{NodeID: routing.NodeID(event.node)}); err != nil {
-			return err
-		}
-		return r.admin.WaitForDrain(ctx, routing.NodeID(event.node), nil)
+		return r.performDrain(ctx, event)
 	default:
 		return r.performMoves(ctx, event)
 	}
 	return nil
+}
+
+// performDrain returns when every source has left the node. Their bytes may stay for the discard grace period.
+func (r *run) performDrain(ctx context.Context, event *plannedEvent) error {
+	event.detail = event.node
+	r.logf("Draining %s.", event.node)
+	nodeID := routing.NodeID(event.node)
+	progress, err := r.admin.DrainNode(ctx, adminapi.DrainRequest{NodeID: nodeID})
+	for err == nil && progress.RemainingCount > 0 {
+		if err = clock.Sleep(ctx, idlePollInterval/4); err == nil {
+			err = retryUntilTimeout(ctx, func() (err error) {
+				progress, err = r.admin.GetDrain(ctx, nodeID)
+				return err
+			})
+		}
+	}
+	return err
 }
 
 func (r *run) performMoves(ctx context.Context, event *plannedEvent) error {

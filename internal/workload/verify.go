@@ -32,7 +32,7 @@ func (r *run) readBackObjects(ctx context.Context) error {
 	}
 	count := r.countOwnedObjects() + int64(len(r.uploads))
 	r.logf("Reading back %d keys.", count)
-	err := r.performBulk(ctx, "read back", objects, count, request{operation: spec.Get, isReadBack: true, isForeign: !r.hasFullHistory})
+	err := r.performBulk(ctx, "read back", objects, count, request{operation: spec.Get, isReadBack: true})
 	if err != nil && ctx.Err() == nil {
 		r.addProblem("%v", err) // The check still runs, and names the keys that were not read back.
 		return nil

@@ -144,7 +144,7 @@ func (s *Summary) printCheck(w io.Writer) {
 		fmt.Fprintf(w, "%d write requests of stale clients arrived at outgoing copies after backfill, and were redirected.\n", s.Check.LateStaleWriteCount)
 	}
 	if s.Check.ConvergenceTime > 0 {
-		fmt.Fprintf(w, "All copies matched within %s after the load and the faults had ended.\n", formatDuration(s.Check.ConvergenceTime))
+		fmt.Fprintf(w, "All copies matched within %s after the load and all events had ended.\n", formatDuration(s.Check.ConvergenceTime))
 	}
 	fmt.Fprint(w, s.Check.String())
 }

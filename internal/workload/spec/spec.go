@@ -2,7 +2,6 @@
 package spec
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -11,13 +10,16 @@ import (
 )
 
 // Duration is a time.Duration written as a string such as "1.5s".
-type Duration struct{ time.Duration }
+type Duration struct {
+	time.Duration
+	isInvalid bool
+}
 
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (d *Duration) UnmarshalText(text []byte) (err error) {
-	if d.Duration, err = time.ParseDuration(string(text)); err != nil || d.Duration < 0 {
-		return fmt.Errorf("invalid duration %q: expected a string such as \"250ms\" or \"2m\"", text)
-	}
+// UnmarshalText implements encoding.TextUnmarshaler. It leaves errors to Validate, because the decoder reports no line
+// for a value that is not a string.
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	d.Duration, d.isInvalid = parsed, err != nil || parsed < 0 || parsed > maxDuration
 	return nil
 }
 

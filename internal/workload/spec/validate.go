@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -20,6 +21,7 @@ const (
 	maxCount    = 10_000_000
 	maxRate     = 100_000_000
 	maxSkew     = 4
+	maxDuration = 24 * time.Hour
 )
 
 // FieldError is an invalid value of the field at Path, such as "events[2].node".
@@ -43,6 +45,12 @@ func requireRange[Number int | int64 | float64](v *validator, field string, valu
 	v.require(value >= minimum && value <= maximum, field, "value is %v; expected %v to %v", value, minimum, maximum)
 }
 
+func (v *validator) requireDurations(durations map[string]Duration) {
+	for field, duration := range durations {
+		v.require(!duration.isInvalid, field, "expected a duration of up to %s as a string, such as \"250ms\" or \"2m\"", maxDuration)
+	}
+}
+
 func (v *validator) requireOneOf(field, value string, choices ...string) {
 	v.require(slices.Contains(choices, value), field, "value is %q; expected one of %s", value, strings.Join(choices, ", "))
 }
@@ -50,6 +58,7 @@ func (v *validator) requireOneOf(field, value string, choices ...string) {
 // Validate returns a *FieldError for the first invalid field.
 func (w *Workload) Validate() error {
 	v := new(validator)
+	v.requireDurations(map[string]Duration{"duration": w.Duration, "warmup": w.Warmup, "timeout": w.Timeout, "discard_timeout": w.DiscardTimeout})
 	v.require(w.Duration.Duration > 0, "duration", "expected a positive duration such as \"30s\"")
 	requireRange(v, "rate", w.Rate, 0, maxRate)
 	v.require(w.IsClosedLoop == (w.Rate == 0), "rate", "expected either a positive rate or closed_loop = true")
@@ -98,6 +107,7 @@ func (w *Workload) validateBuckets(v *validator, index int) {
 }
 
 func (g *ClientGroup) validate(v *validator) {
+	v.requireDurations(map[string]Duration{"attempt_timeout": g.AttemptTimeout, "clock_lag": g.ClockLag})
 	requireRange(v, "count", g.Count, 1, maxCount)
 	requireRange(v, "share", g.Share, 0, maxRate)
 	v.requireOneOf("protocol", g.Protocol, append([]string{ProtocolNative}, driver.ListHTTPProtocols()...)...)
@@ -111,6 +121,7 @@ func (g *ClientGroup) validate(v *validator) {
 }
 
 func (w *Workload) validateEvent(v *validator, event *Event) {
+	v.requireDurations(map[string]Duration{"at": event.At, "duration": event.Duration, "schedule_after": event.ScheduleAfter})
 	v.requireOneOf("action", event.Action, ActionMove, ActionDrain, ActionKill, ActionPause, ActionRestart, ActionReboot,
 		ActionWipe, ActionReconnect, ActionRate, ActionViral)
 	v.require(event.At.Duration < w.Duration.Duration, "at", "%s is not within the duration of %s", event.At, w.Duration)

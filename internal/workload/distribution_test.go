@@ -1,0 +1,103 @@
+package workload
+
+import (
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/workload/report"
+	"github.com/reelhouse/reelstore/internal/workload/spec"
+)
+
+func TestZipfMatchesItsDefinition(t *testing.T) {
+	const rankCount, drawCount = 20, 400_000
+	for _, exponent := range []float64{0, 0.5, 0.99, 1, 1.5} {
+		distribution, random := newZipf(rankCount, exponent), rand.New(rand.NewPCG(1, 1))
+		counts, weightSum := make([]float64, rankCount), 0.0
+		for range drawCount {
+			counts[distribution.drawRank(random)]++
+		}
+		for rank := range rankCount {
+			weightSum += math.Pow(float64(rank+1), -exponent)
+		}
+		for rank, count := range counts {
+			expected := drawCount * math.Pow(float64(rank+1), -exponent) / weightSum
+			require.InDelta(t, expected, count, 4*math.Sqrt(expected), "exponent %g, rank %d", exponent, rank)
+		}
+	}
+}
+
+func TestSizesHaveTheDeclaredMean(t *testing.T) {
+	for _, distribution := range []string{spec.Fixed, spec.Uniform, spec.LogNormal} {
+		random, sum := rand.New(rand.NewPCG(1, 1)), int64(0)
+		for range 100_000 {
+			sum += computeSize(&spec.Size{Distribution: distribution, Mean: 6700, Sigma: 0.8}, random.Uint64())
+		}
+		require.InEpsilon(t, 6700, sum/100_000, 0.02, distribution)
+	}
+}
+
+func TestEachObjectHasExactlyOneShard(t *testing.T) {
+	data := newCatalog(&spec.Workload{Buckets: []spec.BucketGroup{
+		{Name: "a", Count: 3, ObjectCount: 10, Share: 1, KeyPattern: "{n}"}, {Name: "b", Count: 1, ObjectCount: 2, Share: 1, KeyPattern: "{n}"}}}, "run")
+	owners := map[objectName]int{}
+	for index := range 4 {
+		r := &run{Options: Options{Shard: Shard{index, 4}}, catalog: data}
+		previousCount := len(owners)
+		for name := range r.iterateOwnedObjects() {
+			require.NotContains(t, owners, name)
+			owners[name] = index
+		}
+		require.EqualValues(t, len(owners)-previousCount, r.countOwnedObjects())
+		for _, target := range data.buckets {
+			if rank, isFound := r.Shard.findOwnedRank(target, target.group.ObjectCount-1); isFound {
+				require.Equal(t, index, owners[objectName{target, target.getKey(rank)}])
+			}
+		}
+	}
+	require.Len(t, owners, 32)
+}
+
+func TestStaleClientsStayBehind(t *testing.T) {
+	var log configLog
+	for _, version := range []uint64{1, 4, 2, 3} {
+		require.True(t, log.addConfig(&routing.Config{Version: version}, 0))
+	}
+	require.False(t, log.addConfig(&routing.Config{Version: 2}, 0))
+	require.True(t, log.addConfig(&routing.Config{Version: 2, Name: "fork"}, 0), "a fork must reach the history")
+	require.EqualValues(t, 3, log.findStaleConfig(&routing.Config{Version: 4}, 1).Version)
+	require.EqualValues(t, 2, log.findStaleConfig(&routing.Config{Version: 2}, 1).Version)
+	require.EqualValues(t, 1, log.findStaleConfig(&routing.Config{Version: 4}, 1000).Version)
+}
+
+func TestAnalysisAttributesLatencyAndStalls(t *testing.T) {
+	load := &report.Load{Seconds: make([]report.Traffic, 10), ClientGroups: make([]report.ClientGroup, 1),
+		Events: []report.Event{{Start: 2 * time.Second, End: 3 * time.Second}}}
+	createSample := func(intendedMillis, latencyMillis int, status sampleStatus) sample {
+		return sample{intendedAt: time.Duration(intendedMillis) * time.Millisecond, latencyMicros: uint32(latencyMillis * 1000), status: status}
+	}
+	workload := &spec.Workload{Clients: []spec.ClientGroup{{Protocol: spec.ProtocolNative}}}
+	samples := []sample{createSample(0, 1, statusSucceeded), createSample(2000, 900, statusSucceeded), createSample(2100, 100, statusSucceeded),
+		createSample(4900, 10, statusFailed), createSample(5100, 1, statusSucceeded), createSample(8000, 1500, statusFailed)}
+	affected := analysis{workload: workload, load: load, exposures: []exposure{{interval{2 * time.Second, 3 * time.Second}, 0}},
+		outages: []interval{{7 * time.Second, 9 * time.Second}}}
+	affected.addBucket(createCountedBucket(10), samples)
+	(&analysis{workload: workload, load: load}).addBucket(createCountedBucket(10), []sample{createSample(0, 1, statusSucceeded), createSample(2500, 1, statusSucceeded)})
+
+	event := &load.Events[0]
+	require.EqualValues(t, 3, event.Affected.GetCount())
+	require.EqualValues(t, 1, event.Affected.Reads.FailureCount)
+	require.Equal(t, 700*time.Millisecond, event.Affected.LongestStall, "from the completion at 2.2 s to the one at 2.9 s")
+	require.EqualValues(t, 1, event.Unaffected.GetCount())
+	require.EqualValues(t, 1, load.Excused.GetCount())
+	require.EqualValues(t, 7, load.Total.GetCount())
+}
+
+func createCountedBucket(secondCount int) *bucket {
+	return &bucket{requestCounts: make([]atomic.Int32, secondCount)}
+}

@@ -1,0 +1,81 @@
+package workload
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/workload/report"
+)
+
+// faultyStore is an S3 server in memory with one defect.
+type faultyStore struct {
+	defect       string
+	mutex        sync.Mutex
+	objects      map[string][]byte
+	requestCount int
+}
+
+func (s *faultyStore) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	body, _ := io.ReadAll(request.Body)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	path := request.URL.Path
+	stored, isStored := s.objects[path]
+	if s.requestCount++; s.defect == "stalls" && s.requestCount == 100 {
+		time.Sleep(500 * time.Millisecond)
+	}
+	switch {
+	case request.Method == http.MethodPut && (s.defect == "loses uploads" && strings.Contains(path, "uploads/") || s.defect == "ignores overwrites" && isStored):
+	case request.Method == http.MethodPut:
+		s.objects[path] = body
+	case !isStored:
+		http.Error(w, "<Code>NoSuchKey</Code>", http.StatusNotFound)
+	case s.defect == "flips bits":
+		_, _ = w.Write(append(bytes.Clone(stored[:len(stored)-1]), ^stored[len(stored)-1]))
+	default:
+		_, _ = w.Write(stored)
+	}
+}
+
+func runAgainstFaultyStore(t *testing.T, defect string) *report.Summary {
+	t.Helper()
+	server := httptest.NewServer(&faultyStore{defect: defect, objects: map[string][]byte{}})
+	defer server.Close()
+	summary, err := Run(t.Context(), parseWorkload(t, `
+duration = "1s"
+rate = 500
+timeout = "30s"
+mix = { get = 8, upload = 1, overwrite = 1 }
+buckets = [{ name = "a", objects = 5, size = { mean = 1000 } }]
+clients = [{ count = 4, protocol = "s3" }]
+`), Options{Directory: t.TempDir(), Target: Target{Endpoints: []string{server.URL}}})
+	require.NoError(t, err)
+	return summary
+}
+
+func TestDefectsOfTheStoreFailTheRun(t *testing.T) {
+	require.NoError(t, runAgainstFaultyStore(t, "none").GetError())
+	for defect, promise := range map[string]history.Promise{
+		"loses uploads": history.PromiseDurability, "ignores overwrites": history.PromiseConsistency, "flips bits": history.PromiseConsistency,
+	} {
+		summary := runAgainstFaultyStore(t, defect)
+		require.Equal(t, "VIOLATED", summary.Check.Verdicts[promise].GetStatus(), defect)
+		require.Error(t, summary.GetError(), defect)
+	}
+}
+
+func TestOpenLoopKeepsSendingDuringAStall(t *testing.T) {
+	total := &runAgainstFaultyStore(t, "stalls").Load.Total
+	require.InDelta(t, 500, total.GetCount(), 100)
+	require.Greater(t, total.Reads.GetQuantile(0.9), 200*time.Millisecond, "half of the requests were due during the stall")
+	require.Greater(t, total.LongestStall, 200*time.Millisecond)
+}
