@@ -53,7 +53,8 @@ func (c *Coordinator) AdmitClient(ctx context.Context, target wire.Target) (*rou
 	case config.Status == routing.StatusDeleted:
 		return nil, checkStatus(config)
 	case source != nil && source.Incarnation != c.Replicas.GetIncarnation():
-		return nil, wire.NewError(wire.CodeRedirect, "the source on node %s is recovering", c.Caller.NodeID)
+		// The disk may have been rolled back, so the node answers as one with an empty disk does, and shows no config.
+		return nil, wire.NewError(wire.CodeUnknownBucket, "node %s is recovering and has no current config of the bucket", c.Caller.NodeID)
 	case source == nil || !source.ServesClients() || local == nil:
 		return nil, &wire.Status{Code: wire.CodeRedirect, Config: config}
 	}

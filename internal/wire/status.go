@@ -19,7 +19,7 @@ type Code uint8
 // Status codes. The values are part of the wire format.
 const (
 	CodeOK                 Code = iota
-	CodeRedirect                // This node does not serve the request under Status.Config, which may be nil.
+	CodeRedirect                // This node does not serve the request under Status.Config.
 	CodeUnknownBucket           // This node knows nothing of the bucket, or for a peer only an older config.
 	CodeNoSuchBucket            // The directory or a deleted config confirms that the bucket does not exist.
 	CodeNotFound                // A quorum confirms that the key does not exist.
