@@ -3,6 +3,7 @@ package cli
 import (
 	"io"
 	"os"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -48,7 +49,10 @@ func addRunFlags(cmd *cobra.Command, options *workload.Options, output *summaryO
 
 func runWorkload(cmd *cobra.Command, parsed *spec.Workload, options workload.Options, output *summaryOutput) error {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(300) // Collections in the generator would show as latency of the servers.
+		// Collections in the generator would show as latency of the servers. The ballast is never touched; it keeps a small
+		// heap from being collected many times a second.
+		debug.SetGCPercent(200)
+		defer runtime.KeepAlive(make([]byte, min(runtime.GOMAXPROCS(0), 16)<<24))
 	}
 	options.Logf = func(format string, arguments ...any) { printNote(cmd, format, arguments...) }
 	options.StartProgress = func(description string, total int64) (func(int64), func()) {

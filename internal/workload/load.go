@@ -64,8 +64,14 @@ func (r *run) generateLoad(ctx context.Context, groups [][]*client) {
 	}
 }
 
+// getRateFactor returns the multiple of the declared rate that is offered at offset. The rate rises over the first half of
+// the warm-up, so that the backlog of a cold start does not reach into the measurement.
 func (r *run) getRateFactor(offset time.Duration) float64 {
+	const initialFactor = 0.05
 	factor := 1.0
+	if warmup := r.workload.Warmup.Duration; offset < 0 {
+		factor = min(initialFactor+2*float64(offset+warmup)/float64(warmup), 1)
+	}
 	for index := range r.workload.Events {
 		if event := &r.workload.Events[index]; event.Action == spec.ActionRate && isActive(event, offset) {
 			factor *= event.Factor
