@@ -41,13 +41,19 @@ type itemKey struct {
 	chunk    object.ChunkID
 }
 
+// item is an entry with its whole inline body, or a chunk, which has only a Body.
+type item struct {
+	*dispatch.Object
+	fetchNumber uint64
+}
+
 // Cache keeps whole bodies in bounded memory, and implements dispatch.ReadCache. Reads through it are linearizable:
 // each returns either a version confirmed after it arrived, or the result of a fetch that began after it arrived.
 // Chunks are immutable and need no confirmation.
 type Cache struct {
 	sources        Sources
 	confirmVersion ConfirmFunc
-	items          *otter.Cache[itemKey, *dispatch.Object] // A chunk has only a Body.
+	items          *otter.Cache[itemKey, item]
 	fetches        fetchGroup
 
 	seed       maphash.Seed
@@ -57,10 +63,10 @@ type Cache struct {
 // NewCache returns a cache of up to capacity bytes.
 func NewCache(sources Sources, confirmVersion ConfirmFunc, capacity int64) *Cache {
 	return &Cache{sources: sources, confirmVersion: confirmVersion, seed: maphash.MakeSeed(),
-		items: otter.Must(&otter.Options[itemKey, *dispatch.Object]{
+		items: otter.Must(&otter.Options[itemKey, item]{
 			MaximumWeight: uint64(capacity),
-			Weigher: func(_ itemKey, item *dispatch.Object) uint32 {
-				return uint32(itemOverhead + item.Entry.Msgsize() + len(item.Body))
+			Weigher: func(_ itemKey, cached item) uint32 {
+				return uint32(itemOverhead + cached.Entry.Msgsize() + len(cached.Body))
 			},
 			Executor: func(maintain func()) { maintain() }, // The default starts goroutines.
 		})}
@@ -77,38 +83,35 @@ func (c *Cache) recordMiss(key itemKey) (isRepeated bool) {
 // Get reads key. It returns CodeNotFound unless the key is live.
 func (c *Cache) Get(ctx context.Context, config *routing.Config, key string, options dispatch.GetOptions) (*dispatch.Object, error) {
 	id := itemKey{bucketID: config.BucketID, key: key}
-	for isLaterFetch := false; ; isLaterFetch = true {
-		if cached, isFound := c.items.GetIfPresent(id); isFound {
-			isConfirmed, err := c.confirmVersion(ctx, config, key, cached.Entry.Version)
-			if isConfirmed && err == nil {
-				return selectPart(cached, options, config.Version), nil
-			}
-			if wire.GetCode(err) == wire.CodeOverloaded {
-				return nil, err // A fetch would cost the sources more than the confirmation that they refused.
-			}
-		} else if !isLaterFetch && !c.recordMiss(id) {
-			return c.sources.GetFromSources(ctx, config, key, options)
+	arrival := c.fetches.getStartedCount()
+	if cached, isFound := c.items.GetIfPresent(id); isFound {
+		isConfirmed, err := c.confirmVersion(ctx, config, key, cached.Entry.Version)
+		if isConfirmed && err == nil {
+			return selectPart(cached.Object, options, config.Version), nil
 		}
-		result, isOwner := c.fetches.runFetch(ctx, id, func() (*dispatch.Object, error) { return c.fetchEntry(ctx, config, id) })
-		// The first fetch that this read joins may have read the key before the read arrived. The next one cannot have.
-		if isOwner || isLaterFetch && !result.isAbandoned || result.isAbandoned && ctx.Err() != nil {
-			if result.err != nil {
-				return nil, result.err
-			}
-			return selectPart(result.item, options, config.Version), nil
+		if wire.GetCode(err) == wire.CodeOverloaded {
+			return nil, err // A fetch would cost the sources more than the confirmation that they refused.
 		}
+		if cached, isFound = c.items.GetIfPresent(id); isFound && cached.fetchNumber > arrival {
+			return selectPart(cached.Object, options, config.Version), nil
+		}
+	} else if !c.recordMiss(id) {
+		return c.sources.GetFromSources(ctx, config, key, options)
 	}
-}
-
-func (c *Cache) fetchEntry(ctx context.Context, config *routing.Config, id itemKey) (*dispatch.Object, error) {
-	fetched, err := c.sources.GetFromSources(ctx, config, id.key, dispatch.GetOptions{})
-	if err == nil {
-		fetched.Body = bytes.Clone(fetched.Body) // The body may be a part of a larger receive buffer.
-		c.items.Set(id, fetched)
-	} else if code := wire.GetCode(err); code == wire.CodeNotFound || code == wire.CodeNoSuchBucket {
-		c.items.Invalidate(id)
+	fetched, err := c.fetches.runFetch(ctx, id, arrival, func(fetchNumber uint64) (*dispatch.Object, error) {
+		fetched, err := c.sources.GetFromSources(ctx, config, key, dispatch.GetOptions{})
+		if err == nil {
+			fetched.Body = bytes.Clone(fetched.Body) // The body may be a part of a larger receive buffer.
+			c.items.Set(id, item{fetched, fetchNumber})
+		} else if code := wire.GetCode(err); code == wire.CodeNotFound || code == wire.CodeNoSuchBucket {
+			c.items.Invalidate(id)
+		}
+		return fetched, err
+	})
+	if err != nil {
+		return nil, err
 	}
-	return fetched, err
+	return selectPart(fetched, options, config.Version), nil
 }
 
 func selectPart(whole *dispatch.Object, options dispatch.GetOptions, configVersion uint64) *dispatch.Object {
@@ -129,21 +132,17 @@ func (c *Cache) GetChunk(ctx context.Context, config *routing.Config, chunk obje
 	if !c.recordMiss(id) {
 		return c.sources.GetChunkFromSources(ctx, config, chunk, selected)
 	}
-	for {
-		result, isOwner := c.fetches.runFetch(ctx, id, func() (*dispatch.Object, error) {
-			data, err := c.sources.GetChunkFromSources(ctx, config, chunk, object.Range{})
-			if err != nil {
-				return nil, err
-			}
-			item := &dispatch.Object{Body: bytes.Clone(data)}
-			c.items.Set(id, item)
-			return item, nil
-		})
-		if result.err == nil {
-			return selected.Slice(result.item.Body), nil
+	fetched, err := c.fetches.runFetch(ctx, id, 0, func(fetchNumber uint64) (*dispatch.Object, error) {
+		data, err := c.sources.GetChunkFromSources(ctx, config, chunk, object.Range{})
+		if err != nil {
+			return nil, err
 		}
-		if isOwner || ctx.Err() != nil || !result.isAbandoned {
-			return nil, result.err
-		}
+		fetched := &dispatch.Object{Body: bytes.Clone(data)}
+		c.items.Set(id, item{fetched, fetchNumber})
+		return fetched, nil
+	})
+	if err != nil {
+		return nil, err
 	}
+	return selected.Slice(fetched.Body), nil
 }

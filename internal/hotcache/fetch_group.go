@@ -3,57 +3,77 @@ package hotcache
 import (
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-// fetchGroup runs one fetch per item at a time. Unlike singleflight it starts no goroutine, lets a waiter leave when
-// its context ends, and tells the owner of a fetch from those that joined it, which Cache.Get needs for linearizability.
+// fetchGroup runs one fetch per item at a time, and numbers the fetches as they start. A read may use the result of a
+// fetch only if that started after the read arrived; with plain singleflight it could miss an acknowledged write.
 type fetchGroup struct {
-	mutex   sync.Mutex
-	running map[itemKey]*sharedFetch
+	startedCount atomic.Uint64
+	mutex        sync.Mutex
+	running      map[itemKey]*sharedFetch
 }
 
 type sharedFetch struct {
+	number uint64
 	done   chan struct{}
-	result fetchResult // Valid once done is closed.
+	// Valid once done is closed.
+	result      *dispatch.Object
+	err         error
+	isAbandoned bool // The context of the read that ran the fetch ended first.
 }
 
-type fetchResult struct {
-	item *dispatch.Object
-	err  error
-	// isAbandoned means that err is only the end of a context: the owner's or the waiter's.
-	isAbandoned bool
-}
+// getStartedCount returns a value below the number of every fetch that starts later.
+func (g *fetchGroup) getStartedCount() uint64 { return g.startedCount.Load() }
 
-// runFetch calls fetch, or waits for the running fetch of key. A fetch is unregistered before its waiters return.
-func (g *fetchGroup) runFetch(ctx context.Context, key itemKey, fetch func() (*dispatch.Object, error)) (result fetchResult, isOwner bool) {
-	g.mutex.Lock()
-	shared, isRunning := g.running[key]
-	if !isRunning {
-		if g.running == nil {
-			g.running = make(map[itemKey]*sharedFetch)
+// runFetch returns the result of a fetch of key whose number is above afterNumber. It calls fetch unless it can share one.
+func (g *fetchGroup) runFetch(ctx context.Context, key itemKey, afterNumber uint64, fetch func(number uint64) (*dispatch.Object, error)) (*dispatch.Object, error) {
+	for {
+		shared, isOwner := g.joinFetch(key)
+		if isOwner {
+			shared.result, shared.err = fetch(shared.number)
+			shared.isAbandoned = shared.err != nil && hasEnded(ctx)
+			g.finishFetch(key, shared)
+			return shared.result, shared.err
 		}
-		shared = &sharedFetch{done: make(chan struct{})}
-		g.running[key] = shared
-	}
-	g.mutex.Unlock()
-
-	if isRunning {
 		select {
 		case <-shared.done:
-			return shared.result, false
 		case <-ctx.Done():
-			return fetchResult{err: wire.NewError(wire.CodeUnavailable, "wait for a fetch from the sources: %v", ctx.Err()), isAbandoned: true}, false
+			return nil, wire.NewError(wire.CodeUnavailable, "wait for a fetch from the sources: %v", ctx.Err())
+		}
+		if shared.number > afterNumber && !shared.isAbandoned {
+			return shared.result, shared.err
 		}
 	}
-	result.item, result.err = fetch()
-	result.isAbandoned = wire.GetCode(result.err) == wire.CodeUnavailable && ctx.Err() != nil
-	shared.result = result
+}
+
+func (g *fetchGroup) joinFetch(key itemKey) (shared *sharedFetch, isOwner bool) {
 	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if shared = g.running[key]; shared != nil {
+		return shared, false
+	}
+	if g.running == nil {
+		g.running = make(map[itemKey]*sharedFetch)
+	}
+	shared = &sharedFetch{number: g.startedCount.Add(1), done: make(chan struct{})}
+	g.running[key] = shared
+	return shared, true
+}
+
+func (g *fetchGroup) finishFetch(key itemKey, shared *sharedFetch) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	delete(g.running, key)
-	g.mutex.Unlock()
 	close(shared.done)
-	return result, true
+}
+
+// hasEnded also covers the moment between the deadline of ctx and the firing of its timer.
+func hasEnded(ctx context.Context) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return ctx.Err() != nil || hasDeadline && !time.Now().Before(deadline)
 }
