@@ -62,7 +62,7 @@ func (r *request) streamCopySource(source *dispatch.Object, selected object.Rang
 			return err
 		}
 		defer download.Close()
-		r.releaseAdmission() // The copy's duration would be mistaken for queueing. Its chunks are admitted one by one.
+		r.releaseAdmission()
 		data = download
 	}
 	body, err := payload.NewReader(data, payload.Options{Size: end - start, MaxSize: maxPutSize, Algorithm: algorithm})
