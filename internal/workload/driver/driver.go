@@ -1,6 +1,6 @@
 // Package driver connects the load generator to a store. One Driver is one logical client, with its own connections.
 //
-// To add an HTTP API, implement Driver and list its constructor in httpConstructors.
+// To add an HTTP API, implement Driver and pass its constructor to RegisterHTTP.
 package driver
 
 import (
@@ -45,6 +45,11 @@ type HTTPOptions struct {
 }
 
 var httpConstructors = map[string]func(HTTPOptions) (Driver, error){"s3": newS3}
+
+// RegisterHTTP adds a protocol. It must be called before any workload is validated or run.
+func RegisterHTTP(protocol string, constructor func(HTTPOptions) (Driver, error)) {
+	httpConstructors[protocol] = constructor
+}
 
 // ListHTTPProtocols returns the names that NewHTTP accepts.
 func ListHTTPProtocols() []string { return slices.Sorted(maps.Keys(httpConstructors)) }
