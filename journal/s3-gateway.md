@@ -68,6 +68,20 @@ No node died. At 12,000 clients the goodput is 41% to 58% of the best run, not t
 read and write, as an answer does; the signature is 4% of that profile, so refusing before authentication would gain little, and
 would let anonymous requests use up a bucket's share. What remains is to delay refusals for longer.
 
+`reelstore bench` ran `retry-storm.toml` and `viral-key.toml` with every client on S3 and an attempt timeout of 1 s: 9 nodes, 4,000
+clients, 5,000 operations a second, one run each. That load does not saturate the servers. Every operation succeeded, and the
+history check passed.
+
+| Workload | Retries | Affected p99, read / write | Requests per operation |
+|---|---|---|---|
+| Busiest server silent | backoff | 1.03 / 1.03 s | 1.02 |
+| Busiest server silent | immediate | 1.01 / 1.02 s | 1.02 |
+| Viral key | backoff | 16 / 240 ms | 1.00 |
+| Viral key | immediate | 16 / 18 ms | 1.00 |
+
+The p99 of a second is the attempt timeout, and unaffected buckets show it too: a client whose endpoint is the silent node learns
+of that no sooner. Only a load balancer with fast health checks, or a client that hedges, can shorten it.
+
 ## Multipart
 
 - **State in `PartCount`.** A listing shows no attributes, so the record's state is stored where ListMultipartUploads and the
