@@ -125,11 +125,14 @@ func (r *run) recordConfig(target *bucket, config *routing.Config) {
 // checkDescriptorLimit fails if this shard's clients would need more sockets than the process may open.
 func (r *run) checkDescriptorLimit() error {
 	const reservedCount = 500
-	socketCount := 0
+	socketCount, nodeCount := 0, r.workload.Cluster.NodeCount
+	if r.Target.Cluster != nil {
+		nodeCount = len(r.Target.Cluster.Nodes)
+	}
 	for _, group := range r.workload.Clients {
 		perClient := 1
 		if group.Protocol == spec.ProtocolNative {
-			perClient = min(group.MaxConnections, len(r.addresses))
+			perClient = min(group.MaxConnections, nodeCount)
 		}
 		socketCount += perClient * group.Count
 	}

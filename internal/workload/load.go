@@ -12,6 +12,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/workload/report"
 	"github.com/reelhouse/reelstore/internal/workload/spec"
 )
 
@@ -22,7 +23,10 @@ const (
 	maxIdleWorkerCount = 512
 )
 
-var errNeverSent = errors.New("max_outstanding operations were in flight")
+var (
+	errNeverSent  = errors.New("the generator could not send the request before its timeout")
+	errLateAnswer = wire.NewError(wire.CodeUnavailable, "the answer came later than the timeout after the intended send time")
+)
 
 // generateLoad runs the warm-up and the measured load, and returns when every request has ended.
 func (r *run) generateLoad(ctx context.Context, groups [][]*client) {
@@ -114,9 +118,13 @@ func (p *pacer) sendRequests(ctx context.Context, c *chooser) {
 		clients := p.groups[p.groupChoice.drawIndex(c.random)]
 		call := c.drawRequest(clients[c.random.IntN(len(clients))], offset)
 		call.intendedAt = start.Add(offset)
-		if delay := time.Until(call.intendedAt); delay > time.Second {
+		switch delay := time.Until(call.intendedAt); {
+		case delay <= -workload.Timeout.Duration:
+			p.run.recordSample(&call, time.Now(), 0, errNeverSent)
+			continue
+		case delay > time.Second:
 			_ = clock.Sleep(ctx, delay) // The loop condition handles a cancellation.
-		} else {
+		default:
 			time.Sleep(delay)
 		}
 		select {
@@ -148,9 +156,23 @@ func (p *pacer) serveRequests(ctx context.Context, call request) {
 	}
 }
 
+// measureRequest counts the timeout from the intended send time. Otherwise a generator that is behind would stretch the
+// load, and report a goodput that the servers never had.
 func (r *run) measureRequest(ctx context.Context, call *request) {
-	startedAt := time.Now()
+	startedAt, deadline := time.Now(), call.intendedAt.Add(r.workload.Timeout.Duration)
+	if !startedAt.Before(deadline) {
+		r.recordSample(call, startedAt, 0, errNeverSent)
+		return
+	}
+	if startedAt.Sub(call.intendedAt) > report.MaxSendLag {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline)
+		defer cancel()
+	}
 	byteCount, err := r.performRequest(ctx, call)
+	if err == nil && time.Now().After(deadline) {
+		byteCount, err = 0, errLateAnswer
+	}
 	r.recordSample(call, startedAt, byteCount, err)
 	if err == nil && call.operation >= spec.Upload {
 		key := call.key

@@ -89,7 +89,7 @@ func (r *run) performBulk(ctx context.Context, description string, objects iter.
 }
 
 func (r *run) createBuckets(ctx context.Context) error {
-	clients, _, err := r.createBulkClients()
+	clients, concurrency, err := r.createBulkClients()
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func (r *run) createBuckets(ctx context.Context) error {
 		buckets = r.catalog.buckets // There is no lookup by which to wait for the other shards.
 	}
 	defer r.showProgress("create buckets", int64(len(buckets)))()
-	return runParallel(ctx, adminConcurrency, slices.Values(buckets), func(ctx context.Context, worker int, target *bucket) error {
+	return runParallel(ctx, max(concurrency/4, 1), slices.Values(buckets), func(ctx context.Context, worker int, target *bucket) error {
 		creator := clients[worker%len(clients)]
 		if err := retryUntilTimeout(ctx, func() error { return creator.CreateBucket(ctx, target.name, target.group.NodeIDs) }); err != nil {
 			return fmt.Errorf("create bucket %s: %w", target.name, err)

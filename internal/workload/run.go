@@ -62,6 +62,9 @@ func Run(ctx context.Context, workload *spec.Workload, options Options) (summary
 	options.RunID = cmp.Or(options.RunID, fmt.Sprintf("b%06x", rand.Uint32()>>8))
 	r := &run{Options: options, workload: workload, catalog: newCatalog(workload, options.RunID), createdAt: time.Now(),
 		summary: &report.Summary{FormatVersion: report.FormatVersion, RunID: options.RunID, ShardCount: options.Shard.Count}}
+	if err := r.checkDescriptorLimit(); err != nil {
+		return nil, err
+	}
 	directory, err := os.MkdirTemp(options.Directory, "reelstore-bench-")
 	if err != nil {
 		return nil, fmt.Errorf("create a working directory: %w", err)
@@ -162,10 +165,7 @@ func (r *run) connectCluster() (err error) {
 }
 
 func (r *run) performPhases(ctx context.Context) (err error) {
-	if r.hasPhase(PhaseRun) {
-		err = r.checkDescriptorLimit()
-	}
-	if err == nil && r.hasPhase(PhasePreload) {
+	if r.hasPhase(PhasePreload) {
 		err = r.createBuckets(ctx)
 	}
 	if err == nil && r.Target.Cluster != nil {

@@ -92,7 +92,7 @@ type Load struct {
 	Seconds      []Traffic        `json:"seconds"` // By intended send time.
 	Errors       map[string]int64 `json:"errors"`  // Failed operations by cause, the warm-up included.
 	ByteCount    int64            `json:"byte_count"`
-	SendLag      Latency          `json:"send_lag"` // An operation that max_outstanding kept from being sent counts as failed.
+	SendLag      Latency          `json:"send_lag"` // An operation that was never sent counts as failed.
 	// ExpectsStaleWrites is set if the run counts only when stale writes reached outgoing copies.
 	ExpectsStaleWrites   bool    `json:"expects_stale_writes"`
 	GeneratorCoreSeconds float64 `json:"generator_core_seconds"`
