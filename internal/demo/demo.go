@@ -8,9 +8,10 @@ import (
 
 // The load leaves most of each core idle, because the generator and all nodes share the machine and one disk.
 const (
-	operationsPerCore = 500
-	thumbnailsPerCore = 12_000
-	maxCoreCount      = 24
+	operationsPerCore  = 500
+	thumbnailsPerCore  = 5000
+	baseThumbnailCount = 20_000 // Enough for the backfill to be interrupted halfway.
+	maxCoreCount       = 24
 )
 
 // CreateWorkload returns the demo's workload for a machine with coreCount cores.
@@ -23,7 +24,7 @@ func CreateWorkload(coreCount int) (*spec.Workload, error) {
 	workload.Rate = float64(operationsPerCore * coreCount)
 	for index := range workload.Buckets {
 		if group := &workload.Buckets[index]; group.Name == "thumbnails" {
-			group.ObjectCount = thumbnailsPerCore * coreCount
+			group.ObjectCount = baseThumbnailCount + thumbnailsPerCore*coreCount
 		}
 	}
 	return workload, nil

@@ -54,6 +54,9 @@ func (r *run) performFault(ctx context.Context, event *plannedEvent) error {
 	err := heal(event.node)
 	event.end = r.getTime()
 	r.logf("%s is back.", event.node)
+	if err == nil && event.start > r.convertOffset(r.workload.Duration.Duration) {
+		return errors.New("the fault came after the end of the load; raise duration")
+	}
 	return err
 }
 
