@@ -79,7 +79,12 @@ func (o *operation) startNextAttempt(ctx context.Context, now time.Time) *wire.S
 		if isOverloaded && len(o.outstanding) == 0 {
 			return o.lastFailure
 		}
-		o.scheduleAttempt(now.Add(clock.AddJitter(unbudgetedInterval)), isOverloaded)
+		interval := unbudgetedInterval
+		if o.roundCount == 0 && !isOverloaded && chosen.server.hedgeForbiddenUntil.isBefore(now) {
+			// Buckets without a quorum may have spent the budget, which must not stall the first round of a healthy one.
+			interval = forbiddenHedgeDelay
+		}
+		o.scheduleAttempt(now.Add(clock.AddJitter(interval)), isOverloaded)
 		return nil
 	}
 	o.isFreeRetryUsed = o.isFreeRetryUsed || o.isHedgeScheduled

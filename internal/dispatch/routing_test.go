@@ -211,6 +211,17 @@ func TestOverloadIsNotAmplifiedUnlessBackoffIsDisabled(t *testing.T) {
 	})
 }
 
+func TestSpentBudgetDoesNotStallAHealthyBucket(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.script = answerFrom(refuseWith(wire.CodeUnavailable), "a", "b")
+		for range 20 {
+			dispatcher := cluster.createDispatcher(Options{})
+			dispatcher.budget.surplus, dispatcher.budget.decayedAt = -budgetReserve, time.Now()
+			require.Less(t, measureGet(t, dispatcher), 100*time.Millisecond)
+		}
+	})
+}
+
 func TestRetryAfterDelaysTheNextRequestToTheSameNode(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		recoveryTime := time.Now().Add(100 * time.Millisecond)

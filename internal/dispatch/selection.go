@@ -56,7 +56,7 @@ func (o *operation) selectCandidate(now time.Time) candidate {
 	mayForward := o.dispatcher.options.LocalAddress == ""
 	sourceCost := time.Duration(0)
 	if method := o.call.method; mayForward && (method == wire.MethodGet || method == wire.MethodGetChunk) {
-		for _, address := range o.bucket.listCacheNodes(now) {
+		for _, address := range o.bucket.listCacheNodes(now, cacheNodeHintLifetime) {
 			s.considerForwarder(o.dispatcher.getServer(address), 0)
 			sourceCost = costHotSource
 		}

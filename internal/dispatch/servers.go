@@ -78,12 +78,12 @@ func (s *server) isUnreachable(now time.Time) bool {
 
 // cacheNodeHint lists nodes that serve a hot bucket's reads.
 type cacheNodeHint struct {
-	addresses []string
-	expiresAt time.Time
+	addresses  []string
+	receivedAt time.Time
 }
 
-func (b *bucketState) listCacheNodes(now time.Time) []string {
-	if hint := b.cacheNodes.Load(); hint != nil && now.Before(hint.expiresAt) {
+func (b *bucketState) listCacheNodes(now time.Time, maxAge time.Duration) []string {
+	if hint := b.cacheNodes.Load(); hint != nil && now.Sub(hint.receivedAt) < maxAge {
 		return hint.addresses
 	}
 	return nil
@@ -109,7 +109,7 @@ func (b *bucketState) applyHints(served *route, sender *server, hints *wire.Hint
 		}
 	}
 	if len(hints.CacheAddresses) > 0 {
-		b.cacheNodes.Store(&cacheNodeHint{hints.CacheAddresses, now.Add(cacheNodeHintLifetime)})
+		b.cacheNodes.Store(&cacheNodeHint{hints.CacheAddresses, now})
 	} else if b.cacheNodes.Load() != nil {
 		b.cacheNodes.Store(nil)
 	}
@@ -118,7 +118,8 @@ func (b *bucketState) applyHints(served *route, sender *server, hints *wire.Hint
 // GetHints returns what this dispatcher knows about the sources of config. A forwarder passes it on to its clients.
 func (d *Dispatcher) GetHints(config *routing.Config) wire.Hints {
 	now, bucket := time.Now(), d.advanceBucket(config)
-	hints := wire.Hints{Loads: make([]uint8, len(config.Sources)), CacheAddresses: bucket.listCacheNodes(now)}
+	// A former cache node that still hits hears nothing from the sources, and must not go on naming itself.
+	hints := wire.Hints{Loads: make([]uint8, len(config.Sources)), CacheAddresses: bucket.listCacheNodes(now, loadHintLifetime)}
 	for index, source := range d.getRoute(bucket, config).servers {
 		hints.Loads[index] = source.getLoad(now)
 		hints.IsHedgeForbidden = hints.IsHedgeForbidden || !source.hedgeForbiddenUntil.isBefore(now)

@@ -241,7 +241,7 @@ func (b *Balancer) scaleBucket(config *routing.Config, hot *hotBucket, now time.
 		}
 	}
 	hot.updateCount(demands, sourceCount)
-	return hot.cacheNodeCount > 0 || demands[0].isSaturated()
+	return hot.cacheNodeCount > 0 || demands[0].isSaturated() || hot.ratePerNode == 0 && hot.saturatedIntervalCount > 0
 }
 
 func (b *Balancer) selectCacheNodes(config *routing.Config, count int) []string {

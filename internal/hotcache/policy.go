@@ -37,7 +37,7 @@ type scaler struct {
 	cacheNodeCount         int
 	ratePerNode            float64 // 0 until a node has saturated.
 	surplusIntervalCount   int
-	saturatedIntervalCount int // Consecutive, since cache nodes were last added.
+	saturatedIntervalCount int // Minus the other intervals, since cache nodes were last added.
 }
 
 func (d Demand) isSaturated() bool {
@@ -54,8 +54,10 @@ func (s *scaler) updateCount(demands []Demand, sourceCount int) {
 			saturatingRate = max(saturatingRate, demand.ReadRate)
 		}
 	}
-	if s.saturatedIntervalCount++; saturatingRate == 0 {
-		s.saturatedIntervalCount = 0
+	if saturatingRate > 0 {
+		s.saturatedIntervalCount = min(s.saturatedIntervalCount+1, settlingIntervalCount)
+	} else {
+		s.saturatedIntervalCount = max(s.saturatedIntervalCount-1, 0)
 	}
 	// One slow node says little about the others, so the mean rate bounds the estimate from below.
 	meanRate := totalRate / float64(len(demands))

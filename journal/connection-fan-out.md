@@ -1,0 +1,64 @@
+# Connection fan-out: direct connections against forwarding
+
+## Problem
+80,000 clients cannot each hold a socket to every source that they use: a server has 20,000 file descriptors, and a
+handshake costs far more than a read. A client can connect to a source, or ask a node that it is already connected to
+to forward. The first costs sockets and handshakes; the second costs a hop and server CPU.
+
+## Method
+```
+go build -o reelstore ./cmd/reelstore
+go run ./internal/frontend/loadtest -binary ./reelstore -nodes 12 -buckets 100 -clients 500 -pool N -step 1500,4s -step 5000,4s
+```
+Twelve server processes are pinned to one core each, with TLS on. The clients read 6.7 KB objects at random from 100
+buckets, and every answer is checked. The three pool sizes ran alternately, three times each; a cell lists the last
+second of each run.
+
+The 32-core machine was shared with other work (load average 36 to 67), also on the pinned cores. Counts are reliable;
+latency and CPU time are only indicative. At 400 requests a second per node almost nothing is batched, so the CPU time
+per read is several times that of a busy node. Nothing here ran on separate machines.
+
+## Options
+
+| pool per client | connections | forwarded | attempts per read | p50, ms | p99, ms | server µs per read |
+|---|---|---|---|---|---|---|
+| 256: direct | 3,677 / 3,753 / 3,588 | 0 / 2 / 0% | 1.01 / 1.06 / 1.00 | 0.7 / 0.9 / 0.7 | 4.1 / 9.5 / 2.3 | 338 / 364 / 314 |
+| 4: direct until full | 2,000 / 2,012 / 2,012 | 26 / 29 / 25% | 1.04 / 1.08 / 1.01 | 0.9 / 1.0 / 1.1 | 7.5 / 8.7 / 4.3 | 361 / 397 / 430 |
+| 1: always forward | 512 / 512 / 506 | 62 / 71 / 62% | 1.22 / 1.07 / 1.20 | 1.3 / 0.8 / 1.6 | 8.0 / 6.2 / 7.8 | 422 / 378 / 515 |
+
+**Chosen: direct until the pool is full, then forward.** Direct is cheapest per read, but its connection count was still
+rising towards clients times nodes when the runs ended. A pool of 4 bounds that, for 7 to 37% more server CPU. Both ends
+remain available through the pool size. A pool of 1 is a poor choice: a hedge needs a second node, which evicts the only
+connection, and the attempts per read show it.
+
+A client below about 15 requests a second also stays with a source that it is connected to. Load then spreads over the
+population of clients rather than within each, and a phone holds one connection per bucket instead of three.
+
+## What failed
+- **Hedging a slow handshake with another handshake.** When 1,500 clients started together on the overloaded machine,
+  they held 8,754 / 7,438 / 11,484 connections after one second, although each needed two. A hedge now prefers any
+  connected node, and further handshakes are spaced by 50 ms or more: 4,772 / 6,053 / 4,360 in alternate runs. By the
+  third second the gap had narrowed (8,003 to 9,758 against 9,995 to 11,484), attempts per read were higher (2.4 to 2.8
+  against 1.4 to 2.1), and latency showed no clear difference. A cold start still dials more than it needs, because a
+  client cannot tell a slow node from a silent one within 4 ms.
+- **A hedge delay that moved only in small steps.** It tracks the 98th percentile, by +12.5% after a slower answer and
+  -0.25% after a faster one. After an overload it stood near a second, and clients at 3 requests a second kept it: with
+  a source then paused, p99 was 840 to 1,330 ms. The delay now halves whenever it exceeds eight times a measured
+  latency, and ignores answers from a node that forbids hedging.
+- **Relying on measured latency to avoid a silent node.** After 4 ms of silence its estimate is within the noise of the
+  choice, so a new client could lose a lookup and then a read to the same node (7.4 ms in virtual time). A node that a
+  hedge has overtaken is now avoided until it answers, and the worst case is under 5 ms.
+- **Letting every first-round attempt through without budget.** This was meant to stop buckets without a quorum from
+  spending the budget of healthy ones. Under threefold overload it raised attempts per read from 1.11 to 1.4. It now
+  applies only to nodes that do not forbid hedging.
+
+## Known limits
+- A full pool never replaces a useful connection by a better one, so a client that filled its pool with cache nodes
+  keeps forwarding through them after the bucket has cooled (the likely reason why 84% of reads were still
+  forwarded 5 s after a peak, with a pool of 4 on 12 nodes).
+- The retry budget is per client, not per bucket.
+
+## The switch
+`dispatch.Options.IsBackoffDisabled` retries at once and without budget. It exists so that load tests can play clients
+that never back off. Against nodes that refuse everything, 1,000 reads send fewer than 1,150 requests without it, and
+one read sends more than 400 in 100 ms with it (`TestOverloadIsNotAmplifiedUnlessBackoffIsDisabled`, virtual time).
