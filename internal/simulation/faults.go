@@ -26,11 +26,13 @@ type faultInjector struct {
 
 func newFaultInjector(r *run) *faultInjector {
 	f := &faultInjector{run: r, random: r.random.deriveStream(), snapshots: map[*machine][]*vfs.MemFS{}}
-	switch r.profile.focus {
-	case focusMixed:
+	switch focus := r.profile.focus; {
+	case r.profile.isBoundExceeded:
+		f.faults = append(drawActions(f.random, .5, f.crashProcess, f.rebootMachine, f.cutLink, f.partitionNetwork, f.blockWrites), f.wipeAnyDisk)
+	case focus == focusMixed:
 		f.faults = drawActions(f.random, .35, f.crashProcess, f.rebootMachine, f.cutAllPower, f.pauseProcess, f.partitionNetwork, f.partitionNetwork,
 			f.cutLink, f.blockWrites, f.jumpClock, f.wipeDisk, f.restoreDisk, f.restoreDisk, f.corruptDisk, f.slowDisk, f.fillDisk, f.failSync)
-	case focusRecovery:
+	case focus == focusRecovery:
 		f.faults = append(drawActions(f.random, .6, f.wipeDisk, f.restoreDisk, f.restoreDisk, f.corruptDisk),
 			drawActions(f.random, .5, f.rebootMachine, f.cutAllPower, f.cutLink, f.partitionNetwork, f.blockWrites)...)
 	default:
@@ -162,6 +164,14 @@ func (f *faultInjector) jumpClock(host *machine) {
 }
 
 func (f *faultInjector) wipeDisk(host *machine) { f.replaceDisk(host, "wipe", host.wipeDisk) }
+
+// wipeAnyDisk ignores the fault bound.
+func (f *faultInjector) wipeAnyDisk(host *machine) {
+	if host.wipeDisk(); f.random.drawEvent(.5) {
+		host.cutPower()
+	}
+	f.scheduleUndo("wipe", host.startProcess)
+}
 
 func (f *faultInjector) restoreDisk(host *machine) {
 	snapshots := f.snapshots[host]

@@ -22,7 +22,9 @@ const (
 // profile holds the parameters of one seed. Each seed disables a random subset of the faults and commands, because a
 // run with all of them at once rarely gets far (swarm testing).
 type profile struct {
-	focus                           focus
+	focus focus
+	// isBoundExceeded lets any number of disks be wiped. Buckets may then block, but must never answer wrongly.
+	isBoundExceeded                 bool
 	machineCount, systemSourceCount int
 	timing                          node.Timing
 	duration                        time.Duration // Of the phase with faults.

@@ -59,6 +59,13 @@ func (r *run) simulate() error {
 	r.removeFaults()
 	healedAt := time.Now()
 	running.Wait()
+	if r.profile.isBoundExceeded {
+		if waitUntil(maxMessageDelay, r.advanceHealing) != nil {
+			r.monitor.countEvent("cluster blocked")
+		}
+		_ = r.checkAvailability() // The history holds whatever the reads return.
+		return nil
+	}
 	if err := waitUntil(progressTimeout-time.Since(healedAt), r.advanceHealing); err != nil {
 		return fmt.Errorf("the cluster has not settled: %w", err)
 	}
