@@ -13,7 +13,11 @@ import (
 )
 
 const (
+	// A round of announcements takes announceInterval, or announceSpacing for each peer up to maxAnnounceInterval. The
+	// spacing bounds the packets that a node with many peers spends on copies that nearly always match.
 	announceInterval    = 500 * time.Millisecond
+	announceSpacing     = 100 * time.Millisecond
+	maxAnnounceInterval = 4 * time.Second
 	cursorSaveInterval  = 10 * time.Second
 	maxAnnouncements    = 1024
 	announceConcurrency = 256
@@ -63,8 +67,9 @@ func (a *AntiEntropy) Run(ctx context.Context) {
 			a.markForPeers(local.GetConfig(), 0)
 		}
 		a.mutex.Lock()
+		interval := min(max(announceInterval, time.Duration(len(a.unannounced))*announceSpacing), maxAnnounceInterval)
 		for address := range a.unannounced {
-			a.announcements.Add(address)
+			a.announcements.AddAfter(address, clock.AddJitter(interval-announceInterval))
 		}
 		a.mutex.Unlock()
 		if clock.Sleep(ctx, clock.AddJitter(announceInterval)) != nil || time.Since(lastSave) > cursorSaveInterval {
@@ -112,7 +117,7 @@ func (a *AntiEntropy) takeBuckets(address string) map[routing.BucketID]announceF
 	return taken
 }
 
-// sendAnnouncements sends what is marked for address. What fails is marked again, for the next tick of Run.
+// sendAnnouncements sends what is marked for address. What fails is marked again, and retried without spacing.
 func (a *AntiEntropy) sendAnnouncements(ctx context.Context, address string) time.Duration {
 	for {
 		buckets := a.takeBuckets(address)
@@ -121,7 +126,7 @@ func (a *AntiEntropy) sendAnnouncements(ctx context.Context, address string) tim
 			for bucketID, flags := range buckets {
 				a.markBucket(address, bucketID, flags)
 			}
-			return 0
+			return clock.AddJitter(announceInterval)
 		}
 		for _, bucketID := range reply.Behind {
 			a.markBucket(address, bucketID, flagAttachConfig|flagRestart)
