@@ -51,7 +51,7 @@ func New(options Options) *Frontend {
 	balancerOptions := hotcache.BalancerOptions{NodeID: options.NodeID, Transport: options.Coordinator.Caller.Transport,
 		GetConfig: options.Directory.GetConfig, ListNodes: f.listUsableNodes, GetQueueLoad: options.Admission.GetLoad}
 	if !options.IsSimulation {
-		balancerOptions.GetCPUTime = hotcache.GetProcessCPUTime
+		balancerOptions.GetCPUTime = hotcache.NewCPUMeter()
 	}
 	f.balancer = hotcache.NewBalancer(balancerOptions)
 	return f
