@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/history"
 	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
 	"github.com/reelhouse/reelstore/internal/workload/driver"
 	"github.com/reelhouse/reelstore/internal/workload/spec"
@@ -100,7 +102,9 @@ func (r *run) countRequest(target *bucket, sentAt time.Time) {
 // request to a bucket whose config changes.
 func (r *run) recordAttempt(attempt dispatch.Attempt) {
 	target, status := r.catalog.byName[attempt.Bucket], attempt.Status
-	r.countRequest(target, attempt.StartedAt)
+	if !errors.Is(attempt.Err, rpc.ErrNotSent) {
+		r.countRequest(target, attempt.StartedAt)
+	}
 	if status == nil || target == nil {
 		return
 	}

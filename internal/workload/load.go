@@ -89,7 +89,7 @@ func (r *run) runClosedLoop(ctx context.Context, c *chooser, sender *client) {
 	for ctx.Err() == nil && time.Since(start) < r.workload.Duration.Duration {
 		call := c.drawRequest(sender, time.Since(start))
 		call.intendedAt = time.Now()
-		r.measureRequest(ctx, &call)
+		r.measureRequest(&call)
 	}
 }
 
@@ -137,18 +137,15 @@ func (p *pacer) sendRequests(ctx context.Context, c *chooser) {
 		} else {
 			p.workerCount.Add(1)
 			first := call
-			workers.Go(func() { p.serveRequests(ctx, first) })
+			workers.Go(func() { p.serveRequests(first) })
 		}
 	}
 }
 
-func (p *pacer) serveRequests(ctx context.Context, call request) {
+func (p *pacer) serveRequests(call request) {
 	defer p.workerCount.Add(-1)
-	// Each worker has its own context, because selects on one shared channel contend for its lock.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	for isOpen := true; isOpen; {
-		p.run.measureRequest(ctx, &call)
+		p.run.measureRequest(&call)
 		if isOpen = p.idleCount.Add(1) <= maxIdleWorkerCount; isOpen {
 			call, isOpen = <-p.requests
 		}
@@ -158,7 +155,9 @@ func (p *pacer) serveRequests(ctx context.Context, call request) {
 
 // measureRequest counts the timeout from the intended send time. Otherwise a generator that is behind would stretch the
 // load, and report a goodput that the servers never had.
-func (r *run) measureRequest(ctx context.Context, call *request) {
+func (r *run) measureRequest(call *request) {
+	// A request ends by its timeout. All requests would contend for the locks of a shared cancellable context.
+	ctx := context.Background()
 	startedAt, deadline := time.Now(), call.intendedAt.Add(r.workload.Timeout.Duration)
 	if !startedAt.Before(deadline) {
 		r.recordSample(call, startedAt, 0, errNeverSent)

@@ -55,7 +55,7 @@ func TestLagCountsAsLatencyAndTowardsTheTimeout(t *testing.T) {
 	for _, lag := range []time.Duration{time.Minute, 11 * time.Minute} {
 		call := r.newChooser(0).drawRequest(sender, 0)
 		call.intendedAt = time.Now().Add(-lag)
-		r.measureRequest(t.Context(), &call)
+		r.measureRequest(&call)
 		samples, _ := r.recorder.takeSamples(1)
 		require.GreaterOrEqual(t, int64(samples[0][0].latencyMicros), lag.Microseconds())
 		require.Equal(t, lag > r.workload.Timeout.Duration, samples[0][0].status == statusNeverSent)
@@ -71,7 +71,7 @@ func BenchmarkRead(b *testing.B) {
 		for c := r.newChooser(int(chooserCount.Add(1))); iterations.Next(); {
 			call := c.drawRequest(sender, 0)
 			call.intendedAt = time.Now()
-			r.measureRequest(b.Context(), &call)
+			r.measureRequest(&call)
 		}
 	})
 }
