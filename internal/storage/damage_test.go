@@ -286,6 +286,8 @@ func TestReadEntriesAgreesWithReadEntry(t *testing.T) {
 		f.putObject(fmt.Sprint(index), 1, generateBody(uint64(index), index%10*500))
 	}
 	keys = append(keys, "39", "38", "deleted", "1")
+	f.closeStore() // Writes fill the entry cache.
+	f.openStore()
 	entries, _, err := f.ReadEntries(testSource, keys, 0)
 	require.NoError(t, err)
 	require.Len(t, entries, 1)

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/reelhouse/reelstore/internal/storage/cache"
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
 )
 
@@ -61,6 +62,7 @@ func (s *Store) openIndex() (err error) {
 		return err
 	}
 	options.EnsureDefaults()
+	s.entryCache = cache.NewRing(s.options.CacheBytes/4, s.tuning.cacheShardCount) // A rebuild must not see the rows of a failed replay.
 	s.flusher, s.tableOptions = flushState{}, options.MakeReaderOptions()
 	s.index, err = pebble.Open(s.getPath(indexDirectoryName), options)
 	return err

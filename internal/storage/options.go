@@ -65,7 +65,7 @@ func (o *Options) applyDefaults() (tuning, error) {
 	case min(o.UploadExpiry, o.UnpinnedBlobExpiry, o.ScrubInterval) < 0:
 		return tuning{}, errors.New("UploadExpiry, UnpinnedBlobExpiry and ScrubInterval must not be negative")
 	}
-	sizes := tuning{memtableBytes: 16 << 20, maxReplayBytes: 512 << 20, prewriteBytes: 256 << 10, cacheShardCount: 1024, keyFilterWordCount: 1 << 20}
+	sizes := tuning{memtableBytes: 16 << 20, maxReplayBytes: 512 << 20, prewriteBytes: 256 << 10, cacheShardCount: 512, keyFilterWordCount: 1 << 20}
 	if o.IsSimulation {
 		sizes = tuning{memtableBytes: 128 << 10, maxReplayBytes: 256 << 10, prewriteBytes: 4 << 10, cacheShardCount: 4, keyFilterWordCount: 16}
 		o.CacheBytes = cmp.Or(o.CacheBytes, 256<<10)

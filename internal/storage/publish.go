@@ -16,7 +16,13 @@ const memtableNodeBytes = 48
 // publisher makes durable groups visible. It holds buffers that are reused between groups.
 type publisher struct {
 	keys      []string
-	cacheKeys []string
+	cacheRows []cacheRow
+}
+
+// cacheRow is a change of a live row or a tombstone, under its key in the entry cache.
+type cacheRow struct {
+	key   string
+	value []byte
 }
 
 // publishGroup commits the rows of g and its checkpoint as one index batch, and updates the state in memory.
@@ -31,13 +37,14 @@ func (p *publisher) publishGroup(s *Store, g *group) error {
 	// The memtable inserts ascending keys faster, because it resumes each search from the previous one.
 	p.keys = slices.AppendSeq(p.keys[:0], maps.Keys(g.rows))
 	slices.Sort(p.keys)
-	p.cacheKeys = p.cacheKeys[:0]
+	clear(p.cacheRows)
+	p.cacheRows = p.cacheRows[:0]
 	for _, key := range p.keys {
 		err = errors.Join(err, writeRow(batch, key, g.rows[key]))
 		if key[0] == tableKeyspace && key[subtableOffset] == subtableLive {
-			p.cacheKeys = append(p.cacheKeys, key)
+			p.cacheRows = append(p.cacheRows, cacheRow{key, g.rows[key]})
 		} else if key[0] == tableKeyspace && key[subtableOffset] == subtableTombstone {
-			p.cacheKeys = append(p.cacheKeys, key[:subtableOffset]+string(rune(subtableLive))+key[keyspacePrefixLength:])
+			p.cacheRows = append(p.cacheRows, cacheRow{key[:subtableOffset] + string(rune(subtableLive)) + key[keyspacePrefixLength:], g.rows[key]})
 		}
 	}
 	for _, prefix := range g.deletedPrefixes {
@@ -51,9 +58,9 @@ func (p *publisher) publishGroup(s *Store, g *group) error {
 
 	// Reads of the changed keys bypass the cache during the commit, so no read sees an old entry after a new one.
 	filter := s.keyFilter.Load()
-	for _, key := range p.cacheKeys {
-		filter.addKey(key)
-		s.entryCache.BeginWrite(key)
+	for _, row := range p.cacheRows {
+		filter.addKey(row.key)
+		s.entryCache.BeginWrite([]byte(row.key))
 	}
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
@@ -63,8 +70,9 @@ func (p *publisher) publishGroup(s *Store, g *group) error {
 			s.publishSource([]byte(key), g.rows[key])
 		}
 	}
-	for _, key := range p.cacheKeys {
-		s.entryCache.EndWrite(key)
+	// New rows enter the cache, because anti-entropy looks each of them up within a second.
+	for _, row := range p.cacheRows {
+		s.entryCache.EndWrite([]byte(row.key), row.value)
 	}
 	if filter.isFull() {
 		s.resetKeyFilter(g.end.sequence)

@@ -1,16 +1,15 @@
 package storage
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage/cache"
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
 )
 
@@ -62,13 +61,9 @@ func (s *Store) getDurableEntry(source routing.SourceID, key string) (Stored, *o
 // anyway, and does not fill the cache with a row that it is about to replace.
 func (s *Store) lookupEntry(keyspace uint64, key string, isReader bool) (*operation, error) {
 	var buffer [128]byte
-	cacheKey := appendKeyspaceKey(buffer[:0], keyspace, subtableLive, key)
-	row, token, isHit := s.entryCache.Get(cacheKey)
-	if isHit {
+	row, token, isKnown := s.lookupInMemory(keyspace, buffer[:0], key)
+	if isKnown {
 		return row, nil
-	}
-	if keyspace == 0 || s.keyFilter.Load().isAbsent(keyspace, cacheKey) {
-		return absentRow, nil
 	}
 	if isReader {
 		if err := s.beginRead(); err != nil {
@@ -78,13 +73,25 @@ func (s *Store) lookupEntry(keyspace uint64, key string, isReader bool) (*operat
 	}
 	row, err := s.readEntryRow(keyspace, key)
 	if err == nil && isReader {
-		size := 0
+		var encoded []byte
 		if row.exists() {
-			size = int(unsafe.Sizeof(*row)) + int(row.getLogSize()-row.getBodySize())
+			encoded = row.encode()
 		}
-		s.entryCache.Fill(cacheKey, token, row, size)
+		s.entryCache.Fill(appendKeyspaceKey(buffer[:0], keyspace, subtableLive, key), token, encoded)
 	}
 	return row, err
+}
+
+// lookupInMemory returns the published row of key if the entry cache or the key filter knows it. buffer is scratch space.
+func (s *Store) lookupInMemory(keyspace uint64, buffer []byte, key string) (row *operation, token cache.Token, isKnown bool) {
+	cacheKey := appendKeyspaceKey(buffer, keyspace, subtableLive, key)
+	row, err := absentRow, error(nil)
+	token, isHit := s.entryCache.Get(cacheKey, func(encoded []byte) {
+		if len(encoded) > 0 {
+			row, err = decodeOperation(encoded)
+		}
+	})
+	return row, token, err == nil && (isHit || keyspace == 0 || s.keyFilter.Load().isAbsent(keyspace, cacheKey))
 }
 
 // readEntryRow reads both subtables through one iterator, because a write can move the key between them. Unlike
@@ -135,17 +142,19 @@ func (s *Store) ReadEntry(source routing.SourceID, key string, selected object.R
 }
 
 func (s *Store) readCachedBody(row *operation, selected object.Range) ([]byte, error) {
-	var cacheKey [8]byte
-	binary.LittleEndian.PutUint64(cacheKey[:], row.Sequence)
-	body, token, isHit := s.bodyCache.Get(cacheKey[:])
+	body, isHit := s.bodyCache.Get(row.Sequence)
 	if isHit {
 		return slices.Clip(selected.Slice(body)), nil
 	}
 	body, err := s.readBody(row, selected, nil)
 	if err == nil && int64(len(body)) == row.Entry.Size {
-		s.bodyCache.Fill(cacheKey[:], token, body, len(body)+len(body)/8) // The allocator rounds sizes up.
+		s.cacheBody(row, body)
 	}
 	return body, err
+}
+
+func (s *Store) cacheBody(row *operation, body []byte) {
+	s.bodyCache.Fill(row.Sequence, body, len(body)+len(body)/8) // The allocator rounds sizes up.
 }
 
 // readBody reads and verifies the blocks that selected touches. It uses buffer if that is large enough.

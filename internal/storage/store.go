@@ -42,8 +42,8 @@ type Store struct {
 	tableOptions sstable.ReaderOptions
 	sources      sync.Map // routing.SourceID to *sourceState.
 	usage        usageTable
-	entryCache   *cache.Cache[*operation] // By live index key; a zero operation for an absent key.
-	bodyCache    *cache.Cache[[]byte]     // By sequence.
+	entryCache   *cache.Ring          // Encoded rows by live index key; empty for an absent key.
+	bodyCache    *cache.Cache[[]byte] // By sequence.
 	keyFilter    atomic.Pointer[keyFilter]
 	flusher      flushState
 
@@ -77,7 +77,6 @@ func Open(options Options) (*Store, error) {
 	s := &Store{
 		options:           options,
 		tuning:            sizes,
-		entryCache:        cache.New[*operation](options.CacheBytes/4, sizes.cacheShardCount),
 		bodyCache:         cache.New[[]byte](options.CacheBytes/2, int(bodyShardCount)),
 		bulkSlots:         semaphore.NewWeighted(maxBulkBytes),
 		readersFinished:   make(chan struct{}, 1),

@@ -32,6 +32,7 @@ type Log struct {
 // handle is a read-only file that closes when its last reference is released. Log.handles holds one reference.
 type handle struct {
 	file           vfs.File
+	descriptor     uintptr
 	referenceCount int
 }
 
@@ -75,13 +76,32 @@ func (l *Log) ReadAt(buffer []byte, position Position) error {
 		return err
 	}
 	count, err := opened.file.ReadAt(buffer, position.GetOffset())
-	l.mutex.Lock()
-	opened.release()
-	l.mutex.Unlock()
+	l.releaseHandle(opened)
 	if count == len(buffer) {
 		return nil
 	}
 	return fmt.Errorf("read %d bytes at log position %v: %w", len(buffer), position, err)
+}
+
+// TryReadAt is ReadAt for a buffer that is not empty. It returns false unless the segment is open and the bytes are in
+// the page cache.
+func (l *Log) TryReadAt(buffer []byte, position Position) bool {
+	l.mutex.Lock()
+	opened := l.handles[position.GetSegment()]
+	if opened == nil {
+		l.mutex.Unlock()
+		return false
+	}
+	opened.referenceCount++
+	l.mutex.Unlock()
+	defer l.releaseHandle(opened)
+	return opened.descriptor != vfs.InvalidFd && readPageCache(opened.descriptor, buffer, position.GetOffset())
+}
+
+func (l *Log) releaseHandle(opened *handle) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	opened.release()
 }
 
 // IsDataLoss reports whether an error from ReadAt means that the bytes are gone, as opposed to a transient failure.
@@ -107,7 +127,7 @@ func (l *Log) acquireHandle(segment SegmentID) (*handle, error) {
 				break
 			}
 		}
-		opened = &handle{file: file, referenceCount: 1}
+		opened = &handle{file: file, descriptor: file.Fd(), referenceCount: 1}
 		l.handles[segment] = opened
 	}
 	opened.referenceCount++

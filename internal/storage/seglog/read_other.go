@@ -1,0 +1,5 @@
+//go:build !linux
+
+package seglog
+
+func readPageCache(uintptr, []byte, int64) bool { return false }
