@@ -28,9 +28,10 @@ import (
 const serverCoreCount = 8
 
 type settings struct {
-	systemNames, workloadNames                 string
+	systemNames, workloadNames, cacheSize      string
 	directory, peerDirectory, profileDirectory string
 	roundCount, maxObjectCount, processorCount int
+	rate                                       float64
 	duration                                   time.Duration
 }
 
@@ -42,6 +43,8 @@ func main() {
 	flag.StringVar(&s.directory, "dir", "", "parent of the data directories, on a real disk (default: the temporary directory)")
 	flag.StringVar(&s.peerDirectory, "peer-dir", "", "directory of weed, minio and garage (default: PATH)")
 	flag.StringVar(&s.profileDirectory, "profile-dir", "", "directory that receives a CPU profile of one reelstore node per workload")
+	flag.StringVar(&s.cacheSize, "cache-size", "256MiB", "--cache-size of each reelstore node")
+	flag.Float64Var(&s.rate, "rate", 0, "operations per second of an open-loop workload (default: that of its file)")
 	flag.IntVar(&s.roundCount, "rounds", 3, "runs of each workload on each system")
 	flag.IntVar(&s.maxObjectCount, "max-objects", 0, "upper limit on the preloaded objects per bucket")
 	flag.IntVar(&s.processorCount, "gomaxprocs", 3, "GOMAXPROCS of each of reelstore's three nodes")

@@ -61,7 +61,7 @@ func (s *system) startReelstore(ctx context.Context, settings *settings, kind, b
 		}
 	}
 	options := localcluster.Options{Binary: binary, Directory: directory, NodeCount: 3, IsPlaintext: kind != "reelstore-tls",
-		Environment: []string{fmt.Sprint("GOMAXPROCS=", settings.processorCount)}}
+		ServerArguments: []string{"--cache-size", settings.cacheSize}, Environment: []string{fmt.Sprint("GOMAXPROCS=", settings.processorCount)}}
 	for cpu := range serverCoreCount {
 		options.CPUs = append(options.CPUs, cpu)
 	}

@@ -40,6 +40,9 @@ func loadWorkload(settings *settings, name, protocol string) (loaded *spec.Workl
 		return nil, err
 	}
 	loaded.Duration.Duration = cmp.Or(settings.duration, loaded.Duration.Duration)
+	if !loaded.IsClosedLoop {
+		loaded.Rate = cmp.Or(settings.rate, loaded.Rate)
+	}
 	loaded.Warmup.Duration = min(loaded.Warmup.Duration, max(loaded.Duration.Duration/3, time.Second))
 	for index := range loaded.Clients {
 		loaded.Clients[index].Protocol = protocol
