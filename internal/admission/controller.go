@@ -17,6 +17,8 @@ import (
 type Options struct {
 	// Serve runs a call and responds to it. It may block, but must return soon after the call's timeout.
 	Serve func(*rpc.Call)
+	// TryServe is offered reads and version queries before Serve. It may be nil.
+	TryServe wire.NonBlockingHandler
 	// IsDisabled runs every request at once on a goroutine of its own, with no limit on memory. It gains nothing, and
 	// exists to reproduce the collapse under overload that journal/admission-policy.md describes.
 	IsDisabled bool
@@ -25,6 +27,8 @@ type Options struct {
 // Controller is an rpc.Handler and an rpc.Gate. It has no timer, and no running goroutine while it is idle.
 type Controller struct {
 	serve          func(*rpc.Call)
+	tryServe       wire.NonBlockingHandler
+	requeue        func(*rpc.Call) // Bound once, so that a call allocates nothing for it.
 	isDisabled     bool
 	processorCount int
 	hashSeed       maphash.Seed
@@ -51,7 +55,8 @@ type Controller struct {
 // NewController returns a Controller, which the caller must Close.
 func NewController(options Options) *Controller {
 	processorCount := runtime.GOMAXPROCS(0)
-	return &Controller{
+	c := &Controller{
+		tryServe:       options.TryServe,
 		serve:          options.Serve,
 		isDisabled:     options.IsDisabled,
 		processorCount: processorCount,
@@ -61,6 +66,8 @@ func NewController(options Options) *Controller {
 		queues:         newQueues(),
 		schedule:       resumeSchedule{processorCount: processorCount},
 	}
+	c.requeue = func(call *rpc.Call) { c.admitCall(call, false) }
+	return c
 }
 
 // Close answers the queued calls and all later ones with wire.CodeUnavailable, and waits for the running ones.
@@ -128,12 +135,23 @@ func (c *Controller) throttleConnection(preview *rpc.Preview, queue *fairQueue, 
 
 // HandleCall implements rpc.Handler.
 func (c *Controller) HandleCall(call *rpc.Call) {
+	c.admitCall(call, c.tryServe != nil && (call.Method == wire.MethodGet || call.Method == wire.MethodVersions))
+}
+
+// admitCall refuses or queues call. If mayTryServe is set, the call may also start on this goroutine.
+func (c *Controller) admitCall(call *rpc.Call, mayTryServe bool) {
 	class, key := classifyRequest(call.Method, call.Header, call.Principal.IsPeer)
 	size, now := len(call.Header)+len(call.Body), call.ReceivedAt
 	if now.IsZero() {
 		now = time.Now()
 	}
-	t := &task{call: call, enqueuedAt: now, size: size, slotCount: countSlots(size, call.IsBulk)}
+	if mayTryServe {
+		isOffered, isTaken := c.bypassQueue(call, class, now)
+		if mayTryServe = !isOffered; isTaken {
+			return
+		}
+	}
+	t := &task{call: call, mayTryServe: mayTryServe, enqueuedAt: now, size: size, slotCount: countSlots(size, call.IsBulk)}
 	c.mutex.Lock()
 	switch queue := c.queues[class]; {
 	case c.isClosed:

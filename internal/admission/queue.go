@@ -8,14 +8,15 @@ import (
 
 // task is a request that waits for, or holds, its share of the node.
 type task struct {
-	call       *rpc.Call
-	decision   chan bool // Set instead of call for an external request.
-	enqueuedAt time.Time
-	size       int
-	slotCount  int
-	queue      *fairQueue
-	flow       *flow
-	next       *task
+	call        *rpc.Call
+	decision    chan bool // Set instead of call for an external request.
+	mayTryServe bool
+	enqueuedAt  time.Time
+	size        int
+	slotCount   int
+	queue       *fairQueue
+	flow        *flow
+	next        *task
 }
 
 // flow holds the tasks of one bucket or method in arrival order. It exists while it has a queued or running task.

@@ -69,6 +69,7 @@ func (c *Controller) runTasks() {
 			c.refuseTask(t)
 		case t.call == nil:
 			t.decision <- true
+		case t.mayTryServe && c.tryServe(t.call, c.requeue):
 		default:
 			c.serve(t.call)
 		}

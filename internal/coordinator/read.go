@@ -29,6 +29,23 @@ func (c *Coordinator) Read(ctx context.Context, config *routing.Config, request 
 	return entry, body, err
 }
 
+// StartRead is the common case of AdmitClient and Read, without blocking: config is the installed one of local, an
+// active or joining voter, whose entry is in memory and is confirmed by one peer. If it returns true, it calls done
+// once, which must not block. A nil entry means that the read must start again with Read.
+func (c *Coordinator) StartRead(local *replica.Replica, config *routing.Config, request *wire.GetRequest, done func(entry *object.Entry, body []byte)) (isStarted bool) {
+	if !c.Replicas.IsVoter(config) || !config.FindSource(c.Caller.NodeID).ServesClients() || checkStatus(config) != nil {
+		return false
+	}
+	stored, body, isRead := local.TryReadEntry(config.Version, request.Key, request.Range)
+	return isRead && c.Caller.StartConfirmation(config, request.Key, stored.Version, func(isConfirmed bool) {
+		if isConfirmed {
+			done(&stored.Entry, body)
+		} else {
+			done(nil, nil)
+		}
+	})
+}
+
 // readKey implements R4 under one config version.
 func (c *Coordinator) readKey(ctx context.Context, config *routing.Config, request *wire.GetRequest) (*object.Entry, []byte, error) {
 	for attempt := 1; ; attempt++ {

@@ -47,7 +47,7 @@ type Frontend struct {
 func New(options Options) *Frontend {
 	f := &Frontend{options: options, refreshLimiter: rate.NewLimiter(refreshRate, refreshBurst)}
 	f.cache = hotcache.NewCache(options.Dispatcher, options.Coordinator.ConfirmVersion, cmp.Or(options.CacheBytes, hotcache.DefaultCapacity))
-	options.Dispatcher.SetReadCache(f.cache)
+	options.Dispatcher.SetReadCache(readCache{f.cache, f})
 	balancerOptions := hotcache.BalancerOptions{NodeID: options.NodeID, Transport: options.Coordinator.Caller.Transport,
 		GetConfig: options.Directory.GetConfig, ListNodes: f.listUsableNodes, GetQueueLoad: options.Admission.GetLoad}
 	if !options.IsSimulation {
@@ -61,6 +61,7 @@ func New(options Options) *Frontend {
 func (f *Frontend) Register(mux *wire.Mux) {
 	wire.Register(mux, wire.MethodLookup, f.serveLookup)
 	wire.Register(mux, wire.MethodGet, f.serveGet)
+	mux.RegisterNonBlocking(wire.MethodGet, f.tryServeGet)
 	wire.Register(mux, wire.MethodGetChunk, f.serveGetChunk)
 	wire.Register(mux, wire.MethodPutChunk, f.servePutChunk)
 	wire.Register(mux, wire.MethodToken, f.serveToken)

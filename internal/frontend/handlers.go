@@ -21,6 +21,10 @@ func (f *Frontend) serveGet(ctx context.Context, call *rpc.Call, request *wire.G
 		return wire.Reply{}, err
 	}
 	entry, body, err := f.readEntry(ctx, admitted, request)
+	return f.createGetReply(admitted, entry, body, err)
+}
+
+func (f *Frontend) createGetReply(admitted admittedRequest, entry *object.Entry, body []byte, err error) (wire.Reply, error) {
 	f.balancer.RecordRead(admitted.config.BucketID, len(body))
 	if err != nil {
 		return f.completeReply(admitted, wire.Reply{}, err)
@@ -42,10 +46,17 @@ func (f *Frontend) readEntry(ctx context.Context, admitted admittedRequest, requ
 		return &found.Entry, found.Body, nil
 	}
 	entry, body, err := f.options.Coordinator.Read(ctx, admitted.config, request)
-	if err == nil && !entry.IsLive() {
-		return nil, nil, wire.NewError(wire.CodeNotFound, "bucket %s has no key %q", admitted.config.Name, request.Key)
+	if err == nil {
+		err = checkLiveness(admitted.config, entry)
 	}
 	return entry, body, err
+}
+
+func checkLiveness(config *routing.Config, entry *object.Entry) error {
+	if !entry.IsLive() {
+		return wire.NewError(wire.CodeNotFound, "bucket %s has no key %q", config.Name, entry.Key)
+	}
+	return nil
 }
 
 func (f *Frontend) serveGetChunk(ctx context.Context, call *rpc.Call, request *wire.GetChunkRequest) (wire.Reply, error) {

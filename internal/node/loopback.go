@@ -2,21 +2,29 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
+
+// maxIdleWorkers bounds the goroutines that are kept, with their grown stacks, for later calls.
+const maxIdleWorkers = 128
 
 // loopback is a transport that serves calls to the node's own address in process. They bypass admission control,
 // because each is part of a request that has been admitted already.
 type loopback struct {
 	rpc.Transport
-	address string
-	serve   func(*rpc.Call)
+	address   string
+	serve     func(*rpc.Call)
+	tryServe  wire.NonBlockingHandler
+	handoff   chan *rpc.Call // To an idle worker.
+	idleCount atomic.Int32
 
 	mutex    sync.RWMutex
 	isClosed bool
-	calls    sync.WaitGroup
+	workers  sync.WaitGroup
 }
 
 func (l *loopback) Send(address string, request rpc.Request, done func(rpc.Response, error)) {
@@ -26,14 +34,37 @@ func (l *loopback) Send(address string, request rpc.Request, done func(rpc.Respo
 	}
 	call := &rpc.Call{Request: request, Principal: rpc.Principal{IsPeer: true}, ReceivedAt: time.Now(),
 		Respond: func(response rpc.Response) { done(response, nil) }}
-	l.mutex.RLock()
-	isClosed := l.isClosed
-	if !isClosed {
-		l.calls.Go(func() { l.serve(call) })
+	requeue := func(call *rpc.Call) {
+		if !l.startCall(call) {
+			done(rpc.Response{}, rpc.ErrNotSent)
+		}
 	}
-	l.mutex.RUnlock()
-	if isClosed {
-		done(rpc.Response{}, rpc.ErrNotSent)
+	if !l.tryServe(call, requeue) {
+		requeue(call)
+	}
+}
+
+func (l *loopback) startCall(call *rpc.Call) (isStarted bool) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	if l.isClosed {
+		return false
+	}
+	select {
+	case l.handoff <- call:
+	default:
+		l.workers.Go(func() { l.runWorker(call) })
+	}
+	return true
+}
+
+func (l *loopback) runWorker(call *rpc.Call) {
+	for call != nil {
+		l.serve(call)
+		if call = nil; l.idleCount.Add(1) <= maxIdleWorkers {
+			call = <-l.handoff
+		}
+		l.idleCount.Add(-1)
 	}
 }
 
@@ -44,7 +75,10 @@ func (l *loopback) IsConnected(address string) bool {
 // close refuses new calls and waits for the running ones.
 func (l *loopback) close() {
 	l.mutex.Lock()
-	l.isClosed = true
+	if !l.isClosed {
+		l.isClosed = true
+		close(l.handoff)
+	}
 	l.mutex.Unlock()
-	l.calls.Wait()
+	l.workers.Wait()
 }

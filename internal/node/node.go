@@ -52,7 +52,7 @@ type Options struct {
 	Seeds                     []string
 	Secret                    auth.Secret
 	Store                     storage.Options   // Start sets NodeID, Logger, Clock and the callbacks.
-	Admission                 admission.Options // Start sets Serve.
+	Admission                 admission.Options // Start sets Serve and TryServe.
 	Transport                 rpc.Transport     // Authenticates with the peer credential.
 	Clock                     clock.Clock       // Default: time.Now.
 	Logger                    *slog.Logger      // Default: discard.
@@ -130,15 +130,15 @@ func (n *Node) openStore() (err error) {
 func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	options, mux := n.options, new(wire.Mux)
 	serve := func(call *rpc.Call) { mux.ServeCall(n.ctx, call) }
-	options.Admission.Serve = serve
+	options.Admission.Serve, options.Admission.TryServe = serve, mux.TryServeCall
 	n.Admission = admission.NewController(options.Admission)
-	n.loopback = &loopback{Transport: options.Transport, address: options.Address, serve: serve}
+	n.loopback = &loopback{Transport: options.Transport, address: options.Address, serve: serve, tryServe: mux.TryServeCall, handoff: make(chan *rpc.Call)}
 	caller := &peer.Caller{NodeID: options.ID, Transport: n.loopback, Health: new(health.Tracker), Install: n.installConfigs}
 	quorums := &coordinator.Coordinator{Caller: caller, Replicas: n.Replicas, Clock: options.Clock, TokenKey: options.Secret.DeriveKey("write token"),
 		GetKnownConfig: func(bucketID routing.BucketID) *routing.Config { return n.Directory.GetConfig(bucketID) }}
 	n.Puller = replication.NewPuller(caller, n.Replicas, options.Logger, n.Admission.YieldToForeground)
 	n.Directory, err = directory.Open(directory.Options{Seeds: options.Seeds, Store: n.Store, Replicas: n.Replicas, Caller: caller,
-		Coordinator: quorums, Puller: n.Puller, Clock: options.Clock, Logger: options.Logger})
+		Coordinator: quorums, Puller: n.Puller, Clock: options.Clock, Logger: options.Logger, BucketIDKey: options.Secret.DeriveKey("bucket ID")})
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/health"
@@ -30,6 +31,8 @@ type Caller struct {
 	mutex  sync.Mutex
 	pushes map[pushKey][]func(error)
 	queues sync.Map // Of *versionQueue, by address.
+
+	confirmationCount atomic.Int32
 }
 
 type pushKey struct {

@@ -80,7 +80,9 @@ type versionWaiter struct {
 	round     *VersionRound
 	index     int
 	hasPushed bool
-	results   chan<- versionResult
+	// One of these receives the result.
+	results      chan<- versionResult
+	confirmation *confirmation
 }
 
 // CollectVersions asks the fastest quorum for a key's version, and the other voters too if one is slow or fails.
@@ -93,7 +95,7 @@ func (c *Caller) CollectVersions(ctx context.Context, round *VersionRound) (Vers
 	sendTo := func(targets routing.Set) {
 		for index := range (targets &^ sent).All() {
 			queue := c.getVersionQueue(config.Sources[index].Address)
-			hedgeDelay = max(hedgeDelay, min(4*c.Health.GetEndpoint(queue.address).GetAverageLatency(), maxHedgeDelay))
+			hedgeDelay = max(hedgeDelay, queue.getHedgeDelay())
 			queue.addWaiter(versionWaiter{round: round, index: index, results: results})
 		}
 		sent |= targets
@@ -143,6 +145,17 @@ type versionQueue struct {
 	mutex      sync.Mutex
 	waiters    []versionWaiter
 	isInFlight bool
+
+	// These hedge the confirmations.
+	batch        []versionWaiter // In flight.
+	hedgeAt      time.Time
+	hedgeTimer   *time.Timer
+	isTimerArmed bool
+	isSlow       bool // The batch has been in flight past hedgeAt.
+}
+
+func (q *versionQueue) getHedgeDelay() time.Duration {
+	return max(minHedgeDelay, min(4*q.caller.Health.GetEndpoint(q.address).GetAverageLatency(), maxHedgeDelay))
 }
 
 func (c *Caller) getVersionQueue(address string) *versionQueue {
@@ -155,6 +168,11 @@ func (c *Caller) getVersionQueue(address string) *versionQueue {
 
 func (q *versionQueue) addWaiter(waiter versionWaiter) {
 	q.mutex.Lock()
+	if q.isSlow && waiter.confirmation != nil {
+		q.mutex.Unlock()
+		waiter.confirmation.finish(versionResult{})
+		return
+	}
 	if len(q.waiters) >= maxQueuedQueries {
 		q.mutex.Unlock()
 		waiter.fail(wire.NewError(wire.CodeOverloaded, "%d version queries are queued", maxQueuedQueries))
@@ -176,7 +194,10 @@ func (q *versionQueue) sendBatch() {
 	if q.waiters = q.waiters[count:]; len(q.waiters) == 0 {
 		q.waiters = nil
 	}
-	q.isInFlight = count > 0
+	if q.isInFlight, q.batch, q.isSlow = count > 0, batch, false; q.isInFlight {
+		q.hedgeAt = time.Now().Add(q.getHedgeDelay())
+		q.armHedgeTimer()
+	}
 	q.mutex.Unlock()
 	if count == 0 {
 		return
@@ -219,8 +240,8 @@ func (q *versionQueue) deliverAnswer(waiter versionWaiter, reply *wire.VersionsR
 		waiter.fail(err)
 	case answer.Code == wire.CodeOK:
 		isVoter := config.IsVoter(waiter.index, routing.Standing{Incarnation: reply.Incarnation})
-		waiter.results <- versionResult{index: waiter.index, isVoter: isVoter, answer: answer}
-	case answer.Code == wire.CodeUnknownBucket && !waiter.hasPushed:
+		waiter.deliverResult(versionResult{index: waiter.index, isVoter: isVoter, answer: answer})
+	case answer.Code == wire.CodeUnknownBucket && !waiter.hasPushed && waiter.confirmation == nil:
 		retry := waiter
 		retry.hasPushed = true
 		q.caller.PushConfig(q.address, config, func(error) { q.addWaiter(retry) })
@@ -229,4 +250,12 @@ func (q *versionQueue) deliverAnswer(waiter versionWaiter, reply *wire.VersionsR
 	}
 }
 
-func (w versionWaiter) fail(err error) { w.results <- versionResult{index: w.index, err: err} }
+func (w versionWaiter) fail(err error) { w.deliverResult(versionResult{index: w.index, err: err}) }
+
+func (w versionWaiter) deliverResult(result versionResult) {
+	if w.confirmation != nil {
+		w.confirmation.finish(result)
+	} else {
+		w.results <- result
+	}
+}

@@ -148,9 +148,23 @@ func (r *Replica) ReadEntry(version uint64, key string, byteRange object.Range) 
 	return stored, body, err
 }
 
+// TryReadEntry is ReadEntry for an undamaged entry that needs no disk access. isRead is false in every other case.
+func (r *Replica) TryReadEntry(version uint64, key string, byteRange object.Range) (stored storage.Stored, body []byte, isRead bool) {
+	err := r.readFenced(version, func(sourceID routing.SourceID) error {
+		stored, body, isRead = r.registry.store.TryReadEntry(sourceID, key, byteRange)
+		return nil
+	})
+	return stored, body, isRead && err == nil
+}
+
 // ReadChunk returns byteRange of a chunk: CodeNotFound if this copy lacks it, and CodeMissingChunk if it is damaged.
 func (r *Replica) ReadChunk(chunk object.ChunkID, byteRange object.Range) ([]byte, error) {
-	body, err := r.registry.store.ReadChunk(r.GetSourceID(), chunk, byteRange)
+	return r.ReadChunkInto(nil, chunk, byteRange)
+}
+
+// ReadChunkInto is ReadChunk, whose result is a part of buffer if that is large enough.
+func (r *Replica) ReadChunkInto(buffer []byte, chunk object.ChunkID, byteRange object.Range) ([]byte, error) {
+	body, err := r.registry.store.ReadChunkInto(buffer, r.GetSourceID(), chunk, byteRange)
 	switch {
 	case errors.Is(err, storage.ErrChunkNotFound):
 		return nil, wire.NewError(wire.CodeNotFound, "node %s lacks chunk %s", r.registry.nodeID, chunk)

@@ -57,6 +57,7 @@ type ChunkFetcher func(ctx context.Context, replica *Replica, config *routing.Co
 // Register adds the handlers that need only this node's own state, and fetchChunks.
 func (r *Registry) Register(mux *wire.Mux, fetchChunks ChunkFetcher) {
 	wire.Register(mux, wire.MethodVersions, r.serveVersions)
+	mux.RegisterNonBlocking(wire.MethodVersions, r.tryServeVersions)
 	RegisterFenced(r, mux, wire.MethodProbe, func(context.Context, FencedCall, *wire.Fence) (FencedReply, []byte, error) {
 		return new(wire.Vote), nil, nil
 	})
@@ -119,15 +120,6 @@ func (r *Registry) checkEntry(entry *object.Entry, body []byte, isUpload bool) e
 		return r.CheckFreeSpace()
 	}
 	return nil
-}
-
-func (r *Registry) serveVersions(_ context.Context, _ *rpc.Call, request *wire.VersionsRequest) (wire.Reply, error) {
-	reply := &wire.VersionsReply{NodeID: r.nodeID, Incarnation: r.identity.Incarnation, IsNearlyFull: r.store.IsNearlyFull(),
-		Answers: make([]wire.VersionAnswer, len(request.Queries))}
-	for index := range request.Queries {
-		reply.Answers[index] = r.AnswerQuery(&request.Queries[index])
-	}
-	return wire.Reply{Message: reply}, nil
 }
 
 func serveScan(_ context.Context, call FencedCall, request *wire.ScanRequest) (FencedReply, []byte, error) {

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"context"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -34,4 +36,40 @@ func (r *Registry) AnswerQuery(query *wire.VersionQuery) wire.VersionAnswer {
 		return wire.VersionAnswer{Code: status.Code, Config: status.Config}
 	}
 	return wire.VersionAnswer{Version: stored.Version, IsDamaged: stored.IsDamaged, Reserved: r.reservations.reserve(query)}
+}
+
+func (r *Registry) serveVersions(_ context.Context, _ *rpc.Call, request *wire.VersionsRequest) (wire.Reply, error) {
+	return r.answerQueries(request), nil
+}
+
+func (r *Registry) answerQueries(request *wire.VersionsRequest) wire.Reply {
+	reply := &wire.VersionsReply{NodeID: r.nodeID, Incarnation: r.identity.Incarnation, IsNearlyFull: r.store.IsNearlyFull(),
+		Answers: make([]wire.VersionAnswer, len(request.Queries))}
+	for index := range request.Queries {
+		reply.Answers[index] = r.AnswerQuery(&request.Queries[index])
+	}
+	return wire.Reply{Message: reply}
+}
+
+// maxNonBlockingBatchBytes selects batches of up to about 40 queries. A larger one amortizes the wake-up of a worker.
+const maxNonBlockingBatchBytes = 2048
+
+// tryServeVersions is serveVersions for a small batch whose rows are in memory, as a wire.NonBlockingHandler. Only an
+// entry with chunks, or one that is evicted after the check, costs a lookup in the index.
+func (r *Registry) tryServeVersions(call *rpc.Call, _ func(*rpc.Call)) (isTaken bool) {
+	if len(call.Header) > maxNonBlockingBatchBytes {
+		return false
+	}
+	var request wire.VersionsRequest
+	if _, err := request.UnmarshalMsg(call.Header); err != nil {
+		return false
+	}
+	for index := range request.Queries {
+		query := &request.Queries[index]
+		if replica := r.GetReplica(query.BucketID); replica != nil && !r.store.IsEntryInMemory(replica.GetSourceID(), query.Key) {
+			return false
+		}
+	}
+	call.Respond(wire.EncodeResponse(new(r.answerQueries(&request)), nil))
+	return true
 }

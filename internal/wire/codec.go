@@ -43,7 +43,11 @@ func EncodeResponse(reply *Reply, err error) rpc.Response {
 	if err != nil {
 		return rpc.Response{Header: Encode(GetStatus(err))}
 	}
-	return rpc.Response{Header: appendMessage(Encode(&reply.Status), reply.Message), Body: reply.Body}
+	size := reply.Status.Msgsize()
+	if sizer, hasSize := reply.Message.(msgp.Sizer); hasSize {
+		size += sizer.Msgsize()
+	}
+	return rpc.Response{Header: appendMessage(appendMessage(make([]byte, 0, size), &reply.Status), reply.Message), Body: reply.Body}
 }
 
 // DecodeResponse decodes a successful response into message, which may be nil. For a failure code it returns the

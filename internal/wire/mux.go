@@ -10,7 +10,24 @@ import (
 
 // Mux routes calls to the handlers of their methods. All handlers are registered before the first call.
 type Mux struct {
-	handlers [256]func(context.Context, *rpc.Call) (Reply, error)
+	handlers            [256]func(context.Context, *rpc.Call) (Reply, error)
+	nonBlockingHandlers [256]NonBlockingHandler
+}
+
+// NonBlockingHandler serves the common case of a method on the goroutine that received the call, which saves the
+// wake-ups of a worker. If it returns false it has done nothing. Otherwise it responds, at once or later, or passes the
+// call to requeue, which must lead to the method's ordinary handler.
+type NonBlockingHandler func(call *rpc.Call, requeue func(*rpc.Call)) (isTaken bool)
+
+// RegisterNonBlocking makes TryServeCall offer the calls of method to handle.
+func (m *Mux) RegisterNonBlocking(method rpc.Method, handle NonBlockingHandler) {
+	m.nonBlockingHandlers[method] = handle
+}
+
+// TryServeCall is the NonBlockingHandler of all methods.
+func (m *Mux) TryServeCall(call *rpc.Call, requeue func(*rpc.Call)) (isTaken bool) {
+	handle := m.nonBlockingHandlers[call.Method]
+	return handle != nil && (call.Principal.IsPeer || !IsPeerMethod(call.Method)) && handle(call, requeue)
 }
 
 // Register makes handle serve method. handle may block until ctx ends, which is at the request's timeout.
@@ -37,9 +54,9 @@ func (m *Mux) ServeCall(ctx context.Context, call *rpc.Call) {
 	case IsPeerMethod(call.Method) && !call.Principal.IsPeer:
 		err = NewError(CodeDenied, "method %d requires the cluster secret", call.Method)
 	default:
-		ctx, cancel := context.WithDeadline(ctx, call.ReceivedAt.Add(call.Timeout))
+		ctx := &deadlineContext{parent: ctx, deadline: call.ReceivedAt.Add(call.Timeout)}
 		reply, err = handle(ctx, call)
-		cancel()
+		ctx.cancel()
 	}
 	call.Respond(EncodeResponse(&reply, err))
 }

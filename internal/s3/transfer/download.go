@@ -69,9 +69,15 @@ func (d *Download) selectBuffer() []byte {
 
 func (d *Download) readNextBuffer() error {
 	buffer, remaining := d.selectBuffer(), d.end-d.offset
-	buffer = buffer[:min(int64(len(buffer)), remaining)]
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if local, isLocal := d.manager.store.(localStore); isLocal && d.readAhead == nil && d.largeBuffer != nil {
+		if d.unread = local.ReadLocalBody(d.found, d.offset, d.end, buffer); d.unread != nil {
+			d.offset += int64(len(d.unread))
+			return nil
+		}
+	}
+	buffer = buffer[:min(int64(len(buffer)), remaining)]
 	if size := min(remaining, maxReadAheadSize); d.readAhead == nil && d.offset >= d.slowUntil && remaining > largeBufferSize &&
 		d.manager.readAheadMemory.TryAcquire(size) {
 		d.readAhead, d.readAheadSize = d.manager.store.OpenBody(d.ctx, d.found, object.Range{Offset: d.offset, Length: remaining}), size

@@ -23,6 +23,11 @@ type ChunkStore interface {
 	OpenBody(ctx context.Context, found *dispatch.Object, selected object.Range) io.ReadCloser
 }
 
+// localStore is a ChunkStore that may hold chunks in this process.
+type localStore interface {
+	ReadLocalBody(found *dispatch.Object, offset, end int64, buffer []byte) []byte
+}
+
 // Options configure a Manager.
 type Options struct {
 	Store       ChunkStore
