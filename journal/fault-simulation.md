@@ -1,0 +1,80 @@
+# Fault simulation
+
+## Problem
+
+The protocol's dangerous cases need three or four faults in one order, within milliseconds. Tests with real processes
+reach a few such orders a minute. We wanted at least 100,000 schedules against the production code, at under 0.3
+core-seconds each.
+
+## Design
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| What runs | `node.Start`, Pebble included, inside `testing/synctest` | A model of the protocol. Every bug below was in code that a model would leave out. |
+| Determinism | Seeded draws, and a full trace of every run | A deterministic scheduler. It needs a patched Go runtime, or a product written as state machines. Not tried. |
+| Crash | Close the endpoint, clone the mark, clone the filesystem, and let the old node shut down on the old one | Failing the old node's I/O, which would test error paths that a crash never runs. |
+| Finding a lost write | Look into the stores: the voters that lack a confirmed version must not form a quorum | The history alone. It needs a read from the wrong quorum before an overwrite or anti-entropy hides the loss. Both are checked. |
+| Chunked bodies | Two blobs of a few bytes, and rarely a real body above 256 KiB or 1 MiB | Always large bodies: each crash and snapshot copies the whole disk. |
+
+Only the log's fsyncs take simulated time. Pebble syncs with a `sync.Mutex` held, and synctest does not advance the clock
+while a goroutine waits for a mutex.
+
+The trace stores each message undecoded and formats it only after a failure. All three failures that needed debugging were
+diagnosed from one trace, without a rerun.
+
+## Searches
+
+One process per core with `GOMAXPROCS=1`, ten processes, on an AMD EPYC that other work was loading.
+
+| Fault mix | Seeds | Failed | Seconds per seed |
+|---|---|---|---|
+| mixed only (5028575) | 1 to 1,500 | 5 (bug 1) | 0.10 to 0.15 |
+| mixed only, bug 1 fixed | 1 to 20,000 | 3 (bugs 2 and 3) | 0.16 to 0.17 |
+| with focused seeds (6fb90c3), all fixed | 1 to 8,000 | 0 | 0.21 to 0.23 |
+| any number of wipes (861e327, `-exceed-bound`) | 1 to 4,000 | 0 | 0.15 to 0.17 |
+
+The failing seeds are in `TestSeedsThatHaveFailed`. They failed under the first fault mix and draw other schedules now, so
+the scripted tests below are the real regression tests.
+
+## Bugs found
+
+1. **An immediate move waited for hours** (seeds 334, 387, 707, 716, 807). The proposer stamped the move with its own clock,
+   and the destination waited until its clock got there. Now only a move that was scheduled waits.
+   `TestImmediateMoveIgnoresClocks`.
+2. **Bit rot in the only copy of an unacknowledged write stalled that source's feed for good** (seeds 4227, 9105). No peer
+   could apply the row, so the copies never matched, and a peer that needed this source for its recovery never recovered. A
+   damaged chunk of an abandoned upload did the same until it expired. `TestDamagedPartialWriteDoesNotBlockRecovery`.
+   - Skipping the row is wrong: the write may have been acknowledged, with its other copy unreachable.
+   - Rolling the entry back once the other sources lack it is wrong too: this source's vote may be in flight, and would
+     complete a quorum with a late copy. The repair first has an unchanged config chosen, which fences that vote, and asks
+     again. `TestRollbackFencesVoteForDamagedWrite`.
+   - Requiring a quorum of the other *voters* deadlocks if one of them has rebooted and waits for this feed. The repair
+     accepts a recovery quorum in which it counts itself as lost, as R11 does.
+   - The first fix also rolled back conditional writes. But such a value has been chosen, and nodes may have copied it into
+     their directories, so a second value could get its version. It is rebuilt from the acceptors instead.
+     `TestDamagedConditionalWriteIsRebuiltFromAcceptors`.
+   - Still open: an entry on one copy only, whose damaged chunk has expired everywhere else, is not rolled back. No seed has
+     reached this; anti-entropy would have to fail for as long as the chunk lives (24 hours).
+3. **A leaving source coordinated a write** (seed 12563). The node was behind the client. Its catch-up joined one that was
+   running for an older version, and it then served under the config that it had. The write reached a proper quorum, but
+   promise 3 forbids the acceptance. Catch-ups are now keyed by version, and a node that is still behind refuses unless a
+   quorum has nothing newer. `TestSourceBehindClientDoesNotServe`.
+4. **A conditional write spun** against a source that held a higher version damaged: 73,000 Paxos requests in the 60 s of
+   seed 9105. No check failed on it; it showed in the trace's message counts. It now backs off.
+
+## The first fault mix was too weak
+
+It passed 19,997 of 20,000 seeds, which looked good until [rules were removed](rule-removal.md). With many faults at once
+few moves complete, and overwrites of four keys erase the evidence of a loss. Five seeds in eight now focus on moves,
+recovery or conditional writes. Those lose writes and feed requests with a reset instead of a timeout, block anti-entropy,
+cut single links, and (except for the last) write keys that are never overwritten. The durability check also looks at
+chunks now. These changes were made together, so their gains are not separated.
+
+| Removal | First failing seed before (of 200) | After (of 300) |
+|---|---|---|
+| R1: a joint quorum needs only the old set | none | 105 |
+| R1: an acceptor under any incarnation | none | 121 |
+| R6: an entry without its chunks | none | 3 |
+| R9: one old source suffices | none | 72 |
+| R9: no sync under the joint config | 128 | 7 |
+| R9: evidence survives an abort | none | 15 |

@@ -1,0 +1,101 @@
+# Removing each rule
+
+A test suite that passes proves little until it has been seen to fail. So each rule was removed or weakened in turn, and
+`internal/simulation` was run against the result.
+
+## Method
+
+Each removal is a textual edit of one to four lines, applied to a copy of commit 861e327 with `go test -overlay`. The
+product has no switch for any of them. Each build ran the scripted tests (without the crash matrix of a move), and then
+seeds 1 to 300 until the first failure.
+
+All 57 removals fail a scripted test. The 300 seeds alone find 36. "First seed" is one sample: a seed does not fix the
+goroutine schedule, so the number varies between runs. Seeds fail on safety unless the table says otherwise.
+
+| rule | removal | a scripted test that fails | scripted tests that fail | first seed |
+|---|---|---|---|---|
+| R1 | A recovering source votes | `TestWipedSourceDoesNotVote` | 7 | 3 |
+| R1 | A source votes under any incarnation | `TestWipedSourceDoesNotVote` | 6 | 22 |
+| R1 | A source is an acceptor under any incarnation | `TestRestoredAcceptorCannotChooseAgain` | 4 | 121 |
+| R1 | A joint quorum needs only the old set | `TestJointReadNeedsNewSet` | 1 | 105 |
+| R1 | A joint quorum needs only the new set | `TestCommitNeedsSyncUnderJointConfig` | 3 | 15 |
+| R2 | A proposal is installed without Paxos | `TestDelayedAcceptCannotReplaceChosenConfig` | 13 | 7 |
+| R2 | Ballots have no nonce | `TestDelayedAcceptCannotReplaceChosenConfig` | 5 | 6 |
+| R2 | The proposer ignores accepted values | `TestDelayedAcceptCannotReplaceChosenConfig` | 1 | 22 |
+| R2 | A config is installed over a higher version | `TestSystemRecoveryQuorumConsultsOtherNodes` | 1 | 2 |
+| R3 | Writes are not fenced | `TestWriteCannotLandOnOutgoingCopyAfterFinalSync` | 2 | panic |
+| R3 | Writes are fenced at admission, not at the append | `TestWriteCannotLandOnOutgoingCopyAfterFinalSync` | 1 | 41 (progress) |
+| R3 | Version queries are not fenced | `TestRemovedSourceDoesNotConfirmRead` | 1 | none |
+| R4 | A source answers a read alone | `TestReadWritesBackWhatItReturns` | 12 | 1 |
+| R4 | A read does not write back | `TestReadWritesBackWhatItReturns` | 1 | 3 |
+| R4 | A listing trusts any live key | `TestListingOmitsPrefixOfDeletedKeys` | 1 | 40 |
+| R5 | Each attempt takes a new token | `TestLateAttemptCannotOverwriteNewerWrite` | 3 | 1 |
+| R5 | The timestamp ignores the quorum's versions | `TestWriteThroughSlowClockIsOrderedLast` | 1 | 9 |
+| R5 | One copy acknowledges | `TestRollbackFencesVoteForDamagedWrite` | 24 | 1 |
+| R5 | The log is not fsynced | `TestClusterRecoversFromPowerCut` | 7 | 1 |
+| R6 | A source accepts an entry without its chunks | `TestSourceHoldsEntryOnlyWithItsChunks` | 2 | 3 |
+| R6 | Complete and Abort write the record unconditionally | `TestCompleteLosesToEarlierAbort` | 1 | 1 |
+| R6 | A retried Complete takes a new token | `TestRetriedCompleteDoesNotResurrectObject` | 1 | 6 |
+| R7 | A conditional write skips Paxos | `TestConcurrentCreatesHaveOneWinner` | 5 | 1 |
+| R7 | A retry takes a new base | `TestLateCreateDoesNotCreateAgain` | 1 | 6 |
+| R7 | A retry that finds the successor written reports a conflict | `TestRetriedCreateRecognizesItsOwnWrite` | 1 | 1 |
+| R7 | A source above the base drops the instance, but does not refuse | `TestCompleteLosesToEarlierAbort` | 2 | 1 |
+| R7 | Accepted values are not imported | `TestChosenConditionalWriteSurvivesMoves` | 1 | none |
+| R8 | A sync stops at the head of its first page | `TestSyncDeliversOverwrittenEntry` | 1 | none |
+| R8 | A fetch skips an overwritten row | `TestSyncDeliversOverwrittenEntry` | 1 | none |
+| R8 | A cursor resumes if the log reaches the cursor, not the stored head | `TestCursorRestartsAfterRollback` | 1 | none |
+| R8 | A cursor of an earlier incarnation always resumes | `TestCursorRestartsAfterRollback` | 1 | none |
+| R9 | One old source suffices | `TestMoveSyncsFromTwoSources` | 1 | 72 |
+| R9 | Nobody syncs under the joint config | `TestCommitNeedsSyncUnderJointConfig` | 4 | 7 |
+| R9 | The joining source's evidence suffices | `TestSourceBehindClientDoesNotServe` | 2 | none |
+| R9 | Evidence survives an abort | `TestEvidenceDoesNotSurviveAbort` | 1 | 15 |
+| R9 | Evidence survives a new incarnation | `TestEvidenceDoesNotSurviveIncarnation` | 1 | 157 |
+| R9 | There is no verification | `TestVerificationFillsGap` | 1 | none |
+| R10 | Discard does not wait for the directory | `TestDiscardWaitsForDirectoryAndNewSet` | 1 | none |
+| R10 | Discard does not wait for the new set | `TestDiscardWaitsForDirectoryAndNewSet` | 1 | none |
+| mark | The mark does not advance after an fsync | `TestRestoredAcceptorCannotChooseAgain` | 2 | 6 |
+| mark | The mark's incarnation is ignored | `TestBackupAfterWipeIsNotProven` | 1 | none |
+| mark | A disk without a mark is trusted | `TestClusterRecoversFromPowerCut` | 6 | 10 |
+| lost | A reboot clears `lost` | `TestTwoLostDisksBlockBucket` | 2 | none |
+| lost | The config does not record `lost` | `TestTwoLostDisksBlockBucket` | 1 | none |
+| R11 | A recovery does not sync | `TestWipedSourceDoesNotVote` | 6 | 3 |
+| R11 | Any majority is a recovery quorum for a sync | `TestClusterRecoversFromPowerCut` | 6 | 12 |
+| R11 | A recovery quorum may hold two lost disks | `TestTwoLostDisksBlockBucket` | 2 | none |
+| R12 | Paxos never uses a recovery quorum | `TestClusterRecoversFromPowerCut` | 3 | 1 (progress) |
+| R12 | Any majority is a recovery quorum for Paxos | `TestRestoredAcceptorCannotChooseAgain` | 2 | none |
+| R12 | The directory is not read | `TestRecoveryQuorumConsultsDirectory` | 1 | none |
+| R12 | The system bucket does not ask other nodes | `TestSystemRecoveryQuorumConsultsOtherNodes` | 1 | none |
+| R12 | The system bucket accepts a lost participant | `TestSystemBucketWithLostDiskWaitsForConfirmation` | 1 | none |
+| R13 | A sealed bucket serves clients | `TestSealRefusesWriteBeforeDeletion` | 1 | 64 |
+| R13 | The listing after the seal is ignored | `TestWriteBeforeSealReopensBucket` | 1 | 118 |
+| R13 | A creation writes the name unconditionally | `TestRacingCreationsHaveOneWinner` | 1 | none |
+| repair | A damaged write is discarded without a new config version | `TestRollbackFencesVoteForDamagedWrite` | 1 | none |
+| repair | A damaged conditional write is discarded, not rebuilt | `TestDamagedConditionalWriteIsRebuiltFromAcceptors` | 1 | none |
+
+## What the first round missed
+
+Three removals passed the first version of the suite.
+
+| removal | why | change |
+|---|---|---|
+| Version queries are not fenced | The first edit left the check that the config lists the node, and no test had a stale coordinator read from a removed source. | Removed the whole fence, and added `TestRemovedSourceDoesNotConfirmRead`. |
+| The system bucket accepts a lost participant | No test. | Added `TestSystemBucketWithLostDiskWaitsForConfirmation`. |
+| A damaged conditional write is discarded | The test flipped a bit in the accepted value, which precedes the entry in the log. | It now corrupts the last occurrence of the body. |
+
+The first round also showed that the random seeds were weak on moves; [fault-simulation.md](fault-simulation.md) has what
+was changed.
+
+## Results that mean less than they seem to
+
+- **The joining source's evidence suffices.** The tests that fail do so because their scripts wait on `MethodSync`, not
+  because data is lost. In a move of one source this clause of R9 is redundant: the joining source has every acknowledged
+  write, and only one of that write's other holders leaves. It matters once a config replaces several sources of a full
+  old set, which no command does.
+- **Evidence survives an abort, or a new incarnation.** The code collects all evidence at the version whose successor it
+  proposes, in the memory of the joining source, so there is nothing to remove. These two edits add a cache of evidence.
+- **Writes are not fenced.** The mutant stores into a source that the node has discarded, and the seeds end in a panic
+  rather than a verdict.
+- **R10 and the system bucket's R12.** Their tests assert the rule itself (the data is kept, the bucket waits), not a loss
+  that follows from breaking it. Such a loss needs further disk faults.
+- **R8.** No seed finds these. The seeds' feeds fit in one page, and a move's verification hides a skipped row. The scripted
+  tests use feeds of two pages, and recoveries, which have no verification.
