@@ -6,7 +6,6 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/routing"
-	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // BucketInfo describes a bucket.
@@ -22,7 +21,7 @@ func (c *Client) CreateBucket(ctx context.Context, name string) error {
 	if err == nil {
 		_, err = c.admin.CreateBucket(ctx, adminapi.CreateBucketRequest{Name: name})
 	}
-	return wrapError(ctx, "create bucket", name, "", classifyBucketChange(err))
+	return wrapError(ctx, "create bucket", name, "", err)
 }
 
 // DeleteBucket deletes a bucket. It fails with [ErrBucketNotEmpty] if the bucket holds an object.
@@ -31,15 +30,7 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	if err == nil {
 		err = c.admin.DeleteBucket(ctx, name)
 	}
-	return wrapError(ctx, "delete bucket", name, "", classifyBucketChange(err))
-}
-
-// classifyBucketChange widens the errors that can interrupt a change of several steps to an unknown outcome.
-func classifyBucketChange(err error) error {
-	if code := wire.GetCode(err); code == wire.CodeUnavailable || code == wire.CodeInternal {
-		return wire.NewError(wire.CodeOutcomeUnknown, "%v", err)
-	}
-	return err
+	return wrapError(ctx, "delete bucket", name, "", err)
 }
 
 // ListBuckets returns the buckets on which the access key has a right, ordered by name.

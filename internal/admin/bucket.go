@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -33,6 +34,10 @@ func (c *creationCache) invalidate() {
 
 // CreateBucket creates a bucket on nodes that it chooses. The caller has checked the right to do so.
 func (s *Service) CreateBucket(ctx context.Context, name string) (*routing.Config, error) {
+	return s.createBucketOnChosenNodes(ctx, name, rand.Uint64())
+}
+
+func (s *Service) createBucketOnChosenNodes(ctx context.Context, name string, requestID uint64) (*routing.Config, error) {
 	if err := routing.ValidateBucketName(name); err != nil {
 		return nil, wire.NewError(wire.CodeInvalid, "%v", err)
 	}
@@ -47,7 +52,7 @@ func (s *Service) CreateBucket(ctx context.Context, name string) (*routing.Confi
 			return nil, wire.NewError(wire.CodeUnavailable, "create bucket %s: %v", name, err)
 		}
 	}
-	return s.options.Directory.CreateBucket(ctx, name, destinations)
+	return s.options.Directory.CreateBucketOnce(ctx, name, requestID, destinations)
 }
 
 var errNodeChanged = errors.New("a node changed during the placement")
@@ -88,8 +93,8 @@ func (s *Service) serveCreateBucket(ctx context.Context, principal caller, reque
 		return reply, err
 	}
 	var config *routing.Config
-	if len(request.NodeIDs) == 0 {
-		config, err = s.CreateBucket(ctx, request.Name)
+	if request.RequestID = cmp.Or(request.RequestID, rand.Uint64()); len(request.NodeIDs) == 0 {
+		config, err = s.createBucketOnChosenNodes(ctx, request.Name, request.RequestID)
 	} else if err = principal.checkRight(directory.AllBuckets, directory.RightAdmin); err == nil {
 		config, err = s.createBucketOnNodes(ctx, request)
 	}
@@ -111,23 +116,30 @@ func (s *Service) createBucketOnNodes(ctx context.Context, request *adminapi.Cre
 		}
 		destinations = append(destinations, destination)
 	}
-	return s.options.Directory.CreateBucket(ctx, request.Name, destinations)
+	return s.options.Directory.CreateBucketOnce(ctx, request.Name, request.RequestID, destinations)
 }
 
 // DeleteBucket deletes an empty bucket (R13). The caller has checked the right to do so.
 func (s *Service) DeleteBucket(ctx context.Context, name string) error {
-	config, err := s.findBucket(ctx, name)
+	return s.deleteBucket(ctx, &adminapi.DeleteBucketRequest{Name: name})
+}
+
+func (s *Service) deleteBucket(ctx context.Context, request *adminapi.DeleteBucketRequest) error {
+	config, err := s.findBucket(ctx, request.Name)
 	if err != nil {
 		return err
+	}
+	if request.BucketID != 0 && request.BucketID != config.BucketID {
+		return wire.NewError(wire.CodeNoSuchBucket, "bucket %s with ID %s was deleted", request.Name, request.BucketID)
 	}
 	return s.options.Reconfigurer.DeleteBucket(ctx, config.BucketID)
 }
 
-func (s *Service) serveDeleteBucket(ctx context.Context, principal caller, request *adminapi.BucketRequest) (empty, error) {
+func (s *Service) serveDeleteBucket(ctx context.Context, principal caller, request *adminapi.DeleteBucketRequest) (empty, error) {
 	if err := principal.checkRight(request.Name, directory.RightAdmin); err != nil {
 		return empty{}, err
 	}
-	return empty{}, s.DeleteBucket(ctx, request.Name)
+	return empty{}, s.deleteBucket(ctx, request)
 }
 
 // UpdateSettings changes a bucket's settings by a new config version. update may run several times. The caller has

@@ -2,7 +2,11 @@ package directory
 
 import (
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -94,7 +98,7 @@ func (d *Directory) LookupName(ctx context.Context, name string) (*routing.Confi
 }
 
 // Lookup answers from this node's copy if that has a live config above request.KnownVersion. Otherwise it reads the
-// system bucket, and falls back on the copy if that is down.
+// system bucket, and falls back on the copy if that is down, unless the copy is behind the caller.
 func (d *Directory) Lookup(ctx context.Context, request wire.LookupRequest) (*routing.Config, error) {
 	getKnown := func() *routing.Config {
 		if request.BucketID != 0 {
@@ -120,7 +124,7 @@ func (d *Directory) Lookup(ctx context.Context, request wire.LookupRequest) (*ro
 		_, err = d.ReadConfig(ctx, config.BucketID)
 	}
 	switch config := getKnown(); {
-	case isLive(config):
+	case isLive(config) && (err == nil || config.Version >= request.KnownVersion):
 		return config, nil
 	case err != nil:
 		return nil, err
@@ -130,27 +134,31 @@ func (d *Directory) Lookup(ctx context.Context, request wire.LookupRequest) (*ro
 	return nil, wire.NewError(wire.CodeNoSuchBucket, "bucket %s does not exist", request.Name)
 }
 
-// CreateBucket decides the creation by a conditional write of the name (R13), and offers the first config to the
-// sources. A name is free once the directory has recorded the deletion of its last bucket.
+// CreateBucket is CreateBucketOnce for a request that is never repeated.
 func (d *Directory) CreateBucket(ctx context.Context, name string, destinations []routing.Destination) (*routing.Config, error) {
+	return d.CreateBucketOnce(ctx, name, rand.Uint64(), destinations)
+}
+
+// CreateBucketOnce decides the creation by a conditional write of the name (R13), and offers the first config to the
+// sources. A repetition of requestID creates nothing, and returns the config of the bucket that the request has
+// created, which may have been deleted since.
+func (d *Directory) CreateBucketOnce(ctx context.Context, name string, requestID uint64, destinations []routing.Destination) (*routing.Config, error) {
 	if err := routing.ValidateBucketName(name); err != nil {
 		return nil, wire.NewError(wire.CodeInvalid, "%v", err)
 	}
 	var config *routing.Config
+	bucketID := d.deriveBucketID(name, requestID)
 	err := d.updateItem(ctx, nameTable+name, func(current []byte) (_ []byte, err error) {
-		var previous *routing.Config
+		var lastVersion uint64
 		if current != nil {
-			if previous, err = decodeConfig(current); err == nil {
-				previous, err = d.ReadConfig(ctx, previous.BucketID)
+			if config, err = d.ReadConfig(ctx, bucketID); err != nil || config != nil {
+				return current, err
 			}
-			if err != nil {
+			if lastVersion, err = d.confirmDeletion(ctx, current); err != nil {
 				return nil, err
 			}
-			if previous.Status != routing.StatusDeleted {
-				return nil, wire.NewError(wire.CodeAlreadyExists, "bucket %s exists", name)
-			}
 		}
-		config, err = routing.NewConfig(routing.DrawID[routing.BucketID](), name, previous.GetVersion()+1, destinations, d.options.Clock().UnixNano())
+		config, err = routing.NewConfig(bucketID, name, lastVersion+1, destinations, d.options.Clock().UnixNano())
 		if err != nil {
 			return nil, wire.NewError(wire.CodeInvalid, "%v", err)
 		}
@@ -161,6 +169,29 @@ func (d *Directory) CreateBucket(ctx context.Context, name string, destinations 
 	}
 	d.options.Caller.BroadcastConfig(ctx, config, config.Sources)
 	return config, nil
+}
+
+// deriveBucketID is keyed, so that a client cannot choose a requestID that yields the ID of another bucket.
+func (d *Directory) deriveBucketID(name string, requestID uint64) routing.BucketID {
+	mac := hmac.New(sha256.New, d.options.BucketIDKey)
+	mac.Write(binary.BigEndian.AppendUint64([]byte(name), requestID))
+	return routing.BucketID(binary.BigEndian.Uint64(mac.Sum(nil)) | 1<<63) // Outside the reserved low values.
+}
+
+// confirmDeletion returns the last version of the bucket whose first config is nameValue, or CodeAlreadyExists. A name
+// is free once the directory has recorded the deletion of its last bucket.
+func (d *Directory) confirmDeletion(ctx context.Context, nameValue []byte) (lastVersion uint64, err error) {
+	config, err := decodeConfig(nameValue)
+	if err == nil {
+		config, err = d.ReadConfig(ctx, config.BucketID)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if config.Status != routing.StatusDeleted {
+		return 0, wire.NewError(wire.CodeAlreadyExists, "bucket %s exists", config.Name)
+	}
+	return config.Version, d.RecordConfig(ctx, config)
 }
 
 func decodeConfig(value []byte) (*routing.Config, error) {

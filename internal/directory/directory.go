@@ -41,6 +41,7 @@ type Options struct {
 	Puller      *replication.Puller
 	Clock       clock.Clock
 	Logger      *slog.Logger
+	BucketIDKey []byte // The same on every node.
 }
 
 // Directory is one node's access to the directory. Methods without a context read the node's copy.

@@ -18,6 +18,7 @@ func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.Bucket
 	if bucketID == routing.SystemBucketID {
 		return wire.NewError(wire.CodeInvalid, "the system bucket cannot be deleted")
 	}
+	var maySeal bool
 	config, err := r.Propose(ctx, bucketID, func(current *routing.Config) (*routing.Config, error) {
 		if current.Status == routing.StatusOpen {
 			// A seal refuses clients, so a bucket that plainly holds objects is spared one.
@@ -25,8 +26,10 @@ func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.Bucket
 			if err == nil && len(page.Items) > 0 {
 				err = newNotEmptyError(current)
 			}
+			maySeal = maySeal || err == nil
 			return current.ChangeStatus(routing.StatusSealed), err
 		}
+		maySeal = true
 		return nil, nil
 	})
 	if err == nil {
@@ -39,12 +42,14 @@ func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.Bucket
 	}
 	// Whichever node has finished the deletion, the name is free only once the directory has recorded it.
 	if known := r.Directory.GetConfig(bucketID); known != nil && known.Status == routing.StatusDeleted {
-		return r.Directory.RecordConfig(ctx, known)
+		err = r.Directory.RecordConfig(ctx, known)
+	} else if err == nil {
+		err = newNotEmptyError(config)
 	}
-	if err != nil {
-		return err
+	if err != nil && maySeal && wire.GetCode(err) != wire.CodeNotEmpty {
+		return wire.NewError(wire.CodeOutcomeUnknown, "the bucket's sources may finish the deletion; last error: %v", err)
 	}
-	return newNotEmptyError(config)
+	return err
 }
 
 func newNotEmptyError(config *routing.Config) error {

@@ -2,6 +2,7 @@ package adminapi
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -102,6 +103,15 @@ type BucketRequest struct {
 type CreateBucketRequest struct {
 	Name    string           `json:"name"`
 	NodeIDs []routing.NodeID `json:"node_ids,omitempty"` // Three nodes, or none to let the cluster choose.
+	// RequestID makes all attempts of one call create at most one bucket. Client.CreateBucket draws it.
+	RequestID uint64 `json:"request_id,omitempty,string"`
+}
+
+// DeleteBucketRequest deletes a bucket.
+type DeleteBucketRequest struct {
+	Name string `json:"name"`
+	// BucketID, unless it is 0, keeps a delayed attempt from deleting a later bucket with the same name.
+	BucketID routing.BucketID `json:"bucket_id,omitempty,string"`
 }
 
 // ShowBucketRequest asks for one bucket, which may be routing.SystemBucketName.
@@ -113,14 +123,19 @@ type ShowBucketRequest struct {
 // CreateBucket returns the bucket's first config. It fails with CodeAlreadyExists if the name is taken.
 func (c *Client) CreateBucket(ctx context.Context, request CreateBucketRequest) (*Config, error) {
 	config := new(Config)
-	isRepeated, err := c.callWithFailover(ctx, OperationCreateBucket, request, config)
-	if isRepeated && wire.GetCode(err) == wire.CodeAlreadyExists {
-		return call[Config](ctx, c, OperationShowBucket, ShowBucketRequest{Name: request.Name})
-	}
-	if err != nil {
-		return nil, err
+	request.RequestID = rand.Uint64() | 1
+	if isRepeated, err := c.callWithFailover(ctx, OperationCreateBucket, request, config); err != nil {
+		return nil, classifyBucketChange(isRepeated, err)
 	}
 	return config, nil
+}
+
+// classifyBucketChange returns CodeOutcomeUnknown in place of a failure if an attempt may still take effect.
+func classifyBucketChange(isRepeated bool, err error) error {
+	if err != nil && isRepeated || wire.GetCode(err) == wire.CodeInternal {
+		return wire.NewError(wire.CodeOutcomeUnknown, "an attempt may have been executed; last error: %v", err)
+	}
+	return err
 }
 
 // ListBuckets returns every bucket on which the credential has a right, ordered by name, without the system bucket.
@@ -140,11 +155,15 @@ func (c *Client) ShowBucket(ctx context.Context, request ShowBucketRequest) (*Bu
 
 // DeleteBucket deletes an empty bucket (R13). It fails with CodeNotEmpty if the bucket holds an object.
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
-	isRepeated, err := c.callWithFailover(ctx, OperationDeleteBucket, BucketRequest{Name: name}, nil)
+	bucket, err := c.ShowBucket(ctx, ShowBucketRequest{Name: name})
+	if err != nil {
+		return err
+	}
+	isRepeated, err := c.callWithFailover(ctx, OperationDeleteBucket, DeleteBucketRequest{Name: name, BucketID: bucket.BucketID}, nil)
 	if isRepeated && wire.GetCode(err) == wire.CodeNoSuchBucket {
 		return nil
 	}
-	return err
+	return classifyBucketChange(isRepeated, err)
 }
 
 // ForceRecoverRequest rebuilds a bucket that has no quorum from one copy.

@@ -80,7 +80,10 @@ func TestRetriedDeletionSucceedsOnlyIfAnEarlierAttemptMayHaveRun(t *testing.T) {
 		for firstCode, expected := range map[wire.Code]wire.Code{
 			wire.CodeOutcomeUnknown: wire.CodeOK, wire.CodeOverloaded: wire.CodeNoSuchBucket, wire.CodeDenied: wire.CodeDenied,
 		} {
-			transport := &fakeTransport{serveAdmin: func(address, _ string) (any, error) {
+			transport := &fakeTransport{serveAdmin: func(address, operation string) (any, error) {
+				if operation == adminapi.OperationShowBucket {
+					return adminapi.Bucket{}, nil
+				}
 				return nil, &wire.Status{Code: map[string]wire.Code{"a": firstCode, "b": wire.CodeNoSuchBucket}[address]}
 			}}
 			assert.Equal(t, expected, wire.GetCode(adminapi.NewClient(transport, []string{"a", "b"}).DeleteBucket(t.Context(), "clips")), firstCode)
