@@ -112,7 +112,7 @@ func (t *task) watchMove(ctx context.Context) (time.Duration, error) {
 	if time.Since(t.startedAt) < interval/2 {
 		return interval, nil
 	}
-	_, err := t.Caller.Probe(ctx, config, config.SelectStates(routing.StatePending, routing.StateJoining), nil)
+	err := t.probeIncomingSources(ctx)
 	if err == nil {
 		t.lastIncomingAt = time.Now()
 	}
@@ -125,6 +125,18 @@ func (t *task) watchMove(ctx context.Context) (time.Duration, error) {
 	}
 	t.Logger.Warn("aborting a move", "bucket", config.Name, "reason", successor.Move.AbortReason)
 	return t.propose(ctx, successor)
+}
+
+// probeIncomingSources returns an error if an incoming source is unreachable. One that has restarted without its mark
+// counts as unreachable while the joint config has no quorum, because its recovery may wait for a source that is down.
+func (t *task) probeIncomingSources(ctx context.Context) error {
+	config := t.config
+	replies, err := t.Caller.Probe(ctx, config, config.SelectStates(routing.StatePending, routing.StateJoining), nil)
+	if err == nil && config.IsJoint() && replies.Voters != replies.Responders {
+		_, err = t.Caller.Probe(ctx, config, config.GetPossibleVoters(),
+			func(replies *peer.Replies[wire.Vote]) bool { return config.HasQuorum(replies.Voters) })
+	}
+	return err
 }
 
 // discardSource runs on a removed source. It deletes the data once a majority of the new set has installed this config,
