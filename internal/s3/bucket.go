@@ -147,7 +147,7 @@ func (r *request) deleteBucket() error {
 func (r *request) headBucket() error {
 	r.setHeader("x-amz-bucket-region", region)
 	_, err := r.server.options.Dispatcher.List(r.ctx, r.bucket, dispatch.ListOptions{Limit: 1})
-	return err
+	return r.confirmReadRight(r.bucket, err)
 }
 
 // getBucketLocation returns the empty constraint, which means us-east-1.

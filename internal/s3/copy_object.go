@@ -43,7 +43,7 @@ func (r *request) readCopySource(selected object.Range) (*dispatch.Object, error
 		return nil, err
 	}
 	source, err := r.server.options.Dispatcher.Get(r.ctx, bucket, key, dispatch.GetOptions{Range: selected})
-	if err != nil {
+	if err := r.confirmReadRight(bucket, err); err != nil {
 		return nil, err
 	}
 	if isNotModified, err := copyConditions.evaluate(r.Headers, &source.Entry); isNotModified || err != nil {

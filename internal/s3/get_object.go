@@ -15,7 +15,7 @@ import (
 
 func (r *request) readObject(options dispatch.GetOptions) (*dispatch.Object, error) {
 	found, err := r.server.options.Dispatcher.Get(r.ctx, r.bucket, r.key, options)
-	if err == nil {
+	if err = r.confirmReadRight(r.bucket, err); err == nil {
 		r.observeConfigVersion(found.ConfigVersion)
 	}
 	return found, err

@@ -73,7 +73,8 @@ func (q *listQuery) startDocument(root string, isTruncated bool) *xmlDocument {
 func (r *request) listPage(root string, query listQuery) (document *xmlDocument, items []wire.ListItem, nextMarker string, err error) {
 	page := new(wire.ListReply)
 	if query.Limit > 0 {
-		if page, err = r.server.options.Dispatcher.List(r.ctx, r.bucket, query.ListOptions); err != nil {
+		page, err = r.server.options.Dispatcher.List(r.ctx, r.bucket, query.ListOptions)
+		if err := r.confirmReadRight(r.bucket, err); err != nil {
 			return nil, nil, "", err
 		}
 	}

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
@@ -166,6 +167,19 @@ func (r *request) authorize(config *routing.Config, right directory.Right) error
 		return nil
 	}
 	return r.createAccessError(config.Name)
+}
+
+// confirmReadRight follows a read of bucket, and returns readError unless the caller must not see the result. A right
+// that came from a public ACL does not extend to a later bucket with that name, which the read may have found.
+func (r *request) confirmReadRight(bucket string, readError error) error {
+	if r.hasRight(bucket, readRight) {
+		return readError
+	}
+	config, err := r.server.options.Directory.LookupName(r.ctx, bucket)
+	if err == nil {
+		err = r.authorize(config, readRight)
+	}
+	return cmp.Or(err, readError)
 }
 
 func (r *request) createAccessError(bucket string) error {
