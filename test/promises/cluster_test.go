@@ -1,0 +1,136 @@
+// Package promises checks the store's promises on real processes, with a recorder and a checker of its own.
+package promises
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/client"
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/clusterfile"
+	"github.com/reelhouse/reelstore/internal/localcluster"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+)
+
+const (
+	// waitTimeout is the time that promise 5 allows after failures heal.
+	waitTimeout = time.Minute
+	// callTimeout ends a call to a paused S3 gateway.
+	callTimeout = 5 * time.Second
+)
+
+var binaryPath string
+
+func TestMain(m *testing.M) { os.Exit(localcluster.RunTests(m, &binaryPath)) }
+
+// testCluster is six one-core servers and their clients.
+type testCluster struct {
+	*localcluster.Cluster
+	*recorder
+	t      *testing.T
+	nodes  []clusterfile.Node
+	pool   *rpc.Pool
+	admin  *adminapi.Client
+	stores []store
+}
+
+func startCluster(t *testing.T) *testCluster {
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{Binary: binaryPath, Environment: []string{"GOMAXPROCS=1"},
+		ServerArguments: []string{"--discard-grace=100ms", "--abort-timeout=2s", "--cache-size=32MiB"},
+		OnExit:          func(nodeID string, reason error) { t.Errorf("%s exited: %v", nodeID, reason) }})
+	require.NoError(t, err)
+	c := &testCluster{Cluster: cluster, recorder: newRecorder(), t: t, nodes: cluster.GetFile().Nodes}
+	t.Cleanup(func() {
+		if t.Failed() {
+			c.printLogs()
+		}
+		require.NoError(t, cluster.Destroy())
+	})
+	poolOptions, err := cluster.GetFile().NewPoolOptions()
+	require.NoError(t, err)
+	c.pool = rpc.NewPool(poolOptions)
+	t.Cleanup(c.pool.Close)
+	c.admin = adminapi.NewClient(c.pool, cluster.GetFile().ListAddresses())
+	for index, node := range c.nodes {
+		c.stores = append(c.stores, c.openS3(node), c.openNative(fmt.Sprint("native-", index), func(options *client.Options) {
+			options.MaxConnections = 2 * (index % 2) // With a full pool, nodes forward for the client.
+		}))
+	}
+	return c
+}
+
+func (c *testCluster) printLogs() {
+	for _, node := range c.nodes {
+		log, _ := os.ReadFile(c.GetLogPath(node.ID))
+		c.t.Logf("log of %s:\n%s", node.ID, log[max(len(log)-8000, 0):])
+	}
+}
+
+func (c *testCluster) openNative(name string, modify func(*client.Options)) nativeStore {
+	options, err := client.LoadOptions(c.FilePath)
+	require.NoError(c.t, err)
+	modify(&options)
+	opened, err := client.New(options)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = opened.Close() })
+	return nativeStore{opened, name}
+}
+
+func (c *testCluster) openS3(node clusterfile.Node) s3Store {
+	file := c.GetFile()
+	return s3Store{name: "s3-" + node.ID, Client: s3.New(s3.Options{Region: "us-east-1", BaseEndpoint: &node.S3Endpoint, UsePathStyle: true,
+		Retryer: aws.NopRetryer{}, Credentials: credentials.NewStaticCredentialsProvider(file.AccessKey, file.SecretKey, "")})}
+}
+
+func pickRandom[Item any](items []Item) Item { return items[rand.N(len(items))] }
+
+func (c *testCluster) runCommand(ctx context.Context, arguments ...string) error {
+	if output, err := exec.CommandContext(ctx, binaryPath, append(arguments, "--cluster", c.FilePath)...).CombinedOutput(); err != nil {
+		return fmt.Errorf("reelstore %v: %w: %s", arguments, err, output)
+	}
+	return nil
+}
+
+// waitUntil fails the test unless check succeeds within waitTimeout.
+func (c *testCluster) waitUntil(check func(context.Context) error) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	defer cancel()
+	for err := check(ctx); err != nil; {
+		require.NoError(c.t, clock.Sleep(ctx, 20*time.Millisecond), "last error: %v", err)
+		if next := check(ctx); next == nil || ctx.Err() == nil {
+			err = next
+		}
+	}
+}
+
+// checkHealth returns an error unless every bucket, the system bucket included, has one of accepted.
+func (c *testCluster) checkHealth(ctx context.Context, accepted ...adminapi.Health) error {
+	buckets, err := c.admin.ListBuckets(ctx)
+	if err != nil {
+		return err
+	}
+	system, err := c.admin.ShowBucket(ctx, adminapi.ShowBucketRequest{Name: routing.SystemBucketName})
+	if err != nil {
+		return err
+	}
+	for _, bucket := range append(buckets, adminapi.BucketSummary{Name: system.Name, Condition: system.Condition}) {
+		if !slices.Contains(accepted, bucket.Health) {
+			return fmt.Errorf("bucket %s is %s: %s", bucket.Name, bucket.Health, bucket.Reason)
+		}
+	}
+	return nil
+}

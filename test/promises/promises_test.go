@@ -1,0 +1,181 @@
+package promises
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/client"
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+var roundCount = flag.Int("rounds", 1, "how often TestPromisesHoldUnderFaults injects each fault; a round takes about 20 s")
+
+// load is a set of loops that end together.
+type load struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+}
+
+func newLoad(t *testing.T) *load {
+	l := new(load)
+	l.ctx, l.cancel = context.WithCancel(t.Context())
+	t.Cleanup(l.stop)
+	return l
+}
+
+// addLoop repeats step, with a random delay of up to maxDelay before each call.
+func (l *load) addLoop(maxDelay time.Duration, step func()) {
+	l.workers.Go(func() {
+		for clock.Sleep(l.ctx, rand.N(maxDelay)) == nil {
+			step()
+		}
+	})
+}
+
+func (l *load) stop() {
+	l.cancel()
+	l.workers.Wait()
+}
+
+func (c *testCluster) createBuckets() (bucketIDs []routing.BucketID) {
+	for _, name := range bucketNames {
+		config, err := c.admin.CreateBucket(c.t.Context(), adminapi.CreateBucketRequest{Name: name})
+		require.NoError(c.t, err)
+		bucketIDs = append(bucketIDs, config.BucketID)
+	}
+	return bucketIDs
+}
+
+// requirePromises waits until the copies match, reads every key back, and checks the record.
+func (c *testCluster) requirePromises(expectedEvents ...string) {
+	healedAt := time.Now()
+	c.waitUntil(func(ctx context.Context) error {
+		err := c.checkHealth(ctx, adminapi.HealthOK)
+		for index := 0; index < len(bucketNames) && err == nil; index++ {
+			err = c.runCommand(ctx, "bucket", "verify", bucketNames[index])
+		}
+		return err
+	})
+	c.t.Logf("the copies match %v after the load ended", time.Since(healedAt))
+	for _, name := range slices.Collect(maps.Keys(c.operations)) {
+		c.waitUntil(func(context.Context) error {
+			if c.readObject(pickRandom(c.stores), name) == "" {
+				return fmt.Errorf("%v cannot be read back", name)
+			}
+			return nil
+		})
+	}
+	c.t.Logf("%d keys; %v", len(c.operations), c.counts)
+	violations := c.checkHistory()
+	require.Empty(c.t, violations[:min(len(violations), 5)], "%d violations", len(violations))
+	for _, event := range expectedEvents {
+		require.Positive(c.t, c.counts[event], "the run had no %s", event)
+	}
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	c, observer := startCluster(t), &configObserver{configs: map[wire.Fence]*routing.Config{}}
+	bucketIDs, l := append(c.createBuckets(), routing.SystemBucketID), newLoad(t)
+	for _, user := range c.stores {
+		l.addLoop(30*time.Millisecond, func() { c.runRandomOperation(user) })
+		l.addLoop(30*time.Millisecond, func() { c.runRandomOperation(user) })
+		l.addLoop(20*time.Millisecond, func() { c.readObject(user, hotCounter) })
+	}
+	l.addLoop(10*time.Millisecond, func() { c.incrementCounter(c.stores[1], hotCounter, value{size: minValueSize}) })
+	for index := range 12 {
+		// Between two operations of such a client, its configs fall many versions behind.
+		stale := c.openNative(fmt.Sprint("stale-", index), func(*client.Options) {})
+		l.addLoop(3*time.Second, func() { c.runRandomOperation(stale) })
+	}
+	for range 2 {
+		l.addLoop(200*time.Millisecond, func() { c.runRandomMove(l.ctx) })
+		l.addLoop(300*time.Millisecond, func() { c.runBucketCycles(l.ctx, fmt.Sprintf("cycle-%x", rand.Uint64())) })
+	}
+	for _, node := range c.nodes {
+		for _, bucketID := range bucketIDs {
+			l.workers.Go(func() { c.watchCopy(l.ctx, observer, node, bucketID) })
+		}
+	}
+	for range *roundCount {
+		c.injectFaults()
+	}
+	l.stop()
+	c.countMoves(observer)
+	c.requirePromises("put ok", "delete ok", "listing", "counter increment", "move committed", "bucket cycle")
+}
+
+// A node's cache serves the S3 gateways and the forwarded reads in any case. Whether the sources also name cache nodes
+// depends on the speed of the machine, so the test only counts those hints.
+func TestHotKeyIsLinearizable(t *testing.T) {
+	c := startCluster(t)
+	c.createBuckets()
+	l := newLoad(t)
+	for _, user := range c.stores {
+		l.addLoop(5*time.Millisecond, func() { c.readObject(user, hotCounter) })
+	}
+	// These readers cost little in this process, so that they can saturate the sources.
+	saturator := dispatch.New(dispatch.Options{Transport: c.pool, Seeds: c.GetFile().ListAddresses(), OnAttempt: func(attempt dispatch.Attempt) {
+		if status := attempt.Status; attempt.IsForwarded && status != nil && status.Hints != nil && len(status.Hints.CacheAddresses) > 0 {
+			c.countEvent("read from a cache node")
+		}
+	}})
+	for range 768 {
+		l.addLoop(1, func() {
+			read := operation{objectName: hotCounter, client: "saturator", kind: kindGet, outcome: outcomeOK, start: c.getTime()}
+			if found, err := saturator.Get(l.ctx, hotCounter.bucket, hotCounter.key, dispatch.GetOptions{}); err == nil {
+				read.eTag = found.Entry.GetETag()
+				c.addOperation(read)
+			}
+		})
+	}
+	l.addLoop(10*time.Millisecond, func() { c.incrementCounter(pickRandom(c.stores), hotCounter, value{size: 1000}) })
+	time.Sleep(2 * time.Second)
+	l.addLoop(200*time.Millisecond, func() { c.runRandomMove(l.ctx) })
+	for range 2 * *roundCount {
+		paused := pickRandom(c.nodes).ID
+		require.NoError(t, c.PauseNode(paused))
+		time.Sleep(300 * time.Millisecond)
+		require.NoError(t, c.ResumeNode(paused))
+		time.Sleep(time.Second)
+	}
+	l.stop()
+	c.requirePromises("get ok", "counter increment")
+}
+
+func TestOneCopyAcceptsNoWrite(t *testing.T) {
+	c := startCluster(t)
+	c.createBuckets()
+	name := objectName{bucketNames[0], "key"}
+	require.Equal(t, outcomeOK, c.writeObject(c.stores[0], name, value{size: minValueSize}, ""))
+	shown, err := c.admin.ShowBucket(t.Context(), adminapi.ShowBucketRequest{Name: name.bucket})
+	require.NoError(t, err)
+	require.NoError(t, c.KillNode(string(shown.Sources[0].NodeID)))
+	require.NoError(t, c.PauseNode(string(shown.Sources[1].NodeID)))
+	var writers sync.WaitGroup
+	for _, writer := range c.stores {
+		writers.Go(func() {
+			_, isNative := writer.(nativeStore)
+			if result := c.writeObject(writer, name, value{size: minValueSize}, ""); result == outcomeOK || isNative && result != outcomeRefused {
+				c.addViolation("a put through %s returned %q with one copy reachable", writer.getName(), result)
+			}
+		})
+	}
+	writers.Wait()
+	require.NoError(t, c.ResumeNode(string(shown.Sources[1].NodeID)))
+	require.NoError(t, c.StartNode(string(shown.Sources[0].NodeID)))
+	c.requirePromises("put refused")
+}

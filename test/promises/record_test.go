@@ -1,0 +1,154 @@
+package promises
+
+import (
+	"bytes"
+	"crypto/md5"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+type outcome string
+
+const (
+	outcomeOK           outcome = "ok"
+	outcomeNotFound     outcome = "not found"
+	outcomePrecondition outcome = "precondition failed"
+	outcomeNoBucket     outcome = "no such bucket"
+	outcomeRefused      outcome = "refused"
+	outcomeUnknown      outcome = "unknown"
+)
+
+type kind string
+
+const (
+	kindGet    kind = "get"
+	kindPut    kind = "put"
+	kindDelete kind = "delete"
+)
+
+// absentETag stands for a key without an object.
+const absentETag = "absent"
+
+// never is the end of a write with an unknown outcome.
+const never = time.Duration(math.MaxInt64)
+
+type objectName struct{ bucket, key string }
+
+// value is a body that one put writes. Its ETag identifies it.
+type value struct {
+	eTag        string
+	seed        uint64
+	size        int
+	count       int // The value of a counter.
+	isMultipart bool
+}
+
+func (v *value) generateBody() []byte {
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], v.seed)
+	body := make([]byte, v.size)
+	_, _ = rand.NewChaCha8(seed).Read(body)
+	return body
+}
+
+// operation is one call on one key.
+type operation struct {
+	objectName
+	client       string
+	kind         kind
+	eTag         string // Written or read.
+	expectedETag string // The condition of a write, or "".
+	outcome      outcome
+	start, end   time.Duration
+}
+
+func (o *operation) mayTakeEffect() bool {
+	return o.kind != kindGet && (o.outcome == outcomeOK || o.outcome == outcomeUnknown)
+}
+
+// listing is one complete listing of prefix. A common prefix has no ETag in eTags.
+type listing struct {
+	bucket, prefix, delimiter string
+	client                    string
+	eTags                     map[string]string
+	start, end                time.Duration
+}
+
+// recorder holds what the clients sent and received. It shares no code with internal/history.
+type recorder struct {
+	origin time.Time
+	values sync.Map // ETag to *value.
+
+	mutex      sync.Mutex
+	operations map[objectName][]operation
+	listings   []listing
+	violations []string
+	counts     map[string]int
+}
+
+func newRecorder() *recorder {
+	return &recorder{origin: time.Now(), operations: map[objectName][]operation{}, counts: map[string]int{}}
+}
+
+func (r *recorder) getTime() time.Duration { return time.Since(r.origin) }
+
+// createValue completes template with a seed and the ETag that the store must report.
+func (r *recorder) createValue(template value) (*value, []byte) {
+	template.seed = rand.Uint64()
+	body := template.generateBody()
+	digest := md5.Sum(body)
+	if template.eTag = fmt.Sprintf("%x", digest); template.isMultipart {
+		template.eTag = fmt.Sprintf("%x-1", md5.Sum(digest[:]))
+	}
+	r.values.Store(template.eTag, &template)
+	return &template, body
+}
+
+func (r *recorder) findValue(eTag string) *value {
+	stored, _ := r.values.Load(eTag)
+	found, _ := stored.(*value)
+	return found
+}
+
+// checkBody reports a violation unless body is the value with eTag, from offset on.
+func (r *recorder) checkBody(name objectName, eTag string, offset int, body []byte) {
+	if written := r.findValue(eTag); written == nil || !bytes.Equal(written.generateBody()[offset:], body) {
+		r.addViolation("%v: the %d bytes from offset %d with ETag %s were never written", name, len(body), offset, eTag)
+	}
+}
+
+func (r *recorder) addOperation(added operation) {
+	if added.end = r.getTime(); added.outcome == outcomeUnknown {
+		added.end = never
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.counts[fmt.Sprintf("%s %s", added.kind, added.outcome)]++
+	if added.kind != kindGet || added.outcome == outcomeOK {
+		r.operations[added.objectName] = append(r.operations[added.objectName], added)
+	}
+}
+
+func (r *recorder) addListing(added listing) {
+	added.end = r.getTime()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.counts["listing"]++
+	r.listings = append(r.listings, added)
+}
+
+func (r *recorder) addViolation(format string, arguments ...any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.violations = append(r.violations, fmt.Sprintf("at %v: ", r.getTime())+fmt.Sprintf(format, arguments...))
+}
+
+func (r *recorder) countEvent(event string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.counts[event]++
+}

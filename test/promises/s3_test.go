@@ -1,0 +1,118 @@
+package promises
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"syscall"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
+)
+
+type s3Store struct {
+	*s3.Client
+	name string
+}
+
+// classifyS3Error follows the table of failures in docs/s3.md.
+func classifyS3Error(err error) outcome {
+	if err == nil {
+		return outcomeOK
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return outcomeRefused
+	}
+	if failure, isAnswered := errors.AsType[smithy.APIError](err); isAnswered {
+		switch failure.ErrorCode() {
+		case "NoSuchKey":
+			return outcomeNotFound
+		case "NoSuchBucket":
+			return outcomeNoBucket
+		case "PreconditionFailed", "BucketNotEmpty":
+			return outcomePrecondition
+		case "InternalError":
+			return outcomeUnknown
+		}
+		return outcomeRefused
+	}
+	return outcomeUnknown
+}
+
+func unquoteETag(eTag *string) string { return strings.Trim(aws.ToString(eTag), `"`) }
+
+func (s s3Store) getName() string { return s.name }
+
+func (s s3Store) getObject(ctx context.Context, name objectName, offset int) (string, []byte, outcome) {
+	output, err := s.GetObject(ctx, &s3.GetObjectInput{Bucket: &name.bucket, Key: &name.key, Range: new(fmt.Sprintf("bytes=%d-", offset))})
+	if err != nil {
+		return "", nil, classifyS3Error(err)
+	}
+	defer output.Body.Close()
+	body, err := io.ReadAll(output.Body)
+	return unquoteETag(output.ETag), body, classifyS3Error(err)
+}
+
+func (s s3Store) putObject(ctx context.Context, name objectName, written *value, body []byte, expectedETag string) outcome {
+	var ifMatch, ifNoneMatch *string
+	if expectedETag == absentETag {
+		ifNoneMatch = new("*")
+	} else if expectedETag != "" {
+		ifMatch = &expectedETag
+	}
+	if !written.isMultipart {
+		_, err := s.PutObject(ctx, &s3.PutObjectInput{Bucket: &name.bucket, Key: &name.key, Body: bytes.NewReader(body), IfMatch: ifMatch, IfNoneMatch: ifNoneMatch})
+		return classifyS3Error(err)
+	}
+	upload, err := s.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &name.bucket, Key: &name.key})
+	if err != nil {
+		return outcomeRefused
+	}
+	part, err := s.UploadPart(ctx, &s3.UploadPartInput{Bucket: &name.bucket, Key: &name.key, UploadId: upload.UploadId,
+		PartNumber: aws.Int32(1), Body: bytes.NewReader(body)})
+	if err != nil {
+		return outcomeRefused
+	}
+	_, err = s.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: &name.bucket, Key: &name.key, UploadId: upload.UploadId,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: aws.Int32(1), ETag: part.ETag}}},
+		IfMatch:         ifMatch, IfNoneMatch: ifNoneMatch})
+	return classifyS3Error(err)
+}
+
+func (s s3Store) deleteObject(ctx context.Context, name objectName) outcome {
+	_, err := s.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &name.bucket, Key: &name.key})
+	return classifyS3Error(err)
+}
+
+func (s s3Store) listObjects(ctx context.Context, bucket, prefix, delimiter string) (map[string]string, outcome) {
+	eTags := map[string]string{}
+	input := &s3.ListObjectsV2Input{Bucket: &bucket, Prefix: &prefix, Delimiter: &delimiter, MaxKeys: aws.Int32(3)}
+	for pages := s3.NewListObjectsV2Paginator(s, input); pages.HasMorePages(); {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return nil, classifyS3Error(err)
+		}
+		for _, item := range page.Contents {
+			eTags[*item.Key] = unquoteETag(item.ETag)
+		}
+		for _, item := range page.CommonPrefixes {
+			eTags[*item.Prefix] = ""
+		}
+	}
+	return eTags, outcomeOK
+}
+
+func (s s3Store) createBucket(ctx context.Context, bucket string) outcome {
+	_, err := s.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: &bucket})
+	return classifyS3Error(err)
+}
+
+func (s s3Store) deleteBucket(ctx context.Context, bucket string) outcome {
+	_, err := s.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: &bucket})
+	return classifyS3Error(err)
+}
