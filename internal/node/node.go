@@ -138,7 +138,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 		GetKnownConfig: func(bucketID routing.BucketID) *routing.Config { return n.Directory.GetConfig(bucketID) }}
 	n.Puller = replication.NewPuller(caller, n.Replicas, options.Logger, n.Admission.YieldToForeground)
 	n.Directory, err = directory.Open(directory.Options{Seeds: options.Seeds, Store: n.Store, Replicas: n.Replicas, Caller: caller,
-		Coordinator: quorums, Puller: n.Puller, Clock: options.Clock, Logger: options.Logger})
+		Coordinator: quorums, Puller: n.Puller, Clock: options.Clock, Logger: options.Logger, BucketIDKey: options.Secret.DeriveKey("bucket ID")})
 	if err != nil {
 		return nil, err
 	}
