@@ -106,29 +106,28 @@ func (c *Controller) ScreenCall(preview *rpc.Preview) rpc.Verdict {
 	class, key := classifyRequest(preview.Method, preview.HeaderPrefix, preview.IsPeer)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.decideRefusal(class, key, preview.ReceivedAt, preview.Backlog) {
-		return rpc.Verdict{}
-	}
-	if c.queues[class].detector == nil {
-		return rpc.Verdict{Refusal: c.refusals.choose(0).header}
-	}
-	return c.throttleConnection(preview, c.queues[class], key)
-}
-
-// throttleConnection returns the verdict for a refused client request. The caller holds the mutex.
-func (c *Controller) throttleConnection(preview *rpc.Preview, queue *fairQueue, key uint64) rpc.Verdict {
-	throttle, isFound := preview.GateState.(*connectionThrottle)
-	if !isFound {
-		throttle = new(connectionThrottle)
+	queue := c.queues[class]
+	outcome := c.decideRequest(&arrival{class, key, preview.ReceivedAt, preview.Backlog, preview.IsRetry})
+	throttle, hasState := preview.GateState.(*connectionThrottle)
+	if !hasState && outcome != decisionAdmit {
+		throttle, hasState = new(connectionThrottle), true
 		preview.GateState = throttle
 	}
-	duration, isIgnored := throttle.recordRefusal(&c.schedule, preview, key+uint64(preview.Method))
-	verdict := rpc.Verdict{Refusal: c.refusals.choose(duration).header, Throttle: duration}
+	if hasState {
+		throttle.recordAttempt(preview.IsRetry)
+	}
+	switch {
+	case outcome == decisionAdmit:
+		return rpc.Verdict{}
+	case queue.detector == nil:
+		return rpc.Verdict{Refusal: c.refusals.choose(0).header}
+	}
+	verdict := throttle.recordRefusal(&c.schedule, preview, key+uint64(preview.Method), outcome, c.queues[ClassNew].detector.serviceRate)
+	if verdict.Refusal = c.refusals.choose(verdict.Throttle).header; verdict.IsSilent {
+		return verdict
+	}
 	if queue.activeCount <= queue.detector.queueLimit || queue.hasQueuedTasks(key) { // Otherwise there is no room for any bucket.
 		verdict.ScopeSize = measureBucketPrefix(preview.Method, preview.HeaderPrefix)
-	}
-	if isIgnored && !preview.IsPeer {
-		verdict.Pause, verdict.IsSilent = duration, throttle.refusalCount > maxAnsweredRefusals
 	}
 	return verdict
 }
@@ -161,7 +160,7 @@ func (c *Controller) admitCall(call *rpc.Call, mayTryServe bool) {
 		c.statistics[class].AdmittedCount++
 		c.goroutines.Go(func() { c.serve(call) })
 		c.mutex.Unlock()
-	case (!call.IsScreened || queue.isFull(key)) && c.decideRefusal(class, key, now, 0):
+	case (!call.IsScreened || queue.isFull(key)) && c.decideRequest(&arrival{class, key, now, 0, call.IsRetry}) != decisionAdmit:
 		c.mutex.Unlock()
 		c.refuseTask(t)
 	default:
@@ -172,20 +171,32 @@ func (c *Controller) admitCall(call *rpc.Call, mayTryServe bool) {
 	}
 }
 
-// decideRefusal decides on a new request and counts a refusal. The caller holds the mutex.
-func (c *Controller) decideRefusal(class Class, key uint64, now time.Time, backlog time.Duration) bool {
-	queue := c.queues[class]
-	c.observeQueue(queue, now)
-	isRefused := queue.detector != nil && queue.detector.isOverloaded &&
-		queue.detector.shouldRefuse(now, queue.countTasksAhead(key), queue.length, backlog)
-	if !isRefused && !queue.isFull(key) {
-		return false
+// arrival describes a new request.
+type arrival struct {
+	class      Class
+	key        uint64
+	receivedAt time.Time
+	backlog    time.Duration // How long it waited in its connection.
+	isRetry    bool
+}
+
+// decideRequest decides on a new request and counts a refusal. The caller holds the mutex.
+func (c *Controller) decideRequest(request *arrival) (outcome decision) {
+	queue := c.queues[request.class]
+	c.observeQueue(queue, request.receivedAt)
+	if queue.detector != nil && queue.detector.isOverloaded {
+		outcome = queue.detector.decideRequest(request, queue.countTasksAhead(request.key))
 	}
-	c.statistics[class].RefusedCount++
-	if !c.isScreening.Load() {
-		c.isScreening.Store(true)
+	if outcome == decisionAdmit && queue.isFull(request.key) {
+		outcome = decisionRefuse
 	}
-	return true
+	if outcome != decisionAdmit {
+		c.statistics[request.class].RefusedCount++
+		if !c.isScreening.Load() {
+			c.isScreening.Store(true)
+		}
+	}
+	return outcome
 }
 
 // observeQueue feeds the queue's detector, and publishes the result at the end of a window. The caller holds the mutex.

@@ -11,6 +11,9 @@ const (
 	recoveryDuration = time.Second
 	// minQueueLimit is the queue length that is never refused, whatever the service rate.
 	minQueueLimit = 64
+	// A request that has waited long in its connection, and a retry, are admitted only into these parts of the queue.
+	staleDivisor = 2
+	retryDivisor = 8
 	// maxDelayFactor times the expected delay is the longest that a task waits under overload.
 	maxDelayFactor = 4
 )
@@ -70,11 +73,24 @@ func (d *overloadDetector) getMaxDelay() time.Duration {
 	return maxDelayFactor * time.Duration(float64(d.queueLimit)/max(d.serviceRate, 1)*float64(time.Second))
 }
 
-// shouldRefuse decides, under overload, on a request that has waited for backlog and would queue behind aheadCount tasks.
-func (d *overloadDetector) shouldRefuse(now time.Time, aheadCount, length int, backlog time.Duration) bool {
-	if aheadCount > d.queueLimit {
-		d.refusedAt = now
-		return true
+// decision is the outcome for a new request.
+type decision uint8
+
+const (
+	decisionAdmit       decision = iota
+	decisionRefuseRetry          // A first attempt might have been admitted.
+	decisionRefuse
+)
+
+// decideRequest decides, under overload, on a request that would queue behind aheadCount tasks.
+func (d *overloadDetector) decideRequest(request *arrival, aheadCount int) decision {
+	switch {
+	case aheadCount > d.queueLimit, aheadCount > d.queueLimit/staleDivisor && request.backlog > d.getMaxDelay():
+		d.refusedAt = request.receivedAt
+		return decisionRefuse
+	case aheadCount > d.queueLimit/retryDivisor && request.isRetry:
+		d.refusedAt = request.receivedAt
+		return decisionRefuseRetry
 	}
-	return length > d.queueLimit/4 && backlog > d.getMaxDelay() // Newer requests can use the capacity.
+	return decisionAdmit
 }

@@ -36,7 +36,7 @@ func (c *Controller) waitForTurn(key uint64) (isAdmitted bool) {
 	var decision chan bool
 	c.mutex.Lock()
 	switch {
-	case c.isClosed || c.decideRefusal(ClassNew, key, now, 0):
+	case c.isClosed || c.decideRequest(&arrival{class: ClassNew, key: key, receivedAt: now}) != decisionAdmit:
 	case c.externalCount.Load() >= maxExternalRequests:
 		c.statistics[ClassNew].RefusedCount++
 	case queue.length == 0 && !c.probe.isOverdue(now):

@@ -22,7 +22,18 @@ const (
 	// violationMemory is how long a caller that has ignored a throttle is treated as ignoring the next.
 	violationMemory = maxThrottle + 3*throttleGrace
 	// maxAnsweredRefusals bounds the responses to such a caller per throttle, since each one provokes a retry.
-	maxAnsweredRefusals = 16
+	maxAnsweredRefusals = 4
+	// A caller without a retry budget sends two or more retries for each refused request, and one with a budget a tenth.
+	maxRetryShare    = 0.45
+	retryShareWeight = 1.0 / 16
+	// Paused connections are read one after another, one per startsPerRead requests that the node serves. A read costs
+	// about a fifth of a request.
+	startsPerRead = 2.5
+	maxPause      = time.Second
+	// A connection is paused when a first attempt that is younger than maxPausingBacklog is refused, or after
+	// maxUnpausedRefusals in one period. A pause provokes hedges, so refused retries alone must not prolong it.
+	maxPausingBacklog   = 300 * time.Millisecond
+	maxUnpausedRefusals = 1024
 )
 
 // resumeSchedule spaces the ends of throttles. A throttle therefore grows with the number of connections that are
@@ -30,6 +41,17 @@ const (
 type resumeSchedule struct {
 	processorCount int
 	lastResumeAt   time.Time
+	lastReadAt     time.Time // The end of the last pause.
+}
+
+// reservePause returns how long a connection stays unread, so that the cost of reading is independent of their number.
+func (s *resumeSchedule) reservePause(now time.Time, serviceRate float64) time.Duration {
+	duration := max(s.lastReadAt.Sub(now), 0) + time.Duration(startsPerRead/max(serviceRate, minQueueLimit)*float64(time.Second))
+	if duration > maxPause {
+		return maxPause/2 + rand.N(maxPause/2)
+	}
+	s.lastReadAt = now.Add(duration)
+	return duration
 }
 
 // reserveThrottle returns the duration of a new throttle for a connection that last drew refusalCount refusals.
@@ -48,7 +70,7 @@ type throttlePeriod struct {
 	endsAt     time.Time
 	observedAt time.Time // The start, or when the last late request was sent.
 	lateCount  int
-	scope      uint64 // Identifies the first request that was throttled.
+	scope      uint64 // Identifies the first request that was throttled for all attempts, or is 0.
 }
 
 // recordRequest reports whether a request shows that its caller ignores the throttle. One late request proves nothing:
@@ -67,22 +89,45 @@ type connectionThrottle struct {
 	current, previous throttlePeriod // The backlog of a paused connection was sent during the previous period.
 	refusalCount      int            // In the current period.
 	violatedAt        time.Time
+	retryShare        float64 // Moving average over the connection's screened requests.
+	pausedUntil       time.Time
 }
 
-// recordRefusal returns how long the connection's throttles still last, and whether its caller ignores them.
-func (t *connectionThrottle) recordRefusal(schedule *resumeSchedule, preview *rpc.Preview, scope uint64) (time.Duration, bool) {
+func (t *connectionThrottle) recordAttempt(isRetry bool) {
+	if t.retryShare *= 1 - retryShareWeight; isRetry {
+		t.retryShare += retryShareWeight
+	}
+}
+
+// recordRefusal returns the verdict for a refused request, without its Refusal and ScopeSize. A caller that ignores
+// throttles, or sends mostly retries, does not back off, so the server enforces the wait itself.
+func (t *connectionThrottle) recordRefusal(schedule *resumeSchedule, preview *rpc.Preview, scope uint64, outcome decision,
+	serviceRate float64,
+) rpc.Verdict {
 	now, sentAt := preview.ReceivedAt, preview.ReceivedAt.Add(-preview.Backlog)
 	if t.current.recordRequest(scope, sentAt) || t.previous.recordRequest(scope, sentAt) {
 		t.violatedAt = now
 	}
-	isIgnored := now.Sub(t.violatedAt) < violationMemory
+	isEnforced := !preview.IsPeer && (t.retryShare > maxRetryShare || now.Sub(t.violatedAt) < violationMemory)
 	if !now.Before(t.current.endsAt) {
 		duration := schedule.reserveThrottle(now, t.refusalCount)
-		if isIgnored {
+		if isEnforced {
 			duration = max(duration, clock.AddJitter(4*throttleGrace)) // Long enough to observe the next violation.
 		}
-		t.previous, t.current, t.refusalCount = t.current, throttlePeriod{observedAt: now, endsAt: now.Add(duration), scope: scope}, 0
+		t.previous, t.current, t.refusalCount = t.current, throttlePeriod{observedAt: now, endsAt: now.Add(duration)}, 0
 	}
 	t.refusalCount++
-	return t.current.endsAt.Sub(now), isIgnored
+	verdict := rpc.Verdict{Throttle: t.current.endsAt.Sub(now), IsRetryOnly: outcome == decisionRefuseRetry}
+	if isEnforced {
+		verdict.Delay, verdict.IsSilent = verdict.Throttle, t.refusalCount > maxAnsweredRefusals
+	}
+	isPausing := !preview.IsRetry && preview.Backlog < maxPausingBacklog || t.refusalCount > maxUnpausedRefusals
+	if isEnforced && isPausing && !now.Before(t.pausedUntil) {
+		verdict.Pause = schedule.reservePause(now, serviceRate)
+		t.pausedUntil = now.Add(verdict.Pause)
+	}
+	if t.current.scope == 0 && !verdict.IsRetryOnly {
+		t.current.scope, t.current.observedAt = scope, now
+	}
+	return verdict
 }

@@ -24,6 +24,7 @@ type bucketState struct {
 	route         atomic.Pointer[route] // Never nil.
 	cacheNodes    atomic.Pointer[cacheNodeHint]
 	nextRefreshAt atomicTime
+	usage         usageMeter
 }
 
 func (d *Dispatcher) createRoute(config *routing.Config) *route {

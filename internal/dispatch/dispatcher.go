@@ -31,7 +31,8 @@ type Options struct {
 	// Timeout bounds each operation or chunk, retries included.
 	Timeout time.Duration
 	// ConnectionLimit is the size of the transport's pool. A dispatcher connected to that many nodes lets one of them
-	// forward a request rather than connect to a source. 0 means no limit.
+	// forward a request rather than connect to a source, and so does one that seldom uses the bucket. With 0, a
+	// dispatcher always connects.
 	ConnectionLimit int
 	// LocalAddress is the address of the calling node, which is preferred when it is a source. A dispatcher that
 	// belongs to a node sends only to sources, so that a request is forwarded at most once.
@@ -75,6 +76,7 @@ type Dispatcher struct {
 	connections connectionList
 	lookups     lookupGroup
 	budget      retryBudget
+	peakLatency peakLatency
 	hedgeDelays [requestClassCount]hedgeDelay
 	readCache   atomic.Pointer[ReadCache]
 }

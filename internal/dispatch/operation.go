@@ -63,16 +63,17 @@ func (h *rawHeader) UnmarshalMsg(encoded []byte) ([]byte, error) {
 
 // operation drives one call to its result, on the caller's goroutine. This file holds its I/O, and retry.go its decisions.
 type operation struct {
-	dispatcher   *Dispatcher
-	call         *call
-	bucket       *bucketState // nil for a lookup.
-	route        *route       // nil for a lookup.
-	isBusyClient bool
-	results      chan *attemptResult // Has room for every outstanding attempt and one refresh.
-	outstanding  []*server           // In the order of sending.
-	attemptCount int
-	isRefreshing bool
-	stopRefresh  context.CancelFunc
+	dispatcher    *Dispatcher
+	call          *call
+	bucket        *bucketState // nil for a lookup.
+	route         *route       // nil for a lookup.
+	isBusyClient  bool
+	avoidsDialing bool
+	results       chan *attemptResult // Has room for every outstanding attempt and one refresh.
+	outstanding   []*server           // In the order of sending.
+	attemptCount  int
+	isRefreshing  bool
+	stopRefresh   context.CancelFunc
 	retryState
 }
 
@@ -108,6 +109,7 @@ func (d *Dispatcher) runOperation(ctx context.Context, c *call, bucket *bucketSt
 	now := time.Now()
 	o := &operation{dispatcher: d, call: c, bucket: bucket, route: start, isBusyClient: d.budget.recordRequest(now),
 		results: make(chan *attemptResult, maxOutstandingCount+1)}
+	o.avoidsDialing = o.shouldAvoidDialing(now)
 	o.scheduleAttempt(now, false)
 	configVersion, failure := o.runAttempts(ctx, now)
 	if o.stopRefresh != nil {
@@ -157,7 +159,8 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	}
 	o.attemptCount++
 	o.outstanding = append(o.outstanding, chosen.server)
-	request := rpc.Request{Method: c.method, Header: wire.Encode(c.message), Body: c.body, Timeout: c.deadline.Sub(now), IsBulk: c.isBulk}
+	request := rpc.Request{Method: c.method, Header: wire.Encode(c.message), Body: c.body, Timeout: c.deadline.Sub(now), IsBulk: c.isBulk,
+		IsRetry: attempt.IsHedge || o.hasFailedWith(wire.CodeOverloaded)}
 	attempt.StartedAt = chosen.server.endpoint.BeginRequest()
 	// The callback outlives the operation if a hedge wins, so it must not retain the call and its body.
 	dispatcher, bucket, results, class, extraDelay := o.dispatcher, o.bucket, o.results, c.class, c.extraHedgeDelay
@@ -168,6 +171,9 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 			now := time.Now()
 			result.status, _ = wire.DecodeResponse(response, &result.header)
 			dispatcher.recordAnswer(bucket, served, result, now)
+			if class == classRead || class == classLookup {
+				dispatcher.peakLatency.recordLatency(now.Sub(attempt.StartedAt))
+			}
 			// Handshakes and standing queues have their own allowances.
 			if result.status.Code == wire.CodeOK && chosen.isConnected && chosen.server.hedgeForbiddenUntil.isBefore(now) {
 				dispatcher.hedgeDelays[class].recordLatency(class, now.Sub(attempt.StartedAt)-extraDelay)
@@ -185,8 +191,9 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 // recordAnswer caches the config and the hints of an answer to a request that named the route served.
 func (d *Dispatcher) recordAnswer(bucket *bucketState, served *route, result *attemptResult, now time.Time) {
 	status := result.status
-	d.connections.addServer(result.server)
+	d.connections.setListed(result.server, true)
 	result.server.suspectUntil.update(false, now)
+	result.server.aliveUntil.store(now.Add(aliveLifetime))
 	if status.Config != nil {
 		bucket = d.advanceBucket(status.Config)
 		served = d.getRoute(bucket, status.Config)

@@ -39,7 +39,9 @@ type retryState struct {
 	tried             []*server // In this round.
 	roundCount        int
 	firstAttemptAt    time.Time
+	lastAttemptAt     time.Time
 	nextAttemptAt     time.Time
+	hasDialed         bool // An attempt needed a handshake.
 	needsBudget       bool
 	isFreeRetryUsed   bool
 	isHedgeScheduled  bool // The next attempt is the free hedge.
@@ -74,6 +76,12 @@ func (o *operation) startNextAttempt(ctx context.Context, now time.Time) *wire.S
 	if chosen.server == nil || len(o.outstanding) == maxOutstandingCount || o.route == nil && len(o.tried) == maxLookupsPerRound {
 		return o.endRound(ctx, now)
 	}
+	if !chosen.isConnected {
+		if dialAt := o.computeDialTime(now); dialAt.After(now) {
+			o.nextAttemptAt = dialAt
+			return nil
+		}
+	}
 	if o.needsBudget && !o.dispatcher.budget.withdrawRetry(now) {
 		isOverloaded := o.hasFailedWith(wire.CodeOverloaded)
 		if isOverloaded && len(o.outstanding) == 0 {
@@ -88,7 +96,7 @@ func (o *operation) startNextAttempt(ctx context.Context, now time.Time) *wire.S
 		return nil
 	}
 	o.isFreeRetryUsed = o.isFreeRetryUsed || o.isHedgeScheduled
-	o.tried = append(o.tried, chosen.server)
+	o.tried, o.lastAttemptAt, o.hasDialed = append(o.tried, chosen.server), now, o.hasDialed || !chosen.isConnected
 	o.sendAttempt(chosen, now)
 	o.scheduleHedge(chosen, now)
 	return nil
@@ -122,14 +130,18 @@ func (o *operation) endRound(ctx context.Context, now time.Time) *wire.Status {
 	if len(o.outstanding) == 0 && o.lastFailure != nil && o.isRetryFutile() {
 		return o.lastFailure
 	}
-	isConfigSuspect := len(o.outstanding) == 0 || now.Sub(o.firstAttemptAt) > silenceBeforeRefresh
+	isConfigSuspect := len(o.outstanding) == 0 || now.Sub(o.firstAttemptAt) > silenceBeforeRefresh && !o.isAwaitingLiveNode(now)
 	if o.route != nil && isConfigSuspect && !o.hasFailedWith(wire.CodeOverloaded) {
 		o.startRefresh(ctx)
 	}
 	delay := o.retryAfter + clock.ComputeBackoff(o.roundCount, baseBackoff, maxBackoff)
-	if o.dispatcher.options.IsBackoffDisabled && o.hasFailedWith(wire.CodeOverloaded) && len(o.tried) > 0 {
+	switch {
+	case !o.dispatcher.options.IsBackoffDisabled:
+	case len(o.tried) == 0 && len(o.outstanding) > 0:
+		delay = silenceBeforeRefresh // Every candidate has an attempt outstanding, whose end starts the next at once.
+	case o.hasFailedWith(wire.CodeOverloaded) && len(o.tried) > 0:
 		delay = 0
-	} else if o.dispatcher.options.IsBackoffDisabled {
+	default:
 		delay = time.Millisecond // A transport may fail without any delay, which would otherwise spin.
 	}
 	if len(o.outstanding) == 0 && o.hasFailedWith(wire.CodeOverloaded) && now.Add(delay).After(o.call.deadline) {
@@ -138,6 +150,12 @@ func (o *operation) endRound(ctx context.Context, now time.Time) *wire.Status {
 	o.tried, o.retryAfter, o.hasSourceAnswered = o.tried[:0], 0, o.hasFailedWith(wire.CodeOverloaded)
 	o.scheduleAttempt(now.Add(delay), true)
 	return nil
+}
+
+// isAwaitingLiveNode reports whether the request only waits at a node that answers others. That node redirects it or
+// fails it if the config is stale, so a lookup would only add to its load.
+func (o *operation) isAwaitingLiveNode(now time.Time) bool {
+	return o.lastFailure == nil && slices.ContainsFunc(o.outstanding, func(waiting *server) bool { return !waiting.aliveUntil.isBefore(now) })
 }
 
 func (o *operation) isRetryFutile() bool {

@@ -20,7 +20,7 @@ const (
 	fullLoadCost     = 8 * time.Millisecond
 	costSuspect      = 15 * time.Millisecond
 	costClosedWindow = 30 * time.Millisecond
-	costLastResort   = 60 * time.Millisecond // Forwarding while the pool has room, or connecting while it is full.
+	costLastResort   = 60 * time.Millisecond // Forwarding or connecting, whichever the operation avoids.
 	costUnreachable  = time.Second
 	// A hedge prefers any connected node to a handshake, because slow handshakes may be what it is hedging against.
 	costHedgeForward = 10 * time.Millisecond
@@ -40,15 +40,16 @@ type candidate struct {
 
 // selection finds the cheapest candidate that an operation has not tried in its current round.
 type selection struct {
-	operation  *operation
-	now        time.Time
-	isPoolFull bool
-	best       candidate // server is nil if there is none.
+	operation     *operation
+	now           time.Time
+	avoidsDialing bool      // The pool is full, or the bucket is not worth a connection.
+	best          candidate // server is nil if there is none.
 }
 
 func (o *operation) selectCandidate(now time.Time) candidate {
 	limit := o.dispatcher.options.ConnectionLimit
-	s := selection{operation: o, now: now, isPoolFull: limit > 0 && int(o.dispatcher.connections.count.Load()) >= limit}
+	isPoolFull := limit > 0 && len(o.dispatcher.connections.listServers()) >= limit
+	s := selection{operation: o, now: now, avoidsDialing: isPoolFull || o.avoidsDialing}
 	if o.route == nil {
 		s.considerLookupNodes()
 		return s.best
@@ -65,12 +66,12 @@ func (o *operation) selectCandidate(now time.Time) candidate {
 	// A forwarder cannot improve on an answer that a source has given.
 	if mayForward && !o.hasSourceAnswered && (s.best.server == nil || s.best.cost > costForward) {
 		cost := costLastResort
-		if s.isPoolFull {
+		if s.avoidsDialing {
 			cost = costForward
 		} else if len(o.outstanding) > 0 {
 			cost = costHedgeForward
 		}
-		for _, connected := range o.dispatcher.connections.sampleServers(o.dispatcher.options.Transport) {
+		for _, connected := range o.dispatcher.connections.sampleServers(make([]*server, 0, sampleSize), o.dispatcher.options.Transport) {
 			s.considerForwarder(connected, cost)
 		}
 	}
@@ -100,7 +101,7 @@ func (s *selection) considerForwarder(forwarder *server, baseCost time.Duration)
 
 func (s *selection) considerLookupNodes() {
 	dispatcher := s.operation.dispatcher
-	for _, connected := range dispatcher.connections.sampleServers(dispatcher.options.Transport) {
+	for _, connected := range dispatcher.connections.sampleServers(make([]*server, 0, sampleSize), dispatcher.options.Transport) {
 		s.considerServer(connected, 0, false)
 	}
 	if s.best.server != nil && s.best.cost < costConnect && !s.operation.call.isRefresh {
@@ -127,7 +128,7 @@ func (s *selection) considerServer(target *server, cost time.Duration, isForward
 	case isLocal:
 		cost += costLocal
 	case isConnected:
-	case s.isPoolFull:
+	case s.avoidsDialing:
 		cost += costLastResort
 	case len(s.operation.outstanding) > 0:
 		cost += costHedgeConnect

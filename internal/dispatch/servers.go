@@ -18,6 +18,7 @@ const (
 	unreachableHintLifetime = 10 * time.Second
 	loadHintLifetime        = 2 * time.Second
 	suspicionLifetime       = 5 * time.Second
+	aliveLifetime           = time.Second
 	cacheNodeHintLifetime   = 30 * time.Second
 )
 
@@ -45,6 +46,7 @@ type server struct {
 	unreachableUntil    atomicTime
 	hedgeForbiddenUntil atomicTime
 	suspectUntil        atomicTime // A hedge overtook a request to this node, and the node has not answered since.
+	aliveUntil          atomicTime // The node has answered some request.
 	loadValidUntil      atomicTime
 	load                atomic.Uint32
 	isListed            atomic.Bool // In Dispatcher.connections.
@@ -131,38 +133,41 @@ func (d *Dispatcher) GetHints(config *routing.Config) wire.Hints {
 }
 
 // connectionList holds the servers that have answered. Closed connections leave it when sampleServers meets them.
+// Readers take no lock, because every request of a slow cluster reads it.
 type connectionList struct {
-	mutex   sync.Mutex
-	servers []*server
-	count   atomic.Int32
+	mutex   sync.Mutex                // Serializes the replacements of servers.
+	servers atomic.Pointer[[]*server] // Immutable.
 }
 
-func (l *connectionList) addServer(answered *server) {
-	if answered.isListed.Load() {
+func (l *connectionList) listServers() []*server {
+	if servers := l.servers.Load(); servers != nil {
+		return *servers
+	}
+	return nil
+}
+
+func (l *connectionList) setListed(target *server, isListed bool) {
+	if target.isListed.Load() == isListed {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !answered.isListed.Swap(true) {
-		l.servers = append(l.servers, answered)
-		l.count.Add(1)
+	servers := slices.DeleteFunc(slices.Clone(l.listServers()), func(other *server) bool { return other == target })
+	if target.isListed.Store(isListed); isListed {
+		servers = append(servers, target)
 	}
+	l.servers.Store(&servers)
 }
 
-// sampleServers returns up to sampleSize connected servers, from a random index on.
-func (l *connectionList) sampleServers(transport rpc.Transport) []*server {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	var sample []*server
-	for index := rand.N(len(l.servers) + 1); len(sample) < min(sampleSize, len(l.servers)); {
-		index %= len(l.servers)
-		if candidate := l.servers[index]; transport.IsConnected(candidate.address) {
+// sampleServers appends up to sampleSize connected servers to sample, from a random index on.
+func (l *connectionList) sampleServers(sample []*server, transport rpc.Transport) []*server {
+	servers := l.listServers()
+	first := rand.N(len(servers) + 1)
+	for offset := 0; offset < len(servers) && len(sample) < sampleSize; offset++ {
+		if candidate := servers[(first+offset)%len(servers)]; transport.IsConnected(candidate.address) {
 			sample = append(sample, candidate)
-			index++
 		} else {
-			candidate.isListed.Store(false)
-			l.servers = slices.Delete(l.servers, index, index+1)
-			l.count.Add(-1)
+			l.setListed(candidate, false)
 		}
 	}
 	return sample

@@ -41,6 +41,7 @@ type callerConnection struct {
 	route         route
 	cancelDial    context.CancelFunc
 	isEstablished atomic.Bool
+	isGreeted     atomic.Bool // The server has accepted the connection, and may be delaying its handshake.
 
 	// sender.mutex guards these.
 	calls          map[uint32]outstandingCall
@@ -92,7 +93,7 @@ func (c *callerConnection) dial(ctx context.Context) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	link, err := openLink(ctx, conn, c.pool.options.Credentials, c.pool.tlsConfig, c.route.isBulk)
+	link, err := openLink(ctx, conn, c.pool.options.Credentials, c.pool.tlsConfig, c.route.isBulk, &c.isGreeted)
 	if err != nil {
 		_ = conn.Close()
 	}
@@ -121,7 +122,7 @@ func (c *callerConnection) send(request *Request, done func(Response, error)) er
 	c.lastID++
 	c.calls[c.lastID], c.usedAt = outstandingCall{done, deadline, request.Method, request.Header}, now
 	c.scheduleTimer(min(deadline, now+c.pool.options.SilenceTimeout))
-	c.enqueueAndUnlock(frame{kindRequest, request.Method, c.lastID, deadline, request.Header, request.Body}, isAlone)
+	c.enqueueAndUnlock(frame{kindRequest, request.Method, request.IsRetry, c.lastID, deadline, request.Header, request.Body}, isAlone)
 	return nil
 }
 
@@ -167,8 +168,8 @@ func (c *callerConnection) readResponses() error {
 		call, isOutstanding := c.calls[p.id]
 		delete(c.calls, p.id)
 		if p.kind == kindThrottle && isOutstanding && !c.pool.options.IgnoresThrottles {
-			scope := call.header[:min(int(p.method), len(call.header), HeaderPrefixSize)]
-			c.throttles.add(call.method, scope, response.Header, c.link.socket.receivedAt.load()+min(p.timeout, maxThrottle))
+			scope := newThrottleScope(call.method, call.header[:min(int(p.method), len(call.header), HeaderPrefixSize)], p.isRetry)
+			c.throttles.add(scope, response.Header, c.link.socket.receivedAt.load()+min(p.timeout, maxThrottle))
 		}
 		c.mutex.Unlock()
 		if isOutstanding {

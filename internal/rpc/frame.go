@@ -17,12 +17,17 @@ const (
 	kindHeartbeat // From a server that owes responses, so that the caller can tell a slow call from a dead link.
 )
 
-const prefixSize = 22
+const (
+	prefixSize = 22
+	// retryFlag is a bit of the kind byte. It marks a request as a retry, and limits a throttle to retries.
+	retryFlag = 0x80
+)
 
 // prefix is the fixed-size start of a frame. The header and the body follow it.
 type prefix struct {
 	kind       frameKind
 	method     Method // For kindThrottle, the scope size.
+	isRetry    bool
 	id         uint32
 	headerSize int
 	bodySize   int
@@ -33,7 +38,11 @@ type prefix struct {
 func (p *prefix) getPayloadSize() int { return p.headerSize + p.bodySize }
 
 func (p *prefix) appendTo(buffer []byte) []byte {
-	buffer = append(buffer, byte(p.kind), byte(p.method))
+	kind := byte(p.kind)
+	if p.isRetry {
+		kind |= retryFlag
+	}
+	buffer = append(buffer, kind, byte(p.method))
 	buffer = binary.BigEndian.AppendUint32(buffer, p.id)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(p.headerSize))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(p.bodySize))
@@ -52,7 +61,7 @@ func (r *frameReader) readPrefix() (prefix, error) {
 	if _, err := io.ReadFull(r.stream, encoded); err != nil {
 		return prefix{}, err
 	}
-	kind := frameKind(encoded[0])
+	kind := frameKind(encoded[0] &^ retryFlag)
 	headerSize, bodySize := binary.BigEndian.Uint32(encoded[6:]), binary.BigEndian.Uint32(encoded[10:])
 	switch size := uint64(headerSize) + uint64(bodySize); {
 	case kind < kindRequest || kind > kindHeartbeat:
@@ -65,6 +74,7 @@ func (r *frameReader) readPrefix() (prefix, error) {
 	return prefix{
 		kind:       kind,
 		method:     Method(encoded[1]),
+		isRetry:    encoded[0]&retryFlag != 0,
 		id:         binary.BigEndian.Uint32(encoded[2:]),
 		headerSize: int(headerSize),
 		bodySize:   int(bodySize),

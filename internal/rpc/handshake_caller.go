@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,15 +17,16 @@ type callerHandshake struct {
 	transcript
 	socket      *socket
 	credentials Credentials
+	isGreeted   *atomic.Bool
 }
 
-// openLink authenticates conn. tlsConfig is nil for plaintext.
-func openLink(ctx context.Context, conn net.Conn, credentials Credentials, tlsConfig *tls.Config, isBulk bool) (*link, error) {
+// openLink authenticates conn. tlsConfig is nil for plaintext. It sets isGreeted when the server has accepted conn.
+func openLink(ctx context.Context, conn net.Conn, credentials Credentials, tlsConfig *tls.Config, isBulk bool, isGreeted *atomic.Bool) (*link, error) {
 	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	h := callerHandshake{socket: newSocket(conn), credentials: credentials}
+	h := callerHandshake{socket: newSocket(conn), credentials: credentials, isGreeted: isGreeted}
 	h.accessKey = credentials.principal.AccessKey
 	h.preamble = preamble{Magic: getMagic(), Version: protocolVersion, PriorityTag: credentials.keys.priorityTag}
 	if isBulk {
@@ -72,6 +74,7 @@ func (h *callerHandshake) readGreeting() error {
 	if err := binary.Read(h.socket.Conn, binary.BigEndian, &h.greeting); err != nil {
 		return fmt.Errorf("read greeting: %w", err)
 	}
+	h.isGreeted.Store(h.greeting.Status == statusAccepted)
 	return h.greeting.check()
 }
 

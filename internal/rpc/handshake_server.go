@@ -15,10 +15,12 @@ import (
 )
 
 const (
-	// maxClientHandshakes bounds the client handshakes in progress, each of which holds about 50 KB.
-	maxClientHandshakes = 1024
+	// maxClientHandshakes bounds the client handshakes in progress. One that waits for the rate limit holds about 8 KB.
+	maxClientHandshakes = 4096
 	// maxHandshakeDelay is how long a client may wait for the rate limit before it is refused instead.
 	maxHandshakeDelay = time.Second
+	// A handshake counts once towards the rate limit, and once more for each loadPerHandshakeCost of the server's load.
+	loadPerHandshakeCost = 80
 	// lingerTimeout is how long a refused connection stays open, since closing it with unread input would reset it
 	// and could destroy the greeting.
 	lingerTimeout = 100 * time.Millisecond
@@ -29,7 +31,8 @@ type serverHandshake struct {
 	transcript
 	server  *Server
 	conn    net.Conn
-	hasSlot bool // Counted in server.clientHandshakeCount.
+	hasSlot bool          // Counted in server.clientHandshakeCount.
+	delay   time.Duration // Imposed by the rate limit.
 }
 
 // session is the result of a server's handshake.
@@ -81,6 +84,12 @@ func (h *serverHandshake) negotiate() (*link, error) {
 	if err := binary.Write(socket, binary.BigEndian, &h.greeting); err != nil {
 		return nil, err
 	}
+	if h.delay > 0 {
+		// The greeting tells the caller that this server is alive, so that it does not dial another meanwhile.
+		if err := errors.Join(socket.flushBlocking(), clock.Sleep(h.server.ctx, h.delay)); err != nil {
+			return nil, err
+		}
+	}
 	socket.beforeRead = socket.flushBlocking
 	if h.server.tlsConfig != nil {
 		// The TLS hello is already on its way, so the greeting waits to share a packet with the reply to it.
@@ -111,13 +120,13 @@ func (h *serverHandshake) decideStatus() handshakeStatus {
 	if s.clientHandshakeCount.Add(1) > maxClientHandshakes || !s.connections.reserveClientSlot() {
 		return statusBusy
 	}
-	reservation := s.handshakeLimiter.Reserve()
-	delay := reservation.Delay()
-	if delay > maxHandshakeDelay {
-		reservation.Cancel()
-		return statusBusy
+	now, cost := time.Now(), 1
+	if s.options.GetLoad != nil {
+		cost = min(1+int(s.options.GetLoad())/loadPerHandshakeCost, s.handshakeLimiter.Burst())
 	}
-	if delay > 0 && clock.Sleep(s.ctx, delay) != nil {
+	reservation := s.handshakeLimiter.ReserveN(now, cost)
+	if h.delay = reservation.DelayFrom(now); h.delay > maxHandshakeDelay {
+		reservation.CancelAt(now)
 		return statusBusy
 	}
 	return statusAccepted

@@ -3,6 +3,7 @@ package rpc
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -90,7 +91,7 @@ func (s *testServer) openRawLink(t testing.TB, isBulk bool) *link {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	credentials := s.getClientCredentials(t)
-	link, err := openLink(t.Context(), conn, credentials, auth.NewClientTLSConfig(credentials.roots), isBulk)
+	link, err := openLink(t.Context(), conn, credentials, auth.NewClientTLSConfig(credentials.roots), isBulk, new(atomic.Bool))
 	require.NoError(t, err)
 	return link
 }

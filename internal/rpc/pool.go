@@ -134,6 +134,14 @@ func (p *Pool) IsConnected(address string) bool {
 	return connection != nil && connection.isEstablished.Load()
 }
 
+// IsHandshakeQueued implements HandshakeObserver. It ignores the connection for bulk calls.
+func (p *Pool) IsHandshakeQueued(address string) bool {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	connection := p.connections[route{address: address}]
+	return connection != nil && connection.isGreeted.Load() && !connection.isEstablished.Load()
+}
+
 // GetConnectionCount returns the number of connections that are open or being opened.
 func (p *Pool) GetConnectionCount() int {
 	p.mutex.RLock()

@@ -71,12 +71,8 @@ func (r *requestReader) receiveRequest(p *prefix) error {
 		return r.frames.discardPayload(p, headerPrefix)
 	}
 	if verdict := r.screenRequest(p, headerPrefix, receivedAt, backlog); verdict.Refusal != nil {
-		refusal := frame{kind: kindResponse, id: p.id, header: verdict.Refusal}
-		if verdict.Throttle > 0 {
-			refusal.kind, refusal.method, refusal.deadline = kindThrottle, Method(verdict.ScopeSize), receivedAt+verdict.Throttle
-		}
 		if !verdict.IsSilent {
-			c.sendFrame(refusal, false)
+			c.sendRefusal(p.id, &verdict, receivedAt)
 		}
 		return r.frames.discardPayload(p, headerPrefix)
 	}
@@ -88,7 +84,7 @@ func (r *requestReader) receiveRequest(p *prefix) error {
 	timeout := p.timeout - backlog - (completedAt - receivedAt)
 	c.callCount.Add(1)
 	r.server.options.Handler.HandleCall(&Call{
-		Request:    Request{Method: p.method, Header: header, Body: body, Timeout: timeout, IsBulk: r.session.isBulk},
+		Request:    Request{Method: p.method, Header: header, Body: body, Timeout: timeout, IsBulk: r.session.isBulk, IsRetry: p.isRetry},
 		Principal:  r.session.principal,
 		ReceivedAt: epoch.Add(completedAt),
 		IsScreened: r.server.gate != nil,
@@ -107,6 +103,7 @@ func (r *requestReader) screenRequest(p *prefix, headerPrefix []byte, now timest
 		Size:         p.getPayloadSize(),
 		IsBulk:       r.session.isBulk,
 		IsPeer:       r.session.principal.IsPeer,
+		IsRetry:      p.isRetry,
 		ReceivedAt:   epoch.Add(now),
 		Backlog:      backlog,
 		GateState:    r.preview.GateState,

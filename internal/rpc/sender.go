@@ -20,6 +20,7 @@ const (
 type frame struct {
 	kind         frameKind
 	method       Method
+	isRetry      bool
 	id           uint32
 	deadline     timestamp // When a request expires or a throttle ends.
 	header, body []byte

@@ -25,8 +25,8 @@ import (
 const (
 	defaultServerIdleTimeout = 5 * time.Minute // Above the callers' default, so that they close first.
 	defaultStallTimeout      = 30 * time.Second
-	defaultHandshakeRate     = 1500 // Per second and processor.
-	handshakeBurst           = 32   // Handshakes that start together delay the established connections.
+	defaultHandshakeRate     = 2400 // Per second and processor, on an idle server.
+	handshakeBurst           = 16   // Handshakes that start together delay the established connections.
 	defaultMaxBufferedBytes  = 192 << 20
 	maxDefaultConnections    = 1 << 15
 	acceptRetryDelay         = 20 * time.Millisecond
@@ -44,8 +44,10 @@ type ServerOptions struct {
 	Logger             *slog.Logger
 	// MaxConnections defaults to 80% of the file descriptor limit, up to 32,768. Peers may exceed it by a sixteenth.
 	MaxConnections int
-	// HandshakeRate limits the client handshakes per second. Default 1,500 per processor.
+	// HandshakeRate limits the client handshakes per second. Default 2,400 per processor.
 	HandshakeRate int
+	// GetLoad returns 0 (idle) to 255 (refusing). At 255 the handshake rate falls to a quarter. It may be nil.
+	GetLoad func() uint8
 	// MaxBufferedBytes bounds the memory that slow connections hold: two thirds of it for responses that wait for the
 	// kernel, and a third for client requests that are partly received. Default 192 MiB.
 	MaxBufferedBytes int64

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
+	"time"
 )
 
 // Limits at which a connection is no longer read. The number of a peer's calls has none: they may depend on each
@@ -85,6 +86,20 @@ func (c *serverConnection) respond(id uint32, response Response) {
 	isAlone := c.callCount.Add(-1) == 0
 	c.sendFrame(frame{kind: kindResponse, id: id, header: response.Header, body: response.Body}, isAlone)
 	c.server.checkMemoryPressure()
+}
+
+func (c *serverConnection) sendRefusal(id uint32, verdict *Verdict, receivedAt timestamp) {
+	refusal := frame{kind: kindResponse, id: id, header: verdict.Refusal}
+	if verdict.Throttle > 0 {
+		refusal.kind, refusal.method, refusal.deadline = kindThrottle, Method(verdict.ScopeSize), receivedAt+verdict.Throttle
+		refusal.isRetry = verdict.IsRetryOnly
+	}
+	if verdict.Delay <= 0 {
+		c.sendFrame(refusal, false)
+		return
+	}
+	delayed := refusal // Only this copy escapes to the heap.
+	time.AfterFunc(verdict.Delay, func() { c.sendFrame(delayed, false) })
 }
 
 func (c *serverConnection) sendFrame(f frame, isAlone bool) {

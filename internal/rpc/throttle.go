@@ -13,11 +13,12 @@ const (
 type throttleScope struct {
 	method       Method
 	size         uint8
+	isRetryOnly  bool
 	headerPrefix [HeaderPrefixSize]byte
 }
 
-func newThrottleScope(method Method, headerPrefix []byte) throttleScope {
-	scope := throttleScope{method: method, size: uint8(len(headerPrefix))}
+func newThrottleScope(method Method, headerPrefix []byte, isRetryOnly bool) throttleScope {
+	scope := throttleScope{method: method, size: uint8(len(headerPrefix)), isRetryOnly: isRetryOnly}
 	copy(scope.headerPrefix[:], headerPrefix)
 	return scope
 }
@@ -35,12 +36,12 @@ type throttleSet struct {
 	endsAt     timestamp // Of the last throttle.
 }
 
-func (s *throttleSet) add(method Method, headerPrefix, refusal []byte, endsAt timestamp) {
+func (s *throttleSet) add(scope throttleScope, refusal []byte, endsAt timestamp) {
 	if s.throttles == nil || len(s.throttles) >= maxThrottleCount {
 		*s = throttleSet{throttles: map[throttleScope]throttle{}}
 	}
-	s.throttles[newThrottleScope(method, headerPrefix)] = throttle{refusal, endsAt}
-	s.scopeSizes |= 1 << len(headerPrefix)
+	s.throttles[scope] = throttle{refusal, endsAt}
+	s.scopeSizes |= 1 << scope.size
 	s.endsAt = max(s.endsAt, endsAt)
 }
 
@@ -54,7 +55,12 @@ func (s *throttleSet) findRefusal(request *Request, now timestamp) []byte {
 		if size > len(request.Header) {
 			break
 		}
-		if found := s.throttles[newThrottleScope(request.Method, request.Header[:size])]; now < found.endsAt {
+		scope := newThrottleScope(request.Method, request.Header[:size], false)
+		found := s.throttles[scope]
+		if scope.isRetryOnly = true; request.IsRetry && now >= found.endsAt {
+			found = s.throttles[scope]
+		}
+		if now < found.endsAt {
 			return found.refusal
 		}
 	}

@@ -20,6 +20,7 @@ type Request struct {
 	Body    []byte
 	Timeout time.Duration // Required. It travels with the request, so that the server can drop expired work.
 	IsBulk  bool          // The request or its response is large, and must not delay other calls.
+	IsRetry bool          // The request repeats or hedges another. An overloaded server refuses it first.
 }
 
 // Response is the answer to one call. Nobody may modify Header or Body after it has been sent or received.
@@ -43,6 +44,13 @@ type Transport interface {
 	Send(address string, request Request, done func(Response, error))
 	// IsConnected reports whether Send can reach address without a new connection.
 	IsConnected(address string) bool
+}
+
+// HandshakeObserver is an optional interface of a Transport.
+type HandshakeObserver interface {
+	// IsHandshakeQueued reports whether the server at address has accepted a connection that is not established yet.
+	// Such a server is alive, so a second handshake with another one only adds load.
+	IsHandshakeQueued(address string) bool
 }
 
 // Principal is the authenticated sender of a call.
@@ -77,6 +85,7 @@ type Preview struct {
 	Size         int    // Header plus body.
 	IsBulk       bool
 	IsPeer       bool
+	IsRetry      bool
 	ReceivedAt   time.Time
 	Backlog      time.Duration // How long the request waited behind earlier ones of its connection.
 	// GateState belongs to the Gate. What it stores here is in the next Preview of the same connection.
@@ -87,10 +96,14 @@ type Preview struct {
 type Verdict struct {
 	Refusal  []byte // If not nil, the payload is discarded and this is the response header.
 	IsSilent bool   // Refusal is not sent, and the call times out.
+	// Delay postpones Refusal, and so the retry that it provokes.
+	Delay time.Duration
 	// Throttle is how long the caller's Pool repeats Refusal itself, for requests on this connection that have the same
 	// method and the same first ScopeSize bytes of header. ScopeSize is at most len(Preview.HeaderPrefix).
 	Throttle  time.Duration
 	ScopeSize int
+	// IsRetryOnly limits Throttle to requests with IsRetry.
+	IsRetryOnly bool
 	// Pause is how long the connection stays unread once its backlog is consumed. It is ignored for peers.
 	Pause time.Duration
 }

@@ -93,7 +93,7 @@ func (s *server) start() error {
 	s.node.Admin.SetTrafficSource(s.requests.NewTrafficSource())
 	s.calls = newCallHandler(s.node.Handler(), s.requests)
 	s.rpcServer, err = rpc.NewServer(rpc.ServerOptions{Secret: secret, LookupAccessSecret: s.node.LookupAccessSecret,
-		Handler: s.calls, IsPlaintext: s.config.IsPlaintext, Logger: s.logger})
+		Handler: s.calls, GetLoad: s.node.Admission.GetLoad, IsPlaintext: s.config.IsPlaintext, Logger: s.logger})
 	if err != nil {
 		return err
 	}

@@ -10,12 +10,12 @@ import (
 
 // chooser draws requests from the workload's distributions. It performs no I/O, and belongs to one goroutine.
 type chooser struct {
-	run         *run
-	random      *rand.Rand
-	mix         weightedChoice
-	viralBucket map[*spec.Event]*bucket
-	keyPrefix   string // Of new keys; unique to this chooser.
-	uploads     []objectName
+	run          *run
+	random       *rand.Rand
+	mix          weightedChoice
+	eventBuckets map[*spec.Event]*bucket // Of the events that direct requests to one bucket.
+	keyPrefix    string                  // Of new keys; unique to this chooser.
+	uploads      []objectName
 }
 
 // objectName names an object that the load created.
@@ -26,11 +26,11 @@ type objectName struct {
 
 func (r *run) newChooser(index int) *chooser {
 	c := &chooser{run: r, random: rand.New(rand.NewPCG(^r.workload.Seed, uint64(r.Shard.Index)<<32|uint64(index))),
-		mix: newWeightedChoice(r.workload.Mix.ListWeights()), viralBucket: map[*spec.Event]*bucket{},
+		mix: newWeightedChoice(r.workload.Mix.ListWeights()), eventBuckets: map[*spec.Event]*bucket{},
 		keyPrefix: fmt.Sprintf("%s%012x-", spec.UploadPrefix, rand.Uint64()>>16)}
 	for index := range r.workload.Events {
-		if event := &r.workload.Events[index]; event.Action == spec.ActionViral {
-			c.viralBucket[event] = r.catalog.findBucket(event.Bucket)
+		if event := &r.workload.Events[index]; event.IsDirected() {
+			c.eventBuckets[event] = r.catalog.findBucket(event.Bucket)
 		}
 	}
 	return c
@@ -44,16 +44,22 @@ func isActive(event *spec.Event, offset time.Duration) bool {
 // drawRequest returns the next request of sender, which is due offset after the start of the measured load.
 func (c *chooser) drawRequest(sender *client, offset time.Duration) request {
 	call := request{client: sender, operation: spec.Get}
-	for event, target := range c.viralBucket {
-		if isActive(event, offset) && c.random.Float64() < event.Fraction {
+	for event, target := range c.eventBuckets {
+		switch {
+		case !isActive(event, offset):
+		case event.Action == spec.ActionViral && c.random.Float64() < event.Fraction:
 			call.bucket = target
 			c.selectRank(&call, 0)
 			return call
+		case event.Action == spec.ActionRate && c.random.Float64()*event.Factor > 1:
+			call.bucket = target
 		}
 	}
-	if sender.buckets == nil {
+	switch {
+	case call.bucket != nil:
+	case sender.buckets == nil:
 		call.bucket = c.run.catalog.buckets[c.run.catalog.popularity.drawIndex(c.random)]
-	} else {
+	default:
 		call.bucket = sender.buckets[c.random.IntN(len(sender.buckets))]
 	}
 	call.operation, call.rangeSeed = spec.Operation(c.mix.drawIndex(c.random)), c.random.Uint64()

@@ -60,7 +60,7 @@ func (r *run) listExposures(target *bucket) []exposure {
 		switch span := r.convertInterval(event.start, event.end); {
 		case event.IsFault():
 			addExposure(span.intersect(r.findResidence(target, event.node)))
-		case event.Action == spec.ActionViral && r.catalog.findBucket(event.Bucket) != target:
+		case event.IsDirected() && r.catalog.findBucket(event.Bucket) != target:
 		case event.IsClientEvent():
 			addExposure(span)
 		default:

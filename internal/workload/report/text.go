@@ -129,9 +129,12 @@ func (l *Load) printMoves(w io.Writer) {
 }
 
 func (l *Load) printSeconds(w io.Writer) {
-	fmt.Fprintf(w, "\nsecond\tsucceeded\t%s\n", trafficHeader)
+	fmt.Fprintf(w, "\nsecond\tsucceeded\ttheir read p50\tp99\t%s\n", trafficHeader)
 	for second := range l.Seconds {
-		l.Seconds[second].printRow(w, fmt.Sprintf("%d\t%d", second, l.Seconds[second].GetSuccessCount()))
+		traffic := &l.Seconds[second]
+		served := Latency{histogram: traffic.Reads.histogram}
+		traffic.printRow(w, fmt.Sprintf("%d\t%d\t%s\t%s", second, traffic.GetSuccessCount(),
+			formatDuration(served.GetQuantile(0.5)), formatDuration(served.GetQuantile(0.99))))
 	}
 }
 

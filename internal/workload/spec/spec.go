@@ -207,3 +207,8 @@ func (w *Workload) Scale(factor float64) {
 		}
 	}
 }
+
+// IsDirected reports whether the event sends additional requests to one bucket, and so affects no other.
+func (e *Event) IsDirected() bool {
+	return e.Action == ActionViral || e.Action == ActionRate && e.Bucket != ""
+}

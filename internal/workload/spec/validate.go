@@ -138,6 +138,7 @@ func (w *Workload) validateEvent(v *validator, event *Event) {
 	case event.Action == ActionRate:
 		v.require(!w.IsClosedLoop, "action", "a closed loop has no rate to change")
 		requireRange(v, "factor", event.Factor, 0.001, 1000)
+		v.require(event.Bucket == "" || event.Factor > 1, "factor", "expected more than 1, since bucket receives the additional requests")
 	case event.Action == ActionViral:
 		v.require(event.Fraction > 0, "fraction", "expected the fraction of the requests that go to the viral key")
 	case event.Node == BackfillSource:

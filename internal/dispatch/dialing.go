@@ -1,0 +1,71 @@
+package dispatch
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/rpc"
+)
+
+// A handshake costs a server as much as ten reads, and 80,000 clients cannot each hold a connection to every source
+// that they use. This file decides when a client that sends little may dial. See journal/connection-fan-out.md.
+
+const (
+	// A bucket is worth a connection once it has drawn frequentBurst more requests than one per frequentInterval.
+	frequentInterval = time.Second
+	frequentBurst    = 6
+	// dialAllowance is added to the hedge delay if the hedge needs a handshake.
+	dialAllowance = 1500 * time.Microsecond
+	// dialLatencyFactor times the recent peak latency is the least that a request waits before such a hedge.
+	dialLatencyFactor = 4
+	// maxHandshakeQueueing is how long a server may delay a handshake that it has accepted.
+	maxHandshakeQueueing = 1200 * time.Millisecond
+)
+
+// usageMeter is a leaky bucket of requests. It may lose a concurrent update.
+type usageMeter struct{ emptyAt atomicTime }
+
+func (m *usageMeter) recordRequest(now time.Time) (isFrequent bool) {
+	level := max(time.Duration(m.emptyAt.nanoseconds.Load()-now.UnixNano()), 0)
+	m.emptyAt.store(now.Add(min(level+frequentInterval, 2*frequentBurst*frequentInterval)))
+	return level > (frequentBurst-1)*frequentInterval
+}
+
+// peakLatency rises at once and halves with each faster answer, so it needs fewer samples than a percentile.
+type peakLatency struct{ nanoseconds atomic.Int64 }
+
+func (p *peakLatency) recordLatency(latency time.Duration) {
+	p.nanoseconds.Store(max(int64(latency), p.nanoseconds.Load()/2))
+}
+
+// shouldAvoidDialing reports whether the operation should prefer any healthy connection to a new one.
+func (o *operation) shouldAvoidDialing(now time.Time) bool {
+	if !o.isQuietClient() || o.call.isBulk || o.call.isRefresh {
+		return false
+	}
+	return o.bucket == nil || !o.bucket.usage.recordRequest(now)
+}
+
+func (o *operation) isQuietClient() bool {
+	return o.dispatcher.options.ConnectionLimit > 0 && !o.isBusyClient
+}
+
+// computeDialTime returns the earliest time for a hedge that needs a handshake. When servers are slow because of
+// handshakes, earlier hedges would multiply those.
+func (o *operation) computeDialTime(now time.Time) time.Time {
+	if !o.isQuietClient() || len(o.outstanding) == 0 {
+		return now
+	}
+	observer, canObserve := o.dispatcher.options.Transport.(rpc.HandshakeObserver)
+	if canObserve && now.Sub(o.lastAttemptAt) < maxHandshakeQueueing &&
+		slices.ContainsFunc(o.outstanding, func(waiting *server) bool { return observer.IsHandshakeQueued(waiting.address) }) {
+		return now.Add(slowHandshakeDelay)
+	}
+	delay := max(o.dispatcher.hedgeDelays[o.call.class].getDelay(o.call.class)+dialAllowance,
+		min(dialLatencyFactor*time.Duration(o.dispatcher.peakLatency.nanoseconds.Load()), silenceBeforeRefresh))
+	if o.hasDialed {
+		delay = max(delay, slowHandshakeDelay)
+	}
+	return o.lastAttemptAt.Add(delay)
+}
