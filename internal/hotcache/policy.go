@@ -29,6 +29,10 @@ const (
 	// shrinkIntervalCount is for how many intervals fewer cache nodes must suffice before some leave.
 	shrinkIntervalCount = 5
 	maxCacheNodeCount   = 64
+	// minCacheNodeRate is the least share of the reads that each cache node must get. Below it a cache node mostly misses
+	// and confirms one read per message, which costs the sources more packets than serving the reads themselves. Their
+	// saturation would then call for ever more cache nodes.
+	minCacheNodeRate = 600.0
 )
 
 // scaler decides how many cache nodes one bucket needs. It learns a node's capacity from the rate at which one
@@ -70,7 +74,7 @@ func (s *scaler) updateCount(demands []Demand, sourceCount int) {
 	case highestLoad < NoticeableLoad && meanRate > headroom*s.ratePerNode:
 		s.ratePerNode *= relaxation
 	}
-	neededCount := min(max(int(math.Ceil(totalRate/s.ratePerNode))-sourceCount, 0), maxCacheNodeCount)
+	neededCount := min(max(int(math.Ceil(totalRate/s.ratePerNode))-sourceCount, 0), int(totalRate/minCacheNodeRate), maxCacheNodeCount)
 	// Without saturation, a jump in the total is more likely noise, or reports of different ages.
 	if highestLoad < NoticeableLoad {
 		neededCount = min(neededCount, s.cacheNodeCount)
@@ -80,7 +84,7 @@ func (s *scaler) updateCount(demands []Demand, sourceCount int) {
 	if neededCount > s.cacheNodeCount {
 		s.saturatedIntervalCount = 0
 	}
-	if neededCount >= s.cacheNodeCount || saturatingRate > 0 {
+	if neededCount >= s.cacheNodeCount || saturatingRate > 0 && totalRate >= minCacheNodeRate*float64(s.cacheNodeCount) {
 		s.cacheNodeCount, s.surplusIntervalCount = max(neededCount, s.cacheNodeCount), 0
 	} else if s.surplusIntervalCount++; s.surplusIntervalCount >= shrinkIntervalCount {
 		s.cacheNodeCount, s.surplusIntervalCount = (s.cacheNodeCount+neededCount)/2, 0
