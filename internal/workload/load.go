@@ -56,8 +56,9 @@ func (r *run) generateLoad(ctx context.Context, groups [][]*client) {
 		}
 		rate := groupChoice[len(groupChoice)-1]
 		pacerCount := min(int(math.Ceil(rate*peakFactor/operationsPerPacer)), runtime.GOMAXPROCS(0))
+		warmupCounts := make([]atomic.Int64, len(groups))
 		for range pacerCount {
-			p := &pacer{run: r, groups: groups, groupChoice: groupChoice, rate: rate / float64(pacerCount),
+			p := &pacer{run: r, groups: groups, groupChoice: groupChoice, warmupCounts: warmupCounts, rate: rate / float64(pacerCount),
 				maxOutstanding: int32(max(r.workload.MaxOutstanding/pacerCount, 1)), requests: make(chan request)}
 			addSender(func(c *chooser) { p.sendRequests(ctx, c) })
 		}
@@ -98,6 +99,7 @@ type pacer struct {
 	run            *run
 	groups         [][]*client
 	groupChoice    weightedChoice
+	warmupCounts   []atomic.Int64 // By group; shared by the pacers.
 	rate           float64
 	maxOutstanding int32
 	requests       chan request // To an idle worker.
@@ -115,8 +117,13 @@ func (p *pacer) sendRequests(ctx context.Context, c *chooser) {
 		if offset >= workload.Duration.Duration {
 			return
 		}
-		clients := p.groups[p.groupChoice.drawIndex(c.random)]
-		call := c.drawRequest(clients[c.random.IntN(len(clients))], offset)
+		groupIndex := p.groupChoice.drawIndex(c.random)
+		clients := p.groups[groupIndex]
+		clientIndex := c.random.IntN(len(clients))
+		if offset < 0 { // Clients take turns in the warm-up, so that each has connected before the measurement.
+			clientIndex = int(p.warmupCounts[groupIndex].Add(1) % int64(len(clients)))
+		}
+		call := c.drawRequest(clients[clientIndex], offset)
 		call.intendedAt = start.Add(offset)
 		switch delay := time.Until(call.intendedAt); {
 		case delay <= -workload.Timeout.Duration:

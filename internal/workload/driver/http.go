@@ -70,15 +70,17 @@ func (c *httpClient) openEndpoint(index int) (*endpoint, error) {
 	parsed, _ := url.Parse(c.options.Endpoints[index])
 	isTLS := parsed.Scheme == "https"
 	return &endpoint{index: index, scheme: parsed.Scheme, host: parsed.Host, client: &fasthttp.HostClient{
-		Addr: fasthttp.AddMissingPort(parsed.Host, isTLS), IsTLS: isTLS, Dial: c.dialServer,
+		Addr: fasthttp.AddMissingPort(parsed.Host, isTLS), IsTLS: isTLS, Dial: c.openConnection,
 		MaxConns: c.options.MaxConnections, MaxConnWaitTimeout: c.options.Timeout, MaxIdleConnDuration: time.Minute,
 		MaxIdemponentCallAttempts: 1, DisablePathNormalizing: true, NoDefaultUserAgentHeader: true, ReadBufferSize: 16 << 10,
 		WriteBufferSize: 16 << 10,
 	}}, nil
 }
 
-func (c *httpClient) dialServer(address string) (net.Conn, error) {
-	connection, err := net.DialTimeout("tcp", address, c.options.Timeout)
+func (c *httpClient) openConnection(address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), c.options.Timeout)
+	defer cancel()
+	connection, err := dialServer(ctx, address)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errNotConnected, err)
 	}

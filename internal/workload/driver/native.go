@@ -21,6 +21,7 @@ type native struct {
 
 // NewNative returns a driver for the binary protocol. It sets the transport of options.
 func NewNative(poolOptions rpc.PoolOptions, options dispatch.Options) Driver {
+	poolOptions.Dial = dialServer
 	pool := rpc.NewPool(poolOptions)
 	options.Transport, options.ConnectionLimit = pool, poolOptions.MaxConnections
 	return &native{Pool: pool, dispatcher: dispatch.New(options), seeds: options.Seeds}
