@@ -96,10 +96,16 @@ func (f *Frontend) serveToken(ctx context.Context, call *rpc.Call, request *wire
 	})
 }
 
-// servePut leaves the validation of the token and the content to the coordinator.
+// servePut leaves the validation of the token and the content to the coordinator. Forwarding derives delays from the
+// entry's size, so the content of a request that may be forwarded is validated first.
 func (f *Frontend) servePut(ctx context.Context, call *rpc.Call, request *wire.PutRequest) (wire.Reply, error) {
 	if err := validateKey(call.Principal, request.Entry.Key); err != nil {
 		return wire.Reply{}, err
+	}
+	if request.Target.MayForward {
+		if err := request.Entry.ValidateContent(call.Body); err != nil {
+			return wire.Reply{}, wire.NewError(wire.CodeInvalid, "%v", err)
+		}
 	}
 	return f.serveOrForward(ctx, call, request, request.Target, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
 		return nil, f.options.Coordinator.Write(ctx, config, request, call.Body)
