@@ -118,7 +118,9 @@ func (d *Dispatcher) resolveName(ctx context.Context, name string, deadline time
 			if !newest.isDeleted {
 				return bucket, newest, nil
 			}
-			knownVersion = newest.config.Version
+			if knownVersion = newest.config.Version; newest.config.Status != routing.StatusDeleted {
+				knownVersion++ // The deletion has a later version, which the client has not seen.
+			}
 		}
 		if isLookedUp && knownVersion == request.KnownVersion {
 			return nil, nil, wire.NewError(wire.CodeNoSuchBucket, "bucket %q was deleted", name)
