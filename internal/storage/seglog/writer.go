@@ -83,7 +83,7 @@ func (w *Writer) Append(header *Header, bodies [][]byte, metadata []byte) error 
 	if err := w.flushBuffer(); err != nil {
 		return err
 	}
-	if err := w.file.SyncData(); err != nil {
+	if err := w.log.syncData(w.file); err != nil {
 		return fmt.Errorf("fdatasync: %w", err)
 	}
 	if header.IsLast {
