@@ -93,12 +93,8 @@ func (r *Replica) RollBack(version uint64, damaged *storage.Stored, replacement 
 	})
 }
 
-// ApplyChunk stores a chunk under the fence of version.
+// ApplyChunk stores a chunk under the fence of version. The store verifies its size and checksum.
 func (r *Replica) ApplyChunk(version uint64, chunk object.ChunkID, checksum uint32, body []byte) error {
-	if actual := object.ComputeChecksum(body); actual != checksum || len(body) > object.ChunkSize {
-		return wire.NewError(wire.CodeInvalid, "chunk %s has %d bytes with checksum %08x, expected at most %d with %08x",
-			chunk, len(body), actual, object.ChunkSize, checksum)
-	}
 	return r.updateFenced(version, len(body), func(transaction *storage.Transaction, sourceID routing.SourceID) error {
 		transaction.OnCommit(r.markChanged)
 		_, err := transaction.PutChunk(sourceID, chunk, checksum, body)

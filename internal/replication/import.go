@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"time"
 
@@ -19,9 +20,10 @@ import (
 )
 
 const (
-	maxBatchRows     = 256
-	maxBatchBytes    = 512 << 10
-	batchConcurrency = 4
+	maxBatchRows  = 256
+	maxBatchBytes = 512 << 10
+	// The batches of a page run concurrently, two per processor within these limits.
+	minBatchConcurrency, maxBatchConcurrency = 4, 12
 	// A transfer below yieldThresholdBytes is too small to be worth delaying.
 	yieldThresholdBytes = 32 << 10
 	rowOverheadBytes    = 256
@@ -46,7 +48,7 @@ func (p *Puller) importRows(ctx context.Context, sink Sink, config *routing.Conf
 	var lacking []*wire.FeedRow
 	for _, isChunkPass := range []bool{true, false} {
 		group, groupContext := errgroup.WithContext(ctx)
-		group.SetLimit(batchConcurrency)
+		group.SetLimit(min(max(2*runtime.GOMAXPROCS(0), minBatchConcurrency), maxBatchConcurrency))
 		for _, batch := range splitIntoBatches(rows, isChunkPass) {
 			group.Go(func() error {
 				imported, err := t.importBatch(groupContext, batch)
@@ -201,7 +203,7 @@ func (t transfer) storeWithChunks(ctx context.Context, store func() error) error
 		return err
 	}
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(batchConcurrency)
+	group.SetLimit(minBatchConcurrency)
 	for _, chunk := range missing.Chunks {
 		if groupContext.Err() != nil {
 			break
