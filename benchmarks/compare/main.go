@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"reflect"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -49,7 +50,9 @@ func main() {
 	flag.IntVar(&s.maxObjectCount, "max-objects", 0, "upper limit on the preloaded objects per bucket")
 	flag.IntVar(&s.processorCount, "gomaxprocs", 3, "GOMAXPROCS of each of reelstore's three nodes")
 	flag.DurationVar(&s.duration, "duration", 0, "measured time of each run (default: that of the workload)")
+	clientProcessorCount := flag.Int("client-gomaxprocs", 0, "GOMAXPROCS of the load generator (default: its CPU count)")
 	flag.Parse()
+	runtime.GOMAXPROCS(*clientProcessorCount)
 	debug.SetGCPercent(400) // Pauses of the generator would count as the servers' latency.
 	driver.RegisterHTTP(seaweedVolumeProtocol, new(seaweedCatalog).createDriver)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
