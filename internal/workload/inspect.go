@@ -91,11 +91,19 @@ func (r *run) resolveMoves(ctx context.Context, target *bucket) []*adminapi.Move
 	return moves
 }
 
+// overloadPersistenceTimeout is how long a refusal for overload extends persistenceTimeout. The preloads or read-backs of
+// many shards overload a large bucket's three sources by themselves, for as long as that bucket takes.
+const overloadPersistenceTimeout = time.Hour
+
 // retryUntilTimeout calls attempt until it succeeds, fails for good, or persistenceTimeout has passed.
 func retryUntilTimeout(ctx context.Context, attempt func() error) error {
-	deadline := time.Now().Add(persistenceTimeout)
+	start := time.Now()
+	deadline := start.Add(persistenceTimeout)
 	for count := 0; ; count++ {
 		err := attempt()
+		if wire.GetCode(err) == wire.CodeOverloaded && time.Since(start) < overloadPersistenceTimeout {
+			deadline = time.Now().Add(persistenceTimeout)
+		}
 		if code := wire.GetCode(err); code == wire.CodeOK || code == wire.CodeDenied || code == wire.CodeInvalid || code == wire.CodeDiskFull ||
 			time.Now().After(deadline) || clock.Sleep(ctx, clock.ComputeBackoff(count, 10*time.Millisecond, time.Second)) != nil {
 			return err
