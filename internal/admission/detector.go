@@ -34,6 +34,7 @@ type overloadDetector struct {
 	congestedCount int
 	isOverloaded   bool
 	refusedAt      time.Time
+	shedAt         time.Time // Of the last refusal of a first attempt.
 }
 
 func newOverloadDetector(targetDelay time.Duration) *overloadDetector {
@@ -86,9 +87,11 @@ const (
 func (d *overloadDetector) decideRequest(request *arrival, aheadCount int) decision {
 	switch {
 	case aheadCount > d.queueLimit, aheadCount > d.queueLimit/staleDivisor && request.backlog > d.getMaxDelay():
-		d.refusedAt = request.receivedAt
+		if d.refusedAt = request.receivedAt; !request.isRetry {
+			d.shedAt = request.receivedAt
+		}
 		return decisionRefuse
-	case aheadCount > d.queueLimit/retryDivisor && request.isRetry:
+	case request.isRetry && (aheadCount > d.queueLimit/retryDivisor || request.receivedAt.Sub(d.shedAt) < windowDuration):
 		d.refusedAt = request.receivedAt
 		return decisionRefuseRetry
 	}

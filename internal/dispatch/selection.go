@@ -10,8 +10,8 @@ import (
 
 // Each candidate for an attempt gets a cost, and the cheapest is chosen. Costs are expected delays.
 const (
-	costJitter       = time.Millisecond      // Spreads requests over equal candidates.
-	costLocal        = -2 * time.Millisecond // The calling node needs no network.
+	costJitter       = time.Millisecond       // Spreads requests over equal candidates.
+	costLocal        = -12 * time.Millisecond // Even a busy node spends less on serving a request than on sending it.
 	costPreferred    = -2 * time.Millisecond
 	costHotSource    = time.Millisecond     // A source of a bucket with cache nodes also serves their confirmations.
 	costConnect      = 2 * time.Millisecond // Keeps a client that sends little on the connections that it has.

@@ -191,9 +191,16 @@ func (r *request) createAccessError(bucket string) error {
 
 var errOverloaded = s3error.New(s3error.SlowDown, "the node is overloaded; reduce the request rate")
 
+// abandonmentCheckLoad is the load from which a system call per request is worth the work that it may save.
+const abandonmentCheckLoad = 64
+
 func (r *request) admit() error {
 	if r.server.options.Admission == nil {
 		return nil
+	}
+	// A request may have waited in the accept backlog for longer than its client did.
+	if r.server.options.Admission.GetLoad() >= abandonmentCheckLoad && r.checkClientConnected() != nil {
+		return errOverloaded
 	}
 	release, retryAfter, isAdmitted := r.server.options.Admission.AdmitExternal(r.bucket)
 	if !isAdmitted {

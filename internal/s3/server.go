@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -64,6 +65,7 @@ type Admin interface {
 // Admission is the part of *admission.Controller that the gateway uses.
 type Admission interface {
 	AdmitExternal(bucket string) (release func(), retryAfter time.Duration, isAdmitted bool)
+	GetLoad() uint8
 }
 
 // Options configure a Server. Dispatcher, Directory and Admin are required.
@@ -129,7 +131,15 @@ func NewServer(options Options) *Server {
 }
 
 // Serve accepts connections from listener, which may be a TLS listener, until Shutdown. It then returns nil.
-func (s *Server) Serve(listener net.Listener) error { return s.http.Serve(listener) }
+func (s *Server) Serve(listener net.Listener) error {
+	return s.http.Serve(newPacedListener(listener, s.isSaturated))
+}
+
+// isSaturated reports whether a new connection would only be refused, or add to the refused requests.
+func (s *Server) isSaturated() bool {
+	return int(s.http.GetOpenConnectionsCount()) >= s.options.MaxConnections ||
+		s.options.Admission != nil && s.options.Admission.GetLoad() == math.MaxUint8
+}
 
 // Shutdown stops accepting connections, and waits for the requests in progress or for the end of ctx.
 func (s *Server) Shutdown(ctx context.Context) error { return s.http.ShutdownWithContext(ctx) }

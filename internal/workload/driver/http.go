@@ -18,6 +18,8 @@ import (
 // httpClient is the connection handling that drivers for HTTP APIs share.
 type httpClient struct {
 	options HTTPOptions
+	// endpoints holds each *endpoint that was used, by index, so that a return to one does not add a second pool.
+	endpoints sync.Map
 	current atomic.Pointer[endpoint]
 	// connections holds each open *trackedConnection.
 	connections sync.Map
@@ -64,17 +66,21 @@ func ValidateEndpoint(endpointURL string) error {
 
 func (c *httpClient) openEndpoint(index int) (*endpoint, error) {
 	index %= len(c.options.Endpoints)
+	if known, isKnown := c.endpoints.Load(index); isKnown {
+		return known.(*endpoint), nil
+	}
 	if err := ValidateEndpoint(c.options.Endpoints[index]); err != nil {
 		return nil, err
 	}
 	parsed, _ := url.Parse(c.options.Endpoints[index])
 	isTLS := parsed.Scheme == "https"
-	return &endpoint{index: index, scheme: parsed.Scheme, host: parsed.Host, client: &fasthttp.HostClient{
+	opened, _ := c.endpoints.LoadOrStore(index, &endpoint{index: index, scheme: parsed.Scheme, host: parsed.Host, client: &fasthttp.HostClient{
 		Addr: fasthttp.AddMissingPort(parsed.Host, isTLS), IsTLS: isTLS, Dial: c.openConnection,
 		MaxConns: c.options.MaxConnections, MaxConnWaitTimeout: c.options.Timeout, MaxIdleConnDuration: time.Minute,
 		MaxIdemponentCallAttempts: 1, DisablePathNormalizing: true, NoDefaultUserAgentHeader: true, ReadBufferSize: 16 << 10,
 		WriteBufferSize: 16 << 10,
-	}}, nil
+	}})
+	return opened.(*endpoint), nil
 }
 
 func (c *httpClient) openConnection(address string) (net.Conn, error) {
@@ -104,6 +110,7 @@ func (c *httpClient) sendRequest(ctx context.Context, target *endpoint, request 
 			target.client.CloseIdleConnections()
 		}
 	}
+	time.Sleep(time.Millisecond) // A failure without any delay, such as a lack of descriptors, would otherwise spin.
 	if errors.Is(err, errNotConnected) || errors.Is(err, fasthttp.ErrNoFreeConns) {
 		return wire.NewError(wire.CodeUnavailable, "%s: %v", target.host, err)
 	}
