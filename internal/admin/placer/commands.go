@@ -93,11 +93,9 @@ func (p *Placer) StartRebalance(ctx context.Context, switchAt int64) (placement.
 	if err := p.options.Rebalances.Update(ctx, singletonID, func(*RebalanceRecord) (*RebalanceRecord, error) { return &record, nil }); err != nil {
 		return plan, err
 	}
-	running, next := p.listStartedMoves(), newRebalance(record, plan)
-	next.moves = append(running, next.moves...)
-	p.setRebalance(next)
+	p.setRebalance(newRebalance(record, snapshot, plan))
 	var actions []action
-	for _, move := range running {
+	for _, move := range listStartedMoves(snapshot) {
 		if move.started.Move.ScheduledAt > move.started.Move.RequestedAt {
 			actions = append(actions, action{bucketID: move.BucketID, plan: PlanReschedule(move.started.Move, switchAt, snapshot.Now.UnixNano())})
 		}
@@ -105,7 +103,7 @@ func (p *Placer) StartRebalance(ctx context.Context, switchAt int64) (placement.
 	return plan, p.proposeActions(ctx, actions)
 }
 
-// CancelRebalance ends the rebalance, and aborts the running moves that this placer started for it.
+// CancelRebalance ends the rebalance, and aborts its running moves, whichever placer started them.
 func (p *Placer) CancelRebalance(ctx context.Context, now int64) error {
 	if err := p.passLock.Acquire(ctx, 1); err != nil {
 		return err
@@ -115,22 +113,8 @@ func (p *Placer) CancelRebalance(ctx context.Context, now int64) error {
 		return err
 	}
 	var actions []action
-	for _, move := range p.listStartedMoves() {
+	for _, move := range listStartedMoves(p.TakeSnapshot()) {
 		actions = append(actions, action{bucketID: move.BucketID, plan: PlanAbort(move.started.Move, "the rebalance was cancelled", now)})
 	}
 	return p.proposeActions(ctx, actions)
-}
-
-// listStartedMoves returns the started moves of the last rebalance that were running at its last pass. The caller holds passLock.
-func (p *Placer) listStartedMoves() []*plannedMove {
-	if p.rebalance == nil {
-		return nil
-	}
-	var started []*plannedMove
-	for _, move := range p.rebalance.moves {
-		if move.started != nil {
-			started = append(started, move)
-		}
-	}
-	return started
 }

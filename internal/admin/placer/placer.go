@@ -173,7 +173,7 @@ func (p *Placer) adoptRebalance(snapshot *monitor.Snapshot) *rebalance {
 	if !isFound {
 		return nil
 	} else if current == nil || current.record != *record {
-		current = newRebalance(*record, PlanRebalance(snapshot))
+		current = newRebalance(*record, snapshot, PlanRebalance(snapshot))
 		p.setRebalance(current)
 	}
 	return current

@@ -254,6 +254,36 @@ func TestCancelledRebalanceAbortsItsMoves(t *testing.T) {
 	assert.Empty(t, f.runPass())
 }
 
+func TestNewPlacerReschedulesAndCancelsOnlyTheMovesOfTheRebalance(t *testing.T) {
+	f := newFixture(t, 6, 4)
+	manualID := f.addBuckets(100, "n0", "n1", "n2")
+	at, postponedAt := time.Now().Add(time.Hour).UnixNano(), time.Now().Add(2*time.Hour).UnixNano()
+	manual, err := f.configs[manualID].StartMove("n0", f.nodes["n3"].Destination, at, time.Now().UnixNano())
+	require.NoError(t, err)
+	f.configs[manualID] = manual
+	_, err = f.StartRebalance(f.Context(), at)
+	require.NoError(t, err)
+	moving := f.runPass()
+	require.Len(t, moving, 12)
+
+	f.Placer = placer.New(f.options)
+	f.runPass()
+	assert.Equal(t, 11, f.MeasureRebalance(f.TakeSnapshot()).MovingCount)
+
+	f.Placer = placer.New(f.options)
+	_, err = f.StartRebalance(f.Context(), postponedAt)
+	require.NoError(t, err)
+	for _, config := range moving {
+		if config != manual {
+			assert.Equal(t, postponedAt, f.configs[config.BucketID].Move.ScheduledAt)
+		}
+	}
+
+	f.Placer = placer.New(f.options)
+	require.NoError(t, f.CancelRebalance(f.Context(), 1))
+	assert.Equal(t, []*routing.Config{manual}, f.runPass())
+}
+
 func TestRebalanceIgnoresTheSizeOfTheSystemBucket(t *testing.T) {
 	f := newFixture(t, 6, 4)
 	f.addBuckets(50, "n0", "n1", "n2")

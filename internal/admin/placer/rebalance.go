@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/admin/monitor"
 	"github.com/reelhouse/reelstore/internal/placement"
@@ -27,7 +29,7 @@ type rebalance struct {
 
 type plannedMove struct {
 	placement.Move
-	started *routing.Config // The config that started the move, or nil.
+	started *routing.Config // A config in which the move is running, or nil before it starts.
 }
 
 // PlanRebalance returns the plan for snapshot. It leaves out the nodes that are down, dead or draining, and the system
@@ -54,8 +56,27 @@ func PlanRebalance(snapshot *monitor.Snapshot) placement.Plan {
 	return placement.PlanRebalance(snapshot.ListLiveCandidates(), buckets)
 }
 
-func newRebalance(record RebalanceRecord, plan placement.Plan) *rebalance {
-	result := &rebalance{record: record}
+// deriveSourceID returns the ID that a rebalance gives to the incoming source of the move in config. All other source
+// IDs are random, so any placer can tell from a config alone whether a rebalance started its move.
+func deriveSourceID(config *routing.Config) routing.SourceID {
+	const minSourceID = 1 << 63 // As in routing.DrawID.
+	return routing.SourceID(xxh3.HashString(fmt.Sprintf("%s %d %s", config.BucketID, config.Move.RequestedAt, config.Move.To)) | minSourceID)
+}
+
+// listStartedMoves returns the running moves in snapshot that a rebalance started.
+func listStartedMoves(snapshot *monitor.Snapshot) []*plannedMove {
+	var moves []*plannedMove
+	for _, config := range snapshot.Configs {
+		if incoming := config.FindSource(config.Move.To); config.IsMoving() && incoming != nil && incoming.ID == deriveSourceID(config) {
+			moves = append(moves, &plannedMove{placement.Move{BucketID: config.BucketID, From: config.Move.From, To: config.Move.To}, config})
+		}
+	}
+	return moves
+}
+
+// newRebalance returns an execution that waits for the moves that earlier plans have started, and starts those of plan.
+func newRebalance(record RebalanceRecord, snapshot *monitor.Snapshot, plan placement.Plan) *rebalance {
+	result := &rebalance{record: record, moves: listStartedMoves(snapshot)}
 	for _, move := range plan.Moves {
 		result.moves = append(result.moves, &plannedMove{Move: move})
 	}

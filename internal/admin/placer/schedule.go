@@ -245,7 +245,11 @@ func (p *pass) startMove(added action, config *routing.Config, from routing.Node
 		if isRebuilding(current) {
 			return replaceJoiningSource(current, from, destination.Destination, now), nil
 		}
-		return current.StartMove(from, destination.Destination, switchAt, now)
+		successor, err := current.StartMove(from, destination.Destination, switchAt, now)
+		if err == nil && added.planned != nil {
+			successor.FindSource(destination.NodeID).ID = deriveSourceID(successor)
+		}
+		return successor, err
 	}
 	p.actions = append(p.actions, added)
 }
