@@ -15,9 +15,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-// methodDemand is a peer method whose header is a DemandRequest.
-const methodDemand rpc.Method = 100
-
 const (
 	balanceInterval = 200 * time.Millisecond
 	// reportLifetime is how long a node's demand, or a source's list of cache nodes, holds without renewal.
@@ -89,7 +86,7 @@ func NewBalancer(options BalancerOptions) *Balancer {
 
 // Register adds the handler that answers the polls of sources.
 func (b *Balancer) Register(mux *wire.Mux) {
-	wire.Register(mux, methodDemand, func(_ context.Context, _ *rpc.Call, request *DemandRequest) (wire.Reply, error) {
+	wire.Register(mux, wire.MethodDemand, func(_ context.Context, _ *rpc.Call, request *DemandRequest) (wire.Reply, error) {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		// Sources differ in how many cache nodes they name. The longest list holds while its source renews it.
@@ -256,7 +253,7 @@ func (b *Balancer) selectCacheNodes(config *routing.Config, count int) []string 
 }
 
 func (b *Balancer) sendPoll(planned poll) {
-	request := rpc.Request{Method: methodDemand, Header: wire.Encode(planned.request), Timeout: reportLifetime}
+	request := rpc.Request{Method: wire.MethodDemand, Header: wire.Encode(planned.request), Timeout: reportLifetime}
 	b.options.Transport.Send(planned.address, request, func(response rpc.Response, err error) {
 		received := report{receivedAt: time.Now()}
 		if err == nil {

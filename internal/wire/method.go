@@ -29,6 +29,7 @@ const (
 	MethodSync
 	MethodReportLoad
 	MethodProbe
+	MethodDemand // Its header is a hotcache.DemandRequest.
 )
 
 // Methods for peers that run in the background.
