@@ -55,7 +55,7 @@ func startCluster(t *testing.T) *testCluster {
 	c := &testCluster{Cluster: cluster, recorder: newRecorder(), t: t, nodes: cluster.GetFile().Nodes}
 	t.Cleanup(func() {
 		if t.Failed() {
-			c.printLogs()
+			c.PrintLogs(t.Logf, 8000)
 		}
 		require.NoError(t, cluster.Destroy())
 	})
@@ -70,13 +70,6 @@ func startCluster(t *testing.T) *testCluster {
 		}))
 	}
 	return c
-}
-
-func (c *testCluster) printLogs() {
-	for _, node := range c.nodes {
-		log, _ := os.ReadFile(c.GetLogPath(node.ID))
-		c.t.Logf("log of %s:\n%s", node.ID, log[max(len(log)-8000, 0):])
-	}
 }
 
 func (c *testCluster) openNative(name string, modify func(*client.Options)) nativeStore {

@@ -1,0 +1,110 @@
+# Promise check
+
+The tests that came with the code share one recorder and one checker (`internal/history`), and were written with the
+design in view. This check was made by a model that had written none of the code: it listed the promises, read the core
+against R1 to R13, and recorded real clients with a recorder and a checker of its own (`test/promises`).
+
+```sh
+go test ./test/promises                  # about 40 s
+go test ./test/promises -v -rounds 12    # each fault 12 times
+```
+
+## Promises
+
+| Promise | Stated in | Checked by |
+|---|---|---|
+| An acknowledged write survives crashes, moves, backfill and one lost disk | guarantees 1 | Read-back of every key after the faults |
+| Each key is linearizable, through both protocols, for stale clients too | guarantees 2 | Porcupine on each key |
+| Of conditional writes on one state, at most one succeeds; a failed condition did not hold | client.md, s3.md | CAS counters; Porcupine |
+| A listing reflects every operation acknowledged before it | guarantees 2 | Each listing, paged, with and without a delimiter |
+| A download never mixes versions; the ETag is the MD5 | client.md, s3.md | Every byte of every read |
+| A cached read sees an acknowledged overwrite | client.md | A hot counter, read through cache nodes, forwarders and gateways |
+| A stale client reaches the right store | guarantees 3 | Clients that idle for many versions; removed copies are discarded after 100 ms |
+| A config version never falls, and never has two configs | guarantees 4 | Each copy's config, polled every 20 ms |
+| Copies match within 60 s; one copy accepts no write | guarantees 5 | `bucket verify`; `TestOneCopyAcceptsNoWrite` |
+| A refused write never takes effect, and an unknown one at most once | guarantees, client.md, s3.md | The same histories; `TestRepeatedBucketChangeTakesEffectOnce` |
+| Only an empty bucket is deleted; a re-created one is empty | R13 | Create, racing put and delete, and re-create, through random clients |
+| Crashes, reboots, a power cut and a wiped or restored disk need no command | recovery.md | Every bucket must be healthy within 60 s, without one |
+| The feed leaves no gap in a backfill | R8, R9 | The gap count of each move |
+| A key reaches only its buckets; bad input gets an error | operations.md, s3.md | `TestBoundaryRequestsAreContained`; anonymous requests |
+
+Not checked here: bit rot, full disks, partitions, clock skew, the loss of unsynced writes, forced recovery, drains, bounded
+memory and every speed target. A reboot here only removes the mark. The simulation and the other suites cover some of these.
+
+## Method
+
+Six one-core server processes share six cores with the clients: six Go clients (half of them with a pool so small that nodes
+forward), six AWS SDK clients without retries, and twelve Go clients that mostly idle. Bodies have 16 bytes to 2.2 MiB, and a
+quarter of the S3 uploads are multipart. Two operators race to start, schedule and abort moves through the CLI, of the
+system bucket too. A round injects ten faults in random order: kill, pause or reboot of one or two nodes, a reboot of all, a
+wipe, and a restore with and without the mark. Only a disk loss waits for the recovery from earlier faults.
+
+## Defects found
+
+No run lost an acknowledged write, forked a config or returned a stale object. All defects were outside the register and
+move protocols. Each was reproduced by a test before its fix, except where noted.
+
+| | Defect | Fix | Test |
+|---|---|---|---|
+| 1 | A forwarded Put with a negative size made a hedge delay negative, and the node panicked. Any key with a write right could stop every node that is not a source of its bucket. The decoders had been fuzzed, but the request is well encoded. | Validate the content before forwarding. | `TestForwardedPutWithNegativeSizeIsInvalid` |
+| 2 | After a public bucket was deleted and a private one created under its name, an S3 gateway authorized anonymous reads by its old config and then followed the name to the new bucket. | Check a public right again after the read. | `TestPrivateBucketInheritsNoAnonymousAccess` |
+| 3 | A delayed first attempt of `DeleteBucket` deleted the next bucket of that name, if empty. One of `CreateBucket` undid a deletion. | A deletion names the bucket ID. A creation derives the ID from a request ID. | `TestRepeatedBucketChangeTakesEffectOnce` |
+| 4 | A repeated `CreateBucket` reported success on another client's bucket. A repeated `DeleteBucket` reported "not empty" while its first attempt could still run. | The same, and an unknown outcome for a failure after such an attempt. | The same |
+| 5 | An interrupted deletion returned "unavailable" (S3: 503), and the sources then finished it. | An unknown outcome once a seal has been proposed. | `TestInterruptedDeletionHasUnknownOutcome` |
+| 6 | In a joint config with one staying source down, a rebooted destination could not recover, but answered probes, so the move was never aborted. The bucket refused requests although its old set had a quorum. | Such a destination counts as unreachable while there is no quorum. | `TestMoveAbortsIfRebootedDestinationBlocksQuorum` |
+| 7 | A node cut off from the system bucket answered a lookup with a config older than the deletion that the client had seen, and the client reported "no such bucket" for the re-created one. | Such a lookup fails as unavailable. | `TestStaleDirectoryDoesNotDenyRecreatedBucket` |
+| 8 | Two variants of 7: the client knows of the deletion but not its version, or it joins a lookup that began before the creation. | Ask for a later version; repeat the lookup. | None: found and fixed by reading |
+
+Reading found 2 to 8, and requests with extreme fields found 1. The fault runs found nothing.
+
+## Read and found sound
+
+- `AdmitClient` answers `CodeUnknownBucket` from a disk that is not proven current. The client treats that like a redirect
+  without a config: nothing was stored, and the next source is tried at no cost. The answer shows no config and no bucket
+  name, so it needs no authorization, and it never becomes "no such bucket".
+- `replaceJoiningSource`: the old set is the survivor alone, so the survivor is in every quorum and is the only acceptor.
+  R9 evidence is collected per version, so none carries over to the new joint phase.
+- The rollback of a damaged entry drops an R7 instance's history on one source, but the new config version that it
+  forces restarts every proposer.
+- The read that runs on the connection's reader, and the ring cache of index rows.
+
+## Can the checkers fail?
+
+Each rule was removed from the server, and the run repeated once.
+
+| Removed | `test/promises` | `bench workloads/faults.toml` |
+|---|---|---|
+| A read's confirmation by a peer | 7 violations | 2 violations, exit status 1 |
+| The second copy before an acknowledgement | 3 violations | not run |
+| Paxos for conditional writes | fails: a move stalls on two contents of one version | **passes** |
+| The cache's confirmation | 1 violation | not run |
+
+`internal/history` does fail on a wrong server. But that workload has 0.1% conditional writes, which evidently do not
+race, so it is no evidence for R7. A promise without any record shows as "not tested" and does not fail a run.
+
+The first version of the hot-key test had 64 readers, and no source named a cache node. With 768, cache nodes served 72,327
+of 129,540 reads. The first recorder counted a refused TCP connection as an unknown outcome, and an unknown delete excuses a
+missing object; it now counts as a refusal.
+
+## Runs
+
+On six cores of a shared 32-core AMD EPYC machine; the last run on four. No run had a violation. Operations include failed ones.
+
+| Server | Faults | Operations | Listings | Moves committed, aborted | Bucket cycles | Copies matched after |
+|---|---|---|---|---|---|---|
+| Before the fixes | 100 | 148,430 | 4,707 | 261, 109 | 582 | 1.6 s |
+| `d4dd6a8`, after the fixes | 120 | 233,355 | 8,312 | 321, 129 | 897 | 1.0 s |
+| `98f1405`, built with `-race`; no data race | 30 | 44,084 | 893 | 52, 11 | 102 | 4.3 s |
+
+The hot-key run on `d4dd6a8` made 1,564,712 reads, 916,161 of them answered by cache nodes, beside 805 increments, moves and
+24 pauses. Repeat the check after any change to the data path.
+
+## Known and not fixed
+
+- A client with a write right can store different bytes under one chunk ID on different sources, or craft two bodies with one
+  token. That can make the copies of its own bucket differ, and stall its moves. The Go client never does so.
+- An entry's chunks are looked up under the append lock, up to 5 million for a 5 TiB object, which delays the node's other
+  writes. Not measured.
+- A delayed attempt of `bucket move` or `abort-move` can still start or abort a later move. No data is at risk.
+- A put whose bucket is deleted and re-created between its token and its store is refused as invalid, not as "no such bucket".
+- An S3 gateway follows an ACL change from public to private only when its directory does, as s3.md states.
