@@ -102,7 +102,7 @@ func (f *Frontend) servePut(ctx context.Context, call *rpc.Call, request *wire.P
 	if err := validateKey(call.Principal, request.Entry.Key); err != nil {
 		return wire.Reply{}, err
 	}
-	if request.Target.MayForward {
+	if request.MayForward {
 		if err := request.Entry.ValidateContent(call.Body); err != nil {
 			return wire.Reply{}, wire.NewError(wire.CodeInvalid, "%v", err)
 		}
