@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
+	"github.com/zeebo/xxh3"
 
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/rpc"
@@ -48,6 +49,8 @@ func classifyRequest(method rpc.Method, header []byte, isPeer bool) (Class, uint
 	key := uint64(method)
 	if target, isFound := wire.PeekTarget(&rpc.Request{Method: method, Header: header}); isFound {
 		key = ^uint64(target.BucketID)
+	} else if method == wire.MethodLookup {
+		key = xxh3.Hash(header[:min(len(header), rpc.HeaderPrefixSize)]) // The header starts with the bucket's name.
 	}
 	switch {
 	case isPeer && wire.IsBackgroundMethod(method):

@@ -187,6 +187,9 @@ func (c *Controller) decideRequest(request *arrival) (outcome decision) {
 	if queue.detector != nil && queue.detector.isOverloaded {
 		outcome = queue.detector.decideRequest(request, queue.countTasksAhead(request.key))
 	}
+	if outcome == decisionAdmit && request.isRetry && queue.detector != nil && c.queues[ClassNew].detector.isShedding(request.receivedAt) {
+		outcome = decisionRefuseRetry
+	}
 	if outcome == decisionAdmit && queue.isFull(request.key) {
 		outcome = decisionRefuse
 	}

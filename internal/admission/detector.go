@@ -14,6 +14,9 @@ const (
 	// A request that has waited long in its connection, and a retry, are admitted only into these parts of the queue.
 	staleDivisor = 2
 	retryDivisor = 8
+	// sheddingDuration is how long all retries are refused after a first attempt was. Most duplicate a request that
+	// another node serves.
+	sheddingDuration = 200 * time.Millisecond
 	// maxDelayFactor times the expected delay is the longest that a task waits under overload.
 	maxDelayFactor = 4
 )
@@ -74,6 +77,8 @@ func (d *overloadDetector) getMaxDelay() time.Duration {
 	return maxDelayFactor * time.Duration(float64(d.queueLimit)/max(d.serviceRate, 1)*float64(time.Second))
 }
 
+func (d *overloadDetector) isShedding(now time.Time) bool { return now.Sub(d.shedAt) < sheddingDuration }
+
 // decision is the outcome for a new request.
 type decision uint8
 
@@ -91,7 +96,7 @@ func (d *overloadDetector) decideRequest(request *arrival, aheadCount int) decis
 			d.shedAt = request.receivedAt
 		}
 		return decisionRefuse
-	case request.isRetry && (aheadCount > d.queueLimit/retryDivisor || request.receivedAt.Sub(d.shedAt) < windowDuration):
+	case request.isRetry && aheadCount > d.queueLimit/retryDivisor:
 		d.refusedAt = request.receivedAt
 		return decisionRefuseRetry
 	}

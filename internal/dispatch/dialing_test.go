@@ -1,0 +1,61 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+func TestClientDialsASourceOnlyForABucketThatItUsesOften(t *testing.T) {
+	for interval, expectsDirect := range map[time.Duration]bool{3 * time.Second: false, 300 * time.Millisecond: true} {
+		runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+			dispatcher := cluster.createDispatcher(Options{ConnectionLimit: 64})
+			for range 30 {
+				measureGet(t, dispatcher)
+				time.Sleep(interval)
+			}
+			requests := cluster.takeRequests(wire.MethodGet)
+			require.Len(t, requests, 30)
+			require.Equal(t, "h", requests[0].address)
+			require.Equal(t, expectsDirect, requests[29].address != "h")
+		})
+	}
+}
+
+// queueingTransport is a transport whose handshakes all wait at a server that has accepted them.
+type queueingTransport struct{ rpc.Transport }
+
+func (queueingTransport) IsConnected(string) bool       { return false }
+func (queueingTransport) IsHandshakeQueued(string) bool { return true }
+
+func TestQueuedHandshakeIsHedgedOnlyAfterTheServersLimit(t *testing.T) {
+	for delay, expectsHedge := range map[time.Duration]bool{maxHandshakeQueueing / 2: false, 2 * maxHandshakeQueueing: true} {
+		runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+			cluster.script = answerFrom(scriptedAnswer{delay: delay}, "a", "b", "c")
+			dispatcher := New(Options{Transport: queueingTransport{&connection{cluster: cluster}}, ConnectionLimit: 64})
+			dispatcher.AdvanceConfig(cluster.config)
+			measureGet(t, dispatcher)
+			require.Equal(t, expectsHedge, len(cluster.takeRequests(wire.MethodGet)) > 1)
+			time.Sleep(DefaultTimeout)
+		})
+	}
+}
+
+func TestHedgesAreMarkedAsRetriesAndSlowSourcesCauseNoLookup(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		dispatcher := cluster.createDispatcher(Options{IsBackoffDisabled: true, Seeds: []string{"a"}})
+		measureGet(t, dispatcher)
+		cluster.takeRequests(wire.MethodGet)
+		cluster.script = answerFrom(scriptedAnswer{delay: aliveLifetime * 3 / 4}, "a", "b", "c")
+		measureGet(t, dispatcher)
+		time.Sleep(DefaultTimeout)
+		require.Len(t, cluster.requests, 3)
+		for index, sent := range cluster.takeRequests(wire.MethodGet) {
+			require.Equal(t, index > 0, sent.IsRetry)
+		}
+	})
+}

@@ -1,0 +1,62 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+)
+
+func TestRetryOnlyThrottleLetsFirstAttemptsPass(t *testing.T) {
+	t.Parallel()
+	var refusalCount atomic.Int64
+	server := startServer(t, ServerOptions{Handler: gatedHandler{echoCall, func(preview *Preview) Verdict {
+		if !preview.IsRetry {
+			return Verdict{}
+		}
+		refusalCount.Add(1)
+		return Verdict{Refusal: []byte("refused"), Throttle: maxThrottle, IsRetryOnly: true, Delay: time.Millisecond}
+	}}})
+	pool := server.newPool(t, PoolOptions{})
+	const roundCount = 20
+	for range roundCount {
+		for isRetry, expected := range map[bool]string{false: "echo", true: "refused"} {
+			response, err := sendCall(pool, server.address, Request{Header: []byte("echo"), IsRetry: isRetry})
+			require.NoError(t, err)
+			require.Equal(t, expected, string(response.Header))
+		}
+	}
+	require.Less(t, refusalCount.Load(), int64(roundCount), "the pool must repeat the refusal itself")
+}
+
+func TestCallerTellsAQueuedHandshakeFromASilentServer(t *testing.T) {
+	t.Parallel()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	pool, address := startServer(t, ServerOptions{}).newPool(t, PoolOptions{}), listener.Addr().String()
+	pool.Send(address, Request{Timeout: longTimeout}, func(Response, error) {})
+	conn, err := listener.Accept()
+	require.NoError(t, err)
+	defer conn.Close()
+	require.False(t, pool.IsHandshakeQueued(address))
+	require.NoError(t, binary.Write(conn, binary.BigEndian, greeting{Magic: getMagic(), Version: protocolVersion}))
+	require.Eventually(t, func() bool { return pool.IsHandshakeQueued(address) }, longTimeout, pollInterval)
+	require.False(t, pool.IsConnected(address))
+}
+
+func TestLoadLowersTheHandshakeRate(t *testing.T) {
+	t.Parallel()
+	countHandshakeTokens := func(load uint8) float64 {
+		server := startServer(t, ServerOptions{GetLoad: func() uint8 { return load }})
+		server.handshakeLimiter.SetLimit(rate.Every(time.Hour))
+		require.NoError(t, sendPing(server.newPool(t, PoolOptions{}), server.address))
+		return handshakeBurst - server.handshakeLimiter.Tokens()
+	}
+	require.InDelta(t, 1, countHandshakeTokens(0), 0.1)
+	require.InDelta(t, 4, countHandshakeTokens(255), 0.1)
+}
