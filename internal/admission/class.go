@@ -17,7 +17,7 @@ type Class uint8
 // Classes, from the highest priority to the lowest.
 const (
 	ClassPeer         Class = iota // Part of a request that another node has admitted, or of a config change.
-	ClassContinuation              // A write that holds a token.
+	ClassContinuation              // A write that holds a token, or a read that has started.
 	ClassNew                       // Any other request of a client.
 	ClassBackground                // Backfill, anti-entropy and repair.
 	ClassCount

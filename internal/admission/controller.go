@@ -66,7 +66,7 @@ func NewController(options Options) *Controller {
 		queues:         newQueues(),
 		schedule:       resumeSchedule{processorCount: processorCount},
 	}
-	c.requeue = func(call *rpc.Call) { c.admitCall(call, false) }
+	c.requeue = c.continueCall
 	return c
 }
 
@@ -140,7 +140,7 @@ func (c *Controller) HandleCall(call *rpc.Call) {
 // admitCall refuses or queues call. If mayTryServe is set, the call may also start on this goroutine.
 func (c *Controller) admitCall(call *rpc.Call, mayTryServe bool) {
 	class, key := classifyRequest(call.Method, call.Header, call.Principal.IsPeer)
-	size, now := len(call.Header)+len(call.Body), call.ReceivedAt
+	now := call.ReceivedAt
 	if now.IsZero() {
 		now = time.Now()
 	}
@@ -150,6 +150,18 @@ func (c *Controller) admitCall(call *rpc.Call, mayTryServe bool) {
 			return
 		}
 	}
+	c.enqueueCall(call, class, key, now, mayTryServe)
+}
+
+// continueCall queues a call that TryServe could not finish. The node has admitted it and done part of its work, so it
+// neither competes with new requests nor counts twice towards their service rate.
+func (c *Controller) continueCall(call *rpc.Call) {
+	class, key := classifyRequest(call.Method, call.Header, call.Principal.IsPeer)
+	c.enqueueCall(call, min(class, ClassContinuation), key, time.Now(), false)
+}
+
+func (c *Controller) enqueueCall(call *rpc.Call, class Class, key uint64, now time.Time, mayTryServe bool) {
+	size := len(call.Header) + len(call.Body)
 	t := &task{call: call, mayTryServe: mayTryServe, enqueuedAt: now, size: size, slotCount: countSlots(size, call.IsBulk)}
 	c.mutex.Lock()
 	switch queue := c.queues[class]; {

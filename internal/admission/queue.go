@@ -65,6 +65,9 @@ func (q *fairQueue) countTasksAhead(key uint64) int {
 	if q.hasQueuedTasks(key) {
 		return min((q.flows[key].length+1)*q.activeCount, q.length)
 	}
+	if q.length > 2*q.activeCount {
+		return 0 // A few buckets fill the queue, and this one is not among them.
+	}
 	return q.activeCount
 }
 

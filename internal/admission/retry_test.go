@@ -88,3 +88,18 @@ func TestLookupsOfDifferentBucketsAreDifferentFlows(t *testing.T) {
 	}
 	require.NotEqual(t, getKey("clips"), getKey("thumbnails"))
 }
+
+func TestRequeuedReadDoesNotCountAsANewRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := NewController(Options{Serve: respondOK, TryServe: func(call *rpc.Call, requeue func(*rpc.Call)) bool {
+			requeue(call)
+			return true
+		}})
+		defer controller.Close()
+		sendMany(t, controller, 1, wire.MethodGet, hotBucket, new(outcomes))
+		synctest.Wait()
+		classes := controller.GetStatistics().Classes
+		require.EqualValues(t, 1, classes[ClassNew].AdmittedCount)
+		require.EqualValues(t, 1, classes[ClassContinuation].AdmittedCount)
+	})
+}
