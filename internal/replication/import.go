@@ -22,8 +22,10 @@ import (
 const (
 	maxBatchRows  = 256
 	maxBatchBytes = 512 << 10
-	// The batches of a page run concurrently, two per processor within these limits.
-	minBatchConcurrency, maxBatchConcurrency = 4, 12
+	// The batches of a page run concurrently, about two per processor. On one processor they run in turn, which leaves
+	// it to clients' requests while a batch is on the network or in an fsync.
+	maxBatchConcurrency = 12
+	chunkConcurrency    = 4
 	// A transfer below yieldThresholdBytes is too small to be worth delaying.
 	yieldThresholdBytes = 32 << 10
 	rowOverheadBytes    = 256
@@ -48,7 +50,7 @@ func (p *Puller) importRows(ctx context.Context, sink Sink, config *routing.Conf
 	var lacking []*wire.FeedRow
 	for _, isChunkPass := range []bool{true, false} {
 		group, groupContext := errgroup.WithContext(ctx)
-		group.SetLimit(min(max(2*runtime.GOMAXPROCS(0), minBatchConcurrency), maxBatchConcurrency))
+		group.SetLimit(min(2*runtime.GOMAXPROCS(0)-1, maxBatchConcurrency))
 		for _, batch := range splitIntoBatches(rows, isChunkPass) {
 			group.Go(func() error {
 				imported, err := t.importBatch(groupContext, batch)
@@ -203,7 +205,7 @@ func (t transfer) storeWithChunks(ctx context.Context, store func() error) error
 		return err
 	}
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(minBatchConcurrency)
+	group.SetLimit(chunkConcurrency)
 	for _, chunk := range missing.Chunks {
 		if groupContext.Err() != nil {
 			break
