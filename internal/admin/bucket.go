@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -109,7 +110,10 @@ func (s *Service) createBucketOnNodes(ctx context.Context, request *adminapi.Cre
 		return nil, wire.NewError(wire.CodeInvalid, "a bucket has %d sources; got %d node IDs", routing.CopyCount, len(request.NodeIDs))
 	}
 	var destinations []routing.Destination
-	for _, nodeID := range request.NodeIDs {
+	for index, nodeID := range request.NodeIDs {
+		if slices.Index(request.NodeIDs, nodeID) != index {
+			return nil, wire.NewError(wire.CodeInvalid, "node %q is named twice; a bucket needs %d distinct nodes", nodeID, routing.CopyCount)
+		}
 		destination, err := s.findDestination(ctx, nodeID)
 		if err != nil {
 			return nil, err

@@ -76,7 +76,7 @@ func (s *Service) chooseMoveDestination(ctx context.Context, config *routing.Con
 	s.refreshDirectory(pollContext)
 	s.collector.Poll(pollContext, false)
 	snapshot := s.placer.TakeSnapshot()
-	// The operator wants the move now, so a node that is down is left out even if that costs a zone.
+	// A manual move must start at once, so a node that is down is left out even if that costs a zone.
 	node, err := placement.ChooseReplacement(snapshot.ListLiveCandidates(), config, request.From, snapshot.GetLoad(config).ByteCount)
 	if err != nil {
 		return routing.Destination{}, wire.NewError(wire.CodePreconditionFailed, "%v", err)
@@ -101,7 +101,7 @@ func (s *Service) abortMove(ctx context.Context, _ caller, request *adminapi.Buc
 		if !current.IsMoving() && current.Move.AbortReason != "" {
 			return nil, nil
 		}
-		successor, err := current.AbortMove("aborted by an operator", s.options.Clock().UnixNano())
+		successor, err := current.AbortMove("an operator requested it", s.options.Clock().UnixNano())
 		if err != nil {
 			return nil, wire.NewError(wire.CodePreconditionFailed, "%v", err)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/server"
 )
 
@@ -41,7 +42,8 @@ func printStatus(w io.Writer, status *adminapi.Status) {
 		}
 	}
 	fmt.Fprintf(w, "health:\t%s\nnodes:\t%d of %d up\n", status.Health, upCount, len(status.Nodes))
-	fmt.Fprintf(w, "buckets:\t%d (%d moving, %d degraded, %d waiting)\n", status.BucketCount, status.MovingCount, status.DegradedCount, status.WaitingCount)
+	fmt.Fprintf(w, "buckets:\t%d, plus %s (%d moving, %d degraded, %d waiting)\n",
+		status.BucketCount, routing.SystemBucketName, status.MovingCount, status.DegradedCount, status.WaitingCount)
 	fmt.Fprintf(w, "content:\t%d objects, %s\n", status.ObjectCount, formatBytes(status.ByteCount))
 	fmt.Fprintf(w, "requests:\t%.0f/s, %s naming an old config\n", status.RequestRate, formatPercent(status.StaleShare))
 	if !status.IsDirectoryAvailable {
@@ -123,8 +125,8 @@ func printPlan(w io.Writer, plan *adminapi.RebalancePlan, request *adminapi.Reba
 		fmt.Fprintln(w)
 	}
 	fmt.Fprintf(w, "plan:\t%d moves, %s%s\n", plan.MoveCount, formatBytes(plan.ByteCount), describeSchedule(request.At))
-	fmt.Fprintf(w, "bytes:\twithin %s of the mean now, %s afterwards\n", formatPercent(plan.Before.Bytes), formatPercent(plan.After.Bytes))
-	fmt.Fprintf(w, "requests:\twithin %s of the mean now, %s afterwards\n", formatPercent(plan.Before.Requests), formatPercent(plan.After.Requests))
+	fmt.Fprintf(w, "bytes:\tlargest deviation from the mean %s now, %s afterwards\n", formatPercent(plan.Before.Bytes), formatPercent(plan.After.Bytes))
+	fmt.Fprintf(w, "requests:\tlargest deviation from the mean %s now, %s afterwards\n", formatPercent(plan.Before.Requests), formatPercent(plan.After.Requests))
 	for _, note := range plan.Notes {
 		fmt.Fprintf(w, "note:\t%s\n", escapeText(note))
 	}

@@ -77,7 +77,9 @@ func initializeCluster(cmd *cobra.Command, addresses []string, options *initOpti
 		reporter.update(0, "waiting for the nodes", reason.Error())
 	})
 	reporter.close()
-	if err != nil {
+	if err != nil && cmd.Context().Err() != nil {
+		return errors.New("interrupted; run the same command again to finish the initialization")
+	} else if err != nil {
 		return err
 	}
 	if err := file.Save(path); err != nil {

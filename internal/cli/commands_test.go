@@ -2,11 +2,13 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"crypto/md5"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -87,6 +89,20 @@ func TestUsageErrorsNameTheCause(t *testing.T) {
 	require.Contains(t, requireJSON[map[string]string](r, "version")["go_version"], "go1.")
 }
 
+func TestInterruptedInitNamesTheNextStep(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	directory := t.TempDir()
+	listener, err := net.Listen("tcp", "127.0.0.1:0") // It never answers.
+	require.NoError(t, err)
+	defer listener.Close()
+	address := listener.Addr().String()
+	var stderr bytes.Buffer
+	require.Equal(t, 1, Run(ctx, []string{"cluster", "init", address, address, address,
+		"--cluster", filepath.Join(directory, "cluster.json"), "--secret-file", filepath.Join(directory, "secret")}, nil, &stderr, &stderr))
+	require.Contains(t, stderr.String(), "run the same command again")
+}
+
 func TestObjectCommands(t *testing.T) {
 	t.Parallel()
 	_, r := startLocalCluster(t, 3)
@@ -104,6 +120,7 @@ func TestObjectCommands(t *testing.T) {
 
 	r.requireSuccess("get", "clips/a/large.png", path+".copy")
 	r.requireFailure("not found", "get", "clips/absent", path+".copy")
+	r.requireFailure("create "+path+".absent/copy: no such file", "get", "clips/a/large.png", path+".absent/copy")
 	downloaded, err := os.ReadFile(path + ".copy")
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(content, downloaded))
@@ -133,6 +150,7 @@ func TestObjectCommands(t *testing.T) {
 func TestMoveAndDrainCommands(t *testing.T) {
 	t.Parallel()
 	cluster, r := startLocalCluster(t, 6)
+	r.requireFailure(`node "node-1" is named twice`, "bucket", "create", "clips", "--nodes=node-1,node-2,node-1")
 	r.requireSuccess("bucket", "create", "clips", "--nodes=node-1,node-2,node-3")
 	r.stdin = "content"
 	r.requireSuccess("put", "clips/key", "-")
@@ -141,6 +159,7 @@ func TestMoveAndDrainCommands(t *testing.T) {
 	scheduled := requireJSON[adminapi.Bucket](r, "bucket", "show", "clips")
 	require.Equal(t, "pending", scheduled.Sources[3].State)
 	require.Equal(t, scheduled.Sources[3].WriteFrom, *scheduled.Sources[0].WriteUntil)
+	require.Contains(t, r.requireSuccess("cluster", "status"), "1, plus _system (")
 	r.requireSuccess("bucket", "abort-move", "clips")
 
 	move := requireJSON[adminapi.Move](r, "bucket", "move", "clips", "--from=node-1")

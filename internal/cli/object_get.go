@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -71,7 +72,7 @@ func replaceFile(path string, writeContent func(io.Writer) error) error {
 	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)),
 		renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
 	if err != nil {
-		return err
+		return fmt.Errorf("create %s: %w", path, cmp.Or(errors.Unwrap(err), err)) // err names the temporary file.
 	}
 	defer func() { _ = pending.Cleanup() }() // It does nothing after the replacement.
 	if err := writeContent(pending); err != nil {
