@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -93,6 +94,14 @@ func (c *Cluster) getDataDirectory(nodeID string) string { return filepath.Join(
 
 // GetLogPath returns the file to which every run of the node appends its log.
 func (c *Cluster) GetLogPath(nodeID string) string { return filepath.Join(c.Directory, nodeID+".log") }
+
+// PrintLogs passes the last maxBytes of each node's log to logf.
+func (c *Cluster) PrintLogs(logf func(format string, arguments ...any), maxBytes int) {
+	for _, node := range c.GetFile().Nodes {
+		content, _ := os.ReadFile(c.GetLogPath(node.ID)) // A missing log prints as empty.
+		logf("end of the log of %s:\n%s", node.ID, content[max(len(content)-maxBytes, 0):])
+	}
+}
 
 // launchNode starts the process of n. The caller holds c.mutex, or is Start.
 func (c *Cluster) launchNode(n *node) error {

@@ -25,17 +25,7 @@ const waitTimeout = 5 * time.Minute
 
 var binaryPath string
 
-func TestMain(m *testing.M) {
-	directory, err := os.MkdirTemp("", "reelstore-acceptance-")
-	if err == nil {
-		defer os.RemoveAll(directory)
-		binaryPath, err = localcluster.BuildBinary(directory)
-	}
-	if err != nil {
-		panic(err)
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { os.Exit(localcluster.RunTests(m, &binaryPath)) }
 
 // testCluster is six processes, and the record of everything that clients and copies reported.
 type testCluster struct {

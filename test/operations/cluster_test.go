@@ -4,7 +4,6 @@ package operations
 import (
 	"context"
 	"fmt"
-	"log"
 	"os"
 	"slices"
 	"strings"
@@ -29,19 +28,9 @@ const (
 	concurrency      = 16
 )
 
-var executable string
+var binaryPath string
 
-func TestMain(m *testing.M) {
-	directory, err := os.MkdirTemp("", "reelstore-operations-test-")
-	if err != nil {
-		log.Fatal(err)
-	}
-	if executable, err = localcluster.BuildBinary(directory); err != nil {
-		log.Fatal(err)
-	}
-	m.Run()
-	os.RemoveAll(directory)
-}
+func TestMain(m *testing.M) { os.Exit(localcluster.RunTests(m, &binaryPath)) }
 
 type testCluster struct {
 	*testing.T
@@ -56,13 +45,13 @@ func startCluster(t *testing.T, nodeCount int, serverArguments ...string) *testC
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	cluster, err := localcluster.Start(ctx, localcluster.Options{Binary: executable, NodeCount: nodeCount,
+	cluster, err := localcluster.Start(ctx, localcluster.Options{Binary: binaryPath, NodeCount: nodeCount,
 		ServerArguments: append([]string{"--discard-grace", "1s", "--cache-size", "16MiB"}, serverArguments...)})
 	require.NoError(t, err)
 	c := &testCluster{T: t, Cluster: cluster, ctx: ctx, objectSize: 1000}
 	t.Cleanup(func() {
 		if t.Failed() {
-			c.printLogs()
+			c.PrintLogs(t.Logf, 600)
 		}
 		assert.NoError(t, cluster.Destroy())
 	})
@@ -70,13 +59,6 @@ func startCluster(t *testing.T, nodeCount int, serverArguments ...string) *testC
 	c.admin = adminapi.NewClient(pool, cluster.File.ListAddresses())
 	c.dispatcher = dispatch.New(dispatch.Options{Transport: pool, Seeds: cluster.File.ListAddresses(), Clock: time.Now, Timeout: 10 * time.Second})
 	return c
-}
-
-func (c *testCluster) printLogs() {
-	for _, node := range c.GetFile().Nodes {
-		content, _ := os.ReadFile(c.GetLogPath(node.ID)) // A missing log prints as empty.
-		c.Logf("end of the log of %s:\n%s", node.ID, content[max(len(content)-600, 0):])
-	}
 }
 
 func (c *testCluster) openPool(accessKey, secretKey string) *rpc.Pool {

@@ -23,7 +23,7 @@ func BenchmarkManyBuckets(b *testing.B) {
 	const bucketCount, creatorCount = 20_000, 128
 	for b.Loop() {
 		ctx := b.Context()
-		cluster, err := localcluster.Start(ctx, localcluster.Options{Binary: executable, ServerArguments: []string{"--discard-grace", "1s"}})
+		cluster, err := localcluster.Start(ctx, localcluster.Options{Binary: binaryPath, ServerArguments: []string{"--discard-grace", "1s"}})
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, cluster.Destroy()) })
 		options, err := cluster.File.NewPoolOptions()

@@ -78,7 +78,7 @@ func TestWeeklyMove(t *testing.T) {
 func (c *testCluster) runCommand(arguments ...string) []byte {
 	c.Helper()
 	start := time.Now()
-	command := exec.CommandContext(c.ctx, executable, append(arguments, "--cluster", c.FilePath)...)
+	command := exec.CommandContext(c.ctx, binaryPath, append(arguments, "--cluster", c.FilePath)...)
 	command.Stderr = c.Output()
 	output, err := command.Output()
 	require.NoError(c, err, "reelstore %v", arguments)

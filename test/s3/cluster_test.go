@@ -129,8 +129,8 @@ func moveSource(bucket string, pinned routing.NodeID) error {
 	return err
 }
 
-// selectVictim returns a source of bucket that a test may kill.
-func selectVictim(t *testing.T, bucket string) routing.NodeID {
+// selectKillableSource returns a source of bucket that a test may kill.
+func selectKillableSource(t *testing.T, bucket string) routing.NodeID {
 	sources, err := listSources(bucket)
 	require.NoError(t, err)
 	return sources[slices.IndexFunc(sources, func(id routing.NodeID) bool { return string(id) != gateway.ID })]
@@ -146,19 +146,19 @@ func restartNode(t *testing.T, nodeID routing.NodeID) {
 // startFaults moves bucket continuously until the test ends, and kills one of its sources once the first move has
 // committed. The killed node remains a source, so every later operation needs both others.
 func startFaults(t *testing.T, bucket string) {
-	victim := selectVictim(t, bucket)
+	killedNodeID := selectKillableSource(t, bucket)
 	moveCount, stopped := 0, make(chan struct{})
 	go func() {
 		defer close(stopped)
-		for ; (t.Context().Err() == nil || moveCount == 0) && assert.NoError(t, moveSource(bucket, victim)); moveCount++ {
+		for ; (t.Context().Err() == nil || moveCount == 0) && assert.NoError(t, moveSource(bucket, killedNodeID)); moveCount++ {
 			if moveCount == 0 {
-				assert.NoError(t, cluster.KillNode(string(victim)))
+				assert.NoError(t, cluster.KillNode(string(killedNodeID)))
 			}
 		}
 	}()
 	t.Cleanup(func() {
 		<-stopped
-		t.Logf("%d moves committed, and %s was killed after the first", moveCount, victim)
-		restartNode(t, victim)
+		t.Logf("%d moves committed, and %s was killed after the first", moveCount, killedNodeID)
+		restartNode(t, killedNodeID)
 	})
 }

@@ -26,19 +26,19 @@ func (r callbackReader) Read([]byte) (int, error) {
 
 func TestLargeObjectSurvivesMoveAndCrash(t *testing.T) {
 	bucket, size := createBucket(t), *largeSize
-	victim := selectVictim(t, bucket)
+	killedNodeID := selectKillableSource(t, bucket)
 	data, expectedMD5, moveErrors := rand.NewChaCha8([32]byte{}), md5.New(), make(chan error, 1)
 	// The move starts after one third of the body. After two thirds it has committed, and a source is killed.
 	body := io.MultiReader(io.LimitReader(data, size/3),
-		callbackReader(func() { go func() { moveErrors <- moveSource(bucket, victim) }() }),
+		callbackReader(func() { go func() { moveErrors <- moveSource(bucket, killedNodeID) }() }),
 		io.LimitReader(data, size/3),
-		callbackReader(func() { moveErrors <- errors.Join(<-moveErrors, cluster.KillNode(string(victim))) }),
+		callbackReader(func() { moveErrors <- errors.Join(<-moveErrors, cluster.KillNode(string(killedNodeID))) }),
 		io.LimitReader(data, size-size/3*2))
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, presignPut(t, bucket, "large"), io.TeeReader(body, expectedMD5))
 	require.NoError(t, err)
 	request.ContentLength = size
 	startedAt := time.Now()
-	t.Cleanup(func() { restartNode(t, victim) })
+	t.Cleanup(func() { restartNode(t, killedNodeID) })
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
