@@ -16,11 +16,11 @@ func (f *Frontend) tryServeGet(call *rpc.Call, requeue func(*rpc.Call)) (isTaken
 	if _, err := request.UnmarshalMsg(call.Header); cmp.Or(err, validateKey(call.Principal, request.Key), validateRange(request.Range)) != nil {
 		return false
 	}
-	local := f.options.Replicas.GetReplica(request.Target.BucketID)
+	local := f.options.Replicas.GetReplica(request.BucketID)
 	if local == nil || request.IsHeadOnly {
 		return false
 	}
-	admitted := admittedRequest{config: local.GetConfig(), namedVersion: request.Target.ConfigVersion}
+	admitted := admittedRequest{config: local.GetConfig(), namedVersion: request.ConfigVersion}
 	if admitted.config.Version < admitted.namedVersion || !f.isKnownReader(call.Principal, admitted.config) {
 		return false
 	}
