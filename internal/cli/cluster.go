@@ -99,9 +99,10 @@ func newRebalanceCommand() *cobra.Command {
 		if err := printResult(cmd, plan, func(w io.Writer) { printPlan(w, plan, &request) }); err != nil {
 			return err
 		}
-		if request.IsDryRun || shouldNotWait || plan.MoveCount == 0 {
+		if request.IsDryRun || shouldNotWait {
 			return nil
 		}
+		// An empty plan waits too, because the moves of an earlier run may not have ended.
 		reporter := newWaitReporter(cmd)
 		err = admin.WaitForRebalance(cmd.Context(), func(progress *adminapi.RebalanceProgress) { reporter.updateWork(&progress.WorkProgress) })
 		if err := reporter.finish(err, "reelstore cluster rebalance --cancel"); err != nil {

@@ -182,6 +182,24 @@ func TestMoveAndDrainCommands(t *testing.T) {
 	r.requireFailure("not every copy", "bucket", "verify", "clips")
 }
 
+func TestRepeatedRebalanceWaitsForTheRunningMoves(t *testing.T) {
+	t.Parallel()
+	_, r := startLocalCluster(t, 4)
+	r.stdin = strings.Repeat("x", 100_000)
+	for _, name := range []string{"clips", "thumbnails"} {
+		r.requireSuccess("bucket", "create", name, "--nodes=node-1,node-2,node-3")
+		r.requireSuccess("put", name+"/key", "-")
+		r.requireSuccess("bucket", "verify", name)
+	}
+	require.NotZero(t, requireJSON[adminapi.RebalancePlan](r, "cluster", "rebalance", "--at=+1h", "--no-wait").MoveCount)
+	require.Eventually(t, func() bool { return requireJSON[adminapi.Status](r, "cluster", "status").MovingCount > 0 }, time.Minute, 50*time.Millisecond)
+
+	r.requireSuccess("cluster", "rebalance", "--at=+2s")
+	status := requireJSON[adminapi.Status](r, "cluster", "status")
+	require.Nil(t, status.Rebalance)
+	require.Zero(t, status.MovingCount)
+}
+
 func TestKeyCommands(t *testing.T) {
 	t.Parallel()
 	_, admin := startLocalCluster(t, 3)

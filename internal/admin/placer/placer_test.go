@@ -244,6 +244,24 @@ func TestRebalanceContinuesOnAnotherPlacer(t *testing.T) {
 	assert.Empty(t, placer.PlanRebalance(f.TakeSnapshot()).Moves)
 }
 
+func TestRepeatedRebalanceKeepsTheLaterMovesOfMovingBuckets(t *testing.T) {
+	f := newFixture(t, 9, 16)
+	f.addBuckets(12, "n0", "n1", "n2")
+	first, err := f.StartRebalance(f.Context(), 0)
+	require.NoError(t, err)
+	startedCount := len(f.runPass())
+	require.Less(t, startedCount, len(first.Moves))
+
+	second, err := f.StartRebalance(f.Context(), 0)
+	require.NoError(t, err)
+	assert.Len(t, second.Moves, len(first.Moves)-startedCount)
+	for range first.Moves {
+		f.runToCompletion()
+	}
+	assert.Nil(t, f.MeasureRebalance(f.TakeSnapshot()))
+	assert.Empty(t, placer.PlanRebalance(f.TakeSnapshot()).Moves)
+}
+
 func TestCancelledRebalanceAbortsItsMoves(t *testing.T) {
 	f := newFixture(t, 6, 4)
 	f.addBuckets(100, "n0", "n1", "n2")

@@ -41,9 +41,10 @@ func PlanRebalance(snapshot *monitor.Snapshot) placement.Plan {
 		if config.BucketID == routing.SystemBucketID {
 			continue
 		}
-		load := snapshot.GetLoad(config)
-		bucket := placement.Bucket{ID: config.BucketID, ByteCount: load.ByteCount, RequestRate: load.RequestRate,
-			IsPinned: monitor.GetHealth(config, snapshot.SelectVoters(config)) != adminapi.HealthOK}
+		load, health := snapshot.GetLoad(config), monitor.GetHealth(config, snapshot.SelectVoters(config))
+		// An earlier plan may have needed further moves of a bucket that it is moving, so this plan may queue them again.
+		isMovable := health == adminapi.HealthOK || health == adminapi.HealthMoving && isMovingForRebalance(config)
+		bucket := placement.Bucket{ID: config.BucketID, ByteCount: load.ByteCount, RequestRate: load.RequestRate, IsPinned: !isMovable}
 		for index := range monitor.SelectFinalSources(config).All() {
 			source := &config.Sources[index]
 			_, isEvacuated := evacuations[source.NodeID]
@@ -63,11 +64,16 @@ func deriveSourceID(config *routing.Config) routing.SourceID {
 	return routing.SourceID(xxh3.HashString(fmt.Sprintf("%s %d %s", config.BucketID, config.Move.RequestedAt, config.Move.To)) | minSourceID)
 }
 
+func isMovingForRebalance(config *routing.Config) bool {
+	incoming := config.FindSource(config.Move.To)
+	return config.IsMoving() && incoming != nil && incoming.ID == deriveSourceID(config)
+}
+
 // listStartedMoves returns the running moves in snapshot that a rebalance started.
 func listStartedMoves(snapshot *monitor.Snapshot) []*plannedMove {
 	var moves []*plannedMove
 	for _, config := range snapshot.Configs {
-		if incoming := config.FindSource(config.Move.To); config.IsMoving() && incoming != nil && incoming.ID == deriveSourceID(config) {
+		if isMovingForRebalance(config) {
 			moves = append(moves, &plannedMove{placement.Move{BucketID: config.BucketID, From: config.Move.From, To: config.Move.To}, config})
 		}
 	}
