@@ -19,8 +19,8 @@ core-seconds each.
 Only the log's fsyncs take simulated time. Pebble syncs with a `sync.Mutex` held, and synctest does not advance the clock
 while a goroutine waits for a mutex.
 
-The trace stores each message undecoded and formats it only after a failure. All three failures that needed debugging were
-diagnosed from one trace, without a rerun.
+The trace stores each message undecoded and formats it only after a failure. Bugs 2 to 4 were diagnosed from
+traces, without a rerun.
 
 ## Searches
 
@@ -32,8 +32,10 @@ One process per core with `GOMAXPROCS=1`, ten processes, on an AMD EPYC that oth
 | mixed only, bug 1 fixed | 1 to 20,000 | 3 (bugs 2 and 3) | 0.16 to 0.17 |
 | with focused seeds (6fb90c3), all fixed | 1 to 8,000 | 0 | 0.21 to 0.23 |
 | any number of wipes (861e327, `-exceed-bound`) | 1 to 4,000 | 0 | 0.15 to 0.17 |
+| focused (861e327) | 100,001 to 110,000 | 0 | 0.17 to 0.19 |
+| focused (e3e8ec8) | 9,657 of 110,001 to 120,000 | 1 (bug 5, which ended its shard) | 0.15 to 0.17 |
 
-The failing seeds are in `TestSeedsThatHaveFailed`. They failed under the first fault mix and draw other schedules now, so
+The failing seeds are in `TestSeedsThatHaveFailed`. All but 116566 failed under the first fault mix and draw other schedules now, so
 the scripted tests below are the real regression tests.
 
 ## Bugs found
@@ -61,6 +63,10 @@ the scripted tests below are the real regression tests.
    quorum has nothing newer. `TestSourceBehindClientDoesNotServe`.
 4. **A conditional write spun** against a source that held a higher version damaged: 73,000 Paxos requests in the 60 s of
    seed 9105. No check failed on it; it showed in the trace's message counts. It now backs off.
+5. **Pebble retried a failing compaction without backoff** (seed 116566) while the store was still opening. On a real machine
+   that occupies a core until the index is closed. In the simulation it stops the clock, and the watchdog ends the process.
+   The store now starts no compaction once it has failed. `TestCompactionOfCorruptTableIsNotRetried` in `internal/storage`.
+   Pebble also retries a failed flush at once. That loop remains, and ends when the store is closed.
 
 ## The first fault mix was too weak
 

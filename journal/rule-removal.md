@@ -93,7 +93,7 @@ was changed.
   old set, which no command does.
 - **Evidence survives an abort, or a new incarnation.** The code collects all evidence at the version whose successor it
   proposes, in the memory of the joining source, so there is nothing to remove. These two edits add a cache of evidence.
-- **Writes are not fenced.** The mutant stores into a source that the node has discarded, and the seeds end in a panic
+- **Writes are not fenced.** The mutant accepts a write under a config that has no sources, and the seeds end in a panic
   rather than a verdict.
 - **R10 and the system bucket's R12.** Their tests assert the rule itself (the data is kept, the bucket waits), not a loss
   that follows from breaking it. Such a loss needs further disk faults.

@@ -48,7 +48,7 @@ func (s *Store) openIndex() (err error) {
 	}
 	// The default scheduler polls every 100 ms, which only a varying concurrency limit needs, and leaks its goroutine if
 	// Open fails. This is the same scheduler without the polling.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Experimental.CompactionScheduler = indexScheduler{pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), s}
 	options.TargetFileSizes[0] = s.tuning.memtableBytes / 2
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
