@@ -26,7 +26,7 @@ func (s *Service) listBuckets(ctx context.Context, principal caller, request *ad
 	snapshot := s.placer.TakeSnapshot()
 	if request.StartAfter == "" || len(snapshot.View) == 0 { // Later pages reuse the reports of the first.
 		var err error
-		if snapshot, _, err = s.surveyCluster(ctx); err != nil {
+		if snapshot, _, err = s.pollCluster(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.ForceRecoverRequest) (*adminapi.ForceRecoverReply, error) {
-	snapshot, _, err := s.surveyCluster(ctx)
+	snapshot, _, err := s.pollCluster(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -70,7 +70,7 @@ func (s *Service) checkDrainIsPossible(nodeID routing.NodeID) error {
 }
 
 func (s *Service) getDrain(ctx context.Context, _ caller, request *adminapi.NodeRequest) (*adminapi.DrainProgress, error) {
-	snapshot, isDirectoryAvailable, err := s.surveyCluster(ctx)
+	snapshot, isDirectoryAvailable, err := s.pollCluster(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -25,7 +25,7 @@ func (s *Service) rebalanceCluster(ctx context.Context, _ caller, request *admin
 		}
 		return &adminapi.RebalancePlan{Moves: []adminapi.PlannedMove{}}, s.placer.CancelRebalance(ctx, s.options.Clock().UnixNano())
 	}
-	snapshot, _, err := s.surveyCluster(ctx)
+	snapshot, _, err := s.pollCluster(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -18,27 +18,27 @@ import (
 // leaderPingTimeout is how long a node waits for the leader before it serves a request by itself.
 const leaderPingTimeout = 500 * time.Millisecond
 
-// audience is who may call an operation.
-type audience uint8
+// accessLevel is who may call an operation.
+type accessLevel uint8
 
 const (
-	forPeers         audience = iota // Holders of the cluster secret.
-	forClusterAdmins                 // Also access keys with the admin right on all buckets.
-	forAnyKey                        // The handler checks the rights on a bucket.
+	forPeers         accessLevel = iota // Holders of the cluster secret.
+	forClusterAdmins                    // Also access keys with the admin right on all buckets.
+	forAnyKey                           // The handler checks the rights on a bucket.
 )
 
-// venue is where an operation runs.
-type venue uint8
+// executionTarget is where an operation runs.
+type executionTarget uint8
 
 const (
-	onAnyNode venue = iota
-	onLeader        // Which has the load reports and the placer. Without one, the node that was called polls by itself.
+	onAnyNode executionTarget = iota
+	onLeader                  // Which has the load reports and the placer. Without one, the node that was called polls by itself.
 )
 
 type operation struct {
-	audience audience
-	venue    venue
-	serve    func(ctx context.Context, principal caller, body []byte) (any, error)
+	accessLevel     accessLevel
+	executionTarget executionTarget
+	serve           func(ctx context.Context, principal caller, body []byte) (any, error)
 }
 
 // caller is the authenticated sender of a request. Its key is nil for a peer.
@@ -58,8 +58,8 @@ func (c caller) checkRight(bucketName string, right directory.Right) error {
 	return nil
 }
 
-func newOperation[Request, Reply any](allowed audience, where venue, serve func(context.Context, caller, *Request) (Reply, error)) operation {
-	return operation{allowed, where, func(ctx context.Context, principal caller, body []byte) (any, error) {
+func newOperation[Request, Reply any](allowed accessLevel, target executionTarget, serve func(context.Context, caller, *Request) (Reply, error)) operation {
+	return operation{allowed, target, func(ctx context.Context, principal caller, body []byte) (any, error) {
 		request := new(Request)
 		if err := json.Unmarshal(body, request); err != nil {
 			return nil, wire.NewError(wire.CodeInvalid, "malformed request: %v", err)
@@ -106,11 +106,11 @@ func (s *Service) serveCall(ctx context.Context, call *rpc.Call, envelope *admin
 	if !call.Principal.IsPeer {
 		envelope.IsForwarded, envelope.AccessKey = false, call.Principal.AccessKey
 	}
-	principal, err := s.authorize(ctx, call.Principal.IsPeer && envelope.AccessKey == "", envelope, current.audience)
+	principal, err := s.authorize(ctx, call.Principal.IsPeer && envelope.AccessKey == "", envelope, current.accessLevel)
 	if err != nil {
 		return wire.Reply{}, err
 	}
-	if current.venue == onLeader && !envelope.IsForwarded {
+	if current.executionTarget == onLeader && !envelope.IsForwarded {
 		if body, isServed, err := s.forwardToLeader(ctx, *envelope, call); isServed {
 			return wire.Reply{Body: body}, err
 		}
@@ -141,7 +141,7 @@ func convertError(err error) error {
 	return wire.NewError(status.Code, "%s", strings.Replace(err.Error(), status.Error(), status.Message, 1))
 }
 
-func (s *Service) authorize(ctx context.Context, isPeer bool, envelope *adminapi.Envelope, allowed audience) (caller, error) {
+func (s *Service) authorize(ctx context.Context, isPeer bool, envelope *adminapi.Envelope, allowed accessLevel) (caller, error) {
 	if isPeer {
 		return caller{}, nil
 	}

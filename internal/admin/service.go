@@ -171,8 +171,8 @@ func (s *Service) refreshDirectory(ctx context.Context) (isAvailable bool) {
 	return s.options.Directory.Refresh(ctx) == nil
 }
 
-// surveyCluster returns a snapshot with a refreshed directory, if that is available, and fresh, exact load reports.
-func (s *Service) surveyCluster(ctx context.Context) (snapshot *monitor.Snapshot, isDirectoryAvailable bool, err error) {
+// pollCluster returns a snapshot with a refreshed directory, if that is available, and current, exact load reports.
+func (s *Service) pollCluster(ctx context.Context) (snapshot *monitor.Snapshot, isDirectoryAvailable bool, err error) {
 	if s.options.Directory.GetSystemConfig() == nil {
 		return nil, false, s.options.Directory.Refresh(ctx) // Its error says what to do.
 	}

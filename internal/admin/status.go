@@ -18,7 +18,7 @@ const defaultStatusBucketLimit = 100
 var healthOrder = []adminapi.Health{adminapi.HealthWaiting, adminapi.HealthDegraded, adminapi.HealthMoving, adminapi.HealthOK}
 
 func (s *Service) getStatus(ctx context.Context, _ caller, request *adminapi.StatusRequest) (*adminapi.Status, error) {
-	snapshot, isDirectoryAvailable, err := s.surveyCluster(ctx)
+	snapshot, isDirectoryAvailable, err := s.pollCluster(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +80,7 @@ func getSortKey(config *routing.Config) string {
 }
 
 func (s *Service) listNodes(ctx context.Context, _ caller, request *adminapi.PageRequest) (*adminapi.Page[adminapi.Node], error) {
-	snapshot, _, err := s.surveyCluster(ctx)
+	snapshot, _, err := s.pollCluster(ctx)
 	if err != nil {
 		return nil, err
 	}

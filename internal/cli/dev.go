@@ -16,7 +16,7 @@ func newDevCommand() *cobra.Command {
 		Use:   "dev [-- SERVER_FLAG...]",
 		Short: "Run a local cluster in the foreground, one process per node",
 		Example: `  reelstore dev
-  reelstore dev --nodes 12 --dir /tmp/twelve --base-port 8400 -- --discard-grace 5s`,
+  reelstore dev --nodes 12 --dir twelve-nodes --base-port 8400 -- --discard-grace 5s`,
 		RunE: func(cmd *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 && cmd.ArgsLenAtDash() != 0 {
 				return fmt.Errorf("unexpected argument %q; flags for the servers follow --", arguments[0])

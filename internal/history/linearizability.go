@@ -20,8 +20,8 @@ type finding struct {
 	isTimeout bool
 }
 
-// tenure is what is known about the one interval in which a key held the value of one put.
-type tenure struct {
+// lifetime is what is known about the one interval in which a key held the value of one put.
+type lifetime struct {
 	// put has its end lowered to the first end of an event that observed the value, because it took effect by then.
 	put event
 	// lastObserver is the event with the latest start among those that observed the value, or put itself.
@@ -30,42 +30,42 @@ type tenure struct {
 
 // isExclusive reports whether the key must hold the value throughout (put.end, lastObserver.start). Gibbons and Korach
 // call that interval a forward zone.
-func (t *tenure) isExclusive() bool { return t.put.end < t.lastObserver.start }
+func (t *lifetime) isExclusive() bool { return t.put.end < t.lastObserver.start }
 
-func (t *tenure) String() string {
+func (t *lifetime) String() string {
 	return fmt.Sprintf("%s, written by %s and still seen by the %s", formatValue(t.put.value), formatTime(t.put.end), t.lastObserver)
 }
 
 // checkLinearizability decides whether events, which hold no refused writes, are a linearizable history of one register.
 func checkLinearizability(events []event, timeout time.Duration) finding {
-	tenures, violation := buildTenures(events)
+	lifetimes, violation := buildLifetimes(events)
 	if violation != "" {
 		return finding{violation: violation}
 	}
-	zones := selectExclusiveTenures(tenures)
-	if violation := sweepEvents(events, tenures, zones); violation != "" {
+	zones := selectExclusiveLifetimes(lifetimes)
+	if violation := sweepEvents(events, lifetimes, zones); violation != "" {
 		return finding{violation: violation}
 	}
 	if slices.ContainsFunc(events, func(e event) bool { return e.condition != Unconditional }) {
-		return searchSegments(reduceEvents(events, tenures), zones, time.Now().Add(timeout))
+		return searchSegments(reduceEvents(events, lifetimes), zones, time.Now().Add(timeout))
 	}
-	if len(tenures) > 1 && len(tenures) <= crossCheckEventCount {
-		if reduced := reduceEvents(events, tenures); len(reduced) <= crossCheckEventCount {
+	if len(lifetimes) > 1 && len(lifetimes) <= crossCheckEventCount {
+		if reduced := reduceEvents(events, lifetimes); len(reduced) <= crossCheckEventCount {
 			return finding{violation: searchSegments(reduced, zones, time.Now().Add(crossCheckTimeout)).violation}
 		}
 	}
 	return finding{}
 }
 
-// buildTenures returns the tenure of each put by value, or a violation if a value was observed before or without its put.
-func buildTenures(events []event) (tenures map[uint64]*tenure, violation string) {
-	tenures = map[uint64]*tenure{}
+// buildLifetimes returns the lifetime of each put by value, or a violation if a value was observed before or without its put.
+func buildLifetimes(events []event) (lifetimes map[uint64]*lifetime, violation string) {
+	lifetimes = map[uint64]*lifetime{}
 	for index := range events {
 		if put := &events[index]; put.kind == KindPut && put.isWrite() {
-			if put.value == absent || tenures[put.value] != nil {
+			if put.value == absent || lifetimes[put.value] != nil {
 				return nil, fmt.Sprintf("invalid history: the value of the %s is 0 or not unique", put)
 			}
-			tenures[put.value] = &tenure{put: *put, lastObserver: put}
+			lifetimes[put.value] = &lifetime{put: *put, lastObserver: put}
 		}
 	}
 	for index := range events {
@@ -74,7 +74,7 @@ func buildTenures(events []event) (tenures map[uint64]*tenure, violation string)
 		if !isObserved || value == absent {
 			continue
 		}
-		observed := tenures[value]
+		observed := lifetimes[value]
 		if observed == nil || observer.end < observed.put.start {
 			return nil, fmt.Sprintf("the %s saw %s, which no accepted put had begun to write", observer, formatValue(value))
 		}
@@ -83,27 +83,27 @@ func buildTenures(events []event) (tenures map[uint64]*tenure, violation string)
 			observed.lastObserver = observer
 		}
 	}
-	return tenures, ""
+	return lifetimes, ""
 }
 
-// selectExclusiveTenures returns the exclusive tenures in the order of their start.
-func selectExclusiveTenures(tenures map[uint64]*tenure) []*tenure {
-	var zones []*tenure
-	for _, candidate := range tenures {
+// selectExclusiveLifetimes returns the exclusive lifetimes in the order of their start.
+func selectExclusiveLifetimes(lifetimes map[uint64]*lifetime) []*lifetime {
+	var zones []*lifetime
+	for _, candidate := range lifetimes {
 		if candidate.isExclusive() {
 			zones = append(zones, candidate)
 		}
 	}
-	slices.SortFunc(zones, func(a, b *tenure) int { return cmp.Compare(a.put.end, b.put.end) })
+	slices.SortFunc(zones, func(a, b *lifetime) int { return cmp.Compare(a.put.end, b.put.end) })
 	return zones
 }
 
 // reduceEvents returns an equivalent history in the order of start times. A value is written once, so of its reads only
-// the first end, which the tenure's put carries, and the last start matter. A failed test for a value that had certainly
+// the first end, which the lifetime's put carries, and the last start matter. A failed test for a value that had certainly
 // been replaced by the end of the test says nothing.
-func reduceEvents(events []event, tenures map[uint64]*tenure) []event {
+func reduceEvents(events []event, lifetimes map[uint64]*lifetime) []event {
 	replacedAt := map[uint64]int64{}
-	for _, successor := range tenures {
+	for _, successor := range lifetimes {
 		if successor.put.condition == IfValue && !successor.put.isOptional() {
 			replacedAt[successor.put.expectedValue] = successor.put.end
 		}
@@ -113,8 +113,8 @@ func reduceEvents(events []event, tenures map[uint64]*tenure) []event {
 		e := &events[index]
 		switch {
 		case e.kind == KindPut && e.isWrite():
-			reduced = append(reduced, tenures[e.value].put)
-		case e.kind == KindGet && e.value != absent && tenures[e.value].lastObserver != e:
+			reduced = append(reduced, lifetimes[e.value].put)
+		case e.kind == KindGet && e.value != absent && lifetimes[e.value].lastObserver != e:
 		case e.outcome == OutcomePreconditionFailed && e.condition == IfValue:
 			if instant, isReplaced := replacedAt[e.expectedValue]; !isReplaced || e.end < instant {
 				reduced = append(reduced, *e)

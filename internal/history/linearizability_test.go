@@ -107,8 +107,8 @@ func TestCheckerAgreesWithPlainPorcupine(t *testing.T) {
 		events := keyRegister.events
 		found := checkLinearizability(events, time.Minute)
 		require.Equal(t, expected, found == finding{}, "seed %d: %+v", seed, found)
-		if tenures, violation := buildTenures(events); violation == "" && seed%2 == 0 {
-			require.Equal(t, expected, sweepEvents(events, tenures, selectExclusiveTenures(tenures)) == "", "sweep alone, seed %d", seed)
+		if lifetimes, violation := buildLifetimes(events); violation == "" && seed%2 == 0 {
+			require.Equal(t, expected, sweepEvents(events, lifetimes, selectExclusiveLifetimes(lifetimes)) == "", "sweep alone, seed %d", seed)
 		}
 	}
 	require.Greater(t, min(countsByVerdict[true], countsByVerdict[false]), 3000)

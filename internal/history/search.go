@@ -12,7 +12,7 @@ import (
 // into segments at the zones that no event spans, where the key's value is known.
 
 // searchSegments decides whether events, which are in the order of start times, are linearizable.
-func searchSegments(events []event, zones []*tenure, deadline time.Time) finding {
+func searchSegments(events []event, zones []*lifetime, deadline time.Time) finding {
 	var optionalWrites, unusedWrites, segment []event
 	initialValue, segmentEnd := absent, beginning
 	for index := 0; index <= len(events); index++ {
@@ -33,10 +33,10 @@ func searchSegments(events []event, zones []*tenure, deadline time.Time) finding
 		if isCut {
 			var isLinearized bool
 			if unusedWrites, isLinearized = searchWithOneWrite(initialValue, segment, unusedWrites, deadline); !isLinearized {
-				if found := search(initialValue, slices.Concat(segment, optionalWrites), deadline); found != (finding{}) {
+				if found := searchLinearization(initialValue, slices.Concat(segment, optionalWrites), deadline); found != (finding{}) {
 					return found
 				}
-				return search(absent, events, deadline) // Segments compete for optional writes.
+				return searchLinearization(absent, events, deadline) // Segments compete for optional writes.
 			}
 			initialValue, segment = finalValue, segment[:0]
 		}
@@ -49,11 +49,11 @@ func searchSegments(events []event, zones []*tenure, deadline time.Time) finding
 
 // searchWithOneWrite tries to linearize segment with at most one of optionalWrites, and returns those that remain.
 func searchWithOneWrite(initialValue uint64, segment, optionalWrites []event, deadline time.Time) ([]event, bool) {
-	if search(initialValue, segment, deadline) == (finding{}) {
+	if searchLinearization(initialValue, segment, deadline) == (finding{}) {
 		return optionalWrites, true
 	}
 	for index, write := range slices.Backward(optionalWrites) {
-		if search(initialValue, append(slices.Clip(segment), write), deadline) == (finding{}) {
+		if searchLinearization(initialValue, append(slices.Clip(segment), write), deadline) == (finding{}) {
 			return slices.Delete(optionalWrites, index, index+1), true
 		}
 	}
@@ -67,8 +67,8 @@ type registerState struct {
 	readCount int
 }
 
-// search runs porcupine on events.
-func search(initialValue uint64, events []event, deadline time.Time) finding {
+// searchLinearization runs porcupine on events.
+func searchLinearization(initialValue uint64, events []event, deadline time.Time) finding {
 	timeout := time.Until(deadline)
 	if timeout <= 0 {
 		return finding{isTimeout: true}

@@ -10,7 +10,7 @@ import (
 // The sweep decides in O(n log n) whether puts of unique values, deletes and reads are linearizable. It treats a
 // conditional write as a separate read and write, so for those it finds only some violations.
 //
-// An exclusive tenure occupies its zone, and every other event is clipped to the time outside the zones. What remains is
+// An exclusive lifetime occupies its zone, and every other event is clipped to the time outside the zones. What remains is
 // to find, for each read of absence, a delete with no put in between. The sweep delays each write until its deadline or
 // until a read needs it, and applies all begun puts just before any write, where they hide nothing.
 
@@ -35,7 +35,7 @@ type step struct {
 }
 
 // sweepEvents returns a description of a violation, or "".
-func sweepEvents(events []event, tenures map[uint64]*tenure, zones []*tenure) string {
+func sweepEvents(events []event, lifetimes map[uint64]*lifetime, zones []*lifetime) string {
 	var steps []step
 	for index, zone := range zones {
 		if index > 0 && zone.put.end < zones[index-1].lastObserver.start {
@@ -65,7 +65,7 @@ func sweepEvents(events []event, tenures map[uint64]*tenure, zones []*tenure) st
 		}
 		if e.kind == KindDelete {
 			addSteps(e, e.start, e.end, stepBeginDelete, stepEndDelete)
-		} else if written := tenures[e.value]; !written.isExclusive() && !written.put.isOptional() {
+		} else if written := lifetimes[e.value]; !written.isExclusive() && !written.put.isOptional() {
 			addSteps(e, written.lastObserver.start, written.put.end, stepBeginPut, stepEndPut)
 		}
 	}
@@ -77,7 +77,7 @@ func sweepEvents(events []event, tenures map[uint64]*tenure, zones []*tenure) st
 }
 
 // findZone returns the zone that strictly contains instant, or nil.
-func findZone(zones []*tenure, instant int64) *tenure {
+func findZone(zones []*lifetime, instant int64) *lifetime {
 	index := sort.Search(len(zones), func(index int) bool { return zones[index].put.end >= instant }) - 1
 	if index < 0 || zones[index].lastObserver.start <= instant {
 		return nil

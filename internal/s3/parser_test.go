@@ -41,7 +41,7 @@ func routeRequest(server *Server, method, target, headers string) (*request, err
 	if err := r.Parse(method, []byte(target), []byte(headers)); err != nil {
 		return nil, err
 	}
-	return r, r.route()
+	return r, r.selectRoute()
 }
 
 func TestRoute(t *testing.T) {

@@ -108,7 +108,7 @@ func (r *request) prepare(shouldAdmit bool) error {
 	if err := r.Parse(getMethod(header.Method()), header.RequestURI(), header.RawHeaders()); err != nil {
 		return err
 	}
-	if err := r.route(); err != nil {
+	if err := r.selectRoute(); err != nil {
 		return err
 	}
 	if !r.operation.isUnsigned {

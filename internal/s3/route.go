@@ -106,8 +106,8 @@ func getMethod(method []byte) string {
 	return string(method)
 }
 
-// route sets the bucket, the key and the operation.
-func (r *request) route() error {
+// selectRoute sets the bucket, the key and the operation.
+func (r *request) selectRoute() error {
 	r.resolveAddress()
 	kind := serviceResource
 	if r.key != "" {
