@@ -3,7 +3,7 @@
 ## Problem
 
 A node must keep 90% of its best goodput under ten times its capacity, from clients that never back off. Accepted
-requests must stay fast, other buckets must keep their share, and a stall of a noisy machine must refuse nothing.
+requests must stay fast, other buckets must keep their share, and a brief scheduler stall must refuse nothing.
 
 ## Method
 
@@ -14,7 +14,7 @@ goes to one *hot* bucket; the figures cover 3 s after its first second.
 - **A:** `-connections 64 -overload-rate 300000 -attempts 3`. Its best goodput is that of `-connections 64 -depth 4`.
 - **B:** `-connections 2000 -overload-rate 220000`. Its best goodput is that of `-connections 128 -depth 1`.
 
-The 32-core VM was shared, at load averages of 20 to 110, and identical runs differ by up to 30%. Variants ran
+The 32-core VM had a background load average of 20 to 110, and identical runs differ by up to 30%. Variants ran
 alternately, three times each. Differences of 10% mean nothing here; the large ones repeated in every round. The test
 does not verify that the generator kept its rate.
 

@@ -14,7 +14,7 @@ Twelve server processes are pinned to one core each, with TLS on. The clients re
 buckets, and every answer is checked. The three pool sizes ran alternately, three times each; a cell lists the last
 second of each run.
 
-The 32-core machine was shared with other work (load average 36 to 67), also on the pinned cores. Counts are reliable;
+The 32-core machine had a background load average of 36 to 67, also on the pinned cores. Counts are reliable;
 latency and CPU time are only indicative. At 400 requests a second per node almost nothing is batched, so the CPU time
 per read is several times that of a busy node. Nothing here ran on separate machines.
 

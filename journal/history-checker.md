@@ -27,7 +27,7 @@ histories, of which at least 3,000 are illegal. `TestHotKeyIsDecided` generates 
 | 100,000 operations, 90% writes | 0.57 s |
 | 200,000 operations, about 10 concurrent, half of the writes conditional | 0.40 s |
 
-A run with 3 million keys and 7.6 million operations has a 224 MB history, which took 18 s to check on a loaded machine.
+A run with 3 million keys and 7.6 million operations has a 224 MB history, which took 18 s to check under background load.
 
 ## Limit
 Many concurrent conditional writes with unknown outcomes on one key can still exhaust the search.

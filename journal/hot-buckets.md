@@ -25,7 +25,7 @@ go run ./internal/frontend/loadtest -binary ./reelstore -nodes N -clients 300 -p
 Each server is pinned to one core. One key of 6.7 KB is overwritten ten times a second, and each read is checked against
 the last acknowledged write. A cluster of 3 nodes has no node to add, and is the baseline.
 
-**The servers are slowed on purpose by the race detector.** The machine was shared (load average 67 to 128 on 32 cores).
+**The servers are slowed on purpose by the race detector.** The background load average was 67 to 128 on 32 cores.
 With the normal build the generator starved before three times the sources' capacity was reached, and a profile showed
 that pinned nodes got 44% of their core. The ratio is meaningful; the absolute rates and latencies are not. The
 experiment has not run with the normal build on idle cores or on separate machines.

@@ -1,6 +1,6 @@
 # The load generator
 
-All figures are single runs on a 32-core machine that other work kept at a load average of 35 to 140. They show the
+All figures are single runs on a 32-core machine with a background load average of 35 to 140. They show the
 direction of a change, not the generator's limit.
 
 ## What failed

@@ -71,4 +71,4 @@ changes; with a zone down it would otherwise grow with nodes times nodes. Push w
 
 Reading every local copy for each poll took 18 ms with 10,000 copies, or 1.8% of a core. Background polls now read idle copies
 every 0.5 ms times their number. The busiest idle node of 6 with 20,000 buckets went from 3.3% to 1.8% of a core, all its work
-included (one run each of `BenchmarkManyBuckets` in `test/operations`, on a busy machine).
+included (one run each of `BenchmarkManyBuckets` in `test/operations`, under background load).

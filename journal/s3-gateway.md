@@ -1,6 +1,6 @@
 # The S3 gateway
 
-All figures are from a 32-core VM whose load average was 40 to 110 from other work. Rates per second mean little there. Rates
+All figures are from a 32-core VM with a background load average of 40 to 110. Rates per second mean little there. Rates
 per core-second moved by up to 2x between identical runs, so none of this is a comparison with a peer. The load came from a
 throwaway closed-loop generator with headers signed in advance, which checked status and length only.
 

@@ -7,7 +7,7 @@ the cache size plus 448 MB, and `GOGC=off` under that limit. The last was reject
 would grow to the limit however little it holds, and hundreds of nodes must fit on one test machine.
 
 Three nodes with the default cache of 256 MiB; 60,000 objects of 6.7 KB; 64 closed-loop clients, uniform keys, 94 reads
-to 6 writes, for 12 s. The runs alternated on a 32-core machine that other work kept at a load average of 42 to 79, so
+to 6 writes, for 12 s. The runs alternated on a 32-core machine with a background load average of 42 to 79, so
 throughput says nothing. Counts are sums over the three nodes.
 
 | Setting | Collections per million operations | Server CPU per operation (µs) | Highest RSS of a node (MB) |

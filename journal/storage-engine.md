@@ -1,7 +1,7 @@
 # Storage engine
 
 Problem: 45,000 durable puts a second, imports of 100,000 entries a second and a 2 s restart, with an index that a rebuild
-reproduces exactly. All numbers come from a 32-core EPYC VM that other jobs kept at a load average of 20 to 100, so only
+reproduces exactly. All numbers come from a 32-core EPYC VM with a background load average of 20 to 100, so only
 large ratios mean anything. The benchmarks are in `internal/storage`.
 
 ## One frame per group commit

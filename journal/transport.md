@@ -8,8 +8,8 @@ goroutine switch when it cannot, and hold 15,000 connections in little memory.
 
 ## Method
 
-`go run ./internal/admission/loadtest -work 0 -normal-rate 0` with the server on one core, over loopback. The VM was shared,
-at load averages near 50, so the figures are thousands of responses per CPU-second of the server, for three alternating
+`go run ./internal/admission/loadtest -work 0 -normal-rate 0` with the server on one core, over loopback. The background
+load average was near 50, so the figures are thousands of responses per CPU-second of the server, for three alternating
 runs. Each variant changes one line.
 
 | Variant | `-connections 64 -depth 1` | `-connections 8 -depth 64` |
