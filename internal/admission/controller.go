@@ -126,7 +126,7 @@ func (c *Controller) ScreenCall(preview *rpc.Preview) rpc.Verdict {
 	if verdict.Refusal = c.refusals.choose(verdict.Throttle).header; verdict.IsSilent {
 		return verdict
 	}
-	if queue.activeCount <= queue.detector.queueLimit || queue.hasQueuedTasks(key) { // Otherwise there is no room for any bucket.
+	if queue.activeCount/idleFlowDiscount <= queue.detector.queueLimit || queue.hasQueuedTasks(key) { // Otherwise there is no room for any bucket.
 		verdict.ScopeSize = measureBucketPrefix(preview.Method, preview.HeaderPrefix)
 	}
 	return verdict

@@ -60,15 +60,16 @@ func (q *fairQueue) isFull(key uint64) bool {
 	return length >= q.capacity.length || bytes >= q.capacity.bytes
 }
 
-// countTasksAhead estimates how many tasks would start before a new one of the flow with key.
+// idleFlowDiscount lets a flow without queued tasks wait that many times the target delay. Requests of buckets below
+// their share arrive in bursts, because paused connections are read together.
+const idleFlowDiscount = 3
+
+// countTasksAhead estimates how many tasks would start before a new one of the flow with key, less idleFlowDiscount.
 func (q *fairQueue) countTasksAhead(key uint64) int {
 	if q.hasQueuedTasks(key) {
 		return min((q.flows[key].length+1)*q.activeCount, q.length)
 	}
-	if q.length > 2*q.activeCount {
-		return 0 // A few buckets fill the queue, and this one is not among them.
-	}
-	return q.activeCount
+	return q.activeCount / idleFlowDiscount
 }
 
 func (q *fairQueue) hasQueuedTasks(key uint64) bool {

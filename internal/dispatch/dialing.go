@@ -1,10 +1,12 @@
 package dispatch
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/rpc"
 )
 
@@ -19,6 +21,9 @@ const (
 	dialAllowance = 1500 * time.Microsecond
 	// dialLatencyFactor times the recent peak latency is the least that a request waits before such a hedge.
 	dialLatencyFactor = 4
+	maxDialDelay      = time.Second
+	// busyDialDelay is about how long a client dials no node after one had no room. The others are likely full too.
+	busyDialDelay = time.Second
 	// maxHandshakeQueueing is how long a server may delay a handshake that it has accepted.
 	maxHandshakeQueueing = 1200 * time.Millisecond
 )
@@ -51,10 +56,22 @@ func (o *operation) isQuietClient() bool {
 	return o.dispatcher.options.ConnectionLimit > 0 && !o.isBusyClient
 }
 
-// computeDialTime returns the earliest time for a hedge that needs a handshake. When servers are slow because of
-// handshakes, earlier hedges would multiply those.
+// recordDialFailure postpones further handshakes if err says that a node has refused one.
+func (d *Dispatcher) recordDialFailure(err error, now time.Time) {
+	if errors.Is(err, rpc.ErrBusy) {
+		d.nextDialAt.store(now.Add(clock.AddJitter(busyDialDelay)))
+	}
+}
+
+// computeDialTime returns the earliest time for an attempt that needs a handshake. When servers are slow because of
+// handshakes, earlier ones would multiply those.
 func (o *operation) computeDialTime(now time.Time) time.Time {
-	if !o.isQuietClient() || len(o.outstanding) == 0 {
+	switch {
+	case !o.isQuietClient():
+		return now
+	case !o.dispatcher.nextDialAt.isBefore(now):
+		return now.Add(slowHandshakeDelay)
+	case len(o.outstanding) == 0:
 		return now
 	}
 	observer, canObserve := o.dispatcher.options.Transport.(rpc.HandshakeObserver)
@@ -63,7 +80,7 @@ func (o *operation) computeDialTime(now time.Time) time.Time {
 		return now.Add(slowHandshakeDelay)
 	}
 	delay := max(o.dispatcher.hedgeDelays[o.call.class].getDelay(o.call.class)+dialAllowance,
-		min(dialLatencyFactor*time.Duration(o.dispatcher.peakLatency.nanoseconds.Load()), silenceBeforeRefresh))
+		min(dialLatencyFactor*time.Duration(o.dispatcher.peakLatency.nanoseconds.Load()), maxDialDelay))
 	if o.hasDialed {
 		delay = max(delay, slowHandshakeDelay)
 	}

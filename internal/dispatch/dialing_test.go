@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -57,5 +58,19 @@ func TestHedgesAreMarkedAsRetriesAndSlowSourcesCauseNoLookup(t *testing.T) {
 		for index, sent := range cluster.takeRequests(wire.MethodGet) {
 			require.Equal(t, index > 0, sent.IsRetry)
 		}
+	})
+}
+
+func TestRefusedHandshakeIsNotRepeatedAtEveryOtherNode(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.script = answerFrom(scriptedAnswer{transportErr: errors.Join(rpc.ErrNotSent, rpc.ErrBusy)}, "a", "b", "c")
+		dispatcher := New(Options{Transport: queueingTransport{&connection{cluster: cluster}}, ConnectionLimit: 64, Timeout: busyDialDelay / 4})
+		dispatcher.AdvanceConfig(cluster.config)
+		_, err := dispatcher.Get(t.Context(), testBucket, "key", GetOptions{})
+		require.Error(t, err)
+		require.Len(t, cluster.takeRequests(wire.MethodGet), 1)
+		cluster.script = nil
+		time.Sleep(2 * busyDialDelay)
+		measureGet(t, dispatcher)
 	})
 }

@@ -77,6 +77,7 @@ type Dispatcher struct {
 	lookups     lookupGroup
 	budget      retryBudget
 	peakLatency peakLatency
+	nextDialAt  atomicTime
 	hedgeDelays [requestClassCount]hedgeDelay
 	readCache   atomic.Pointer[ReadCache]
 }

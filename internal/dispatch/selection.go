@@ -128,6 +128,8 @@ func (s *selection) considerServer(target *server, cost time.Duration, isForward
 	case isLocal:
 		cost += costLocal
 	case isConnected:
+	case s.operation.isQuietClient() && !s.operation.dispatcher.nextDialAt.isBefore(s.now):
+		cost += costUnreachable + costLastResort
 	case s.avoidsDialing:
 		cost += costLastResort
 	case len(s.operation.outstanding) > 0:

@@ -57,7 +57,8 @@ const (
 	statusUnauthenticated
 )
 
-var errServerBusy = errors.New("server is at its limit of connections or handshakes")
+// ErrBusy accompanies ErrNotSent when a server has refused a connection for lack of capacity.
+var ErrBusy = errors.New("server is at its limit of connections or handshakes")
 
 func getMagic() [len(protocolMagic)]byte { return [len(protocolMagic)]byte([]byte(protocolMagic)) }
 
@@ -69,7 +70,7 @@ func (g *greeting) check() error {
 	case g.Status == statusAccepted:
 		return nil
 	case g.Status == statusBusy:
-		return errServerBusy
+		return ErrBusy
 	case g.Status == statusUnsupportedVersion:
 		return fmt.Errorf("server speaks protocol version %d, expected %d", g.Version, protocolVersion)
 	case g.Status == statusTLSMismatch:

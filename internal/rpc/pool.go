@@ -240,7 +240,7 @@ func (p *Pool) removeConnection(connection *callerConnection) {
 		}
 	}
 	base, limit := minReconnectBackoff, maxReconnectBackoff
-	if errors.Is(dialErr, errServerBusy) || errors.Is(dialErr, ErrUnauthenticated) {
+	if errors.Is(dialErr, ErrBusy) || errors.Is(dialErr, ErrUnauthenticated) {
 		base, limit = minRefusalBackoff, maxRefusalBackoff
 	}
 	count := p.failures[connection.route.address].count

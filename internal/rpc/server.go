@@ -156,7 +156,7 @@ func (s *Server) startConnection(conn net.Conn) {
 	connection := newServerConnection(s, conn)
 	if !s.connections.add(connection) {
 		s.refusedCount.Add(1)
-		connection.close(errServerBusy)
+		connection.close(ErrBusy)
 	}
 }
 
@@ -194,7 +194,7 @@ func (s *Server) lookupAccessSecret(accessKey string) (string, bool) {
 func (s *Server) getResponseLimit() int64 { return s.options.MaxBufferedBytes / 3 * 2 }
 
 func (s *Server) recordHandshakeFailure(remote net.Addr, err error) {
-	if errors.Is(err, errServerBusy) {
+	if errors.Is(err, ErrBusy) {
 		s.refusedCount.Add(1)
 	} else {
 		s.failedCount.Add(1)

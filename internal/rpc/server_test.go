@@ -43,7 +43,7 @@ func TestConnectionLimitRefusesClientsAdmitsPeersAndEvictsIdleOnes(t *testing.T)
 	}
 	pool := server.newPool(t, PoolOptions{})
 	err := sendPing(pool, server.address)
-	require.ErrorIs(t, err, errServerBusy)
+	require.ErrorIs(t, err, ErrBusy)
 	require.ErrorIs(t, err, ErrNotSent)
 	require.NoError(t, sendPing(server.newPool(t, PoolOptions{Credentials: NewPeerCredentials(server.options.Secret)}), server.address))
 	echoCall(calls[0])
@@ -57,7 +57,7 @@ func TestHandshakeRateLimitsClientsOnly(t *testing.T) {
 	for range 100 {
 		server.handshakeLimiter.Reserve()
 	}
-	require.ErrorIs(t, sendPing(server.newPool(t, PoolOptions{}), server.address), errServerBusy)
+	require.ErrorIs(t, sendPing(server.newPool(t, PoolOptions{}), server.address), ErrBusy)
 	require.NoError(t, sendPing(server.newPool(t, PoolOptions{Credentials: NewPeerCredentials(server.options.Secret)}), server.address))
 }
 
