@@ -77,7 +77,9 @@ func (d *overloadDetector) getMaxDelay() time.Duration {
 	return maxDelayFactor * time.Duration(float64(d.queueLimit)/max(d.serviceRate, 1)*float64(time.Second))
 }
 
-func (d *overloadDetector) isShedding(now time.Time) bool { return now.Sub(d.shedAt) < sheddingDuration }
+func (d *overloadDetector) isShedding(now time.Time) bool {
+	return now.Sub(d.shedAt) < sheddingDuration
+}
 
 // decision is the outcome for a new request.
 type decision uint8

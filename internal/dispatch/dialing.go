@@ -8,6 +8,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // A handshake costs a server as much as ten reads, and 80,000 clients cannot each hold a connection to every source
@@ -56,9 +57,10 @@ func (o *operation) isQuietClient() bool {
 	return o.dispatcher.options.ConnectionLimit > 0 && !o.isBusyClient
 }
 
-// recordDialFailure postpones further handshakes if err says that a node has refused one.
-func (d *Dispatcher) recordDialFailure(err error, now time.Time) {
-	if errors.Is(err, rpc.ErrBusy) {
+// recordRefusal postpones further handshakes if a node has refused one. So does an overloaded forwarder, which may only
+// be waiting for sources that handshakes keep busy.
+func (d *Dispatcher) recordRefusal(result *attemptResult, now time.Time) {
+	if errors.Is(result.transportErr, rpc.ErrBusy) || result.isForwarded && result.status != nil && result.status.Code == wire.CodeOverloaded {
 		d.nextDialAt.store(now.Add(clock.AddJitter(busyDialDelay)))
 	}
 }

@@ -74,3 +74,19 @@ func TestRefusedHandshakeIsNotRepeatedAtEveryOtherNode(t *testing.T) {
 		measureGet(t, dispatcher)
 	})
 }
+
+func TestQuietClientsOfASilentNodeDoNotAllDialTheSources(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		const clientCount = 100
+		for range clientCount {
+			cluster.script = nil
+			dispatcher := cluster.createDispatcher(Options{ConnectionLimit: 3})
+			measureGet(t, dispatcher)
+			dispatcher.options.Seeds = []string{"a", "b", "c", "d", "e", "f", "g", "h"}
+			cluster.script = answerFrom(scriptedAnswer{isSilent: true}, "h")
+			measureGet(t, dispatcher)
+		}
+		counts := countByAddress(cluster.takeRequests(wire.MethodGet))
+		require.Less(t, counts["a"]+counts["b"]+counts["c"], clientCount/2)
+	})
+}

@@ -199,7 +199,7 @@ func (o *operation) adoptRoute(newer *route, now time.Time) {
 // handleFailure schedules the attempt that follows a failed one. It returns a failure if the operation should end.
 func (o *operation) handleFailure(result *attemptResult, status *wire.Status, now time.Time) *wire.Status {
 	isAnswered := result.status != nil
-	o.dispatcher.recordDialFailure(result.transportErr, now)
+	o.dispatcher.recordRefusal(result, now)
 	isNotSent := errors.Is(result.transportErr, rpc.ErrNotSent) || errors.Is(result.transportErr, rpc.ErrUnauthenticated)
 	if !isAnswered && !isNotSent || status.Code == wire.CodeOutcomeUnknown || status.Code == wire.CodeInternal {
 		o.mayHaveExecuted = true

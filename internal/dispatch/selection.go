@@ -25,6 +25,7 @@ const (
 	// A hedge prefers any connected node to a handshake, because slow handshakes may be what it is hedging against.
 	costHedgeForward = 10 * time.Millisecond
 	costHedgeConnect = 20 * time.Millisecond
+	costSpreadDial   = -2 * time.Millisecond
 )
 
 // sampleSize is how many connected nodes, and how many seeds, one choice considers.
@@ -73,6 +74,14 @@ func (o *operation) selectCandidate(now time.Time) candidate {
 		}
 		for _, connected := range o.dispatcher.connections.sampleServers(make([]*server, 0, sampleSize), o.dispatcher.options.Transport) {
 			s.considerForwarder(connected, cost)
+		}
+	}
+	// Any node will do for a new connection that is not for this bucket alone. If every client of a hot or failing
+	// bucket chose a source, the handshakes would all meet there.
+	if seeds := o.dispatcher.options.Seeds; mayForward && o.avoidsDialing && s.best.server != nil && !s.best.isConnected &&
+		len(o.tried) == 1 && o.roundCount == 0 && (!o.hasSourceAnswered || o.hasFailedWith(wire.CodeOverloaded)) {
+		for range min(len(seeds), sampleSize) {
+			s.considerForwarder(o.dispatcher.getServer(seeds[rand.N(len(seeds))]), costSpreadDial)
 		}
 	}
 	return s.best

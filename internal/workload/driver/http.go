@@ -20,7 +20,7 @@ type httpClient struct {
 	options HTTPOptions
 	// endpoints holds each *endpoint that was used, by index, so that a return to one does not add a second pool.
 	endpoints sync.Map
-	current atomic.Pointer[endpoint]
+	current   atomic.Pointer[endpoint]
 	// connections holds each open *trackedConnection.
 	connections sync.Map
 }
