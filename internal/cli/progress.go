@@ -37,8 +37,7 @@ func (r *waitReporter) update(fraction float64, description, waitReason string) 
 }
 
 func (r *waitReporter) updateWork(progress *adminapi.WorkProgress) {
-	fraction := 1 - float64(progress.RemainingBytes+int64(progress.RemainingCount))/float64(max(progress.TotalBytes+int64(progress.TotalCount), 1))
-	r.update(fraction, describeWork(progress), progress.WaitReason)
+	r.update(1-progress.GetRemainingShare(), describeWork(progress), progress.WaitReason)
 }
 
 // close removes the bar.

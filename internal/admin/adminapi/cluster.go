@@ -133,6 +133,16 @@ type WorkProgress struct {
 	WaitReason     string  `json:"wait_reason,omitempty"`
 }
 
+// GetRemainingShare returns the fraction of the work that is left. A move costs a fixed time and a time per byte, so
+// the result is the mean of both shares.
+func (p *WorkProgress) GetRemainingShare() float64 {
+	share := float64(p.RemainingCount) / float64(max(p.TotalCount, 1))
+	if p.TotalBytes > 0 {
+		share = (share + float64(p.RemainingBytes)/float64(p.TotalBytes)) / 2
+	}
+	return share
+}
+
 // RebalanceProgress describes the rebalance in progress.
 type RebalanceProgress struct {
 	WorkProgress

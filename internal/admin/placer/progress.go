@@ -31,12 +31,7 @@ func (t *progressTracker) completeProgress(progress *adminapi.WorkProgress, dela
 	}
 	t.totalCount, t.totalBytes = max(t.totalCount, progress.RemainingCount), max(t.totalBytes, progress.RemainingBytes)
 	progress.TotalCount, progress.TotalBytes, progress.SecondsLeft = t.totalCount, t.totalBytes, -1
-	// A move costs a fixed time and a time per byte, so both shares count.
-	remainingShare := float64(progress.RemainingCount) / float64(max(t.totalCount, 1))
-	if t.totalBytes > 0 {
-		remainingShare = (remainingShare + float64(progress.RemainingBytes)/float64(t.totalBytes)) / 2
-	}
-	if remainingShare < 1 {
+	if remainingShare := progress.GetRemainingShare(); remainingShare < 1 {
 		progress.SecondsLeft = time.Since(t.startedAt).Seconds() * remainingShare / (1 - remainingShare)
 	}
 	if delay > 0 && progress.RemainingCount > 0 {
