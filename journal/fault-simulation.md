@@ -24,7 +24,7 @@ traces, without a rerun.
 
 ## Searches
 
-One process per core with `GOMAXPROCS=1`, ten processes, on an AMD EPYC that other work was loading.
+One process per core with `GOMAXPROCS=1`, ten processes, on an AMD EPYC, under background load.
 
 | Fault mix | Seeds | Failed | Seconds per seed |
 |---|---|---|---|
