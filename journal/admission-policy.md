@@ -83,7 +83,40 @@ shows the direction only.
 | Default | 2,300 to 9,600 | 92%, 96%, 98%, 99.8% |
 
 With 1,000 clients and 5,000 operations/s, `--no-admission` collapsed before the overload began, and the run with admission
-had not ended after 110 s; the cause is not established. At 2,000 operations/s, four runs of each showed no cost of admission
+had not ended after 110 s; the next section has the cause. At 2,000 operations/s, four runs of each showed no cost of admission
 beyond the noise (2,550 to 2,960 against 2,470 to 3,330 operations per core-second).
 
-Not shown yet: the 90% target on real nodes or on a quiet machine, S3 overload, and an overload spread over many buckets.
+## Whole clusters
+
+These runs used `benchmarks/run-pinned` ([docs/overload.md](../docs/overload.md)): three nodes on one core, 1,000 clients that
+retry at once and ignore throttles, and 201 buckets. **Each row is one run, not alternated with its predecessor, at load
+averages of 10 to 100.** The same core served 3,000 to 9,000 operations/s depending on the other work, so only large
+differences count, and no change was measured in isolation from the earlier ones.
+
+**The run that never ended** was the generator. Its workers derived contexts from one parent, and tens of thousands of them
+queued on its mutex. Go 1.26 links a blocked goroutine to the mutex's wait list, and the collector walks that list for every
+stack that it shrinks: 74% of the CPU time was in `runtime.adjustsudogs`. `dispatch.connectionList` had the same convoy and is now
+copy-on-write.
+
+| Step | Observation | Change |
+|---|---|---|
+| Start | With 201 buckets on a connection, two late requests of one bucket are rare, so callers that ignored throttles went undetected. Silence also made them refresh configs: a third of the served requests and half of the refusals were lookups. | Requests carry a retry flag. A connection of mostly retries is treated as not backing off. A client does not refresh while it waits at a node that answers others. |
+| Pauses 150 µs apart | 600 to 3,100 served/s of 30,000. A read cycle costs about 25 µs here, so 20,000 a second took half the core. | One read per 2.5 requests that the node serves: 2,300 to 6,400/s. |
+| Pausing on any refusal | Metastable below capacity: a pause provokes hedges, whose refusal prolonged the pause. | Only a refused, recent first attempt starts a pause. Three priorities: fresh, stale, retry. |
+| Retries admitted into an eighth of the queue, and hedged `Put`s freely | Success in the three seconds after the overload: 45%, 74%, 94%. | All retries are refused for 200 ms after a first attempt was: 81%, 99.6%, 100%. |
+| All lookups in one flow (changed with the previous row) | With one hot bucket, the others kept 57%: most of their operations need a lookup. | Lookups queue by bucket name: 65%. |
+| A read whose confirmation was slow re-entered the queue of new requests | It counted twice in the service rate, and could be refused after half of its work. | It continues in the class of writes that hold a token: 72%, together with the rule in the next row. |
+| Admitting any idle bucket while a few fill the queue | Too narrow: paused connections are read in clumps, so idle buckets alone exceeded the limit. | An idle bucket may wait three times the target: 89%. |
+
+Not built: a controller that adapts the oldest admitted backlog, so that a paused connection's newest requests win. It would
+shorten the 0.3 to 0.6 s median of callers that ignore throttles, but needs arrival rates per bucket to exempt the others.
+
+**S3 at 30,000 requests/s.** HTTP/1.1 clients open a connection for every request that waits.
+
+| Gateway | Served/s in the overload | Afterwards |
+|---|---|---|
+| Accepts freely | 0 or 1 in the seconds sampled | Not judged: the generator also leaked a pool per failure, and one shard spun. That was fixed with the next row. |
+| 250 accepts/s while refusing | 80 to 5,600 | 93% success only after 9 s: the kernel's backlog held 4,096 abandoned requests, which were then served. |
+| 1,000 accepts/s, abandoned requests dropped, the local copy preferred (chosen) | 1,600 to 8,900 | 62%, 80%, 94%, 99.9% |
+
+Not tried: shrinking the listen backlog under overload, which should remove most abandoned requests.

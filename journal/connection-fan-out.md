@@ -34,6 +34,25 @@ connection, and the attempts per read show it.
 A client below about 15 requests a second also stays with a source that it is connected to. Load then spreads over the
 population of clients rather than within each, and a phone holds one connection per bucket instead of three.
 
+## 80,000 clients
+
+The choice above did not survive the full population, and quiet clients now forward **before** their pool is full. Each row is one
+run of `benchmarks/run-pinned` on nine pinned nodes at load averages of 20 to 240. The generator was short of CPU in every
+failing run, and its slowness provokes hedges too, so the rows show mechanisms rather than capacities.
+
+| Policy | Workload | Result |
+|---|---|---|
+| Direct until the pool is full | Retry storm, TLS, 60,000/s | Collapsed in the warm-up: up to 7,200 handshakes and 11,100 failed or refused ones a second, 5,000 to 11,000 requests admitted. |
+| Forward unless the bucket draws about a request a second; delay hedges that need a handshake | The same at 24,000 to 60,000/s | Still collapsed, now in the generator: a client's TLS handshake cost about 1 ms on the loaded machine, and the search for a free port a third of its CPU time. |
+| The same, generator fixed | Plaintext, 8,000/s | 9,000 to 10,000 connections a node, and every operation succeeded. The old policy was not run at this rate. |
+| The same | Viral key, plaintext, 36,000/s | 31% served. A refused phone dialled every other node at once: up to 19,400 refused handshakes a second. |
+| No dial for 1 s after a refused handshake; hedge delay up to 1 s | Viral key, 25,000/s | 53% served. The dials all went to the key's sources, whose confirmations then slowed the cache nodes. |
+| Dial a random node, not a source; no dial for 1 s after a forwarder's refusal (chosen) | The same | 87% served, and all of it after 18 s. |
+
+What remains is the first slow answer: a phone cannot tell a slow node from a silent one, and dials after 4.5 ms. A longer
+wait would avoid up to 80,000 handshakes under a viral key, and add itself to the p99 when a node goes silent. That was not measured.
+The price of the policy is a forwarded hop for most requests of quiet clients.
+
 ## What failed
 - **Hedging a slow handshake with another handshake.** When 1,500 clients started together on the overloaded machine,
   they held 8,754 / 7,438 / 11,484 connections after one second, although each needed two. A hedge now prefers any

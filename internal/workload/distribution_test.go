@@ -101,3 +101,18 @@ func TestAnalysisAttributesLatencyAndStalls(t *testing.T) {
 func createCountedBucket(secondCount int) *bucket {
 	return &bucket{requestCounts: make([]atomic.Int32, secondCount)}
 }
+
+func TestRateEventWithABucketLeavesTheRateOfOtherBucketsUnchanged(t *testing.T) {
+	const factor, drawCount = 10, 100_000
+	workload := &spec.Workload{Mix: spec.Mix{Get: 1}, Events: []spec.Event{{Action: spec.ActionRate, Factor: factor, Bucket: "hot"}},
+		Buckets: []spec.BucketGroup{{Name: "hot", Count: 1, ObjectCount: 1, Share: 1, KeyPattern: "{n}"},
+			{Name: "other", Count: 1, ObjectCount: 1, Share: 1, KeyPattern: "{n}"}}}
+	r := &run{Options: Options{Shard: Shard{0, 1}}, workload: workload, catalog: newCatalog(workload, "run")}
+	requests, otherCount := r.newChooser(0), 0
+	for range drawCount {
+		if requests.drawRequest(new(client), 0).bucket.shortName == "other" {
+			otherCount++
+		}
+	}
+	require.InEpsilon(t, drawCount/factor/2, otherCount, 0.1)
+}
