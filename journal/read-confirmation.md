@@ -1,0 +1,31 @@
+# The read confirmation
+
+Problem: R4 asks one peer for the key's version on every read. What does that cost, and is there a cheaper safe form?
+
+Each variant was a throwaway edit of `ff55f82`, run by `benchmarks/compare` in three alternating rounds: 64 closed-loop
+clients, 6.7 KB, Zipf 1.0. The two unsafe ones were never committed.
+
+| variant | edit | GET/s | per core-second |
+|---|---|---|---|
+| **one batch in flight per peer** | none | 71,400 (62,200-82,600) | 14,400 (12,300-17,200) |
+| a message per read | `addWaiter` always sends | 65,700 (59,200-73,400) | 12,200 (11,000-13,200) |
+| one query per distinct key of a batch | `sendBatch` removes duplicates | 79,100 (70,700-87,400) | 16,100 (14,600-17,600) |
+| bound of a feed position that confirms a whole batch (unsafe) | the query has no key, the peer looks nothing up, and any answer confirms | 73,600 (69,200-93,200) | 15,200 (14,100-19,800) |
+| bound of read leases (unsafe) | `StartRead` answers at once | 130,100 (124,900-145,500) | 26,200 (24,700-31,700) |
+
+On the 94:6 mix the lease bound gave 100,700/s (100,000-103,200) and 16,500 per core-second, against 54,100
+(53,600-56,100) and 9,900.
+
+## Decision
+
+The batched query stays.
+
+- The cost is the round trip and its wake-ups, not the peer's lookup. Even a feed position that always matched is within
+  the noise, and a real one would need a fallback whenever a write is in flight. Only that bound was built.
+- Removing duplicate keys has the higher median, but the ranges overlap widely. It was not tried with a viral key, where it
+  should matter most.
+- Leases would be worth 1.8x, and would meet the target of twice SeaweedFS on the mix. They trust clocks, and a silent
+  holder stalls writes until its lease ends, so they cannot be the default.
+
+The guess beforehand was that batching made the confirmation nearly free. With 64 clients over six peer links a batch is
+small, and batching gains only 18% per core-second. Multiplexed load was not compared.
