@@ -10,11 +10,16 @@ import (
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/paxos"
 	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-const maxRoundCount = 12
+const (
+	maxRoundCount = 12
+	// takeoverDelay is how long an acceptor leaves a proposal to its proposer.
+	takeoverDelay = 5 * time.Second
+)
 
 var errPreempted = wire.NewError(wire.CodeUnavailable, "another proposal has a higher ballot")
 
@@ -94,6 +99,25 @@ func (r *Reconfigurer) chooseSuccessor(ctx context.Context, config, proposal *ro
 			return nil, err
 		}
 	}
+}
+
+// WatchProposal makes local finish the proposal that it has accepted, if no successor is installed in time. The proposer
+// may have had it chosen, and failed before it told anyone. It does not block.
+func (r *Reconfigurer) WatchProposal(local *replica.Replica) {
+	if installed, accepted := local.GetAcceptedSuccessor(); accepted != nil {
+		r.takeovers.AddAfter(wire.NewFence(installed), clock.AddJitter(takeoverDelay))
+	}
+}
+
+func (r *Reconfigurer) finishProposal(ctx context.Context, fence wire.Fence) time.Duration {
+	installed, accepted := r.Replicas.GetReplica(fence.BucketID).GetAcceptedSuccessor()
+	if installed.Version != fence.ConfigVersion {
+		return 0
+	}
+	if _, err := r.chooseSuccessor(ctx, installed, accepted); err != nil {
+		return clock.AddJitter(takeoverDelay)
+	}
+	return 0
 }
 
 // announceChosen installs chosen on this node and on the sources of both configs.

@@ -48,6 +48,7 @@ type Reconfigurer struct {
 	steps        *workqueue.Queue[routing.BucketID]
 	systemSteps  *workqueue.Queue[routing.BucketID] // Other buckets wait for the system bucket, so it must not queue behind them.
 	publications *workqueue.Queue[routing.BucketID]
+	takeovers    *workqueue.Queue[wire.Fence]
 
 	mutex sync.Mutex
 	tasks map[routing.BucketID]*task
@@ -76,6 +77,7 @@ func New(options Options, mux *wire.Mux) *Reconfigurer {
 	r := &Reconfigurer{Options: options, tasks: map[routing.BucketID]*task{}}
 	r.steps, r.systemSteps = workqueue.New(stepConcurrency, r.runStep), workqueue.New(1, r.runStep)
 	r.publications = workqueue.New(publicationConcurrency, r.publishConfig)
+	r.takeovers = workqueue.New(publicationConcurrency, r.finishProposal)
 	replica.RegisterFenced(options.Replicas, mux, wire.MethodSync, r.serveSync)
 	return r
 }
@@ -84,11 +86,13 @@ func New(options Options, mux *wire.Mux) *Reconfigurer {
 func (r *Reconfigurer) Close() {
 	r.steps.Close()
 	r.systemSteps.Close()
+	r.takeovers.Close()
 	r.publications.Close()
 }
 
 // Observe schedules the work that local's installed config calls for. It does not block.
 func (r *Reconfigurer) Observe(local *replica.Replica) {
+	r.WatchProposal(local)
 	config := local.GetConfig()
 	if !r.Directory.IsRecorded(config) {
 		r.publications.AddAfter(config.BucketID, clock.AddJitter(publicationDelay))

@@ -134,6 +134,9 @@ func (r *Replica) VoteOnConfig(request *wire.ConfigPaxosRequest) (*wire.ConfigPa
 				next.AcceptedValue = request.Value
 			}
 			r.saveState(transaction, &next)
+			if request.Value != nil {
+				transaction.OnCommit(func() { r.registry.OnAccept(r) })
+			}
 		}
 		reply.Acceptor, reply.Value = next.Acceptor, next.AcceptedValue
 		return nil

@@ -15,8 +15,9 @@ import (
 
 // Registry holds one Replica for each bucket that has ever listed this node.
 type Registry struct {
-	// OnInstall is called when a config has become durable. It is set before the first Install and must not block.
-	OnInstall func(*Replica)
+	// OnInstall is called when a config has become durable, and OnAccept when the acceptance of a successor has. They
+	// are set before the first Install and must not block.
+	OnInstall, OnAccept func(*Replica)
 
 	nodeID       routing.NodeID
 	store        *storage.Store
@@ -32,7 +33,8 @@ type Registry struct {
 
 // Open loads the replicas in store.
 func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Registry, error) {
-	r := &Registry{nodeID: nodeID, store: store, logger: logger, identity: store.GetIdentity(), OnInstall: func(*Replica) {}}
+	r := &Registry{nodeID: nodeID, store: store, logger: logger, identity: store.GetIdentity(),
+		OnInstall: func(*Replica) {}, OnAccept: func(*Replica) {}}
 	byRecordID := map[string]*Replica{}
 	loaders := []struct {
 		prefix string

@@ -36,6 +36,12 @@ type Replica struct {
 // GetConfig returns the installed config.
 func (r *Replica) GetConfig() *routing.Config { return r.durable.Load().Config }
 
+// GetAcceptedSuccessor returns the installed config, and the successor that this source has accepted for it or nil.
+func (r *Replica) GetAcceptedSuccessor() (installed, accepted *routing.Config) {
+	current := r.durable.Load()
+	return current.Config, current.AcceptedValue
+}
+
 // GetSourceID returns the ID under which the store holds this replica's data, or 0 if there is none.
 func (r *Replica) GetSourceID() routing.SourceID { return r.durable.Load().SourceID }
 

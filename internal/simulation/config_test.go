@@ -34,6 +34,20 @@ func TestDelayedAcceptCannotReplaceChosenConfig(t *testing.T) {
 	})
 }
 
+// R2: the proposer has a config chosen, and loses its disk before anyone else has learned of it.
+func TestAcceptorsFinishProposalOfLostProposer(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.blockDirectoryWrites()
+		s.network.rejectMessages(matchRequests(wire.MethodExchangeConfig), matchSender("d"))
+		chosen, err := s.proposeLabel("d", "Y")
+		require.NoError(s.t, err)
+		s.getMachine("d").crashProcess()
+
+		time.Sleep(20 * time.Second)
+		require.Equal(s.t, chosen, s.getReplica("a").GetConfig())
+	})
+}
+
 // R2: both operators pass the prepare phase's start before either proposal is accepted.
 func TestRacingMovesGetOneSuccessor(t *testing.T) {
 	runScenario(t, func(s *scenario) {
