@@ -76,6 +76,8 @@ func TestFrontend(t *testing.T) {
 	forwardable := direct
 	forwardable.MayForward = true
 	chunk := []byte("chunk")
+	entry := dispatch.DescribeInlineBody(chunk)
+	entry.Key = "key"
 
 	t.Run("only a forwardable request is served by a node that is not a source", func(t *testing.T) {
 		require.Equal(t, wire.CodeOK, sendRequest(t, f.pool, f.forwarder, wire.MethodGet, &wire.GetRequest{Target: forwardable, Key: "key"}, nil).Code)
@@ -106,7 +108,7 @@ func TestFrontend(t *testing.T) {
 			wire.MethodGetChunk: {&wire.GetChunkRequest{Target: forwardable}, wire.CodeMissingChunk},
 			wire.MethodList:     {&wire.ListRequest{Target: forwardable, Limit: 1}, wire.CodeOK},
 			wire.MethodToken:    {&wire.TokenRequest{Target: forwardable, Key: "key"}, wire.CodeDenied},
-			wire.MethodPut:      {&wire.PutRequest{Target: forwardable, Entry: object.Entry{Key: "key"}}, wire.CodeDenied},
+			wire.MethodPut:      {&wire.PutRequest{Target: forwardable, Entry: entry}, wire.CodeDenied},
 			wire.MethodPutChunk: {&wire.PutChunkRequest{Target: forwardable, Checksum: object.ComputeChecksum(chunk)}, wire.CodeDenied},
 		} {
 			for _, address := range []string{f.source, f.forwarder} {
@@ -134,7 +136,7 @@ func TestFrontend(t *testing.T) {
 			{wire.MethodList, &wire.ListRequest{Target: forwardable}, "list limit is 0"},
 			{wire.MethodList, &wire.ListRequest{Target: forwardable, Prefix: object.HiddenPrefix, Limit: 1}, "0xFF"},
 			{wire.MethodToken, &wire.TokenRequest{Target: forwardable, Key: "key", Condition: wire.Condition{Kind: 99}}, "condition kind 99"},
-			{wire.MethodPut, &wire.PutRequest{Target: forwardable, Entry: object.Entry{Key: "key"}}, "token"},
+			{wire.MethodPut, &wire.PutRequest{Target: forwardable, Entry: entry}, "token"},
 			{wire.MethodPutChunk, &wire.PutChunkRequest{Target: forwardable}, "checksum"},
 		} {
 			for _, address := range []string{f.source, f.forwarder} {
