@@ -120,3 +120,7 @@ shorten the 0.3 to 0.6 s median of callers that ignore throttles, but needs arri
 | 1,000 accepts/s, abandoned requests dropped, the local copy preferred (chosen) | 1,600 to 8,900 | 62%, 80%, 94%, 99.9% |
 
 Not tried: shrinking the listen backlog under overload, which should remove most abandoned requests.
+
+**Still open.** At a true tenfold load, goodput was 59% (with backoff) and 67% (without) of the best. With 26,600 phones on the
+same three nodes it fell below 1%: every request is a packet on its own connection, and no throttle outlasts a phone's interval
+between requests. Leaving such connections unread for seconds, or closing them, is the next thing to try.
