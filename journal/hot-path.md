@@ -31,7 +31,7 @@ not stopped by an answer, so a busy node sets no timer per read.
 
 ## Wrong guesses
 
-- Huge pages. Plain map lookups were slow enough to suggest TLB misses, and a first single run showed 35% on the mix. Three
+- Huge pages (removed again; `a072d8d` holds them). Plain map lookups were slow enough to suggest TLB misses, and a first single run showed 35% on the mix. Three
   alternating rounds showed nothing. They were not compared with a cache above 256 MiB; if that shows nothing either, remove them.
 - `GOMAXPROCS`. GET per core was 19,790 with 1, 14,712 with 2 and 14,249 with 3, and 30% lower with 8 than with 3 in
   another session. But with 1, PUT fell to 2,760/s. That was not CPU: `fdatasync` kept the only processor, which led to the

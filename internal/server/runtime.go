@@ -19,7 +19,6 @@ const (
 
 // ConfigureGarbageCollector sets the collector's process-wide parameters, except those that GOGC or GOMEMLIMIT set.
 func ConfigureGarbageCollector(config *Config) {
-	requestHugePages(int64(config.CacheSize) + memoryHeadroom)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(garbagePercent)
 	}
