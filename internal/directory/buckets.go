@@ -83,7 +83,7 @@ func (d *Directory) RecordConfig(ctx context.Context, config *routing.Config) er
 	if err := d.options.Coordinator.WriteVersioned(ctx, system, item); err != nil {
 		return wire.NewError(wire.CodeUnavailable, "record config version %d in the directory: %v", config.Version, err)
 	}
-	return d.absorbItems(item)
+	return d.applyItems(item)
 }
 
 // ReadConfig reads the bucket's recorded config (R4). It returns that config or a newer one, or nil if none is known.

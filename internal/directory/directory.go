@@ -102,7 +102,7 @@ func (d *Directory) readItem(ctx context.Context, key string) (replica.Item, err
 		return replica.Item{}, fmt.Errorf("read the directory: %w", err)
 	}
 	item := replica.Item{Entry: entry, Body: body}
-	return item, d.absorbItems(item)
+	return item, d.applyItems(item)
 }
 
 // newItem returns the entry for value, or a tombstone if value is nil.
@@ -148,5 +148,5 @@ func (d *Directory) replaceItem(ctx context.Context, base object.Version, item r
 	}
 	written := *entry
 	written.Version = token.Version
-	return d.absorbItems(replica.Item{Entry: &written, Body: item.Body})
+	return d.applyItems(replica.Item{Entry: &written, Body: item.Body})
 }

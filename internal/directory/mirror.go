@@ -68,7 +68,7 @@ func (m *mirror) load() error {
 				continue
 			}
 			if err == nil {
-				_, err = m.directory.rememberItem(replica.Item{Entry: &stored.Entry, Body: body})
+				_, err = m.directory.cacheItem(replica.Item{Entry: &stored.Entry, Body: body})
 			}
 			if err != nil {
 				return err
@@ -103,7 +103,7 @@ func (m *mirror) IsLacking(row *wire.FeedRow) (bool, error) {
 }
 
 func (m *mirror) Apply(_ uint64, items ...replica.Item) error {
-	if err := m.directory.absorbItems(items...); err != nil {
+	if err := m.directory.applyItems(items...); err != nil {
 		return err
 	}
 	return m.store.Update(func(transaction *storage.Transaction) error {
@@ -136,12 +136,12 @@ func (m *mirror) SetCursor(config *routing.Config, cursor wire.Cursor) {
 
 func (m *mirror) GetSummary() storage.Summary { return m.store.GetSummary(routing.MirrorSourceID) }
 
-// absorbItems advances the copy in memory, and installs the configs that concern this node. That is how a node with an
+// applyItems advances the copy in memory, and installs the configs that concern this node. That is how a node with an
 // empty or old disk learns of its buckets.
-func (d *Directory) absorbItems(items ...replica.Item) error {
+func (d *Directory) applyItems(items ...replica.Item) error {
 	var configs []*routing.Config
 	for _, item := range items {
-		config, err := d.rememberItem(item)
+		config, err := d.cacheItem(item)
 		if err != nil {
 			return err
 		}
@@ -152,8 +152,8 @@ func (d *Directory) absorbItems(items ...replica.Item) error {
 	return d.options.Replicas.Install(configs...)
 }
 
-// rememberItem advances the copy in memory. If item holds a config, it returns the newest known config of that bucket.
-func (d *Directory) rememberItem(item replica.Item) (*routing.Config, error) {
+// cacheItem advances the copy in memory. If item holds a config, it returns the newest known config of that bucket.
+func (d *Directory) cacheItem(item replica.Item) (*routing.Config, error) {
 	entry := item.Entry
 	if entry.Version.IsZero() {
 		return nil, nil

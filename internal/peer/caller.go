@@ -18,7 +18,7 @@ import (
 // DefaultTimeout applies to requests that take one round trip and at most one fsync.
 const DefaultTimeout = 2 * time.Second
 
-const promptTimeout = 50 * time.Millisecond
+const probeTimeout = 50 * time.Millisecond
 
 // Caller is one node's connection to its peers.
 type Caller struct {
@@ -142,7 +142,7 @@ func (c *Caller) SelectResponsive(ctx context.Context, config *routing.Config, s
 	now := time.Now()
 	responsive := set & config.SelectSources(func(source *routing.Source) bool { return c.Health.GetEndpoint(source.Address).IsResponsive(now) })
 	if unknown := c.SelectReachable(config, set) &^ responsive; unknown != 0 {
-		ctx, cancel := context.WithTimeout(ctx, promptTimeout)
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
 		replies, _ := c.Probe(ctx, config, unknown, nil) // The transfer meets any error again.
 		responsive |= replies.Responders

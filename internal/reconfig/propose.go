@@ -60,15 +60,15 @@ func (r *Reconfigurer) Propose(ctx context.Context, bucketID routing.BucketID, p
 			return config, err
 		}
 		if config, err = r.chooseSuccessor(ctx, config, successor); err == nil && config.IsEqual(successor) {
-			r.recordPromptly(ctx, config)
+			r.tryRecordConfig(ctx, config)
 			return config, nil
 		}
 	}
 	return nil, err
 }
 
-// recordPromptly records config before a command returns, if the directory answers. Otherwise the sources record it later.
-func (r *Reconfigurer) recordPromptly(ctx context.Context, config *routing.Config) {
+// tryRecordConfig records config before a command returns, if the directory answers. Otherwise the sources record it later.
+func (r *Reconfigurer) tryRecordConfig(ctx context.Context, config *routing.Config) {
 	ctx, cancel := context.WithTimeout(ctx, peer.DefaultTimeout/4)
 	defer cancel()
 	if err := r.Directory.RecordConfig(ctx, config); err != nil {

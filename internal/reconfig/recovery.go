@@ -9,14 +9,14 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-// companionTimeout bounds the wait for other sources whose recovery could share this source's proposal.
-const companionTimeout = 500 * time.Millisecond
+// peerRecoveryTimeout bounds the wait for other sources whose recovery could share this source's proposal.
+const peerRecoveryTimeout = 500 * time.Millisecond
 
 // nameIncarnations is the first step of R11. One proposal names the new incarnation of every source that reports one
 // at this version. It also records a changed address.
 func (t *task) nameIncarnations(ctx context.Context) (time.Duration, error) {
 	config, own := t.config, routing.NewSet(t.ownIndex)
-	probeContext, cancel := context.WithTimeout(ctx, companionTimeout)
+	probeContext, cancel := context.WithTimeout(ctx, peerRecoveryTimeout)
 	defer cancel()
 	replies, err := t.Caller.Probe(probeContext, config, t.Caller.SelectReachable(config, config.GetAllSources())&^own, nil)
 	if peer.GetNewerConfig(config, err) != nil {
@@ -41,7 +41,7 @@ func (t *task) recoverSource(ctx context.Context) (time.Duration, error) {
 	}
 	others := t.Caller.SelectReachable(config, config.SelectSources(func(source *routing.Source) bool { return source.IsRecovering && !source.IsLost })&^recovered)
 	replies, err := peer.Gather(ctx, t.Caller, peer.Request{Config: config, Targets: others, Method: wire.MethodSync,
-		Message: new(wire.NewFence(config)), Timeout: companionTimeout,
+		Message: new(wire.NewFence(config)), Timeout: peerRecoveryTimeout,
 	}, func(replies *peer.Replies[wire.Vote]) bool { return replies.Responders == others })
 	if peer.GetNewerConfig(config, err) != nil {
 		return 0, nil

@@ -31,28 +31,28 @@ func (p *Puller) Verify(ctx context.Context, local *replica.Replica, config *rou
 	for position, isTruncated := "", true; isTruncated; {
 		cursor := local.GetCursor(config.Sources[index].ID)
 		request := &wire.ScanRequest{Fence: wire.NewFence(config), StartAfter: position, Limit: verifyPageRows, IncludeAll: true}
-		var theirs, ours *wire.ScanReply
+		var remote, stored *wire.ScanReply
 		var group errgroup.Group
 		group.Go(func() (err error) {
-			ours, err = local.Scan(request)
+			stored, err = local.Scan(request)
 			return err
 		})
 		group.Go(func() (err error) {
-			theirs, _, err = peer.Call[wire.ScanReply](ctx, p.caller, index,
+			remote, _, err = peer.Call[wire.ScanReply](ctx, p.caller, index,
 				peer.Request{Config: config, Method: wire.MethodVerify, Message: request, Timeout: transferTimeout, IsBulk: true})
 			return err
 		})
 		if err := group.Wait(); err != nil {
 			return result, err
 		}
-		if !config.IsVoter(index, theirs.Standing) {
-			return result, wire.NewError(wire.CodeUnavailable, "node %s is not a voter", theirs.NodeID)
+		if !config.IsVoter(index, remote.Standing) {
+			return result, wire.NewError(wire.CodeUnavailable, "node %s is not a voter", remote.NodeID)
 		}
-		if err := p.verifyPage(ctx, local, config, index, theirs.Rows, ours.Rows, cursor, &result); err != nil {
+		if err := p.verifyPage(ctx, local, config, index, remote.Rows, stored.Rows, cursor, &result); err != nil {
 			return result, err
 		}
-		if isTruncated = theirs.IsTruncated; isTruncated {
-			position = theirs.Rows[len(theirs.Rows)-1].Key
+		if isTruncated = remote.IsTruncated; isTruncated {
+			position = remote.Rows[len(remote.Rows)-1].Key
 			if err := p.yield(ctx); err != nil {
 				return result, err
 			}
@@ -61,18 +61,18 @@ func (p *Puller) Verify(ctx context.Context, local *replica.Replica, config *rou
 	return result, nil
 }
 
-func (p *Puller) verifyPage(ctx context.Context, local *replica.Replica, config *routing.Config, index int, theirs, ours []wire.Row, cursor wire.Cursor, result *Verification) error {
-	var suspects []wire.FeedRow
+func (p *Puller) verifyPage(ctx context.Context, local *replica.Replica, config *routing.Config, index int, remote, stored []wire.Row, cursor wire.Cursor, result *Verification) error {
+	var mismatches []wire.FeedRow
 	isDelivered := map[string]bool{}
-	for position := range theirs {
-		row := &theirs[position]
+	for position := range remote {
+		row := &remote[position]
 		result.EntryCount++
 		result.Fingerprint += hashRow(row)
-		for len(ours) > 0 && ours[0].Key < row.Key {
-			ours = ours[1:]
+		for len(stored) > 0 && stored[0].Key < row.Key {
+			stored = stored[1:]
 		}
-		if len(ours) > 0 && ours[0].Key == row.Key && !ours[0].Version.IsBelow(row.Version) {
-			if own := &ours[0]; own.Version == row.Version && hashRow(own) != hashRow(row) {
+		if len(stored) > 0 && stored[0].Key == row.Key && !stored[0].Version.IsBelow(row.Version) {
+			if own := &stored[0]; own.Version == row.Version && hashRow(own) != hashRow(row) {
 				return fmt.Errorf("key %q has two contents at version %s: checksum %08x here and %08x on node %s",
 					row.Key, row.Version, own.Checksum, row.Checksum, config.Sources[index].NodeID)
 			} else if !own.IsDamaged {
@@ -82,9 +82,9 @@ func (p *Puller) verifyPage(ctx context.Context, local *replica.Replica, config 
 			isDelivered[row.Key] = row.Sequence <= cursor.Sequence
 		}
 		// The row may also lie past the end of the local page; importRows looks it up before it fetches anything.
-		suspects = append(suspects, wire.FeedRow{Key: row.Key, Version: row.Version, Size: min(row.Size, object.MaxInlineSize)})
+		mismatches = append(mismatches, wire.FeedRow{Key: row.Key, Version: row.Version, Size: min(row.Size, object.MaxInlineSize)})
 	}
-	lacking, err := p.importRows(ctx, local, config, index, suspects)
+	lacking, err := p.importRows(ctx, local, config, index, mismatches)
 	for _, row := range lacking {
 		if isDelivered[row.Key] {
 			result.GapCount++

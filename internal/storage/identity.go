@@ -69,8 +69,8 @@ const (
 	diskDamaged      diskStanding = "lost: untraced damage"
 )
 
-// judgeDisk compares an intact disk, whose log ends at end, with the mark.
-func (f *identityFile) judgeDisk(mark MarkValue, end seglog.Position) diskStanding {
+// classifyDisk compares an intact disk, whose log ends at end, with the mark.
+func (f *identityFile) classifyDisk(mark MarkValue, end seglog.Position) diskStanding {
 	switch {
 	case mark.NodeIDHash != hashNodeID(f.NodeID):
 		return diskUnproven

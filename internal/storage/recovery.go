@@ -49,7 +49,7 @@ func (s *Store) recoverState() error {
 		}
 	}
 	if r.standing == "" {
-		if err := r.setStanding(s.identity.judgeDisk(r.mark, end.position), end.sequence); err != nil {
+		if err := r.setStanding(s.identity.classifyDisk(r.mark, end.position), end.sequence); err != nil {
 			return err
 		}
 	}
