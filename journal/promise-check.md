@@ -108,3 +108,33 @@ The hot-key run on `d4dd6a8` made 1,564,712 reads, 916,161 of them answered by c
 - A delayed attempt of `bucket move` or `abort-move` can still start or abort a later move. No data is at risk.
 - A put whose bucket is deleted and re-created between its token and its store is refused as invalid, not as "no such bucket".
 - An S3 gateway follows an ACL change from public to private only when its directory does, as s3.md states.
+
+## Repeat on `97a98d3`, after the last fixes
+
+Another model that had written none of the code ran each command once from a fresh clone, on eight cores each of the same
+shared machine. Neither run had a violation.
+
+| Run | Counts | Copies matched after |
+|---|---|---|
+| `test/promises -rounds 10`, fault test | 100 faults; 377,118 gets, puts and deletes, failed ones included; 14,537 listings; 356 moves committed, 175 aborted; 1,888 bucket cycles | 5.4 s |
+| The same, hot key | 2,205,257 reads, 961,317 of them from cache nodes; 1,022 increments | 60 ms |
+| `bench workloads/faults.toml` | All five promises held: 279,495 operations checked, 52,053 written keys read back, 9,143 write requests checked for stale clients, 1,284 config reports, 201 buckets compared | 142 ms |
+
+Reading the data-path changes since `98f1405`, and the non-blocking read of `e236f06`, found no breach of R1 to R13.
+
+- `finishProposal` runs both Paxos phases, with R12's directory check, so it is one more proposer under R2. Its accepted
+  value cannot be nil at the watched version: only `Discard` clears it without a new version, on a node that the fence
+  bars from voting. A config change that returned an error after one acceptance, such as an ACL change, can now take
+  effect by itself about 5 s later. Before, it waited for the bucket's next proposal.
+- `seglog.syncData` retries only on `EINTR`. Any other errno fails the store before the mark advances. This was read, not
+  run: an injected file system does not reach the raw system call.
+- The non-blocking read checks the fence before and after the index, needs the same undamaged version from a voter that
+  completes a quorum, and never joins a batch that has been sent. Every other case starts again as an ordinary read.
+
+Two edits of checks were reviewed.
+
+- `b116e88` is as strict as before. Its expected codes are unchanged, and `TestFrontend` fails when the token's MAC check
+  is removed, and when a Put needs only the read right.
+- `98f1405` is as strict on answers: each attempt is recorded, a wrong or missing object is not retried, and a read-back
+  that gives up is still reported. It is looser on time: a step outside the measured load may be refused as overloaded
+  for an hour, not a minute, so a server that stays overloaded after the load is reported that much later.
