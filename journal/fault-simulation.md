@@ -34,8 +34,20 @@ One process per core with `GOMAXPROCS=1`, ten processes, on an AMD EPYC, under b
 | any number of wipes (861e327, `-exceed-bound`) | 1 to 4,000 | 0 | 0.15 to 0.17 |
 | focused (861e327) | 100,001 to 110,000 | 0 | 0.17 to 0.19 |
 | focused (e3e8ec8) | 9,657 of 110,001 to 120,000 | 1 (bug 5, which ended its shard) | 0.15 to 0.17 |
+| focused (3d4ee7d), on 100 cores | 1 to 100,000 | 1 (bug 6) | 0.25 in one shard |
+| focused (97a98d3), on 112 cores | 1 to 100,000 | 3, none a defect of the product (below) | 0.14 to 0.26 |
 
-The failing seeds are in `TestSeedsThatHaveFailed`. All but 116566 failed under the first fault mix and draw other schedules now, so
+The three failures of the last search:
+
+- **Seed 47506** reached a documented wait: a system bucket with three sources, one lost and two rebooted. The simulated operator
+  did not confirm the disks, because it judged "lost" under a config that only the lost disk had installed. It now asks the node.
+- **Seed 95189** exceeded the fault bound. A new bucket named an incarnation that a restored disk had forgotten, so it began with a
+  lost source, and a second disk was restored 55 ms later. The bucket refused requests, as it must. The bound now sees such a source.
+- **Seed 72425** timed out in porcupine, on a key with 29 writes of unknown outcome. A separate search of the trace, which treats
+  unobserved writes with equal conditions as interchangeable, found a linearization of all 252 decided operations. The
+  checker does not use that symmetry, so such a key can still end undecided.
+
+The failing seeds are in `TestSeedsThatHaveFailed`. Those below 13,000 failed under the first fault mix and draw other schedules now, so
 the scripted tests below are the real regression tests.
 
 ## Bugs found
@@ -67,6 +79,9 @@ the scripted tests below are the real regression tests.
    that occupies a core until the index is closed. In the simulation it stops the clock, and the watchdog ends the process.
    The store now starts no compaction once it has failed. `TestCompactionOfCorruptTableIsNotRetried` in `internal/storage`.
    Pebble also retries a failed flush at once. That loop remains, and ends when the store is closed.
+6. **A chosen config stayed unknown to every source** (seed 18416). Its proposer, which was no source, lost its disk before it
+   told anyone. The move waited for the next proposal. An acceptor now finishes a proposal after 5 s.
+   `TestAcceptorsFinishProposalOfLostProposer`.
 
 ## The first fault mix was too weak
 

@@ -20,7 +20,7 @@ the method. "Per core" means operations per server core-second.
 | Reads without a worker: the connection's reader does the local read (`preadv2` with `RWF_NOWAIT`), the peer's reader answers, and the reply's reader responds | GET 11,975 to 14,352 per core; mix 8,862 to 9,922. Per second, 4 to 6% and within the noise. | 3, alternating |
 | Releasing the processor before `fdatasync` | `GOMAXPROCS=1`: mix 23,700 (21,800-27,400) to 38,000/s (35,100-39,300), PUT 6,000 to 7,800/s. `GOMAXPROCS=3`: none. | 3, alternating, on a busy machine |
 | Pointer-free entry cache that writes fill; lazy request deadline; reused loopback goroutines | Not separated. Together, against the baseline: GET 10,673 to 11,955 per core, mix 6,462 to 7,648, PUT 2,043 to 1,914. Anti-entropy left the top of the PUT profile. | 1 |
-| S3 downloads read local chunks into one reused 256 KiB buffer | 6.7 MB GET 98 to 157 per core. 80% of what remains is system calls. | 1 each, in two sessions |
+| S3 downloads read local chunks into one reused 256 KiB buffer | 6.7 MB GET 98 to 157 per core. 80% of what remains is system calls. | 1 each, in two invocations |
 | 12 concurrent backfill batches instead of 4, on a large machine | Not separated. Copying went from about 45,000/s (800,000 objects, busy machine) to 56,000/s (3 million, quiet). | 1 each |
 | One checksum pass less per stored chunk | Below the noise of the disk. | |
 | Huge pages for the heap (`a072d8d`) | **None.** GET 14,862 per core without and 14,352 with; mix 9,895 and 9,922. | 3, alternating |
@@ -34,7 +34,7 @@ not stopped by an answer, so a busy node sets no timer per read.
 - Huge pages (removed again; `a072d8d` holds them). Plain map lookups were slow enough to suggest TLB misses, and a first single run showed 35% on the mix. Three
   alternating rounds showed nothing. They were not compared with a cache above 256 MiB; if that shows nothing either, remove them.
 - `GOMAXPROCS`. GET per core was 19,790 with 1, 14,712 with 2 and 14,249 with 3, and 30% lower with 8 than with 3 in
-  another session. But with 1, PUT fell to 2,760/s. That was not CPU: `fdatasync` kept the only processor, which led to the
+  another invocation. But with 1, PUT fell to 2,760/s. That was not CPU: `fdatasync` kept the only processor, which led to the
   second change. The benchmark uses 3.
 - The generator. With 24 processors, 40% of its time is the Go scheduler. With 8, GET rose from 74,700 to 82,800/s (one run).
   Every system gets 8.

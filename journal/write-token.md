@@ -20,5 +20,5 @@ The token stays. It costs a quarter of the write throughput, and about 6 µs of 
   But the client would then not know the version, so a retry or a hedge would be a second write, and a late duplicate could
   overwrite a newer value. That variant was not built; the last row bounds its gain.
 
-These runs are faster than those in docs/performance.md (14,500/s), which came from another session and from nodes that
+These runs are faster than those in docs/performance.md (14,500/s), which came from another invocation and from nodes that
 had already filled their caches.

@@ -22,12 +22,23 @@ type diskBound struct {
 func (b *diskBound) permitLoss(host *machine, injectLoss func()) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if suspect := b.findSuspect(); suspect != nil && suspect != host || b.isCreationPending {
+	if suspect := b.findSuspect(); suspect != nil && suspect != host || b.isCreationPending || b.isOtherSourceLost(host) {
 		return false
 	}
 	b.suspect = host
 	injectLoss()
 	return true
+}
+
+// isOtherSourceLost reports whether a source that is not on host has yet to recover from a loss. A bucket that was
+// created with an incarnation from before the suspect's loss has one, although the suspect had recovered by then.
+func (b *diskBound) isOtherSourceLost(host *machine) bool {
+	for _, config := range b.cluster.monitor.listNewestConfigs() {
+		if config.SelectSources(func(source *routing.Source) bool { return source.IsLost && source.NodeID != host.getNodeID() }) != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *diskBound) setCreationPending(isPending bool) {

@@ -102,7 +102,7 @@ func (r *run) isSystemBucketBlocked(config *routing.Config) bool {
 		if running == nil || running.Replicas.GetReplica(config.BucketID) == nil {
 			return false
 		}
-		standing := running.Replicas.GetReplica(config.BucketID).GetVote(config).Standing
+		standing := running.Replicas.GetReplica(config.BucketID).GetStanding() // Under the installed config, as the node itself reports.
 		if config.IsAcceptor(index, standing) {
 			acceptors |= routing.NewSet(index)
 		}
