@@ -175,7 +175,9 @@ func (p *planner) planMoves(event *plannedEvent, workload *spec.Workload, crashe
 		move := &plannedMove{bucket: target, previous: p.lastMoves[target], ended: make(chan struct{}),
 			at: event.At.Duration + event.Duration.Duration*time.Duration(index)/time.Duration(len(targets))}
 		move.from = cmp.Or(event.node, crashedSources[target], p.selectBest(sources, func(node *clusterfile.Node) float64 {
-			return convertBool(!p.isSpared[node.ID]) + convertBool(node.Zone != p.faultZone)
+			// Moving the newest copy again could restore the first config's nodes, and so end the staleness of its clients.
+			isNewest := move.previous != nil && move.previous.to == node.ID
+			return convertBool(!p.isSpared[node.ID]) + convertBool(node.Zone != p.faultZone) + 3*convertBool(!isNewest)
 		}))
 		delete(crashedSources, target)
 		if !slices.Contains(sources, move.from) {
