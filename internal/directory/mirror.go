@@ -15,7 +15,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple mirrorRecord
+//msgp:vartuple mirrorRecord
 //msgp:ignore mirror
 
 const (

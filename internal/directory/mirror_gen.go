@@ -42,47 +42,61 @@ func (z *mirrorRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.SystemConfig = nil
+		} else {
+			if z.SystemConfig == nil {
+				z.SystemConfig = new(routing.Config)
+			}
+			bts, err = z.SystemConfig.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SystemConfig")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DamageCount, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "DamageCount")
 			return
 		}
-		z.SystemConfig = nil
-	} else {
-		if z.SystemConfig == nil {
-			z.SystemConfig = new(routing.Config)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.SystemConfig.UnmarshalMsg(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "SystemConfig")
+			err = msgp.WrapError(err, "Cursors")
 			return
 		}
-	}
-	z.DamageCount, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "DamageCount")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cursors")
-		return
-	}
-	if cap(z.Cursors) >= int(zb0002) {
-		z.Cursors = (z.Cursors)[:zb0002]
-	} else {
-		z.Cursors = make([]wire.Cursor, zb0002)
-	}
-	for za0001 := range z.Cursors {
-		bts, err = z.Cursors[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Cursors", za0001)
-			return
+		if cap(z.Cursors) >= int(zb0002) {
+			z.Cursors = (z.Cursors)[:zb0002]
+		} else {
+			z.Cursors = make([]wire.Cursor, zb0002)
+		}
+		for za0001 := range z.Cursors {
+			bts, err = z.Cursors[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursors", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts

@@ -14,7 +14,7 @@ import (
 // A relay passes its mirror on to other nodes, so that the system bucket's sources do not send every change to every node.
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple relayRequest relayReply relayedItem
+//msgp:vartuple relayRequest relayReply relayedItem
 //msgp:limit arrays:1048576
 
 const (

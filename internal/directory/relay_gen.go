@@ -54,98 +54,129 @@ func (z *relayReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.Incarnation.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Incarnation")
-		return
-	}
-	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sequence")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Items")
-		return
-	}
-	if zb0002 > z2ede2c2elimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Items) >= int(zb0002) {
-		z.Items = (z.Items)[:zb0002]
-	} else {
-		z.Items = make([]relayedItem, zb0002)
-	}
-	for za0001 := range z.Items {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.Incarnation.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Items", za0001)
+			err = msgp.WrapError(err, "Incarnation")
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Items[za0001].Entry.UnmarshalMsg(bts)
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Items", za0001, "Entry")
+			err = msgp.WrapError(err, "Sequence")
 			return
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadBytesHeader(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Items", za0001, "Body")
+			err = msgp.WrapError(err, "Items")
 			return
 		}
-		if zb0004 > z2ede2c2elimitArrays {
+		if zb0002 > z2ede2c2elimitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if z.Items[za0001].Body == nil || uint32(cap(z.Items[za0001].Body)) < zb0004 {
-			z.Items[za0001].Body = make([]byte, zb0004)
+		if cap(z.Items) >= int(zb0002) {
+			z.Items = (z.Items)[:zb0002]
 		} else {
-			z.Items[za0001].Body = z.Items[za0001].Body[:zb0004]
+			z.Items = make([]relayedItem, zb0002)
 		}
-		if uint32(len(bts)) < zb0004 {
-			err = msgp.ErrShortBytes
-			return
+		for za0001 := range z.Items {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Items", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Items[za0001].Entry.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Items", za0001, "Entry")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadBytesHeader(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Items", za0001, "Body")
+					return
+				}
+				if zb0004 > z2ede2c2elimitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if z.Items[za0001].Body == nil || uint32(cap(z.Items[za0001].Body)) < zb0004 {
+					z.Items[za0001].Body = make([]byte, zb0004)
+				} else {
+					z.Items[za0001].Body = z.Items[za0001].Body[:zb0004]
+				}
+				if uint32(len(bts)) < zb0004 {
+					err = msgp.ErrShortBytes
+					return
+				}
+				copy(z.Items[za0001].Body, bts[:zb0004])
+				bts = bts[zb0004:]
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		}
-		copy(z.Items[za0001].Body, bts[:zb0004])
-		bts = bts[zb0004:]
-	}
-	z.IsEnd, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsEnd")
-		return
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SourceCursors")
-		return
-	}
-	if zb0005 > z2ede2c2elimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.SourceCursors) >= int(zb0005) {
-		z.SourceCursors = (z.SourceCursors)[:zb0005]
-	} else {
-		z.SourceCursors = make([]wire.Cursor, zb0005)
-	}
-	for za0002 := range z.SourceCursors {
-		bts, err = z.SourceCursors[za0002].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsEnd, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "SourceCursors", za0002)
+			err = msgp.WrapError(err, "IsEnd")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SourceCursors")
+			return
+		}
+		if zb0005 > z2ede2c2elimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.SourceCursors) >= int(zb0005) {
+			z.SourceCursors = (z.SourceCursors)[:zb0005]
+		} else {
+			z.SourceCursors = make([]wire.Cursor, zb0005)
+		}
+		for za0002 := range z.SourceCursors {
+			bts, err = z.SourceCursors[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SourceCursors", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -192,41 +223,58 @@ func (z *relayRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.Incarnation.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Incarnation")
-		return
-	}
-	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sequence")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fingerprint")
-		return
-	}
-	if zb0002 != uint32(2) {
-		err = msgp.ArrayError{Wanted: uint32(2), Got: zb0002}
-		return
-	}
-	for za0001 := range z.Fingerprint {
-		z.Fingerprint[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.Incarnation.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Fingerprint", za0001)
+			err = msgp.WrapError(err, "Incarnation")
 			return
 		}
-	}
-	z.SystemVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SystemVersion")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fingerprint")
+			return
+		}
+		if zb0002 != uint32(2) {
+			err = msgp.ArrayError{Wanted: uint32(2), Got: zb0002}
+			return
+		}
+		for za0001 := range z.Fingerprint {
+			z.Fingerprint[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fingerprint", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SystemVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SystemVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -260,36 +308,47 @@ func (z *relayedItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
+	for zb0001 > 0 {
+		bts, err = z.Entry.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Body")
+			return
+		}
+		if zb0002 > z2ede2c2elimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Body == nil || uint32(cap(z.Body)) < zb0002 {
+			z.Body = make([]byte, zb0002)
+		} else {
+			z.Body = z.Body[:zb0002]
+		}
+		if uint32(len(bts)) < zb0002 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Body, bts[:zb0002])
+		bts = bts[zb0002:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
-	bts, err = z.Entry.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Entry")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadBytesHeader(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Body")
-		return
-	}
-	if zb0002 > z2ede2c2elimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if z.Body == nil || uint32(cap(z.Body)) < zb0002 {
-		z.Body = make([]byte, zb0002)
-	} else {
-		z.Body = z.Body[:zb0002]
-	}
-	if uint32(len(bts)) < zb0002 {
-		err = msgp.ErrShortBytes
-		return
-	}
-	copy(z.Body, bts[:zb0002])
-	bts = bts[zb0002:]
 	o = bts
 	return
 }

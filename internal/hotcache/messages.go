@@ -3,7 +3,7 @@ package hotcache
 import "github.com/reelhouse/reelstore/internal/routing"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Leadership DemandRequest Demand
+//msgp:vartuple Leadership DemandRequest Demand
 //msgp:limit arrays:1024
 
 // Leadership identifies the source that chooses a bucket's cache nodes. A source that takes over raises Term.

@@ -31,29 +31,46 @@ func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.RequestRate, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestRate")
-		return
-	}
-	z.Share, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Share")
-		return
-	}
-	z.Utilization, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Utilization")
-		return
-	}
-	z.HasOtherHotBucket, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasOtherHotBucket")
-		return
+	for zb0001 > 0 {
+		z.RequestRate, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestRate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Share, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Share")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Utilization, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Utilization")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasOtherHotBucket, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasOtherHotBucket")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -100,66 +117,97 @@ func (z *DemandRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BucketID")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Leadership")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Leadership.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Leadership", "Term")
-		return
-	}
-	bts, err = z.Leadership.NodeID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Leadership", "NodeID")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CacheAddresses")
-		return
-	}
-	if zb0003 > z2c18a699limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.CacheAddresses) >= int(zb0003) {
-		z.CacheAddresses = (z.CacheAddresses)[:zb0003]
-	} else {
-		z.CacheAddresses = make([]string, zb0003)
-	}
-	for za0001 := range z.CacheAddresses {
-		z.CacheAddresses[za0001], bts, err = msgp.ReadStringBytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.BucketID.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "CacheAddresses", za0001)
+			err = msgp.WrapError(err, "BucketID")
 			return
 		}
-	}
-	z.RelayCount, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RelayCount")
-		return
-	}
-	z.SaturatingRate, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SaturatingRate")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leadership")
+			return
+		}
+		for zb0002 > 0 {
+			z.Leadership.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leadership", "Term")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Leadership.NodeID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leadership", "NodeID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CacheAddresses")
+			return
+		}
+		if zb0003 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.CacheAddresses) >= int(zb0003) {
+			z.CacheAddresses = (z.CacheAddresses)[:zb0003]
+		} else {
+			z.CacheAddresses = make([]string, zb0003)
+		}
+		for za0001 := range z.CacheAddresses {
+			z.CacheAddresses[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CacheAddresses", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RelayCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RelayCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SaturatingRate, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SaturatingRate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -197,19 +245,30 @@ func (z *Leadership) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Term")
-		return
-	}
-	bts, err = z.NodeID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "NodeID")
-		return
+	for zb0001 > 0 {
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.NodeID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NodeID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return

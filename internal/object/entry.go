@@ -12,7 +12,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Version Extent ChunkID Attribute Entry
+//msgp:vartuple Version Extent ChunkID Attribute Entry
 //msgp:limit arrays:16384
 
 // Version orders the writes of one key. The zero Version belongs to a key that was never written.

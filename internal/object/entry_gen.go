@@ -29,19 +29,30 @@ func (z *Attribute) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Name, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Name")
-		return
-	}
-	z.Value, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Value")
-		return
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Value, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -95,19 +106,30 @@ func (z *ChunkID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.Blob)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "Blob")
-		return
-	}
-	z.Index, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Blob)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Blob")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -162,147 +184,221 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
-		return
-	}
-	z.Key, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	z.Version.Timestamp, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version", "Timestamp")
-		return
-	}
-	z.Version.OperationID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version", "OperationID")
-		return
-	}
-	z.Version.CASCount, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version", "CASCount")
-		return
-	}
-	z.IsTombstone, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsTombstone")
-		return
-	}
-	z.Size, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Size")
-		return
-	}
-	z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Checksum")
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.MD5)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "MD5")
-		return
-	}
-	z.PartCount, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "PartCount")
-		return
-	}
-	z.ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ModifiedAt")
-		return
-	}
-	z.WriterID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "WriterID")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Attributes")
-		return
-	}
-	if zb0003 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Attributes) >= int(zb0003) {
-		z.Attributes = (z.Attributes)[:zb0003]
-	} else {
-		z.Attributes = make([]Attribute, zb0003)
-	}
-	for za0002 := range z.Attributes {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Attributes", za0002)
+			err = msgp.WrapError(err, "Key")
 			return
 		}
-		if zb0004 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Attributes[za0002].Name, bts, err = msgp.ReadStringBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Attributes", za0002, "Name")
+			err = msgp.WrapError(err, "Version")
 			return
 		}
-		z.Attributes[za0002].Value, bts, err = msgp.ReadStringBytes(bts)
+		for zb0002 > 0 {
+			z.Version.Timestamp, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version", "Timestamp")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Version.OperationID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version", "OperationID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Version.CASCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version", "CASCount")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsTombstone, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Attributes", za0002, "Value")
+			err = msgp.WrapError(err, "IsTombstone")
 			return
 		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Extents")
-		return
-	}
-	if zb0005 > zd44b10b1limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Extents) >= int(zb0005) {
-		z.Extents = (z.Extents)[:zb0005]
-	} else {
-		z.Extents = make([]Extent, zb0005)
-	}
-	for za0003 := range z.Extents {
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Extents", za0003)
+			err = msgp.WrapError(err, "Size")
 			return
 		}
-		if zb0006 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = msgp.ReadExactBytes(bts, (z.Extents[za0003].Blob)[:])
+		z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Extents", za0003, "Blob")
+			err = msgp.WrapError(err, "Checksum")
 			return
 		}
-		z.Extents[za0003].Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.MD5)[:])
 		if err != nil {
-			err = msgp.WrapError(err, "Extents", za0003, "Size")
+			err = msgp.WrapError(err, "MD5")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PartCount, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PartCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ModifiedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WriterID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WriterID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Attributes")
+			return
+		}
+		if zb0003 > zd44b10b1limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Attributes) >= int(zb0003) {
+			z.Attributes = (z.Attributes)[:zb0003]
+		} else {
+			z.Attributes = make([]Attribute, zb0003)
+		}
+		for za0002 := range z.Attributes {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Attributes", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				z.Attributes[za0002].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Attributes", za0002, "Name")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Attributes[za0002].Value, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Attributes", za0002, "Value")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Extents")
+			return
+		}
+		if zb0005 > zd44b10b1limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Extents) >= int(zb0005) {
+			z.Extents = (z.Extents)[:zb0005]
+		} else {
+			z.Extents = make([]Extent, zb0005)
+		}
+		for za0003 := range z.Extents {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Extents", za0003)
+				return
+			}
+			for zb0006 > 0 {
+				bts, err = msgp.ReadExactBytes(bts, (z.Extents[za0003].Blob)[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Extents", za0003, "Blob")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.Extents[za0003].Size, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Extents", za0003, "Size")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -337,19 +433,30 @@ func (z *Extent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.Blob)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "Blob")
-		return
-	}
-	z.Size, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Size")
-		return
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Blob)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Blob")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -380,24 +487,38 @@ func (z *Version) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Timestamp, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Timestamp")
-		return
-	}
-	z.OperationID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "OperationID")
-		return
-	}
-	z.CASCount, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CASCount")
-		return
+	for zb0001 > 0 {
+		z.Timestamp, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Timestamp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OperationID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OperationID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CASCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CASCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return

@@ -1,7 +1,7 @@
 package object
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Range
+//msgp:vartuple Range
 
 // Range selects bytes of a body. The zero Range selects all of them.
 type Range struct {

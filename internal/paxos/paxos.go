@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Ballot Acceptor
+//msgp:vartuple Ballot Acceptor
 //msgp:ignore Proposer Promise
 
 // Ballot orders proposals. The nonce is random, so a proposer whose disk was rolled back cannot reuse a ballot.

@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple state cursorRecord
+//msgp:vartuple state cursorRecord
 
 // Keys of this package's storage records.
 const (

@@ -38,36 +38,50 @@ func (z *cursorRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.SourceID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SourceID")
-		return
-	}
-	z.DamageCount, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "DamageCount")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cursors")
-		return
-	}
-	if cap(z.Cursors) >= int(zb0002) {
-		z.Cursors = (z.Cursors)[:zb0002]
-	} else {
-		z.Cursors = make([]wire.Cursor, zb0002)
-	}
-	for za0001 := range z.Cursors {
-		bts, err = z.Cursors[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		bts, err = z.SourceID.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Cursors", za0001)
+			err = msgp.WrapError(err, "SourceID")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DamageCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DamageCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursors")
+			return
+		}
+		if cap(z.Cursors) >= int(zb0002) {
+			z.Cursors = (z.Cursors)[:zb0002]
+		} else {
+			z.Cursors = make([]wire.Cursor, zb0002)
+		}
+		for za0001 := range z.Cursors {
+			bts, err = z.Cursors[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursors", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -127,50 +141,67 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Config = nil
+		} else {
+			if z.Config == nil {
+				z.Config = new(routing.Config)
+			}
+			bts, err = z.Config.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Config")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.SourceID.UnmarshalMsg(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "SourceID")
 			return
 		}
-		z.Config = nil
-	} else {
-		if z.Config == nil {
-			z.Config = new(routing.Config)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Config.UnmarshalMsg(bts)
+		bts, err = z.Acceptor.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Config")
+			err = msgp.WrapError(err, "Acceptor")
 			return
 		}
-	}
-	bts, err = z.SourceID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SourceID")
-		return
-	}
-	bts, err = z.Acceptor.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Acceptor")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.AcceptedValue = nil
-	} else {
-		if z.AcceptedValue == nil {
-			z.AcceptedValue = new(routing.Config)
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.AcceptedValue = nil
+		} else {
+			if z.AcceptedValue == nil {
+				z.AcceptedValue = new(routing.Config)
+			}
+			bts, err = z.AcceptedValue.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AcceptedValue")
+				return
+			}
 		}
-		bts, err = z.AcceptedValue.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "AcceptedValue")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts

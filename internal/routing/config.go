@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Config Source Settings MoveRecord Standing
+//msgp:vartuple Config Source Settings MoveRecord Standing
 //msgp:limit arrays:65536
 
 type (

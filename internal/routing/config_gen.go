@@ -78,94 +78,137 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BucketID")
+				return
+			}
+			z.BucketID = BucketID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "BucketID")
+			err = msgp.WrapError(err, "Name")
 			return
 		}
-		z.BucketID = BucketID(zb0002)
-	}
-	z.Name, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Name")
-		return
-	}
-	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.JointVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "JointVersion")
-		return
-	}
-	{
-		var zb0003 uint8
-		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Status")
+			err = msgp.WrapError(err, "Version")
 			return
 		}
-		z.Status = Status(zb0003)
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sources")
-		return
-	}
-	if zb0004 > z9d1b60cdlimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Sources) >= int(zb0004) {
-		z.Sources = (z.Sources)[:zb0004]
-	} else {
-		z.Sources = make([]Source, zb0004)
-	}
-	for za0001 := range z.Sources {
-		bts, err = z.Sources[za0001].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.JointVersion, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Sources", za0001)
+			err = msgp.WrapError(err, "JointVersion")
 			return
 		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Settings")
-		return
-	}
-	if zb0005 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0005}
-		return
-	}
-	z.Settings.CreatedAt, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Settings", "CreatedAt")
-		return
-	}
-	z.Settings.IsPublicRead, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Settings", "IsPublicRead")
-		return
-	}
-	z.Settings.CORS, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Settings", "CORS")
-		return
-	}
-	bts, err = z.Move.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Move")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Status")
+				return
+			}
+			z.Status = Status(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sources")
+			return
+		}
+		if zb0004 > z9d1b60cdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Sources) >= int(zb0004) {
+			z.Sources = (z.Sources)[:zb0004]
+		} else {
+			z.Sources = make([]Source, zb0004)
+		}
+		for za0001 := range z.Sources {
+			bts, err = z.Sources[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sources", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Settings")
+			return
+		}
+		for zb0005 > 0 {
+			z.Settings.CreatedAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settings", "CreatedAt")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			z.Settings.IsPublicRead, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settings", "IsPublicRead")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			z.Settings.CORS, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settings", "CORS")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			for ; zb0005 > 0; zb0005-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Move.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Move")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -234,62 +277,94 @@ func (z *MoveRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 string
-		zb0002, bts, err = msgp.ReadStringBytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 string
+			zb0002, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From")
+				return
+			}
+			z.From = NodeID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 string
+			zb0003, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "To")
+				return
+			}
+			z.To = NodeID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RequestedAt, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "From")
+			err = msgp.WrapError(err, "RequestedAt")
 			return
 		}
-		z.From = NodeID(zb0002)
-	}
-	{
-		var zb0003 string
-		zb0003, bts, err = msgp.ReadStringBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ScheduledAt, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "To")
+			err = msgp.WrapError(err, "ScheduledAt")
 			return
 		}
-		z.To = NodeID(zb0003)
-	}
-	z.RequestedAt, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestedAt")
-		return
-	}
-	z.ScheduledAt, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ScheduledAt")
-		return
-	}
-	z.EndedAt, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "EndedAt")
-		return
-	}
-	z.AbortReason, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "AbortReason")
-		return
-	}
-	z.VerifiedCount, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "VerifiedCount")
-		return
-	}
-	z.GapCount, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "GapCount")
-		return
-	}
-	z.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fingerprint")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EndedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EndedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AbortReason, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AbortReason")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.VerifiedCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "VerifiedCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GapCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GapCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Fingerprint, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fingerprint")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -348,24 +423,38 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.CreatedAt, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CreatedAt")
-		return
-	}
-	z.IsPublicRead, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsPublicRead")
-		return
-	}
-	z.CORS, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CORS")
-		return
+	for zb0001 > 0 {
+		z.CreatedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CreatedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsPublicRead, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPublicRead")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CORS, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CORS")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -404,84 +493,122 @@ func (z *Source) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+			z.ID = SourceID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 string
+			zb0003, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NodeID")
+				return
+			}
+			z.NodeID = NodeID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Incarnation")
+				return
+			}
+			z.Incarnation = Incarnation(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Address, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "ID")
+			err = msgp.WrapError(err, "Address")
 			return
 		}
-		z.ID = SourceID(zb0002)
-	}
-	{
-		var zb0003 string
-		zb0003, bts, err = msgp.ReadStringBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Zone, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "NodeID")
+			err = msgp.WrapError(err, "Zone")
 			return
 		}
-		z.NodeID = NodeID(zb0003)
-	}
-	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint8
+			zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "State")
+				return
+			}
+			z.State = State(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRecovering, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Incarnation")
+			err = msgp.WrapError(err, "IsRecovering")
 			return
 		}
-		z.Incarnation = Incarnation(zb0004)
-	}
-	z.Address, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Address")
-		return
-	}
-	z.Zone, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Zone")
-		return
-	}
-	{
-		var zb0005 uint8
-		zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLost, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "State")
+			err = msgp.WrapError(err, "IsLost")
 			return
 		}
-		z.State = State(zb0005)
-	}
-	z.IsRecovering, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsRecovering")
-		return
-	}
-	z.IsLost, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsLost")
-		return
-	}
-	z.WriteFrom, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "WriteFrom")
-		return
-	}
-	z.WriteUntil, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "WriteUntil")
-		return
-	}
-	{
-		var zb0006 uint64
-		zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WriteFrom, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Replaces")
+			err = msgp.WrapError(err, "WriteFrom")
 			return
 		}
-		z.Replaces = SourceID(zb0006)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WriteUntil, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WriteUntil")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replaces")
+				return
+			}
+			z.Replaces = SourceID(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -540,28 +667,42 @@ func (z *Standing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Incarnation")
+				return
+			}
+			z.Incarnation = Incarnation(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLost, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Incarnation")
+			err = msgp.WrapError(err, "IsLost")
 			return
 		}
-		z.Incarnation = Incarnation(zb0002)
-	}
-	z.IsLost, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsLost")
-		return
-	}
-	z.IsConfirmed, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsConfirmed")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsConfirmed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsConfirmed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return

@@ -3,7 +3,7 @@ package wire
 import "github.com/reelhouse/reelstore/internal/object"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple BatchQuery GetBatchRequest BatchAnswer GetBatchReply
+//msgp:vartuple BatchQuery GetBatchRequest BatchAnswer GetBatchReply
 //msgp:limit arrays:4096
 
 // MaxBatchBytes bounds the entries and bodies in the reply to one batch. Further changed keys are deferred.

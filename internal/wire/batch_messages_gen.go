@@ -38,33 +38,44 @@ func (z *BatchAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Outcome")
-			return
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outcome")
+				return
+			}
+			z.Outcome = BatchOutcome(zb0002)
 		}
-		z.Outcome = BatchOutcome(zb0002)
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Entry = nil
-	} else {
-		if z.Entry == nil {
-			z.Entry = new(object.Entry)
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Entry = nil
+		} else {
+			if z.Entry == nil {
+				z.Entry = new(object.Entry)
+			}
+			bts, err = z.Entry.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entry")
+				return
+			}
 		}
-		bts, err = z.Entry.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Entry")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -133,24 +144,38 @@ func (z *BatchQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Key, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	bts, err = z.CachedVersion.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CachedVersion")
-		return
-	}
-	z.MustResolve, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "MustResolve")
-		return
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.CachedVersion.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CachedVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MustResolve, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MustResolve")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -187,36 +212,47 @@ func (z *GetBatchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Answers")
-		return
-	}
-	if zb0002 > z38ecccd2limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Answers) >= int(zb0002) {
-		z.Answers = (z.Answers)[:zb0002]
-	} else {
-		z.Answers = make([]BatchAnswer, zb0002)
-	}
-	for za0001 := range z.Answers {
-		bts, err = z.Answers[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Answers", za0001)
+			err = msgp.WrapError(err, "Answers")
 			return
 		}
-	}
-	z.RoundIntervalMicros, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RoundIntervalMicros")
-		return
+		if zb0002 > z38ecccd2limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Answers) >= int(zb0002) {
+			z.Answers = (z.Answers)[:zb0002]
+		} else {
+			z.Answers = make([]BatchAnswer, zb0002)
+		}
+		for za0001 := range z.Answers {
+			bts, err = z.Answers[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Answers", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RoundIntervalMicros, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RoundIntervalMicros")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -265,55 +301,80 @@ func (z *GetBatchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Target.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Queries")
-		return
-	}
-	if zb0002 > z38ecccd2limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Queries) >= int(zb0002) {
-		z.Queries = (z.Queries)[:zb0002]
-	} else {
-		z.Queries = make([]BatchQuery, zb0002)
-	}
-	for za0001 := range z.Queries {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.Target.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001)
+			err = msgp.WrapError(err, "Target")
 			return
 		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Queries")
 			return
 		}
-		z.Queries[za0001].Key, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001, "Key")
+		if zb0002 > z38ecccd2limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
-		bts, err = z.Queries[za0001].CachedVersion.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001, "CachedVersion")
-			return
+		if cap(z.Queries) >= int(zb0002) {
+			z.Queries = (z.Queries)[:zb0002]
+		} else {
+			z.Queries = make([]BatchQuery, zb0002)
 		}
-		z.Queries[za0001].MustResolve, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001, "MustResolve")
-			return
+		for za0001 := range z.Queries {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Queries", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Queries[za0001].Key, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Queries", za0001, "Key")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Queries[za0001].CachedVersion.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Queries", za0001, "CachedVersion")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Queries[za0001].MustResolve, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Queries", za0001, "MustResolve")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts

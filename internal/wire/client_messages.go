@@ -6,8 +6,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Target LookupRequest GetRequest GetReply GetChunkRequest ChunkReply PutChunkRequest Condition TokenRequest
-//msgp:tuple Token PutRequest ListRequest ListItem ListReply InspectRequest InspectReply Row Progress
+//msgp:vartuple Target LookupRequest GetRequest GetReply GetChunkRequest ChunkReply PutChunkRequest Condition TokenRequest
+//msgp:vartuple Token PutRequest ListRequest ListItem ListReply InspectRequest InspectReply Row Progress
 //msgp:limit arrays:16384
 
 // MaxListLimit bounds the items in one page of a listing.

@@ -28,14 +28,22 @@ func (z *ChunkReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	z.BodyChecksum, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BodyChecksum")
-		return
+	for zb0001 > 0 {
+		z.BodyChecksum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BodyChecksum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -70,28 +78,42 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kind")
+				return
+			}
+			z.Kind = ConditionKind(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ETag, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Kind")
+			err = msgp.WrapError(err, "ETag")
 			return
 		}
-		z.Kind = ConditionKind(zb0002)
-	}
-	z.ETag, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ETag")
-		return
-	}
-	bts, err = z.Version.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -166,44 +188,72 @@ func (z *GetChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	bts, err = z.Target.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target", "BucketID")
-		return
-	}
-	z.Target.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target", "ConfigVersion")
-		return
-	}
-	z.Target.MayForward, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target", "MayForward")
-		return
-	}
-	bts, err = z.Chunk.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Chunk")
-		return
-	}
-	bts, err = z.Range.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Range")
-		return
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Target.BucketID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "BucketID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Target.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Target.MayForward, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "MayForward")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Chunk.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Chunk")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Range.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Range")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -237,19 +287,30 @@ func (z *GetReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Entry.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Entry")
-		return
-	}
-	z.BodyChecksum, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BodyChecksum")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Entry.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BodyChecksum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BodyChecksum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -293,49 +354,80 @@ func (z *GetRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	bts, err = z.Target.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target", "BucketID")
-		return
-	}
-	z.Target.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target", "ConfigVersion")
-		return
-	}
-	z.Target.MayForward, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target", "MayForward")
-		return
-	}
-	z.Key, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	bts, err = z.Range.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Range")
-		return
-	}
-	z.IsHeadOnly, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsHeadOnly")
-		return
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Target.BucketID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "BucketID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Target.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Target.MayForward, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "MayForward")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Range.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Range")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsHeadOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsHeadOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -395,71 +487,103 @@ func (z *InspectReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	bts, err = z.NodeID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "NodeID")
-		return
-	}
-	bts, err = z.Config.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Config")
-		return
-	}
-	bts, err = z.Standing.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Standing")
-		return
-	}
-	z.HasData, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasData")
-		return
-	}
-	z.ObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ObjectCount")
-		return
-	}
-	z.ByteCount, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ByteCount")
-		return
-	}
-	bts, err = z.Progress.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Progress")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rows")
-		return
-	}
-	if zb0002 > z513efb6alimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Rows) >= int(zb0002) {
-		z.Rows = (z.Rows)[:zb0002]
-	} else {
-		z.Rows = make([]Row, zb0002)
-	}
-	for za0001 := range z.Rows {
-		bts, err = z.Rows[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		bts, err = z.NodeID.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Rows", za0001)
+			err = msgp.WrapError(err, "NodeID")
 			return
 		}
-	}
-	z.IsTruncated, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsTruncated")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Config.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Config")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Standing.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Standing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasData, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasData")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ObjectCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Progress.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Progress")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows")
+			return
+		}
+		if zb0002 > z513efb6alimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Rows) >= int(zb0002) {
+			z.Rows = (z.Rows)[:zb0002]
+		} else {
+			z.Rows = make([]Row, zb0002)
+		}
+		for za0001 := range z.Rows {
+			bts, err = z.Rows[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rows", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsTruncated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsTruncated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -500,34 +624,54 @@ func (z *InspectRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BucketID")
-		return
-	}
-	z.Prefix, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Prefix")
-		return
-	}
-	z.StartAfter, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "StartAfter")
-		return
-	}
-	z.Limit, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Limit")
-		return
-	}
-	z.IncludeTombstones, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IncludeTombstones")
-		return
+	for zb0001 > 0 {
+		bts, err = z.BucketID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BucketID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StartAfter, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartAfter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Limit, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IncludeTombstones, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IncludeTombstones")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -566,44 +710,70 @@ func (z *ListItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	z.Key, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	z.IsPrefix, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsPrefix")
-		return
-	}
-	bts, err = z.Version.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.Size, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Size")
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.MD5)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "MD5")
-		return
-	}
-	z.PartCount, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "PartCount")
-		return
-	}
-	z.ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ModifiedAt")
-		return
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsPrefix, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPrefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.MD5)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "MD5")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PartCount, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PartCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ModifiedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -640,36 +810,47 @@ func (z *ListReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Items")
-		return
-	}
-	if zb0002 > z513efb6alimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Items) >= int(zb0002) {
-		z.Items = (z.Items)[:zb0002]
-	} else {
-		z.Items = make([]ListItem, zb0002)
-	}
-	for za0001 := range z.Items {
-		bts, err = z.Items[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Items", za0001)
+			err = msgp.WrapError(err, "Items")
 			return
 		}
-	}
-	z.IsTruncated, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsTruncated")
-		return
+		if zb0002 > z513efb6alimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Items) >= int(zb0002) {
+			z.Items = (z.Items)[:zb0002]
+		} else {
+			z.Items = make([]ListItem, zb0002)
+		}
+		for za0001 := range z.Items {
+			bts, err = z.Items[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Items", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsTruncated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsTruncated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -714,54 +895,88 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	bts, err = z.Target.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target", "BucketID")
-		return
-	}
-	z.Target.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target", "ConfigVersion")
-		return
-	}
-	z.Target.MayForward, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target", "MayForward")
-		return
-	}
-	z.Prefix, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Prefix")
-		return
-	}
-	z.Delimiter, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Delimiter")
-		return
-	}
-	z.StartAfter, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "StartAfter")
-		return
-	}
-	z.Limit, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Limit")
-		return
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Target.BucketID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "BucketID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Target.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Target.MayForward, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "MayForward")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Delimiter, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Delimiter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StartAfter, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartAfter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Limit, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -796,24 +1011,38 @@ func (z *LookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Name, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Name")
-		return
-	}
-	bts, err = z.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BucketID")
-		return
-	}
-	z.KnownVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "KnownVersion")
-		return
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.BucketID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BucketID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KnownVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KnownVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -850,34 +1079,54 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Phase, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Phase")
-		return
-	}
-	z.WaitReason, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "WaitReason")
-		return
-	}
-	bts, err = z.BackfillSource.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BackfillSource")
-		return
-	}
-	z.RequestCount, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestCount")
-		return
-	}
-	z.StaleRequestCount, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "StaleRequestCount")
-		return
+	for zb0001 > 0 {
+		z.Phase, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Phase")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WaitReason, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WaitReason")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.BackfillSource.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BackfillSource")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RequestCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StaleRequestCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StaleRequestCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -920,44 +1169,72 @@ func (z *PutChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	bts, err = z.Target.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target", "BucketID")
-		return
-	}
-	z.Target.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target", "ConfigVersion")
-		return
-	}
-	z.Target.MayForward, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target", "MayForward")
-		return
-	}
-	bts, err = z.Chunk.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Chunk")
-		return
-	}
-	z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Checksum")
-		return
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Target.BucketID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "BucketID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Target.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Target.MayForward, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "MayForward")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Chunk.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Chunk")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1004,44 +1281,72 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	bts, err = z.Target.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target", "BucketID")
-		return
-	}
-	z.Target.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target", "ConfigVersion")
-		return
-	}
-	z.Target.MayForward, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target", "MayForward")
-		return
-	}
-	bts, err = z.Token.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Token")
-		return
-	}
-	bts, err = z.Entry.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Entry")
-		return
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Target.BucketID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "BucketID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Target.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Target.MayForward, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "MayForward")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Token.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Token")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Entry.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1078,34 +1383,54 @@ func (z *Row) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.ListItem.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ListItem")
-		return
-	}
-	z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Checksum")
-		return
-	}
-	z.IsTombstone, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsTombstone")
-		return
-	}
-	z.IsDamaged, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsDamaged")
-		return
-	}
-	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sequence")
-		return
+	for zb0001 > 0 {
+		bts, err = z.ListItem.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ListItem")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsTombstone, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsTombstone")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsDamaged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDamaged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1140,24 +1465,38 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BucketID")
-		return
-	}
-	z.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ConfigVersion")
-		return
-	}
-	z.MayForward, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "MayForward")
-		return
+	for zb0001 > 0 {
+		bts, err = z.BucketID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BucketID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ConfigVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MayForward, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayForward")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1193,29 +1532,46 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.Version.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.WriterID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "WriterID")
-		return
-	}
-	z.ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ModifiedAt")
-		return
-	}
-	bts, err = msgp.ReadExactBytes(bts, (z.MAC)[:])
-	if err != nil {
-		err = msgp.WrapError(err, "MAC")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WriterID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WriterID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ModifiedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.MAC)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "MAC")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1260,54 +1616,88 @@ func (z *TokenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	bts, err = z.Target.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target", "BucketID")
-		return
-	}
-	z.Target.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target", "ConfigVersion")
-		return
-	}
-	z.Target.MayForward, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Target", "MayForward")
-		return
-	}
-	z.Key, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Digest")
-		return
-	}
-	bts, err = z.Condition.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Condition")
-		return
-	}
-	z.ShouldReserve, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ShouldReserve")
-		return
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Target.BucketID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "BucketID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Target.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Target.MayForward, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target", "MayForward")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Condition.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Condition")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ShouldReserve, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShouldReserve")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return

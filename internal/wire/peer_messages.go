@@ -7,11 +7,11 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Fence Vote VersionQuery VersionsRequest VersionAnswer VersionsReply ReplicateRequest ReplicateChunkRequest
-//msgp:tuple FetchRequest FetchedEntry FetchReply FetchChunkRequest FetchChunkReply ScanRequest ScanReply
-//msgp:tuple InstancePaxosRequest InstancePaxosReply ConfigPaxosRequest ConfigPaxosReply
-//msgp:tuple ExchangeConfigRequest ExchangeConfigReply Cursor FeedRequest FeedRow FeedReply
-//msgp:tuple Announcement AnnounceRequest AnnounceReply
+//msgp:vartuple Fence Vote VersionQuery VersionsRequest VersionAnswer VersionsReply ReplicateRequest ReplicateChunkRequest
+//msgp:vartuple FetchRequest FetchedEntry FetchReply FetchChunkRequest FetchChunkReply ScanRequest ScanReply
+//msgp:vartuple InstancePaxosRequest InstancePaxosReply ConfigPaxosRequest ConfigPaxosReply
+//msgp:vartuple ExchangeConfigRequest ExchangeConfigReply Cursor FeedRequest FeedRow FeedReply
+//msgp:vartuple Announcement AnnounceRequest AnnounceReply
 //msgp:limit arrays:16384
 
 // Fence names the config version of a peer's request (R3). A source that has installed a newer version answers

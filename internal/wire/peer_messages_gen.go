@@ -49,61 +49,72 @@ func (z *AnnounceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Behind")
-		return
-	}
-	if zb0002 > z9bd02a10limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Behind) >= int(zb0002) {
-		z.Behind = (z.Behind)[:zb0002]
-	} else {
-		z.Behind = make([]routing.BucketID, zb0002)
-	}
-	for za0001 := range z.Behind {
-		bts, err = z.Behind[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Behind", za0001)
+			err = msgp.WrapError(err, "Behind")
 			return
 		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Newer")
-		return
-	}
-	if zb0003 > z9bd02a10limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Newer) >= int(zb0003) {
-		z.Newer = (z.Newer)[:zb0003]
-	} else {
-		z.Newer = make([]*routing.Config, zb0003)
-	}
-	for za0002 := range z.Newer {
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
+		if zb0002 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Behind) >= int(zb0002) {
+			z.Behind = (z.Behind)[:zb0002]
+		} else {
+			z.Behind = make([]routing.BucketID, zb0002)
+		}
+		for za0001 := range z.Behind {
+			bts, err = z.Behind[za0001].UnmarshalMsg(bts)
 			if err != nil {
+				err = msgp.WrapError(err, "Behind", za0001)
 				return
 			}
-			z.Newer[za0002] = nil
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Newer")
+			return
+		}
+		if zb0003 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Newer) >= int(zb0003) {
+			z.Newer = (z.Newer)[:zb0003]
 		} else {
-			if z.Newer[za0002] == nil {
-				z.Newer[za0002] = new(routing.Config)
+			z.Newer = make([]*routing.Config, zb0003)
+		}
+		for za0002 := range z.Newer {
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Newer[za0002] = nil
+			} else {
+				if z.Newer[za0002] == nil {
+					z.Newer[za0002] = new(routing.Config)
+				}
+				bts, err = z.Newer[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Newer", za0002)
+					return
+				}
 			}
-			bts, err = z.Newer[za0002].UnmarshalMsg(bts)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Newer", za0002)
+				err = msgp.WrapError(err)
 				return
 			}
 		}
@@ -163,40 +174,54 @@ func (z *AnnounceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.NodeID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "NodeID")
-		return
-	}
-	bts, err = z.Incarnation.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Incarnation")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Announcements")
-		return
-	}
-	if zb0002 > z9bd02a10limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Announcements) >= int(zb0002) {
-		z.Announcements = (z.Announcements)[:zb0002]
-	} else {
-		z.Announcements = make([]Announcement, zb0002)
-	}
-	for za0001 := range z.Announcements {
-		bts, err = z.Announcements[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		bts, err = z.NodeID.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Announcements", za0001)
+			err = msgp.WrapError(err, "NodeID")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Incarnation.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Announcements")
+			return
+		}
+		if zb0002 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Announcements) >= int(zb0002) {
+			z.Announcements = (z.Announcements)[:zb0002]
+		} else {
+			z.Announcements = make([]Announcement, zb0002)
+		}
+		for za0001 := range z.Announcements {
+			bts, err = z.Announcements[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Announcements", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -251,72 +276,103 @@ func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
-		return
-	}
-	z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "ConfigVersion")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Fence")
 			return
 		}
-		z.Config = nil
-	} else {
-		if z.Config == nil {
-			z.Config = new(routing.Config)
+		for zb0002 > 0 {
+			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "BucketID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
-		bts, err = z.Config.UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Config = nil
+		} else {
+			if z.Config == nil {
+				z.Config = new(routing.Config)
+			}
+			bts, err = z.Config.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Config")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Head, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Config")
+			err = msgp.WrapError(err, "Head")
 			return
 		}
-	}
-	z.Head, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Head")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fingerprint")
-		return
-	}
-	if zb0003 != uint32(2) {
-		err = msgp.ArrayError{Wanted: uint32(2), Got: zb0003}
-		return
-	}
-	for za0001 := range z.Fingerprint {
-		z.Fingerprint[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Fingerprint", za0001)
+			err = msgp.WrapError(err, "Fingerprint")
 			return
 		}
-	}
-	z.IsRestart, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsRestart")
-		return
+		if zb0003 != uint32(2) {
+			err = msgp.ArrayError{Wanted: uint32(2), Got: zb0003}
+			return
+		}
+		for za0001 := range z.Fingerprint {
+			z.Fingerprint[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fingerprint", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRestart, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRestart")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -376,49 +432,74 @@ func (z *ConfigPaxosReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Vote.NodeID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote", "NodeID")
-		return
-	}
-	bts, err = z.Vote.Standing.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote", "Standing")
-		return
-	}
-	bts, err = z.Acceptor.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Acceptor")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Vote")
 			return
 		}
-		z.Value = nil
-	} else {
-		if z.Value == nil {
-			z.Value = new(routing.Config)
+		for zb0002 > 0 {
+			bts, err = z.Vote.NodeID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vote", "NodeID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Vote.Standing.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vote", "Standing")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
-		bts, err = z.Value.UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Acceptor.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Value")
+			err = msgp.WrapError(err, "Acceptor")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Value = nil
+		} else {
+			if z.Value == nil {
+				z.Value = new(routing.Config)
+			}
+			bts, err = z.Value.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Value")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -474,49 +555,74 @@ func (z *ConfigPaxosRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
-		return
-	}
-	z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "ConfigVersion")
-		return
-	}
-	bts, err = z.Ballot.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ballot")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Fence")
 			return
 		}
-		z.Value = nil
-	} else {
-		if z.Value == nil {
-			z.Value = new(routing.Config)
+		for zb0002 > 0 {
+			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "BucketID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
-		bts, err = z.Value.UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Ballot.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Value")
+			err = msgp.WrapError(err, "Ballot")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Value = nil
+		} else {
+			if z.Value == nil {
+				z.Value = new(routing.Config)
+			}
+			bts, err = z.Value.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Value")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -562,29 +668,46 @@ func (z *Cursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.SourceID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SourceID")
-		return
-	}
-	bts, err = z.Incarnation.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Incarnation")
-		return
-	}
-	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sequence")
-		return
-	}
-	z.Head, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Head")
-		return
+	for zb0001 > 0 {
+		bts, err = z.SourceID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SourceID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Incarnation.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Head, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Head")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -621,24 +744,32 @@ func (z *ExchangeConfigReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Newer = nil
+		} else {
+			if z.Newer == nil {
+				z.Newer = new(routing.Config)
+			}
+			bts, err = z.Newer.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Newer")
+				return
+			}
 		}
-		z.Newer = nil
-	} else {
-		if z.Newer == nil {
-			z.Newer = new(routing.Config)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Newer.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Newer")
-			return
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -686,29 +817,40 @@ func (z *ExchangeConfigRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BucketID")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.BucketID.UnmarshalMsg(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "BucketID")
 			return
 		}
-		z.Config = nil
-	} else {
-		if z.Config == nil {
-			z.Config = new(routing.Config)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Config.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Config")
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Config = nil
+		} else {
+			if z.Config == nil {
+				z.Config = new(routing.Config)
+			}
+			bts, err = z.Config.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Config")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -768,61 +910,89 @@ func (z *FeedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Vote.NodeID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote", "NodeID")
-		return
-	}
-	bts, err = z.Vote.Standing.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote", "Standing")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rows")
-		return
-	}
-	if zb0003 > z9bd02a10limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Rows) >= int(zb0003) {
-		z.Rows = (z.Rows)[:zb0003]
-	} else {
-		z.Rows = make([]FeedRow, zb0003)
-	}
-	for za0001 := range z.Rows {
-		bts, err = z.Rows[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Rows", za0001)
+			err = msgp.WrapError(err, "Vote")
 			return
 		}
-	}
-	bts, err = z.Cursor.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cursor")
-		return
-	}
-	z.IsEnd, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsEnd")
-		return
+		for zb0002 > 0 {
+			bts, err = z.Vote.NodeID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vote", "NodeID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Vote.Standing.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vote", "Standing")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows")
+			return
+		}
+		if zb0003 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Rows) >= int(zb0003) {
+			z.Rows = (z.Rows)[:zb0003]
+		} else {
+			z.Rows = make([]FeedRow, zb0003)
+		}
+		for za0001 := range z.Rows {
+			bts, err = z.Rows[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rows", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Cursor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsEnd, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -871,50 +1041,75 @@ func (z *FeedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
-		return
-	}
-	z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "ConfigVersion")
-		return
-	}
-	bts, err = z.Cursor.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cursor")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fingerprint")
-		return
-	}
-	if zb0003 != uint32(2) {
-		err = msgp.ArrayError{Wanted: uint32(2), Got: zb0003}
-		return
-	}
-	for za0001 := range z.Fingerprint {
-		z.Fingerprint[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Fingerprint", za0001)
+			err = msgp.WrapError(err, "Fence")
 			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "BucketID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Cursor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fingerprint")
+			return
+		}
+		if zb0003 != uint32(2) {
+			err = msgp.ArrayError{Wanted: uint32(2), Got: zb0003}
+			return
+		}
+		for za0001 := range z.Fingerprint {
+			z.Fingerprint[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fingerprint", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -955,29 +1150,46 @@ func (z *FeedRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Key, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	bts, err = z.Version.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	bts, err = z.Chunk.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Chunk")
-		return
-	}
-	z.Size, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Size")
-		return
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Chunk.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Chunk")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1011,19 +1223,30 @@ func (z *Fence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BucketID")
-		return
-	}
-	z.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ConfigVersion")
-		return
+	for zb0001 > 0 {
+		bts, err = z.BucketID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BucketID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ConfigVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1064,34 +1287,56 @@ func (z *FetchChunkReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Vote.NodeID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote", "NodeID")
-		return
-	}
-	bts, err = z.Vote.Standing.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote", "Standing")
-		return
-	}
-	z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Checksum")
-		return
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Vote")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Vote.NodeID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vote", "NodeID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Vote.Standing.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vote", "Standing")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1132,34 +1377,56 @@ func (z *FetchChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
-		return
-	}
-	z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "ConfigVersion")
-		return
-	}
-	bts, err = z.Chunk.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Chunk")
-		return
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fence")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "BucketID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Chunk.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Chunk")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1210,65 +1477,98 @@ func (z *FetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Vote.NodeID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote", "NodeID")
-		return
-	}
-	bts, err = z.Vote.Standing.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote", "Standing")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Entries")
-		return
-	}
-	if zb0003 > z9bd02a10limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Entries) >= int(zb0003) {
-		z.Entries = (z.Entries)[:zb0003]
-	} else {
-		z.Entries = make([]FetchedEntry, zb0003)
-	}
-	for za0001 := range z.Entries {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Entries", za0001)
+			err = msgp.WrapError(err, "Vote")
 			return
 		}
-		if zb0004 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+		for zb0002 > 0 {
+			bts, err = z.Vote.NodeID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vote", "NodeID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Vote.Standing.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vote", "Standing")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries")
 			return
 		}
-		bts, err = z.Entries[za0001].Entry.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Entries", za0001, "Entry")
+		if zb0003 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
-		z.Entries[za0001].IsDamaged, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Entries", za0001, "IsDamaged")
-			return
+		if cap(z.Entries) >= int(zb0003) {
+			z.Entries = (z.Entries)[:zb0003]
+		} else {
+			z.Entries = make([]FetchedEntry, zb0003)
+		}
+		for za0001 := range z.Entries {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Entries[za0001].Entry.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Entries", za0001, "Entry")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Entries[za0001].IsDamaged, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Entries", za0001, "IsDamaged")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -1312,50 +1612,72 @@ func (z *FetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
-		return
-	}
-	z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "ConfigVersion")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Keys")
-		return
-	}
-	if zb0003 > z9bd02a10limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Keys) >= int(zb0003) {
-		z.Keys = (z.Keys)[:zb0003]
-	} else {
-		z.Keys = make([]string, zb0003)
-	}
-	for za0001 := range z.Keys {
-		z.Keys[za0001], bts, err = msgp.ReadStringBytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0001)
+			err = msgp.WrapError(err, "Fence")
 			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "BucketID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys")
+			return
+		}
+		if zb0003 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Keys) >= int(zb0003) {
+			z.Keys = (z.Keys)[:zb0003]
+		} else {
+			z.Keys = make([]string, zb0003)
+		}
+		for za0001 := range z.Keys {
+			z.Keys[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -1393,19 +1715,30 @@ func (z *FetchedEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Entry.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Entry")
-		return
-	}
-	z.IsDamaged, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsDamaged")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Entry.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsDamaged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDamaged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1460,54 +1793,82 @@ func (z *InstancePaxosReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Vote.NodeID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote", "NodeID")
-		return
-	}
-	bts, err = z.Vote.Standing.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote", "Standing")
-		return
-	}
-	z.IsSuperseded, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsSuperseded")
-		return
-	}
-	bts, err = z.Acceptor.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Acceptor")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Vote")
 			return
 		}
-		z.Value = nil
-	} else {
-		if z.Value == nil {
-			z.Value = new(object.Entry)
+		for zb0002 > 0 {
+			bts, err = z.Vote.NodeID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vote", "NodeID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Vote.Standing.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vote", "Standing")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
-		bts, err = z.Value.UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsSuperseded, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Value")
+			err = msgp.WrapError(err, "IsSuperseded")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Acceptor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Acceptor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Value = nil
+		} else {
+			if z.Value == nil {
+				z.Value = new(object.Entry)
+			}
+			bts, err = z.Value.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Value")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -1569,59 +1930,90 @@ func (z *InstancePaxosRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
-		return
-	}
-	z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "ConfigVersion")
-		return
-	}
-	z.Key, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	bts, err = z.Base.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Base")
-		return
-	}
-	bts, err = z.Ballot.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ballot")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Fence")
 			return
 		}
-		z.Value = nil
-	} else {
-		if z.Value == nil {
-			z.Value = new(object.Entry)
+		for zb0002 > 0 {
+			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "BucketID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
-		bts, err = z.Value.UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Value")
+			err = msgp.WrapError(err, "Key")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Base.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Base")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Ballot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ballot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Value = nil
+		} else {
+			if z.Value == nil {
+				z.Value = new(object.Entry)
+			}
+			bts, err = z.Value.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Value")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -1669,39 +2061,64 @@ func (z *ReplicateChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
-		return
-	}
-	z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "ConfigVersion")
-		return
-	}
-	bts, err = z.Chunk.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Chunk")
-		return
-	}
-	z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Checksum")
-		return
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fence")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "BucketID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Chunk.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Chunk")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1743,39 +2160,64 @@ func (z *ReplicateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
-		return
-	}
-	z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "ConfigVersion")
-		return
-	}
-	bts, err = z.Entry.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Entry")
-		return
-	}
-	z.IsUpload, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsUpload")
-		return
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fence")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "BucketID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Entry.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entry")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsUpload, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUpload")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1824,56 +2266,81 @@ func (z *ScanReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Vote.NodeID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote", "NodeID")
-		return
-	}
-	bts, err = z.Vote.Standing.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote", "Standing")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rows")
-		return
-	}
-	if zb0003 > z9bd02a10limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Rows) >= int(zb0003) {
-		z.Rows = (z.Rows)[:zb0003]
-	} else {
-		z.Rows = make([]Row, zb0003)
-	}
-	for za0001 := range z.Rows {
-		bts, err = z.Rows[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Rows", za0001)
+			err = msgp.WrapError(err, "Vote")
 			return
 		}
-	}
-	z.IsTruncated, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsTruncated")
-		return
+		for zb0002 > 0 {
+			bts, err = z.Vote.NodeID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vote", "NodeID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Vote.Standing.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vote", "Standing")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows")
+			return
+		}
+		if zb0003 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Rows) >= int(zb0003) {
+			z.Rows = (z.Rows)[:zb0003]
+		} else {
+			z.Rows = make([]Row, zb0003)
+		}
+		for za0001 := range z.Rows {
+			bts, err = z.Rows[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rows", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsTruncated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsTruncated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1918,54 +2385,88 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
-		return
-	}
-	z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "ConfigVersion")
-		return
-	}
-	z.Prefix, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Prefix")
-		return
-	}
-	z.Delimiter, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Delimiter")
-		return
-	}
-	z.StartAfter, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "StartAfter")
-		return
-	}
-	z.Limit, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Limit")
-		return
-	}
-	z.IncludeAll, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IncludeAll")
-		return
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fence")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "BucketID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Delimiter, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Delimiter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StartAfter, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StartAfter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Limit, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IncludeAll, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IncludeAll")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2014,45 +2515,65 @@ func (z *VersionAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.Code.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Code")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.Code.UnmarshalMsg(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Code")
 			return
 		}
-		z.Config = nil
-	} else {
-		if z.Config == nil {
-			z.Config = new(routing.Config)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Config.UnmarshalMsg(bts)
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Config = nil
+		} else {
+			if z.Config == nil {
+				z.Config = new(routing.Config)
+			}
+			bts, err = z.Config.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Config")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Config")
+			err = msgp.WrapError(err, "Version")
 			return
 		}
-	}
-	bts, err = z.Version.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.IsDamaged, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsDamaged")
-		return
-	}
-	z.Reserved, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Reserved")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsDamaged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDamaged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Reserved, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserved")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2096,39 +2617,64 @@ func (z *VersionQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
-		return
-	}
-	z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Fence", "ConfigVersion")
-		return
-	}
-	z.Key, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	z.Reserve, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Reserve")
-		return
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fence")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "BucketID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Reserve, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserve")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2175,45 +2721,62 @@ func (z *VersionsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.NodeID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "NodeID")
-		return
-	}
-	bts, err = z.Incarnation.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Incarnation")
-		return
-	}
-	z.IsNearlyFull, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsNearlyFull")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Answers")
-		return
-	}
-	if zb0002 > z9bd02a10limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Answers) >= int(zb0002) {
-		z.Answers = (z.Answers)[:zb0002]
-	} else {
-		z.Answers = make([]VersionAnswer, zb0002)
-	}
-	for za0001 := range z.Answers {
-		bts, err = z.Answers[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		bts, err = z.NodeID.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Answers", za0001)
+			err = msgp.WrapError(err, "NodeID")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Incarnation.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsNearlyFull, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsNearlyFull")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Answers")
+			return
+		}
+		if zb0002 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Answers) >= int(zb0002) {
+			z.Answers = (z.Answers)[:zb0002]
+		} else {
+			z.Answers = make([]VersionAnswer, zb0002)
+		}
+		for za0001 := range z.Answers {
+			bts, err = z.Answers[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Answers", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -2260,65 +2823,98 @@ func (z *VersionsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Queries")
-		return
-	}
-	if zb0002 > z9bd02a10limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Queries) >= int(zb0002) {
-		z.Queries = (z.Queries)[:zb0002]
-	} else {
-		z.Queries = make([]VersionQuery, zb0002)
-	}
-	for za0001 := range z.Queries {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001)
+			err = msgp.WrapError(err, "Queries")
 			return
 		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+		if zb0002 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001, "Fence")
-			return
+		if cap(z.Queries) >= int(zb0002) {
+			z.Queries = (z.Queries)[:zb0002]
+		} else {
+			z.Queries = make([]VersionQuery, zb0002)
 		}
-		if zb0004 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
-			return
+		for za0001 := range z.Queries {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Queries", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Queries", za0001, "Fence")
+					return
+				}
+				for zb0004 > 0 {
+					bts, err = z.Queries[za0001].Fence.BucketID.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Queries", za0001, "Fence", "BucketID")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					z.Queries[za0001].Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Queries", za0001, "Fence", "ConfigVersion")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					for ; zb0004 > 0; zb0004-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Queries[za0001].Key, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Queries", za0001, "Key")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Queries[za0001].Reserve, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Queries", za0001, "Reserve")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		}
-		bts, err = z.Queries[za0001].Fence.BucketID.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001, "Fence", "BucketID")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Queries[za0001].Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001, "Fence", "ConfigVersion")
-			return
-		}
-		z.Queries[za0001].Key, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001, "Key")
-			return
-		}
-		z.Queries[za0001].Reserve, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001, "Reserve")
-			return
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -2360,19 +2956,30 @@ func (z *Vote) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.NodeID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "NodeID")
-		return
-	}
-	bts, err = z.Standing.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Standing")
-		return
+	for zb0001 > 0 {
+		bts, err = z.NodeID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NodeID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Standing.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Standing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return

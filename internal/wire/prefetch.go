@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple PrefetchRequest PrefetchReply
+//msgp:vartuple PrefetchRequest PrefetchReply
 //msgp:limit arrays:1024
 
 const (

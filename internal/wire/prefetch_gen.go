@@ -36,30 +36,38 @@ func (z *PrefetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Configs")
-		return
-	}
-	if zb0002 > z39d92303limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Configs) >= int(zb0002) {
-		z.Configs = (z.Configs)[:zb0002]
-	} else {
-		z.Configs = make([]routing.Config, zb0002)
-	}
-	for za0001 := range z.Configs {
-		bts, err = z.Configs[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Configs", za0001)
+			err = msgp.WrapError(err, "Configs")
 			return
+		}
+		if zb0002 > z39d92303limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Configs) >= int(zb0002) {
+			z.Configs = (z.Configs)[:zb0002]
+		} else {
+			z.Configs = make([]routing.Config, zb0002)
+		}
+		for za0001 := range z.Configs {
+			bts, err = z.Configs[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Configs", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -92,14 +100,22 @@ func (z *PrefetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	z.Partition, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Partition")
-		return
+	for zb0001 > 0 {
+		z.Partition, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Partition")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return

@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Status Hints
+//msgp:vartuple Status Hints
 //msgp:limit arrays:1024
 //msgp:replace routing.Set with:uint16
 

@@ -66,66 +66,83 @@ func (z *Hints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint16
-		zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint16
+			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unreachable")
+				return
+			}
+			z.Unreachable = routing.Set(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Unreachable")
+			err = msgp.WrapError(err, "Loads")
 			return
 		}
-		z.Unreachable = routing.Set(zb0002)
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Loads")
-		return
-	}
-	if zb0003 > z5630a442limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Loads) >= int(zb0003) {
-		z.Loads = (z.Loads)[:zb0003]
-	} else {
-		z.Loads = make([]uint8, zb0003)
-	}
-	for za0001 := range z.Loads {
-		z.Loads[za0001], bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Loads", za0001)
+		if zb0003 > z5630a442limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
-	}
-	z.IsHedgeForbidden, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsHedgeForbidden")
-		return
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "CacheAddresses")
-		return
-	}
-	if zb0004 > z5630a442limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.CacheAddresses) >= int(zb0004) {
-		z.CacheAddresses = (z.CacheAddresses)[:zb0004]
-	} else {
-		z.CacheAddresses = make([]string, zb0004)
-	}
-	for za0002 := range z.CacheAddresses {
-		z.CacheAddresses[za0002], bts, err = msgp.ReadStringBytes(bts)
+		if cap(z.Loads) >= int(zb0003) {
+			z.Loads = (z.Loads)[:zb0003]
+		} else {
+			z.Loads = make([]uint8, zb0003)
+		}
+		for za0001 := range z.Loads {
+			z.Loads[za0001], bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Loads", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsHedgeForbidden, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "CacheAddresses", za0002)
+			err = msgp.WrapError(err, "IsHedgeForbidden")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CacheAddresses")
+			return
+		}
+		if zb0004 > z5630a442limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.CacheAddresses) >= int(zb0004) {
+			z.CacheAddresses = (z.CacheAddresses)[:zb0004]
+		} else {
+			z.CacheAddresses = make([]string, zb0004)
+		}
+		for za0002 := range z.CacheAddresses {
+			z.CacheAddresses[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CacheAddresses", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -178,59 +195,79 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Code")
+				return
+			}
+			z.Code = Code(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Message, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Code")
+			err = msgp.WrapError(err, "Message")
 			return
 		}
-		z.Code = Code(zb0002)
-	}
-	z.Message, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Message")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Config = nil
+		} else {
+			if z.Config == nil {
+				z.Config = new(routing.Config)
+			}
+			bts, err = z.Config.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Config")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RetryAfterMicros, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "RetryAfterMicros")
 			return
 		}
-		z.Config = nil
-	} else {
-		if z.Config == nil {
-			z.Config = new(routing.Config)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Config.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Config")
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Hints = nil
+		} else {
+			if z.Hints == nil {
+				z.Hints = new(Hints)
+			}
+			bts, err = z.Hints.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hints")
+				return
+			}
 		}
-	}
-	z.RetryAfterMicros, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RetryAfterMicros")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Hints = nil
-	} else {
-		if z.Hints == nil {
-			z.Hints = new(Hints)
-		}
-		bts, err = z.Hints.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Hints")
-			return
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts

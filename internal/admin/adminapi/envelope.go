@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Envelope
+//msgp:vartuple Envelope
 
 // Envelope is the header of a wire.MethodAdmin request.
 type Envelope struct {

@@ -12,7 +12,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple ReportRequest Advisory Outage Report NodeReport Traffic CopyReport
+//msgp:vartuple ReportRequest Advisory Outage Report NodeReport Traffic CopyReport
 //msgp:limit arrays:16384
 
 // ReportRequest is the header of wire.MethodReportLoad.

@@ -48,72 +48,97 @@ func (z *Advisory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Digest")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Outages")
-		return
-	}
-	if zb0002 > z2c18a699limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Outages) >= int(zb0002) {
-		z.Outages = (z.Outages)[:zb0002]
-	} else {
-		z.Outages = make([]Outage, zb0002)
-	}
-	for za0001 := range z.Outages {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Outages", za0001)
+			err = msgp.WrapError(err, "Digest")
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outages")
 			return
 		}
-		bts, err = z.Outages[za0001].NodeID.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Outages", za0001, "NodeID")
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
-		z.Outages[za0001].Duration, bts, err = msgp.ReadDurationBytes(bts)
+		if cap(z.Outages) >= int(zb0002) {
+			z.Outages = (z.Outages)[:zb0002]
+		} else {
+			z.Outages = make([]Outage, zb0002)
+		}
+		for za0001 := range z.Outages {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outages", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Outages[za0001].NodeID.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Outages", za0001, "NodeID")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Outages[za0001].Duration, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Outages", za0001, "Duration")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Outages", za0001, "Duration")
+			err = msgp.WrapError(err, "FullNodes")
 			return
 		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "FullNodes")
-		return
-	}
-	if zb0004 > z2c18a699limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.FullNodes) >= int(zb0004) {
-		z.FullNodes = (z.FullNodes)[:zb0004]
-	} else {
-		z.FullNodes = make([]routing.NodeID, zb0004)
-	}
-	for za0002 := range z.FullNodes {
-		bts, err = z.FullNodes[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "FullNodes", za0002)
+		if zb0004 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
+		}
+		if cap(z.FullNodes) >= int(zb0004) {
+			z.FullNodes = (z.FullNodes)[:zb0004]
+		} else {
+			z.FullNodes = make([]routing.NodeID, zb0004)
+		}
+		for za0002 := range z.FullNodes {
+			bts, err = z.FullNodes[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FullNodes", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -172,84 +197,134 @@ func (z *CopyReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 15 {
-		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
-		return
-	}
-	bts, err = z.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BucketID")
-		return
-	}
-	z.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ConfigVersion")
-		return
-	}
-	z.HasData, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "HasData")
-		return
-	}
-	z.IsVoter, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsVoter")
-		return
-	}
-	z.IsLost, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsLost")
-		return
-	}
-	z.IsConfirmed, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsConfirmed")
-		return
-	}
-	z.Phase, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Phase")
-		return
-	}
-	z.WaitReason, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "WaitReason")
-		return
-	}
-	bts, err = z.BackfillSource.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BackfillSource")
-		return
-	}
-	z.ObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ObjectCount")
-		return
-	}
-	z.ByteCount, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ByteCount")
-		return
-	}
-	z.RequestCount, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestCount")
-		return
-	}
-	z.StaleRequestCount, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "StaleRequestCount")
-		return
-	}
-	z.RequestRate, bts, err = msgp.ReadFloat32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestRate")
-		return
-	}
-	z.StaleRequestRate, bts, err = msgp.ReadFloat32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "StaleRequestRate")
-		return
+	for zb0001 > 0 {
+		bts, err = z.BucketID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BucketID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ConfigVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasData, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasData")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsVoter, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsVoter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLost, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsConfirmed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsConfirmed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Phase, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Phase")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WaitReason, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WaitReason")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.BackfillSource.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BackfillSource")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ObjectCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ByteCount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByteCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RequestCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StaleRequestCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StaleRequestCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RequestRate, bts, err = msgp.ReadFloat32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestRate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StaleRequestRate, bts, err = msgp.ReadFloat32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StaleRequestRate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -297,49 +372,78 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	bts, err = z.NodeID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "NodeID")
-		return
-	}
-	bts, err = z.Incarnation.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Incarnation")
-		return
-	}
-	z.DiskTotalBytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "DiskTotalBytes")
-		return
-	}
-	z.DiskFreeBytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "DiskFreeBytes")
-		return
-	}
-	z.DiskUsedBytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "DiskUsedBytes")
-		return
-	}
-	z.IsNearlyFull, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsNearlyFull")
-		return
-	}
-	z.RequestRate, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RequestRate")
-		return
-	}
-	bts, err = z.Traffic.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Traffic")
-		return
+	for zb0001 > 0 {
+		bts, err = z.NodeID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NodeID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Incarnation.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Incarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DiskTotalBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DiskTotalBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DiskFreeBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DiskFreeBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DiskUsedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DiskUsedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsNearlyFull, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsNearlyFull")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RequestRate, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RequestRate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Traffic.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Traffic")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -373,19 +477,30 @@ func (z *Outage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.NodeID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "NodeID")
-		return
-	}
-	z.Duration, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Duration")
-		return
+	for zb0001 > 0 {
+		bts, err = z.NodeID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NodeID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Duration, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Duration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -439,71 +554,97 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	bts, err = z.Node.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Node")
-		return
-	}
-	z.Session, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Session")
-		return
-	}
-	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sequence")
-		return
-	}
-	z.IsTruncated, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsTruncated")
-		return
-	}
-	z.AdvisoryDigest, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "AdvisoryDigest")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Copies")
-		return
-	}
-	if zb0002 > z2c18a699limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Copies) >= int(zb0002) {
-		z.Copies = (z.Copies)[:zb0002]
-	} else {
-		z.Copies = make([]CopyReport, zb0002)
-	}
-	for za0001 := range z.Copies {
-		bts, err = z.Copies[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		bts, err = z.Node.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Copies", za0001)
+			err = msgp.WrapError(err, "Node")
 			return
 		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Session, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Session")
 			return
 		}
-		z.Config = nil
-	} else {
-		if z.Config == nil {
-			z.Config = new(routing.Config)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Config.UnmarshalMsg(bts)
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Config")
+			err = msgp.WrapError(err, "Sequence")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsTruncated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsTruncated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AdvisoryDigest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AdvisoryDigest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Copies) >= int(zb0002) {
+			z.Copies = (z.Copies)[:zb0002]
+		} else {
+			z.Copies = make([]CopyReport, zb0002)
+		}
+		for za0001 := range z.Copies {
+			bts, err = z.Copies[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copies", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Config = nil
+		} else {
+			if z.Config == nil {
+				z.Config = new(routing.Config)
+			}
+			bts, err = z.Config.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Config")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -563,54 +704,80 @@ func (z *ReportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	bts, err = z.BucketID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "BucketID")
-		return
-	}
-	z.Session, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Session")
-		return
-	}
-	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sequence")
-		return
-	}
-	z.IsExact, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsExact")
-		return
-	}
-	bts, err = z.LeaderID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LeaderID")
-		return
-	}
-	z.LeaderAddress, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "LeaderAddress")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.BucketID.UnmarshalMsg(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "BucketID")
 			return
 		}
-		z.Advisory = nil
-	} else {
-		if z.Advisory == nil {
-			z.Advisory = new(Advisory)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Advisory.UnmarshalMsg(bts)
+		z.Session, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Advisory")
+			err = msgp.WrapError(err, "Session")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sequence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsExact, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsExact")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.LeaderID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeaderID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LeaderAddress, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeaderAddress")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Advisory = nil
+		} else {
+			if z.Advisory == nil {
+				z.Advisory = new(Advisory)
+			}
+			bts, err = z.Advisory.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Advisory")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -649,34 +816,54 @@ func (z *Traffic) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.ReadsPerSecond, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ReadsPerSecond")
-		return
-	}
-	z.WritesPerSecond, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "WritesPerSecond")
-		return
-	}
-	z.ErrorsPerSecond, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ErrorsPerSecond")
-		return
-	}
-	z.P50Micros, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "P50Micros")
-		return
-	}
-	z.P99Micros, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "P99Micros")
-		return
+	for zb0001 > 0 {
+		z.ReadsPerSecond, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadsPerSecond")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WritesPerSecond, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WritesPerSecond")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ErrorsPerSecond, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ErrorsPerSecond")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.P50Micros, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "P50Micros")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.P99Micros, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "P99Micros")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
