@@ -62,7 +62,6 @@ func (r *Registry) checkAgreement(installed, offered *routing.Config) error {
 	return wire.NewError(wire.CodeAlreadyExists, "node %s has installed %s, which differs from %s", r.nodeID, installed, offered)
 }
 
-// installConfig cannot fail, because it changes r.pending, which a discarded transaction would not restore.
 func (r *Replica) installConfig(transaction *storage.Transaction, config *routing.Config) {
 	next := &state{Config: config}
 	if r.pending != nil {
@@ -92,12 +91,18 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 	})
 }
 
+// setPending accepts nil, the state before the first install.
 func (r *Replica) setPending(next *state) {
-	r.pending = next
-	r.pendingSourceID.Store(uint64(next.SourceID))
+	var sourceID routing.SourceID
+	if r.pending = next; next != nil {
+		sourceID = next.SourceID
+	}
+	r.pendingSourceID.Store(uint64(sourceID))
 }
 
 func (r *Replica) saveState(transaction *storage.Transaction, next *state) {
+	previous := r.pending
+	transaction.OnRollback(func() { r.setPending(previous) })
 	r.setPending(next)
 	transaction.PutRecord(statePrefix+r.bucketID.String(), wire.Encode(next))
 	transaction.OnCommit(func() { r.durable.Store(next) })
@@ -113,8 +118,8 @@ func (r *Replica) dropData(transaction *storage.Transaction) {
 		for _, base := range bases {
 			transaction.DeleteRecord(r.getPromiseKey(FormatInstanceKey(key, base)))
 		}
+		r.updateInstances(transaction, key, nil)
 	}
-	r.instances = nil
 }
 
 // Discard deletes the data of a removed source, unless a config after version is installed. The caller must have

@@ -48,16 +48,27 @@ func (r *Replica) loadInstance(instanceKey string) error {
 		return fmt.Errorf("malformed instance key %q", instanceKey)
 	}
 	if r != nil { // Untraced damage can remove the bucket's own record.
-		r.trackInstance(key, base)
+		r.setInstances(key, append(r.instances[key], base))
 	}
 	return nil
 }
 
-func (r *Replica) trackInstance(key string, base object.Version) {
+func (r *Replica) setInstances(key string, bases []object.Version) {
+	if len(bases) == 0 {
+		delete(r.instances, key)
+		return
+	}
 	if r.instances == nil {
 		r.instances = map[string][]object.Version{}
 	}
-	r.instances[key] = append(r.instances[key], base)
+	r.instances[key] = bases
+}
+
+// updateInstances is setInstances as a part of transaction.
+func (r *Replica) updateInstances(transaction *storage.Transaction, key string, bases []object.Version) {
+	previous := r.instances[key]
+	transaction.OnRollback(func() { r.setInstances(key, previous) })
+	r.setInstances(key, bases)
 }
 
 // openInstance creates the instance if necessary. It returns false if the source holds a version above base.
@@ -66,7 +77,7 @@ func (r *Replica) openInstance(transaction *storage.Transaction, sourceID routin
 		return false, err
 	}
 	if !slices.Contains(r.instances[key], base) {
-		r.trackInstance(key, base)
+		r.updateInstances(transaction, key, append(r.instances[key], base))
 		transaction.PutRecord(r.getPromiseKey(FormatInstanceKey(key, base)), wire.Encode(paxos.Ballot{}))
 	}
 	return true, nil
@@ -86,10 +97,8 @@ func (r *Replica) dropInstances(transaction *storage.Transaction, sourceID routi
 			return err
 		}
 	}
-	if len(open) == 0 {
-		delete(r.instances, entry.Key)
-	} else {
-		r.instances[entry.Key] = open
+	if len(open) < len(r.instances[entry.Key]) {
+		r.updateInstances(transaction, entry.Key, open)
 	}
 	return nil
 }

@@ -29,26 +29,31 @@ const (
 // group is the transactions of one frame, one fdatasync and one index batch. It passes through three stages, which
 // overlap for consecutive groups: open to Updates, being written, being published.
 type group struct {
-	header   seglog.Header
-	bodies   [][]byte // The callers' slices; they block in Update until the group is done.
-	metadata []byte
+	groupContent
 	// rows are the changes to the index. Transactions read them until the group is published.
-	rows            *rowSet
+	rows        *rowSet
+	completions []completion
+
+	updateCount int
+	targetCount int // The updates for which the writer waits.
+	targetBytes int64
+	end         checkpoint
+	isPublished atomic.Bool
+	done        chan struct{}
+	err         error
+}
+
+// groupContent is everything but rows that a transaction changes. Its slices are append-only, so a copy is a savepoint.
+type groupContent struct {
+	header          seglog.Header
+	bodies          [][]byte // The callers' slices; they block in Update until the group is done.
+	metadata        []byte
 	deletedPrefixes [][]byte
 	usageChanges    []usageChange
 	callbacks       []func()
-	completions     []completion
-
-	updateCount   int
-	targetCount   int // The updates for which the writer waits.
-	targetBytes   int64
-	hasSmallWrite bool
-	importedBytes int64
-	needsFrame    bool // Write a frame even if there is no operation.
-	end           checkpoint
-	isPublished   atomic.Bool
-	done          chan struct{}
-	err           error
+	hasSmallWrite   bool
+	importedBytes   int64
+	needsFrame      bool // Write a frame even if there is no operation.
 }
 
 // completion is the end of one TryUpdateAsync.
@@ -59,7 +64,7 @@ type completion struct {
 
 func newGroup(start checkpoint, rows *rowSet) *group {
 	header := seglog.Header{Position: start.position, Sequence: start.sequence, DeletedCount: start.deletedCount}
-	return &group{header: header, rows: rows, end: start, done: make(chan struct{})}
+	return &group{groupContent: groupContent{header: header}, rows: rows, end: start, done: make(chan struct{})}
 }
 
 func (g *group) getSize() int64 { return int64(g.header.BodyLength) + int64(len(g.metadata)) }

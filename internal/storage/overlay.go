@@ -14,18 +14,19 @@ import (
 func (t *Transaction) runUpdate(fn func(*Transaction) error) error {
 	g := t.store.appender.getOpenGroup()
 	t.group, t.err = g, nil
-	header, bodyCount, metadataLength := g.header, len(g.bodies), len(g.metadata)
-	changeCount, usageCount, callbackCount := len(g.rows.changes), len(g.usageChanges), len(g.callbacks)
+	savepoint, changeCount := g.groupContent, len(g.rows.changes)
 	err := fn(t)
 	if err == nil {
 		err = t.err
 	}
 	if err != nil {
 		g.rows.truncate(changeCount)
-		g.header, g.bodies, g.metadata = header, g.bodies[:bodyCount], g.metadata[:metadataLength]
-		g.usageChanges, g.callbacks = g.usageChanges[:usageCount], g.callbacks[:callbackCount]
+		g.groupContent = savepoint
+		for _, undo := range slices.Backward(t.undoCallbacks) {
+			undo()
+		}
 	}
-	t.group, t.isBulk = nil, false
+	t.group, t.isBulk, t.undoCallbacks = nil, false, nil
 	return err
 }
 

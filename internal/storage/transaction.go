@@ -16,6 +16,8 @@ type Transaction struct {
 	isBulk bool
 	// err is the first failure in the middle of a change. It aborts the transaction even if the function ignores it.
 	err error
+	// undoCallbacks are the arguments of OnRollback, oldest first.
+	undoCallbacks []func()
 }
 
 // MissingChunksError lists the chunks of an entry that its source does not hold undamaged.
@@ -30,6 +32,10 @@ func (e *MissingChunksError) Error() string {
 func (t *Transaction) OnCommit(callback func()) {
 	t.group.callbacks = append(t.group.callbacks, callback)
 }
+
+// OnRollback registers a function that runs under the append lock if the transaction fails, after those registered
+// later. A transaction that changes memory outside the store must undo that change here.
+func (t *Transaction) OnRollback(undo func()) { t.undoCallbacks = append(t.undoCallbacks, undo) }
 
 // GetEntry returns the entry of key, whose Version is zero if there is none.
 func (t *Transaction) GetEntry(source routing.SourceID, key string) (Stored, error) {
