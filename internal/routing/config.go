@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Config Source Settings MoveRecord Standing
+//msgp:vartuple Config Source Settings MoveRecord Standing Interval Split
 //msgp:limit arrays:65536
 
 type (
@@ -107,7 +107,37 @@ type MoveRecord struct {
 	Fingerprint   uint64 // Of the keys, versions and checksums in the last verification scan.
 }
 
-// Config is one version of a bucket's routing. It is immutable once proposed.
+// Interval is a range of routing keys. The zero value holds all keys.
+type Interval struct {
+	Start    string // Inclusive.
+	End      string // Exclusive, or "" if there is no bound.
+	IsHashed bool   // A routing key is the hash of an object's key, not that key itself.
+}
+
+// SplitStep is the stage of a split (R14).
+type SplitStep uint8
+
+// Steps of a split.
+const (
+	SplitNone SplitStep = iota // It has settled or was aborted.
+	SplitPending
+	SplitJoint
+	SplitCommitted
+)
+
+func (s SplitStep) String() string { return getName(int(s), "ended", "pending", "joint", "committed") }
+
+// Split describes a partition's current or most recent split. It is immutable.
+type Split struct {
+	Step    SplitStep
+	Point   string // The child's lowest routing key.
+	ChildID BucketID
+	Sources []Source   // The child's, while pending or joint.
+	Child   *Config    // The child's first config, while committed.
+	Record  MoveRecord // Without nodes and a schedule.
+}
+
+// Config is one version of the routing of one partition of a bucket. It is immutable once proposed.
 type Config struct {
 	BucketID     BucketID
 	Name         string
@@ -117,6 +147,12 @@ type Config struct {
 	Sources      []Source // Empty if Status is StatusDeleted.
 	Settings     Settings
 	Move         MoveRecord
+	RootID       BucketID // The bucket's ID, or 0 in the root, whose own ID that is.
+	FirstVersion uint64   // The version of the bucket's first config.
+	StateVersion uint64   // The root's version at the last change of Status or Settings (R17).
+	Interval     Interval
+	Split        *Split  // nil if the partition has never started one.
+	Parent       *Config // Set only in a view: see GetChildView.
 }
 
 // Standing is what a node reports about itself in each reply to a peer, for one bucket.
@@ -158,11 +194,16 @@ func (c *Config) IsJoint() bool { return c.JointVersion != 0 }
 // IsMoving reports whether a move has started and has neither committed nor been aborted.
 func (c *Config) IsMoving() bool { return c.SelectStates(StatePending, StateJoining) != 0 }
 
-// IsEqual reports whether both configs have the same content.
+// IsEqual reports whether both configs have the same content. Either may be nil.
 func (c *Config) IsEqual(other *Config) bool {
+	if c == nil || other == nil {
+		return c == other
+	}
 	return c.BucketID == other.BucketID && c.Name == other.Name && c.Version == other.Version &&
 		c.JointVersion == other.JointVersion && c.Status == other.Status && c.Settings == other.Settings &&
-		c.Move == other.Move && slices.Equal(c.Sources, other.Sources)
+		c.Move == other.Move && slices.Equal(c.Sources, other.Sources) && c.RootID == other.RootID &&
+		c.FirstVersion == other.FirstVersion && c.StateVersion == other.StateVersion && c.Interval == other.Interval &&
+		c.Split.isEqual(other.Split) && c.Parent.IsEqual(other.Parent)
 }
 
 // ServesClients reports whether the config lets the source accept client requests.
@@ -193,5 +234,15 @@ func (c *Config) String() string {
 			sources[index] += "+lost"
 		}
 	}
-	return fmt.Sprintf("%s v%d %s [%s]", c.Name, c.Version, c.Status, strings.Join(sources, " "))
+	name, split := c.Name, ""
+	if !c.Interval.IsWhole() {
+		name += " " + c.Interval.String()
+	}
+	if c.GetSplitStep() != SplitNone {
+		split = fmt.Sprintf(" split at %q %s", c.Split.Point, c.Split.Step)
+		for _, source := range c.Split.Sources {
+			split += " " + string(source.NodeID)
+		}
+	}
+	return fmt.Sprintf("%s v%d %s [%s]%s", name, c.Version, c.Status, strings.Join(sources, " "), split)
 }

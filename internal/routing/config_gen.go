@@ -42,8 +42,8 @@ func (z BucketID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, uint64(z.BucketID))
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Version)
@@ -66,6 +66,32 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Move")
 		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.RootID))
+	o = msgp.AppendUint64(o, z.FirstVersion)
+	o = msgp.AppendUint64(o, z.StateVersion)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Interval.Start)
+	o = msgp.AppendString(o, z.Interval.End)
+	o = msgp.AppendBool(o, z.Interval.IsHashed)
+	if z.Split == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Split.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Split")
+			return
+		}
+	}
+	if z.Parent == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Parent.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Parent")
+			return
+		}
 	}
 	return
 }
@@ -202,6 +228,114 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RootID")
+				return
+			}
+			z.RootID = BucketID(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FirstVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StateVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StateVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Interval")
+			return
+		}
+		for zb0007 > 0 {
+			z.Interval.Start, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Interval", "Start")
+				return
+			}
+			if zb0007--; zb0007 == 0 {
+				break
+			}
+			z.Interval.End, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Interval", "End")
+				return
+			}
+			if zb0007--; zb0007 == 0 {
+				break
+			}
+			z.Interval.IsHashed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Interval", "IsHashed")
+				return
+			}
+			if zb0007--; zb0007 == 0 {
+				break
+			}
+			for ; zb0007 > 0; zb0007-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Split = nil
+		} else {
+			if z.Split == nil {
+				z.Split = new(Split)
+			}
+			bts, err = z.Split.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Split")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Parent = nil
+		} else {
+			if z.Parent == nil {
+				z.Parent = new(Config)
+			}
+			bts, err = z.Parent.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parent")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -220,7 +354,17 @@ func (z *Config) Msgsize() (s int) {
 	for za0001 := range z.Sources {
 		s += z.Sources[za0001].Msgsize()
 	}
-	s += 1 + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Settings.CORS) + z.Move.Msgsize()
+	s += 1 + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Settings.CORS) + z.Move.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Interval.Start) + msgp.StringPrefixSize + len(z.Interval.End) + msgp.BoolSize
+	if z.Split == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Split.Msgsize()
+	}
+	if z.Parent == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Parent.Msgsize()
+	}
 	return
 }
 
@@ -249,6 +393,68 @@ func (z *Incarnation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Incarnation) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Interval) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Start)
+	o = msgp.AppendString(o, z.End)
+	o = msgp.AppendBool(o, z.IsHashed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Interval) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Start, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.End, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsHashed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsHashed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Interval) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Start) + msgp.StringPrefixSize + len(z.End) + msgp.BoolSize
 	return
 }
 
@@ -645,6 +851,187 @@ func (z *SourceID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z SourceID) Msgsize() (s int) {
 	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Split) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint8(o, uint8(z.Step))
+	o = msgp.AppendString(o, z.Point)
+	o = msgp.AppendUint64(o, uint64(z.ChildID))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sources)))
+	for za0001 := range z.Sources {
+		o, err = z.Sources[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sources", za0001)
+			return
+		}
+	}
+	if z.Child == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Child.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Child")
+			return
+		}
+	}
+	o, err = z.Record.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Record")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Split) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Step")
+				return
+			}
+			z.Step = SplitStep(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Point, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Point")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ChildID")
+				return
+			}
+			z.ChildID = BucketID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sources")
+			return
+		}
+		if zb0004 > z9d1b60cdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Sources) >= int(zb0004) {
+			z.Sources = (z.Sources)[:zb0004]
+		} else {
+			z.Sources = make([]Source, zb0004)
+		}
+		for za0001 := range z.Sources {
+			bts, err = z.Sources[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sources", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Child = nil
+		} else {
+			if z.Child == nil {
+				z.Child = new(Config)
+			}
+			bts, err = z.Child.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Child")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Record.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Split) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Point) + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Sources {
+		s += z.Sources[za0001].Msgsize()
+	}
+	if z.Child == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Child.Msgsize()
+	}
+	s += z.Record.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SplitStep) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SplitStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = SplitStep(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SplitStep) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 

@@ -26,7 +26,7 @@ func (d Destination) createSource(state State, writeFrom int64) Source {
 
 // NewConfig returns the first config of a bucket. version is 1 unless the name was used before (R13).
 func NewConfig(bucketID BucketID, name string, version uint64, destinations []Destination, now int64) (*Config, error) {
-	config := &Config{BucketID: bucketID, Name: name, Version: version, Settings: Settings{CreatedAt: now}}
+	config := &Config{BucketID: bucketID, Name: name, Version: version, FirstVersion: version, Settings: Settings{CreatedAt: now}}
 	for _, destination := range destinations {
 		config.Sources = append(config.Sources, destination.createSource(StateActive, now))
 	}
@@ -48,6 +48,8 @@ func (c *Config) StartMove(from NodeID, destination Destination, openAt, now int
 		return nil, fmt.Errorf("bucket %s is %s", c.Name, c.Status)
 	case c.IsMoving():
 		return nil, fmt.Errorf("bucket %s: %w, from %s to %s", c.Name, ErrMoveInProgress, c.Move.From, c.Move.To)
+	case c.IsSplitting():
+		return nil, fmt.Errorf("bucket %s: %w, at %q", c.Name, ErrSplitInProgress, c.Split.Point)
 	case c.FindSource(from) == nil:
 		return nil, fmt.Errorf("bucket %s has no source on node %s", c.Name, from)
 	case c.FindSource(destination.NodeID) != nil:
@@ -114,20 +116,11 @@ func (c *Config) endMove(remaining Set, record MoveRecord) *Config {
 	return successor
 }
 
-// ChangeStatus seals, reopens or deletes the bucket (R13).
-func (c *Config) ChangeStatus(status Status) *Config {
-	successor := c.CreateSuccessor()
-	if successor.Status = status; status == StatusDeleted {
-		successor.Sources, successor.JointVersion = nil, 0
-	}
-	return successor
-}
-
 // forcedVersionGap separates a forced config from any version that the unreachable sources may have chosen.
 const forcedVersionGap = 1_000_000
 
 // ForceRebuild returns a joint config that rebuilds the bucket from survivor alone. It is installed without Paxos,
-// and only on an operator's command.
+// and only on an operator's command. It drops a split in progress, so the caller must have applied IncludeChild if that has committed.
 func (c *Config) ForceRebuild(survivor Destination, destinations []Destination, now int64) (*Config, error) {
 	existing := c.FindSource(survivor.NodeID)
 	if existing == nil {
@@ -135,7 +128,12 @@ func (c *Config) ForceRebuild(survivor Destination, destinations []Destination, 
 	}
 	successor := c.CreateSuccessor()
 	successor.Version += forcedVersionGap
-	successor.JointVersion, successor.Status = successor.Version, StatusOpen
+	if successor.JointVersion = successor.Version; c.IsRoot() {
+		successor.Status, successor.StateVersion = StatusOpen, successor.Version
+	}
+	if c.IsSplitting() {
+		successor.Split = nil
+	}
 	successor.Sources = []Source{survivor.createSource(StateActive, existing.WriteFrom)}
 	successor.Sources[0].ID = existing.ID
 	successor.Move = MoveRecord{From: survivor.NodeID, RequestedAt: now}

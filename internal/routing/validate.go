@@ -39,5 +39,5 @@ func (c *Config) Validate() error {
 			return fmt.Errorf("config %s has an invalid or duplicate source on node %s", c, source.NodeID)
 		}
 	}
-	return nil
+	return c.validateSplit()
 }
