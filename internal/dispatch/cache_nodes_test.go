@@ -147,7 +147,7 @@ func TestQuietClientNeedsNoLookup(t *testing.T) {
 		require.Empty(t, cluster.takeRequests(wire.MethodLookup))
 
 		cluster.script = func(sent sentRequest) (answer scriptedAnswer) {
-			if sent.Method == wire.MethodGet && sent.target.BucketID == 0 { // As a node of an earlier version does.
+			if sent.Method == wire.MethodGet && sent.target.BucketID == 0 { // As a node that is behind the directory does.
 				answer = refuseWith(wire.CodeUnknownBucket)
 			}
 			return answer

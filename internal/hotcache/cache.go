@@ -123,9 +123,7 @@ func (c *Cache) readKeys(ctx context.Context, config *routing.Config, queries []
 		queries[index].CachedVersion = objects[index].Entry.Version
 	}
 	answered, err := c.sources.GetBatch(ctx, config, queries, c.isHot(config))
-	if wire.GetCode(err) == wire.CodeInvalid { // The node runs a version without batches.
-		return results, nil
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	for index, answer := range answered.Answers {

@@ -1,7 +1,6 @@
 package hotcache
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -27,7 +26,6 @@ var testConfig = &routing.Config{BucketID: 7, Name: "clips", Version: 1}
 // when a call starts and answers later, which is the order that exposes a stale answer.
 type fakeSources struct {
 	version, fetchCount, queryCount atomic.Uint64
-	batchErr                        error
 	bodySize                        int
 }
 
@@ -66,7 +64,7 @@ func (s *fakeSources) WaitForRound(context.Context, *routing.Config) {}
 func (s *fakeSources) GetBatch(ctx context.Context, _ *routing.Config, queries []wire.BatchQuery, _ bool) (*dispatch.BatchResult, error) {
 	s.queryCount.Add(uint64(len(queries)))
 	version, err := s.readVersion(ctx)
-	if err = cmp.Or(err, s.batchErr); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	result := &dispatch.BatchResult{Answers: make([]wire.BatchAnswer, len(queries)), Bodies: make([][]byte, len(queries))}
@@ -130,17 +128,6 @@ func TestRangesAreServedFromOneCachedCopy(t *testing.T) {
 			require.Equal(t, expected, string(data.Bytes))
 		}
 		require.LessOrEqual(t, sources.fetchCount.Load(), uint64(4))
-	})
-}
-
-func TestKeysAreReadSinglyFromNodesWithoutBatches(t *testing.T) {
-	runWithCache(t, func(t *testing.T, cache *Cache, sources *fakeSources) {
-		sources.batchErr = wire.NewError(wire.CodeInvalid, "unknown method")
-		for range 3 {
-			found, err := cache.Get(t.Context(), testConfig, "key", dispatch.GetOptions{})
-			require.NoError(t, err)
-			require.Equal(t, sources.createBody(), found.Body)
-		}
 	})
 }
 

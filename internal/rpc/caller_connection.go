@@ -133,7 +133,7 @@ func (c *callerConnection) sendRequest(request *Request, done func(Response, err
 	c.lastID = max(c.lastID+1, 1) // Frames with ID 0 belong to no call.
 	c.calls[c.lastID], c.usedAt = outstandingCall{done, deadline, request.Flow}, now
 	c.scheduleTimer(min(deadline, now+c.pool.options.SilenceTimeout))
-	c.enqueueAndUnlock(frame{kindRequest, request.Method, request.IsRetry, c.lastID, deadline, request.Header, request.Body, request.Buffer}, isAlone)
+	c.enqueueAndUnlock(frame{kindRequest, request.Method, request.IsRetry, c.lastID, deadline, request.Header, request.Body, request.Buffer, request.Recipient}, isAlone)
 	return nil
 }
 

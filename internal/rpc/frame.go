@@ -18,7 +18,7 @@ const (
 )
 
 const (
-	prefixSize = 22
+	prefixSize = 30
 	// retryFlag is a bit of the kind byte. It marks a request as a retry, and limits a throttle to retries.
 	retryFlag = 0x80
 )
@@ -33,6 +33,7 @@ type prefix struct {
 	bodySize   int
 	timeout    time.Duration // What remained at sentAt of a request's timeout or of a throttle.
 	sentAt     uint32        // The sender's monotonic clock in microseconds, modulo 2^32.
+	recipient  Recipient
 }
 
 func (p *prefix) getPayloadSize() int { return p.headerSize + p.bodySize }
@@ -47,7 +48,9 @@ func (p *prefix) appendTo(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(p.headerSize))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(p.bodySize))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(min(p.timeout.Microseconds(), math.MaxUint32)))
-	return binary.BigEndian.AppendUint32(buffer, p.sentAt)
+	buffer = binary.BigEndian.AppendUint32(buffer, p.sentAt)
+	buffer = binary.BigEndian.AppendUint32(buffer, p.recipient.ClusterID)
+	return binary.BigEndian.AppendUint32(buffer, p.recipient.NodeHash)
 }
 
 // frameReader parses frames from a stream. After errSuspended, calling the same methods again resumes the frame.
@@ -97,6 +100,7 @@ func (r *frameReader) readPrefix() (prefix, error) {
 		bodySize:   int(bodySize),
 		timeout:    time.Duration(binary.BigEndian.Uint32(encoded[14:])) * time.Microsecond,
 		sentAt:     binary.BigEndian.Uint32(encoded[18:]),
+		recipient:  Recipient{binary.BigEndian.Uint32(encoded[22:]), binary.BigEndian.Uint32(encoded[26:])},
 	}, nil
 }
 

@@ -12,7 +12,7 @@ import (
 // The handshake delays the first request by one round trip after TCP's; docs/protocol.md describes its messages.
 const (
 	protocolMagic    = "REEL"
-	protocolVersion  = 1
+	protocolVersion  = 2
 	priorityTagSize  = 16
 	nonceSize        = 16
 	exporterLabel    = "EXPORTER-reelstore-authentication"
@@ -25,7 +25,7 @@ const (
 )
 
 // preamble is the caller's first message. It precedes TLS, so that a server can refuse or favour the caller before any
-// cryptography.
+// cryptography. Its layout and the greeting's are the same in every version, so that both sides can report a mismatch.
 type preamble struct {
 	Magic       [len(protocolMagic)]byte
 	Version     uint8
@@ -72,11 +72,20 @@ func (g *greeting) checkCompatibility() error {
 	case g.Status == statusBusy:
 		return ErrBusy
 	case g.Status == statusUnsupportedVersion:
-		return fmt.Errorf("server speaks protocol version %d, expected %d", g.Version, protocolVersion)
+		return newVersionError("server", g.Version)
 	case g.Status == statusTLSMismatch:
 		return errors.New("only one of the caller and the server is configured for plaintext")
 	}
 	return fmt.Errorf("server refused the connection with status %d", g.Status)
+}
+
+// newVersionError says which side to upgrade. remoteRole names the other side, which speaks remoteVersion.
+func newVersionError(remoteRole string, remoteVersion uint8) error {
+	outdated := "the " + remoteRole
+	if remoteVersion > protocolVersion {
+		outdated = "this program"
+	}
+	return fmt.Errorf("the %s speaks protocol version %d, and this program version %d: upgrade %s", remoteRole, remoteVersion, protocolVersion, outdated)
 }
 
 // transcript is what a proof covers. The TLS exporter binds the proof to one session, so it cannot be relayed.

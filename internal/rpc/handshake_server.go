@@ -77,6 +77,9 @@ func (h *serverHandshake) negotiateLink() (*link, error) {
 	if err := h.greeting.checkCompatibility(); err != nil {
 		_ = binary.Write(h.conn, binary.BigEndian, &h.greeting)
 		h.discardInput()
+		if h.greeting.Status == statusUnsupportedVersion {
+			err = newVersionError("caller", h.preamble.Version)
+		}
 		return nil, err
 	}
 	_, _ = rand.Read(h.greeting.Nonce[:]) // rand.Read never returns an error.

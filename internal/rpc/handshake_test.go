@@ -1,10 +1,12 @@
 package rpc
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -94,6 +96,46 @@ func TestIncompatibleCallersAreToldWhy(t *testing.T) {
 	require.Equal(t, statusUnsupportedVersion, answer.Status)
 	_, err = conn.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
+}
+
+func TestVersionMismatchNamesTheSideToUpgrade(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, ServerOptions{})
+	for version, expected := range map[uint8][2]string{
+		protocolVersion - 1: {"upgrade the caller", "upgrade the server"},
+		protocolVersion + 1: {"upgrade this program", "upgrade this program"},
+	} {
+		local, remote := net.Pipe()
+		go func() {
+			defer remote.Close()
+			_ = binary.Write(remote, binary.BigEndian, preamble{Magic: getMagic(), Version: version})
+			_ = binary.Read(remote, binary.BigEndian, new(greeting))
+		}()
+		_, err := server.acceptLink(local)
+		require.ErrorContains(t, err, expected[0])
+
+		pool := server.newPool(t, PoolOptions{Dial: func(context.Context, string) (net.Conn, error) {
+			local, remote := net.Pipe()
+			go func() { _, _ = io.Copy(io.Discard, remote) }()
+			go func() {
+				_ = binary.Write(remote, binary.BigEndian, greeting{Magic: getMagic(), Version: version, Status: statusUnsupportedVersion})
+			}()
+			return local, nil
+		}})
+		require.ErrorContains(t, sendPing(pool, server.address), expected[1])
+	}
+}
+
+func TestCallsCarryTheirRecipient(t *testing.T) {
+	t.Parallel()
+	recipients, expected := make(chan Recipient, 1), Recipient{ClusterID: 1 << 31, NodeHash: 7}
+	server := startServer(t, ServerOptions{Handler: handlerFunc(func(call *Call) {
+		recipients <- call.Recipient
+		echoCall(call)
+	})})
+	_, err := sendCall(server.newPool(t, PoolOptions{}), server.address, Request{Recipient: expected})
+	require.NoError(t, err)
+	require.Equal(t, expected, <-recipients)
 }
 
 func TestPrintedCredentialsHoldNoKey(t *testing.T) {

@@ -183,7 +183,8 @@ func (r *requestReader) deliverRequest(p *prefix) error {
 	r.pooledPayload = nil
 	c.callCount.Add(1)
 	r.server.options.Handler.HandleCall(&Call{
-		Request:       Request{Method: p.method, Header: header, Body: body, Timeout: r.deadline - completedAt, IsBulk: r.session.isBulk, IsRetry: p.isRetry},
+		Request: Request{Method: p.method, Header: header, Body: body, Timeout: r.deadline - completedAt, IsBulk: r.session.isBulk, IsRetry: p.isRetry,
+			Recipient: p.recipient},
 		Principal:     r.session.principal,
 		ReceivedAt:    epoch.Add(completedAt),
 		HasPassedGate: r.server.gate != nil,

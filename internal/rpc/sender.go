@@ -28,6 +28,7 @@ type frame struct {
 	deadline     timestamp // When a request expires or a throttle ends.
 	header, body []byte
 	buffer       BodyBuffer
+	recipient    Recipient
 }
 
 func (f *frame) getSize() int64 { return int64(frameOverhead + len(f.header) + len(f.body)) }

@@ -13,14 +13,21 @@ const MaxFrameSize = 8 << 20
 // Method identifies an operation.
 type Method uint8
 
+// Recipient names the server that a request is meant for, whose address another one may have taken over. A zero field
+// matches any server. The Handler checks it.
+type Recipient struct {
+	ClusterID, NodeHash uint32
+}
+
 // Request is one call. Nobody may modify Header or Body after it has been sent or received.
 type Request struct {
-	Method  Method
-	Header  []byte
-	Body    []byte
-	Timeout time.Duration // Required. It travels with the request, so that the server can drop expired work.
-	IsBulk  bool          // The request or its response is large, and must not delay other calls.
-	IsRetry bool          // The request repeats or hedges another. An overloaded server refuses it first.
+	Method    Method
+	Header    []byte
+	Body      []byte
+	Timeout   time.Duration // Required. It travels with the request, so that the server can drop expired work.
+	IsBulk    bool          // The request or its response is large, and must not delay other calls.
+	IsRetry   bool          // The request repeats or hedges another. An overloaded server refuses it first.
+	Recipient Recipient
 	// Flow and IsContinuation are not sent. A throttle covers the requests of one Flow or of all, but no continuation of
 	// work that a server has begun.
 	Flow           string

@@ -32,10 +32,10 @@ const (
 	MethodSync
 	MethodReportLoad
 	MethodProbe
-	_                 // An earlier form of MethodDemand.
-	MethodDemand      // Its header is a hotcache.DemandRequest.
-	MethodGetHotBatch // MethodGetBatch for a bucket with cache nodes. It is paced, and so needs no admission as a new request.
-	MethodReportSlow  // Tells a node that it is much slower than the sender's other peers. Its header is the sender's ID.
+	MethodExchangeAddresses // Its header is defined by package addressbook.
+	MethodDemand            // Its header is a hotcache.DemandRequest.
+	MethodGetHotBatch       // MethodGetBatch for a bucket with cache nodes. It is paced, and so needs no admission as a new request.
+	MethodReportSlow        // Tells a node that it is much slower than the sender's other peers. Its header is the sender's ID.
 )
 
 // Methods for peers that run in the background.

@@ -10,6 +10,9 @@ import (
 
 // Mux routes calls to the handlers of their methods. All handlers are registered before the first call.
 type Mux struct {
+	// Identity decides which calls are meant for this node.
+	Identity *Identity
+
 	handlers            [256]func(context.Context, *rpc.Call) (Reply, error)
 	nonBlockingHandlers [256]NonBlockingHandler
 }
@@ -27,7 +30,7 @@ func (m *Mux) RegisterNonBlocking(method rpc.Method, handle NonBlockingHandler) 
 // TryServeCall is the NonBlockingHandler of all methods.
 func (m *Mux) TryServeCall(call *rpc.Call, requeue func(*rpc.Call)) (isTaken bool) {
 	handle := m.nonBlockingHandlers[call.Method]
-	return handle != nil && (call.Principal.IsPeer || !IsPeerMethod(call.Method)) && handle(call, requeue)
+	return handle != nil && (call.Principal.IsPeer || !IsPeerMethod(call.Method)) && m.Identity.acceptCall(call) && handle(call, requeue)
 }
 
 // Register makes handle serve method. handle may block until ctx ends, which is at the request's timeout.
@@ -49,6 +52,8 @@ func (m *Mux) ServeCall(ctx context.Context, call *rpc.Call) {
 	var reply Reply
 	var err error
 	switch handle := m.handlers[call.Method]; {
+	case !m.Identity.acceptCall(call):
+		err = errMisdirected
 	case handle == nil:
 		err = NewError(CodeInvalid, "unknown method %d", call.Method)
 	case IsPeerMethod(call.Method) && !call.Principal.IsPeer:
