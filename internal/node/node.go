@@ -52,7 +52,7 @@ type Options struct {
 	Address, Zone, S3Endpoint string
 	Seeds                     []string
 	Secret                    auth.Secret
-	Store                     storage.Options   // Start sets NodeID, Logger, Clock and the callbacks.
+	Store                     storage.Options   // Start sets NodeID, Logger and the callbacks.
 	Admission                 admission.Options // Start sets Serve and TryServe.
 	Transport                 rpc.Transport     // Authenticates with the peer credential.
 	EventLoop                 *rpc.EventLoop    // That of Transport, or nil.
@@ -114,7 +114,7 @@ func Start(options Options) (*Node, error) {
 
 func (n *Node) openStore() (err error) {
 	options := n.options.Store
-	options.NodeID, options.Logger, options.Clock = n.options.ID, n.options.Logger, n.options.Clock
+	options.NodeID, options.Logger = n.options.ID, n.options.Logger
 	options.OnFatal = func(err error) { n.reportFailure(fmt.Errorf("storage in %s failed: %w", options.Directory, err)) }
 	options.OnDamage = func(damage storage.Damage) {
 		if repairer := n.repairer.Load(); repairer != nil { // resumeWork lists earlier damage.

@@ -5,6 +5,10 @@ package storage
 
 // applyOperation replaces previous, the current row of the key of o, by o. encoded is the encoding of o.
 func (t *Transaction) applyOperation(o *operation, encoded []byte, previous *operation) {
+	if o.Kind == kindBlobExpiry {
+		t.applyBlobExpiry(o)
+		return
+	}
 	if previous.exists() {
 		t.addLiveBytes(previous, -1)
 		if o.isRemoval() || previous.Entry.IsTombstone != o.Entry.IsTombstone {
@@ -63,6 +67,6 @@ func (t *Transaction) updateSource(o *operation, encoded []byte, previous *opera
 			t.setRow(buildDamageKey(o), encoded)
 		}
 	}
-	t.setRow(buildTableKey(tableSource, o.Source), state.appendEncoding(make([]byte, 0, 64)))
-	t.updateBlobs(o, previous)
+	t.updateBlobs(o, previous, &state)
+	t.setRow(buildTableKey(tableSource, o.Source), state.appendEncoding(make([]byte, 0, 72)))
 }

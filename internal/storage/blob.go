@@ -1,64 +1,70 @@
 package storage
 
 import (
-	"context"
-	"slices"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
-// blobState is derived from the entries and chunks of a keyspace. An unpinned blob has a row in tableExpiry.
+// blobState is derived from the operations of a keyspace. An unpinned blob has a row in tableExpiry.
 type blobState struct {
 	pinCount, chunkCount, damagedCount int64
-	expiresAt                          uint64 // Unix nanoseconds; 0 while the blob is pinned.
+	expiresAt                          uint64 // On the expiry clock; 0 while the blob is pinned.
+	byteCount                          int64  // Of the chunks. 0 in a row that predates this field.
 }
 
 func (b *blobState) encode() []byte {
-	return encodeWords(uint64(b.pinCount), uint64(b.chunkCount), uint64(b.damagedCount), b.expiresAt)
+	return encodeWords(uint64(b.pinCount), uint64(b.chunkCount), uint64(b.damagedCount), b.expiresAt, uint64(b.byteCount))
 }
 
 func decodeBlobState(value []byte) blobState {
-	return blobState{int64(decodeWord(value, 0)), int64(decodeWord(value, 1)), int64(decodeWord(value, 2)), decodeWord(value, 3)}
+	return blobState{int64(decodeWord(value, 0)), int64(decodeWord(value, 1)), int64(decodeWord(value, 2)), decodeWord(value, 3),
+		int64(decodeWord(value, 4))}
 }
 
 func (b *blobState) addChunk(chunk *operation, sign int64) {
 	if chunk.exists() && !chunk.isRemoval() {
+		b.byteCount = max(b.byteCount+sign*chunk.Entry.Size, 0)
 		if b.chunkCount += sign; chunk.IsDamaged {
 			b.damagedCount += sign
 		}
 	}
 }
 
-func (s *Store) computeExpiry(lifetime time.Duration) uint64 {
-	return uint64(max(s.options.Clock().Add(lifetime).UnixNano(), 1))
+func (b *blobState) getUnreferencedBytes() int64 {
+	if b.pinCount > 0 {
+		return 0
+	}
+	return b.byteCount
 }
 
-// updateBlobs adjusts the blobs that are affected when o replaces previous.
-func (t *Transaction) updateBlobs(o, previous *operation) {
+// updateBlobs adjusts the blobs that are affected when o replaces previous, and their total in state.
+func (t *Transaction) updateBlobs(o, previous *operation, state *sourceState) {
 	if o.Kind == kindChunk {
-		t.changeBlob(o, decodeChunkID(o.Entry.Key).Blob, func(blob *blobState) {
+		t.changeBlob(o, decodeChunkID(o.Entry.Key).Blob, state, func(blob *blobState) {
 			blob.addChunk(previous, -1)
 			if blob.addChunk(o, 1); !o.isRemoval() {
-				blob.expiresAt = t.store.computeExpiry(t.store.options.UploadExpiry)
+				blob.expiresAt = max(blob.expiresAt, o.getExpiry(), 1)
 			}
 		})
 		return
 	}
 	for _, extent := range o.Entry.Extents {
-		t.changeBlob(o, extent.Blob, func(blob *blobState) { blob.pinCount++ })
+		t.changeBlob(o, extent.Blob, state, func(blob *blobState) { blob.pinCount++ })
 	}
 	for _, extent := range previous.Entry.Extents {
-		t.changeBlob(o, extent.Blob, func(blob *blobState) {
+		t.changeBlob(o, extent.Blob, state, func(blob *blobState) {
 			blob.pinCount--
-			blob.expiresAt = t.store.computeExpiry(t.store.options.UnpinnedBlobExpiry)
+			if blob.expiresAt = t.computeExpiry(t.store.options.BlobLifetime); blob.byteCount == 0 && blob.chunkCount > 0 {
+				blob.byteCount = extent.Size
+			}
 		})
 	}
 }
 
-// changeBlob applies change to a blob in the keyspace of o, and keeps the expiry queue consistent with it.
-func (t *Transaction) changeBlob(o *operation, id object.BlobID, change func(*blobState)) {
+// changeBlob applies change to a blob in the keyspace of o, and keeps the expiry queue and state consistent with it.
+func (t *Transaction) changeBlob(o *operation, id object.BlobID, state *sourceState, change func(*blobState)) {
 	key := buildBlobKey(o.Keyspace, id)
 	value, err := t.getValue(key)
 	if !t.recordError(err) {
@@ -68,6 +74,7 @@ func (t *Transaction) changeBlob(o *operation, id object.BlobID, change func(*bl
 	if blob.expiresAt != 0 {
 		t.setRow(append(buildTableKey(tableExpiry, blob.expiresAt), key...), nil)
 	}
+	state.unreferencedBytes -= blob.getUnreferencedBytes()
 	change(&blob)
 	switch {
 	case blob.pinCount > 0:
@@ -78,6 +85,7 @@ func (t *Transaction) changeBlob(o *operation, id object.BlobID, change func(*bl
 	default:
 		t.setRow(append(buildTableKey(tableExpiry, blob.expiresAt), key...), encodeWords(uint64(o.Source)))
 	}
+	state.unreferencedBytes += blob.getUnreferencedBytes()
 	t.setRow(key, blob.encode())
 }
 
@@ -95,70 +103,56 @@ func hasDamagedChunk(entry *object.Entry, state *sourceState, getValue func(key 
 	return false, nil
 }
 
-// expiredBlob is a row of tableExpiry, with some or all of the blob's chunks.
-type expiredBlob struct {
-	expiryKey []byte
-	source    routing.SourceID
-	chunks    []*operation
+// RenewBlob gives an unreferenced blob a full lifetime. It reports whether source holds such a blob.
+func (t *Transaction) RenewBlob(source routing.SourceID, id object.BlobID) (isUnreferenced bool) {
+	return t.setBlobLifetime(source, id, t.store.options.BlobLifetime)
 }
 
-// expireBlobs removes the chunks of every unpinned blob whose lifetime has ended.
-func (s *Store) expireBlobs(ctx context.Context) error {
-	for ctx.Err() == nil {
-		blobs, err := s.listExpiredBlobs()
-		if err != nil || len(blobs) == 0 {
-			return err
-		}
-		err = s.Update(func(t *Transaction) error {
-			for _, blob := range blobs {
-				t.removeBlob(blob)
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
+// ReleaseBlob ends the lifetime of an unreferenced blob. It has no effect on a pinned one.
+func (t *Transaction) ReleaseBlob(source routing.SourceID, id object.BlobID) {
+	t.setBlobLifetime(source, id, 0)
 }
 
-// listExpiredBlobs returns a batch of about maintenanceBatchSize chunks.
-func (s *Store) listExpiredBlobs() (blobs []expiredBlob, err error) {
-	rowCount := 0
-	countRow := func() error {
-		if rowCount++; rowCount >= maintenanceBatchSize {
-			return errStopScan
-		}
-		return nil
+func (t *Transaction) setBlobLifetime(source routing.SourceID, id object.BlobID, lifetime time.Duration) (isUnreferenced bool) {
+	keyspace := t.getSourceState(source).keyspace
+	value, err := t.getValue(buildBlobKey(keyspace, id))
+	if !t.recordError(err) || decodeBlobState(value).expiresAt == 0 {
+		return false
 	}
-	err = s.scanRange([]byte{tableExpiry}, buildTableKey(tableExpiry, s.computeExpiry(0)), func(key, value []byte) error {
-		blob := expiredBlob{expiryKey: slices.Clone(key), source: routing.SourceID(decodeWord(value, 0))}
-		chunkPrefix := slices.Clone(key[tableKeyLength:])
-		chunkPrefix[subtableOffset] = subtableChunk
-		err := s.scanOperations(chunkPrefix, func(chunk *operation) error {
-			blob.chunks = append(blob.chunks, chunk)
-			return countRow()
-		})
-		if blobs = append(blobs, blob); err != nil {
-			return err
-		}
-		return countRow()
+	t.appendOperation(&operation{Kind: kindBlobExpiry, Source: source, Keyspace: keyspace,
+		Entry: object.Entry{Key: string(id[:]), ModifiedAt: int64(t.computeExpiry(lifetime))}}, nil, absentRow)
+	return true
+}
+
+func (t *Transaction) applyBlobExpiry(o *operation) {
+	// The unreferenced bytes of the source do not change.
+	t.changeBlob(o, object.BlobID([]byte(o.Entry.Key)), new(sourceState), func(blob *blobState) {
+		blob.expiresAt = max(o.getExpiry(), 1)
 	})
-	return blobs, err
 }
 
-func (t *Transaction) removeBlob(blob expiredBlob) {
-	// The expiry row is gone if the blob has been pinned or extended since the scan.
-	if value, err := t.getValue(blob.expiryKey); !t.recordError(err) || value == nil {
-		return
+// GetBlobLifetime returns the lifetime for a copy of the blob on another node: a positive one, with which that copy does
+// not outlive this one, or 0 if the blob is pinned.
+func (s *Store) GetBlobLifetime(source routing.SourceID, id object.BlobID) (time.Duration, error) {
+	value, err := s.getDurableValue(buildBlobKey(s.getSourceState(source).keyspace, id))
+	blob := decodeBlobState(value)
+	if err != nil || blob.pinCount > 0 {
+		return 0, err
 	}
-	if t.getSourceState(blob.source).keyspace != parseTableKey(blob.expiryKey[tableKeyLength:]) {
-		t.setRow(blob.expiryKey, nil)
-		return
+	now, err := readExpiryClock(s.getDurableRow)
+	return max(time.Duration(blob.expiresAt-now)-s.getTickInterval(), 1), err
+}
+
+// GetUnreferencedBytes returns the size of the chunks of source that no entry refers to: those of uploads in progress,
+// and those that wait for their expiry.
+func (s *Store) GetUnreferencedBytes(source routing.SourceID) int64 {
+	return s.getSourceState(source).unreferencedBytes
+}
+
+// SumUnreferencedBytes returns the sum of GetUnreferencedBytes over all sources.
+func (s *Store) SumUnreferencedBytes() (byteCount int64) {
+	for _, state := range s.sources.All {
+		byteCount += state.unreferencedBytes
 	}
-	for _, chunk := range blob.chunks {
-		if current, err := t.getCurrentRow(chunk); t.recordError(err) {
-			t.removeRow(current)
-		}
-	}
+	return byteCount
 }

@@ -54,7 +54,7 @@ func TestGoldenDirectoryOpens(t *testing.T) {
 	for _, shouldRebuild := range []bool{false, true} {
 		directory := filepath.Join(t.TempDir(), "data")
 		require.NoError(t, os.CopyFS(directory, os.DirFS(goldenDirectory)))
-		store, err := Open(Options{Directory: directory, NodeID: "node-1", ShouldRebuildIndex: shouldRebuild})
+		store, err := Open(Options{Directory: directory, NodeID: "node-1", ShouldRebuildIndex: shouldRebuild, BlobLifetime: maxBlobLifetime})
 		require.NoError(t, err)
 		require.Equal(t, shouldRebuild, store.counters.hasReplayed)
 		require.Len(t, store.GetIdentity().Lineage, 1)

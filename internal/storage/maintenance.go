@@ -2,7 +2,6 @@ package storage
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -14,10 +13,9 @@ const (
 	maintenanceBatchSize = 128
 	sweepBatchSize       = 4096
 	// maintenanceDelay separates rounds of maintenance.
-	maintenanceDelay = time.Second
-	// maxExpiryDelay bounds how late an idle store removes an expired blob.
-	maxExpiryDelay         = time.Minute
-	keyFilterCheckInterval = 5 * time.Second
+	maintenanceDelay        = time.Second
+	idleMaintenanceInterval = time.Minute
+	keyFilterCheckInterval  = 5 * time.Second
 )
 
 func (s *Store) startBackground() {
@@ -31,6 +29,7 @@ func (s *Store) startBackground() {
 		}
 	})
 	s.background.Go(func() { s.runMaintenance(ctx) })
+	s.background.Go(func() { s.runExpiry(ctx) })
 	s.background.Go(func() {
 		for err := error(nil); err == nil && s.getFailure() == nil; err = clock.Sleep(ctx, keyFilterCheckInterval) {
 			s.maintainKeyFilter(ctx)
@@ -42,7 +41,7 @@ func (s *Store) startBackground() {
 
 // runMaintenance runs a round after every write, at most once per maintenanceDelay, and rarely while the store is idle.
 func (s *Store) runMaintenance(ctx context.Context) {
-	ticker := time.NewTicker(min(s.options.UnpinnedBlobExpiry, s.options.UploadExpiry, maxExpiryDelay))
+	ticker := time.NewTicker(idleMaintenanceInterval)
 	defer ticker.Stop()
 	for s.getFailure() == nil {
 		end := s.usage.getEnd()
@@ -76,7 +75,7 @@ func (s *Store) reclaimSpace(ctx context.Context, isIdle bool) error {
 		return err
 	}
 	defer s.maintenanceSlot.Release(1)
-	if err := errors.Join(s.expireBlobs(ctx), s.sweepDroppedKeyspaces(ctx)); err != nil {
+	if err := s.sweepDroppedKeyspaces(ctx); err != nil {
 		return err
 	}
 	return s.compactSegments(ctx, isIdle)

@@ -187,9 +187,8 @@ type modelRun struct {
 }
 
 func newModelRun(t *testing.T, seed uint64, configure ...func(*fixture)) *modelRun {
-	const never = 100 * 365 * 24 * time.Hour
 	configure = append(configure, func(f *fixture) {
-		f.options.SegmentBytes, f.options.UploadExpiry, f.options.UnpinnedBlobExpiry = 12<<10, never, never
+		f.options.SegmentBytes, f.options.BlobLifetime = 12<<10, maxBlobLifetime
 	})
 	return &modelRun{
 		fixture: newFixture(t, configure...), random: rand.New(rand.NewPCG(seed, 1)),

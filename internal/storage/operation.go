@@ -23,6 +23,8 @@ const (
 	kindChunk
 	kindRecord
 	kindSource // Only as a removal.
+	// kindBlobExpiry sets the deadline of the blob whose ID is Entry.Key. It has no row, so compaction drops it.
+	kindBlobExpiry
 )
 
 // operation is one change in a frame's metadata. The index row of an entry, chunk or record is a copy of its latest
@@ -41,12 +43,16 @@ type operation struct {
 	RemovalSegment seglog.SegmentID
 	IsDamaged      bool
 	// Entry is complete for kindEntry. A chunk uses Key (see encodeChunkID), Size and Checksum; a record uses Key.
+	// See also getExpiry.
 	Entry object.Entry
 	// Data is the value of a record, or the result of computeBlockChecksums.
 	Data []byte
 }
 
 func (o *operation) isRemoval() bool { return o.RemovalSegment != 0 }
+
+// getExpiry returns the deadline, on the expiry clock, that a chunk or a kindBlobExpiry gives its blob.
+func (o *operation) getExpiry() uint64 { return uint64(o.Entry.ModifiedAt) }
 
 // exists is false for the zero operation, which stands for an absent row.
 func (o *operation) exists() bool { return o.Kind != 0 }
@@ -102,10 +108,12 @@ func decodeOperations(metadata []byte) (operations []*operation, err error) {
 func (o *operation) validate() error {
 	bodySize := o.getBodySize()
 	switch {
-	case o.Kind < kindEntry || o.Kind > kindSource || o.Kind == kindSource && !o.isRemoval():
+	case o.Kind < kindEntry || o.Kind > kindBlobExpiry || o.Kind == kindSource && !o.isRemoval():
 		return fmt.Errorf("operation has the unknown kind %d", o.Kind)
 	case o.Kind == kindChunk && len(o.Entry.Key) != chunkKeyLength:
 		return fmt.Errorf("chunk key has %d bytes, expected %d", len(o.Entry.Key), chunkKeyLength)
+	case o.Kind == kindBlobExpiry && len(o.Entry.Key) != len(object.BlobID{}):
+		return fmt.Errorf("blob ID has %d bytes, expected %d", len(o.Entry.Key), len(object.BlobID{}))
 	case bodySize < 0 || bodySize > object.ChunkSize:
 		return fmt.Errorf("body size is %d, expected 0 to %d", bodySize, object.ChunkSize)
 	case bodySize > 0 && int64(len(o.Data)) != (bodySize-1)/blockSize*4:

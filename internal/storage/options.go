@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
@@ -24,7 +24,6 @@ type Options struct {
 	// IsSimulation selects segments, memtables and caches of a few KiB, and a scrub every minute.
 	IsSimulation bool
 	Logger       *slog.Logger
-	Clock        clock.Clock // Times the expiry of blobs. Default: time.Now.
 
 	// OnFatal is called once, after a failed write or fsync or on index corruption. No Update succeeds afterwards; the
 	// store must be closed and opened again. It must not block or call Close.
@@ -33,8 +32,7 @@ type Options struct {
 	OnDamage func(Damage)
 
 	SegmentBytes        int64         // Size at which a segment is sealed. Default: 64 MiB.
-	UploadExpiry        time.Duration // Lifetime of a never-pinned blob after its last chunk. Default: 24 h.
-	UnpinnedBlobExpiry  time.Duration // Lifetime of a blob after its last unpin. Default: 5 min.
+	BlobLifetime        time.Duration // Of an unreferenced blob after its last chunk, renewal or unpin. Default: object.BlobLifetime.
 	ScrubInterval       time.Duration // Delay between passes of the scrubber. Default: 24 h.
 	ScrubBytesPerSecond int64         // Default: 16 MiB.
 	// ReserveBytes is the free space below which IsNearlyFull is true. Default: 2% of the disk, from 256 MiB to 4 GiB.
@@ -67,8 +65,10 @@ func (o *Options) applyDefaults() (tuning, error) {
 		return tuning{}, fmt.Errorf("SegmentBytes is %d, expected 0 to %d", o.SegmentBytes, 1<<30)
 	case min(o.CacheBytes, o.ScrubBytesPerSecond, o.ReserveBytes, o.CapacityBytes) < 0:
 		return tuning{}, errors.New("CacheBytes, ScrubBytesPerSecond, ReserveBytes and CapacityBytes must not be negative")
-	case min(o.UploadExpiry, o.UnpinnedBlobExpiry, o.ScrubInterval) < 0:
-		return tuning{}, errors.New("UploadExpiry, UnpinnedBlobExpiry and ScrubInterval must not be negative")
+	case o.ScrubInterval < 0:
+		return tuning{}, errors.New("ScrubInterval must not be negative")
+	case o.BlobLifetime != 0 && (o.BlobLifetime < time.Second || o.BlobLifetime > maxBlobLifetime):
+		return tuning{}, fmt.Errorf("BlobLifetime is %v, expected 1s to %v", o.BlobLifetime, maxBlobLifetime)
 	}
 	sizes := tuning{memtableBytes: defaultMemtableBytes, maxReplayBytes: 512 << 20, prewriteBytes: 256 << 10, cacheShardCount: 512, keyFilterWordCount: 1 << 20,
 		tableBufferBytes: 128 << 10, maxDeferredRows: 8192, yield: yieldToNetwork}
@@ -82,8 +82,7 @@ func (o *Options) applyDefaults() (tuning, error) {
 	o.CacheBytes = cmp.Or(o.CacheBytes, 256<<20)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, 64<<20)
 	sizes.prewriteBytes = min(sizes.prewriteBytes, max(o.SegmentBytes/256, 4<<10)) // It also sizes the reserved space.
-	o.UploadExpiry = cmp.Or(o.UploadExpiry, 24*time.Hour)
-	o.UnpinnedBlobExpiry = cmp.Or(o.UnpinnedBlobExpiry, 5*time.Minute)
+	o.BlobLifetime = cmp.Or(o.BlobLifetime, object.BlobLifetime)
 	o.ScrubInterval = cmp.Or(o.ScrubInterval, 24*time.Hour)
 	o.ScrubBytesPerSecond = cmp.Or(o.ScrubBytesPerSecond, 16<<20)
 	if o.FS == nil {
@@ -94,9 +93,6 @@ func (o *Options) applyDefaults() (tuning, error) {
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
-	}
-	if o.Clock == nil {
-		o.Clock = time.Now
 	}
 	return sizes, nil
 }

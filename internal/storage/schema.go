@@ -15,7 +15,7 @@ const (
 	tableBundle     = 'B' // number -> see deferredRows
 	tableCheckpoint = 'C' // -> checkpoint
 	tableDamage     = 'D' // row key -> operation
-	tableExpiry     = 'E' // time, blob key -> source ID
+	tableExpiry     = 'E' // time on the expiry clock, blob key -> source ID
 	tableDropped    = 'G' // keyspace -> first key that has not been swept
 	tableKeyspace   = 'K' // keyspace, subtable, key -> see below
 	tableRemoval    = 'M' // segment, removal segment, row key -> operation
@@ -174,17 +174,18 @@ type sourceState struct {
 	keyspace          uint64
 	tombstoneCount    int64
 	damagedChunkCount int64
+	unreferencedBytes int64
 }
 
 func (s *sourceState) appendEncoding(buffer []byte) []byte {
 	return appendWords(buffer, s.Head, s.Fingerprint[0], s.Fingerprint[1], uint64(s.ObjectCount), uint64(s.ByteCount),
-		s.keyspace, uint64(s.tombstoneCount), uint64(s.damagedChunkCount))
+		s.keyspace, uint64(s.tombstoneCount), uint64(s.damagedChunkCount), uint64(s.unreferencedBytes))
 }
 
 func decodeSourceState(value []byte) sourceState {
 	fingerprint := [2]uint64{decodeWord(value, 1), decodeWord(value, 2)}
 	summary := Summary{decodeWord(value, 0), fingerprint, int64(decodeWord(value, 3)), int64(decodeWord(value, 4))}
-	return sourceState{summary, decodeWord(value, 5), int64(decodeWord(value, 6)), int64(decodeWord(value, 7))}
+	return sourceState{summary, decodeWord(value, 5), int64(decodeWord(value, 6)), int64(decodeWord(value, 7)), int64(decodeWord(value, 8))}
 }
 
 // addRow adds an entry or chunk to the totals if sign is 1, and subtracts it if sign is -1.

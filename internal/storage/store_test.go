@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -84,43 +83,6 @@ func TestClosedStoreReturnsErrClosed(t *testing.T) {
 	for _, err := range []error{getErr, scanErr, chunkErr, f.Update(nil), f.Compact(t.Context()), f.Close()} {
 		require.ErrorIs(t, err, ErrClosed)
 	}
-}
-
-func TestBlobsExpireUnlessPinned(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, func(f *fixture) { f.options.ScrubInterval, f.options.UploadExpiry = 100*time.Hour, time.Hour })
-		pinned, abandoned := object.ChunkID{Blob: object.BlobID{1}}, object.ChunkID{Blob: object.BlobID{2}}
-		requireHeldAfter := func(delay time.Duration, expected ...bool) {
-			t.Helper()
-			time.Sleep(delay)
-			for index, id := range []object.ChunkID{pinned, abandoned} {
-				isHeld, err := f.HasChunk(testSource, id)
-				require.NoError(t, err)
-				require.Equal(t, expected[index], isHeld, "chunk %v", id)
-			}
-		}
-		body := []byte("body")
-		require.NoError(t, errors.Join(putChunk(f.Store, testSource, pinned, body), putChunk(f.Store, testSource, abandoned, body)))
-		for _, key := range []string{"first", "second"} {
-			require.NoError(t, putEntry(f.Store, testSource, buildLargeEntry(key, 1, object.Extent{Blob: pinned.Blob, Size: 4}), nil))
-		}
-		f.rebuildIndex()
-		f.putObject("first", 2, nil)
-		requireHeldAfter(50*time.Minute, true, true)
-		for index := range uint32(2 * maintenanceBatchSize) { // Later chunks extend the upload.
-			require.NoError(t, putChunk(f.Store, testSource, object.ChunkID{Blob: abandoned.Blob, Index: index + 1}, body))
-		}
-		requireHeldAfter(50*time.Minute, true, true)
-		requireHeldAfter(12*time.Minute, true, false)
-		f.runUpdate(func(t *Transaction) error { return t.RemoveEntry(testSource, "second") })
-		requireHeldAfter(4*time.Minute, true, false)
-		requireHeldAfter(3*time.Minute, false, false)
-
-		f.rebuildIndex()
-		page, err := f.ReadFeed(testSource, 0, 10)
-		require.NoError(t, err)
-		require.Len(t, page.Rows, 1)
-	})
 }
 
 func TestSpaceIsReclaimedInTheBackground(t *testing.T) {

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -73,6 +74,11 @@ func (t *Transaction) PutEntry(source routing.SourceID, entry *object.Entry, bod
 
 // PutChunk stores a chunk under a new feed row, unless source holds it undamaged. checksum is the CRC32C of body.
 func (t *Transaction) PutChunk(source routing.SourceID, id object.ChunkID, checksum uint32, body []byte) (isApplied bool, err error) {
+	return t.ImportChunk(source, id, checksum, body, 0)
+}
+
+// ImportChunk is PutChunk for a chunk from another node. lifetime is the result of GetBlobLifetime there.
+func (t *Transaction) ImportChunk(source routing.SourceID, id object.ChunkID, checksum uint32, body []byte, lifetime time.Duration) (isApplied bool, err error) {
 	if len(body) == 0 || len(body) > object.ChunkSize {
 		return false, fmt.Errorf("chunk %v has %d bytes, expected 1 to %d", id, len(body), object.ChunkSize)
 	}
@@ -81,7 +87,10 @@ func (t *Transaction) PutChunk(source routing.SourceID, id object.ChunkID, check
 	if err != nil || previous.exists() && !previous.IsDamaged {
 		return false, err
 	}
-	entry := object.Entry{Key: encodeChunkID(id), Size: int64(len(body)), Checksum: checksum}
+	if lifetime <= 0 || lifetime > t.store.options.BlobLifetime {
+		lifetime = t.store.options.BlobLifetime
+	}
+	entry := object.Entry{Key: encodeChunkID(id), Size: int64(len(body)), Checksum: checksum, ModifiedAt: int64(t.computeExpiry(lifetime))}
 	return t.putRow(&operation{Kind: kindChunk, Source: source, Entry: entry}, body, previous, keyspace)
 }
 
