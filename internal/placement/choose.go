@@ -23,8 +23,10 @@ type Node struct {
 	SourceCount int
 	ByteCount   int64
 	SpareBytes  int64 // What the node may still receive; see ComputeSpareBytes. Negative if it may receive nothing.
-	IsDown      bool  // The node does not answer, but is expected to return.
-	IsBusy      bool  // The node is at its limit of concurrent moves.
+	// CapacityBytes is the space that the node's store can use, the part that it occupies included. It is 0 if unknown.
+	CapacityBytes int64
+	IsDown        bool // The node does not answer, but is expected to return.
+	IsBusy        bool // The node is at its limit of concurrent moves.
 }
 
 // reservedShare is the part of a disk that no move may fill.
@@ -42,26 +44,36 @@ func (n *Node) AddSource(byteCount int64) {
 	n.SpareBytes -= byteCount
 }
 
+// getWeight returns the node's share of new sources, relative to other nodes.
+func (n *Node) getWeight() float64 { return float64(max(n.SpareBytes, 1)) }
+
+// compareForCreation orders nodes by their sources per spare byte, a new source included.
+func compareForCreation(left, right *Node) int {
+	return cmp.Compare(float64(left.SourceCount+1)/left.getWeight(), float64(right.SourceCount+1)/right.getWeight())
+}
+
 // sampleCount is the number of random candidates among which a new source takes the emptiest. Sampling keeps nodes
 // that create buckets concurrently, each from its own counts, from all choosing the same node.
 const sampleCount = 4
 
-// Chooser places new buckets in time that is independent of the number of buckets. It is not safe for
-// concurrent use.
+// Chooser places new buckets in proportion to the nodes' spare bytes, in time that is independent of the number of
+// buckets. It is not safe for concurrent use.
 type Chooser struct {
-	random *rand.Rand
-	nodes  []*Node
-	upZone map[string][]*Node // The nodes of each zone that are up and have spare bytes.
-	up     []*Node
+	random     *rand.Rand
+	nodes      []*Node
+	upZone     map[string][]*Node // The nodes of each zone that are up and have spare bytes.
+	up         []*Node
+	maxWeights map[string]float64 // By zone.
 }
 
 // NewChooser returns a Chooser that updates the counts in nodes as it places buckets.
 func NewChooser(nodes []*Node, random *rand.Rand) *Chooser {
-	chooser := &Chooser{random: random, nodes: nodes, upZone: map[string][]*Node{}}
+	chooser := &Chooser{random: random, nodes: nodes, upZone: map[string][]*Node{}, maxWeights: map[string]float64{}}
 	for _, node := range nodes {
 		if !node.IsDown && node.SpareBytes >= 0 {
 			chooser.up = append(chooser.up, node)
 			chooser.upZone[node.Zone] = append(chooser.upZone[node.Zone], node)
+			chooser.maxWeights[node.Zone] = max(chooser.maxWeights[node.Zone], node.getWeight())
 		}
 	}
 	return chooser
@@ -100,13 +112,19 @@ func (c *Chooser) sampleNewZone(chosen []*Node) *Node {
 	}
 	var best *Node
 	for sampledCount := 0; candidateCount > 0 && sampledCount < sampleCount; {
-		if node := c.up[c.random.IntN(len(c.up))]; countInZone(chosen, node.Zone) == 0 {
-			if sampledCount++; best == nil || node.SourceCount < best.SourceCount {
+		if node := c.up[c.random.IntN(len(c.up))]; countInZone(chosen, node.Zone) == 0 && c.acceptSample(node) {
+			if sampledCount++; best == nil || compareForCreation(node, best) < 0 {
 				best = node
 			}
 		}
 	}
 	return best
+}
+
+// acceptSample makes a uniform sample of a zone proportional to the weights, by rejection.
+func (c *Chooser) acceptSample(node *Node) bool {
+	probability := node.getWeight() / c.maxWeights[node.Zone]
+	return probability == 1 || c.random.Float64() < probability
 }
 
 // scanNodes is the fallback of sampleNewZone, for a cluster that has no healthy node in another zone.
@@ -119,7 +137,7 @@ func (c *Chooser) scanNodes(chosen []*Node) *Node {
 		}
 		if best == nil || cmp.Or(compareBools(node.SpareBytes < 0, best.SpareBytes < 0),
 			cmp.Compare(countInZone(chosen, node.Zone), countInZone(chosen, best.Zone)),
-			compareBools(node.IsDown, best.IsDown), cmp.Compare(node.SourceCount, best.SourceCount)) < 0 {
+			compareBools(node.IsDown, best.IsDown), compareForCreation(node, best)) < 0 {
 			best = node
 		}
 	}
@@ -175,12 +193,15 @@ func ChooseSystemSources(candidates []routing.Destination) ([]routing.Destinatio
 
 // ChooseReplacement returns the node that should take over the source of byteCount bytes that config has on from. It
 // keeps the sources in as many zones as possible, and returns ErrBusy rather than give up a zone for a node that is
-// available now. Within those zones it takes the node with the fewest bytes.
+// available now. Within those zones it takes the node whose disk is least full after the move.
 func ChooseReplacement(nodes []*Node, config *routing.Config, from routing.NodeID, byteCount int64) (*Node, error) {
 	var best *Node
-	bestZoneCount := 0
+	bestZoneCount, maxSpareBytes := 0, int64(0)
 	for _, node := range nodes {
-		if node.SpareBytes < byteCount || config.FindSource(node.NodeID) != nil {
+		if config.FindSource(node.NodeID) != nil {
+			continue
+		}
+		if maxSpareBytes = max(maxSpareBytes, node.SpareBytes); node.SpareBytes < byteCount {
 			continue
 		}
 		zoneCount := CountOthersInZone(config, from, node.Zone)
@@ -191,8 +212,8 @@ func ChooseReplacement(nodes []*Node, config *routing.Config, from routing.NodeI
 	}
 	switch {
 	case best == nil:
-		return nil, fmt.Errorf("%w: no node that is alive, is not draining and holds no source of bucket %s has room for %d bytes",
-			ErrTooFewNodes, config.Name, byteCount)
+		return nil, fmt.Errorf("%w: no node that is alive, is not draining and holds no source of bucket %s has room for %d bytes; the most is %d bytes",
+			ErrTooFewNodes, config.Name, byteCount, maxSpareBytes)
 	case best.IsDown || best.IsBusy:
 		return nil, fmt.Errorf("%w, such as %s", ErrBusy, best.NodeID)
 	}
@@ -204,11 +225,13 @@ func CountOthersInZone(config *routing.Config, nodeID routing.NodeID, zone strin
 	return config.SelectSources(func(source *routing.Source) bool { return source.NodeID != nodeID && source.Zone == zone }).Count()
 }
 
-// compareFill orders nodes by bytes, or by sources for an empty bucket, which would leave the bytes unchanged.
+// compareFill orders nodes by bytes per capacity after a move of byteCount bytes, or by sources per capacity for an
+// empty bucket, which would leave the bytes unchanged.
 func compareFill(left, right *Node, byteCount int64) int {
-	bySources := cmp.Compare(left.SourceCount, right.SourceCount)
+	leftCapacity, rightCapacity := float64(max(left.CapacityBytes, 1)), float64(max(right.CapacityBytes, 1))
+	bySources := cmp.Compare(float64(left.SourceCount+1)/leftCapacity, float64(right.SourceCount+1)/rightCapacity)
 	if byteCount == 0 {
 		return bySources
 	}
-	return cmp.Or(cmp.Compare(left.ByteCount, right.ByteCount), bySources)
+	return cmp.Or(cmp.Compare(float64(left.ByteCount+byteCount)/leftCapacity, float64(right.ByteCount+byteCount)/rightCapacity), bySources)
 }

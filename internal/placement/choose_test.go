@@ -94,3 +94,32 @@ func TestComputeSpareBytesLeavesAReserve(t *testing.T) {
 	assert.Equal(t, int64(850), placement.ComputeSpareBytes(0, 1000))
 	assert.Negative(t, placement.ComputeSpareBytes(860, 140))
 }
+
+func TestChooserPlacesBucketsInProportionToSpareBytes(t *testing.T) {
+	for _, nodeCount := range []int{6, 60} {
+		nodes, totalBytes := createNodes(nodeCount, 3), int64(0)
+		for index, node := range nodes {
+			node.SpareBytes = []int64{1e12, 20e12, 4e12, 4e12}[index/3%4]
+			totalBytes += node.SpareBytes
+		}
+		createBuckets(t, nodes, 10_000, 0, newRandom(1))
+		for _, node := range nodes {
+			assert.InEpsilon(t, 30_000*float64(node.SpareBytes)/float64(totalBytes), node.SourceCount, 0.1, "%s of %d nodes", node.NodeID, nodeCount)
+		}
+	}
+}
+
+func TestChooseReplacementFillsDisksInProportionToCapacity(t *testing.T) {
+	for _, byteCount := range []int64{0, 1e9} {
+		nodes := createNodes(9, 3)
+		nodes[3].CapacityBytes, nodes[6].CapacityBytes = 1e12, 4e12
+		config, err := routing.NewConfig(2, "bucket", 1, listDestinations(nodes[:3]...), 0)
+		require.NoError(t, err)
+		for range 100 {
+			node, err := placement.ChooseReplacement(nodes, config, nodes[0].NodeID, byteCount)
+			require.NoError(t, err)
+			node.AddSource(byteCount)
+		}
+		assert.Equal(t, []int{20, 80}, []int{nodes[3].SourceCount, nodes[6].SourceCount}, "buckets of %d bytes", byteCount)
+	}
+}

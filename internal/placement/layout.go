@@ -29,7 +29,7 @@ func (v vector) add(other vector, factor float64) vector {
 func (v vector) getMagnitude() float64 { return max(v[0], -v[0], v[1], -v[1]) }
 
 // layout is the planner's model of the cluster. Nodes are grouped into pools, and each is compared with its pool's
-// mean. With exactly as many zones as copies each zone holds one copy of everything, so each zone is a pool. Otherwise
+// mean, scaled by the node's capacity. With exactly as many zones as copies each zone holds one copy of everything, so each zone is a pool. Otherwise
 // there is one pool.
 type layout struct {
 	nodes     []*layoutNode
@@ -39,18 +39,44 @@ type layout struct {
 }
 
 type pool struct {
-	nodes []*layoutNode
-	means vector // Per node, in bytes and in requests per second. 0 if the dimension is not balanced.
+	nodes  []*layoutNode
+	shares []float64 // Of the nodes, in descending order.
+	means  vector    // Per node of share 1, in bytes and in requests per second. 0 if the dimension is not balanced.
 }
 
 type layoutNode struct {
-	id         routing.NodeID
-	zone       string
-	pool       *pool
-	spareBytes int64
-	deviation  vector
-	swapCount  int
-	copies     []*layoutCopy // Those that are not pinned.
+	id            routing.NodeID
+	zone          string
+	pool          *pool
+	spareBytes    int64
+	capacityBytes int64
+	share         float64 // The capacity, as a multiple of the pool's mean capacity.
+	deviation     vector  // From share times the pool's mean.
+	swapCount     int
+	copies        []*layoutCopy // Those that are not pinned.
+}
+
+// getDeviationWith returns the node's deviation after factor times weight is added to it.
+func (n *layoutNode) getDeviationWith(weight vector, factor float64) vector {
+	return n.deviation.add(weight, factor/n.share)
+}
+
+// computeShares sets the shares of the pool's nodes. A node of unknown capacity has share 1.
+func (p *pool) computeShares() {
+	var totalBytes, knownCount float64
+	for _, node := range p.nodes {
+		if node.capacityBytes > 0 {
+			totalBytes, knownCount = totalBytes+float64(node.capacityBytes), knownCount+1
+		}
+	}
+	for _, node := range p.nodes {
+		if node.share = 1; node.capacityBytes > 0 {
+			node.share = float64(node.capacityBytes) * knownCount / totalBytes
+		}
+		p.shares = append(p.shares, node.share)
+	}
+	slices.Sort(p.shares)
+	slices.Reverse(p.shares)
 }
 
 type layoutBucket struct {
@@ -72,7 +98,7 @@ func newLayout(nodes []*Node, buckets []Bucket) *layout {
 	result := &layout{}
 	nodesByID, zones := map[routing.NodeID]*layoutNode{}, map[string][]*layoutNode{}
 	for _, node := range nodes {
-		added := &layoutNode{id: node.NodeID, zone: node.Zone, spareBytes: node.SpareBytes}
+		added := &layoutNode{id: node.NodeID, zone: node.Zone, spareBytes: node.SpareBytes, capacityBytes: node.CapacityBytes}
 		result.nodes, nodesByID[node.NodeID], zones[node.Zone] = append(result.nodes, added), added, append(zones[node.Zone], added)
 	}
 	if result.zoneCount = len(zones); len(zones) != routing.CopyCount {
@@ -84,6 +110,7 @@ func newLayout(nodes []*Node, buckets []Bucket) *layout {
 		for _, node := range added.nodes {
 			node.pool = added
 		}
+		added.computeShares()
 	}
 	for index := range buckets {
 		bucket := &layoutBucket{Bucket: &buckets[index]}
@@ -105,7 +132,7 @@ func (b *layoutBucket) getSize() vector {
 }
 
 // computeDeviations sets the means of the pools, the weights of the copies and the deviations of the nodes. If
-// shouldClamp is set, a copy that exceeds the mean by itself counts as exactly the mean, because no plan can split it.
+// shouldClamp is set, a copy that exceeds the largest node's target by itself counts as exactly that, because no plan can split it.
 func (l *layout) computeDeviations(shouldClamp bool) {
 	sizes := map[*pool][]vector{}
 	for _, bucket := range l.buckets {
@@ -116,7 +143,7 @@ func (l *layout) computeDeviations(shouldClamp bool) {
 	for _, current := range l.pools {
 		var emptyDeviation vector
 		for dimension := range dimensionCount {
-			mean := computeMean(sizes[current], dimension, len(current.nodes), shouldClamp)
+			mean := computeMean(sizes[current], dimension, current.shares, shouldClamp)
 			if dimension == requestsDimension && mean < minRequestRate {
 				mean = 0
 			}
@@ -134,30 +161,33 @@ func (l *layout) computeDeviations(shouldClamp bool) {
 			for dimension, size := range bucket.getSize() {
 				if mean := held.node.pool.means[dimension]; mean > 0 {
 					if held.weight[dimension] = size / mean; shouldClamp {
-						held.weight[dimension] = min(size/mean, 1)
+						held.weight[dimension] = min(size/mean, held.node.pool.shares[0])
 					}
 				}
 			}
-			held.node.deviation = held.node.deviation.add(held.weight, 1)
+			held.node.deviation = held.node.getDeviationWith(held.weight, 1)
 		}
 	}
 }
 
-// computeMean returns the mean per node of one dimension of sizes. If shouldClamp is set, each size above the mean
-// takes a node for itself and is left out, together with that node.
-func computeMean(sizes []vector, dimension, nodeCount int, shouldClamp bool) float64 {
+// computeMean returns the mean per share of one dimension of sizes. If shouldClamp is set, each size above the largest
+// node's target takes that node for itself and is left out, together with that node.
+func computeMean(sizes []vector, dimension int, shares []float64, shouldClamp bool) float64 {
 	slices.SortFunc(sizes, func(left, right vector) int { return cmp.Compare(right[dimension], left[dimension]) })
-	total := 0.0
+	total, shareSum := 0.0, float64(len(shares))
 	for _, size := range sizes {
 		total += size[dimension]
 	}
 	for _, size := range sizes {
-		if !shouldClamp || nodeCount <= 1 || size[dimension] <= total/float64(nodeCount) {
+		if !shouldClamp || len(shares) <= 1 || size[dimension] <= shares[0]*total/shareSum {
 			break
 		}
-		total, nodeCount = total-size[dimension], nodeCount-1
+		total, shareSum, shares = total-size[dimension], shareSum-shares[0], shares[1:]
 	}
-	return max(total, 0) / float64(max(nodeCount, 1))
+	if total <= 0 {
+		return 0
+	}
+	return total / shareSum
 }
 
 // measureImbalance returns the largest deviation of any node from its pool's mean.
@@ -197,7 +227,7 @@ func (c *layoutCopy) canMoveTo(node *layoutNode) bool {
 // moveTo applies a move. The origin's spare bytes do not rise, because it keeps the data until the discard (R10).
 func (c *layoutCopy) moveTo(node *layoutNode) {
 	previous := c.node
-	previous.deviation, node.deviation = previous.deviation.add(c.weight, -1), node.deviation.add(c.weight, 1)
+	previous.deviation, node.deviation = previous.getDeviationWith(c.weight, -1), node.getDeviationWith(c.weight, 1)
 	index := slices.Index(previous.copies, c)
 	previous.copies, node.copies = slices.Delete(previous.copies, index, index+1), append(node.copies, c)
 	if previous != c.origin {

@@ -62,8 +62,8 @@ type Plan struct {
 }
 
 // PlanRebalance returns moves that first spread each bucket over as many zones as possible, and then bring the bytes
-// and request load of nodes within Tolerance of the mean, as far as bucket sizes allow. It moves no copy twice and exceeds no
-// node's SpareBytes. Sources on other nodes than nodes stay. Equal input gives an equal plan.
+// and request load of nodes, per byte of capacity, within Tolerance of the mean, as far as bucket sizes allow. It moves no
+// copy twice and exceeds no node's SpareBytes. Sources on other nodes than nodes stay. Equal input gives an equal plan.
 func PlanRebalance(nodes []*Node, buckets []Bucket) Plan {
 	current := &planner{layout: newLayout(nodes, buckets), random: rand.New(rand.NewPCG(1, 1))}
 	plan := Plan{Before: current.measureImbalance()}
@@ -192,7 +192,7 @@ func (p *planner) swapCopies(node *layoutNode) bool {
 	var bestOutgoing, bestIncoming *layoutCopy
 	bestEfficiency := minEfficiency
 	for _, partner := range findPartners(node, swapPartnerCount) {
-		penalty := computePenalty(node.deviation) + computePenalty(partner.deviation)
+		penalty := computeTransferPenalty(partner, node, vector{})
 		incomingCopies := p.sampleCopies(partner, swapCopyCount)
 		for _, outgoing := range p.sampleCopies(node, 16*swapCopyCount) {
 			if !outgoing.canMoveTo(partner) {
@@ -200,7 +200,7 @@ func (p *planner) swapCopies(node *layoutNode) bool {
 			}
 			for _, incoming := range incomingCopies {
 				change := incoming.weight.add(outgoing.weight, -1)
-				gain := penalty - computePenalty(node.deviation.add(change, 1)) - computePenalty(partner.deviation.add(change, -1))
+				gain := penalty - computeTransferPenalty(partner, node, change)
 				if gain > 0 && gain > bestEfficiency*(p.getCost(outgoing)+p.getCost(incoming)) && incoming.canMoveTo(node) {
 					bestOutgoing, bestIncoming, bestEfficiency = outgoing, incoming, gain/(p.getCost(outgoing)+p.getCost(incoming))
 				}
@@ -281,9 +281,9 @@ func (p *planner) searchCopies(origin, destination *layoutNode, count int, best 
 	if originExcess[0] <= destinationExcess[0] && originExcess[1] <= destinationExcess[1] {
 		return // The penalty is convex, so no move in this direction lowers it.
 	}
-	penalty := computePenalty(origin.deviation) + computePenalty(destination.deviation)
+	penalty := computeTransferPenalty(origin, destination, vector{})
 	for _, held := range p.sampleCopies(origin, count) {
-		gain := penalty - computePenalty(origin.deviation.add(held.weight, -1)) - computePenalty(destination.deviation.add(held.weight, 1))
+		gain := penalty - computeTransferPenalty(origin, destination, held.weight)
 		if efficiency := gain / p.getCost(held); efficiency > best.efficiency && held.canMoveTo(destination) {
 			*best = candidate{held, destination, efficiency}
 		}
@@ -302,6 +302,12 @@ func subtractThreshold(deviation float64) float64 {
 		return deviation + penaltyThreshold
 	}
 	return 0
+}
+
+// computeTransferPenalty returns the penalty of two nodes after weight has moved from origin to destination. Each node
+// counts by its share, so that the minimum lies at equal deviations.
+func computeTransferPenalty(origin, destination *layoutNode, weight vector) float64 {
+	return origin.share*computePenalty(origin.getDeviationWith(weight, -1)) + destination.share*computePenalty(destination.getDeviationWith(weight, 1))
 }
 
 func computePenalty(deviation vector) float64 {

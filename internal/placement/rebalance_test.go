@@ -123,3 +123,23 @@ func BenchmarkPlanRebalance(b *testing.B) {
 		})
 	}
 }
+
+func TestRebalanceFillsUnequalDisksToTheSameFraction(t *testing.T) {
+	for _, zoneCount := range []int{1, 3} {
+		nodes, totalCapacity := createNodes(12, zoneCount), 0.0
+		buckets := createBuckets(t, nodes, 2000, 10_000, newRandom(1))
+		for index, node := range nodes {
+			node.CapacityBytes = []int64{10e12, 20e12, 40e12, 80e12}[index/3]
+			totalCapacity += float64(node.CapacityBytes)
+		}
+		plan := placement.PlanRebalance(nodes, buckets)
+		balanced := applyPlan(t, nodes, buckets, plan)
+		deviations, _ := measureDeviations(nodes, balanced)
+		for index, node := range nodes {
+			share := float64(node.CapacityBytes) * float64(len(nodes)) / totalCapacity
+			assert.InEpsilon(t, share, 1+deviations[index], placement.Tolerance, "%s in %d zones", node.NodeID, zoneCount)
+		}
+		assert.LessOrEqual(t, plan.After.Bytes, placement.Tolerance)
+		assert.Empty(t, placement.PlanRebalance(nodes, balanced).Moves, "a second rebalance moves data")
+	}
+}
