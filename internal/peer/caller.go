@@ -79,6 +79,7 @@ func newExchangeRequest(bucketID routing.BucketID, config *routing.Config) rpc.R
 
 // PushConfig makes the node at address install config, and then calls done. Concurrent pushes share one request.
 func (c *Caller) PushConfig(address string, config *routing.Config, done func(error)) {
+	config = config.GetChosen()
 	key := pushKey{address, wire.NewFence(config)}
 	c.mutex.Lock()
 	if c.pushes == nil {
@@ -191,6 +192,7 @@ func (c *Caller) SelectQuorum(config *routing.Config) routing.Set {
 }
 
 // GetNewerConfig returns the config that err carries if it is a redirect to a version above that of config, or nil.
+// If config is a view, the result may be of the parent or of the child.
 func GetNewerConfig(config *routing.Config, err error) *routing.Config {
 	if err == nil {
 		return nil

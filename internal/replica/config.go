@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/md5"
 	"fmt"
 	"slices"
@@ -13,12 +14,13 @@ import (
 
 const installBatchSize = 128
 
-// Install durably installs each chosen config that is newer than the installed one (R2). It ignores a config of a
-// bucket that has never listed this node. It returns CodeAlreadyExists for a second config of an installed version.
+// Install durably installs each chosen config that is newer than the installed one (R2), and the child's config that it
+// carries. It ignores a config of a partition that has never involved this node. It returns CodeAlreadyExists for a
+// second config of an installed version.
 func (r *Registry) Install(configs ...*routing.Config) error {
 	var newer []*routing.Config
 	var conflict error
-	for _, config := range configs {
+	for _, config := range listWithChildren(configs) {
 		if err := config.Validate(); err != nil {
 			return wire.NewError(wire.CodeInvalid, "%v", err)
 		}
@@ -27,7 +29,7 @@ func (r *Registry) Install(configs ...*routing.Config) error {
 			if err := r.checkAgreement(replica.GetConfig(), config); err != nil {
 				conflict = err
 			}
-		} else if isKnown || config.FindIndex(r.nodeID) >= 0 {
+		} else if isKnown || config.FindIndex(r.nodeID) >= 0 || r.isChildSource(config) {
 			newer = append(newer, config)
 		}
 	}
@@ -35,23 +37,31 @@ func (r *Registry) Install(configs ...*routing.Config) error {
 		var batchConflict error
 		err := r.store.Update(func(transaction *storage.Transaction) error {
 			for _, config := range batch {
-				replica := r.getOrCreateReplica(config.BucketID)
-				if replica.pending == nil || replica.pending.Config.Version < config.Version {
-					replica.installConfig(transaction, config)
-				} else if err := r.checkAgreement(replica.pending.Config, config); err != nil {
-					batchConflict = err
-				}
+				batchConflict = cmp.Or(r.installIfNewer(transaction, config), batchConflict)
 			}
 			return nil
 		})
 		if err != nil {
 			return err
 		}
-		if batchConflict != nil {
-			conflict = batchConflict
-		}
+		conflict = cmp.Or(batchConflict, conflict)
 	}
 	return conflict
+}
+
+// installIfNewer also installs the view of a split that names this node, as the config of the child (R14).
+func (r *Registry) installIfNewer(transaction *storage.Transaction, config *routing.Config) error {
+	replica := r.getOrCreateReplica(config.BucketID)
+	if replica.pending != nil && replica.pending.Config.Version >= config.Version {
+		return r.checkAgreement(replica.pending.Config, config)
+	}
+	if r.isChildSource(config) {
+		if err := r.installIfNewer(transaction, config.GetChildView()); err != nil {
+			return err
+		}
+	}
+	replica.installConfig(transaction, config)
+	return nil
 }
 
 func (r *Registry) checkAgreement(installed, offered *routing.Config) error {
@@ -65,7 +75,7 @@ func (r *Registry) checkAgreement(installed, offered *routing.Config) error {
 func (r *Replica) installConfig(transaction *storage.Transaction, config *routing.Config) {
 	next := &state{Config: config}
 	if r.pending != nil {
-		next.SourceID = r.pending.SourceID
+		next.SourceID, next.StoredEnd = r.pending.SourceID, r.pending.StoredEnd
 	}
 	var pendingID routing.SourceID
 	if source := config.FindSource(r.registry.nodeID); source != nil {
@@ -74,13 +84,10 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 		}
 		if next.SourceID != source.ID {
 			r.dropData(transaction)
-			next.SourceID = source.ID
+			next.SourceID, next.StoredEnd = source.ID, config.Interval.End
 		}
-		body := wire.Encode(config)
-		history := &object.Entry{Key: fmt.Sprintf("%s%016x", object.HistoryPrefix, config.Version), Version: object.Version{Timestamp: config.Version},
-			Size: int64(len(body)), Checksum: object.ComputeChecksum(body), MD5: md5.Sum(body)}
-		if _, err := transaction.PutEntry(source.ID, history, body); err != nil {
-			r.registry.logger.Warn("config history was not recorded", "config", config.String(), "error", err)
+		if !config.IsView() {
+			r.recordHistory(transaction, source.ID, config)
 		}
 	}
 	transaction.OnCommit(func() { r.imported.setSource(pendingID, r.registry.importedSlots) })
@@ -89,6 +96,15 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 		r.markChanged()
 		r.registry.OnInstall(r)
 	})
+}
+
+func (r *Replica) recordHistory(transaction *storage.Transaction, sourceID routing.SourceID, config *routing.Config) {
+	body := wire.Encode(config)
+	history := &object.Entry{Key: fmt.Sprintf("%s%016x", object.HistoryPrefix, config.Version), Version: object.Version{Timestamp: config.Version},
+		Size: int64(len(body)), Checksum: object.ComputeChecksum(body), MD5: md5.Sum(body)}
+	if _, err := transaction.PutEntry(sourceID, history, body); err != nil {
+		r.registry.logger.Warn("config history was not recorded", "config", config.String(), "error", err)
+	}
 }
 
 // setPending accepts nil, the state before the first install.
@@ -114,19 +130,23 @@ func (r *Replica) dropData(transaction *storage.Transaction) {
 	}
 	transaction.DropSource(r.pending.SourceID)
 	transaction.DeleteRecord(cursorPrefix + r.bucketID.String())
-	for key, bases := range r.instances {
-		for _, base := range bases {
-			transaction.DeleteRecord(r.getPromiseKey(FormatInstanceKey(key, base)))
-		}
-		r.updateInstances(transaction, key, nil)
+	for key := range r.instances {
+		r.dropPromises(transaction, key)
 	}
 }
 
-// Discard deletes the data of a removed source, unless a config after version is installed. The caller must have
-// established R10.
+func (r *Replica) dropPromises(transaction *storage.Transaction, key string) {
+	for _, base := range r.instances[key] {
+		transaction.DeleteRecord(r.getPromiseKey(FormatInstanceKey(key, base)))
+	}
+	r.updateInstances(transaction, key, nil)
+}
+
+// Discard deletes the data of a removed source or of an aborted child, unless a config after version is installed. The
+// caller must have established R10 or R14.
 func (r *Replica) Discard(version uint64) error {
 	return r.registry.store.Update(func(transaction *storage.Transaction) error {
-		if config := r.pending.Config; config.Version == version && config.FindIndex(r.registry.nodeID) < 0 {
+		if config := r.pending.Config; config.Version == version && (config.IsView() || config.FindIndex(r.registry.nodeID) < 0) {
 			r.dropData(transaction)
 			r.saveState(transaction, &state{Config: config})
 		}

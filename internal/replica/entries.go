@@ -78,6 +78,9 @@ func (r *Replica) TryApplyAsync(version uint64, item Item, done func(error)) (is
 }
 
 func (r *Replica) applyItem(transaction *storage.Transaction, sourceID routing.SourceID, item Item) error {
+	if err := checkKey(r.pending.Config, item.Entry.Key); err != nil {
+		return err
+	}
 	if key, base, isInstance := ParseInstanceKey(item.Entry.Key); isInstance {
 		if isOpen, err := r.openInstance(transaction, sourceID, key, base); err != nil || !isOpen {
 			return err
@@ -202,11 +205,16 @@ func (r *Replica) ReadChunkInto(buffer []byte, chunk object.ChunkID, byteRange o
 
 // Scan returns one page of this copy's rows under the request's fence.
 func (r *Replica) Scan(request *wire.ScanRequest) (*wire.ScanReply, error) {
+	config, err := r.resolveFence(request.Fence)
+	if err != nil {
+		return nil, err
+	}
 	reply := new(wire.ScanReply)
 	return reply, r.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) (err error) {
 		reply.Rows, reply.IsTruncated, err = r.registry.store.Scan(sourceID, storage.ScanOptions{
 			Prefix: request.Prefix, Delimiter: request.Delimiter, StartAfter: request.StartAfter,
-			Limit: request.Limit, IncludeTombstones: request.IncludeAll, IncludeHidden: request.IncludeAll})
+			Limit: request.Limit, IncludeTombstones: request.IncludeAll, IncludeHidden: request.IncludeAll,
+			Interval: config.GetIntervalFrom(max(request.From, config.Interval.Start)), ExcludeUnrouted: config.IsView()})
 		reply.Rows, reply.IsTruncated = limitRows(reply.Rows, reply.IsTruncated)
 		return err
 	})

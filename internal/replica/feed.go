@@ -11,8 +11,13 @@ import (
 // feedPageRows keeps a page of the longest keys within one frame.
 const feedPageRows = 3072
 
-// ReadFeed returns the page that follows the request's cursor (R8).
+// ReadFeed returns the page that follows the request's cursor (R8). The cursor passes the rows outside the interval of
+// the fenced config (R15).
 func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
+	config, err := r.resolveFence(request.Fence)
+	if err != nil {
+		return nil, err
+	}
 	reply := new(wire.FeedReply)
 	return reply, r.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) error {
 		reply.Cursor = wire.Cursor{SourceID: sourceID, Incarnation: r.registry.identity.Incarnation}
@@ -22,10 +27,11 @@ func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
 		}
 		reply.Cursor.Sequence = getResumeSequence(request.Cursor, sourceID, r.registry.identity)
 		page, err := r.registry.store.ReadFeed(sourceID, reply.Cursor.Sequence, feedPageRows)
-		reply.Cursor.Head, reply.IsEnd, reply.Rows = page.Head, page.IsEnd, make([]wire.FeedRow, len(page.Rows))
-		for index, row := range page.Rows {
-			reply.Rows[index] = wire.FeedRow{Key: row.Key, Version: row.Version, Chunk: row.Chunk, Size: row.Size}
-			reply.Cursor.Sequence = row.Sequence
+		reply.Cursor.Head, reply.IsEnd, reply.Rows = page.Head, page.IsEnd, make([]wire.FeedRow, 0, len(page.Rows))
+		for _, row := range page.Rows {
+			if reply.Cursor.Sequence = row.Sequence; row.Key == "" || config.HoldsKey(row.Key) {
+				reply.Rows = append(reply.Rows, wire.FeedRow{Key: row.Key, Version: row.Version, Chunk: row.Chunk, Size: row.Size})
+			}
 		}
 		if page.IsEnd {
 			reply.Cursor.Sequence = max(reply.Cursor.Sequence, page.Head)

@@ -22,7 +22,7 @@ type FencedReply interface {
 // FencedCall is a peer's request that has passed a first check of its fence. Reads and writes check it again.
 type FencedCall struct {
 	Replica *Replica
-	Config  *routing.Config // Of the version that the request names.
+	Config  *routing.Config // Of the version that the request names, or its view if the request names that.
 	Body    []byte
 }
 
@@ -51,12 +51,12 @@ func RegisterFenced[Request any, Pointer interface {
 
 // passFence returns the replica and the config that fence names, if that config is the installed one.
 func (r *Registry) passFence(fence wire.Fence) (*Replica, *routing.Config, error) {
-	replica, err := r.FindReplica(fence.BucketID)
-	if err != nil {
-		return nil, nil, err
+	replica := r.getFencedReplica(fence)
+	if replica == nil {
+		return nil, nil, wire.NewError(wire.CodeUnknownBucket, "node %s has no config of bucket %s", r.nodeID, fence.BucketID)
 	}
-	installed := replica.durable.Load()
-	return replica, installed.Config, replica.checkFence(installed, fence.ConfigVersion)
+	config, err := replica.resolveFence(fence)
+	return replica, config, err
 }
 
 // ChunkFetcher runs store, and again after it has fetched from peers the chunks that store reports as missing.
@@ -175,7 +175,8 @@ func (r *Replica) Inspect(request *wire.InspectRequest) (*wire.InspectReply, err
 	var err error
 	if reply.HasData && request.Limit > 0 {
 		reply.Rows, reply.IsTruncated, err = r.registry.store.Scan(installed.SourceID, storage.ScanOptions{Prefix: request.Prefix,
-			StartAfter: request.StartAfter, Limit: min(request.Limit, wire.MaxListLimit), IncludeTombstones: request.IncludeTombstones})
+			StartAfter: request.StartAfter, Limit: min(request.Limit, wire.MaxListLimit), IncludeTombstones: request.IncludeTombstones,
+			Interval: installed.Config.Interval})
 		reply.Rows, reply.IsTruncated = limitRows(reply.Rows, reply.IsTruncated)
 	}
 	return reply, err

@@ -17,8 +17,6 @@ import (
 // node. Its accepted value is a hidden entry whose version is the ballot, so the feed carries it, an import keeps the
 // higher ballot, and it pins its chunks like any other entry.
 
-const encodedVersionLength = 24
-
 // FormatInstanceKey returns the hidden key of the value accepted for (key, base).
 func FormatInstanceKey(key string, base object.Version) string {
 	encoded, _ := binary.Append([]byte(object.InstancePrefix), binary.BigEndian, base) // Version has a fixed size.
@@ -35,7 +33,7 @@ func ParseInstanceKey(instanceKey string) (key string, base object.Version, isIn
 	if _, err := binary.Decode([]byte(rest), binary.BigEndian, &decoded); err != nil {
 		return "", base, false
 	}
-	return rest[encodedVersionLength:], decoded, true
+	return rest[object.EncodedVersionLength:], decoded, true
 }
 
 func (r *Replica) getPromiseKey(instanceKey string) string {

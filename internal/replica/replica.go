@@ -14,7 +14,8 @@ import (
 // bulkUpdateBytes is the size from which an update queues behind other large ones, so that it cannot delay small commits.
 const bulkUpdateBytes = 64 << 10
 
-// Replica is one node's part in one bucket: a source, or what remains of a removed one.
+// Replica is one node's part in one partition: a source, or what remains of a removed one. Until a split commits, the
+// config of a child source is the split's view.
 type Replica struct {
 	registry        *Registry
 	bucketID        routing.BucketID
@@ -105,11 +106,19 @@ func (r *Replica) UpdateProgress(update func(*wire.Progress)) {
 func (r *Replica) checkFence(current *state, version uint64) error {
 	switch {
 	case current.Config.Version > version:
-		return &wire.Status{Code: wire.CodeRedirect, Config: current.Config}
+		return &wire.Status{Code: wire.CodeRedirect, Config: current.Config.GetChosen()}
 	case current.Config.Version < version:
 		return wire.NewError(wire.CodeUnknownBucket, "config version %d is installed, not %d", current.Config.Version, version)
-	case current.Config.FindIndex(r.registry.nodeID) < 0:
+	case current.Config.FindIndex(r.registry.nodeID) < 0 || current.SourceID == 0:
 		return wire.NewError(wire.CodeInvalid, "config %s does not list node %s", current.Config, r.registry.nodeID)
+	}
+	return nil
+}
+
+// checkKey is the part of the fence that keeps a source from storing or reporting a key of another partition (R15).
+func checkKey(config *routing.Config, key string) error {
+	if !config.HoldsKey(key) {
+		return wire.NewError(wire.CodeInvalid, "key %q is outside the interval of config %s", key, config)
 	}
 	return nil
 }

@@ -23,6 +23,7 @@ type state struct {
 	SourceID      routing.SourceID // Of the data on this node, or 0 once a removed source has been discarded.
 	Acceptor      paxos.Acceptor   // Of the instance that chooses Config.Version + 1.
 	AcceptedValue *routing.Config
+	StoredEnd     string // The data has no routing key from this one on. It follows the config's end after a split.
 }
 
 // cursorRecord holds a source's positions in its peers' feeds. It is valid only for the data that it was saved with.

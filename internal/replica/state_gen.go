@@ -100,8 +100,8 @@ func (z *cursorRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	if z.Config == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -130,6 +130,7 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendString(o, z.StoredEnd)
 	return
 }
 
@@ -196,6 +197,14 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StoredEnd, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StoredEnd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -222,5 +231,6 @@ func (z *state) Msgsize() (s int) {
 	} else {
 		s += z.AcceptedValue.Msgsize()
 	}
+	s += msgp.StringPrefixSize + len(z.StoredEnd)
 	return
 }

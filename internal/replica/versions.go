@@ -38,12 +38,15 @@ func (r *Registry) TryAnswerQuery(query *wire.VersionQuery) (answer wire.Version
 }
 
 func (r *Registry) answerQuery(query *wire.VersionQuery, mayBlock bool) (answer wire.VersionAnswer, isKnown bool) {
-	replica := r.GetReplica(query.BucketID)
+	replica := r.getFencedReplica(query.Fence)
 	if replica == nil {
 		return wire.VersionAnswer{Code: wire.CodeUnknownBucket}, true
 	}
 	var stored storage.Stored
 	err := replica.readFenced(query.ConfigVersion, func(sourceID routing.SourceID) (err error) {
+		if err := checkKey(replica.GetConfig(), query.Key); err != nil {
+			return err
+		}
 		if mayBlock {
 			stored, err = r.store.GetEntry(sourceID, query.Key)
 		} else {

@@ -20,11 +20,18 @@ type ScanOptions struct {
 	Limit             int // 0 or less means no limit.
 	IncludeTombstones bool
 	IncludeHidden     bool // Otherwise hidden keys are included only if Prefix is hidden.
+	// Interval limits the rows by their routing keys. Keys that are not routed pass unless ExcludeUnrouted is set (R15).
+	Interval        routing.Interval
+	ExcludeUnrouted bool
 }
 
 // getBounds returns the index keys of the scan in one subtable. The range is empty unless lower is below upper.
 func (o *ScanOptions) getBounds(keyspace uint64, subtable byte) (lower, upper []byte) {
-	lower = buildKeyspaceKey(keyspace, subtable, max(o.Prefix, o.StartAfter+"\x00"))
+	lowestKey := max(o.Prefix, o.StartAfter+"\x00")
+	if !o.Interval.IsHashed { // Hidden keys sort after every start.
+		lowestKey = max(lowestKey, o.Interval.Start)
+	}
+	lower = buildKeyspaceKey(keyspace, subtable, lowestKey)
 	if o.Prefix == "" && !o.IncludeHidden {
 		return lower, buildKeyspaceKey(keyspace, subtable, object.HiddenPrefix)
 	}
@@ -100,6 +107,9 @@ func (e *entryScanner) collectRows() (rows []wire.Row, isTruncated bool, err err
 	rows = make([]wire.Row, 0, min(int64(max(e.options.Limit, 0)), e.state.ObjectCount, 1024))
 	var decoded operation // Reused, with its slices.
 	for iterator := e.selectIterator(); iterator != nil; iterator = e.selectIterator() {
+		if e.skipExcludedRow(iterator) {
+			continue
+		}
 		e.reportSlowStep(e.iterators[0])
 		if e.options.Limit > 0 && len(rows) == e.options.Limit {
 			return rows, true, nil
@@ -120,6 +130,24 @@ func (e *entryScanner) collectRows() (rows []wire.Row, isTruncated bool, err err
 	}
 	e.reportSlowStep(e.iterators[0])
 	return rows, false, nil
+}
+
+// skipExcludedRow advances iterator if the options exclude its row by the routing key.
+func (e *entryScanner) skipExcludedRow(iterator *skippingIterator) (isSkipped bool) {
+	interval := e.options.Interval
+	if interval.IsWhole() && !e.options.ExcludeUnrouted {
+		return false
+	}
+	key := string(iterator.Key()[keyspacePrefixLength:])
+	switch _, isRouted := object.GetObjectKey(key); {
+	case interval.ContainsKey(key) && (isRouted || !e.options.ExcludeUnrouted):
+		return false
+	case interval.IsHashed || object.IsHiddenKey(key):
+		iterator.stepForward()
+	default: // The key is past the end, and so are all further object keys.
+		iterator.skipTo(buildKeyspaceKey(e.state.keyspace, iterator.Key()[subtableOffset], object.HiddenPrefix))
+	}
+	return true
 }
 
 // reportSlowStep requests a probe if live has crossed many deleted keys since the last call, as it does after a restart.

@@ -20,10 +20,16 @@ import (
 type Fence struct {
 	BucketID      routing.BucketID
 	ConfigVersion uint64
+	ChildID       routing.BucketID // Not 0 if the request is made under the view of that config's split (R14).
 }
 
-// NewFence returns the Fence of config.
-func NewFence(config *routing.Config) Fence { return Fence{config.BucketID, config.Version} }
+// NewFence returns the Fence of config, which may be a view.
+func NewFence(config *routing.Config) Fence {
+	if config.IsView() {
+		return Fence{config.Parent.BucketID, config.Version, config.BucketID}
+	}
+	return Fence{BucketID: config.BucketID, ConfigVersion: config.Version}
+}
 
 // GetFence returns the Fence of the request that embeds f.
 func (f *Fence) GetFence() Fence { return *f }
@@ -119,6 +125,7 @@ type ScanRequest struct {
 	StartAfter string
 	Limit      int
 	IncludeAll bool // Tombstones and hidden entries too.
+	From       string // The lowest routing key. The rows end with routing.Config.GetIntervalFrom (R16).
 }
 
 // ScanReply is one page of rows.

@@ -242,14 +242,19 @@ func (z *Announcement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
 	o = append(o, 0x95)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Fence.BucketID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fence", "BucketID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
+	o, err = z.Fence.ChildID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fence", "ChildID")
+		return
+	}
 	if z.Config == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -295,6 +300,14 @@ func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Fence.ChildID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ChildID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -380,7 +393,7 @@ func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Announcement) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size
+	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize()
 	if z.Config == nil {
 		s += msgp.NilSize
 	} else {
@@ -522,14 +535,19 @@ func (z *ConfigPaxosRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Fence.BucketID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fence", "BucketID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
+	o, err = z.Fence.ChildID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fence", "ChildID")
+		return
+	}
 	o, err = z.Ballot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ballot")
@@ -574,6 +592,14 @@ func (z *ConfigPaxosRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Fence.ChildID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ChildID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -631,7 +657,7 @@ func (z *ConfigPaxosRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ConfigPaxosRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Ballot.Msgsize()
+	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + z.Ballot.Msgsize()
 	if z.Value == nil {
 		s += msgp.NilSize
 	} else {
@@ -1013,14 +1039,19 @@ func (z *FeedRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Fence.BucketID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fence", "BucketID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
+	o, err = z.Fence.ChildID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fence", "ChildID")
+		return
+	}
 	o, err = z.Cursor.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cursor")
@@ -1060,6 +1091,14 @@ func (z *FeedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Fence.ChildID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ChildID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -1118,7 +1157,7 @@ func (z *FeedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FeedRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Cursor.Msgsize() + msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size))
+	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + z.Cursor.Msgsize() + msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size))
 	return
 }
 
@@ -1204,14 +1243,19 @@ func (z *FeedRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.BucketID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "BucketID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.ConfigVersion)
+	o, err = z.ChildID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ChildID")
+		return
+	}
 	return
 }
 
@@ -1240,6 +1284,14 @@ func (z *Fence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.ChildID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChildID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1254,7 +1306,7 @@ func (z *Fence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fence) Msgsize() (s int) {
-	s = 1 + z.BucketID.Msgsize() + msgp.Uint64Size
+	s = 1 + z.BucketID.Msgsize() + msgp.Uint64Size + z.ChildID.Msgsize()
 	return
 }
 
@@ -1353,14 +1405,19 @@ func (z *FetchChunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Fence.BucketID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fence", "BucketID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
+	o, err = z.Fence.ChildID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fence", "ChildID")
+		return
+	}
 	o, err = z.Chunk.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Chunk")
@@ -1401,6 +1458,14 @@ func (z *FetchChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0002--; zb0002 == 0 {
 				break
 			}
+			bts, err = z.Fence.ChildID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ChildID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
 			for ; zb0002 > 0; zb0002-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -1434,7 +1499,7 @@ func (z *FetchChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchChunkRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Chunk.Msgsize()
+	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + z.Chunk.Msgsize()
 	return
 }
 
@@ -1589,14 +1654,19 @@ func (z *FetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Fence.BucketID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fence", "BucketID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
+	o, err = z.Fence.ChildID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fence", "ChildID")
+		return
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
 	for za0001 := range z.Keys {
 		o = msgp.AppendString(o, z.Keys[za0001])
@@ -1631,6 +1701,14 @@ func (z *FetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Fence.ChildID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ChildID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -1686,7 +1764,7 @@ func (z *FetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Keys {
 		s += msgp.StringPrefixSize + len(z.Keys[za0001])
 	}
@@ -1891,14 +1969,19 @@ func (z *InstancePaxosRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
 	o = append(o, 0x95)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Fence.BucketID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fence", "BucketID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
+	o, err = z.Fence.ChildID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fence", "ChildID")
+		return
+	}
 	o = msgp.AppendString(o, z.Key)
 	o, err = z.Base.MarshalMsg(o)
 	if err != nil {
@@ -1949,6 +2032,14 @@ func (z *InstancePaxosRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Fence.ChildID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ChildID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -2022,7 +2113,7 @@ func (z *InstancePaxosRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InstancePaxosRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key) + z.Base.Msgsize() + z.Ballot.Msgsize()
+	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Key) + z.Base.Msgsize() + z.Ballot.Msgsize()
 	if z.Value == nil {
 		s += msgp.NilSize
 	} else {
@@ -2036,14 +2127,19 @@ func (z *ReplicateChunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Fence.BucketID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fence", "BucketID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
+	o, err = z.Fence.ChildID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fence", "ChildID")
+		return
+	}
 	o, err = z.Chunk.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Chunk")
@@ -2080,6 +2176,14 @@ func (z *ReplicateChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Fence.ChildID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ChildID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -2126,7 +2230,7 @@ func (z *ReplicateChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReplicateChunkRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Chunk.Msgsize() + msgp.Uint32Size
+	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + z.Chunk.Msgsize() + msgp.Uint32Size
 	return
 }
 
@@ -2135,14 +2239,19 @@ func (z *ReplicateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Fence.BucketID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fence", "BucketID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
+	o, err = z.Fence.ChildID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fence", "ChildID")
+		return
+	}
 	o, err = z.Entry.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Entry")
@@ -2179,6 +2288,14 @@ func (z *ReplicateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Fence.ChildID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ChildID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -2225,7 +2342,7 @@ func (z *ReplicateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReplicateRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Entry.Msgsize() + msgp.BoolSize
+	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + z.Entry.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -2359,21 +2476,27 @@ func (z *ScanReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 7
+	o = append(o, 0x97)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Fence.BucketID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fence", "BucketID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
+	o, err = z.Fence.ChildID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fence", "ChildID")
+		return
+	}
 	o = msgp.AppendString(o, z.Prefix)
 	o = msgp.AppendString(o, z.Delimiter)
 	o = msgp.AppendString(o, z.StartAfter)
 	o = msgp.AppendInt(o, z.Limit)
 	o = msgp.AppendBool(o, z.IncludeAll)
+	o = msgp.AppendString(o, z.From)
 	return
 }
 
@@ -2404,6 +2527,14 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Fence.ChildID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ChildID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -2460,6 +2591,14 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.From, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2474,7 +2613,7 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + msgp.StringPrefixSize + len(z.StartAfter) + msgp.IntSize + msgp.BoolSize
+	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + msgp.StringPrefixSize + len(z.StartAfter) + msgp.IntSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.From)
 	return
 }
 
@@ -2596,14 +2735,19 @@ func (z *VersionQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Fence.BucketID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fence", "BucketID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
+	o, err = z.Fence.ChildID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fence", "ChildID")
+		return
+	}
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, z.Reserve)
 	return
@@ -2636,6 +2780,14 @@ func (z *VersionQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Fence.ChildID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ChildID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -2682,7 +2834,7 @@ func (z *VersionQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VersionQuery) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size
+	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size
 	return
 }
 
@@ -2801,14 +2953,19 @@ func (z *VersionsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Queries {
 		// array header, size 3
 		o = append(o, 0x93)
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Queries[za0001].Fence.BucketID.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Queries", za0001, "Fence", "BucketID")
 			return
 		}
 		o = msgp.AppendUint64(o, z.Queries[za0001].Fence.ConfigVersion)
+		o, err = z.Queries[za0001].Fence.ChildID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Queries", za0001, "Fence", "ChildID")
+			return
+		}
 		o = msgp.AppendString(o, z.Queries[za0001].Key)
 		o = msgp.AppendUint64(o, z.Queries[za0001].Reserve)
 	}
@@ -2870,6 +3027,14 @@ func (z *VersionsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					if zb0004--; zb0004 == 0 {
 						break
 					}
+					bts, err = z.Queries[za0001].Fence.ChildID.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Queries", za0001, "Fence", "ChildID")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
 					for ; zb0004 > 0; zb0004-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -2925,7 +3090,7 @@ func (z *VersionsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *VersionsRequest) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Queries {
-		s += 1 + 1 + z.Queries[za0001].Fence.BucketID.Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Queries[za0001].Key) + msgp.Uint64Size
+		s += 1 + 1 + z.Queries[za0001].Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Queries[za0001].Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Queries[za0001].Key) + msgp.Uint64Size
 	}
 	return
 }
