@@ -24,6 +24,7 @@ func (s *Service) Run(ctx context.Context) {
 	group.Go(func() { s.applyBandwidthLimit(ctx) })
 	group.Go(func() { s.runPlacer(ctx) })
 	s.runLeader(ctx)
+	s.commands.close()
 	group.Wait()
 }
 

@@ -121,7 +121,7 @@ func (s *Service) findDestination(ctx context.Context, nodeID routing.NodeID) (r
 func (s *Service) abortMove(ctx context.Context, _ caller, request *adminapi.BucketRequest) (reply adminapi.Config, err error) {
 	config, err := s.proposeByName(ctx, request.Name, func(current *routing.Config) (*routing.Config, error) {
 		if !current.IsMoving() && current.Move.AbortReason != "" {
-			return nil, nil
+			return current.CreateSuccessor(), nil // Fences the proposal of an abandoned move.
 		}
 		successor, err := current.AbortMove("an operator requested it", s.options.Clock().UnixNano())
 		if err != nil {

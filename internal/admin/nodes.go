@@ -6,6 +6,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -103,6 +104,9 @@ func (s *Service) removeNode(ctx context.Context, principal caller, request *adm
 
 func (s *Service) confirmDisk(ctx context.Context, _ caller, request *adminapi.NodeRequest) (empty, error) {
 	if request.NodeID == s.options.Self.NodeID {
+		if err := requester.CheckWaiting(ctx); err != nil { // The disk may have been restored since an abandoned request was sent.
+			return empty{}, err
+		}
 		s.options.Logger.Warn("an operator confirmed that this disk was not restored")
 		return empty{}, s.options.Replicas.ConfirmDisk()
 	}

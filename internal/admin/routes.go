@@ -68,6 +68,9 @@ func (s *Service) listOperations() map[string]operation {
 }
 
 func (s *Service) serveCall(ctx context.Context, call *rpc.Call, envelope *adminapi.Envelope) (wire.Reply, error) {
+	if envelope.ChallengeID != 0 {
+		return s.commands.resumeCommand(call, envelope.ChallengeID)
+	}
 	current, isKnown := s.operations[envelope.Operation]
 	if !isKnown {
 		return wire.Reply{}, wire.NewError(wire.CodeInvalid, "unknown admin operation %q", envelope.Operation)
@@ -79,9 +82,16 @@ func (s *Service) serveCall(ctx context.Context, call *rpc.Call, envelope *admin
 	if err != nil {
 		return wire.Reply{}, err
 	}
+	return s.commands.startCommand(call, func(ctx context.Context) ([]byte, error) {
+		return s.executeOperation(ctx, current, principal, call, envelope)
+	})
+}
+
+// executeOperation returns the body of the reply.
+func (s *Service) executeOperation(ctx context.Context, current operation, principal caller, call *rpc.Call, envelope *adminapi.Envelope) ([]byte, error) {
 	if current.executionTarget == onLeader && !envelope.IsForwarded {
 		if body, isServed, err := s.forwardToLeader(ctx, *envelope, call); isServed {
-			return wire.Reply{Body: body}, err
+			return body, err
 		}
 	}
 	// The handler ends a little before the caller's timeout, so that its error, which names the cause, still arrives.
@@ -89,10 +99,9 @@ func (s *Service) serveCall(ctx context.Context, call *rpc.Call, envelope *admin
 	defer cancel()
 	result, err := current.serve(ctx, principal, call.Body)
 	if err != nil {
-		return wire.Reply{}, convertError(err)
+		return nil, convertError(err)
 	}
-	body, err := json.Marshal(result)
-	return wire.Reply{Body: body}, err
+	return json.Marshal(result)
 }
 
 // convertError returns the status of err with the context that wrapping added. A redirect or a cancellation, which an

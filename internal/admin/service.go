@@ -46,6 +46,7 @@ type Options struct {
 type Service struct {
 	options        Options
 	operations     map[string]operation
+	commands       *commandRunner
 	local          *localState
 	reporter       *monitor.Reporter
 	leadership     *monitor.Leadership
@@ -70,7 +71,7 @@ func NewService(options Options) *Service {
 		Limits:       directory.NewTable[adminapi.Limits](options.Directory, "limits"),
 		Rebalances:   directory.NewTable[placer.RebalanceRecord](options.Directory, "rebalance"),
 		TakeSnapshot: s.takeSnapshot, Logger: options.Logger})
-	s.operations = s.listOperations()
+	s.operations, s.commands = s.listOperations(), newCommandRunner()
 	return s
 }
 

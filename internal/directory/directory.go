@@ -18,6 +18,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/replication"
+	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -135,7 +136,11 @@ func (d *Directory) updateItem(ctx context.Context, key string, update func(curr
 			current.Body = nil
 		}
 		value, err := update(current.Body)
-		if err != nil || string(value) == string(current.Body) {
+		// A command also writes an unchanged value, which fences the write of an abandoned command.
+		if err != nil || string(value) == string(current.Body) && (value == nil || !requester.IsCommand(ctx)) {
+			return err
+		}
+		if err := requester.CheckWaiting(ctx); err != nil {
 			return err
 		}
 		err = d.replaceItem(ctx, current.Entry.Version, newItem(key, value))

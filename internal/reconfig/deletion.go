@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -34,7 +35,8 @@ func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.Bucket
 		return nil, nil
 	})
 	if err == nil {
-		config, err = r.Propose(ctx, bucketID, func(current *routing.Config) (*routing.Config, error) {
+		// The seal has started the deletion, and the sources would finish it without the client.
+		config, err = r.Propose(requester.WithWaitCheck(ctx, nil), bucketID, func(current *routing.Config) (*routing.Config, error) {
 			if current.Status == routing.StatusOpen {
 				return nil, nil
 			}

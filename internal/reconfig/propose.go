@@ -11,6 +11,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/paxos"
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -51,6 +52,9 @@ func (r *Reconfigurer) Propose(ctx context.Context, bucketID routing.BucketID, p
 		}
 		if err != nil || successor == nil {
 			return config, err
+		}
+		if err := requester.CheckWaiting(ctx); err != nil {
+			return nil, err
 		}
 		if config, err = r.chooseSuccessor(ctx, config, successor); err == nil && config.IsEqual(successor) {
 			r.tryRecordConfig(ctx, config)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -125,6 +126,9 @@ func (r *Reconfigurer) ForceRecover(ctx context.Context, bucketID routing.Bucket
 	forced, err := config.ForceRebuild(survivor, destinations, r.getTime())
 	if err != nil {
 		return nil, wire.WrapInvalid(err)
+	}
+	if err := requester.CheckWaiting(ctx); err != nil {
+		return nil, err
 	}
 	// The survivor decides between concurrent calls, because it installs only one config of this version.
 	newer, err := r.Caller.ExchangeConfig(ctx, survivor.Address, bucketID, forced)

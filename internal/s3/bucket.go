@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -33,9 +34,20 @@ func (r *request) refreshConfig() (err error) {
 	return err
 }
 
-func (r *request) updateSettings(update func(*routing.Settings)) error {
+// beginCommand returns the context for a change of the bucket itself, which is made only while the client waits.
+func (r *request) beginCommand() context.Context {
 	r.releaseAdmission()
-	if err := r.server.options.Admin.UpdateSettings(r.ctx, r.bucket, update); err != nil {
+	connection := r.connection
+	return requester.WithWaitCheck(r.ctx, func(context.Context) error {
+		if connection.IsClosedByClient() {
+			return s3error.New(s3error.RequestTimeout, "the client closed its connection before the bucket was changed")
+		}
+		return nil
+	})
+}
+
+func (r *request) updateSettings(update func(*routing.Settings)) error {
+	if err := r.server.options.Admin.UpdateSettings(r.beginCommand(), r.bucket, update); err != nil {
 		return err
 	}
 	return r.refreshConfig()
@@ -119,8 +131,7 @@ func (r *request) createBucket() error {
 	if err := r.checkBucketConfiguration(); err != nil {
 		return err
 	}
-	r.releaseAdmission()
-	r.config, err = r.server.options.Admin.CreateBucket(r.ctx, r.bucket)
+	r.config, err = r.server.options.Admin.CreateBucket(r.beginCommand(), r.bucket)
 	if wire.GetCode(err) == wire.CodeAlreadyExists {
 		if err = r.refreshConfig(); err == nil && r.Headers.Has(aclHeader) && isPublic != r.config.Settings.IsPublicRead {
 			err = errExists
@@ -135,8 +146,7 @@ func (r *request) createBucket() error {
 }
 
 func (r *request) deleteBucket() error {
-	r.releaseAdmission()
-	if err := r.server.options.Admin.DeleteBucket(r.ctx, r.bucket); err != nil {
+	if err := r.server.options.Admin.DeleteBucket(r.beginCommand(), r.bucket); err != nil {
 		return err
 	}
 	r.refreshDirectory()

@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -53,18 +55,41 @@ func Send(ctx context.Context, transport rpc.Transport, address string, timeout 
 	if err != nil {
 		return wire.NewError(wire.CodeInvalid, "encode the request of %s: %v", envelope.Operation, err)
 	}
-	response, err := wire.Call(ctx, transport, address,
-		rpc.Request{Method: wire.MethodAdmin, Header: wire.Encode(&envelope), Body: body, Timeout: timeout})
-	if err != nil {
+	body, err = exchangeCalls(ctx, transport, address, time.Now().Add(timeout), envelope, body)
+	if err != nil || reply == nil {
 		return err
 	}
-	if _, err := wire.DecodeResponse(response, nil); err != nil || reply == nil {
-		return err
-	}
-	if err := json.Unmarshal(response.Body, reply); err != nil {
+	if err := json.Unmarshal(body, reply); err != nil {
 		return wire.NewError(wire.CodeInternal, "malformed reply to %s from %s: %v", envelope.Operation, address, err)
 	}
 	return nil
+}
+
+// exchangeCalls sends a request and answers its challenges until it has the result. A node that relays a command
+// passes each challenge on to its own client first.
+func exchangeCalls(ctx context.Context, transport rpc.Transport, address string, deadline time.Time, envelope Envelope, body []byte) ([]byte, error) {
+	for answerCount := 0; ; answerCount++ {
+		var challenge Challenge
+		response, err := wire.Call(ctx, transport, address,
+			rpc.Request{Method: wire.MethodAdmin, Header: wire.Encode(&envelope), Body: body, Timeout: time.Until(deadline)})
+		if err == nil {
+			_, err = wire.DecodeResponse(response, &challenge)
+		}
+		isRefused := errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrUnauthenticated) || wire.GetCode(err) == wire.CodeOverloaded
+		if isRefused && answerCount > 1 {
+			return nil, wire.NewError(wire.CodeOutcomeUnknown, "%s at %s was interrupted after its first change: %v", envelope.Operation, address, err)
+		}
+		if err != nil || challenge.ID == 0 {
+			return response.Body, err
+		}
+		if err := cmp.Or(requester.CheckWaiting(ctx), ctx.Err()); err != nil {
+			return nil, err
+		}
+		if !time.Now().Before(deadline) {
+			return nil, rpc.ErrTimeout
+		}
+		envelope.ChallengeID, body = challenge.ID, nil
+	}
 }
 
 func callOperation[Reply any](ctx context.Context, client *Client, operation string, request any) (*Reply, error) {

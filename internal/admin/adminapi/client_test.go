@@ -45,7 +45,7 @@ func (f *fakeTransport) Send(address string, request rpc.Request, done func(rpc.
 			result, err = f.serveAdmin(address, envelope.Operation)
 		}
 		body, _ := json.Marshal(result)
-		done(wire.EncodeResponse(&wire.Reply{Body: body}, err), nil)
+		done(wire.EncodeResponse(&wire.Reply{Message: new(adminapi.Challenge), Body: body}, err), nil)
 	}
 }
 

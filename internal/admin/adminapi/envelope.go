@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Envelope
+//msgp:vartuple Envelope Challenge
 
 // Envelope is the header of a wire.MethodAdmin request.
 type Envelope struct {
@@ -15,6 +15,14 @@ type Envelope struct {
 	// IsForwarded and AccessKey are set by a node that relays a request. They are ignored unless the sender is a peer.
 	IsForwarded bool
 	AccessKey   string // The key on whose behalf the request is relayed, or "" for a peer.
+	// ChallengeID, unless it is 0, answers a Challenge. Such a request has no body, and continues the command.
+	ChallengeID uint64
+}
+
+// Challenge is the message of a successful response. Unless ID is 0, the response has no result yet: the command is about
+// to change something, and continues only if the client shows that it still waits by sending ID to the same node.
+type Challenge struct {
+	ID uint64
 }
 
 // Names of operations.

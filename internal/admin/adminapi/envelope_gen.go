@@ -7,13 +7,58 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z Envelope) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Challenge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, z.ID)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Challenge) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Challenge) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Envelope) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Operation)
 	o = msgp.AppendBool(o, z.IsForwarded)
 	o = msgp.AppendString(o, z.AccessKey)
+	o = msgp.AppendUint64(o, z.ChallengeID)
 	return
 }
 
@@ -50,6 +95,14 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ChallengeID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChallengeID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -63,7 +116,7 @@ func (z *Envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Envelope) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Operation) + msgp.BoolSize + msgp.StringPrefixSize + len(z.AccessKey)
+func (z *Envelope) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Operation) + msgp.BoolSize + msgp.StringPrefixSize + len(z.AccessKey) + msgp.Uint64Size
 	return
 }
