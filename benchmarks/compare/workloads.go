@@ -39,11 +39,13 @@ func loadWorkload(settings *settings, name, protocol string) (loaded *spec.Workl
 	if err != nil {
 		return nil, err
 	}
+	loaded.MinSuccessRate = 0 // The table has a column of failures.
 	loaded.Duration.Duration = cmp.Or(settings.duration, loaded.Duration.Duration)
 	if !loaded.IsClosedLoop {
 		loaded.Rate = cmp.Or(settings.rate, loaded.Rate)
 		if len(settings.rateSteps) > 0 {
 			loaded.SetRateSteps(settings.rateSteps)
+			loaded.MaxSendLag = spec.Duration{} // The whole report is printed, with the send lag.
 		}
 	}
 	loaded.Warmup.Duration = min(loaded.Warmup.Duration, max(loaded.Duration.Duration/3, time.Second))

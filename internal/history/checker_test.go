@@ -52,8 +52,8 @@ func createValidHistory() *History {
 
 func TestValidHistoryHoldsEveryPromise(t *testing.T) {
 	result := Check(createValidHistory(), Options{ShouldRequireReadBack: true})
-	for _, verdict := range result.Verdicts {
-		require.Equal(t, "held", verdict.GetStatus(), result.String())
+	for promise := range result.Verdicts {
+		require.Equal(t, "held", result.GetStatus(Promise(promise)), result.String())
 	}
 	require.EqualValues(t, 1, result.LateStaleWriteCount)
 	require.EqualValues(t, 40, result.ConvergenceTime)
@@ -102,9 +102,27 @@ func TestEachViolationIsFound(t *testing.T) {
 			history := createValidHistory()
 			test.modify(history)
 			result := Check(history, Options{ShouldRequireReadBack: true})
-			require.Equal(t, test.status, result.Verdicts[test.promise].GetStatus(), result.String())
+			require.Equal(t, test.status, result.GetStatus(test.promise), result.String())
 			require.Error(t, result.GetError())
 		})
+	}
+}
+
+func TestSkippedCheckIsNotReportedAsHeld(t *testing.T) {
+	for name, test := range map[string]struct {
+		promise Promise
+		status  string
+		modify  func(*History)
+	}{
+		"no outage":                    {PromiseConvergence, "partly tested", func(h *History) { h.Outages = nil }},
+		"no write during the outage":   {PromiseConvergence, "partly tested", func(h *History) { h.Outages[0].Bucket = "other" }},
+		"no comparison":                {PromiseConvergence, "partly tested", func(h *History) { h.Comparisons = nil }},
+		"no outage and no comparison":  {PromiseConvergence, "not tested", func(h *History) { h.Outages, h.Comparisons = nil, nil }},
+		"no write at an outgoing copy": {PromiseStaleClients, "not tested", func(h *History) { h.Attempts = h.Attempts[:1] }},
+	} {
+		history := createValidHistory()
+		test.modify(history)
+		require.Equal(t, test.status, Check(history, Options{}).GetStatus(test.promise), name)
 	}
 }
 

@@ -79,11 +79,12 @@ func (c *configIndex) isOutgoing(bucketID routing.BucketID, version uint64, addr
 // have reached before and the one in its reply. If it is outgoing in all of them, it had to refuse.
 func (c *configIndex) checkAttempt(attempt *Attempt, result *Result) {
 	verdict := &result.Verdicts[PromiseStaleClients]
-	verdict.CheckedCount++
-	if attempt.IsRedirected && attempt.ReplyVersion > attempt.NamedVersion &&
+	isLateStaleWrite := attempt.IsRedirected && attempt.ReplyVersion > attempt.NamedVersion &&
 		c.isOutgoing(attempt.BucketID, attempt.ReplyVersion, attempt.Address) &&
-		!c.isOutgoing(attempt.BucketID, attempt.NamedVersion, attempt.Address) {
+		!c.isOutgoing(attempt.BucketID, attempt.NamedVersion, attempt.Address)
+	if isLateStaleWrite {
 		result.LateStaleWriteCount++
+		verdict.CheckedCount++
 	}
 	lowestVersion := attempt.NamedVersion
 	if report := c.findReport(copyKey{attempt.BucketID, attempt.Address}, attempt.Start); report != nil {
@@ -93,6 +94,9 @@ func (c *configIndex) checkAttempt(attempt *Attempt, result *Result) {
 		if !c.isOutgoing(attempt.BucketID, version, attempt.Address) {
 			return
 		}
+	}
+	if !isLateStaleWrite {
+		verdict.CheckedCount++
 	}
 	config := c.configs[configKey{attempt.BucketID, lowestVersion}]
 	if attempt.IsStored && !attempt.MayForward {

@@ -137,7 +137,7 @@ func TestSearchTimeoutIsNotAPass(t *testing.T) {
 	operations := generateOperations(rand.New(rand.NewPCG(1, 0)),
 		historyShape{operationCount: 1000, maxLatency: 1000, writePercent: 90, conditionalRate: 50})
 	result := Check(&History{Operations: operations}, Options{SearchTimeout: time.Nanosecond})
-	require.Equal(t, "UNDECIDED", result.Verdicts[PromiseConsistency].GetStatus())
+	require.Equal(t, "UNDECIDED", result.GetStatus(PromiseConsistency))
 	require.Error(t, result.GetError())
 }
 
@@ -155,7 +155,7 @@ func TestPruningKeepsTheVerdictOnHistoriesWithManyUnknownOutcomes(t *testing.T) 
 		expected := checkWithPlainPorcupine(operations)
 		countsByVerdict[expected]++
 		result := Check(&History{Operations: operations}, Options{})
-		require.Equal(t, expected, result.Verdicts[PromiseConsistency].GetStatus() == "held", "seed %d", seed)
+		require.Equal(t, expected, result.GetStatus(PromiseConsistency) == "held", "seed %d", seed)
 	}
 	require.Greater(t, min(countsByVerdict[true], countsByVerdict[false]), 3000)
 }

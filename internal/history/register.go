@@ -108,7 +108,7 @@ func (r *register) checkOperations(bucket *bucketHistory, options Options, resul
 		result.ForeignKeyCount++
 	}
 	r.indexWrites()
-	r.checkRefusals(bucket, &result.Verdicts[PromiseConvergence])
+	r.checkRefusals(bucket, result)
 	r.checkReadBack(bucket, options, durability)
 	events := slices.DeleteFunc(r.events, func(e event) bool {
 		if e.isCorrupt {
@@ -137,15 +137,21 @@ func (r *register) checkOperations(bucket *bucketHistory, options Options, resul
 }
 
 // checkRefusals finds writes that were reported as not stored and were read, and writes accepted during an outage.
-func (r *register) checkRefusals(bucket *bucketHistory, verdict *Verdict) {
-	refusedPuts := map[uint64]*event{}
+func (r *register) checkRefusals(bucket *bucketHistory, result *Result) {
+	verdict, refusedPuts := &result.Verdicts[PromiseConvergence], map[uint64]*event{}
 	for index := range r.events {
 		write := &r.events[index]
 		if write.kind == KindPut && !write.isWrite() {
 			refusedPuts[write.value] = write
 		}
+		outageEnd := beginning // The latest end of an outage during which the write began.
 		for _, outage := range bucket.outages {
-			if write.kind != KindGet && write.outcome == OutcomeOK && outage.Start < write.start && write.end < outage.End {
+			if write.kind != KindGet && outage.Start < write.start {
+				outageEnd = max(outageEnd, outage.End)
+			}
+		}
+		if write.start < outageEnd {
+			if result.OutageWriteCount++; write.outcome == OutcomeOK && write.end < outageEnd {
 				verdict.addViolation("%s/%s: the %s was acknowledged with fewer than two copies reachable", bucket.name, r.key, write)
 			}
 		}

@@ -23,9 +23,9 @@ const (
 var promiseDescriptions = [promiseCount]struct{ statement, evidence string }{
 	{"No acknowledged write is lost", "written keys read back"},
 	{"Reads and listings reflect acknowledged writes", "operations checked"},
-	{"No outgoing copy accepts a stale client's write", "write requests checked"},
+	{"No outgoing copy accepts a stale client's write", "write requests at outgoing copies"},
 	{"Config versions never fall and never disagree", "config reports checked"},
-	{"Copies match after healing; refused writes stay refused", "buckets compared"},
+	{"Copies match after healing; one copy accepts no write", "buckets compared"},
 }
 
 // maxExampleCount bounds Verdict.Examples.
@@ -38,19 +38,6 @@ type Verdict struct {
 	ViolationCount int64    `json:"violation_count"`
 	UndecidedCount int64    `json:"undecided_count"` // Checks that timed out or lacked evidence. They are not passes.
 	Examples       []string `json:"examples,omitempty"`
-}
-
-// GetStatus returns "VIOLATED", "UNDECIDED", "not tested" or "held".
-func (v *Verdict) GetStatus() string {
-	switch {
-	case v.ViolationCount > 0:
-		return "VIOLATED"
-	case v.UndecidedCount > 0:
-		return "UNDECIDED"
-	case v.CheckedCount == 0:
-		return "not tested"
-	}
-	return "held"
 }
 
 func (v *Verdict) addViolation(format string, arguments ...any) {
@@ -77,9 +64,27 @@ type Result struct {
 	LateStaleWriteCount int64 `json:"late_stale_write_count"`
 	// ForeignKeyCount counts keys that were checked without their writes (see Operation.IsForeign).
 	ForeignKeyCount int64 `json:"foreign_key_count"`
+	// OutageWriteCount counts writes that began during an Outage of their bucket. Promise 5 is not fully tested without one.
+	OutageWriteCount int64 `json:"outage_write_count"`
 	// ConvergenceTime is the longest time from healing to the start of a bucket's first matching comparison.
 	ConvergenceTime time.Duration `json:"convergence_time_ns"`
 	ClockError      time.Duration `json:"clock_error_ns"`
+}
+
+// GetStatus returns "VIOLATED", "UNDECIDED", "not tested", "partly tested" or "held".
+func (r *Result) GetStatus(promise Promise) string {
+	verdict := &r.Verdicts[promise]
+	switch {
+	case verdict.ViolationCount > 0:
+		return "VIOLATED"
+	case verdict.UndecidedCount > 0:
+		return "UNDECIDED"
+	case promise == PromiseConvergence && (verdict.CheckedCount == 0) != (r.OutageWriteCount == 0):
+		return "partly tested"
+	case verdict.CheckedCount == 0:
+		return "not tested"
+	}
+	return "held"
 }
 
 // Merge adds other to r.
@@ -94,6 +99,7 @@ func (r *Result) Merge(other *Result) {
 	}
 	r.LateStaleWriteCount += other.LateStaleWriteCount
 	r.ForeignKeyCount += other.ForeignKeyCount
+	r.OutageWriteCount += other.OutageWriteCount
 	r.ConvergenceTime = max(r.ConvergenceTime, other.ConvergenceTime)
 	r.ClockError = max(r.ClockError, other.ClockError)
 }
@@ -132,8 +138,11 @@ func (r *Result) String() string {
 	var lines []string
 	for promise, verdict := range r.Verdicts {
 		description := promiseDescriptions[promise]
-		lines = append(lines, fmt.Sprintf("%d. %-56s %-10s  %d %s", promise+1, description.statement, verdict.GetStatus(),
+		lines = append(lines, fmt.Sprintf("%d. %-56s %-13s  %d %s", promise+1, description.statement, r.GetStatus(Promise(promise)),
 			verdict.CheckedCount, description.evidence))
+		if Promise(promise) == PromiseConvergence {
+			lines[len(lines)-1] += fmt.Sprintf(", %d writes sent with two copies down", r.OutageWriteCount)
+		}
 		for _, example := range verdict.Examples {
 			lines = append(lines, "     "+example)
 		}

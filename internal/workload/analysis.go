@@ -25,6 +25,7 @@ type analysis struct {
 func (r *run) analyzeLoad(load *report.Load) {
 	load.Duration, load.Errors = r.workload.Duration.Duration, map[string]int64{}
 	load.RateSteps, load.NodeCount = r.workload.RateSteps, len(r.nodes)
+	load.MinSuccessRate, load.MaxSendLag = r.workload.MinSuccessRate, r.workload.MaxSendLag.Duration
 	load.AllocateSeconds(len(r.catalog.hottest.requestCounts))
 	for _, group := range r.workload.Clients {
 		load.ClientGroups = append(load.ClientGroups, report.ClientGroup{Name: group.Name})
@@ -47,6 +48,8 @@ func (r *run) analyzeLoad(load *report.Load) {
 	for index := range load.Events {
 		if event := &load.Events[index]; event.Start > event.End {
 			event.Start, event.End = r.events[index].At.Duration, r.events[index].At.Duration
+		} else if r.events[index].Action == spec.ActionDrain { // The cluster starts the first move some time after the request.
+			event.Start = min(event.Start, r.events[index].At.Duration)
 		}
 	}
 	var samples [][]sample
@@ -118,19 +121,26 @@ func (a *analysis) addBucket(target *bucket, samples []sample) {
 
 // appendTables appends the tables that count a request which was in flight during span. clientGroup may be nil.
 func (a *analysis) appendTables(tables []*report.Traffic, span interval, clientGroup *report.Traffic, isNative bool) []*report.Traffic {
-	tables = append(tables, &a.load.Seconds[span.start/time.Second])
-	if slices.ContainsFunc(a.outages, func(outage interval) bool { return outage.contains(span.start) || outage.contains(span.end) }) {
-		return append(tables, &a.load.Excused, &a.load.AffectedSeconds[span.start/time.Second])
-	}
-	if tables = append(tables, &a.load.Total); clientGroup != nil {
+	if tables = append(tables, &a.load.Total, &a.load.Seconds[span.start/time.Second]); clientGroup != nil {
 		tables = append(tables, clientGroup)
+	}
+	hasQuorum := !slices.ContainsFunc(a.outages, span.overlaps)
+	if hasQuorum {
+		tables = append(tables, &a.load.WithQuorum)
+	} else {
+		tables = append(tables, &a.load.Excused)
 	}
 	isAffected := false
 	for _, exposed := range a.exposures {
-		if event := &a.load.Events[exposed.eventIndex]; exposed.isAffected(span.start) || exposed.isAffected(span.end) {
-			if tables, isAffected = append(tables, &event.Affected), true; isNative {
-				tables = append(tables, &event.AffectedNative)
-			}
+		if !span.overlaps(interval{exposed.start, exposed.end + affectedTail}) {
+			continue
+		}
+		event := &a.load.Events[exposed.eventIndex]
+		if tables, isAffected = append(tables, &event.Affected), true; isNative {
+			tables = append(tables, &event.AffectedNative)
+		}
+		if hasQuorum {
+			tables = append(tables, &event.AffectedWithQuorum)
 		}
 	}
 	if isAffected {

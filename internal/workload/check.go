@@ -42,7 +42,7 @@ func MergeFiles(ctx context.Context, paths []string, options history.Options, is
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	if len(headers) == 0 {
+	if merged.ExpectsAllShards = true; len(headers) == 0 {
 		return merged, nil
 	}
 	for _, header := range headers {

@@ -27,7 +27,13 @@ func parseWorkload(t *testing.T, document string) *spec.Workload {
 	return workload
 }
 
-const mixedWorkload = `
+// noSpeedLimits keeps the speed of the machine from deciding a test.
+const noSpeedLimits = `
+min_success_rate = 0
+max_send_lag = "0s"
+`
+
+const mixedWorkload = noSpeedLimits + `
 duration = "5s"
 rate = 300
 mix = { get = 4, recent_get = 2, range_get = 1, list = 0.5, upload = 2, overwrite = 1, conditional = 1, delete = 1 }
@@ -43,8 +49,16 @@ clients = [
 
 func requireAllPromisesHeld(t *testing.T, result *history.Result) {
 	t.Helper()
-	for _, verdict := range result.Verdicts {
-		require.Equal(t, "held", verdict.GetStatus(), result.String())
+	for promise := range result.Verdicts {
+		require.Equal(t, "held", result.GetStatus(history.Promise(promise)), result.String())
+	}
+}
+
+// requirePromisesHeldWithoutOutage is for a cluster that bench did not start, of which it cannot stop two nodes.
+func requirePromisesHeldWithoutOutage(t *testing.T, result *history.Result) {
+	t.Helper()
+	for promise, expected := range []string{"held", "held", "held", "held", "partly tested"} {
+		require.Equal(t, expected, result.GetStatus(history.Promise(promise)), result.String())
 	}
 }
 
@@ -112,15 +126,19 @@ func TestShardsAndPhasesMerge(t *testing.T) {
 		require.NoError(t, merged.GetError(), pattern)
 		switch pattern {
 		case "*.json":
-			requireAllPromisesHeld(t, merged.Check)
+			requirePromisesHeldWithoutOutage(t, merged.Check)
 			require.InDelta(t, 900, merged.Load.Total.GetCount(), 150)
 			require.Len(t, merged.Load.Moves, 1)
 			require.Positive(t, merged.Check.ForeignKeyCount)
 		case "*.history":
-			requireAllPromisesHeld(t, merged.Check)
+			requirePromisesHeldWithoutOutage(t, merged.Check)
 			require.Zero(t, merged.Check.ForeignKeyCount)
 		}
 	}
+
+	oneShard, err := MergeFiles(t.Context(), []string{filepath.Join(directory, "run-0.json")}, history.Options{}, false)
+	require.NoError(t, err)
+	require.ErrorContains(t, oneShard.GetError(), "cover only 1 of 2 shards")
 
 	withFault := parseWorkload(t, mixedWorkload+`events = [{ at = "0s", action = "kill", node = "node-1", duration = "100ms" }]`)
 	withFault.Duration.Duration = 200 * time.Millisecond

@@ -40,6 +40,7 @@ type sharedEvent struct {
 }
 
 type sharedMove struct {
+	moveOutcome
 	Bucket   int
 	From, To string
 	At       time.Duration
@@ -125,7 +126,7 @@ func (r *run) publishEnd(ctx context.Context) {
 }
 
 func (r *run) getOutcomeDeadline() time.Time {
-	return r.loadStart.Load().Add(r.workload.Duration.Duration + completionTimeout + comparisonBarrierTimeout)
+	return r.getCompletionDeadline().Add(comparisonBarrierTimeout)
 }
 
 // agreeOnOutcome sets the actual times of the events, and the moves of each bucket.
@@ -156,7 +157,7 @@ func (r *run) exportTimeline(start time.Time) *sharedTimeline {
 	for _, event := range r.events {
 		shared := sharedEvent{eventOutcome: event.eventOutcome, Node: event.node, DrainedNodes: event.drainedNodes}
 		for _, move := range event.moves {
-			shared.Moves = append(shared.Moves, sharedMove{move.bucket.index, move.from, move.to, move.at})
+			shared.Moves = append(shared.Moves, sharedMove{move.moveOutcome, move.bucket.index, move.from, move.to, move.at})
 		}
 		timeline.Events = append(timeline.Events, shared)
 	}
@@ -182,7 +183,8 @@ func (r *run) importTimeline(timeline *sharedTimeline) error {
 			if uint(move.Bucket) >= uint(len(buckets)) || findNode(r.nodes, move.To) == nil {
 				return errDifferentWorkload
 			}
-			event.moves = append(event.moves, &plannedMove{bucket: buckets[move.Bucket], from: move.From, to: move.To, at: move.At, ended: make(chan struct{})})
+			event.moves = append(event.moves, &plannedMove{bucket: buckets[move.Bucket], from: move.From, to: move.To, at: move.At,
+				ended: make(chan struct{}), moveOutcome: move.moveOutcome})
 		}
 	}
 	for index, shared := range timeline.Moved {

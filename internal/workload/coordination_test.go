@@ -74,7 +74,7 @@ func TestShardsAndInjectorCoordinateWithoutAStartTime(t *testing.T) {
 	})
 	first := runRound(1)
 	require.NoError(t, injector.Wait())
-	requireAllPromisesHeld(t, first.Check)
+	requirePromisesHeldWithoutOutage(t, first.Check)
 	require.Equal(t, 7, first.Load.SampledServerCount)
 	var text strings.Builder
 	first.Print(&text, true)
@@ -97,6 +97,6 @@ func TestShardsAndInjectorCoordinateWithoutAStartTime(t *testing.T) {
 	require.InDelta(t, 100, stepped.Load.Seconds[0].GetCount(), 40)
 	require.InDelta(t, 400, stepped.Load.Seconds[1].GetCount(), 80)
 	verified := runRound(2, PhaseVerify)
-	requireAllPromisesHeld(t, verified.Check)
+	requirePromisesHeldWithoutOutage(t, verified.Check)
 	require.Greater(t, verified.ReadBackCount, first.ReadBackCount)
 }

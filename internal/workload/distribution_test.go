@@ -71,11 +71,14 @@ func TestAnalysisAttributesLatencyAndStalls(t *testing.T) {
 
 	event := &load.Events[0]
 	require.EqualValues(t, 3, event.Affected.GetCount())
+	require.EqualValues(t, 3, event.AffectedWithQuorum.GetCount())
 	require.EqualValues(t, 1, event.Affected.Reads.FailureCount)
 	require.Equal(t, 700*time.Millisecond, event.Affected.LongestStall, "from the completion at 2.2 s to the one at 2.9 s")
 	require.EqualValues(t, 1, event.Unaffected.GetCount())
 	require.EqualValues(t, 1, load.Excused.GetCount())
-	require.EqualValues(t, 7, load.Total.GetCount())
+	require.EqualValues(t, 7, load.WithQuorum.GetCount())
+	require.EqualValues(t, 8, load.Total.GetCount())
+	require.EqualValues(t, 2, load.Total.Reads.FailureCount)
 	require.EqualValues(t, 2, load.AffectedSeconds[2].GetCount())
 	require.EqualValues(t, 1, load.ComputeUnaffected(2).GetCount())
 	require.InEpsilon(t, time.Millisecond, load.ComputeUnaffected(2).Reads.GetQuantile(1), 0.01)

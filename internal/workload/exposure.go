@@ -1,12 +1,12 @@
 package workload
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
-	"github.com/reelhouse/reelstore/internal/history"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/workload/report"
 	"github.com/reelhouse/reelstore/internal/workload/spec"
@@ -20,6 +20,8 @@ type interval struct{ start, end time.Duration }
 
 func (i interval) contains(offset time.Duration) bool { return offset >= i.start && offset <= i.end }
 
+func (i interval) overlaps(other interval) bool { return i.start <= other.end && other.start <= i.end }
+
 func (i interval) intersect(other interval) interval {
 	return interval{max(i.start, other.start), min(i.end, other.end)}
 }
@@ -30,17 +32,21 @@ type exposure struct {
 	eventIndex int
 }
 
-func (e exposure) isAffected(offset time.Duration) bool {
-	return offset >= e.start && offset <= e.end+affectedTail
-}
-
 func (r *run) convertInterval(start, end int64) interval {
 	origin := r.convertOffset(0)
 	return interval{time.Duration(start - origin), time.Duration(end - origin)}
 }
 
-// getMoveInterval returns the duration of move by the servers' clocks. One that has not ended lasts until now.
-func (r *run) getMoveInterval(move *adminapi.Move) interval {
+// getMoveInterval returns the time from the request of move until shard 0 learned of its end. A move that the cluster
+// started by itself has the times of the servers' clocks. One that has not ended lasts until now.
+func (r *run) getMoveInterval(target *bucket, move *adminapi.Move) interval {
+	for _, event := range r.events {
+		for _, planned := range event.moves {
+			if planned.bucket == target && planned.AcceptedAt == move.RequestedAt.UnixNano() {
+				return r.convertInterval(planned.RequestedAt, cmp.Or(planned.EndedAt, r.getTime()))
+			}
+		}
+	}
 	if move.State == adminapi.MoveRunning {
 		return r.convertInterval(move.RequestedAt.UnixNano(), r.getTime())
 	}
@@ -59,6 +65,7 @@ func (r *run) listExposures(target *bucket) []exposure {
 		}
 		switch span := r.convertInterval(event.Start, event.End); {
 		case event.IsFault():
+			span = r.convertInterval(event.Start, max(event.End, event.RecoveryTimes[target.index]))
 			addExposure(span.intersect(r.findResidence(target, event.node)))
 		case event.IsDirected() && r.catalog.findBucket(event.Bucket) != target:
 		case event.IsClientEvent():
@@ -68,7 +75,7 @@ func (r *run) listExposures(target *bucket) []exposure {
 				from, to := string(observed.From), string(observed.To)
 				if event.Action == spec.ActionDrain && slices.Contains(event.drainedNodes, from) || target.isMovePlanned && slices.ContainsFunc(event.moves,
 					func(move *plannedMove) bool { return move.bucket == target && move.from == from && move.to == to }) {
-					addExposure(r.getMoveInterval(observed))
+					addExposure(r.getMoveInterval(target, observed))
 					moves = slices.Delete(moves, position, position+1)
 					break
 				}
@@ -100,32 +107,12 @@ func (r *run) findResidence(target *bucket, nodeID string) interval {
 	return residence
 }
 
-// findOutages returns the intervals in which faults left target fewer than two copies. It records those in which that is
-// certain, so that the checker can require that writes were refused.
-func (r *run) findOutages(target *bucket, exposures []exposure) []interval {
-	var outages []interval
-	for index, first := range exposures {
-		for _, second := range exposures[:index] {
-			a, b, overlap := r.events[first.eventIndex], r.events[second.eventIndex], first.intersect(second.interval)
-			if !a.IsFault() || !b.IsFault() || a.node == b.node || overlap.start >= overlap.end {
-				continue
-			}
-			outages = append(outages, overlap)
-			outage := history.Outage{Bucket: target.name, Start: max(a.DownFrom, b.DownFrom), End: min(a.DownUpTo, b.DownUpTo)}
-			if len(target.moves) == 0 && outage.Start < outage.End {
-				r.recorder.addRecord(func(batch *history.History) { batch.Outages = append(batch.Outages, outage) })
-			}
-		}
-	}
-	return outages
-}
-
 // listMoveReports returns every move that began during the run.
 func (r *run) listMoveReports() []report.Move {
 	var moves []report.Move
 	for _, target := range r.catalog.buckets {
 		for _, move := range target.moves {
-			span := r.getMoveInterval(move)
+			span := r.getMoveInterval(target, move)
 			moves = append(moves, report.Move{Bucket: target.shortName, From: string(move.From), To: string(move.To),
 				State: string(move.State), ObjectCount: target.group.ObjectCount, Start: span.start,
 				Duration: span.end - span.start, IsScheduled: move.ScheduledAt.After(move.RequestedAt),

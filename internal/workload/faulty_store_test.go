@@ -42,6 +42,8 @@ func (s *faultyStore) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		w.Header().Set("ETag", etag)
 	}
 	switch {
+	case s.defect == "denies reads" && request.Method == http.MethodGet && s.requestCount > 100 && s.requestCount < 200:
+		http.Error(w, "<Code>AccessDenied</Code>", http.StatusForbidden)
 	case request.Method == http.MethodPut && (s.defect == "loses uploads" && strings.Contains(path, "uploads/") || s.defect == "ignores overwrites" && isStored):
 	case request.Method == http.MethodPut && !isConditionMet && s.defect != "ignores conditions":
 		http.Error(w, "<Code>PreconditionFailed</Code>", http.StatusPreconditionFailed)
@@ -56,11 +58,11 @@ func (s *faultyStore) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	}
 }
 
-func runAgainstFaultyStore(t *testing.T, defect string) *report.Summary {
+func runAgainstFaultyStore(t *testing.T, defect, limits string) *report.Summary {
 	t.Helper()
 	server := httptest.NewServer(&faultyStore{defect: defect, objects: map[string][]byte{}})
 	defer server.Close()
-	summary, err := Run(t.Context(), parseWorkload(t, `
+	summary, err := Run(t.Context(), parseWorkload(t, limits+`
 duration = "1s"
 rate = 500
 timeout = "30s"
@@ -74,19 +76,29 @@ clients = [{ count = 4, protocol = "s3" }]
 }
 
 func TestDefectsOfTheStoreFailTheRun(t *testing.T) {
-	require.NoError(t, runAgainstFaultyStore(t, "none").GetError())
+	require.NoError(t, runAgainstFaultyStore(t, "none", noSpeedLimits).GetError())
 	for defect, promise := range map[string]history.Promise{
 		"loses uploads": history.PromiseDurability, "ignores overwrites": history.PromiseConsistency, "flips bits": history.PromiseConsistency,
 		"ignores conditions": history.PromiseConsistency,
 	} {
-		summary := runAgainstFaultyStore(t, defect)
-		require.Equal(t, "VIOLATED", summary.Check.Verdicts[promise].GetStatus(), defect)
+		summary := runAgainstFaultyStore(t, defect, noSpeedLimits)
+		require.Equal(t, "VIOLATED", summary.Check.GetStatus(promise), defect)
 		require.Error(t, summary.GetError(), defect)
 	}
 }
 
+func TestFailedOperationsAndSendLagFailTheRun(t *testing.T) {
+	summary := runAgainstFaultyStore(t, "denies reads", `max_send_lag = "0s"`)
+	require.NoError(t, summary.Check.GetError())
+	require.ErrorContains(t, summary.GetError(), "min_success_rate is 0.9999")
+
+	// During the stall, the generator cannot send the operations that exceed max_outstanding.
+	summary = runAgainstFaultyStore(t, "stalls", "min_success_rate = 0\nmax_outstanding = 10")
+	require.ErrorContains(t, summary.GetError(), "max_send_lag is 10ms")
+}
+
 func TestOpenLoopKeepsSendingDuringAStall(t *testing.T) {
-	total := &runAgainstFaultyStore(t, "stalls").Load.Total
+	total := &runAgainstFaultyStore(t, "stalls", noSpeedLimits).Load.Total
 	require.InDelta(t, 500, total.GetCount(), 100)
 	require.Greater(t, total.Reads.GetQuantile(0.9), 200*time.Millisecond, "half of the requests were due during the stall")
 	require.Greater(t, total.LongestStall, 200*time.Millisecond)

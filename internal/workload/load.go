@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/wire"
-	"github.com/reelhouse/reelstore/internal/workload/report"
 	"github.com/reelhouse/reelstore/internal/workload/spec"
 )
 
@@ -91,7 +90,7 @@ func (r *run) measureRequest(call *request) {
 		r.recordSample(call, startedAt, 0, errNeverSent)
 		return
 	}
-	if startedAt.Sub(call.intendedAt) > report.MaxSendLag {
+	if startedAt.Sub(call.intendedAt) > spec.DefaultMaxSendLag {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, deadline)
 		defer cancel()

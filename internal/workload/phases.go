@@ -32,6 +32,7 @@ func (r *run) performPhases(ctx context.Context) (err error) {
 		r.summary.Plan = append(r.summary.Plan, describeEvent(r.events[index], r.nodes))
 	}
 	var load *report.Load
+	defer r.recoveries.Wait()
 	if err == nil && r.hasPhase(PhaseRun) {
 		load, err = r.runLoad(ctx)
 	}
@@ -128,6 +129,7 @@ func (r *run) collectGarbageInWarmup(ctx context.Context) {
 
 // finishLoad learns how the moves ended, and completes the report of the load.
 func (r *run) finishLoad(ctx context.Context, load *report.Load) {
+	r.recoveries.Wait()
 	if err := r.agreeOnOutcome(ctx); err != nil {
 		r.addProblem("%v", err)
 	}

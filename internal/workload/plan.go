@@ -28,6 +28,8 @@ type eventOutcome struct {
 	Start, End         int64
 	DownFrom, DownUpTo int64 // The part of a fault in which the node was certainly down.
 	Detail             string
+	// RecoveryTimes holds, by bucket index, when the copy on a rebooted or wiped node voted again.
+	RecoveryTimes map[int]int64
 }
 
 type plannedMove struct {
@@ -36,6 +38,13 @@ type plannedMove struct {
 	at       time.Duration
 	previous *plannedMove  // Of the same bucket.
 	ended    chan struct{} // Closed by shard 0.
+	moveOutcome
+}
+
+// moveOutcome is set by the move's goroutine.
+type moveOutcome struct {
+	RequestedAt, EndedAt int64 // On the history's clock. EndedAt is 0 unless the end was seen.
+	AcceptedAt           int64 // The routing.MoveRecord.RequestedAt that identifies the move.
 }
 
 // planner resolves the timeline without I/O. Its choices depend only on the seed, the nodes and the configs from

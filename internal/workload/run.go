@@ -26,17 +26,18 @@ import (
 // run is the state of one process's part of a run.
 type run struct {
 	Options
-	workload  *spec.Workload
-	catalog   *catalog
-	recorder  *recorder
-	events    []*plannedEvent
-	uploads   []objectName
-	createdAt time.Time
-	loadStart atomic.Pointer[time.Time] // Of the measured load.
-	warmup    time.Duration             // Shorter than the workload's if the shard was ready late.
-	progress  progress
-	children  childShards
-	watchers  sync.WaitGroup
+	workload   *spec.Workload
+	catalog    *catalog
+	recorder   *recorder
+	events     []*plannedEvent
+	uploads    []objectName
+	createdAt  time.Time
+	loadStart  atomic.Pointer[time.Time] // Of the measured load.
+	warmup     time.Duration             // Shorter than the workload's if the shard was ready late.
+	progress   progress
+	children   childShards
+	watchers   sync.WaitGroup
+	recoveries sync.WaitGroup // Calls of measureRecovery.
 
 	// Unset unless the target is a reelstore cluster. The pool carries everything but the clients' requests.
 	nodes       []clusterfile.Node
@@ -116,7 +117,8 @@ func (r *run) recordPhases(ctx context.Context, directory string) (err error) {
 	}
 	r.recorder = &recorder{writer: writer, errors: map[string]*errorCount{}}
 	defer func() { err = errors.Join(err, r.recorder.closeHistory()) }()
-	if r.Target.Cluster == nil && len(r.Target.Endpoints) == 0 {
+	ownsCluster := r.Target.Cluster == nil && len(r.Target.Endpoints) == 0
+	if ownsCluster {
 		if err := r.startCluster(ctx, directory); err != nil {
 			return err
 		}
@@ -137,10 +139,15 @@ func (r *run) recordPhases(ctx context.Context, directory string) (err error) {
 	if err == nil {
 		err = r.performPhases(ctx)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = r.children.processes.Wait() // They need the cluster.
 	}
-	return r.children.processes.Wait() // They need the cluster.
+	if err == nil && ownsCluster && r.hasPhase(PhaseVerify) {
+		if err := r.writeDuringOutage(ctx); err != nil {
+			r.addProblem("write with two copies down: %v", err)
+		}
+	}
+	return err
 }
 
 func (r *run) startCluster(ctx context.Context, directory string) (err error) {

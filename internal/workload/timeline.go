@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// completionTimeout is how long after the end of the load a move or drain may take.
+	// completionTimeout is how long after the end of the load a move, drain or recovery may take.
 	completionTimeout  = 5 * time.Minute
 	movingPollInterval = 25 * time.Millisecond
 	idlePollInterval   = time.Second
@@ -30,8 +30,8 @@ const (
 
 // runTimeline performs the events and returns when all have ended. Every shard performs the client events, and only
 // shard 0 the others.
-func (r *run) runTimeline(ctx context.Context, groups [][]*client) {
-	ctx, cancel := context.WithDeadline(ctx, r.loadStart.Load().Add(r.workload.Duration.Duration+completionTimeout))
+func (r *run) runTimeline(runCtx context.Context, groups [][]*client) {
+	ctx, cancel := context.WithDeadline(runCtx, r.getCompletionDeadline())
 	defer cancel()
 	var events sync.WaitGroup
 	for _, event := range r.events {
@@ -40,12 +40,19 @@ func (r *run) runTimeline(ctx context.Context, groups [][]*client) {
 		events.Go(func() {
 			if err := r.performEvent(ctx, event, groups); err != nil {
 				r.addProblem("event %q: %v", event.Name, err)
+			} else if event.NeedsRecovery() && r.Shard.Index == 0 && !r.hasPhase(PhaseInject) {
+				// The time that promise 5 allows starts when the timeline ends, so the timeline must not wait for a recovery.
+				r.recoveries.Go(func() { r.measureRecovery(runCtx, event) })
 			}
 		})
 	}
 	events.Wait()
 	cancel()
 	r.watchers.Wait()
+}
+
+func (r *run) getCompletionDeadline() time.Time {
+	return r.loadStart.Load().Add(r.workload.Duration.Duration + completionTimeout)
 }
 
 // getPlannedEnd returns the end of an event. Without a duration, most last to the end of the load.
@@ -153,10 +160,12 @@ func (r *run) performMove(ctx context.Context, move *plannedMove, scheduleAfter 
 	for _, address := range r.listCopyAddresses(move) {
 		r.watchers.Go(func() { r.watchCopy(ctx, move, address) })
 	}
+	move.RequestedAt = r.getTime()
 	started, err := r.admin.MoveBucket(ctx, request)
 	if err != nil {
 		return err
 	}
+	move.AcceptedAt = started.Move.RequestedAt.UnixNano()
 	return waitForMoveEnd(ctx, move, started.Version)
 }
 
@@ -171,9 +180,12 @@ func (r *run) listCopyAddresses(move *plannedMove) []string {
 // waitForMoveEnd returns once watchCopy has seen a config from firstVersion on in which the bucket does not move.
 func waitForMoveEnd(ctx context.Context, move *plannedMove, firstVersion uint64) (err error) {
 	for ; err == nil; err = clock.Sleep(ctx, movingPollInterval) {
-		if newest := move.bucket.configs.getNewest(); newest.Version >= firstVersion && !newest.IsMoving() {
-			if newest.Move.AbortReason != "" {
-				return fmt.Errorf("aborted: %s", newest.Move.AbortReason)
+		for _, seen := range move.bucket.configs.listConfigs() {
+			if seen.Version < firstVersion || seen.IsMoving() {
+				continue
+			}
+			if move.EndedAt = seen.seenAt; seen.Move.AbortReason != "" {
+				return fmt.Errorf("aborted: %s", seen.Move.AbortReason)
 			}
 			return nil
 		}

@@ -9,13 +9,11 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/workload/spec"
 )
 
 // FormatVersion is the version of the JSON form of a Summary.
 const FormatVersion = 1
-
-// MaxSendLag is how late the 99th percentile of operations may be sent before the generator counts as behind.
-const MaxSendLag = 10 * time.Millisecond
 
 // Traffic describes a set of operations. Latencies count from the intended send time.
 type Traffic struct {
@@ -55,6 +53,8 @@ type Event struct {
 	Affected       Traffic `json:"affected"`
 	AffectedNative Traffic `json:"affected_native"`
 	Unaffected     Traffic `json:"unaffected"`
+	// AffectedWithQuorum is the part of Affected that is not in Load.Excused.
+	AffectedWithQuorum Traffic `json:"affected_with_quorum"`
 }
 
 // Move is one move of a bucket.
@@ -82,7 +82,8 @@ type ClientGroup struct {
 type Load struct {
 	Duration time.Duration `json:"duration_ns"`
 	Total    Traffic       `json:"total"`
-	// Excused counts requests to buckets with fewer than two copies reachable. They are in no other table but Seconds.
+	// Excused is the part of Total that went to buckets with fewer than two voters reachable, and WithQuorum is the rest.
+	WithQuorum   Traffic       `json:"with_quorum"`
 	Excused      Traffic       `json:"excused"`
 	ClientGroups []ClientGroup `json:"client_groups"`
 	Events       []Event       `json:"events"`
@@ -94,6 +95,9 @@ type Load struct {
 	Errors           map[string]int64 `json:"errors"`            // Failed operations by cause, the warm-up included.
 	ByteCount        int64            `json:"byte_count"`
 	SendLag          Latency          `json:"send_lag"` // An operation that was never sent counts as failed.
+	// The workload's limits.
+	MinSuccessRate float64       `json:"min_success_rate"`
+	MaxSendLag     time.Duration `json:"max_send_lag_ns"`
 	// ExpectsStaleWrites is set if the run counts only when stale writes reached outgoing copies.
 	ExpectsStaleWrites   bool      `json:"expects_stale_writes"`
 	GeneratorCoreSeconds float64   `json:"generator_core_seconds"`
@@ -129,7 +133,7 @@ func (u *ServerUsage) AddUsage(other *ServerUsage) {
 
 // IsGeneratorBehind reports whether the generator failed to offer the load on time.
 func (l *Load) IsGeneratorBehind() bool {
-	return l.SendLag.GetQuantile(0.99) > MaxSendLag || l.SendLag.FailureCount > 0
+	return l.SendLag.GetQuantile(0.99) > spec.DefaultMaxSendLag || l.SendLag.FailureCount > 0
 }
 
 // AllocateSeconds creates the series that have an element for each second.
@@ -169,6 +173,8 @@ type Summary struct {
 	Load             *Load           `json:"load,omitempty"`
 	Check            *history.Result `json:"check,omitempty"`
 	Problems         []string        `json:"problems"` // Reasons why the run does not count.
+	// ExpectsAllShards is set for the result of `check`, which judges the whole run.
+	ExpectsAllShards bool `json:"-"`
 }
 
 // Merge adds the summary of another shard or phase of the same run.
@@ -206,12 +212,14 @@ func (l *Load) mergeShard(other *Load) error {
 		return errors.New("the summaries come from different workload files")
 	}
 	l.Total.Merge(&other.Total)
+	l.WithQuorum.Merge(&other.WithQuorum)
 	l.Excused.Merge(&other.Excused)
 	l.SendLag.Merge(&other.SendLag)
 	for index := range l.Events {
 		event, addend := &l.Events[index], &other.Events[index]
 		event.Affected.Merge(&addend.Affected)
 		event.AffectedNative.Merge(&addend.AffectedNative)
+		event.AffectedWithQuorum.Merge(&addend.AffectedWithQuorum)
 		event.Unaffected.Merge(&addend.Unaffected)
 		event.Detail = cmp.Or(event.Detail, addend.Detail)
 	}
@@ -243,10 +251,37 @@ func (l *Load) mergeShard(other *Load) error {
 	return nil
 }
 
+// listExceededLimits compares the load with MinSuccessRate and MaxSendLag.
+func (l *Load) listExceededLimits() (problems []string) {
+	checkSuccessRate := func(traffic *Traffic, description string) {
+		if count, successCount := traffic.GetCount(), traffic.GetSuccessCount(); count > 0 && float64(successCount)/float64(count) < l.MinSuccessRate {
+			problems = append(problems, fmt.Sprintf("%d of %d %s failed although their buckets had a quorum, and min_success_rate is %g",
+				count-successCount, count, description, l.MinSuccessRate))
+		}
+	}
+	checkSuccessRate(&l.WithQuorum, "operations")
+	for index := range l.Events {
+		checkSuccessRate(&l.Events[index].AffectedWithQuorum, fmt.Sprintf("operations affected by event %q", l.Events[index].Name))
+	}
+	if lag := l.SendLag.GetQuantile(0.99); l.MaxSendLag > 0 && lag > l.MaxSendLag {
+		problems = append(problems, fmt.Sprintf("the generator fell behind: the send lag p99 is %s, and max_send_lag is %s", formatDuration(lag), l.MaxSendLag))
+	}
+	return problems
+}
+
 // ListProblems returns the reasons why the run does not count.
 func (s *Summary) ListProblems() []string {
 	problems := slices.Clone(s.Problems)
-	if s.Load == nil || len(s.LoadShards) < s.ShardCount {
+	if count := countDistinct(s.CheckShards); s.ExpectsAllShards && s.Check != nil && count < s.ShardCount {
+		problems = append(problems, fmt.Sprintf("the verdicts cover only %d of %d shards", count, s.ShardCount))
+	}
+	if s.Load == nil {
+		return problems
+	}
+	if problems = append(problems, s.Load.listExceededLimits()...); len(s.LoadShards) < s.ShardCount {
+		if s.ExpectsAllShards {
+			problems = append(problems, fmt.Sprintf("the load figures cover only %d of %d shards", len(s.LoadShards), s.ShardCount))
+		}
 		return problems
 	}
 	if s.Load.Total.GetSuccessCount() == 0 {

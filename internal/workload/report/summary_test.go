@@ -46,6 +46,19 @@ func TestSummariesMergeThroughFiles(t *testing.T) {
 	require.ErrorContains(t, merged.Merge(&Summary{RunID: "other", ShardCount: 2}), "differs")
 }
 
+func TestSuccessRateOfEachEventAndShardIsChecked(t *testing.T) {
+	load := &Load{MinSuccessRate: 0.99, Events: []Event{{Name: "pause"}}}
+	summary := &Summary{ShardCount: 2, LoadShards: []int{1}, Load: load}
+	for range 99 {
+		load.WithQuorum.Reads.Record(time.Millisecond)
+	}
+	load.WithQuorum.Reads.Record(Infinite)
+	load.Excused.Writes.Record(Infinite)
+	require.NoError(t, summary.GetError())
+	load.Events[0].AffectedWithQuorum.Reads.Record(Infinite)
+	require.ErrorContains(t, summary.GetError(), `1 of 1 operations affected by event "pause" failed`)
+}
+
 func TestSummaryOfAMainJobShardIsSmall(t *testing.T) {
 	random, load := rand.New(rand.NewPCG(1, 1)), new(Load)
 	load.AllocateSeconds(300)

@@ -43,6 +43,9 @@ func (s *Summary) Print(output io.Writer, shouldPrintSeconds bool) {
 	}
 	if s.Check != nil {
 		s.printCheck(w)
+		if s.ExpectsAllShards && s.Load == nil {
+			fmt.Fprintln(w, "The success rate, the send lag and the events were not checked: only the summary of a load holds them.")
+		}
 	}
 	for _, problem := range s.ListProblems() {
 		fmt.Fprintf(w, "The run does not count: %s.\n", problem)
@@ -71,7 +74,7 @@ func (l *Load) printTotals(w io.Writer, isComplete bool) {
 	}
 	fmt.Fprintln(w, ".")
 	for _, cause := range slices.Sorted(maps.Keys(l.Errors)) {
-		fmt.Fprintf(w, "Failed: %d x %s\n", l.Errors[cause], cause)
+		fmt.Fprintf(w, "Failed, warm-up included: %d x %s\n", l.Errors[cause], cause)
 	}
 }
 
@@ -82,11 +85,15 @@ func (l *Load) printTraffic(w io.Writer) {
 		l.ClientGroups[index].Traffic.printRow(w, "\t"+l.ClientGroups[index].Name)
 	}
 	if l.Excused.GetCount() > 0 {
+		l.WithQuorum.printRow(w, "\twith a quorum")
 		l.Excused.printRow(w, "\twithout a quorum")
 	}
 	for index := range l.Events {
 		event := &l.Events[index]
 		event.Affected.printRow(w, event.Name+"\taffected")
+		if event.AffectedWithQuorum.GetCount() < event.Affected.GetCount() {
+			event.AffectedWithQuorum.printRow(w, "\taffected, with a quorum")
+		}
 		if count := event.AffectedNative.GetCount(); count > 0 && count < event.Affected.GetCount() {
 			event.AffectedNative.printRow(w, "\taffected, native")
 		}

@@ -14,8 +14,10 @@ func (w *Workload) SetDuration(duration time.Duration) {
 }
 
 // SetRateSteps replaces the rate and the events by rates, each of which is offered for an equal part of the duration.
+// The steps search for the capacity, so failures are expected.
 func (w *Workload) SetRateSteps(rates []float64) {
 	w.Rate, w.RateSteps, w.IsClosedLoop, w.Events = rates[0], rates, false, nil
+	w.MinSuccessRate = 0
 }
 
 // FlattenPopularity makes the buckets of each group, and the keys of each bucket, equally popular.

@@ -28,7 +28,7 @@ func Parse(fileName string, document []byte) (*Workload, error) {
 		return nil, fmt.Errorf("%s:1: the file is encoded as UTF-16; save it as UTF-8", fileName)
 	}
 	document = bytes.TrimPrefix(document, []byte("\xef\xbb\xbf"))
-	workload := new(Workload)
+	workload := &Workload{MinSuccessRate: defaultMinSuccessRate, MaxSendLag: NewDuration(DefaultMaxSendLag)} // 0 is valid for both.
 	err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(workload)
 	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
 		line, _ := unknown.Errors[0].Position()

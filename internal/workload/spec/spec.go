@@ -29,6 +29,11 @@ func (d *Duration) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// DefaultMaxSendLag is how late the 99th percentile of operations may be sent before the generator counts as behind.
+const DefaultMaxSendLag = 10 * time.Millisecond
+
+const defaultMinSuccessRate = 0.9999
+
 // Workload is the content of a workload file.
 type Workload struct {
 	Seed           uint64    `toml:"seed"`
@@ -39,6 +44,10 @@ type Workload struct {
 	IsClosedLoop   bool      `toml:"closed_loop"`
 	Timeout        Duration  `toml:"timeout"`
 	MaxOutstanding int       `toml:"max_outstanding"` // Per process.
+	// A run fails if a smaller fraction of the requests to buckets with a quorum succeeds, overall or in any event.
+	MinSuccessRate float64 `toml:"min_success_rate"`
+	// A run fails if the 99th percentile of its send lag is higher. 0 means no limit.
+	MaxSendLag Duration `toml:"max_send_lag"`
 	// ConditionalCompetitors further puts race each conditional put, on the same condition.
 	ConditionalCompetitors int `toml:"conditional_competitors"`
 	// DiscardTimeout is how long the read-back waits for the deletion of the outgoing copies.
@@ -186,6 +195,9 @@ const (
 func (e *Event) IsFault() bool {
 	return slices.Contains([]string{ActionKill, ActionPause, ActionRestart, ActionReboot, ActionWipe}, e.Action)
 }
+
+// NeedsRecovery reports whether the node's copies do not vote, after the fault, until they have synced (R11).
+func (e *Event) NeedsRecovery() bool { return e.Action == ActionReboot || e.Action == ActionWipe }
 
 // IsClientEvent reports whether the event changes only what the clients do.
 func (e *Event) IsClientEvent() bool {

@@ -58,7 +58,8 @@ func (v *validator) requireOneOf(field, value string, choices ...string) {
 // Validate returns a *FieldError for the first invalid field.
 func (w *Workload) Validate() error {
 	v := new(validator)
-	v.requireDurations(map[string]Duration{"duration": w.Duration, "warmup": w.Warmup, "timeout": w.Timeout, "discard_timeout": w.DiscardTimeout})
+	v.requireDurations(map[string]Duration{"duration": w.Duration, "warmup": w.Warmup, "timeout": w.Timeout, "discard_timeout": w.DiscardTimeout,
+		"max_send_lag": w.MaxSendLag})
 	v.requireCondition(w.Duration.Duration > 0, "duration", "expected a positive duration such as \"30s\"")
 	requireRange(v, "rate", w.Rate, 0, maxRate)
 	v.requireCondition(w.IsClosedLoop == (w.Rate == 0), "rate", "expected either a positive rate or closed_loop = true")
@@ -67,6 +68,7 @@ func (w *Workload) Validate() error {
 		v.requireCondition(w.Duration.Duration%(time.Duration(len(w.RateSteps))*time.Second) == 0, "duration",
 			"%s does not divide into %d steps of whole seconds", w.Duration, len(w.RateSteps))
 	}
+	requireRange(v, "min_success_rate", w.MinSuccessRate, 0, 1)
 	requireRange(v, "conditional_competitors", w.ConditionalCompetitors, 0, 8)
 	requireRange(v, "max_outstanding", w.MaxOutstanding, 1, maxCount)
 	requireRange(v, "cluster.nodes", w.Cluster.NodeCount, routing.CopyCount, 1000)

@@ -1,0 +1,149 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/clusterfile"
+	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/workload/spec"
+)
+
+const (
+	outageWritesPerGroup  = 4
+	maxOutageWriteTimeout = 3 * time.Second
+)
+
+// findOutages returns the intervals in which faults left target without a quorum. It records those in which that is
+// certain, so that the checker can require that writes were refused.
+func (r *run) findOutages(target *bucket, exposures []exposure) []interval {
+	var outages []interval
+	for index, first := range exposures {
+		for _, second := range exposures[:index] {
+			a, b := r.events[first.eventIndex], r.events[second.eventIndex]
+			if !a.IsFault() || !b.IsFault() || a.node == b.node {
+				continue
+			}
+			nodeIDs := []routing.NodeID{routing.NodeID(a.node), routing.NodeID(b.node)}
+			overlap := first.intersect(second.interval)
+			if overlap.start = max(overlap.start, r.findDependenceStart(target, nodeIDs)); overlap.start >= overlap.end {
+				continue
+			}
+			outages = append(outages, overlap)
+			outage := history.Outage{Bucket: target.name, Start: max(a.DownFrom, b.DownFrom), End: min(a.DownUpTo, b.DownUpTo)}
+			if outage.Start < outage.End && isOutageCertain(target, nodeIDs, outage) {
+				r.recordOutage(outage)
+			}
+		}
+	}
+	return outages
+}
+
+func (r *run) recordOutage(outage history.Outage) {
+	r.recorder.addRecord(func(batch *history.History) { batch.Outages = append(batch.Outages, outage) })
+}
+
+func hasQuorumWithout(config *routing.Config, nodeIDs []routing.NodeID) bool {
+	return config.HasQuorum(config.SelectSources(func(source *routing.Source) bool { return !slices.Contains(nodeIDs, source.NodeID) }))
+}
+
+// findDependenceStart returns the offset from which every quorum of target needed one of nodeIDs, or math.MaxInt64. A
+// pending source is in no quorum, and the two ends of a move replace each other.
+func (r *run) findDependenceStart(target *bucket, nodeIDs []routing.NodeID) time.Duration {
+	for index, seen := range target.configs.listConfigs() {
+		if hasQuorumWithout(seen.Config, nodeIDs) {
+			continue
+		} else if index == 0 {
+			return math.MinInt64
+		}
+		return r.convertInterval(max(seen.FindSource(nodeIDs[0]).WriteFrom, seen.FindSource(nodeIDs[1]).WriteFrom), 0).start
+	}
+	return math.MaxInt64
+}
+
+// isOutageCertain reports whether target had no quorum without nodeIDs under a config from before outage, and no later
+// move can have changed that.
+func isOutageCertain(target *bucket, nodeIDs []routing.NodeID, outage history.Outage) bool {
+	var before *routing.Config
+	for _, seen := range target.configs.listConfigs() {
+		if seen.seenAt <= outage.Start {
+			before = seen.Config
+		}
+	}
+	if before == nil || hasQuorumWithout(before, nodeIDs) {
+		return false
+	}
+	firstIndex := slices.IndexFunc(target.moves, func(move *adminapi.Move) bool { return move.IsSameMove(adminapi.NewMove(before)) })
+	if firstIndex < 0 || !before.IsMoving() {
+		firstIndex++
+	}
+	return !slices.ContainsFunc(target.moves[firstIndex:], func(move *adminapi.Move) bool {
+		return (slices.Contains(nodeIDs, move.From) || slices.Contains(nodeIDs, move.To)) && move.RequestedAt.UnixNano() < outage.End
+	})
+}
+
+// writeDuringOutage tests the second half of promise 5, which few timelines do. It kills two sources of the hottest
+// bucket, writes to it with a client of each group, restarts the sources, and reads the keys back.
+func (r *run) writeDuringOutage(ctx context.Context) error {
+	if err := r.refreshConfigs(ctx); err != nil {
+		return err
+	}
+	target := r.catalog.hottest
+	config := target.configs.getNewest()
+	if config.IsMoving() {
+		return nil // Its sources may change, so the promise stays partly tested.
+	}
+	survivorIndex := slices.IndexFunc(r.nodes, func(node clusterfile.Node) bool { return node.ID == string(config.Sources[0].NodeID) })
+	var calls []request
+	var names []objectName
+	for groupIndex := range r.workload.Clients {
+		// The ID selects the survivor as the endpoint of an S3 client.
+		writer, err := r.createClient(groupIndex*len(r.nodes)+survivorIndex, &r.workload.Clients[groupIndex], 0)
+		if err != nil {
+			return err
+		}
+		defer writer.Close()
+		for range outageWritesPerGroup {
+			key := fmt.Sprintf("%soutage-%d", spec.UploadPrefix, len(calls))
+			calls, names = append(calls, request{client: writer, bucket: target, key: key, operation: spec.Upload}), append(names, objectName{target, key})
+		}
+	}
+	applyToOthers := func(action string) error {
+		return errors.Join(r.applyNodeAction(action, string(config.Sources[1].NodeID)), r.applyNodeAction(action, string(config.Sources[2].NodeID)))
+	}
+	r.logf("Writing to %s with two of its copies down.", target.shortName)
+	r.performRequests(ctx, calls) // Otherwise a client could fail for lack of a config or a connection.
+	if err := applyToOthers(spec.ActionKill); err != nil {
+		return err
+	}
+	start := r.getTime()
+	r.performRequests(ctx, calls)
+	r.recordOutage(history.Outage{Bucket: target.name, Start: start, End: r.getTime()})
+	if err := applyToOthers(actionStart); err != nil {
+		return err
+	}
+	transfer, err := r.newBulkTransfer(request{operation: spec.Get, isReadBack: true})
+	if err != nil {
+		return err
+	}
+	defer closeClients(transfer.clients)
+	return transfer.processObjects(ctx, slices.Values(names))
+}
+
+// performRequests performs calls concurrently. Only the history has their outcomes.
+func (r *run) performRequests(ctx context.Context, calls []request) {
+	ctx, cancel := context.WithTimeout(ctx, maxOutageWriteTimeout)
+	defer cancel()
+	var senders sync.WaitGroup
+	for index := range calls {
+		senders.Go(func() { _, _ = r.performRequest(ctx, &calls[index]) })
+	}
+	senders.Wait()
+}

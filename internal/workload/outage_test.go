@@ -1,0 +1,100 @@
+package workload
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/localcluster"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/workload/report"
+)
+
+const oneBucketWorkload = noSpeedLimits + `
+rate = 200
+timeout = "1s"
+mix = { get = 1, upload = 1 }
+buckets = [{ name = "a", objects = 20, size = { mean = 1000 }, nodes = ["node-1", "node-2", "node-3"] }]
+clients = [{ count = 4 }]
+`
+
+// runOnOwnCluster runs a workload on a cluster that bench did not start, so that only the timeline stops nodes.
+func runOnOwnCluster(t *testing.T, document string) (load *report.Load, result *history.Result, text string) {
+	t.Helper()
+	cluster, err := localcluster.Start(t.Context(), localcluster.Options{Binary: binaryPath})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, cluster.Destroy()) }()
+	summary, err := Run(t.Context(), parseWorkload(t, oneBucketWorkload+document),
+		Options{Target: Target{Cluster: cluster.File, Local: cluster}, Directory: t.TempDir()})
+	require.NoError(t, err)
+	var output strings.Builder
+	summary.Print(&output, false)
+	require.NoError(t, summary.GetError(), output.String())
+	return summary.Load, summary.Check, output.String()
+}
+
+func TestOutageOfAMovedBucketIsCheckedAndReported(t *testing.T) {
+	load, result, text := runOnOwnCluster(t, `
+duration = "7s"
+events = [
+  { at = "0s", action = "move", bucket = "a", node = "node-1", to = "node-4" },
+  { at = "4s", action = "kill", node = "node-2" },
+  { at = "4s", action = "kill", node = "node-3" },
+]`)
+	require.Equal(t, "held", result.GetStatus(history.PromiseConvergence), text)
+	failureCount := load.Excused.GetCount() - load.Excused.GetSuccessCount()
+	require.Positive(t, failureCount, text)
+	for _, traffic := range []*report.Traffic{&load.Total, &load.ClientGroups[0].Traffic, &load.Events[1].Affected} {
+		require.GreaterOrEqual(t, traffic.GetCount()-traffic.GetSuccessCount(), failureCount, text)
+	}
+	require.Contains(t, text, "affected, with a quorum")
+}
+
+// While node-2 is paused, the wiped copy cannot sync from a quorum, and the bucket cannot accept the move.
+func TestRecoveryAndMoveIncludeTheirWaits(t *testing.T) {
+	load, _, text := runOnOwnCluster(t, `
+duration = "6s"
+events = [
+  { at = "0s", action = "pause", node = "node-2", duration = "4s" },
+  { at = "500ms", action = "wipe", node = "node-3", duration = "100ms" },
+  { at = "2s", action = "move", bucket = "a", node = "node-1", to = "node-4" },
+]`)
+	pause, wipe, move := &load.Events[0], &load.Events[1], &load.Events[2]
+	require.Greater(t, wipe.End, 4*time.Second, text)
+	require.Less(t, move.Start, pause.End-500*time.Millisecond, text)
+	require.Equal(t, move.End-move.Start, load.Moves[0].Duration, text)
+	require.Zero(t, load.ComputeUnaffected(3).GetCount(), text)
+}
+
+func TestOnlyFaultsThatLeaveNoQuorumAreOutages(t *testing.T) {
+	r, target := &run{createdAt: time.Unix(0, 0)}, new(bucket)
+	r.loadStart.Store(&r.createdAt)
+	// The source on a moves to d.
+	for index, states := range [][]routing.State{
+		{routing.StateActive, routing.StateActive, routing.StateActive},
+		{routing.StateActive, routing.StateActive, routing.StateActive, routing.StatePending},
+		{routing.StateLeaving, routing.StateActive, routing.StateActive, routing.StateJoining},
+	} {
+		config := &routing.Config{Version: uint64(index + 1)}
+		for position, state := range states {
+			config.Sources = append(config.Sources, routing.Source{NodeID: routing.NodeID("abcd"[position : position+1]), State: state})
+		}
+		if index > 0 {
+			config.Move, config.Sources[3].WriteFrom = routing.MoveRecord{From: "a", To: "d", RequestedAt: 10}, int64(10*index)
+		}
+		target.configs.addConfig(config, int64(10*index))
+	}
+	target.moves = target.configs.listMoves()
+	require.Negative(t, r.findDependenceStart(target, []routing.NodeID{"a", "b"}))
+	require.EqualValues(t, 20, r.findDependenceStart(target, []routing.NodeID{"b", "d"}))
+	require.Greater(t, r.findDependenceStart(target, []routing.NodeID{"a", "d"}), time.Hour)
+
+	certainPairs := slices.DeleteFunc([]string{"ab", "ad", "bc", "bd"}, func(pair string) bool {
+		return !isOutageCertain(target, []routing.NodeID{routing.NodeID(pair[:1]), routing.NodeID(pair[1:])}, history.Outage{Start: 25, End: 30})
+	})
+	require.Equal(t, []string{"bc"}, certainPairs, "the move may have committed or been aborted unseen")
+}
