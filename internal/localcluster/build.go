@@ -7,17 +7,23 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 )
 
 // BuildBinary compiles the reelstore command into directory and returns its path. The working directory must be inside
-// this module, as it is in tests.
+// this module, as it is in tests. The binary has the race detector if this program has it.
 func BuildBinary(directory string) (string, error) {
 	path, err := filepath.Abs(filepath.Join(directory, "reelstore"))
 	if err != nil {
 		return "", err
 	}
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", path, "github.com/reelhouse/reelstore/cmd/reelstore")
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	raceFlag, cgoSetting := "-race=false", "CGO_ENABLED=0"
+	if info, _ := debug.ReadBuildInfo(); info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		raceFlag, cgoSetting = "-race", "CGO_ENABLED=1"
+	}
+	build := exec.Command("go", "build", "-buildvcs=false", raceFlag, "-o", path, "github.com/reelhouse/reelstore/cmd/reelstore")
+	build.Env = append(os.Environ(), cgoSetting)
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build %s: %w\n%s", path, err, output)
 	}
@@ -25,7 +31,7 @@ func BuildBinary(directory string) (string, error) {
 }
 
 // RunTests is the body of a TestMain. It builds the binary, stores its path in binaryPath, runs the tests, deletes the
-// binary and returns the exit code.
+// binary and returns the exit code. With -race, a data race in any process that the tests started is a failure.
 func RunTests(tests interface{ Run() int }, binaryPath *string) (exitCode int) {
 	return runWithBinary(func(path string) (int, error) {
 		*binaryPath = path
@@ -56,12 +62,27 @@ func runWithBinary(runTests func(binaryPath string) (exitCode int, err error)) (
 		defer os.RemoveAll(directory)
 		binaryPath, err = BuildBinary(directory)
 	}
+	reportPrefix := filepath.Join(directory, "race")
+	if err == nil {
+		err = os.Setenv("GORACE", "atexit_sleep_ms=0 log_path="+reportPrefix) // The exit status of a killed node shows no race.
+	}
 	if err == nil {
 		exitCode, err = runTests(binaryPath)
+		err = errors.Join(err, readRaceReports(reportPrefix))
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		return 1
 	}
 	return exitCode
+}
+
+// readRaceReports returns the reports that the race detector wrote to the files prefix.PID as an error, or nil.
+func readRaceReports(prefix string) error {
+	paths, err := filepath.Glob(prefix + ".*")
+	for _, path := range paths {
+		report, readErr := os.ReadFile(path)
+		err = errors.Join(err, readErr, fmt.Errorf("process %s has a data race:\n%s", filepath.Ext(path)[1:], report))
+	}
+	return err
 }
