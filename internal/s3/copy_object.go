@@ -15,13 +15,13 @@ import (
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 )
 
-// parseCopySource parses "[/]bucket/key[?versionId=null]", which is percent-encoded.
+// parseCopySource parses "[/]bucket/key[?versionId=null]", which is form-encoded: as in Amazon S3, "+" is a space.
 func parseCopySource(header string) (bucket, key string, err error) {
 	escapedPath, versionID, _ := strings.Cut(header, "?versionId=")
-	path, err := url.PathUnescape(escapedPath)
+	path, err := url.QueryUnescape(escapedPath)
 	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || key == "" {
-		return "", "", s3error.New(s3error.InvalidArgument, "%s %q is not a percent-encoded bucket/key", copySourceHeader, header)
+		return "", "", s3error.New(s3error.InvalidArgument, "%s %q is not a URL-encoded bucket/key", copySourceHeader, header)
 	}
 	if err := routing.ValidateBucketName(bucket); err != nil {
 		return "", "", s3error.New(s3error.NoSuchBucket, "%v", err)

@@ -90,8 +90,13 @@ func (r *request) completeUpload() error {
 		return cmp.Or(uploadErr, err)
 	}
 	var result multipart.Result
-	err = r.writeConditionally(r.key, condition, func(options dispatch.WriteOptions) (err error) {
-		result, err = r.server.uploads.Complete(r.ctx, name, references, multipart.CompleteOptions{Write: options, Finalize: completion.verifyParts})
+	err = r.writeConditionally(r.key, condition, func(options dispatch.WriteOptions, violation error) (err error) {
+		// Only an open upload is finalized. The object that violates the condition may be that of an earlier attempt.
+		finalize := func(upload *multipart.Upload, parts []multipart.Part) ([]object.Attribute, error) {
+			attributes, err := completion.verifyParts(upload, parts)
+			return attributes, cmp.Or(err, violation)
+		}
+		result, err = r.server.uploads.Complete(r.ctx, name, references, multipart.CompleteOptions{Write: options, Finalize: finalize})
 		return err
 	})
 	if err != nil {

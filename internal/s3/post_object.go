@@ -103,7 +103,8 @@ func (r *request) postObject() error {
 
 // authorizeForm sets the request's key, and checks the form's signature and policy.
 func (r *request) authorizeForm(form message.Fields, fileName string) (policy *postpolicy.Policy, err error) {
-	if r.key = strings.ReplaceAll(form.Get("key"), "${filename}", fileName); r.key == "" {
+	baseName := fileName[strings.LastIndexAny(fileName, `/\`)+1:] // A browser may send a Windows path.
+	if r.key = strings.ReplaceAll(form.Get("key"), "${filename}", baseName); r.key == "" {
 		return nil, s3error.New(s3error.InvalidArgument, "the form has no key field before its file")
 	}
 	if err := validateKey(r.key); err != nil {
@@ -136,6 +137,7 @@ func (r *request) getObjectURL() string {
 	if r.hostBucket == "" {
 		location.Path = "/" + r.bucket + location.Path
 	}
+	location.RawPath = message.EscapePath(location.Path)
 	return location.String()
 }
 

@@ -149,6 +149,9 @@ func (r *request) authenticateClient() (err error) {
 	if r.claim, err = signature.ParseClaim(&r.Request, r.server.options.Clock()); err != nil || r.claim.AccessKey == "" {
 		return err
 	}
+	if r.operation.isListing && r.claim.HasUnsignedQuery() {
+		return s3error.New(s3error.AccessDenied, "a URL for %s must have a signature of version 4, because version 2 does not cover the prefix", r.operation.name)
+	}
 	return r.verifyClaim()
 }
 

@@ -18,6 +18,7 @@ type operation struct {
 	right      directory.Right // On the bucket.
 	serve      func(*request) error
 	isUnsigned bool // The request's head carries no signature.
+	isListing  bool // Query parameters select what the response reveals.
 }
 
 type resourceKind uint8
@@ -57,14 +58,14 @@ var copyOperations = map[*operation]*operation{
 }
 
 var operations = map[routeKey]*operation{
-	{serviceResource, "GET", ""}: {name: "ListBuckets", serve: (*request).listBuckets},
+	{serviceResource, "GET", ""}: {name: "ListBuckets", serve: (*request).listBuckets, isListing: true},
 
 	{bucketResource, "PUT", ""}:           createBucketOperation,
 	{bucketResource, "HEAD", ""}:          {name: "HeadBucket", right: readRight, serve: (*request).headBucket},
 	{bucketResource, "DELETE", ""}:        {name: "DeleteBucket", right: adminRight, serve: (*request).deleteBucket},
-	{bucketResource, "GET", ""}:           {name: "ListObjects", right: readRight, serve: (*request).listObjects},
-	{bucketResource, "GET", "versions"}:   {name: "ListObjectVersions", right: readRight, serve: (*request).listObjectVersions},
-	{bucketResource, "GET", "uploads"}:    {name: "ListMultipartUploads", right: writeRight, serve: (*request).listUploads},
+	{bucketResource, "GET", ""}:           {name: "ListObjects", right: readRight, serve: (*request).listObjects, isListing: true},
+	{bucketResource, "GET", "versions"}:   {name: "ListObjectVersions", right: readRight, serve: (*request).listObjectVersions, isListing: true},
+	{bucketResource, "GET", "uploads"}:    {name: "ListMultipartUploads", right: writeRight, serve: (*request).listUploads, isListing: true},
 	{bucketResource, "GET", "location"}:   {name: "GetBucketLocation", right: readRight, serve: (*request).getBucketLocation},
 	{bucketResource, "GET", "versioning"}: {name: "GetBucketVersioning", right: readRight, serve: (*request).getBucketVersioning},
 	{bucketResource, "GET", "acl"}:        {name: "GetBucketAcl", right: adminRight, serve: (*request).getBucketACL},

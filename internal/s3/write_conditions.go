@@ -64,23 +64,26 @@ func (r *request) getWriteOptions(condition wire.Condition) dispatch.WriteOption
 	return dispatch.WriteOptions{Condition: condition, ShouldReserve: true, BeforeStore: r.checkClientConnected}
 }
 
-// writeConditionally calls write, which writes key, with options that enforce condition. It is safe for concurrent use.
-func (r *request) writeConditionally(key string, condition writeCondition, write func(dispatch.WriteOptions) error) error {
+// writeConditionally calls write, which writes key, with options that enforce condition. If violation is not nil, write
+// must return it instead of starting a new write. It is safe for concurrent use.
+func (r *request) writeConditionally(key string, condition writeCondition, write func(options dispatch.WriteOptions, violation error) error) error {
 	if condition.accepts == nil {
-		return write(r.getWriteOptions(condition.native))
+		return write(r.getWriteOptions(condition.native), nil)
 	}
 	for range maxConditionAttempts {
 		found, err := r.server.options.Dispatcher.Get(r.ctx, r.bucket, key, dispatch.GetOptions{IsHeadOnly: true})
 		unchanged := wire.Condition{Kind: wire.IfAbsent}
 		switch {
 		case err == nil && !condition.accepts(&found.Entry):
-			return errPreconditionFailed
+			return write(dispatch.WriteOptions{}, errPreconditionFailed)
 		case err == nil:
 			unchanged = wire.Condition{Kind: wire.IfVersion, Version: found.Entry.Version}
-		case wire.GetCode(err) != wire.CodeNotFound || condition.needsObject:
+		case wire.GetCode(err) != wire.CodeNotFound:
 			return err
+		case condition.needsObject:
+			return write(dispatch.WriteOptions{}, err)
 		}
-		if err = write(r.getWriteOptions(unchanged)); wire.GetCode(err) != wire.CodePreconditionFailed && wire.GetCode(err) != wire.CodeNotFound {
+		if err = write(r.getWriteOptions(unchanged), nil); wire.GetCode(err) != wire.CodePreconditionFailed && wire.GetCode(err) != wire.CodeNotFound {
 			return err
 		}
 	}
@@ -88,7 +91,10 @@ func (r *request) writeConditionally(key string, condition writeCondition, write
 }
 
 func (r *request) writeEntry(entry *object.Entry, inline []byte, condition writeCondition) (result dispatch.WriteResult, err error) {
-	err = r.writeConditionally(entry.Key, condition, func(options dispatch.WriteOptions) (err error) {
+	err = r.writeConditionally(entry.Key, condition, func(options dispatch.WriteOptions, violation error) (err error) {
+		if violation != nil {
+			return violation
+		}
 		result, err = r.server.options.Dispatcher.Write(r.ctx, r.bucket, entry, inline, options)
 		return err
 	})

@@ -164,7 +164,7 @@ func checkCopies(t *testing.T, client *s3.Client, bucket string) {
 	for _, data := range [][]byte{createData(100), createData(2<<20 + 1)} {
 		putObject(t, client, bucket, source, data)
 		for _, destination := range []string{bucket, otherBucket} {
-			_, err := client.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: &destination, Key: new("copy"), CopySource: new(bucket + "/" + url.PathEscape(source))})
+			_, err := client.CopyObject(t.Context(), &s3.CopyObjectInput{Bucket: &destination, Key: new("copy"), CopySource: new(bucket + "/" + url.QueryEscape(source))})
 			require.NoError(t, err)
 		}
 		_, err := client.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: &bucket, Key: &source})

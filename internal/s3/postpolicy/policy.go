@@ -12,6 +12,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/s3/message"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
+	"github.com/reelhouse/reelstore/internal/s3/signature"
 )
 
 // Policy restricts the fields and the file of a form.
@@ -105,6 +106,9 @@ func parseSize(term any) int64 {
 func (p *Policy) Check(form message.Fields, now time.Time) error {
 	if !now.Before(p.expiresAt) {
 		return s3error.New(s3error.AccessDenied, "the policy expired at %s", p.expiresAt.Format(time.RFC3339))
+	}
+	if err := signature.CheckLifetime(p.expiresAt, now); err != nil {
+		return err
 	}
 	for _, c := range p.conditions {
 		if value := form.Get(c.field); !c.acceptsValue(value) {

@@ -14,7 +14,7 @@ import (
 const testDocument = `{"expiration": "2030-01-01T00:00:00.000Z", "conditions": [{"Bucket": "clips"}, ["starts-with", "$key", "\$user/"],
 	["StArTs-WiTh", "$Content-Type", "video/"], ["content-length-range", 1, "1000"]]}`
 
-var testTime = time.Date(2029, 1, 1, 0, 0, 0, 0, time.UTC)
+var testTime = time.Date(2029, 12, 25, 0, 0, 0, 0, time.UTC)
 
 func parseDocument(document string) (*Policy, error) {
 	return Parse(base64.StdEncoding.EncodeToString([]byte(document)))
@@ -36,7 +36,8 @@ func TestCheck(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, [2]int64{1, 1000}, [2]int64{policy.MinSize, policy.MaxSize})
 	require.NoError(t, policy.Check(createForm(nil), testTime))
-	require.ErrorContains(t, policy.Check(createForm(nil), testTime.AddDate(1, 0, 0)), "expired")
+	require.ErrorContains(t, policy.Check(createForm(nil), testTime.AddDate(0, 0, 7)), "expired")
+	require.ErrorContains(t, policy.Check(createForm(nil), testTime.AddDate(0, 0, -1)), "lifetime")
 	for name, value := range map[string]string{"bucket": "clips2", "key": "other/a", "content-type": "video/mp4, text/html", "x-amz-meta-extra": "1"} {
 		err := policy.Check(createForm(map[string]string{name: value}), testTime)
 		require.Equal(t, s3error.AccessDenied, s3error.GetCode(err))

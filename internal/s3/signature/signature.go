@@ -84,6 +84,9 @@ func ParseFormClaim(form message.Fields) (Claim, error) {
 	return claim, nil
 }
 
+// HasUnsignedQuery reports whether the holder of a presigned URL could have edited parameters such as a listing's prefix.
+func (c *Claim) HasUnsignedQuery() bool { return c.scheme == schemeV2Query }
+
 // Verifier checks claims. It caches signing keys, and is safe for concurrent use. The zero value is ready.
 type Verifier struct {
 	keys keyCache
@@ -135,6 +138,15 @@ func parseHTTPDate(text string) (time.Time, error) {
 		}
 	}
 	return time.Time{}, s3error.New(s3error.AccessDenied, "authentication requires a valid Date or x-amz-date header")
+}
+
+// CheckLifetime limits a version 2 URL or a form, which states no time of signing, by the time that it has left.
+func CheckLifetime(expiresAt, now time.Time) error {
+	if expiresAt.Sub(now) > maxPresignedExpiry+maxClockSkew {
+		return s3error.New(s3error.AccessDenied, "the signature expires at %s; its lifetime must not exceed %.0f seconds",
+			expiresAt.UTC().Format(time.RFC3339), maxPresignedExpiry.Seconds())
+	}
+	return nil
 }
 
 var errExpired = s3error.New(s3error.AccessDenied, "Request has expired")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"math"
 	"net/http"
 	"strings"
 	"testing"
@@ -94,6 +95,14 @@ func TestVerifyAcceptsPathReencodedByProxy(t *testing.T) {
 	target, headers := serializeRequest(createSignedRequests(t, time.Now())["version 4 query"])
 	_, err := verifyRequest(new(Verifier), strings.Replace(target, "%2B%C3%A9", "+%c3%a9", 1), headers, testSecret, time.Now())
 	require.NoError(t, err)
+}
+
+func TestV2URLLifetimeIsLimited(t *testing.T) {
+	for lifetime, expected := range map[time.Duration]s3error.Code{7 * 24 * time.Hour: {}, 8 * 24 * time.Hour: s3error.AccessDenied, math.MaxInt64: s3error.AccessDenied} {
+		target, headers := serializeRequest(miniosigner.PreSignV2(*createRequest(t, "http://localhost/bucket/key"), testAccessKey, testSecret, int64(lifetime.Seconds()), false))
+		_, err := verifyRequest(new(Verifier), target, headers, testSecret, time.Now().Add(-time.Minute))
+		require.Equal(t, expected, s3error.GetCode(err), lifetime)
+	}
 }
 
 func FuzzSigningKeyEqualsHMAC(f *testing.F) {

@@ -16,6 +16,9 @@ import (
 
 // Version 2 is supported because boto3 presigns URLs and forms with it unless it is configured otherwise.
 
+// maxUnixSeconds is the end of the year 9999. time.Unix overflows near math.MaxInt64.
+const maxUnixSeconds = 253_402_300_799
+
 // v2SignedParameters are the query parameters that a version 2 signature covers, besides response-*.
 var v2SignedParameters = strings.Fields(`accelerate acl analytics cors delete inventory lifecycle location logging metrics
 	notification object-lock partNumber policy replication requestPayment restore select select-type tagging torrent
@@ -47,7 +50,7 @@ func parseV2Query(query message.Fields, now time.Time) (Claim, error) {
 	if now.Unix() >= expiresAt {
 		return Claim{}, errExpired
 	}
-	return claim, nil
+	return claim, CheckLifetime(time.Unix(min(expiresAt, maxUnixSeconds), 0), now)
 }
 
 // matchesV2Request also tries "/bucket/" for the path "/bucket", which is what botocore signs.

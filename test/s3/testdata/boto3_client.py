@@ -5,6 +5,7 @@ import os
 import sys
 
 import boto3
+import botocore.config
 import urllib3
 
 endpoint_url, bucket = sys.argv[1:]
@@ -29,4 +30,14 @@ for method in ("put", "post"):
 
 pages = client.get_paginator("list_objects_v2").paginate(Bucket=bucket, Prefix="clips/", PaginationConfig={"PageSize": 3})
 assert sum(len(page["Contents"]) for page in pages) == 4
+
+# Version 2, the default for URLs, does not sign a listing's prefix.
+v4_client = boto3.client("s3", endpoint_url=endpoint_url, config=botocore.config.Config(signature_version="s3v4"))
+for operation in ("list_objects", "list_objects_v2", "list_object_versions", "list_multipart_uploads"):
+    parameters = {"Bucket": bucket, "Prefix": "clips/"}
+    response = http.request("GET", client.generate_presigned_url(operation, parameters).replace("prefix=clips%2F", "prefix="))
+    assert response.status == 403 and b"version 4" in response.data, f"{operation} returned {response.data}"
+    list_url = v4_client.generate_presigned_url(operation, parameters)
+    assert http.request("GET", list_url).status == 200
+    assert http.request("GET", list_url.replace("prefix=clips%2F", "prefix=")).status == 403
 print("passed")
