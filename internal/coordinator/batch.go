@@ -26,7 +26,8 @@ type BatchRead struct {
 }
 
 // ReadBatch runs R4 for many keys, with one message to a peer in the common case. A key on which the sources disagree,
-// as during a write, would delay all the others. It stays unanswered unless its query has MustResolve.
+// as during a write, would delay all the others. It stays unanswered unless its query has MustResolve. So does a
+// key of another partition, always.
 func (c *Coordinator) ReadBatch(ctx context.Context, config *routing.Config, queries []wire.BatchQuery) ([]BatchRead, error) {
 	reads := make([]BatchRead, len(queries))
 	answeredCount, err := c.readAgreedKeys(ctx, config, queries, reads)
@@ -36,7 +37,7 @@ func (c *Coordinator) ReadBatch(ctx context.Context, config *routing.Config, que
 	var unresolved []int
 	for index := range reads {
 		if !reads[index].IsAnswered && !reads[index].isOverBudget && (queries[index].MustResolve || len(queries) == 1) &&
-			len(unresolved) < maxResolvedKeyCount {
+			len(unresolved) < maxResolvedKeyCount && config.HoldsKey(queries[index].Key) {
 			unresolved = append(unresolved, index)
 		}
 	}
@@ -55,6 +56,9 @@ func (c *Coordinator) readAgreedKeys(ctx context.Context, config *routing.Config
 	indexes, keys, versions := make([]int, 0, len(queries)), make([]string, 0, len(queries)), make([]object.Version, 0, len(queries))
 	byteCount := 0
 	for index, query := range queries {
+		if !config.DecidesKey(query.Key) {
+			continue
+		}
 		stored, err := local.GetEntry(config.Version, query.Key)
 		if err == nil && stored.Version != query.CachedVersion && stored.IsLive() {
 			if reads[index].isOverBudget = byteCount >= wire.MaxBatchBytes; reads[index].isOverBudget {

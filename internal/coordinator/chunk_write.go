@@ -12,7 +12,7 @@ import (
 // failure is always a refusal. Each source verifies the size and the checksum. If all of them accept the chunk at the
 // first attempt, WriteChunk calls releaseBody, possibly after it has returned.
 func (c *Coordinator) WriteChunk(ctx context.Context, config *routing.Config, request *wire.PutChunkRequest, body []byte, releaseBody func()) error {
-	return runOperation(config, func(config *routing.Config) error {
+	return runOperation(config, config.Interval.ComputeRoutingKey(request.Key), func(config *routing.Config) error {
 		if err := c.checkFreeSpace(config); err != nil {
 			return err
 		}

@@ -28,7 +28,7 @@ type conditionalWrite struct {
 func (c *Coordinator) writeConditionally(ctx context.Context, config *routing.Config, own replica.Item) error {
 	write := conditionalWrite{coordinator: c, own: own}
 	var winnerID uint64
-	err := runOperation(config, func(config *routing.Config) (err error) {
+	err := runOperation(config, config.Interval.ComputeRoutingKey(own.Entry.Key), func(config *routing.Config) (err error) {
 		winnerID, err = write.resolveInstance(ctx, config)
 		return err
 	})

@@ -3,6 +3,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -47,7 +48,9 @@ func (c *Coordinator) AdmitClient(ctx context.Context, target wire.Target) (*rou
 		}
 	}
 	var config *routing.Config
-	if local != nil {
+	if local != nil && local.GetConfig().IsView() {
+		return nil, wire.NewError(wire.CodeUnknownBucket, "node %s has not seen the split of bucket %s commit", c.Caller.NodeID, local.GetConfig().Name)
+	} else if local != nil {
 		config = local.GetConfig()
 		local.CountRequest(target.ConfigVersion < config.Version)
 	} else if config = c.GetKnownConfig(target.BucketID); config == nil {
@@ -71,7 +74,7 @@ func (c *Coordinator) AdmitClient(ctx context.Context, target wire.Target) (*rou
 func (c *Coordinator) catchUp(ctx context.Context, target wire.Target) error {
 	config := c.GetKnownConfig(target.BucketID)
 	if local := c.Replicas.GetReplica(target.BucketID); local != nil && local.GetConfig().Version > config.GetVersion() {
-		config = local.GetConfig()
+		config = local.GetConfig().GetChosen()
 	}
 	if config == nil {
 		return nil
@@ -115,14 +118,22 @@ func checkStatus(config *routing.Config) error {
 	return nil
 }
 
-// runOperation runs a client's operation under config and under each newer config that it meets.
-func runOperation(config *routing.Config, operation func(*routing.Config) error) error {
-	return peer.RunOnNewest(config, func(config *routing.Config) error {
-		if err := checkStatus(config); err != nil {
+// runOperation runs a client's operation on routingKey under config and under each newer config that it meets. operation
+// receives the config whose quorums decide the key. Once the key has left for an unknown partition, the result is a redirect.
+func runOperation(config *routing.Config, routingKey string, operation func(*routing.Config) error) error {
+	for {
+		owner := config.FindOwner(routingKey)
+		if owner == nil {
+			return cmp.Or(checkStatus(config), error(&wire.Status{Code: wire.CodeRedirect, Config: config}))
+		}
+		err := checkStatus(owner)
+		if err == nil {
+			err = operation(owner.SelectQuorums(routingKey))
+		}
+		if config = peer.GetNewerConfig(owner, err); config == nil {
 			return err
 		}
-		return operation(config)
-	})
+	}
 }
 
 // getLocalVoter returns this node's replica if it is a voter under config, or nil.

@@ -11,9 +11,9 @@ import (
 // is the installed one. If such a method returns true, it calls done once, which must not block. If it returns false,
 // the operation must use the blocking method.
 
-// servesClients reports whether this node is an active or joining voter of an open bucket.
-func (c *Coordinator) servesClients(config *routing.Config) bool {
-	return c.Replicas.IsVoter(config) && config.FindSource(c.Caller.NodeID).ServesClients() && checkStatus(config) == nil
+// servesKey reports whether this node is an active or joining voter of an open partition whose own quorums decide key.
+func (c *Coordinator) servesKey(config *routing.Config, key string) bool {
+	return config.DecidesKey(key) && c.Replicas.IsVoter(config) && config.FindSource(c.Caller.NodeID).ServesClients() && checkStatus(config) == nil
 }
 
 // ReadHandler receives the result of a StartedRead, once, and must not block.
@@ -36,7 +36,7 @@ type StartedRead struct {
 func (c *Coordinator) StartReadInto(read *StartedRead, getBuffer func(size int) []byte, local *replica.Replica, config *routing.Config,
 	request *wire.GetRequest, handler ReadHandler,
 ) (isStarted bool) {
-	if !c.servesClients(config) {
+	if !c.servesKey(config, request.Key) {
 		return false
 	}
 	stored, body, isRead := local.TryReadEntryInto(getBuffer, config.Version, request.Key, request.Range)

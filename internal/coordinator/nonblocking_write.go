@@ -25,7 +25,7 @@ type startedToken struct {
 
 // StartToken creates the token of an unconditional write. A nil token means that it must start again with CreateToken.
 func (c *Coordinator) StartToken(config *routing.Config, request *wire.TokenRequest, done func(*wire.Token)) (isStarted bool) {
-	if request.Condition.Kind != wire.Unconditional || !c.servesClients(config) {
+	if request.Condition.Kind != wire.Unconditional || !c.servesKey(config, request.Key) {
 		return false
 	}
 	started := &startedToken{coordinator: c, request: request, token: c.createDraftToken(), done: done}
@@ -43,14 +43,14 @@ func (t *startedToken) HandleVersions(versions peer.Versions, isComplete bool) {
 		t.done(nil)
 		return
 	}
-	t.token.MAC = t.coordinator.computeMAC(t.Round.Config.BucketID, t.request.Key, t.request.Digest, &t.token)
+	t.token.MAC = t.coordinator.computeMAC(t.Round.Config.GetRootID(), t.request.Key, t.request.Digest, &t.token)
 	t.done(&t.token)
 }
 
 // StartWrite performs an unconditional write of a small inline body. done receives the result of Write. releaseBody
 // may be called once body is no longer needed.
 func (c *Coordinator) StartWrite(config *routing.Config, request *wire.PutRequest, body []byte, deadline time.Time, releaseBody func(), done func(error)) (isStarted bool) {
-	if request.Token.WriterID != 0 || !request.Entry.IsInline() || len(body) >= bulkBodySize || !c.servesClients(config) ||
+	if request.Token.WriterID != 0 || !request.Entry.IsInline() || len(body) >= bulkBodySize || !c.servesKey(config, request.Entry.Key) ||
 		c.startedWriteBytes.Load() >= maxStartedWriteBytes {
 		return false
 	}

@@ -22,7 +22,7 @@ const (
 // Read returns the entry of request.Key and the requested range of its inline body (R4). The entry may be a tombstone,
 // or have the zero version.
 func (c *Coordinator) Read(ctx context.Context, config *routing.Config, request *wire.GetRequest) (entry *object.Entry, body []byte, err error) {
-	err = runOperation(config, func(config *routing.Config) (err error) {
+	err = runOperation(config, config.Interval.ComputeRoutingKey(request.Key), func(config *routing.Config) (err error) {
 		entry, body, err = c.readKey(ctx, config, request)
 		return err
 	})

@@ -18,7 +18,7 @@ import (
 func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (wire.Token, error) {
 	token := c.createDraftToken()
 	operationID := token.Version.OperationID
-	err := runOperation(config, func(config *routing.Config) error {
+	err := runOperation(config, config.Interval.ComputeRoutingKey(request.Key), func(config *routing.Config) error {
 		if request.Condition.Kind == wire.Unconditional {
 			return c.pickTimestamp(ctx, config, request, &token)
 		}
@@ -32,7 +32,7 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 	if err != nil {
 		return wire.Token{}, err
 	}
-	token.MAC = c.computeMAC(config.BucketID, request.Key, request.Digest, &token)
+	token.MAC = c.computeMAC(config.GetRootID(), request.Key, request.Digest, &token)
 	return token, nil
 }
 

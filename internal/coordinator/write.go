@@ -30,7 +30,7 @@ func (c *Coordinator) Write(ctx context.Context, config *routing.Config, request
 // prepareWrite checks the token, the content and the free space, and returns what the sources are to store.
 func (c *Coordinator) prepareWrite(config *routing.Config, request *wire.PutRequest, body []byte) (item replica.Item, err error) {
 	entry, token := request.Entry, &request.Token
-	if expected := c.computeMAC(config.BucketID, entry.Key, entry.ComputeDigest(), token); !hmac.Equal(expected[:], token.MAC[:]) {
+	if expected := c.computeMAC(config.GetRootID(), entry.Key, entry.ComputeDigest(), token); !hmac.Equal(expected[:], token.MAC[:]) {
 		return item, wire.NewError(wire.CodeInvalid, "the write token was not issued for this bucket, key and content")
 	}
 	if err := entry.ValidateContent(body); err != nil {
@@ -51,7 +51,7 @@ func (c *Coordinator) WriteVersioned(ctx context.Context, config *routing.Config
 // completeWrite is WriteVersioned. Unless waitForVotes is nil, item has been sent under config already.
 func (c *Coordinator) completeWrite(ctx context.Context, config *routing.Config, item replica.Item, waitForVotes peer.VoteWaiter) error {
 	var mayBeStored bool
-	err := runOperation(config, func(config *routing.Config) (err error) {
+	err := runOperation(config, config.Interval.ComputeRoutingKey(item.Entry.Key), func(config *routing.Config) (err error) {
 		var isSent bool
 		if waitForVotes == nil {
 			isSent, err = c.replicateEntry(ctx, config, item, 0, isUpload(config, item.Entry))

@@ -32,6 +32,7 @@ type LookupRequest struct {
 	// KnownVersion is the version that the client has found unusable, or 0. If the node's copy of the directory has
 	// nothing newer, it reads the directory.
 	KnownVersion uint64
+	RoutingKey   string // Selects the partition of the bucket. With BucketID, that bucket is the one of this partition.
 }
 
 // GetRequest reads a key (R4). The response body is Range of an inline body; other bodies are read by GetChunkRequest.
@@ -53,6 +54,7 @@ type GetChunkRequest struct {
 	Target
 	Chunk object.ChunkID
 	Range object.Range
+	Key   string // Of the object (R15).
 }
 
 // ChunkReply accompanies the bytes of a chunk.
@@ -65,6 +67,7 @@ type PutChunkRequest struct {
 	Target
 	Chunk    object.ChunkID
 	Checksum uint32
+	Key      string // Of the object (R15).
 }
 
 // ConditionKind selects the test of a conditional write.
@@ -119,7 +122,8 @@ type ListRequest struct {
 	Prefix     string
 	Delimiter  string
 	StartAfter string
-	Limit      int // 1 to MaxListLimit.
+	Limit      int    // 1 to MaxListLimit.
+	From       string // The lowest routing key. The page covers only the partition that holds it (R16).
 }
 
 // ListItem is one live key, or one common prefix if IsPrefix is set.
@@ -138,6 +142,7 @@ type ListItem struct {
 type ListReply struct {
 	Items       []ListItem
 	IsTruncated bool
+	End         string // The routing key at which the page's coverage ends and another request must start, or "".
 }
 
 // InspectRequest asks one node about its own copy of a bucket, without a quorum. Limit 0 requests no rows.

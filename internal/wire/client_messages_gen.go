@@ -156,8 +156,8 @@ func (z ConditionKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GetChunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Target.BucketID.MarshalMsg(o)
@@ -177,6 +177,7 @@ func (z *GetChunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Range")
 		return
 	}
+	o = msgp.AppendString(o, z.Key)
 	return
 }
 
@@ -247,6 +248,14 @@ func (z *GetChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -261,7 +270,7 @@ func (z *GetChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GetChunkRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Chunk.Msgsize() + z.Range.Msgsize()
+	s = 1 + 1 + z.Target.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Chunk.Msgsize() + z.Range.Msgsize() + msgp.StringPrefixSize + len(z.Key)
 	return
 }
 
@@ -788,8 +797,8 @@ func (z *ListItem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Items)))
 	for za0001 := range z.Items {
 		o, err = z.Items[za0001].MarshalMsg(o)
@@ -799,6 +808,7 @@ func (z *ListReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsTruncated)
+	o = msgp.AppendString(o, z.End)
 	return
 }
 
@@ -844,6 +854,14 @@ func (z *ListReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.End, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -862,15 +880,15 @@ func (z *ListReply) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.StringPrefixSize + len(z.End)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ListRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Target.BucketID.MarshalMsg(o)
@@ -884,6 +902,7 @@ func (z *ListRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Delimiter)
 	o = msgp.AppendString(o, z.StartAfter)
 	o = msgp.AppendInt(o, z.Limit)
+	o = msgp.AppendString(o, z.From)
 	return
 }
 
@@ -970,6 +989,14 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.From, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -984,15 +1011,15 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + msgp.StringPrefixSize + len(z.StartAfter) + msgp.IntSize
+	s = 1 + 1 + z.Target.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + msgp.StringPrefixSize + len(z.StartAfter) + msgp.IntSize + msgp.StringPrefixSize + len(z.From)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *LookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Name)
 	o, err = z.BucketID.MarshalMsg(o)
 	if err != nil {
@@ -1000,6 +1027,7 @@ func (z *LookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.KnownVersion)
+	o = msgp.AppendString(o, z.RoutingKey)
 	return
 }
 
@@ -1036,6 +1064,14 @@ func (z *LookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RoutingKey, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RoutingKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1050,7 +1086,7 @@ func (z *LookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LookupRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.BucketID.Msgsize() + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.BucketID.Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.RoutingKey)
 	return
 }
 
@@ -1141,8 +1177,8 @@ func (z *Progress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PutChunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Target.BucketID.MarshalMsg(o)
@@ -1158,6 +1194,7 @@ func (z *PutChunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint32(o, z.Checksum)
+	o = msgp.AppendString(o, z.Key)
 	return
 }
 
@@ -1228,6 +1265,14 @@ func (z *PutChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1242,7 +1287,7 @@ func (z *PutChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PutChunkRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Chunk.Msgsize() + msgp.Uint32Size
+	s = 1 + 1 + z.Target.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Chunk.Msgsize() + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Key)
 	return
 }
 
