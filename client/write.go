@@ -65,7 +65,7 @@ func (c *Client) putObject(ctx context.Context, bucket, key string, body io.Read
 	if options.OnProgress != nil {
 		body = io.TeeReader(body, &progressWriter{onProgress: options.OnProgress})
 	}
-	entry, inline, err := c.dispatcher.UploadBody(ctx, bucket, body, sizeHint)
+	entry, inline, err := c.dispatcher.UploadBody(ctx, bucket, key, body, sizeHint)
 	if err != nil {
 		return ObjectInfo{}, err
 	}

@@ -18,7 +18,7 @@ type Class uint8
 // Classes, from the highest priority to the lowest.
 const (
 	ClassPeer         Class = iota // Part of a request that another node has admitted, or of a config change.
-	ClassContinuation              // A write that holds a token, a forwarded request, a read that has started, or an operator's request.
+	ClassContinuation              // A write that holds a token, a forwarded request, a read or upload that has started, or an operator's request.
 	ClassNew                       // Any other request of a client.
 	ClassBackground                // Backfill, anti-entropy and repair.
 	ClassCount
@@ -54,7 +54,7 @@ func classifyRequest(method rpc.Method, header []byte, isPeer bool) (Class, uint
 		return ClassBackground, key
 	case isPeer && wire.IsPeerMethod(method), method == wire.MethodPing: // A late answer to a ping provokes a handshake.
 		return ClassPeer, key
-	case method == wire.MethodPut, isPeer, method == wire.MethodAdmin, method == wire.MethodInspect:
+	case method == wire.MethodPut, method == wire.MethodRenewBlob, isPeer, method == wire.MethodAdmin, method == wire.MethodInspect:
 		return ClassContinuation, key
 	}
 	return ClassNew, key

@@ -52,7 +52,7 @@ func newPutCommand() *cobra.Command {
 // putObject uploads body. size is -1 if unknown.
 func putObject(cmd *cobra.Command, session *objectSession, body io.Reader, size int64, options *putOptions) error {
 	bar := newProgressBar(cmd, size, "uploading", true)
-	entry, inline, err := session.UploadBody(cmd.Context(), session.bucket, io.TeeReader(body, progressWriter{bar}), size)
+	entry, inline, err := session.UploadBody(cmd.Context(), session.bucket, session.key, io.TeeReader(body, progressWriter{bar}), size)
 	_ = bar.Finish()
 	if err != nil {
 		return err

@@ -9,9 +9,9 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-// Forward sends a client's TokenRequest, PutRequest, PutChunkRequest or ListRequest to the sources of config, and
-// returns the encoded reply message, which may be nil. It overwrites the request's Target. Reads are forwarded by
-// GetFromSources and GetChunkFromSources.
+// Forward sends a client's TokenRequest, PutRequest, PutChunkRequest, RenewBlobRequest or ListRequest to the sources of
+// config, and returns the encoded reply message, which may be nil. It overwrites the request's Target.
+// Reads are forwarded by GetFromSources and GetChunkFromSources.
 func (d *Dispatcher) Forward(ctx context.Context, config *routing.Config, request wire.Message, body []byte) (msgp.Marshaler, error) {
 	var c *call
 	switch request := request.(type) {
@@ -21,6 +21,8 @@ func (d *Dispatcher) Forward(ctx context.Context, config *routing.Config, reques
 		c = createPutCall(request, body)
 	case *wire.PutChunkRequest:
 		c = createPutChunkCall(request, body)
+	case *wire.RenewBlobRequest:
+		c = createRenewBlobCall(request)
 	case *wire.ListRequest:
 		c = createListCall(request)
 	default:

@@ -33,7 +33,7 @@ func TestBodiesRoundTripAtSizeBoundariesWhateverTheHint(t *testing.T) {
 		for _, size := range []int{0, 1, object.MaxInlineSize, object.MaxInlineSize + 1, object.ChunkSize, 2 * object.ChunkSize, 2*object.ChunkSize + 1} {
 			data := createRandomBytes(size)
 			for _, sizeHint := range []int{-1, 0, size / 2, size, 2 * size} {
-				entry, inline, err := dispatcher.UploadBody(t.Context(), testBucket, iotest.HalfReader(bytes.NewReader(data)), int64(sizeHint))
+				entry, inline, err := dispatcher.UploadBody(t.Context(), testBucket, "key", iotest.HalfReader(bytes.NewReader(data)), int64(sizeHint))
 				require.NoError(t, err)
 				require.NoError(t, entry.ValidateContent(inline))
 				require.Equal(t, md5.Sum(data), entry.MD5)
@@ -56,7 +56,7 @@ func TestRangesSpanExtentsAndSurviveFailingSources(t *testing.T) {
 		var data []byte
 		for _, size := range []int{object.ChunkSize + 10, 0, 7, 2 * object.ChunkSize} {
 			part := createRandomBytes(size)
-			extent, err := dispatcher.UploadBlob(t.Context(), testBucket, bytes.NewReader(part))
+			extent, err := dispatcher.UploadBlob(t.Context(), testBucket, "key", bytes.NewReader(part))
 			require.NoError(t, err)
 			entry.Extents, entry.Size, data = append(entry.Extents, extent), entry.Size+extent.Size, append(data, part...)
 		}
@@ -79,7 +79,7 @@ func TestTruncatedBodyIsAnError(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		for _, size := range []int{10, 3 * object.ChunkSize / 2} {
 			body := io.MultiReader(bytes.NewReader(make([]byte, size)), iotest.ErrReader(io.ErrUnexpectedEOF))
-			_, _, err := cluster.createDispatcher(Options{}).UploadBody(t.Context(), testBucket, body, -1)
+			_, _, err := cluster.createDispatcher(Options{}).UploadBody(t.Context(), testBucket, "key", body, -1)
 			require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 		}
 	})
@@ -88,7 +88,7 @@ func TestTruncatedBodyIsAnError(t *testing.T) {
 func TestTransfersRunOnlyABoundedDistanceAhead(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		dispatcher, data := cluster.createDispatcher(Options{}), make([]byte, 32*object.ChunkSize)
-		entry, _, err := dispatcher.UploadBody(t.Context(), testBucket, bytes.NewReader(data), -1)
+		entry, _, err := dispatcher.UploadBody(t.Context(), testBucket, "key", bytes.NewReader(data), -1)
 		require.NoError(t, err)
 		body := dispatcher.OpenBody(t.Context(), &Object{Bucket: testBucket, Entry: entry}, object.Range{})
 		_, err = body.Read(make([]byte, 1))
@@ -101,7 +101,7 @@ func TestTransfersRunOnlyABoundedDistanceAhead(t *testing.T) {
 			return scriptedAnswer{isSilent: sent.Method == wire.MethodPutChunk}
 		}
 		source := bytes.NewReader(data)
-		_, _, err = dispatcher.UploadBody(t.Context(), testBucket, source, -1)
+		_, _, err = dispatcher.UploadBody(t.Context(), testBucket, "key", source, -1)
 		require.Equal(t, wire.CodeUnavailable, wire.GetCode(err))
 		require.LessOrEqual(t, len(data)-source.Len(), (uploadConcurrency+1)*object.ChunkSize)
 	})

@@ -21,20 +21,20 @@ const (
 	initialBufferSize = 16 << 10
 )
 
-// UploadBlob stores body as the chunks of a new blob, each on a quorum. The blob expires unless an entry comes to refer
-// to it. An error of body is returned wrapped.
-func (d *Dispatcher) UploadBlob(ctx context.Context, bucket string, body io.Reader) (object.Extent, error) {
+// UploadBlob stores body as the chunks of a new blob for key, each on a quorum. The blob expires unless an entry refers
+// to it within object.BlobLifetime. An error of body is returned wrapped.
+func (d *Dispatcher) UploadBlob(ctx context.Context, bucket, key string, body io.Reader) (object.Extent, error) {
 	first, isEnd, err := readChunk(body, -1)
 	if err != nil {
 		return object.Extent{}, err
 	}
-	return d.uploadChunks(ctx, bucket, first, isEnd, body, -1, nil)
+	return d.uploadChunks(ctx, bucket, key, first, isEnd, body, -1, nil)
 }
 
 // UploadBody reads body to its end, and returns an entry with Size, Checksum, MD5 and Extents set, for Write. A small
 // body is returned as inline; a large one is uploaded. sizeHint, or -1, only sizes buffers. An error of body is
 // returned wrapped.
-func (d *Dispatcher) UploadBody(ctx context.Context, bucket string, body io.Reader, sizeHint int64) (entry object.Entry, inline []byte, err error) {
+func (d *Dispatcher) UploadBody(ctx context.Context, bucket, key string, body io.Reader, sizeHint int64) (entry object.Entry, inline []byte, err error) {
 	first, isEnd, err := readChunk(body, sizeHint)
 	if err != nil {
 		return entry, nil, err
@@ -43,7 +43,7 @@ func (d *Dispatcher) UploadBody(ctx context.Context, bucket string, body io.Read
 		return DescribeInlineBody(first.Bytes), first.Bytes, nil
 	}
 	digest := md5.New()
-	extent, err := d.uploadChunks(ctx, bucket, first, isEnd, body, sizeHint, digest)
+	extent, err := d.uploadChunks(ctx, bucket, key, first, isEnd, body, sizeHint, digest)
 	if err != nil {
 		return entry, nil, err
 	}
@@ -57,9 +57,10 @@ func DescribeInlineBody(body []byte) object.Entry {
 
 // uploadChunks uploads chunk and then the rest of body. It overlaps reading, hashing into digest (which may be nil)
 // and sending.
-func (d *Dispatcher) uploadChunks(ctx context.Context, bucket string, chunk ChunkData, isEnd bool, body io.Reader, sizeHint int64, digest hash.Hash) (object.Extent, error) {
-	var extent object.Extent
+func (d *Dispatcher) uploadChunks(ctx context.Context, bucket, key string, chunk ChunkData, isEnd bool, body io.Reader, sizeHint int64, digest hash.Hash) (extent object.Extent, err error) {
 	_, _ = rand.Read(extent.Blob[:]) // It never fails.
+	finishRenewals := d.StartRenewals(ctx, bucket, key, extent.Blob)
+	defer func() { finishRenewals(err) }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	uploads, uploadCtx := errgroup.WithContext(ctx)

@@ -67,6 +67,7 @@ func (f *Frontend) Register(mux *wire.Mux) {
 	mux.RegisterNonBlocking(wire.MethodGet, f.tryServeGet)
 	wire.Register(mux, wire.MethodGetChunk, resolveTarget(f, f.serveGetChunk))
 	wire.Register(mux, wire.MethodPutChunk, f.servePutChunk)
+	wire.Register(mux, wire.MethodRenewBlob, f.serveRenewBlob)
 	wire.Register(mux, wire.MethodToken, resolveTarget(f, f.serveToken))
 	wire.Register(mux, wire.MethodPut, resolveTarget(f, f.servePut))
 	wire.Register(mux, wire.MethodList, resolveTarget(f, f.serveList))

@@ -96,6 +96,15 @@ func (f *Frontend) servePutChunk(ctx context.Context, call *rpc.Call, request *w
 	})
 }
 
+func (f *Frontend) serveRenewBlob(ctx context.Context, call *rpc.Call, request *wire.RenewBlobRequest) (wire.Reply, error) {
+	if err := validateKey(call.Principal, request.Renewal.Key); err != nil {
+		return wire.Reply{}, err
+	}
+	return f.serveOrForward(ctx, call, request, request.Target, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
+		return nil, f.options.Coordinator.RenewBlob(ctx, config, request.Renewal)
+	})
+}
+
 func (f *Frontend) serveToken(ctx context.Context, call *rpc.Call, request *wire.TokenRequest) (wire.Reply, error) {
 	if err := cmp.Or(validateKey(call.Principal, request.Key), validateCondition(request.Condition)); err != nil {
 		return wire.Reply{}, err

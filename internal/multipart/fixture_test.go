@@ -77,7 +77,7 @@ func runWithCluster(t *testing.T, test func(f *fixture)) {
 }
 
 func (f *fixture) addPart(upload *Upload, number int, content string) (PartReference, error) {
-	extent, err := f.node.Dispatcher.UploadBlob(f.Context(), testBucket, strings.NewReader(content))
+	extent, err := f.node.Dispatcher.UploadBlob(f.Context(), testBucket, "key", strings.NewReader(content))
 	require.NoError(f, err)
 	reference := PartReference{Number: number, MD5: md5.Sum([]byte(content))}
 	return reference, f.AddPart(f.Context(), upload, Part{Number: number, Extent: extent, MD5: reference.MD5}, dispatch.WriteOptions{})

@@ -84,7 +84,7 @@ func (r *request) receiveBody(body *payload.Reader, mayInline bool) (transfer.Up
 	} else if r.body.size >= 0 {
 		options.MaxSize = r.body.size
 	}
-	upload, err := r.server.transfers.Upload(r.ctx, r.bucket, body, options)
+	upload, err := r.server.transfers.Upload(r.ctx, r.bucket, r.key, body, options)
 	if err == nil {
 		if err = body.VerifyMD5(upload.Entry.MD5); err != nil {
 			upload.Release()

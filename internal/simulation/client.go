@@ -161,11 +161,11 @@ func (c *client) uploadContent(ctx context.Context, w write) (entry object.Entry
 	if w.content == nil {
 		return object.Entry{IsTombstone: true}, nil, nil
 	} else if !w.isChunked {
-		return c.dispatcher.UploadBody(ctx, w.bucket, bytes.NewReader(w.content.body), int64(len(w.content.body)))
+		return c.dispatcher.UploadBody(ctx, w.bucket, w.key, bytes.NewReader(w.content.body), int64(len(w.content.body)))
 	}
 	entry = object.Entry{Size: int64(len(w.content.body)), MD5: w.content.md5}
 	for _, half := range w.content.splitBody() {
-		extent, err := c.dispatcher.UploadBlob(ctx, w.bucket, bytes.NewReader(half))
+		extent, err := c.dispatcher.UploadBlob(ctx, w.bucket, w.key, bytes.NewReader(half))
 		if err != nil {
 			return entry, nil, err
 		}

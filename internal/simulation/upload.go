@@ -41,7 +41,7 @@ func (c *client) startUpload(bucket, key string, size int) (*upload, error) {
 	}
 	for index, half := range u.write.content.splitBody() {
 		part := multipart.Part{Number: index + 1, MD5: md5.Sum(half)}
-		if part.Extent, err = c.dispatcher.UploadBlob(ctx, bucket, bytes.NewReader(half)); err != nil {
+		if part.Extent, err = c.dispatcher.UploadBlob(ctx, bucket, key, bytes.NewReader(half)); err != nil {
 			return nil, err
 		}
 		if err := service.AddPart(ctx, &multipart.Upload{Name: u.name}, part, dispatch.WriteOptions{}); err != nil {

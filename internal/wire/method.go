@@ -16,6 +16,7 @@ const (
 	MethodGetBatch // Only nodes call it, on behalf of clients. Its header starts with a Target too.
 	MethodPing     // Has no header. Any answer but CodeUnavailable shows that the node is worth waiting for.
 	MethodPrefetch
+	MethodRenewBlob // Its header starts with a Target too.
 )
 
 // Methods for peers, on the path of a client's request or of a config change.
@@ -36,6 +37,7 @@ const (
 	MethodDemand            // Its header is a hotcache.DemandRequest.
 	MethodGetHotBatch       // MethodGetBatch for a bucket with cache nodes. It is paced, and so needs no admission as a new request.
 	MethodReportSlow        // Tells a node that it is much slower than the sender's other peers. Its header is the sender's ID.
+	MethodReplicateRenewal
 )
 
 // Methods for peers that run in the background.

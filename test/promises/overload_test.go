@@ -34,7 +34,7 @@ func (c *testCluster) openUnthrottled() *dispatch.Dispatcher {
 func (c *testCluster) uploadNewKey(writer *dispatch.Dispatcher) {
 	written, body := c.createValue(value{size: minValueSize + rand.N(8000)})
 	put := operation{objectName: drawNewName(), client: "unthrottled", kind: kindPut, eTag: written.eTag, outcome: outcomeRefused, start: c.getTime()}
-	entry, inline, err := writer.UploadBody(c.t.Context(), put.bucket, bytes.NewReader(body), int64(len(body)))
+	entry, inline, err := writer.UploadBody(c.t.Context(), put.bucket, put.key, bytes.NewReader(body), int64(len(body)))
 	if !assert.NoError(c.t, err, "an inline body needs no request") {
 		return
 	}

@@ -30,12 +30,21 @@ type memoryStore struct {
 	chunks          sync.Map
 	putErr          error
 	openReaderCount atomic.Int64
+	releaseCount    atomic.Int64
 }
 
 func (s *memoryStore) PutChunk(_ context.Context, _ string, id object.ChunkID, chunk dispatch.ChunkData) error {
 	s.chunks.Store(id, bytes.Clone(chunk.Bytes))
 	chunk.Buffer.Release()
 	return s.putErr
+}
+
+func (s *memoryStore) StartRenewals(context.Context, string, string, object.BlobID) func(error) {
+	return func(err error) {
+		if err != nil {
+			s.releaseCount.Add(1)
+		}
+	}
 }
 
 type countedReader struct {
@@ -91,7 +100,7 @@ func TestRoundTripWithAndWithoutMemory(t *testing.T) {
 				manager, store := createManager(t, memoryBytes)
 				data := createData(size)
 				for _, maxSize := range []int64{int64(size), 1 << 30} {
-					upload, err := manager.Upload(t.Context(), "bucket", iotest.HalfReader(bytes.NewReader(data)), UploadOptions{MaxSize: maxSize, MayInline: true})
+					upload, err := manager.Upload(t.Context(), "bucket", "key", iotest.HalfReader(bytes.NewReader(data)), UploadOptions{MaxSize: maxSize, MayInline: true})
 					require.NoError(t, err)
 					upload.Release()
 					require.NoError(t, upload.Entry.ValidateContent(upload.Inline))
@@ -115,11 +124,12 @@ func TestFailedUploadReturnsItsCause(t *testing.T) {
 	for _, memoryBytes := range []int64{0, 64 << 20} {
 		manager, store := createManager(t, memoryBytes)
 		data, options := createData(20*object.ChunkSize), UploadOptions{MaxSize: 1 << 30}
-		_, err := manager.Upload(t.Context(), "bucket", io.MultiReader(bytes.NewReader(data), iotest.ErrReader(io.ErrUnexpectedEOF)), options)
+		_, err := manager.Upload(t.Context(), "bucket", "key", io.MultiReader(bytes.NewReader(data), iotest.ErrReader(io.ErrUnexpectedEOF)), options)
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 		store.putErr = errors.New("no quorum")
-		_, err = manager.Upload(t.Context(), "bucket", bytes.NewReader(data), options)
+		_, err = manager.Upload(t.Context(), "bucket", "key", bytes.NewReader(data), options)
 		require.ErrorIs(t, err, store.putErr)
+		require.EqualValues(t, 2, store.releaseCount.Load())
 	}
 }
 
@@ -132,13 +142,13 @@ func TestStalledUploadsDoNotBlockOthers(t *testing.T) {
 			reader, writer := io.Pipe()
 			defer writer.CloseWithError(io.ErrUnexpectedEOF)
 			stalled.Go(func() {
-				_, err := manager.Upload(t.Context(), "bucket", reader, UploadOptions{MaxSize: 1 << 30})
+				_, err := manager.Upload(t.Context(), "bucket", "key", reader, UploadOptions{MaxSize: 1 << 30})
 				assert.ErrorIs(t, err, io.ErrUnexpectedEOF)
 			})
 		}
 		synctest.Wait()
 		data := createData(5 * object.ChunkSize)
-		upload, err := manager.Upload(t.Context(), "bucket", bytes.NewReader(data), UploadOptions{MaxSize: 1 << 30})
+		upload, err := manager.Upload(t.Context(), "bucket", "key", bytes.NewReader(data), UploadOptions{MaxSize: 1 << 30})
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(data, store.readUpload(upload)))
 	})

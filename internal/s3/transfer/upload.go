@@ -73,7 +73,7 @@ func (c *chunk) releaseReservation() {
 }
 
 // Upload reads body until io.EOF. An error of body is returned as it is.
-func (m *Manager) Upload(ctx context.Context, bucket string, body io.Reader, options UploadOptions) (Upload, error) {
+func (m *Manager) Upload(ctx context.Context, bucket, key string, body io.Reader, options UploadOptions) (Upload, error) {
 	receiver := receiver{manager: m, body: body, remaining: options.MaxSize}
 	defer receiver.closeSpillFile()
 	first, err := receiver.receiveChunk(ctx)
@@ -83,7 +83,7 @@ func (m *Manager) Upload(ctx context.Context, bucket string, body io.Reader, opt
 	if options.MayInline && first.isLast && len(first.data) <= object.MaxInlineSize {
 		return Upload{Entry: dispatch.DescribeInlineBody(first.data), Inline: first.data, inlineChunk: first}, nil
 	}
-	entry, err := receiver.storeChunks(ctx, bucket, first)
+	entry, err := receiver.storeChunks(ctx, bucket, key, first)
 	return Upload{Entry: entry}, err
 }
 
@@ -97,10 +97,13 @@ type receiver struct {
 }
 
 // storeChunks stores current and the rest of the body. Receiving, hashing and storing overlap.
-func (r *receiver) storeChunks(ctx context.Context, bucket string, current chunk) (object.Entry, error) {
+func (r *receiver) storeChunks(ctx context.Context, bucket, key string, current chunk) (entry object.Entry, err error) {
 	var extent object.Extent
 	_, _ = rand.Read(extent.Blob[:]) // It never fails.
 	digest, store := md5.New(), r.manager.store
+	// ctx ends when the client disconnects, and the chunks should then be released.
+	finishRenewals := store.StartRenewals(context.WithoutCancel(ctx), bucket, key, extent.Blob)
+	defer func() { finishRenewals(err) }()
 	writes, writeCtx := errgroup.WithContext(ctx)
 	writes.SetLimit(chunkConcurrency)
 	previousHashed := make(chan struct{})

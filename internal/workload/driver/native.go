@@ -87,7 +87,7 @@ func (n *native) Put(ctx context.Context, bucket, key string, body []byte, condi
 	var err error
 	if len(body) <= object.MaxInlineSize {
 		entry = dispatch.DescribeInlineBody(body)
-	} else if entry, body, err = n.dispatcher.UploadBody(ctx, bucket, bytes.NewReader(body), int64(len(body))); err != nil {
+	} else if entry, body, err = n.dispatcher.UploadBody(ctx, bucket, key, bytes.NewReader(body), int64(len(body))); err != nil {
 		return entry.MD5, err
 	}
 	entry.Key = key
