@@ -76,20 +76,3 @@ func (s *Service) listKeys(ctx context.Context, _ caller, request *adminapi.Page
 	}
 	return selectPage(s.options.Directory.AccessKeys.List(), request, func(key *directory.AccessKey) string { return key.ID }, newKey), nil
 }
-
-func (s *Service) revokeKey(ctx context.Context, _ caller, request *adminapi.RevokeKeyRequest) (empty, error) {
-	keys := s.options.Directory.AccessKeys
-	if err := s.options.Directory.Refresh(ctx); err != nil {
-		return empty{}, err
-	}
-	revoked, isFound := keys.Get(request.AccessKey)
-	if !isFound {
-		return empty{}, wire.NewError(wire.CodeNotFound, "access key %q does not exist", request.AccessKey)
-	}
-	isAdmin := func(key *directory.AccessKey) bool { return key.HasRight(directory.AllBuckets, directory.RightAdmin) }
-	if isAdmin(revoked) && !slices.ContainsFunc(keys.List(), func(key *directory.AccessKey) bool { return key.ID != revoked.ID && isAdmin(key) }) {
-		return empty{}, wire.NewError(wire.CodePreconditionFailed, "access key %s is the last one that administers the cluster; create another first", revoked.ID)
-	}
-	s.options.Logger.Info("revoking an access key", "access_key", revoked.ID)
-	return empty{}, keys.Update(ctx, revoked.ID, func(*directory.AccessKey) (*directory.AccessKey, error) { return nil, nil })
-}

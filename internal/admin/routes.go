@@ -45,6 +45,7 @@ func (s *Service) listOperations() map[string]operation {
 		adminapi.OperationInitialize:   newOperation(forPeers, onAnyNode, s.initializeCluster),
 		operationDescribe:              newOperation(forPeers, onAnyNode, s.describeNode),
 		operationJoin:                  newOperation(forPeers, onAnyNode, s.joinCluster),
+		operationPushRevocation:        newOperation(forPeers, onAnyNode, s.servePushRevocation),
 		adminapi.OperationGetStatus:    newOperation(forClusterAdmins, onLeader, s.getStatus),
 		adminapi.OperationRebalance:    newOperation(forClusterAdmins, onLeader, s.rebalanceCluster),
 		adminapi.OperationUpdateLimits: newOperation(forClusterAdmins, onLeader, s.updateLimits),

@@ -38,6 +38,9 @@ type AccessKey struct {
 	Rights      map[string]Right // By bucket name.
 }
 
+// IsClusterAdmin reports whether the key holds RightAdmin on AllBuckets.
+func (k *AccessKey) IsClusterAdmin() bool { return k.Rights[AllBuckets] >= RightAdmin }
+
 // HasRight reports whether the key holds right on the bucket called bucketName.
 func (k *AccessKey) HasRight(bucketName string, right Right) bool {
 	return max(k.Rights[AllBuckets], k.Rights[bucketName]) >= right

@@ -2,7 +2,6 @@ package operations
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -69,10 +68,8 @@ func TestKeysHaveOnlyTheirRights(t *testing.T) {
 
 	c.requireCode(wire.CodePreconditionFailed, c.admin.RevokeKey(c.ctx, c.File.AccessKey))
 	require.NoError(t, c.admin.RevokeKey(c.ctx, key.AccessKey))
-	c.requireCode(wire.CodeNotFound, c.admin.RevokeKey(c.ctx, key.AccessKey))
+	c.requireCode(wire.CodeNotFound, c.admin.RevokeKey(c.ctx, "unknown"))
 	for _, address := range c.File.ListAddresses() {
-		require.Eventually(t, func() bool {
-			return wire.GetCode(getError(adminapi.NewClient(pool, []string{address}).ListBuckets(c.ctx))) == wire.CodeDenied
-		}, conditionTimeout, 50*time.Millisecond)
+		c.requireCode(wire.CodeDenied, getError(adminapi.NewClient(pool, []string{address}).ListBuckets(c.ctx)))
 	}
 }

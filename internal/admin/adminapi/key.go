@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -40,6 +41,11 @@ type RevokeKeyRequest struct {
 	AccessKey string `json:"access_key"`
 }
 
+// RevokeKeyReply lists the nodes that may still accept the key.
+type RevokeKeyReply struct {
+	Unconfirmed []routing.NodeID `json:"unconfirmed,omitempty"`
+}
+
 // CreateKey creates an access key and returns it with its secret, which no other operation reveals.
 func (c *Client) CreateKey(ctx context.Context, description string, rights map[string]Right) (*Key, error) {
 	return callOperation[Key](ctx, c, OperationCreateKey, CreateKeyRequest{Description: description, Rights: rights})
@@ -50,12 +56,14 @@ func (c *Client) ListKeys(ctx context.Context) ([]Key, error) {
 	return listAllPages[Key](ctx, c, OperationListKeys, "")
 }
 
-// RevokeKey deletes an access key. It fails with CodeNotFound for an unknown key, and with CodePreconditionFailed for
-// the last key that administers the cluster.
+// RevokeKey deletes an access key, and succeeds once every node refuses it. Otherwise it fails with CodeUnavailable,
+// and may be repeated. It fails with CodeNotFound for a key that never existed, and with CodePreconditionFailed for the
+// last key that administers the cluster.
 func (c *Client) RevokeKey(ctx context.Context, accessKey string) error {
-	isRepeated, err := c.callWithFailover(ctx, OperationRevokeKey, RevokeKeyRequest{AccessKey: accessKey}, nil)
-	if isRepeated && wire.GetCode(err) == wire.CodeNotFound {
-		return nil
+	reply, err := callOperation[RevokeKeyReply](ctx, c, OperationRevokeKey, RevokeKeyRequest{AccessKey: accessKey})
+	if err == nil && len(reply.Unconfirmed) > 0 {
+		return wire.NewError(wire.CodeUnavailable, "access key %s is revoked, but nodes %v have not confirmed that, and may accept the key until they reach "+
+			"the directory; repeat the command once they are reachable or removed", accessKey, reply.Unconfirmed)
 	}
 	return err
 }
