@@ -86,13 +86,17 @@ func (m *mirror) saveCursors() error {
 	m.mutex.Lock()
 	value := wire.Encode(&mirrorRecord{m.directory.GetSystemConfig(), m.store.GetIdentity().DamageCount, m.cursors})
 	isChanged := string(value) != m.savedValue
-	m.savedValue = string(value)
 	m.mutex.Unlock()
 	if !isChanged {
 		return nil
 	}
 	return m.store.Update(func(transaction *storage.Transaction) error {
 		transaction.PutRecord(mirrorRecordKey, value)
+		transaction.OnCommit(func() {
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			m.savedValue = string(value)
+		})
 		return nil
 	})
 }
@@ -110,6 +114,7 @@ func (m *mirror) Apply(_ uint64, items ...replica.Item) error {
 		return err
 	}
 	return m.store.Update(func(transaction *storage.Transaction) error {
+		transaction.AllowClass(storage.ClassControl)
 		for _, item := range items {
 			if _, err := transaction.PutEntry(routing.MirrorSourceID, item.Entry, item.Body); err != nil {
 				return err

@@ -102,6 +102,7 @@ func (r *Replica) recordHistory(transaction *storage.Transaction, sourceID routi
 	body := wire.Encode(config)
 	history := &object.Entry{Key: fmt.Sprintf("%s%016x", object.HistoryPrefix, config.Version), Version: object.Version{Timestamp: config.Version},
 		Size: int64(len(body)), Checksum: object.ComputeChecksum(body), MD5: md5.Sum(body)}
+	transaction.AllowClass(storage.ClassControl)
 	if _, err := transaction.PutEntry(sourceID, history, body); err != nil {
 		r.registry.logger.Warn("config history was not recorded", "config", config.String(), "error", err)
 	}
@@ -147,6 +148,7 @@ func (r *Replica) dropPromises(transaction *storage.Transaction, key string) {
 func (r *Replica) Discard(version uint64) error {
 	return r.registry.store.Update(func(transaction *storage.Transaction) error {
 		if config := r.pending.Config; config.Version == version && (config.IsView() || config.FindIndex(r.registry.nodeID) < 0) {
+			transaction.AllowClass(storage.ClassReclaim)
 			r.dropData(transaction)
 			r.saveState(transaction, &state{Config: config})
 		}

@@ -21,6 +21,11 @@ var ErrHeldDamaged = wire.NewError(wire.CodeUnavailable, "the stored entry is da
 // Apply stores each item that is above the held version, under the fence of version. It returns nil once every item,
 // or a higher version, is durable. If chunks are missing it stores the other items and returns *storage.MissingChunksError.
 func (r *Replica) Apply(version uint64, items ...Item) error {
+	return r.applyItems(version, items, r.registry.getImportClass)
+}
+
+// applyItems is Apply with the least storage.WriteClass of each key.
+func (r *Replica) applyItems(version uint64, items []Item, getClass func(*routing.Config, string) storage.WriteClass) error {
 	var missing storage.MissingChunksError
 	var isHeldDamaged bool
 	var appliedTo routing.SourceID
@@ -37,6 +42,7 @@ func (r *Replica) Apply(version uint64, items ...Item) error {
 	err := r.updateFenced(version, byteCount, func(transaction *storage.Transaction, sourceID routing.SourceID) error {
 		appliedTo = sourceID
 		for _, item := range items {
+			transaction.AllowClass(getClass(r.pending.Config, item.Entry.Key))
 			err := r.applyItem(transaction, sourceID, item)
 			if missingChunks, isMissing := errors.AsType[*storage.MissingChunksError](err); isMissing {
 				missing.Chunks = append(missing.Chunks, missingChunks.Chunks...)
@@ -61,8 +67,8 @@ func (r *Replica) Apply(version uint64, items ...Item) error {
 	return nil
 }
 
-// TryApplyAsync is Apply for one small inline item whose key needs no lookup in the index. It does not wait for the disk,
-// and calls done as storage.Store.TryUpdateAsync does. In every other case it does nothing and returns false.
+// TryApplyAsync is Apply for one small inline item of storage.ClassBody whose key needs no lookup in the index. It does not wait for
+// the disk, and calls done as storage.Store.TryUpdateAsync does. In every other case it does nothing and returns false.
 func (r *Replica) TryApplyAsync(version uint64, item Item, done func(error)) (isStarted bool) {
 	store, entry := r.registry.store, item.Entry
 	if len(item.Body) >= bulkUpdateBytes || !entry.IsInline() || object.IsHiddenKey(entry.Key) || !store.IsEntryInMemory(r.GetSourceID(), entry.Key) {
@@ -109,6 +115,7 @@ func (r *Replica) RollBack(version uint64, damaged *storage.Stored, replacement 
 			return err
 		}
 		transaction.OnCommit(r.markChanged)
+		transaction.AllowClass(storage.ClassQuorum)
 		r.imported.setSource(0, r.registry.importedSlots)
 		if err := transaction.RemoveEntry(sourceID, damaged.Key); err != nil || replacement.Entry.Version.IsZero() {
 			return err
@@ -122,6 +129,7 @@ func (r *Replica) RollBack(version uint64, damaged *storage.Stored, replacement 
 func (r *Replica) ApplyChunk(version uint64, chunk object.ChunkID, checksum uint32, body []byte) error {
 	return r.updateFenced(version, len(body), func(transaction *storage.Transaction, sourceID routing.SourceID) error {
 		transaction.OnCommit(r.markChanged)
+		transaction.AllowClass(r.registry.getImportClass(r.pending.Config, ""))
 		_, err := transaction.PutChunk(sourceID, chunk, checksum, body)
 		return err
 	})

@@ -71,11 +71,13 @@ func (r *Registry) Register(mux *wire.Mux, fetchChunks ChunkFetcher) {
 		return new(wire.Vote), nil, nil
 	})
 	RegisterFenced(r, mux, wire.MethodReplicate, func(ctx context.Context, call FencedCall, request *wire.ReplicateRequest) (FencedReply, []byte, error) {
-		if err := r.checkReplicateRequest(request, call.Body); err != nil {
-			return nil, nil, err
+		// The store verifies the checksum of every body that it writes.
+		if err := request.Entry.ValidateSizes(call.Body); err != nil {
+			return nil, nil, wire.WrapInvalid(err)
 		}
 		return new(wire.Vote), nil, fetchChunks(ctx, call.Replica, call.Config, func() error {
-			return call.Replica.Apply(request.ConfigVersion, Item{&request.Entry, call.Body})
+			return call.Replica.applyItems(request.ConfigVersion, []Item{{&request.Entry, call.Body}},
+				func(*routing.Config, string) storage.WriteClass { return getPushClass(request) })
 		})
 	})
 	RegisterFenced(r, mux, wire.MethodReplicateChunk, func(_ context.Context, call FencedCall, request *wire.ReplicateChunkRequest) (FencedReply, []byte, error) {
@@ -113,25 +115,6 @@ func (r *Registry) Register(mux *wire.Mux, fetchChunks ChunkFetcher) {
 	RegisterFenced(r, mux, wire.MethodBackfillChunk, serveFetchChunk)
 }
 
-// CheckFreeSpace returns CodeDiskFull if this node must refuse uploads.
-func (r *Registry) CheckFreeSpace() error {
-	if r.store.IsNearlyFull() {
-		return wire.NewError(wire.CodeDiskFull, "the disk of node %s is nearly full", r.nodeID)
-	}
-	return nil
-}
-
-// checkReplicateRequest leaves the checksum to the store, which verifies every body that it writes.
-func (r *Registry) checkReplicateRequest(request *wire.ReplicateRequest, body []byte) error {
-	if err := request.Entry.ValidateSizes(body); err != nil {
-		return wire.WrapInvalid(err)
-	}
-	if request.IsUpload {
-		return r.CheckFreeSpace()
-	}
-	return nil
-}
-
 // tryServeReplicate is the common case of wire.MethodReplicate, as a wire.NonBlockingHandler. The group commit responds.
 func (r *Registry) tryServeReplicate(call *rpc.Call, _ func(*rpc.Call)) (isTaken bool) {
 	var request wire.ReplicateRequest
@@ -139,7 +122,7 @@ func (r *Registry) tryServeReplicate(call *rpc.Call, _ func(*rpc.Call)) (isTaken
 		return false
 	}
 	replica, config, err := r.passFence(request.Fence)
-	if err != nil || r.checkReplicateRequest(&request, call.Body) != nil {
+	if err != nil || request.Entry.ValidateSizes(call.Body) != nil || getPushClass(&request) != storage.ClassBody && r.store.IsNearlyFull() {
 		return false
 	}
 	return replica.TryApplyAsync(request.ConfigVersion, Item{&request.Entry, call.Body}, func(err error) {

@@ -107,6 +107,9 @@ func (r *Replica) VoteOnInstance(request *wire.InstancePaxosRequest, body []byte
 	reply, instanceKey := new(wire.InstancePaxosReply), FormatInstanceKey(request.Key, request.Base)
 	var acceptError error
 	err := r.updateFenced(request.ConfigVersion, len(body), func(transaction *storage.Transaction, sourceID routing.SourceID) error {
+		if err := checkVoteSpace(transaction, r.pending.Config, request); err != nil {
+			return err
+		}
 		isOpen, err := r.openInstance(transaction, sourceID, request.Key, request.Base)
 		if reply.IsSuperseded = !isOpen; err != nil || !isOpen {
 			return err

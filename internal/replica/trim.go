@@ -27,6 +27,7 @@ func (r *Replica) TrimRows(config *routing.Config, startAfter string) (next stri
 		return startAfter, err
 	}
 	err = r.updateFenced(config.Version, bulkUpdateBytes, func(transaction *storage.Transaction, sourceID routing.SourceID) error {
+		transaction.AllowClass(storage.ClassReclaim)
 		for index := range rows {
 			if err := transaction.RemoveEntry(sourceID, rows[index].Key); err != nil {
 				return err

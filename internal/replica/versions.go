@@ -61,7 +61,8 @@ func (r *Registry) answerQuery(query *wire.VersionQuery, mayBlock bool) (answer 
 	case !mayBlock && !isKnown:
 		return answer, false
 	}
-	return wire.VersionAnswer{Version: stored.Version, IsDamaged: stored.IsDamaged, Reserved: r.reservations.reserveTimestamp(query)}, true
+	return wire.VersionAnswer{Version: stored.Version, IsDamaged: stored.IsDamaged, Reserved: r.reservations.reserveTimestamp(query),
+		LacksSpace: r.lacksSpace(query, &stored)}, true
 }
 
 func (r *Registry) createVersionsReply(answers []wire.VersionAnswer) wire.VersionsReply {

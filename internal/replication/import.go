@@ -102,6 +102,9 @@ func (t transfer) importBatch(ctx context.Context, batch []*wire.FeedRow) (lacki
 	if len(lacking) == 0 {
 		return nil, t.yieldForWork(ctx, int64(len(batch))*comparedRowBytes)
 	}
+	if err := t.replicas.CheckImportSpace(t.config, lacking); err != nil {
+		return nil, err
+	}
 	if err := t.acquireBudget(ctx, byteCount); err != nil {
 		return nil, err
 	}
@@ -123,7 +126,7 @@ func (t transfer) importBatch(ctx context.Context, batch []*wire.FeedRow) (lacki
 // acquireBudget waits for the foreground, the bandwidth limit and memory. The caller releases the memory.
 func (t transfer) acquireBudget(ctx context.Context, byteCount int64) error {
 	if byteCount >= yieldThresholdBytes && t.config.BucketID != routing.SystemBucketID {
-		if err := errors.Join(t.replicas.CheckFreeSpace(), t.yieldForWork(ctx, byteCount)); err != nil {
+		if err := t.yieldForWork(ctx, byteCount); err != nil {
 			return err
 		}
 		// Limiter.WaitN would fail at once if ctx had a deadline before the end of the wait.

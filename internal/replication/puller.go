@@ -47,6 +47,8 @@ type Puller struct {
 	limiter  *rate.Limiter
 	memory   *semaphore.Weighted
 	locks    sync.Map // Of chan struct{}, by routing.BucketID.
+
+	deleteCursors sync.Map // Of wire.Cursor, by deleteCursorKey.
 }
 
 // NewPuller returns a Puller that calls yield before each large transfer, to leave room for clients' requests.
@@ -64,9 +66,8 @@ func (p *Puller) SetBandwidthLimit(bytesPerSecond int64) {
 	}
 }
 
-// Sync applies the feed of the source at index through a page that this source, with config installed, marks as the
-// end (R8). It returns that source's standing.
-func (p *Puller) Sync(ctx context.Context, sink Sink, config *routing.Config, index int) (routing.Standing, error) {
+// applyFeed is Sync without the import of missed deletes.
+func (p *Puller) applyFeed(ctx context.Context, sink Sink, config *routing.Config, index int) (routing.Standing, error) {
 	t := p.newBackfill(sink, config, index)
 	page, err := p.readPage(ctx, sink, config, index, sink.GetCursor(config.Sources[index].ID))
 	finishPrevious := func() error { return nil }

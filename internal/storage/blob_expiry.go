@@ -60,6 +60,7 @@ func (s *Store) advanceExpiryClock(elapsed time.Duration) error {
 		return err
 	}
 	return s.Update(func(t *Transaction) error {
+		t.AllowClass(ClassReclaim)
 		t.PutRecord(expiryClockKey, encodeWords(t.computeExpiry(elapsed)))
 		return nil
 	})

@@ -191,7 +191,9 @@ func (s *Store) runTransaction(fn func(*Transaction) error, done func(error)) (*
 	}
 	a.dropPublishedGroups()
 	open := a.getOpenGroup()
+	startBytes := open.getChargedBytes()
 	err := a.transaction.runUpdate(fn)
+	s.chargeSpace(open.getChargedBytes() - startBytes)
 	if done != nil {
 		open.completions = append(open.completions, completion{done, err})
 	}

@@ -21,6 +21,7 @@ const (
 	// A segment is compacted once its live fraction is below these limits.
 	liveFractionLimit           = 0.5
 	liveFractionLimitNearlyFull = 0.9
+	liveFractionLimitFull       = 0.97 // Deletes are about to be refused.
 	relocationBatchBytes        = 1 << 20
 	// A deletion of segments flushes the index, and every fourth flush compacts it.
 	segmentsPerIndexFlush = 16
@@ -37,13 +38,19 @@ func (u *segmentUsage) getLiveFraction() float64 {
 	return float64(u.liveBytes) / float64(max(u.totalBytes, 1))
 }
 
+func (s *Store) getLiveFractionLimit() float64 {
+	switch {
+	case s.checkFloor(ClassQuorum, 0) != nil:
+		return liveFractionLimitFull
+	case s.IsNearlyFull():
+		return liveFractionLimitNearlyFull
+	}
+	return liveFractionLimit
+}
+
 // compactSegments compacts the segments with the least live data. If isIdle, that includes the active segment.
 func (s *Store) compactSegments(ctx context.Context, isIdle bool) error {
-	limit := liveFractionLimit
-	if s.IsNearlyFull() {
-		limit = liveFractionLimitNearlyFull
-	}
-	active := s.usage.getEnd().GetSegment()
+	limit, active := s.getLiveFractionLimit(), s.usage.getEnd().GetSegment()
 	candidates := s.usage.listSegments(func(usage *segmentUsage) bool {
 		hasMuchGarbage := usage.totalBytes-usage.liveBytes >= s.options.SegmentBytes/16
 		isEligible := usage.id < active || usage.isDamaged || isIdle && hasMuchGarbage
@@ -52,6 +59,10 @@ func (s *Store) compactSegments(ctx context.Context, isIdle bool) error {
 	slices.SortStableFunc(candidates, func(a, b segmentUsage) int { return cmp.Compare(a.getLiveFraction(), b.getLiveFraction()) })
 	var emptied []seglog.SegmentID
 	for _, candidate := range candidates {
+		// The limit falls as space returns. A relocation that cannot finish would only take space.
+		if candidate.getLiveFraction() >= s.getLiveFractionLimit() || candidate.liveBytes > 0 && s.checkFloor(ClassReclaim, candidate.liveBytes) != nil {
+			continue
+		}
 		if err := s.relocateRows(ctx, candidate); err != nil {
 			return errors.Join(fmt.Errorf("compact segment %d: %w", candidate.id, err), s.deleteSegments(emptied))
 		}
@@ -176,6 +187,7 @@ func (s *Store) deleteSegments(segments []seglog.SegmentID) error {
 		s.counters.compactedSegmentCount.Add(1)
 		time.Sleep(slicesPerDeletion * s.getReclamationPause())
 	}
+	s.sampleSpace()
 	return nil
 }
 
@@ -256,6 +268,7 @@ func (r *relocator) commitBatch() error {
 	batch, batchBytes := r.batch, r.batchBytes
 	r.batch, r.batchBytes = nil, 0
 	return r.store.UpdateBulk(r.ctx, batchBytes, func(t *Transaction) error {
+		t.AllowClass(ClassReclaim)
 		for _, item := range batch {
 			current, err := item.getCurrentRow(t)
 			if err != nil {

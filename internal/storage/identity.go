@@ -168,7 +168,7 @@ func (s *Store) saveIdentity() error {
 
 func (s *Store) replaceFile(name string, content []byte) error {
 	temporaryPath := s.getPath(name + ".tmp")
-	file, err := s.options.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	file, err := s.getBallastFS().Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -178,5 +178,5 @@ func (s *Store) replaceFile(name string, content []byte) error {
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	return s.options.FS.Rename(temporaryPath, s.getPath(name))
+	return s.getBallastFS().Rename(temporaryPath, s.getPath(name))
 }

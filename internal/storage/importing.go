@@ -2,6 +2,7 @@ package storage
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -23,6 +24,7 @@ const (
 type importState struct {
 	entryCount           atomic.Int64 // Since the last call of sampleImport.
 	isCompactionDeferred atomic.Bool
+	lastSpaceFailure     atomic.Pointer[time.Time] // Of a compaction of the index.
 	scheduler            pebble.CompactionScheduler
 }
 
@@ -41,6 +43,9 @@ func (g *group) isMostlyImported() bool {
 func (s *Store) sampleImport() {
 	state := &s.importing
 	shouldDefer := state.entryCount.Swap(0) >= minImportedCount && s.counters.space.Load().sublevelCount < importSublevelCount
+	if last := state.lastSpaceFailure.Load(); last != nil && time.Since(*last) < indexCompactionRetryDelay {
+		shouldDefer = true
+	}
 	if state.isCompactionDeferred.Swap(shouldDefer) && !shouldDefer {
 		// Pebble does not ask again for a compaction that was refused. Its scheduler starts that when another one ends.
 		if isGranted, grant := state.scheduler.TrySchedule(); isGranted {

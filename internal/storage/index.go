@@ -31,7 +31,7 @@ const (
 // checkpoint of some earlier batch.
 func (s *Store) openIndex() (err error) {
 	options := &pebble.Options{
-		FS:                 indexFS{s.options.FS, s},
+		FS:                 indexFS{s.getBallastFS(), s},
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             indexLogger{s},
@@ -139,7 +139,7 @@ func (f indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, 
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
-	return newTableFile(file, f.store), nil
+	return newTableFile(file, f.store, category), nil
 }
 
 func (f indexFS) OpenDir(name string) (vfs.File, error) {
@@ -182,6 +182,8 @@ func (l indexLogger) Fatalf(format string, arguments ...any) {
 func (s *Store) handleIndexError(err error) {
 	if pebble.IsCorruptionError(err) {
 		s.handleIndexCorruption(err)
+	} else if errors.Is(err, errCompactionLacksSpace) {
+		s.options.Logger.Warn("a compaction of the index is postponed", "error", err, "delay", indexCompactionRetryDelay)
 	} else {
 		s.recordFailure(fmt.Errorf("index: %w", err))
 	}
@@ -196,7 +198,7 @@ func (s *Store) handleIndexCorruption(cause error) {
 
 // createRebuildFile does not sync, because Pebble may hold a lock. Corruption that a power cut hides is found again.
 func (s *Store) createRebuildFile() error {
-	file, err := s.options.FS.Create(s.getPath(rebuildFileName), vfs.WriteCategoryUnspecified)
+	file, err := s.getBallastFS().Create(s.getPath(rebuildFileName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -230,6 +232,7 @@ type flushState struct {
 func (s *Store) limitUnflushedData(indexBytes, logBytes int64) (err error) {
 	f := &s.flusher
 	f.indexBytes += indexBytes
+	s.unflushed.addBatch(indexBytes, int64(len(s.deferred.rows.arena)))
 	f.logBytes += max(logBytes, s.tuning.maxReplayBytes/maxReplayFrames)
 	if f.indexBytes < s.tuning.memtableBytes*7/8 && f.logBytes < s.tuning.maxReplayBytes {
 		return nil
@@ -240,13 +243,13 @@ func (s *Store) limitUnflushedData(indexBytes, logBytes int64) (err error) {
 		}
 	}
 	f.indexBytes, f.logBytes = 0, 0
-	f.flushed, err = s.index.AsyncFlush()
+	f.flushed, err = s.startFlush()
 	return err
 }
 
 // flushIndex makes every published batch durable.
 func (s *Store) flushIndex() error {
-	flushed, err := s.index.AsyncFlush()
+	flushed, err := s.startFlush()
 	if err != nil {
 		return err
 	}

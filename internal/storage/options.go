@@ -31,11 +31,12 @@ type Options struct {
 	// OnDamage is called after an entry or chunk has been marked as damaged. It must not block.
 	OnDamage func(Damage)
 
-	SegmentBytes        int64         // Size at which a segment is sealed. Default: 64 MiB.
+	SegmentBytes        int64         // Size at which a segment is sealed. Default: 1/8 of the reserve, from 1 to 64 MiB.
 	BlobLifetime        time.Duration // Of an unreferenced blob after its last chunk, renewal or unpin. Default: object.BlobLifetime.
 	ScrubInterval       time.Duration // Delay between passes of the scrubber. Default: 24 h.
 	ScrubBytesPerSecond int64         // Default: 16 MiB.
-	// ReserveBytes is the free space below which IsNearlyFull is true. Default: 2% of the disk, from 256 MiB to 4 GiB.
+	// ReserveBytes is the free space below which IsNearlyFull is true. Default: 2% of the disk, from 256 MiB to 4 GiB,
+	// and at most a quarter of it.
 	ReserveBytes int64
 	// CapacityBytes limits the size of the store below that of its filesystem. Default: no limit.
 	CapacityBytes int64
@@ -70,6 +71,9 @@ func (o *Options) applyDefaults() (tuning, error) {
 	case o.BlobLifetime != 0 && (o.BlobLifetime < time.Second || o.BlobLifetime > maxBlobLifetime):
 		return tuning{}, fmt.Errorf("BlobLifetime is %v, expected 1s to %v", o.BlobLifetime, maxBlobLifetime)
 	}
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
 	sizes := tuning{memtableBytes: defaultMemtableBytes, maxReplayBytes: 512 << 20, prewriteBytes: 256 << 10, cacheShardCount: 512, keyFilterWordCount: 1 << 20,
 		tableBufferBytes: 128 << 10, maxDeferredRows: 8192, yield: yieldToNetwork}
 	if o.IsSimulation {
@@ -80,14 +84,11 @@ func (o *Options) applyDefaults() (tuning, error) {
 		o.ScrubInterval = cmp.Or(o.ScrubInterval, time.Minute)
 	}
 	o.CacheBytes = cmp.Or(o.CacheBytes, 256<<20)
-	o.SegmentBytes = cmp.Or(o.SegmentBytes, 64<<20)
+	o.SegmentBytes = cmp.Or(o.SegmentBytes, computeSegmentBytes(o))
 	sizes.prewriteBytes = min(sizes.prewriteBytes, max(o.SegmentBytes/256, 4<<10)) // It also sizes the reserved space.
 	o.BlobLifetime = cmp.Or(o.BlobLifetime, object.BlobLifetime)
 	o.ScrubInterval = cmp.Or(o.ScrubInterval, 24*time.Hour)
 	o.ScrubBytesPerSecond = cmp.Or(o.ScrubBytesPerSecond, 16<<20)
-	if o.FS == nil {
-		o.FS = vfs.Default
-	}
 	if o.Mark == nil {
 		o.Mark = &MemoryMark{}
 	}

@@ -13,7 +13,8 @@ import (
 // runUpdate calls fn, which writes directly to the open group, and rolls the group back if fn fails.
 func (t *Transaction) runUpdate(fn func(*Transaction) error) error {
 	g := t.store.appender.getOpenGroup()
-	t.group, t.err = g, nil
+	t.group = g
+	t.startBytes = g.getChargedBytes()
 	savepoint, changeCount := g.groupContent, len(g.rows.changes)
 	err := fn(t)
 	if err == nil {
@@ -26,7 +27,7 @@ func (t *Transaction) runUpdate(fn func(*Transaction) error) error {
 			undo()
 		}
 	}
-	t.group, t.isBulk, t.undoCallbacks = nil, false, nil
+	*t = Transaction{store: t.store}
 	return err
 }
 
@@ -127,6 +128,9 @@ func (t *Transaction) appendOperation(o *operation, body []byte, previous *opera
 	g := t.group
 	if size := g.getSize() + int64(len(body)+len(o.Data)); size > maxTransactionBytes {
 		t.recordError(fmt.Errorf("transaction has %d bytes; the limit is %d", size, maxTransactionBytes))
+		return
+	}
+	if !t.recordError(t.checkOperationSpace(o, previous)) {
 		return
 	}
 	o.Position = g.header.GetBodyEnd()

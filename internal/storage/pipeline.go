@@ -177,6 +177,7 @@ func (p *commitPipeline) finishGroup(g *group) {
 			p.recordFailure(fmt.Errorf("update the index: %w", err))
 		}
 	}
+	p.space.settledBytes.Add(g.getChargedBytes())
 	if len(g.metadata) > 0 {
 		notifyWaiter(p.maintenanceSignal)
 	}

@@ -71,11 +71,15 @@ func (r *recovery) openDirectory() (err error) {
 	if r.directoryLock, err = filesystem.Lock(r.getPath("LOCK")); err != nil {
 		return fmt.Errorf("lock the directory (is another server using it?): %w", err)
 	}
+	r.ballast = ballast{fs: filesystem, directory: r.getPath(ballastDirectoryName), fileBytes: max(r.options.SegmentBytes/ballastFilesPerSegment, 4<<10)}
+	r.ballast.loadFiles()
+	r.measureSpace()
 	needsSave, err := r.loadIdentity()
 	if err != nil {
 		return err
 	}
 	r.log = seglog.New(filesystem, r.getPath(logDirectoryName), r.identity.Salt)
+	r.log.RetryWrite = r.retryWithBallast
 	if r.segments, err = r.log.ListSegments(); err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"cmp"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 
 // Statistics describe the store. Counts start at Open.
 type Statistics struct {
-	TotalBytes, FreeBytes int64 // Of the filesystem, or of Options.CapacityBytes if that is smaller.
+	TotalBytes, FreeBytes int64 // Of the filesystem, or of Options.CapacityBytes if that is smaller. The ballast counts as free.
 	UsedBytes             int64 // Of the log and the index.
 	LiveBytes             int64 // The part of the log that compaction cannot reclaim.
 	IndexBytes            int64
@@ -46,20 +45,20 @@ func (c *counters) recordSync(duration time.Duration, byteCount int64) {
 	c.syncLatency.Add((int64(duration) - c.syncLatency.Load()) / 8)
 }
 
-// spaceSample is one measurement of disk space.
+// spaceSample is one measurement of the store's files.
 type spaceSample struct {
-	totalBytes, freeBytes, usedBytes, liveBytes, indexBytes int64
-	segmentCount                                            int
-	sublevelCount                                           int    // Of level 0 of the index.
-	writtenBytes                                            uint64 // counters.writtenBytes at the time.
+	usedBytes, liveBytes, indexBytes int64
+	segmentCount                     int
+	sublevelCount                    int    // Of level 0 of the index.
+	writtenBytes                     uint64 // counters.writtenBytes at the time.
 }
 
 // spaceSampleInterval bounds how late a change of free space by another process is noticed.
 const spaceSampleInterval = time.Second
 
-// sampleSpace measures the disk. A filesystem that cannot report its size counts as practically unlimited.
+// sampleSpace measures the store's files and the disk, and adjusts the ballast to them.
 func (s *Store) sampleSpace() {
-	sample := &spaceSample{totalBytes: math.MaxInt64 >> 16, writtenBytes: s.counters.writtenBytes.Load()}
+	sample := &spaceSample{writtenBytes: s.counters.writtenBytes.Load()}
 	previous := cmp.Or(s.counters.space.Load(), &spaceSample{})
 	sample.indexBytes, sample.sublevelCount = previous.indexBytes, previous.sublevelCount
 	if (previous.indexBytes == 0 || previous.writtenBytes != sample.writtenBytes) && s.beginRead() == nil {
@@ -73,38 +72,27 @@ func (s *Store) sampleSpace() {
 		sample.liveBytes += min(usage.liveBytes, usage.totalBytes)
 		sample.segmentCount++
 	})
-	sample.freeBytes = sample.totalBytes - sample.usedBytes
-	if disk, err := s.options.FS.GetDiskUsage(s.options.Directory); err == nil {
-		sample.totalBytes, sample.freeBytes = int64(disk.TotalBytes), int64(disk.AvailBytes)
-	}
-	if capacity := s.options.CapacityBytes; capacity > 0 {
-		sample.totalBytes, sample.freeBytes = min(sample.totalBytes, capacity), min(sample.freeBytes, capacity-sample.usedBytes)
-	}
 	s.counters.space.Store(sample)
+	s.measureSpace()
+	s.adjustBallast()
+	s.flushIfNearlyFull()
 }
 
-// getFreeBytes subtracts the writes since sample from its free space.
-func (s *Store) getFreeBytes(sample *spaceSample) int64 {
-	return max(sample.freeBytes-int64(s.counters.writtenBytes.Load()-sample.writtenBytes), 0)
-}
-
-func (s *Store) getReserveBytes(sample *spaceSample) int64 {
-	return cmp.Or(s.options.ReserveBytes, min(max(sample.totalBytes/50, 256<<20), 4<<30, sample.totalBytes/4))
-}
-
-// IsNearlyFull reports whether only the reserve is free. Callers then refuse uploads; Update itself keeps working, for
-// deletes, configs and compaction. It makes no system call.
-func (s *Store) IsNearlyFull() bool {
+// getUsedBytes adds the frames since the last sample to its size. It is 0 during recovery.
+func (s *Store) getUsedBytes() int64 {
 	sample := s.counters.space.Load()
-	return s.getFreeBytes(sample) < s.getReserveBytes(sample)
+	if sample == nil {
+		return 0
+	}
+	return sample.usedBytes + int64(s.counters.writtenBytes.Load()-sample.writtenBytes)
 }
 
 // GetStatistics returns the current statistics. Sizes are up to a second old.
 func (s *Store) GetStatistics() Statistics {
 	c := &s.counters
-	sample := c.space.Load()
+	sample, budget := c.space.Load(), s.space.budget.Load()
 	return Statistics{
-		TotalBytes: sample.totalBytes, FreeBytes: s.getFreeBytes(sample), UsedBytes: sample.usedBytes,
+		TotalBytes: budget.totalBytes, FreeBytes: s.getAvailableBytes(budget), UsedBytes: sample.usedBytes,
 		LiveBytes: sample.liveBytes, IndexBytes: sample.indexBytes, SegmentCount: sample.segmentCount,
 		IsNearlyFull: s.IsNearlyFull(),
 		SyncCount:    c.syncCount.Load(), SyncDuration: time.Duration(c.syncDuration.Load()),

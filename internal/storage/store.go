@@ -51,6 +51,9 @@ type Store struct {
 	keyFilter    atomic.Pointer[keyFilter]
 	emptyRanges  emptyRangeTable
 	flusher      flushState
+	unflushed    unflushedIndex
+	space        spaceState
+	ballast      ballast
 
 	appender         appendState
 	pacing           atomic.Pointer[pacingLimits]

@@ -102,7 +102,7 @@ func TestSpaceIsReclaimedInTheBackground(t *testing.T) {
 				for ; !f.IsNearlyFull(); count++ {
 					f.putObject(fmt.Sprint(count), 1, body)
 				}
-				require.InDelta(t, 77, count, 5)
+				require.InDelta(t, 72, count, 5) // The rows of the index count too.
 				for index := range count {
 					f.runUpdate(func(t *Transaction) error { return release(t, fmt.Sprint(index)) })
 				}

@@ -3,6 +3,7 @@ package storage
 import (
 	"bufio"
 	"errors"
+	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,8 +16,12 @@ type tableFile struct {
 	slicer timeSlicer
 }
 
-func newTableFile(file vfs.File, s *Store) *tableFile {
-	return &tableFile{File: file, buffer: bufio.NewWriterSize(file, s.tuning.tableBufferBytes),
+func newTableFile(file vfs.File, s *Store, category vfs.DiskWriteCategory) *tableFile {
+	var output io.Writer = file
+	if category == compactionCategory {
+		output = compactionOutput{file, s}
+	}
+	return &tableFile{File: file, buffer: bufio.NewWriterSize(output, s.tuning.tableBufferBytes),
 		slicer: timeSlicer{yield: s.tuning.yield, getPause: s.getIndexPause}}
 }
 

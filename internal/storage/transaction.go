@@ -17,6 +17,9 @@ type Transaction struct {
 	isBulk bool
 	// err is the first failure in the middle of a change. It aborts the transaction even if the function ignores it.
 	err error
+	// minimumClass is the last argument of AllowClass, and startBytes the charge of the group before the transaction.
+	minimumClass WriteClass
+	startBytes   int64
 	// undoCallbacks are the arguments of OnRollback, oldest first.
 	undoCallbacks []func()
 }
@@ -50,6 +53,7 @@ func (t *Transaction) GetEntry(source routing.SourceID, key string) (Stored, err
 
 // PutEntry stores entry and its inline body under a new feed row, if the key holds a lower version or a damaged copy of
 // the same one. It returns a *MissingChunksError, and changes nothing, unless source holds every chunk of the entry.
+// It returns CodeDiskFull, and changes nothing, if the entry's WriteClass has no space.
 func (t *Transaction) PutEntry(source routing.SourceID, entry *object.Entry, body []byte) (isApplied bool, err error) {
 	state := t.getSourceState(source)
 	previous, err := t.getEntryRow(entryName{source, state.keyspace, entry.Key})
@@ -101,6 +105,9 @@ func (t *Transaction) putRow(o *operation, body []byte, previous *operation, key
 	if int64(len(body)) != o.getBodySize() || checksum != o.Entry.Checksum {
 		return false, fmt.Errorf("body of %q has %d bytes and checksum %08x, expected %d bytes and %08x",
 			o.Entry.Key, len(body), checksum, o.getBodySize(), o.Entry.Checksum)
+	}
+	if err := t.checkOperationSpace(o, previous); err != nil {
+		return false, err
 	}
 	t.group.header.Sequence++
 	o.Sequence, o.Keyspace = t.group.header.Sequence, keyspace

@@ -26,7 +26,7 @@ func (s *Store) getIndexPause() time.Duration {
 
 // getReclamationPause returns the pause of log compaction and sweeping, which is 0 unless a tenth of the disk is free.
 func (s *Store) getReclamationPause() time.Duration {
-	if space := s.counters.space.Load(); s.mayPause() && s.getFreeBytes(space) > space.totalBytes/10 && !s.IsNearlyFull() {
+	if budget := s.space.budget.Load(); s.mayPause() && s.getAvailableBytes(budget) > budget.totalBytes/10 && !s.IsNearlyFull() {
 		return maxBackgroundPause
 	}
 	return 0

@@ -47,7 +47,8 @@ func (v *Vote) GetVote() *Vote { return v }
 type VersionQuery struct {
 	Fence
 	Key     string
-	Reserve uint64 // A timestamp to leave in memory for the key (R5), or 0.
+	Reserve uint64    // A timestamp to leave in memory for the key (R5), or 0.
+	Write   WriteKind // Of the write that will follow.
 }
 
 // VersionsRequest is a batch of queries across keys and buckets.
@@ -57,11 +58,12 @@ type VersionsRequest struct {
 
 // VersionAnswer answers one VersionQuery.
 type VersionAnswer struct {
-	Code      Code
-	Config    *routing.Config // Set with CodeRedirect.
-	Version   object.Version
-	IsDamaged bool
-	Reserved  uint64 // The highest timestamp reserved for the key before this query.
+	Code       Code
+	Config     *routing.Config // Set with CodeRedirect.
+	Version    object.Version
+	IsDamaged  bool
+	Reserved   uint64 // The highest timestamp reserved for the key before this query.
+	LacksSpace bool   // For the query's Write.
 }
 
 // VersionsReply answers each query, in order.
@@ -124,7 +126,7 @@ type ScanRequest struct {
 	Delimiter  string
 	StartAfter string
 	Limit      int
-	IncludeAll bool // Tombstones and hidden entries too.
+	IncludeAll bool   // Tombstones and hidden entries too.
 	From       string // The lowest routing key. The rows end with routing.Config.GetIntervalFrom (R16).
 }
 

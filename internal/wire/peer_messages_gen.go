@@ -2620,8 +2620,8 @@ func (z *ScanRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VersionAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Code.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Code")
@@ -2643,6 +2643,7 @@ func (z *VersionAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsDamaged)
 	o = msgp.AppendUint64(o, z.Reserved)
+	o = msgp.AppendBool(o, z.LacksSpace)
 	return
 }
 
@@ -2706,6 +2707,14 @@ func (z *VersionAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LacksSpace, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LacksSpace")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2726,15 +2735,15 @@ func (z *VersionAnswer) Msgsize() (s int) {
 	} else {
 		s += z.Config.Msgsize()
 	}
-	s += z.Version.Msgsize() + msgp.BoolSize + msgp.Uint64Size
+	s += z.Version.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *VersionQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Fence.BucketID.MarshalMsg(o)
@@ -2750,6 +2759,11 @@ func (z *VersionQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, z.Reserve)
+	o, err = z.Write.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Write")
+		return
+	}
 	return
 }
 
@@ -2820,6 +2834,14 @@ func (z *VersionQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Write.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Write")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2834,7 +2856,7 @@ func (z *VersionQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VersionQuery) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size
+	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + z.Write.Msgsize()
 	return
 }
 
@@ -2951,23 +2973,11 @@ func (z *VersionsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Queries)))
 	for za0001 := range z.Queries {
-		// array header, size 3
-		o = append(o, 0x93)
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Queries[za0001].Fence.BucketID.MarshalMsg(o)
+		o, err = z.Queries[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001, "Fence", "BucketID")
+			err = msgp.WrapError(err, "Queries", za0001)
 			return
 		}
-		o = msgp.AppendUint64(o, z.Queries[za0001].Fence.ConfigVersion)
-		o, err = z.Queries[za0001].Fence.ChildID.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001, "Fence", "ChildID")
-			return
-		}
-		o = msgp.AppendString(o, z.Queries[za0001].Key)
-		o = msgp.AppendUint64(o, z.Queries[za0001].Reserve)
 	}
 	return
 }
@@ -2997,78 +3007,10 @@ func (z *VersionsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Queries = make([]VersionQuery, zb0002)
 		}
 		for za0001 := range z.Queries {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Queries[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Queries", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Queries", za0001, "Fence")
-					return
-				}
-				for zb0004 > 0 {
-					bts, err = z.Queries[za0001].Fence.BucketID.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Queries", za0001, "Fence", "BucketID")
-						return
-					}
-					if zb0004--; zb0004 == 0 {
-						break
-					}
-					z.Queries[za0001].Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Queries", za0001, "Fence", "ConfigVersion")
-						return
-					}
-					if zb0004--; zb0004 == 0 {
-						break
-					}
-					bts, err = z.Queries[za0001].Fence.ChildID.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Queries", za0001, "Fence", "ChildID")
-						return
-					}
-					if zb0004--; zb0004 == 0 {
-						break
-					}
-					for ; zb0004 > 0; zb0004-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Queries[za0001].Key, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Queries", za0001, "Key")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Queries[za0001].Reserve, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Queries", za0001, "Reserve")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -3090,7 +3032,7 @@ func (z *VersionsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *VersionsRequest) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Queries {
-		s += 1 + 1 + z.Queries[za0001].Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Queries[za0001].Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Queries[za0001].Key) + msgp.Uint64Size
+		s += z.Queries[za0001].Msgsize()
 	}
 	return
 }

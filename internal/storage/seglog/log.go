@@ -21,6 +21,9 @@ const (
 
 // Log is a directory of segments. Its methods are safe for concurrent use.
 type Log struct {
+	// RetryWrite runs each write, and may run it again after an error. It never receives an fsync of data. It is set before first use.
+	RetryWrite func(write func() error) error
+
 	fs        vfs.FS
 	directory string
 	salt      uint64
@@ -38,7 +41,8 @@ type handle struct {
 
 // New returns the log in directory, which must exist. The same salt must be passed for the life of the log.
 func New(filesystem vfs.FS, directory string, salt uint64) *Log {
-	return &Log{fs: filesystem, directory: directory, salt: salt, handles: map[SegmentID]*handle{}}
+	return &Log{fs: filesystem, directory: directory, salt: salt, handles: map[SegmentID]*handle{},
+		RetryWrite: func(write func() error) error { return write() }}
 }
 
 // GetPath returns the file name of segment.

@@ -40,7 +40,7 @@ func (l *Log) NewWriter(end Position, prewriteSize int64) (*Writer, error) {
 	w := &Writer{log: l, prewriteSize: prewriteSize}
 	err := w.openSegment(end)
 	for err == nil && w.offset < w.fileSize {
-		err = w.writeBytes(zeroBytes[:min(int64(len(zeroBytes)), w.fileSize-w.offset)])
+		err = w.overwriteBytes(zeroBytes[:min(int64(len(zeroBytes)), w.fileSize-w.offset)])
 	}
 	if err == nil {
 		err = w.file.SyncData()
@@ -52,7 +52,11 @@ func (l *Log) NewWriter(end Position, prewriteSize int64) (*Writer, error) {
 }
 
 func (w *Writer) openSegment(position Position) error {
-	file, err := w.log.fs.OpenReadWrite(w.log.GetPath(position.GetSegment()), vfs.WriteCategoryUnspecified)
+	var file vfs.File
+	err := w.log.RetryWrite(func() (err error) {
+		file, err = w.log.fs.OpenReadWrite(w.log.GetPath(position.GetSegment()), vfs.WriteCategoryUnspecified)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -79,9 +83,8 @@ func (w *Writer) appendFrame(header *Header, bodies [][]byte, metadata []byte, i
 			return err
 		}
 	}
-	w.offset = header.Position.GetOffset()
-	w.averageFrameSize += (header.GetEndOffset() - w.offset - w.averageFrameSize) / 8
-	if err := w.writeFrame(header, bodies, metadata, isDirect); err != nil {
+	w.averageFrameSize += (header.GetEndOffset() - header.Position.GetOffset() - w.averageFrameSize) / 8
+	if err := w.log.RetryWrite(func() error { return w.writeFrame(header, bodies, metadata, isDirect) }); err != nil {
 		return err
 	}
 	if err := w.log.syncData(w.file); err != nil {
@@ -94,6 +97,7 @@ func (w *Writer) appendFrame(header *Header, bodies [][]byte, metadata []byte, i
 }
 
 func (w *Writer) writeFrame(header *Header, bodies [][]byte, metadata []byte, isDirect bool) error {
+	w.offset = header.Position.GetOffset()
 	w.header = appendHeader(w.header[:0], header, metadata, w.log.salt)
 	w.parts = append(append(append(w.parts[:0], w.header), bodies...), metadata)
 	defer func() { clear(w.parts) }()
@@ -148,6 +152,15 @@ func (w *Writer) writeBytes(data []byte) error {
 	return err
 }
 
+// overwriteBytes is writeBytes within the file, which needs space where a torn write has left a hole.
+func (w *Writer) overwriteBytes(data []byte) error {
+	offset := w.offset
+	return w.log.RetryWrite(func() error {
+		w.offset = offset
+		return w.writeBytes(data)
+	})
+}
+
 // Close closes the current segment file.
 func (w *Writer) Close() error {
 	file := w.file
@@ -167,7 +180,7 @@ func (l *Log) RewriteFrame(header *Header) error {
 	w := &Writer{log: l}
 	err := w.openSegment(header.Position)
 	if err == nil {
-		err = w.writeBytes(data)
+		err = w.overwriteBytes(data)
 	}
 	if err == nil {
 		err = w.file.SyncData()

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"strings"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// The store classifies each write by its content. This file names the writes whose purpose entitles them to more space.
+
+// getPushClass returns the least class of the entry that a coordinator sends.
+func getPushClass(request *wire.ReplicateRequest) storage.WriteClass {
+	switch {
+	case request.BucketID == routing.SystemBucketID:
+		return storage.ClassControl
+	case !request.IsUpload && !request.Entry.IsTombstone:
+		return storage.ClassQuorum
+	}
+	return storage.ClassBody
+}
+
+// getImportClass returns the least class of the entry of key, or of a chunk if key is empty, that this node pulls from a feed.
+func (r *Registry) getImportClass(config *routing.Config, key string) storage.WriteClass {
+	if config.BucketID == routing.SystemBucketID || strings.HasPrefix(key, object.HistoryPrefix) {
+		return storage.ClassControl
+	}
+	// A source votes again after a reboot, and lets a move end, only once it has synced (R9, R11).
+	if own := config.FindSource(r.nodeID); own != nil && own.State == routing.StateActive && (own.IsRecovering || config.IsJoint()) {
+		return storage.ClassQuorum
+	}
+	return storage.ClassBody
+}
+
+// CheckImportSpace returns CodeDiskFull if one of rows has a body that this node should not fetch.
+func (r *Registry) CheckImportSpace(config *routing.Config, rows []*wire.FeedRow) error {
+	for _, row := range rows {
+		if row.Size > 0 && !r.store.HasSpace(r.getImportClass(config, row.Key)) {
+			return r.createDiskFullError()
+		}
+	}
+	return nil
+}
+
+// CheckFreeSpace returns CodeDiskFull if this node must refuse chunks from coordinators.
+func (r *Registry) CheckFreeSpace() error {
+	if r.store.IsNearlyFull() {
+		return r.createDiskFullError()
+	}
+	return nil
+}
+
+func (r *Registry) createDiskFullError() error {
+	return wire.NewError(wire.CodeDiskFull, "the disk of node %s is nearly full", r.nodeID)
+}
+
+// lacksSpace reports whether the write that query announces should not be started. held is the entry of its key.
+func (r *Registry) lacksSpace(query *wire.VersionQuery, held *storage.Stored) bool {
+	return query.Write != wire.WriteNothing && query.BucketID != routing.SystemBucketID &&
+		!r.store.HasSpace(storage.ClassifyWrite(query.Write, held.IsLive()))
+}
+
+// checkVoteSpace classifies one phase of R7. Deletes and the records of multipart uploads, whose abort frees space, must
+// get through on a nearly full disk. A promise does not know its value.
+func checkVoteSpace(transaction *storage.Transaction, config *routing.Config, request *wire.InstancePaxosRequest) error {
+	if config.BucketID == routing.SystemBucketID {
+		transaction.AllowClass(storage.ClassControl)
+	} else if request.Value != nil && (request.Value.IsTombstone || object.IsHiddenKey(request.Key)) {
+		transaction.AllowClass(storage.ClassQuorum)
+	}
+	return transaction.CheckSpace(storage.ClassQuorum, 0)
+}

@@ -1,0 +1,92 @@
+package storage
+
+import (
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The index writes its files in the background. This file makes those writes a part of the space budget.
+
+const (
+	compactionCategory        vfs.DiskWriteCategory = "pebble-compaction"
+	indexCompactionRetryDelay                       = 30 * time.Second
+)
+
+var errCompactionLacksSpace = errors.New("the disk has too little space for the output of the compaction")
+
+// compactionOutput fails a compaction of the index before it takes the space that the compaction of the log needs.
+// Pebble then deletes its output.
+type compactionOutput struct {
+	file  io.Writer
+	store *Store
+}
+
+func (o compactionOutput) Write(data []byte) (int, error) {
+	s := o.store
+	if s.measureSpace(); s.checkFloor(ClassControl, int64(len(data))) != nil {
+		s.importing.lastSpaceFailure.Store(new(time.Now()))
+		s.importing.isCompactionDeferred.Store(true)
+		return 0, errCompactionLacksSpace
+	}
+	return o.file.Write(data)
+}
+
+// unflushedIndex estimates the bytes that the index will write for the batches that it holds in memory.
+type unflushedIndex struct {
+	mutex         sync.Mutex
+	openBytes     int64 // Of the batches since the last flush began.
+	deferredBytes int64
+	flushingBytes int64
+	flushed       <-chan struct{} // Closed when the flushes of flushingBytes have ended.
+}
+
+func (u *unflushedIndex) addBatch(batchBytes, deferredBytes int64) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.openBytes, u.deferredBytes = u.openBytes+batchBytes, deferredBytes
+}
+
+func (u *unflushedIndex) getOpenBytes() int64 {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.openBytes
+}
+
+func (u *unflushedIndex) getBytes() int64 {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	select {
+	case <-u.flushed:
+		u.flushingBytes = 0
+	default:
+	}
+	return u.openBytes + u.deferredBytes + u.flushingBytes
+}
+
+// startFlush starts to flush every published batch. It does not hold the mutex meanwhile, because Pebble may create a file.
+func (s *Store) startFlush() (flushed <-chan struct{}, err error) {
+	u := &s.unflushed
+	u.getBytes() // Forgets the flushes that have ended.
+	byteCount := u.getOpenBytes()
+	if flushed, err = s.index.AsyncFlush(); err == nil {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		byteCount = min(byteCount, u.openBytes) // Another flush may have started too.
+		u.openBytes, u.flushingBytes, u.flushed = u.openBytes-byteCount, u.flushingBytes+byteCount, flushed
+	}
+	return flushed, err
+}
+
+// flushIfNearlyFull replaces the estimate of the unflushed bytes, which is high, by their real size.
+func (s *Store) flushIfNearlyFull() {
+	if s.IsNearlyFull() && s.unflushed.getOpenBytes() > s.space.budget.Load().headroomBytes/16 && s.getFailure() == nil && s.beginRead() == nil {
+		defer s.endRead()
+		if _, err := s.startFlush(); err != nil {
+			s.recordFailure(err)
+		}
+	}
+}

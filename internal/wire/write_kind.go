@@ -1,0 +1,30 @@
+package wire
+
+import "github.com/reelhouse/reelstore/internal/object"
+
+//go:generate go tool msgp -io=false -tests=false
+
+// WriteKind tells a source what an entry would store, so that it can say beforehand whether it has the space.
+type WriteKind uint8
+
+const (
+	// WriteNothing asks for no space.
+	WriteNothing WriteKind = iota
+	// WriteBody is an entry with an inline body, or a chunk.
+	WriteBody
+	// WriteReference is an entry whose body is in chunks that are stored already.
+	WriteReference
+	// WriteTombstone is a delete.
+	WriteTombstone
+)
+
+// GetWriteKind returns the kind of entry.
+func GetWriteKind(entry *object.Entry) WriteKind {
+	switch {
+	case entry.IsTombstone:
+		return WriteTombstone
+	case entry.IsInline():
+		return WriteBody
+	}
+	return WriteReference
+}
