@@ -26,7 +26,14 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} buckets lack a copy. One more failure would stop them."
+          summary: "{{ $value }} buckets lack a current copy. One more failure would stop them."
+      - alert: ReelstoreCopiesLagging
+        expr: max(reelstore_cluster_lagging_copies) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} copies lag, so recent writes have only two copies."
+          action: "`reelstore cluster status` names the cause. If no node has room for these copies, add nodes."
       - alert: ReelstoreErrorRate
         expr: |
           sum(rate(reelstore_requests_total{protocol!="forwarded", outcome="server_error"}[5m]))

@@ -81,8 +81,8 @@ func (s *Service) listCreationCandidates() []*placement.Node {
 	candidates := snapshot.ListCandidates()
 	for _, node := range candidates {
 		downSince := s.leadership.GetDownSince(node.NodeID)
-		node.IsDown = !downSince.IsZero()
-		if s.leadership.IsFull(node.NodeID) || node.IsDown && time.Since(downSince) >= s.options.DeadTimeout {
+		node.IsDown, node.SpareBytes = !downSince.IsZero(), s.leadership.EstimateSpareBytes(node.NodeID)
+		if node.IsDown && time.Since(downSince) >= s.options.DeadTimeout {
 			node.SpareBytes = -1 // The chooser takes such a node only if it finds too few others.
 		}
 	}

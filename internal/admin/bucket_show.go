@@ -44,6 +44,7 @@ func (s *Service) showBucket(ctx context.Context, principal caller, request *adm
 	bucket := &adminapi.Bucket{Config: adminapi.NewConfig(config), Condition: view.DiagnoseBucket(config, s.options.Clock(), s.options.DeadTimeout)}
 	for index := range bucket.Sources {
 		bucket.Sources[index].Copy = newCopy(view.GetNode(bucket.Sources[index].NodeID), config.BucketID)
+		bucket.Sources[index].Copy.Lag = view.DescribeLag(config, index)
 	}
 	if request.HistoryLimit > 0 && bucket.Health == adminapi.HealthWaiting {
 		bucket.HistoryError = "the history is stored in the bucket, which refuses requests"
@@ -68,7 +69,7 @@ func (s *Service) pollBucket(ctx context.Context, name string) (*routing.Config,
 		if s.options.Directory.AdvanceConfig(config); config.Status == routing.StatusDeleted {
 			continue
 		}
-		if monitor.GetHealth(config, view.SelectVoters(config)) != adminapi.HealthWaiting || !s.isDeletionRecorded(ctx, config.BucketID) {
+		if view.GetHealth(config) != adminapi.HealthWaiting || !s.isDeletionRecorded(ctx, config.BucketID) {
 			return config, view, nil
 		}
 	}

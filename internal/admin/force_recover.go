@@ -29,7 +29,7 @@ func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.
 	report := view.GetNode(survivor.NodeID).Copies[config.BucketID]
 	reply := &adminapi.ForceRecoverReply{Survivor: survivor.NodeID, ObjectCount: report.ObjectCount, ByteCount: report.ByteCount,
 		Abandoned: slices.DeleteFunc(listSourceNodes(config), func(nodeID routing.NodeID) bool { return nodeID == survivor.NodeID })}
-	destinations, err := chooseRebuildDestinations(snapshot, config, survivor, report.ByteCount)
+	destinations, err := chooseRebuildDestinations(snapshot, config, survivor, view.GetLoad(config).EstimateDiskBytes())
 	if err != nil {
 		return nil, err
 	}
@@ -42,6 +42,9 @@ func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.
 		config.Name, report.ObjectCount, survivor.NodeID, survivor.NodeID, reply.Abandoned)
 	if report.IsLost {
 		reply.Warning += fmt.Sprintf(" The disk of %s was itself erased, restored or damaged, so it may lack data of any age.", survivor.NodeID)
+	}
+	if lag := view.DescribeLag(config, config.FindIndex(survivor.NodeID)); lag != "" {
+		reply.Warning += fmt.Sprintf(" The copy on %s %s.", survivor.NodeID, lag)
 	}
 	if !request.IsConfirmed {
 		return reply, nil
@@ -67,7 +70,7 @@ func chooseSurvivor(config *routing.Config, view monitor.View, requested routing
 		if !hasCopy || requested != "" && requested != source.NodeID {
 			continue
 		}
-		rank := []int64{1, 1, int64(report.ConfigVersion), report.ObjectCount}
+		rank := []int64{1, 1, int64(report.ConfigVersion), -int64(report.Lag.Duration), report.ObjectCount}
 		if report.IsLost {
 			rank[0] = 0
 		}

@@ -3,6 +3,7 @@ package admin
 import (
 	"iter"
 	"sync/atomic"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/admin/monitor"
@@ -13,16 +14,22 @@ import (
 
 // localState implements monitor.Local.
 type localState struct {
-	nodeID     routing.NodeID
-	replicas   *replica.Registry
-	store      *storage.Store
-	getTraffic atomic.Pointer[func() adminapi.Traffic]
+	nodeID             routing.NodeID
+	replicas           *replica.Registry
+	store              *storage.Store
+	listUnreachedPeers func() map[string]time.Duration
+	getTraffic         atomic.Pointer[func() adminapi.Traffic]
 }
 
 func (l *localState) ReadNode() monitor.NodeReport {
 	statistics := l.store.GetStatistics()
 	report := monitor.NodeReport{NodeID: l.nodeID, Incarnation: l.replicas.GetIncarnation(), DiskTotalBytes: statistics.TotalBytes,
 		DiskFreeBytes: statistics.FreeBytes, DiskUsedBytes: statistics.UsedBytes, IsNearlyFull: statistics.IsNearlyFull}
+	for address, duration := range l.listUnreachedPeers() {
+		if duration >= monitor.LagThreshold {
+			report.UnreachedPeers = append(report.UnreachedPeers, monitor.UnreachedPeer{Address: address, Duration: duration.Truncate(time.Second)})
+		}
+	}
 	if getTraffic := l.getTraffic.Load(); getTraffic != nil {
 		report.Traffic = monitor.Traffic((*getTraffic)())
 	}
@@ -32,7 +39,7 @@ func (l *localState) ReadNode() monitor.NodeReport {
 func (l *localState) ReadCopies() iter.Seq[monitor.CopyReport] {
 	return func(yield func(monitor.CopyReport) bool) {
 		for _, local := range l.replicas.ListReplicas() {
-			if report, _ := readReplica(local); !yield(report) {
+			if report, _ := l.readReplica(local); !yield(report) {
 				return
 			}
 		}
@@ -41,16 +48,26 @@ func (l *localState) ReadCopies() iter.Seq[monitor.CopyReport] {
 
 func (l *localState) ReadCopy(bucketID routing.BucketID) (monitor.CopyReport, *routing.Config) {
 	if local := l.replicas.GetReplica(bucketID); local != nil {
-		return readReplica(local)
+		return l.readReplica(local)
 	}
 	return monitor.CopyReport{}, nil
 }
 
-func readReplica(local *replica.Replica) (monitor.CopyReport, *routing.Config) {
+func (l *localState) readReplica(local *replica.Replica) (monitor.CopyReport, *routing.Config) {
 	config, progress, summary, standing := local.GetConfig(), local.GetProgress(), local.GetSummary(), local.GetStanding()
 	return monitor.CopyReport{BucketID: config.BucketID, ConfigVersion: config.Version, HasData: local.HasData(),
 		IsVoter: local.IsVoter(), IsLost: standing.IsLost, IsConfirmed: standing.IsConfirmed,
 		Phase: progress.Phase, WaitReason: progress.WaitReason, BackfillSource: progress.BackfillSource,
 		ObjectCount: summary.ObjectCount, ByteCount: summary.ByteCount,
-		RequestCount: progress.RequestCount, StaleRequestCount: progress.StaleRequestCount}, config
+		RequestCount: progress.RequestCount, StaleRequestCount: progress.StaleRequestCount, Lag: l.readLag(local)}, config
+}
+
+// readLag returns the lag of local, or zero if that is below the threshold.
+func (l *localState) readLag(local *replica.Replica) monitor.Lag {
+	lag := local.GetLag()
+	if lag.Duration < monitor.FullDiskLagThreshold || lag.Duration < monitor.LagThreshold && !l.store.IsNearlyFull() {
+		return monitor.Lag{}
+	}
+	lag.Duration = lag.Duration.Truncate(time.Second)
+	return monitor.Lag(lag)
 }

@@ -3,8 +3,11 @@ package admin
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/admin/monitor"
@@ -66,10 +69,8 @@ func encodeSchedule(at time.Time) (int64, error) {
 func (s *Service) chooseMoveDestination(ctx context.Context, config *routing.Config, request *adminapi.MoveRequest) (routing.Destination, error) {
 	if request.To != "" {
 		destination, err := s.findDestination(ctx, request.To)
-		view := s.collector.GetView()
-		if node := view.GetNode(request.To); err == nil && node.HasReport() && node.GetSpareBytes() < view.GetLoad(config).ByteCount {
-			err = wire.NewError(wire.CodeDiskFull, "node %s has room for %d more bytes, and bucket %s holds %d",
-				request.To, max(node.GetSpareBytes(), 0), config.Name, view.GetLoad(config).ByteCount)
+		if err == nil && config.FindSource(request.To) == nil {
+			err = s.reserveSpace(ctx, config, destination)
 		}
 		return destination, err
 	}
@@ -88,16 +89,61 @@ type candidateCache struct {
 	expiresAt  time.Time
 }
 
-func (s *Service) chooseReplacement(config *routing.Config, from routing.NodeID) (routing.Destination, error) {
+// refreshCandidates fills the cache if it has expired. The caller holds its mutex.
+func (s *Service) refreshCandidates() {
 	cache := &s.moveCandidates
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
 	if now := time.Now(); !now.Before(cache.expiresAt) {
 		// A manual move must start at once, so a node that is down is left out even if that costs a zone.
 		cache.candidates = s.placer.TakeSnapshot().ListLiveCandidates()
 		cache.expiresAt = now.Add(monitor.GetMaxViewAge(len(cache.candidates)))
 	}
-	byteCount := s.collector.GetView().GetLoad(config).ByteCount
+}
+
+// reserveSpace returns an error unless destination has room for a copy of the bucket beside the moves that it already
+// receives. It asks the sources and destination for their current sizes, and uses the last report of any that does not answer.
+func (s *Service) reserveSpace(ctx context.Context, config *routing.Config, destination routing.Destination) error {
+	ctx, cancel := context.WithTimeout(ctx, movePollTimeout)
+	defer cancel()
+	polled := *config
+	polled.Sources = append(slices.Clone(config.Sources), routing.Source{NodeID: destination.NodeID, Address: destination.Address})
+	_, current := s.collector.PollBucket(ctx, &polled)
+	previous := s.collector.GetView()
+	load, node, known := current.GetLoad(config), current.GetNode(destination.NodeID), previous.GetNode(destination.NodeID)
+	if load == (monitor.Load{}) {
+		load = previous.GetLoad(config)
+	}
+	if !node.HasReport() {
+		node = known
+	}
+
+	cache := &s.moveCandidates
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	s.refreshCandidates()
+	var incomingBytes int64
+	index := slices.IndexFunc(cache.candidates, func(candidate *placement.Node) bool { return candidate.NodeID == destination.NodeID })
+	if index >= 0 {
+		incomingBytes = max(known.GetSpareBytes()-cache.candidates[index].SpareBytes, 0)
+	}
+	if spareBytes := node.GetSpareBytes() - incomingBytes; node.HasReport() && spareBytes < load.EstimateDiskBytes() {
+		return wire.NewError(wire.CodeDiskFull, "bucket %s needs %s, and node %s has room for %s: its disk of %s has %s free, of which running moves need %s and a reserve stays empty",
+			config.Name, formatBytes(load.EstimateDiskBytes()), destination.NodeID, formatBytes(spareBytes),
+			formatBytes(node.Report.DiskTotalBytes), formatBytes(node.Report.DiskFreeBytes), formatBytes(incomingBytes))
+	}
+	if index >= 0 {
+		cache.candidates[index].AddSource(load.EstimateDiskBytes())
+	}
+	return nil
+}
+
+func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(max(byteCount, 0))) }
+
+func (s *Service) chooseReplacement(config *routing.Config, from routing.NodeID) (routing.Destination, error) {
+	cache := &s.moveCandidates
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	s.refreshCandidates()
+	byteCount := s.collector.GetView().GetLoad(config).EstimateDiskBytes()
 	node, err := placement.ChooseReplacement(cache.candidates, config, from, byteCount)
 	if err != nil {
 		return routing.Destination{}, wire.NewError(wire.CodePreconditionFailed, "%v", err)

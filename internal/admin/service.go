@@ -40,6 +40,8 @@ type Options struct {
 	DeadTimeout time.Duration
 	// SetBandwidthLimit receives the limit of backfill in bytes per second, or 0 for none, whenever it changes.
 	SetBandwidthLimit func(bytesPerSecond int64)
+	// ListUnreachedPeers is AntiEntropy.ListUnreachedPeers.
+	ListUnreachedPeers func() map[string]time.Duration
 }
 
 // Service is one node's admin service.
@@ -64,7 +66,7 @@ type Service struct {
 // NewService returns a service that starts no goroutine until Run.
 func NewService(options Options) *Service {
 	s := &Service{options: options, leadership: monitor.NewLeadership(options.Self), pollSignal: newSignal(), workSignal: newSignal()}
-	s.local = &localState{nodeID: options.Self.NodeID, replicas: options.Replicas, store: options.Store}
+	s.local = &localState{nodeID: options.Self.NodeID, replicas: options.Replicas, store: options.Store, listUnreachedPeers: options.ListUnreachedPeers}
 	s.reporter = monitor.NewReporter(s.local)
 	s.collector = monitor.NewCollector(options.Transport, s.leadership, s.listPolledNodes)
 	s.placer = placer.New(placer.Options{Nodes: options.Directory.Nodes, Propose: options.Reconfigurer.Propose,

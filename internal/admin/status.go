@@ -42,7 +42,7 @@ func summarizeBuckets(status *adminapi.Status, snapshot *monitor.Snapshot, limit
 	var total monitor.Load
 	byHealth := map[adminapi.Health][]*routing.Config{}
 	for _, config := range snapshot.Configs {
-		if health := monitor.GetHealth(config, snapshot.SelectVoters(config)); health != adminapi.HealthOK {
+		if health := snapshot.GetHealth(config); health != adminapi.HealthOK {
 			byHealth[health] = append(byHealth[health], config)
 		}
 		if config.IsMoving() {
@@ -103,6 +103,7 @@ func summarizeNodes(snapshot *monitor.Snapshot) []adminapi.Node {
 	}
 	for _, config := range snapshot.Configs {
 		recovering := config.GetMembers() &^ snapshot.SelectVoters(config) &^ snapshot.SelectDown(config)
+		lagging := snapshot.SelectLagging(config)
 		for index := range config.Sources {
 			node := byID[config.Sources[index].NodeID]
 			if node == nil {
@@ -111,6 +112,9 @@ func summarizeNodes(snapshot *monitor.Snapshot) []adminapi.Node {
 			node.SourceCount++
 			if recovering.Contains(index) {
 				node.RecoveringCount++
+			}
+			if lagging.Contains(index) {
+				node.LaggingCount++
 			}
 			if config.IsMoving() && (config.Move.From == node.ID || config.Move.To == node.ID) {
 				node.MoveCount++

@@ -153,6 +153,9 @@ func describeCopy(report *adminapi.Copy) string {
 	if report.WaitReason != "" {
 		description += ": " + escapeText(report.WaitReason)
 	}
+	if report.Lag != "" {
+		description += ", " + escapeText(report.Lag)
+	}
 	return description
 }
 

@@ -44,6 +44,9 @@ func listNodeStates(node *adminapi.Node) []string {
 	if node.RecoveringCount > 0 {
 		states = append(states, "recovering")
 	}
+	if node.LaggingCount > 0 {
+		states = append(states, "lagging")
+	}
 	if node.IsNearlyFull {
 		states = append(states, "nearly-full")
 	}

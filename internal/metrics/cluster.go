@@ -15,7 +15,9 @@ func NewClusterCollector(getStatus func() (*adminapi.Status, error)) prometheus.
 			return
 		}
 		nodeCounts := map[string]float64{string(adminapi.NodeUp): 0, string(adminapi.NodeDown): 0, string(adminapi.NodeDead): 0}
+		laggingCount := 0
 		for _, node := range status.Nodes {
+			laggingCount += node.LaggingCount
 			nodeCounts[string(node.State)]++
 		}
 		remainingCounts := map[string]float64{"drain": 0, "rebalance": 0}
@@ -30,7 +32,8 @@ func NewClusterCollector(getStatus func() (*adminapi.Status, error)) prometheus.
 		s.addGauge("cluster_directory_available", "1 if the system bucket has a quorum.", convertBoolean(status.IsDirectoryAvailable))
 		s.addGauge("cluster_buckets", "Buckets.", float64(status.BucketCount))
 		s.addGauge("cluster_moving_buckets", "Buckets with a move in progress.", float64(status.MovingCount))
-		s.addGauge("cluster_degraded_buckets", "Buckets that have a quorum, and a source that does not vote.", float64(status.DegradedCount))
+		s.addGauge("cluster_degraded_buckets", "Buckets that have a quorum, and a source that does not vote or that lags.", float64(status.DegradedCount))
+		s.addGauge("cluster_lagging_copies", "Copies that lag behind the others of their bucket.", float64(laggingCount))
 		s.addGauge("cluster_waiting_buckets", "Buckets without a quorum, which refuse requests.", float64(status.WaitingCount))
 		s.addGauge("cluster_objects", "Live objects, each counted once.", float64(status.ObjectCount))
 		s.addGauge("cluster_object_bytes", "Size of the live objects, each counted once.", float64(status.ByteCount))

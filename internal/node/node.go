@@ -158,16 +158,16 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.Dispatcher = dispatch.New(dispatch.Options{Transport: n.loopback, Clock: options.Clock, LocalAddress: options.Address, Lookup: n.Directory.Lookup})
 	clients := frontend.New(frontend.Options{NodeID: options.ID, Logger: options.Logger, Coordinator: quorums, Directory: n.Directory, Replicas: n.Replicas,
 		Dispatcher: n.Dispatcher, Admission: n.Admission, Health: caller.Health, CacheBytes: options.Store.CacheBytes / 4})
+	antiEntropy := replication.NewAntiEntropy(n.Puller, mux)
 	n.Admin = admin.NewService(admin.Options{Self: n.getDestination(), Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
 		Store: n.Store, Transport: n.loopback, Dispatcher: n.Dispatcher, Clock: options.Clock, Logger: options.Logger,
-		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit})
+		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit, ListUnreachedPeers: antiEntropy.ListUnreachedPeers})
 
 	n.Replicas.Register(mux, n.Puller.StoreWithChunks)
 	n.Directory.Register(mux)
 	clients.Register(mux)
 	n.Admin.Register(mux)
 	wire.Register(mux, wire.MethodInspect, n.serveInspect)
-	antiEntropy := replication.NewAntiEntropy(n.Puller, mux)
 	reportUtilization := func(ctx context.Context) { n.reportUtilization(ctx, clients.GetBalancer()) }
 	return []func(context.Context){n.Directory.Run, antiEntropy.Run, clients.ExchangeSlowReports, n.registerSelf, n.Admin.Run, reportUtilization}, nil
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
@@ -76,6 +77,7 @@ func (r *Replica) SetCursor(config *routing.Config, cursor wire.Cursor) {
 	}
 	if !slices.Contains(r.cursors.Cursors, cursor) {
 		r.cursors.Cursors, r.areCursorsDirty = wire.ReplaceCursor(r.cursors.Cursors, config, cursor), true
+		r.getLagTracker().advanceCursor(cursor, time.Now())
 	}
 }
 

@@ -35,6 +35,7 @@ type Replica struct {
 	cursors         cursorRecord
 	areCursorsDirty bool
 	progress        wire.Progress
+	lag             lagTracker
 }
 
 // GetConfig returns the installed config.

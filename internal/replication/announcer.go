@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -31,8 +32,9 @@ type AntiEntropy struct {
 	announcements *workqueue.Queue[string] // By peer address.
 	pulls         *workqueue.Queue[pullKey]
 
-	mutex       sync.Mutex
-	unannounced map[string]map[routing.BucketID]announceFlags // By peer address.
+	mutex          sync.Mutex
+	unannounced    map[string]map[routing.BucketID]announceFlags // By peer address.
+	unreachedSince map[string]time.Time                          // By peer address: the first of the announcements that got no answer.
 }
 
 type announceFlags uint8
@@ -49,7 +51,7 @@ type pullKey struct {
 
 // NewAntiEntropy returns an AntiEntropy that answers announcements at once, and sends its own while Run runs.
 func NewAntiEntropy(puller *Puller, mux *wire.Mux) *AntiEntropy {
-	a := &AntiEntropy{puller: puller, unannounced: map[string]map[routing.BucketID]announceFlags{}}
+	a := &AntiEntropy{puller: puller, unannounced: map[string]map[routing.BucketID]announceFlags{}, unreachedSince: map[string]time.Time{}}
 	a.announcements = workqueue.New(announceConcurrency, a.sendAnnouncements)
 	a.pulls = workqueue.New(pullConcurrency, a.pullFeed)
 	wire.Register(mux, wire.MethodAnnounce, a.serveAnnounce)
@@ -122,6 +124,7 @@ func (a *AntiEntropy) sendAnnouncements(ctx context.Context, address string) tim
 	for {
 		buckets := a.takeBuckets(address)
 		reply, err := a.sendBatch(ctx, address, buckets)
+		a.recordContact(address, err)
 		if err != nil {
 			for bucketID, flags := range buckets {
 				a.markBucket(address, bucketID, flags)
@@ -138,6 +141,27 @@ func (a *AntiEntropy) sendAnnouncements(ctx context.Context, address string) tim
 			return 0
 		}
 	}
+}
+
+func (a *AntiEntropy) recordContact(address string, err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if err == nil || wire.GetCode(err) == wire.CodeOverloaded {
+		delete(a.unreachedSince, address)
+	} else if a.unreachedSince[address].IsZero() {
+		a.unreachedSince[address] = time.Now()
+	}
+}
+
+// ListUnreachedPeers returns, by address, for how long announcements to a peer have failed. Such a peer cannot know that it lags.
+func (a *AntiEntropy) ListUnreachedPeers() map[string]time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	durations := map[string]time.Duration{}
+	for address, since := range a.unreachedSince {
+		durations[address] = time.Since(since)
+	}
+	return durations
 }
 
 func (a *AntiEntropy) sendBatch(ctx context.Context, address string, buckets map[routing.BucketID]announceFlags) (*wire.AnnounceReply, error) {
@@ -207,6 +231,10 @@ func (a *AntiEntropy) serveAnnounce(_ context.Context, _ *rpc.Call, request *wir
 			a.markBucket(sender.Address, config.BucketID, 0)
 		}
 		cursor := wire.Cursor{SourceID: sender.ID, Incarnation: request.Incarnation, Sequence: announcement.Head, Head: announcement.Head}
+		if config.IsVoter(config.FindIndex(request.NodeID), routing.Standing{Incarnation: request.Incarnation}) &&
+			config.GetMembers().Contains(config.FindIndex(a.puller.caller.NodeID)) {
+			local.RecordAnnouncement(cursor)
+		}
 		switch {
 		case sender.State == routing.StatePending || local.GetCursor(sender.ID) == cursor:
 		case config.Version == announcement.ConfigVersion && local.GetSummary().Fingerprint == announcement.Fingerprint:
@@ -227,6 +255,7 @@ func (a *AntiEntropy) pullFeed(ctx context.Context, key pullKey) time.Duration {
 		return 0 // A pending source pulls at the pace of its move.
 	}
 	if a.puller.caller.SelectReachable(config, routing.NewSet(index)) == 0 {
+		a.pullFromOtherVoters(local, config, index)
 		return clock.AddJitter(2 * announceInterval)
 	}
 	lock := a.puller.getBucketLock(key.bucketID)
@@ -236,9 +265,26 @@ func (a *AntiEntropy) pullFeed(ctx context.Context, key pullKey) time.Duration {
 	default:
 		return clock.AddJitter(announceInterval / 5)
 	}
-	if _, err := a.puller.Sync(ctx, local, config, index); err != nil {
+	startedAt := time.Now()
+	standing, err := a.puller.Sync(ctx, local, config, index)
+	if err != nil || config.IsVoter(index, standing) {
+		local.RecordPull(startedAt, err)
+	}
+	if err != nil {
+		a.pullFromOtherVoters(local, config, index)
 		a.puller.logger.Debug("anti-entropy will retry", "bucket", config.Name, "source", key.nodeID, "error", err)
 		return clock.AddJitter(announceInterval)
 	}
 	return 0
+}
+
+// pullFromOtherVoters follows a failed pull from failedIndex. Another voter has every acknowledged write that local
+// lacks, so a sync from it ends the lag.
+func (a *AntiEntropy) pullFromOtherVoters(local *replica.Replica, config *routing.Config, failedIndex int) {
+	if local.GetLag().Duration < announceInterval {
+		return
+	}
+	for index := range (config.GetPossibleVoters() &^ routing.NewSet(failedIndex) &^ routing.NewSet(config.FindIndex(a.puller.caller.NodeID))).All() {
+		a.pulls.AddAfter(pullKey{config.BucketID, config.Sources[index].NodeID}, clock.AddJitter(2*announceInterval))
+	}
 }

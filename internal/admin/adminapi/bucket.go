@@ -31,6 +31,7 @@ type Copy struct {
 	ByteCount         int64          `json:"byte_count"`
 	Phase             string         `json:"phase,omitempty"`
 	WaitReason        string         `json:"wait_reason,omitempty"`
+	Lag               string         `json:"lag,omitempty"`             // How far the copy lags behind the others, and why.
 	BackfillSource    routing.NodeID `json:"backfill_source,omitempty"` // The node whose feed the copy is pulling.
 	RequestCount      uint64         `json:"request_count"`             // Since the node started.
 	StaleRequestCount uint64         `json:"stale_request_count"`

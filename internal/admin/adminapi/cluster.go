@@ -34,7 +34,7 @@ type Health string
 const (
 	HealthOK       Health = "ok"
 	HealthMoving   Health = "moving"   // Every source votes, and a move is in progress.
-	HealthDegraded Health = "degraded" // A source does not vote; the others hold a quorum.
+	HealthDegraded Health = "degraded" // A source does not vote, or lags; the others hold a quorum.
 	HealthWaiting  Health = "waiting"  // No quorum: requests are refused.
 )
 

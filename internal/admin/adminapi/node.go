@@ -37,6 +37,7 @@ type Node struct {
 
 	SourceCount     int     `json:"source_count"`     // Configs that list the node.
 	RecoveringCount int     `json:"recovering_count"` // Of those, the ones in which it is up and does not vote yet.
+	LaggingCount    int     `json:"lagging_count"`    // Of those configs, the ones in which its copy lags.
 	MoveCount       int     `json:"move_count"`       // Moves from or to the node.
 	ObjectCount     int64   `json:"object_count"`
 	ByteCount       int64   `json:"byte_count"` // Live bytes in the sources that configs list.

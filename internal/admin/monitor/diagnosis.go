@@ -9,12 +9,12 @@ import (
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
-// GetHealth returns the health of a bucket whose reachable voters are voters.
-func GetHealth(config *routing.Config, voters routing.Set) adminapi.Health {
-	switch {
+// GetHealth returns the health of a bucket.
+func (v View) GetHealth(config *routing.Config) adminapi.Health {
+	switch voters := v.SelectVoters(config); {
 	case !config.HasQuorum(voters) || config.Status == routing.StatusSealed:
 		return adminapi.HealthWaiting
-	case voters != config.GetMembers():
+	case voters != config.GetMembers() || v.SelectLagging(config) != 0:
 		return adminapi.HealthDegraded
 	case config.IsMoving():
 		return adminapi.HealthMoving
@@ -26,11 +26,18 @@ func GetHealth(config *routing.Config, voters routing.Set) adminapi.Health {
 // now is the wall-clock time.
 func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout time.Duration) adminapi.Condition {
 	voters, load := v.SelectVoters(config), v.GetLoad(config)
-	condition := adminapi.Condition{Health: GetHealth(config, voters), ObjectCount: load.ObjectCount, ByteCount: load.ByteCount,
+	condition := adminapi.Condition{Health: v.GetHealth(config), ObjectCount: load.ObjectCount, ByteCount: load.ByteCount,
 		RequestRate: load.RequestRate, StaleShare: load.GetStaleShare()}
 	var reasons []string
 	for index := range (config.GetMembers() &^ voters).All() {
 		reasons = append(reasons, v.describeNonVoter(config, &config.Sources[index]))
+	}
+	var stalled routing.Set
+	for index := range v.SelectLagging(config).All() {
+		reasons = append(reasons, fmt.Sprintf("%s %s", config.Sources[index].NodeID, v.DescribeLag(config, index)))
+		if !v.GetLag(config, index).IsCatchingUp {
+			stalled |= routing.NewSet(index)
+		}
 	}
 	down := v.SelectDown(config) & config.GetOldSet()
 	switch {
@@ -44,6 +51,9 @@ func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout 
 		nodeID := listNodeIDs(config, down)[0]
 		reasons = append(reasons, fmt.Sprintf("a source is replaced once its node has been down for %s and another node can take it", deadTimeout))
 		condition.Command = fmt.Sprintf("reelstore bucket move %s --from %s", config.Name, nodeID)
+	case stalled != 0 && !config.IsMoving():
+		reasons = append(reasons, "a copy that does not catch up is replaced if another node has room for it")
+		condition.Command = fmt.Sprintf("reelstore bucket move %s --from %s", config.Name, listNodeIDs(config, stalled)[0])
 	}
 	if config.IsMoving() {
 		incoming := v.GetIncomingCopy(config)

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -16,13 +17,14 @@ import (
 type Leadership struct {
 	self routing.Destination
 
-	mutex          sync.Mutex
-	isLeader       bool
-	leaderAddress  string
-	leaderSeenAt   time.Time
-	advisoryDigest uint64
-	downSince      map[routing.NodeID]time.Time
-	fullNodeIDs    []routing.NodeID
+	mutex            sync.Mutex
+	isLeader         bool
+	leaderAddress    string
+	leaderSeenAt     time.Time
+	advisoryDigest   uint64
+	downSince        map[routing.NodeID]time.Time
+	medianSpareBytes int64
+	spareBytes       map[routing.NodeID]int64
 }
 
 // NewLeadership returns the state of a node that has just started, and so gives a present leader time to poll it.
@@ -48,7 +50,11 @@ func (l *Leadership) ObserveRequest(request *ReportRequest) uint64 {
 		if _, isSelfDown := downSince[l.self.NodeID]; isSelfDown {
 			return l.advisoryDigest // The leader does not receive this node's replies, and may receive nobody's.
 		}
-		l.advisoryDigest, l.downSince, l.fullNodeIDs = advisory.Digest, downSince, advisory.FullNodes
+		l.advisoryDigest, l.downSince = advisory.Digest, downSince
+		l.medianSpareBytes, l.spareBytes = advisory.MedianSpareBytes, map[routing.NodeID]int64{}
+		for _, disk := range advisory.Disks {
+			l.spareBytes[disk.NodeID] = disk.SpareBytes
+		}
 	}
 	if request.LeaderID != l.self.NodeID {
 		l.isLeader, l.leaderAddress, l.leaderSeenAt = false, request.LeaderAddress, now
@@ -103,23 +109,50 @@ func (l *Leadership) GetDownSince(nodeID routing.NodeID) time.Time {
 	return l.downSince[nodeID]
 }
 
-// IsFull reports whether the last advisory says that a node has no room for more sources.
-func (l *Leadership) IsFull(nodeID routing.NodeID) bool {
+// EstimateSpareBytes returns a node's spare bytes according to the last advisory. Only the sign and the ratios between
+// nodes are kept current.
+func (l *Leadership) EstimateSpareBytes(nodeID routing.NodeID) int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return slices.Contains(l.fullNodeIDs, nodeID)
+	if spareBytes, isListed := l.spareBytes[nodeID]; isListed {
+		return spareBytes
+	}
+	return l.medianSpareBytes
 }
 
+// spareClassesPerDoubling is the resolution at which a change of a node's spare bytes changes the advisory's digest.
+const spareClassesPerDoubling = 2
+
 func createAdvisory(view View) *Advisory {
-	advisory := &Advisory{Digest: 1}
+	advisory := &Advisory{Digest: 1, MedianSpareBytes: computeMedianSpareBytes(view)}
 	for nodeID, node := range view {
 		if node.IsDown() {
 			advisory.Outages = append(advisory.Outages, Outage{nodeID, time.Since(node.DownSince)})
 			advisory.Digest += xxh3.HashString(fmt.Sprint(nodeID, " ", node.DownSince.UnixNano()))
-		} else if node.GetSpareBytes() < 0 {
-			advisory.FullNodes = append(advisory.FullNodes, nodeID)
-			advisory.Digest += xxh3.HashString(string(nodeID))
+			continue
+		}
+		spareBytes, class := node.GetSpareBytes(), math.Inf(-1)
+		if spareBytes >= 0 {
+			class = math.Round(spareClassesPerDoubling * math.Log2(float64(spareBytes+1)/float64(advisory.MedianSpareBytes+1)))
+		}
+		if node.HasReport() && class != 0 {
+			advisory.Disks = append(advisory.Disks, DiskSpace{nodeID, spareBytes})
+			advisory.Digest += xxh3.HashString(fmt.Sprint(nodeID, " ", class))
 		}
 	}
 	return advisory
+}
+
+// computeMedianSpareBytes returns the median over the nodes that have spare bytes, or 0 if none has.
+func computeMedianSpareBytes(view View) int64 {
+	var sizes []int64
+	for _, node := range view {
+		if spareBytes := node.GetSpareBytes(); spareBytes > 0 {
+			sizes = append(sizes, spareBytes)
+		}
+	}
+	if slices.Sort(sizes); len(sizes) == 0 {
+		return 0
+	}
+	return sizes[len(sizes)/2]
 }

@@ -12,7 +12,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple ReportRequest Advisory Outage Report NodeReport Traffic CopyReport
+//msgp:vartuple ReportRequest Advisory Outage DiskSpace UnreachedPeer Lag Report NodeReport Traffic CopyReport
 //msgp:limit arrays:16384
 
 // ReportRequest is the header of wire.MethodReportLoad.
@@ -30,9 +30,17 @@ type ReportRequest struct {
 
 // Advisory is what the leader tells all nodes, so that they avoid unsuitable nodes for new buckets and can take over.
 type Advisory struct {
-	Digest    uint64
-	Outages   []Outage
-	FullNodes []routing.NodeID
+	Digest  uint64
+	Outages []Outage
+	// MedianSpareBytes stands for every node that Disks omits, so a cluster of equal disks lists none.
+	MedianSpareBytes int64
+	Disks            []DiskSpace
+}
+
+// DiskSpace is a node whose spare bytes are negative or far from the median.
+type DiskSpace struct {
+	NodeID     routing.NodeID
+	SpareBytes int64
 }
 
 // Outage is a node that does not answer.
@@ -60,6 +68,22 @@ type NodeReport struct {
 	IsNearlyFull                                 bool
 	RequestRate                                  float64 // Client requests per second since the previous sample.
 	Traffic                                      Traffic
+	DiskReserveBytes                             int64 // The part of DiskFreeBytes that no upload or move may use.
+	LaggingCopyCount                             int
+	UnreachedPeers                               []UnreachedPeer
+}
+
+// UnreachedPeer is a peer that has answered no announcement for at least LagThreshold.
+type UnreachedPeer struct {
+	Address  string
+	Duration time.Duration
+}
+
+// Lag has the fields of replica.Lag. It is zero unless the copy counts as lagging.
+type Lag struct {
+	Duration     time.Duration
+	IsCatchingUp bool
+	Cause        string
 }
 
 // Traffic has the fields of adminapi.Traffic.
@@ -79,6 +103,7 @@ type CopyReport struct {
 	ObjectCount, ByteCount          int64
 	RequestCount, StaleRequestCount uint64
 	RequestRate, StaleRequestRate   float32 // Per second, as exponential moving averages.
+	Lag                             Lag
 }
 
 // PhaseScheduled is the phase of a pending source that has caught up and waits for its window.

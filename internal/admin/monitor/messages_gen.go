@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Advisory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Digest)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Outages)))
 	for za0001 := range z.Outages {
@@ -29,13 +29,17 @@ func (z *Advisory) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendDuration(o, z.Outages[za0001].Duration)
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.FullNodes)))
-	for za0002 := range z.FullNodes {
-		o, err = z.FullNodes[za0002].MarshalMsg(o)
+	o = msgp.AppendInt64(o, z.MedianSpareBytes)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Disks)))
+	for za0002 := range z.Disks {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Disks[za0002].NodeID.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "FullNodes", za0002)
+			err = msgp.WrapError(err, "Disks", za0002, "NodeID")
 			return
 		}
+		o = msgp.AppendInt64(o, z.Disks[za0002].SpareBytes)
 	}
 	return
 }
@@ -108,26 +112,60 @@ func (z *Advisory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MedianSpareBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MedianSpareBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		var zb0004 uint32
 		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "FullNodes")
+			err = msgp.WrapError(err, "Disks")
 			return
 		}
 		if zb0004 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.FullNodes) >= int(zb0004) {
-			z.FullNodes = (z.FullNodes)[:zb0004]
+		if cap(z.Disks) >= int(zb0004) {
+			z.Disks = (z.Disks)[:zb0004]
 		} else {
-			z.FullNodes = make([]routing.NodeID, zb0004)
+			z.Disks = make([]DiskSpace, zb0004)
 		}
-		for za0002 := range z.FullNodes {
-			bts, err = z.FullNodes[za0002].UnmarshalMsg(bts)
+		for za0002 := range z.Disks {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "FullNodes", za0002)
+				err = msgp.WrapError(err, "Disks", za0002)
 				return
+			}
+			for zb0005 > 0 {
+				bts, err = z.Disks[za0002].NodeID.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Disks", za0002, "NodeID")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Disks[za0002].SpareBytes, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Disks", za0002, "SpareBytes")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -151,9 +189,9 @@ func (z *Advisory) Msgsize() (s int) {
 	for za0001 := range z.Outages {
 		s += 1 + z.Outages[za0001].NodeID.Msgsize() + msgp.DurationSize
 	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.FullNodes {
-		s += z.FullNodes[za0002].Msgsize()
+	s += msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Disks {
+		s += 1 + z.Disks[za0002].NodeID.Msgsize() + msgp.Int64Size
 	}
 	return
 }
@@ -161,8 +199,8 @@ func (z *Advisory) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.BucketID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "BucketID")
@@ -186,6 +224,11 @@ func (z *CopyReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.StaleRequestCount)
 	o = msgp.AppendFloat32(o, z.RequestRate)
 	o = msgp.AppendFloat32(o, z.StaleRequestRate)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendDuration(o, z.Lag.Duration)
+	o = msgp.AppendBool(o, z.Lag.IsCatchingUp)
+	o = msgp.AppendString(o, z.Lag.Cause)
 	return
 }
 
@@ -318,6 +361,48 @@ func (z *CopyReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lag")
+			return
+		}
+		for zb0002 > 0 {
+			z.Lag.Duration, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lag", "Duration")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Lag.IsCatchingUp, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lag", "IsCatchingUp")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Lag.Cause, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lag", "Cause")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -332,15 +417,134 @@ func (z *CopyReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyReport) Msgsize() (s int) {
-	s = 1 + z.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Phase) + msgp.StringPrefixSize + len(z.WaitReason) + z.BackfillSource.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Float32Size + msgp.Float32Size
+	s = 3 + z.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Phase) + msgp.StringPrefixSize + len(z.WaitReason) + z.BackfillSource.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Float32Size + msgp.Float32Size + 1 + msgp.DurationSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Lag.Cause)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *DiskSpace) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.NodeID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "NodeID")
+		return
+	}
+	o = msgp.AppendInt64(o, z.SpareBytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DiskSpace) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.NodeID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NodeID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SpareBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SpareBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DiskSpace) Msgsize() (s int) {
+	s = 1 + z.NodeID.Msgsize() + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Lag) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendDuration(o, z.Duration)
+	o = msgp.AppendBool(o, z.IsCatchingUp)
+	o = msgp.AppendString(o, z.Cause)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Lag) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Duration, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Duration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsCatchingUp, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCatchingUp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Cause, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cause")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Lag) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Cause)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.NodeID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "NodeID")
@@ -360,6 +564,15 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Traffic")
 		return
+	}
+	o = msgp.AppendInt64(o, z.DiskReserveBytes)
+	o = msgp.AppendInt(o, z.LaggingCopyCount)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UnreachedPeers)))
+	for za0001 := range z.UnreachedPeers {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.UnreachedPeers[za0001].Address)
+		o = msgp.AppendDuration(o, z.UnreachedPeers[za0001].Duration)
 	}
 	return
 }
@@ -437,6 +650,73 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DiskReserveBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DiskReserveBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LaggingCopyCount, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LaggingCopyCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnreachedPeers")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.UnreachedPeers) >= int(zb0002) {
+			z.UnreachedPeers = (z.UnreachedPeers)[:zb0002]
+		} else {
+			z.UnreachedPeers = make([]UnreachedPeer, zb0002)
+		}
+		for za0001 := range z.UnreachedPeers {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnreachedPeers", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.UnreachedPeers[za0001].Address, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UnreachedPeers", za0001, "Address")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.UnreachedPeers[za0001].Duration, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UnreachedPeers", za0001, "Duration")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -451,7 +731,10 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeReport) Msgsize() (s int) {
-	s = 1 + z.NodeID.Msgsize() + z.Incarnation.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Float64Size + z.Traffic.Msgsize()
+	s = 1 + z.NodeID.Msgsize() + z.Incarnation.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Float64Size + z.Traffic.Msgsize() + msgp.Int64Size + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0001 := range z.UnreachedPeers {
+		s += 1 + msgp.StringPrefixSize + len(z.UnreachedPeers[za0001].Address) + msgp.DurationSize
+	}
 	return
 }
 
@@ -872,5 +1155,58 @@ func (z *Traffic) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Traffic) Msgsize() (s int) {
 	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z UnreachedPeer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Address)
+	o = msgp.AppendDuration(o, z.Duration)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UnreachedPeer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Address, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Address")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Duration, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Duration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z UnreachedPeer) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Address) + msgp.DurationSize
 	return
 }

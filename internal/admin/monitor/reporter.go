@@ -18,6 +18,9 @@ const (
 	minRateInterval = 500 * time.Millisecond
 	// countInterval is how often background polls receive the copies of which only the counts and rates changed.
 	countInterval = 15 * time.Second
+	// A copy that has grown by both of these is reported at once, because its size decides which disks can take it.
+	minReportedGrowthBytes = 1 << 20
+	reportedGrowthDivisor  = 20
 	// Reading a copy takes about 2 µs, so these intervals per copy keep background polls below 0.5% of a core while no
 	// copy has work, and below 4% otherwise.
 	idleSampleInterval = 500 * time.Microsecond
@@ -29,7 +32,7 @@ const (
 
 // Local is the state of the reporting node. Its methods must not block.
 type Local interface {
-	// ReadNode returns the node's report without RequestRate.
+	// ReadNode returns the node's report without RequestRate and LaggingCopyCount.
 	ReadNode() NodeReport
 	// ReadCopies yields, without rates, a report for every bucket of which the node has ever installed a config.
 	ReadCopies() iter.Seq[CopyReport]
@@ -46,6 +49,7 @@ type Reporter struct {
 	copies                        map[routing.BucketID]*trackedCopy
 	sequence                      uint64
 	requestRate                   float64
+	laggingCopyCount              int
 	nextSampleAt                  time.Time // For background polls.
 	ratesMeasuredAt, countsSentAt time.Time
 }
@@ -80,7 +84,7 @@ func (r *Reporter) CreateReport(request *ReportRequest) *Report {
 	if request.IsExact || !time.Now().Before(r.nextSampleAt) {
 		r.sampleCopies(request.IsExact)
 	}
-	report.Node.RequestRate, report.Sequence = r.requestRate, r.sequence
+	report.Node.RequestRate, report.Node.LaggingCopyCount, report.Sequence = r.requestRate, r.laggingCopyCount, r.sequence
 	changed := r.listChanges(request)
 	if len(changed) > maxCopiesPerReport {
 		slices.SortFunc(changed, func(left, right *trackedCopy) int { return cmp.Compare(left.sequence, right.sequence) })
@@ -121,9 +125,13 @@ func (r *Reporter) sampleCopies(isExact bool) {
 		return 0
 	}
 	interval := idleSampleInterval
+	r.laggingCopyCount = 0
 	for current := range r.local.ReadCopies() {
 		if current.Phase != "" {
 			interval = busySampleInterval
+		}
+		if current.Lag.Duration > 0 {
+			r.laggingCopyCount++
 		}
 		tracked := r.copies[current.BucketID]
 		if tracked == nil {
@@ -138,7 +146,9 @@ func (r *Reporter) sampleCopies(isExact bool) {
 		}
 		current.RequestRate, current.StaleRequestRate = tracked.requestRate, tracked.staleRequestRate
 		current.WaitReason = current.WaitReason[:min(len(current.WaitReason), maxWaitReasonLength)]
-		if current != tracked.published && (shouldSendCounts || current.Phase != "" || omitCounts(current) != omitCounts(tracked.published)) {
+		current.Lag.Cause = current.Lag.Cause[:min(len(current.Lag.Cause), maxWaitReasonLength-len(current.WaitReason))]
+		hasGrown := current.ByteCount-tracked.published.ByteCount > max(minReportedGrowthBytes, tracked.published.ByteCount/reportedGrowthDivisor)
+		if current != tracked.published && (shouldSendCounts || hasGrown || current.Phase != "" || omitCounts(current) != omitCounts(tracked.published)) {
 			r.sequence++
 			tracked.published, tracked.sequence = current, r.sequence
 		}

@@ -30,7 +30,7 @@ func (s *Snapshot) ListCandidates() []*placement.Node {
 	byID := map[routing.NodeID]*placement.Node{}
 	for _, record := range directory.SelectDataNodes(s.Nodes, s.SystemConfig) {
 		if node := s.GetNode(record.NodeID); !s.IsDead(record.NodeID) {
-			candidate := &placement.Node{Destination: record.Destination, SpareBytes: node.GetSpareBytes(), IsDown: node.IsDown()}
+			candidate := &placement.Node{Destination: record.Destination, SpareBytes: node.GetSpareBytes(), CapacityBytes: node.GetCapacityBytes(), IsDown: node.IsDown()}
 			if node.HasReport() && !node.IsDown() {
 				candidate.Incarnation = node.Report.Incarnation // The record lags while the system bucket is down.
 			}
@@ -38,12 +38,13 @@ func (s *Snapshot) ListCandidates() []*placement.Node {
 		}
 	}
 	for _, config := range s.Configs {
-		byteCount := s.GetLoad(config).ByteCount
+		byteCount := s.GetLoad(config).EstimateDiskBytes()
 		for index := range SelectFinalSources(config).All() {
 			source := &config.Sources[index]
 			if candidate := byID[source.NodeID]; candidate != nil {
 				candidate.AddSource(byteCount)
-				candidate.SpareBytes += s.GetNode(source.NodeID).Copies[config.BucketID].ByteCount // Already on the disk.
+				held := s.GetNode(source.NodeID).Copies[config.BucketID]
+				candidate.SpareBytes += Load{ObjectCount: held.ObjectCount, ByteCount: held.ByteCount}.EstimateDiskBytes() // Already on the disk.
 			}
 		}
 	}

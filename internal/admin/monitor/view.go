@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -17,6 +18,7 @@ type NodeView struct {
 	Copies    map[routing.BucketID]CopyReport // Those that hold data.
 	DownSince time.Time                       // Monotonic; zero while the node answers.
 	Error     string                          // Why the node is down.
+	FullSince time.Time                       // Monotonic; zero unless the disk is nearly full.
 
 	session, sequence, advisoryDigest uint64
 	isTruncated                       bool
@@ -48,13 +50,21 @@ func (n *NodeView) GetSpareBytes() int64 {
 	if n.Report.IsNearlyFull {
 		return -1
 	}
-	return placement.ComputeSpareBytes(n.Report.DiskUsedBytes, n.Report.DiskFreeBytes)
+	return placement.ComputeSpareBytes(n.Report.DiskUsedBytes, n.Report.DiskFreeBytes-n.Report.DiskReserveBytes)
+}
+
+// GetCapacityBytes returns the space that the node's store can use, the part that it occupies included.
+func (n *NodeView) GetCapacityBytes() int64 {
+	return n.Report.DiskUsedBytes + max(n.Report.DiskFreeBytes-n.Report.DiskReserveBytes, 0)
 }
 
 // applyReport returns the successor of n after report.
 func (n *NodeView) applyReport(report *Report) *NodeView {
 	next := &NodeView{Report: report.Node, session: report.Session, sequence: report.Sequence,
 		advisoryDigest: report.AdvisoryDigest, isTruncated: report.IsTruncated}
+	if report.Node.IsNearlyFull {
+		next.FullSince = cmp.Or(n.FullSince, time.Now())
+	}
 	switch {
 	case report.Session != n.session || n.Copies == nil:
 		next.Copies = make(map[routing.BucketID]CopyReport, len(report.Copies))
@@ -102,6 +112,12 @@ func (v View) GetLoad(config *routing.Config) Load {
 	}
 	return load
 }
+
+// objectOverheadBytes estimates the log metadata and the index rows of one object.
+const objectOverheadBytes = 256
+
+// EstimateDiskBytes returns the disk space that one copy needs.
+func (l Load) EstimateDiskBytes() int64 { return l.ByteCount + l.ObjectCount*objectOverheadBytes }
 
 // GetStaleShare returns the fraction of recent requests that named an old config.
 func (l Load) GetStaleShare() float64 {

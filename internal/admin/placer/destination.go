@@ -30,7 +30,7 @@ func (p *pass) listUnloadedCandidates() []*placement.Node {
 // chooseDestination is placement.ChooseReplacement, but takes a hot node only if no other node of its zone is available.
 // A backfill there would delay the hottest buckets.
 func (p *pass) chooseDestination(needed replacement) (*placement.Node, error) {
-	byteCount := p.GetLoad(needed.config).ByteCount
+	byteCount := p.GetLoad(needed.config).EstimateDiskBytes()
 	emptiest, err := placement.ChooseReplacement(p.candidates, needed.config, needed.from, byteCount)
 	if err != nil || slices.Contains(p.unloadedCandidates, emptiest) {
 		return emptiest, err

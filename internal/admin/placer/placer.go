@@ -1,5 +1,5 @@
-// Package placer moves sources off dead and draining nodes, and executes rebalances. It only proposes moves, which the
-// sources of each bucket then finish, so two placers at once are harmless.
+// Package placer moves sources off dead and draining nodes, replaces stalled copies, and executes rebalances. It only
+// proposes moves, which the sources of each bucket then finish, so two placers at once are harmless.
 package placer
 
 import (

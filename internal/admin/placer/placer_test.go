@@ -326,3 +326,33 @@ func TestDrainUsesAHotNodeOnlyIfItsZoneHasNoOther(t *testing.T) {
 	require.Equal(t, 5, f.runToCompletion())
 	assert.Len(t, f.view["n3"].Copies, 5)
 }
+
+func TestLaggingCopyIsReplacedOnlyIfItDoesNotCatchUp(t *testing.T) {
+	f := newFixture(t, 6, 4)
+	bucketID := f.addBuckets(3, "n0", "n1", "n2")
+	setLag := func(lag monitor.Lag) {
+		report := f.view["n0"].Copies[bucketID]
+		report.Lag = lag
+		f.view["n0"].Copies[bucketID], f.view["n0"].Report.LaggingCopyCount = report, 1
+	}
+	setLag(monitor.Lag{Duration: deadTimeout / 2})
+	require.Empty(t, f.runPass())
+	setLag(monitor.Lag{Duration: deadTimeout, IsCatchingUp: true})
+	require.Empty(t, f.runPass())
+
+	f.updateDrain(adminapi.DrainRequest{NodeID: "n1", At: time.Now().Add(time.Hour)})
+	require.Len(t, f.runPass(), 3)
+	setLag(monitor.Lag{Duration: deadTimeout})
+	require.Len(t, f.runPass(), 2, "the scheduled move is aborted")
+	require.Len(t, f.runPass(), 3)
+	assert.Equal(t, routing.NodeID("n0"), f.configs[bucketID].Move.From)
+}
+
+func TestDrainLeavesTheReserveOfASmallDiskEmpty(t *testing.T) {
+	f := newFixture(t, 4, 16)
+	f.view["n3"].Report.DiskFreeBytes, f.view["n3"].Report.DiskReserveBytes = 8000, 2000
+	f.addBuckets(10, "n0", "n1", "n2")
+	f.updateDrain(adminapi.DrainRequest{NodeID: "n0"})
+	require.Len(t, f.runPass(), 5)
+	assert.Contains(t, f.measureDrain("n0").WaitReason, "room for 1000 bytes; the most is 100 bytes")
+}

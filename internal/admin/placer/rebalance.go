@@ -41,7 +41,7 @@ func PlanRebalance(snapshot *monitor.Snapshot) placement.Plan {
 		if config.BucketID == routing.SystemBucketID {
 			continue
 		}
-		load, health := snapshot.GetLoad(config), monitor.GetHealth(config, snapshot.SelectVoters(config))
+		load, health := snapshot.GetLoad(config), snapshot.GetHealth(config)
 		// An earlier plan may have needed further moves of a bucket that it is moving, so this plan may queue them again.
 		isMovable := health == adminapi.HealthOK || health == adminapi.HealthMoving && isMovingForRebalance(config)
 		bucket := placement.Bucket{ID: config.BucketID, ByteCount: load.ByteCount, RequestRate: load.RequestRate, IsPinned: !isMovable}
@@ -115,11 +115,11 @@ func (p *pass) planRebalance(current *rebalance) {
 		case destination.IsBusy || p.isAtLimit(move.From):
 		case destination.IsDown:
 			p.waitReasons[""] = fmt.Sprintf("destination %s is down", move.To)
-		case monitor.GetHealth(config, p.SelectVoters(config)) != adminapi.HealthOK:
+		case p.GetHealth(config) != adminapi.HealthOK:
 			if p.waitReasons[""] == "" {
 				p.waitReasons[""] = fmt.Sprintf("bucket %s: %s", config.Name, p.DiagnoseBucket(config, p.Now, p.DeadTimeout).Reason)
 			}
-		case !isMoveValid(config, move.From, destination) || destination.SpareBytes < p.GetLoad(config).ByteCount:
+		case !isMoveValid(config, move.From, destination) || destination.SpareBytes < p.GetLoad(config).EstimateDiskBytes():
 			return true
 		default:
 			p.startMove(action{planned: move}, config, move.From, destination, current.record.SwitchAt)

@@ -27,7 +27,7 @@ type action struct {
 	planned  *plannedMove // Set for a rebalance.
 }
 
-// pass decides, without I/O, which moves to start next. Dead nodes come first, then drains, then the rebalance.
+// pass decides, without I/O, which moves to start next. Dead nodes and stalled copies come first, then drains, then the rebalance.
 type pass struct {
 	*monitor.Snapshot
 	movesPerNode int
@@ -44,11 +44,15 @@ type pass struct {
 	waitReasons map[routing.NodeID]string // By action.nodeID.
 }
 
-// evacuation is a node whose sources must be replaced.
+// evacuation is the reason why a source, or all sources of a node, must be replaced.
 type evacuation struct {
-	isDead   bool
-	switchAt int64 // Unix nanoseconds; 0 means at once.
+	isDead    bool
+	isStalled bool  // See Snapshot.IsStalled.
+	switchAt  int64 // Unix nanoseconds; 0 means at once.
 }
+
+// isRepair reports whether the bucket lacks a current copy until the source is replaced.
+func (e evacuation) isRepair() bool { return e.isDead || e.isStalled }
 
 func findEvacuations(snapshot *monitor.Snapshot) map[routing.NodeID]evacuation {
 	evacuations := map[routing.NodeID]evacuation{}
@@ -108,28 +112,31 @@ func (p *pass) isAtLimit(nodeID routing.NodeID) bool {
 
 // replacement is a source that must move.
 type replacement struct {
-	config *routing.Config
-	from   routing.NodeID
-	rank   [3]int // Lower goes first.
+	config   *routing.Config
+	from     routing.NodeID
+	switchAt int64
+	rank     [3]int // Lower goes first.
 }
 
-// planEvacuations starts the moves off dead and draining nodes, for the buckets with the fewest voters first. It
-// reports whether such nodes still hold sources.
+// planEvacuations starts the moves off dead and draining nodes and those of stalled copies, for the buckets with the
+// fewest current voters first. It reports whether such nodes still hold sources, or it has planned an action.
 func (p *pass) planEvacuations() (hasWork bool) {
-	if len(p.evacuations) == 0 {
+	shouldCheckStalls := p.CanHaveStalledSources()
+	if len(p.evacuations) == 0 && !shouldCheckStalls {
 		return false
 	}
 	var replacements []replacement
 	for _, config := range p.Configs {
-		if source := p.findWorstSource(config); source != nil {
-			hasWork = true
-			if needed, isReady := p.inspectBucket(config, source.NodeID); isReady {
+		if source, reason := p.findWorstSource(config, shouldCheckStalls); source != nil {
+			_, isEvacuated := p.evacuations[source.NodeID]
+			hasWork = hasWork || isEvacuated
+			if needed, isReady := p.inspectBucket(config, source.NodeID, reason); isReady {
 				replacements = append(replacements, needed)
 			}
 		}
 	}
 	if len(replacements) == 0 {
-		return hasWork
+		return hasWork || len(p.actions) > 0
 	}
 	p.countMoves()
 	// Ties are shuffled, so that buckets without a destination cannot use up maxFailedSearchCount in every pass.
@@ -148,47 +155,53 @@ func (p *pass) planEvacuations() (hasWork bool) {
 			failedSearchCount++
 		}
 	}
-	return true
+	return hasWork || len(p.actions) > 0
 }
 
 const pausedReason = "moves are paused, because the limit of concurrent moves per node is 0: raise it with reelstore cluster limits"
 
-// findWorstSource returns the source that should leave first, or nil if none must: dead, then down, then the earliest drain.
-func (p *pass) findWorstSource(config *routing.Config) *routing.Source {
-	var worst *routing.Source
+// findWorstSource returns the source that should leave first and why, or nil if none must: a stalled destination, which
+// blocks all other moves, then dead, stalled, down, and the earliest drain.
+func (p *pass) findWorstSource(config *routing.Config, shouldCheckStalls bool) (worst *routing.Source, worstReason evacuation) {
 	worstRank := int64(0)
 	for index := range config.Sources {
-		source := &config.Sources[index]
-		if current, isFound := p.evacuations[source.NodeID]; isFound {
-			rank := current.switchAt
-			if current.isDead {
-				rank = -2
-			} else if rank <= p.Now.UnixNano() && p.GetNode(source.NodeID).IsDown() {
-				rank = -1
+		source, isIncoming := &config.Sources[index], !config.GetOldSet().Contains(index)
+		reason, isFound := p.evacuations[source.NodeID]
+		rank := reason.switchAt
+		switch {
+		case reason.isDead:
+			rank = -3
+		case shouldCheckStalls && (isIncoming || !isRebuilding(config)) && p.IsStalled(config, index):
+			if reason, rank = (evacuation{isStalled: true}), -2; isIncoming {
+				rank = -4
 			}
-			if worst == nil || rank < worstRank {
-				worst, worstRank = source, rank
-			}
+		case !isFound:
+			continue
+		case rank <= p.Now.UnixNano() && p.GetNode(source.NodeID).IsDown():
+			rank = -1
+		}
+		if worst == nil || rank < worstRank {
+			worst, worstReason, worstRank = source, reason, rank
 		}
 	}
-	return worst
+	return worst, worstReason
 }
 
 // inspectBucket reports whether a move off from can start. If not, it records why or adjusts the move that is in the way.
-func (p *pass) inspectBucket(config *routing.Config, from routing.NodeID) (needed replacement, isReady bool) {
+func (p *pass) inspectBucket(config *routing.Config, from routing.NodeID, reason evacuation) (needed replacement, isReady bool) {
 	p.isTaken[config.BucketID] = true
-	voters := p.SelectVoters(config)
 	switch {
-	case monitor.GetHealth(config, voters) == adminapi.HealthWaiting:
+	case p.GetHealth(config) == adminapi.HealthWaiting:
 		if p.waitReasons[from] == "" {
 			p.waitReasons[from] = fmt.Sprintf("bucket %s waits: %s", config.Name, p.DiagnoseBucket(config, p.Now, p.DeadTimeout).Reason)
 		}
 	case p.isDeferred(config.BucketID):
-	case config.IsMoving() && (!isRebuilding(config) || !p.evacuations[from].isDead):
-		p.adjustMove(config, from)
+	case config.IsMoving() && (!isRebuilding(config) || !reason.isRepair()):
+		p.adjustMove(config, from, reason)
 	default:
-		needed = replacement{config: config, from: from, rank: [3]int{voters.Count() - config.GetOldSet().Count()/2, 1, 1}}
-		if p.evacuations[from].isDead {
+		voters := p.SelectVoters(config) &^ p.SelectLagging(config)
+		needed = replacement{config: config, from: from, switchAt: reason.switchAt, rank: [3]int{voters.Count() - config.GetOldSet().Count()/2, 1, 1}}
+		if reason.isRepair() {
 			needed.rank[1] = 0
 		}
 		if config.BucketID == routing.SystemBucketID {
@@ -200,18 +213,21 @@ func (p *pass) inspectBucket(config *routing.Config, from routing.NodeID) (neede
 }
 
 // adjustMove keeps a move that has not switched yet from delaying the evacuation of nodeID.
-func (p *pass) adjustMove(config *routing.Config, nodeID routing.NodeID) {
-	now, current, move := p.Now.UnixNano(), p.evacuations[nodeID], config.Move
+func (p *pass) adjustMove(config *routing.Config, nodeID routing.NodeID, current evacuation) {
+	now, move := p.Now.UnixNano(), config.Move
 	isTooLate := IsScheduled(config, max(now, current.switchAt))
 	var plan func(*routing.Config) (*routing.Config, error)
 	switch {
-	case config.IsJoint() || len(p.actions) >= maxActionCount:
+	case len(p.actions) >= maxActionCount:
+	case nodeID == move.To && current.isStalled:
+		plan = PlanAbort(move, fmt.Sprintf("the disk of its destination %s is nearly full", nodeID), now)
+	case config.IsJoint():
 	case nodeID == move.To:
 		plan = PlanAbort(move, fmt.Sprintf("its destination %s is draining or dead", nodeID), now)
 	case isTooLate && nodeID == move.From:
 		plan = PlanReschedule(move, current.switchAt, now)
-	case isTooLate && current.isDead:
-		plan = PlanAbort(move, fmt.Sprintf("the source on dead node %s must be replaced first", nodeID), now)
+	case isTooLate && current.isRepair():
+		plan = PlanAbort(move, fmt.Sprintf("the dead or lagging source on node %s must be replaced first", nodeID), now)
 	case isTooLate:
 		p.waitReasons[nodeID] = cmp.Or(p.waitReasons[nodeID], fmt.Sprintf("bucket %s has a later move scheduled, from %s to %s: reelstore bucket abort-move %s",
 			config.Name, move.From, move.To, config.Name))
@@ -229,13 +245,13 @@ func (p *pass) startReplacement(needed replacement) bool {
 		}
 		return false
 	}
-	p.startMove(action{nodeID: needed.from}, needed.config, needed.from, destination, p.evacuations[needed.from].switchAt)
+	p.startMove(action{nodeID: needed.from}, needed.config, needed.from, destination, needed.switchAt)
 	return true
 }
 
 // startMove adds an action that starts a move unless the bucket's sources have changed since config.
 func (p *pass) startMove(added action, config *routing.Config, from routing.NodeID, destination *placement.Node, switchAt int64) {
-	destination.AddSource(p.GetLoad(config).ByteCount)
+	destination.AddSource(p.GetLoad(config).EstimateDiskBytes())
 	p.occupyNodes(from, destination.NodeID)
 	now := p.Now.UnixNano()
 	added.bucketID, p.isTaken[config.BucketID] = config.BucketID, true

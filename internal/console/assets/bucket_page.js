@@ -16,10 +16,11 @@ export function renderBucketListPage(page) {
 function renderCopies(bucket) {
   const rows = bucket.sources.map((source) => [
     ui.renderNodeLink(source.node_id), source.zone,
-    [ui.renderBadge(source.state), source.recovering && ui.renderBadge("recovering"), source.lost && ui.renderBadge("lost")],
+    [ui.renderBadge(source.state), source.recovering && ui.renderBadge("recovering"), source.lost && ui.renderBadge("lost"),
+      source.copy?.lag && ui.renderBadge("lagging")],
     ...(!source.copy || source.copy.error ? ["", "", "", source.copy?.error] : [
       source.copy.config_version, ui.formatCount(source.copy.object_count), ui.formatBytes(source.copy.byte_count),
-      [source.copy.phase, source.copy.wait_reason].filter(Boolean).join(": ")]),
+      [source.copy.phase, source.copy.wait_reason, source.copy.lag].filter(Boolean).join(": ")]),
   ]);
   return ui.renderPanel("copies", "Copies", ui.renderTable(["Node", "Zone", "State", "Config", "Objects", "Size", "Activity"], rows));
 }

@@ -24,7 +24,7 @@ export function renderNodePage(status, nodeID) {
     h("p", { class: "muted" }, `${node.address} in ${node.zone}`, node.system_source && ", holds the system bucket",
       node.down_since && `, down since ${ui.formatTime(node.down_since)}`),
     h("div", { class: "row figures" },
-      ui.renderFigure("Copies", ui.formatCount(node.source_count), `${node.move_count} moving, ${node.recovering_count} recovering`),
+      ui.renderFigure("Copies", ui.formatCount(node.source_count), `${node.move_count} moving, ${node.recovering_count} recovering, ${node.lagging_count} lagging`),
       ui.renderFigure("Objects", ui.formatCount(node.object_count), ui.formatBytes(node.byte_count)),
       ui.renderFigure("Disk free", ui.formatBytes(node.disk_free_bytes), `of ${ui.formatBytes(node.disk_total_bytes)}`),
       ui.renderFigure("Requests per second", ui.formatCount(traffic.reads + traffic.writes), `${ui.formatCount(traffic.errors)} errors`),
