@@ -2,7 +2,6 @@ package operations
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,17 +25,7 @@ func (c *testCluster) startOverload(bucket string) (refusalCount *atomic.Int64, 
 	refusalCount = new(atomic.Int64)
 	clients, config := make([]*dispatch.Dispatcher, clientCount), c.showBucket(bucket).Config
 	c.forEachIndex(clientCount, func(index int) error {
-		options, err := c.GetFile().NewPoolOptions()
-		if err != nil {
-			return err
-		}
-		// On two shared cores this process stalls for seconds. If its clients then closed their connections, their
-		// handshakes would time out together, and the overload would end.
-		if runtime.GOMAXPROCS(0) < 4 {
-			options.SilenceTimeout = 3 * conditionTimeout
-		}
-		pool := rpc.NewPool(options)
-		c.Cleanup(func() { pool.Close() })
+		pool := c.openPool(c.File.AccessKey, c.File.SecretKey)
 		for _, source := range config.Sources {
 			pool.Connect(source.Address)
 		}
