@@ -20,7 +20,6 @@ import (
 const (
 	relayPageRows  = 1024
 	relayPageBytes = 512 << 10
-	relayTimeout   = 3 * time.Second
 	// maxRelayLag is how long a relay serves without progress on a source's feed, and how long its followers wait for it.
 	maxRelayLag = 5 * time.Second
 )
@@ -52,7 +51,7 @@ type relayedItem struct {
 func (d *Directory) pullFromRelay(ctx context.Context, address string, request *relayRequest) (isEnd bool, err error) {
 	request.Fingerprint, request.SystemVersion = d.mirror.getIntactFingerprint(), d.GetSystemConfig().GetVersion()
 	response, err := wire.Call(ctx, d.options.Caller, address,
-		rpc.Request{Method: wire.MethodRelay, Header: wire.Encode(request), Timeout: relayTimeout, IsBulk: true})
+		rpc.Request{Method: wire.MethodRelay, Header: wire.Encode(request), Timeout: d.options.Caller.GetTransferTimeout(address), IsBulk: true})
 	if err != nil {
 		return false, err
 	}

@@ -34,6 +34,7 @@ type Caller struct {
 	pushes map[pushKey][]func(error)
 	queues sync.Map // Of *versionQueue, by address.
 
+	transferTimeouts  transferTimeouts
 	confirmationCount atomic.Int32
 	backlogBytes      atomic.Int64 // Of all endpoints.
 }
@@ -48,9 +49,13 @@ func (c *Caller) Send(address string, request rpc.Request, done func(rpc.Respons
 	endpoint, size := c.Health.GetEndpoint(address), int64(len(request.Body))
 	c.addBacklog(endpoint, size)
 	if request.IsBulk || request.Method == wire.MethodSync || wire.IsBackgroundMethod(request.Method) {
+		sentAt, isTransfer := time.Now(), isTransferRequest(&request)
 		c.Transport.Send(address, request, func(response rpc.Response, err error) {
 			c.addBacklog(endpoint, -size)
 			endpoint.RecordOutcome(err == nil)
+			if isTransfer {
+				c.transferTimeouts.recordDuration(address, time.Since(sentAt))
+			}
 			done(response, err)
 		})
 		return

@@ -1,0 +1,66 @@
+package peer
+
+import (
+	"sync"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	// minTransferTimeout is how long a transfer waits for a node that is usually fast before it turns to another.
+	minTransferTimeout = 3 * time.Second
+	// A raised timeout holds for this many times its own length.
+	timeoutLifetimeFactor = 10
+)
+
+// transferTimeouts holds the timeouts of the nodes that have recently been slow. How long a page or batch takes depends on
+// the node's disk and link, so any fixed timeout would stall a transfer from some node for good.
+type transferTimeouts struct {
+	mutex     sync.Mutex
+	byAddress map[string]raisedTimeout
+}
+
+type raisedTimeout struct {
+	timeout   time.Duration
+	expiresAt time.Time
+}
+
+// GetTransferTimeout returns the timeout of a page or batch from the node at address: twice as long as the slowest recent
+// one has taken, answered or not.
+func (c *Caller) GetTransferTimeout(address string) time.Duration {
+	t := &c.transferTimeouts
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.getTimeout(address)
+}
+
+func (t *transferTimeouts) getTimeout(address string) time.Duration {
+	if raised := t.byAddress[address]; time.Now().Before(raised.expiresAt) {
+		return raised.timeout
+	}
+	delete(t.byAddress, address)
+	return minTransferTimeout
+}
+
+func (t *transferTimeouts) recordDuration(address string, duration time.Duration) {
+	if 2*duration <= minTransferTimeout {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byAddress == nil {
+		t.byAddress = map[string]raisedTimeout{}
+	}
+	if current := t.getTimeout(address); 4*duration > current { // A much faster request lets the timeout expire.
+		timeout := max(current, 2*duration)
+		t.byAddress[address] = raisedTimeout{timeout, time.Now().Add(timeoutLifetimeFactor * timeout)}
+	}
+}
+
+// isTransferRequest reports whether request reads a page or batch.
+func isTransferRequest(request *rpc.Request) bool {
+	method := request.Method
+	return wire.IsBackgroundMethod(method) || request.IsBulk && (method == wire.MethodFetch || method == wire.MethodFetchChunk || method == wire.MethodScan)
+}
