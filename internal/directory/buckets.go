@@ -23,7 +23,7 @@ func (d *Directory) GetConfig(bucketID routing.BucketID) *routing.Config {
 // GetSystemConfig returns the newest config of the system bucket that this node has seen, or nil before it has joined.
 func (d *Directory) GetSystemConfig() *routing.Config { return d.GetConfig(routing.SystemBucketID) }
 
-// GetConfigByName returns the newest config with that name that this node has seen, or nil. It may be a deleted one.
+// GetConfigByName returns the newest config of a root with that name that this node has seen, or nil. It may be a deleted one.
 func (d *Directory) GetConfigByName(name string) *routing.Config {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
@@ -37,7 +37,7 @@ func (d *Directory) IsRecorded(config *routing.Config) bool {
 	return d.configs[config.BucketID].recordedVersion >= config.Version
 }
 
-// ListConfigs returns the configs of the system bucket and of all buckets that are not deleted, in no particular order.
+// ListConfigs returns the configs of the system bucket and of the roots of all buckets that are not deleted, in no particular order.
 func (d *Directory) ListConfigs() []*routing.Config {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
@@ -50,13 +50,13 @@ func (d *Directory) ListConfigs() []*routing.Config {
 	return configs
 }
 
-// ListPartitionConfigs is ListConfigs for the names in partition, which is below wire.NamePartitionCount.
+// ListPartitionConfigs is ListPartitions for the names in partition, which is below wire.NamePartitionCount.
 func (d *Directory) ListPartitionConfigs(partition uint8) (configs []*routing.Config) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	for _, name := range d.partitionedNames[partition] {
 		if config := d.names[name]; config.Status != routing.StatusDeleted {
-			configs = append(configs, config)
+			configs = d.appendPartitions(configs, config)
 		}
 	}
 	return configs
@@ -66,10 +66,13 @@ func (d *Directory) ListPartitionConfigs(partition uint8) (configs []*routing.Co
 func (d *Directory) AdvanceConfig(config *routing.Config) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.advanceConfig(config, 0)
+	d.advanceConfig(config.GetChosen(), 0)
 }
 
 func (d *Directory) advanceConfig(config *routing.Config, recordedVersion uint64) {
+	if child := config.GetCarriedChild(); child != nil {
+		d.advanceConfig(child, 0)
+	}
 	known := d.configs[config.BucketID]
 	if known.config == nil && config.BucketID == routing.SystemBucketID {
 		d.systemConfigSet <- struct{}{} // Happens once, and the channel has room.
@@ -78,7 +81,13 @@ func (d *Directory) advanceConfig(config *routing.Config, recordedVersion uint64
 		known.config = config
 	}
 	known.recordedVersion = max(known.recordedVersion, recordedVersion)
-	d.configs[config.BucketID] = known
+	if d.configs[config.BucketID] = known; !config.IsRoot() {
+		d.addChild(known.config)
+		return
+	}
+	if previous := d.names[config.Name]; previous == nil || previous.BucketID != config.BucketID || previous.StateVersion < config.StateVersion {
+		d.reportStateChange(config)
+	}
 	if d.names[config.Name] == nil && config.Version > 0 {
 		partition := wire.GetNamePartition(config.Name)
 		d.partitionedNames[partition] = append(d.partitionedNames[partition], config.Name)
@@ -139,11 +148,20 @@ func isLive(config *routing.Config) bool {
 	return config != nil && config.Status != routing.StatusDeleted
 }
 
-func (d *Directory) getKnownConfig(request wire.LookupRequest) *routing.Config {
+func (d *Directory) getNamedConfig(request wire.LookupRequest) *routing.Config {
 	if request.BucketID != 0 {
 		return d.GetConfig(request.BucketID)
 	}
 	return d.GetConfigByName(request.Name)
+}
+
+// getKnownConfig returns the config in this node's copy that answers request, or nil.
+func (d *Directory) getKnownConfig(request wire.LookupRequest) *routing.Config {
+	named := d.getNamedConfig(request)
+	if !isLive(named) {
+		return named
+	}
+	return d.FindPartition(named.GetRootID(), max(request.RoutingKey, named.Interval.Start))
 }
 
 // readBucket answers request from the system bucket.
@@ -154,8 +172,14 @@ func (d *Directory) readBucket(ctx context.Context, request wire.LookupRequest) 
 			return nil, wire.NewError(wire.CodeNoSuchBucket, "%v", err)
 		}
 		_, err = d.readItem(ctx, nameTable+request.Name)
-	case d.getKnownConfig(request) == nil:
+	case d.getNamedConfig(request) == nil:
 		err = d.Refresh(ctx)
+	}
+	if named := d.getNamedConfig(request); err == nil && named != nil && d.getKnownConfig(request) == nil {
+		// A split has settled, so the directory has recorded the child.
+		if err = d.Refresh(ctx); err == nil && d.getKnownConfig(request) == nil {
+			err = wire.NewError(wire.CodeUnavailable, "bucket %s has split again during the lookup of %q", named.Name, request.RoutingKey)
+		}
 	}
 	if config := d.getKnownConfig(request); err == nil && isLive(config) {
 		_, err = d.ReadConfig(ctx, config.BucketID)
@@ -165,6 +189,8 @@ func (d *Directory) readBucket(ctx context.Context, request wire.LookupRequest) 
 		return nil, err
 	case isLive(config):
 		return config, nil
+	case config == nil && isLive(d.getNamedConfig(request)):
+		return d.readBucket(ctx, request) // The read has revealed a split.
 	case request.BucketID != 0:
 		return nil, &wire.Status{Code: wire.CodeNoSuchBucket, Message: fmt.Sprintf("bucket ID %s does not exist", request.BucketID), Config: config}
 	}

@@ -49,14 +49,18 @@ type Options struct {
 type Directory struct {
 	Nodes      Table[NodeRecord]
 	AccessKeys Table[AccessKey]
+	// OnStateChange receives each partition that lacks the state of its root (R17). It is set before Run, and must neither
+	// block nor use the Directory.
+	OnStateChange func(routing.BucketID)
 
 	options Options
 	mirror  *mirror
 
-	mutex   sync.RWMutex
-	configs map[routing.BucketID]knownConfig
-	names   map[string]*routing.Config // A re-created name continues its versions, so the highest one is current.
-	tables  map[string]map[string]*record
+	mutex    sync.RWMutex
+	configs  map[routing.BucketID]knownConfig
+	children map[routing.BucketID]routing.PartitionMap[routing.BucketID] // The partitions other than the root, by its ID.
+	names    map[string]*routing.Config                                  // Of roots. A re-created name continues its versions, so the highest one is current.
+	tables   map[string]map[string]*record
 	// partitionedNames holds the keys of names, by wire.GetNamePartition.
 	partitionedNames [wire.NamePartitionCount][]string
 
@@ -78,6 +82,7 @@ type knownConfig struct {
 // Open loads this node's copy of the directory.
 func Open(options Options) (*Directory, error) {
 	d := &Directory{options: options, configs: map[routing.BucketID]knownConfig{}, names: map[string]*routing.Config{},
+		children: map[routing.BucketID]routing.PartitionMap[routing.BucketID]{}, OnStateChange: func(routing.BucketID) {},
 		tables: map[string]map[string]*record{}, refreshLock: make(chan struct{}, 1), systemConfigSet: make(chan struct{}, 1)}
 	d.Nodes, d.AccessKeys = NewTable[NodeRecord](d, nodeTable), NewTable[AccessKey](d, keyTable)
 	d.mirror = &mirror{directory: d, store: options.Store}

@@ -6,16 +6,21 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-// deletionTakeoverDelay is how long the sources leave a sealed bucket to the node that sealed it.
-const deletionTakeoverDelay = time.Second
+const (
+	// deletionTakeoverDelay is how long the sources leave a sealed bucket to the node that sealed it.
+	deletionTakeoverDelay = time.Second
+	// sealTimeout is how long a split bucket stays sealed while one of its partitions cannot be listed.
+	sealTimeout = 30 * time.Second
+)
 
-// DeleteBucket seals the bucket, lists a quorum at that version, and deletes or reopens it (R13). It returns once the
-// name is free, or CodeNotEmpty.
+// DeleteBucket seals the bucket, lists a quorum of each partition under that seal, and deletes or reopens it (R13, R17).
+// It returns once the name is free, or CodeNotEmpty.
 func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.BucketID) error {
 	if bucketID == routing.SystemBucketID {
 		return wire.NewError(wire.CodeInvalid, "the system bucket cannot be deleted")
@@ -24,30 +29,42 @@ func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.Bucket
 	config, err := r.Propose(ctx, bucketID, func(current *routing.Config) (*routing.Config, error) {
 		if current.Status == routing.StatusOpen {
 			// A seal refuses clients, so a bucket that plainly holds objects is spared one.
-			page, err := r.Coordinator.List(ctx, current, &wire.ListRequest{Limit: 1})
-			if err == nil && len(page.Items) > 0 {
-				err = newNotEmptyError(current)
-			}
+			err := r.coverKeys(ctx, current, func(ctx context.Context, config *routing.Config, from string) (string, error) {
+				page, err := r.Coordinator.List(ctx, config, &wire.ListRequest{Limit: 1, From: from})
+				return checkEmptyPage(config, page, err)
+			})
 			maySeal = maySeal || err == nil
 			return current.ChangeStatus(routing.StatusSealed), err
 		}
 		maySeal = true
 		return nil, nil
 	})
+	var refusal error
 	if err == nil {
+		// Another node reopens a split bucket also because it cannot list it.
+		if refusal = newNotEmptyError(config); !config.Interval.IsWhole() {
+			refusal = wire.NewError(wire.CodeUnavailable, "bucket %s was reopened", config.Name)
+		}
 		// The seal has started the deletion, and the sources would finish it without the client.
 		config, err = r.Propose(requester.WithWaitCheck(ctx, nil), bucketID, func(current *routing.Config) (*routing.Config, error) {
 			if current.Status == routing.StatusOpen {
 				return nil, nil
 			}
-			return r.decideDeletion(ctx, current)
+			successor, err := r.decideDeletion(ctx, current)
+			if err == nil && successor.Status == routing.StatusOpen {
+				refusal = newNotEmptyError(current)
+			}
+			return successor, err
 		})
+	}
+	if err == nil {
+		r.tryPropagateState(ctx, config)
 	}
 	// Whichever node has finished the deletion, the name is free only once the directory has recorded it.
 	if known := r.Directory.GetConfig(bucketID); known != nil && known.Status == routing.StatusDeleted {
 		err = r.Directory.RecordConfig(ctx, known)
 	} else if err == nil {
-		err = newNotEmptyError(config)
+		err = refusal
 	}
 	if err != nil && maySeal && wire.GetCode(err) != wire.CodeNotEmpty {
 		return wire.NewError(wire.CodeOutcomeUnknown, "the bucket's sources may finish the deletion; last error: %v", err)
@@ -59,30 +76,67 @@ func newNotEmptyError(config *routing.Config) error {
 	return wire.NewError(wire.CodeNotEmpty, "bucket %s holds objects", config.Name)
 }
 
-// decideDeletion returns the successor of a sealed config.
-func (r *Reconfigurer) decideDeletion(ctx context.Context, sealed *routing.Config) (*routing.Config, error) {
-	page, err := r.Coordinator.ListAtVersion(ctx, sealed, &wire.ListRequest{Limit: 1})
+// checkEmptyPage returns the end of the page's coverage, or CodeNotEmpty.
+func checkEmptyPage(config *routing.Config, page *wire.ListReply, err error) (end string, _ error) {
 	if err != nil {
-		return nil, err
+		return "", err
+	} else if len(page.Items) > 0 {
+		return "", newNotEmptyError(config)
 	}
-	if len(page.Items) > 0 {
-		return sealed.ChangeStatus(routing.StatusOpen), nil
-	}
-	return sealed.ChangeStatus(routing.StatusDeleted), nil
+	return page.End, nil
 }
 
-// resumeDeletion runs on the sources of a sealed bucket, in case the node that sealed it has failed.
+// decideDeletion returns the successor of a root's sealed config.
+func (r *Reconfigurer) decideDeletion(ctx context.Context, sealed *routing.Config) (*routing.Config, error) {
+	err := r.coverKeys(ctx, sealed, func(ctx context.Context, config *routing.Config, from string) (end string, err error) {
+		if config.IsRoot() {
+			return r.listUnderSeal(ctx, sealed, sealed, from)
+		}
+		if config, err = r.proposeState(ctx, config.BucketID, sealed); err != nil {
+			return "", err
+		}
+		err = peer.RunOnNewest(config, func(config *routing.Config) (err error) {
+			end, err = r.listUnderSeal(ctx, sealed, config, from)
+			return err
+		})
+		return end, err
+	})
+	switch wire.GetCode(err) {
+	case wire.CodeOK:
+		return sealed.ChangeStatus(routing.StatusDeleted), nil
+	case wire.CodeNotEmpty:
+		return sealed.ChangeStatus(routing.StatusOpen), nil
+	}
+	return nil, err
+}
+
+// listUnderSeal is checkEmptyPage for a listing under exactly config, which must have the state of the root's config sealed.
+func (r *Reconfigurer) listUnderSeal(ctx context.Context, sealed, config *routing.Config, from string) (end string, err error) {
+	if config.StateVersion != sealed.StateVersion || !config.Interval.Contains(from) {
+		return "", wire.NewError(wire.CodeUnavailable, "config %s does not hold %q under the seal of version %d", config, from, sealed.StateVersion)
+	}
+	page, err := r.Coordinator.ListAtVersion(ctx, config, &wire.ListRequest{Limit: 1, From: from})
+	return checkEmptyPage(config, page, err)
+}
+
+// resumeDeletion runs on the sources of a sealed root, in case the node that sealed it has failed.
 func (t *task) resumeDeletion(ctx context.Context) (time.Duration, error) {
 	if time.Since(t.startedAt) < deletionTakeoverDelay/2 {
 		return clock.AddJitter(deletionTakeoverDelay), nil
 	}
 	successor, err := t.decideDeletion(ctx, t.config)
-	if err != nil && t.config.IsJoint() { // The old set may have the quorum that the joint config lacks.
+	switch {
+	case err != nil && !t.config.Interval.IsWhole() && time.Since(t.startedAt) > sealTimeout:
+		successor, err = t.config.ChangeStatus(routing.StatusOpen), nil
+	case err != nil && (t.config.IsJoint() || t.config.IsSplitting()): // The old set may have the quorum that the joint config lacks.
 		_, abortErr := t.watchMove(ctx)
 		err = errors.Join(err, abortErr)
 	}
-	if err != nil {
-		return 0, err
+	if err == nil {
+		successor, err = t.chooseSuccessor(ctx, t.config, successor)
 	}
-	return t.proposeSuccessor(ctx, successor)
+	if err == nil {
+		t.tryPropagateState(ctx, successor)
+	}
+	return 0, err
 }

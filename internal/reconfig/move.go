@@ -1,6 +1,7 @@
 package reconfig
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -47,21 +48,31 @@ func (t *task) backfillSource(ctx context.Context) (time.Duration, error) {
 
 // commitMove runs on a joining source: it collects the evidence of R9 at this version and proposes the new set.
 func (t *task) commitMove(ctx context.Context) (time.Duration, error) {
-	config, own := t.config, routing.NewSet(t.ownIndex)
+	record, err := t.collectCommitEvidence(ctx, t.config.Move)
+	if err != nil {
+		return 0, err
+	}
+	t.Logger.Info("committing a move", "bucket", t.config.Name, "from", record.From, "to", record.To, "verified_count", record.VerifiedCount, "gap_count", record.GapCount)
+	return t.proposeSuccessor(ctx, t.config.CommitMove(record))
+}
+
+// collectCommitEvidence establishes R9 at this version, and returns record with the result.
+func (t *task) collectCommitEvidence(ctx context.Context, record routing.MoveRecord) (routing.MoveRecord, error) {
 	verification, err := t.catchUpForCommit(ctx)
-	if err != nil {
-		return 0, err
+	if err == nil {
+		err = t.gatherSyncs(ctx, t.config.GetNewSet()&t.config.GetPossibleVoters(), func(replies *peer.Replies[wire.Vote]) bool {
+			return t.config.CanCommit(replies.Voters | routing.NewSet(t.ownIndex))
+		})
 	}
-	_, err = peer.Gather(ctx, t.Caller, peer.Request{Config: config, Targets: config.GetNewSet() & config.GetPossibleVoters() &^ own,
-		Method: wire.MethodSync, Message: new(wire.NewFence(config)), Timeout: evidenceTimeout,
-	}, func(replies *peer.Replies[wire.Vote]) bool { return config.CanCommit(replies.Voters | own) })
-	if err != nil {
-		return 0, err
-	}
-	record := config.Move
 	record.EndedAt, record.VerifiedCount, record.GapCount, record.Fingerprint = t.getTime(), verification.EntryCount, verification.GapCount, verification.Fingerprint
-	t.Logger.Info("committing a move", "bucket", config.Name, "from", record.From, "to", record.To, "verified_count", record.VerifiedCount, "gap_count", record.GapCount)
-	return t.proposeSuccessor(ctx, config.CommitMove(record))
+	return record, err
+}
+
+// gatherSyncs asks the other sources in targets for their evidence at this version.
+func (t *task) gatherSyncs(ctx context.Context, targets routing.Set, isComplete func(*peer.Replies[wire.Vote]) bool) error {
+	_, err := peer.Gather(ctx, t.Caller, peer.Request{Config: t.config, Targets: targets &^ routing.NewSet(t.ownIndex),
+		Method: wire.MethodSync, Message: new(wire.NewFence(t.config)), Timeout: evidenceTimeout}, isComplete)
+	return err
 }
 
 // catchUpForCommit establishes this source's part of R9: it syncs from voters that form a majority of the old set and,
@@ -102,22 +113,26 @@ func (t *task) catchUpForCommit(ctx context.Context) (total replication.Verifica
 	return total, err
 }
 
-// watchMove runs on the other sources: it aborts the move if an incoming source stays unreachable.
+// watchMove runs on the other sources: it aborts the move or the split if an incoming source stays unreachable.
 func (t *task) watchMove(ctx context.Context) (time.Duration, error) {
 	config, timeout := t.config, t.DeadTimeout
-	if config.IsJoint() {
+	moving := cmp.Or(config.GetChildView(), config)
+	if moving.IsJoint() {
 		timeout = t.AbortTimeout
 	}
 	interval := clock.AddJitter(min(timeout, t.AbortTimeout) / watchCount)
 	if time.Since(t.startedAt) < interval/2 {
 		return interval, nil
 	}
-	err := t.probeIncomingSources(ctx)
+	err := t.probeIncomingSources(ctx, moving)
 	if err == nil {
 		t.lastIncomingAt = time.Now()
 	}
 	if err == nil || time.Since(t.lastIncomingAt) < timeout {
 		return interval, nil
+	}
+	if config.IsSplitting() {
+		return t.abortSplit(ctx, fmt.Sprintf("a source of the child was unreachable for %s: %v", timeout, err))
 	}
 	successor, err := config.AbortMove(fmt.Sprintf("node %s was unreachable for %s", config.Move.To, timeout), t.getTime())
 	if err != nil {
@@ -129,8 +144,7 @@ func (t *task) watchMove(ctx context.Context) (time.Duration, error) {
 
 // probeIncomingSources returns an error if an incoming source is unreachable. One that has restarted without its mark
 // counts as unreachable while the joint config has no quorum, because its recovery may wait for a source that is down.
-func (t *task) probeIncomingSources(ctx context.Context) error {
-	config := t.config
+func (t *task) probeIncomingSources(ctx context.Context, config *routing.Config) error {
 	replies, err := t.Caller.Probe(ctx, config, config.SelectStates(routing.StatePending, routing.StateJoining), nil)
 	if err == nil && config.IsJoint() && replies.Voters != replies.Responders {
 		_, err = t.Caller.Probe(ctx, config, config.GetPossibleVoters(),

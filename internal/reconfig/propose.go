@@ -1,5 +1,5 @@
-// Package reconfig advances buckets' configs: Paxos succession (R2, R12), moves (R9), discard (R10), recovery (R11) and
-// deletion (R13). All progress is in the config and the feed cursors, so the work resumes after any crash.
+// Package reconfig advances buckets' configs: Paxos succession (R2, R12), moves (R9), discard (R10), recovery (R11),
+// deletion (R13), splits (R14) and the state of a split bucket (R17). All progress is in the config and the feed cursors, so the work resumes after any crash.
 package reconfig
 
 import (
@@ -46,7 +46,7 @@ func (r *Reconfigurer) Propose(ctx context.Context, bucketID routing.BucketID, p
 		}
 		var successor *routing.Config
 		successor, err = plan(config)
-		if newer := peer.GetNewerConfig(config, err); newer != nil {
+		if newer := peer.GetNewerConfig(config, err); newer != nil && newer.BucketID == bucketID {
 			config, err = newer, nil
 			continue
 		}
@@ -125,6 +125,9 @@ func (r *Reconfigurer) announceChosen(ctx context.Context, previous, chosen *rou
 		if chosen.FindIndex(source.NodeID) < 0 {
 			recipients = append(recipients, source)
 		}
+	}
+	for _, source := range listChildSources(previous, chosen) {
+		r.Caller.PushConfig(source.Address, chosen, func(error) {}) // A child source that misses it learns of it from the directory.
 	}
 	r.Caller.BroadcastConfig(ctx, chosen, recipients)
 	err := r.Caller.Install(chosen)

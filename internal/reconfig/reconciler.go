@@ -77,6 +77,7 @@ type task struct {
 	failureCount     int
 	lastIncomingAt   time.Time // When the incoming source last answered.
 	discardableSince time.Time
+	trimPosition     string
 
 	verifyLock    chan struct{}
 	verifications map[int]replication.Verification // By source index. Guarded by verifyLock.
@@ -90,6 +91,11 @@ func New(options Options, mux *wire.Mux) *Reconfigurer {
 	r.steps, r.systemSteps = workqueue.New(stepConcurrency, r.runStep), workqueue.New(1, r.runStep)
 	r.publications = workqueue.New(publicationConcurrency, r.publishConfig)
 	r.takeovers = workqueue.New(publicationConcurrency, r.finishProposal)
+	options.Directory.OnStateChange = func(bucketID routing.BucketID) {
+		if r.Replicas.GetReplica(bucketID) != nil {
+			r.steps.Add(bucketID)
+		}
+	}
 	replica.RegisterFenced(options.Replicas, mux, wire.MethodSync, r.serveSync)
 	return r
 }
@@ -106,7 +112,7 @@ func (r *Reconfigurer) Close() {
 func (r *Reconfigurer) Observe(local *replica.Replica) {
 	r.WatchProposal(local)
 	config := local.GetConfig()
-	if !r.Directory.IsRecorded(config) {
+	if !config.IsView() && !r.Directory.IsRecorded(config) {
 		r.publications.AddAfter(config.BucketID, clock.AddJitter(publicationDelay))
 	}
 	r.mutex.Lock()
@@ -130,6 +136,8 @@ type step func(*task, context.Context) (time.Duration, error)
 // selectStep returns the next step for local under config, or nil if the bucket is settled on this node.
 func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config) (phase string, next step) {
 	switch source := config.FindSource(r.Caller.NodeID); {
+	case config.IsView():
+		return r.selectChildStep(local, config)
 	case source == nil && local.HasData():
 		return "discard", (*task).discardSource
 	case source == nil:
@@ -138,14 +146,20 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 		return phaseRecovery, (*task).nameIncarnations
 	case source.IsRecovering:
 		return phaseRecovery, (*task).recoverSource
-	case config.Status == routing.StatusSealed:
+	case source.State == routing.StateActive && !config.IsRoot() && config.LacksState(r.Directory.GetConfig(config.RootID)):
+		return phaseWatch, (*task).adoptState
+	case config.Status == routing.StatusSealed && config.IsRoot():
 		return "delete", (*task).resumeDeletion
 	case source.State == routing.StatePending:
 		return "backfill", (*task).backfillSource
 	case source.State == routing.StateJoining:
 		return "sync", (*task).commitMove
-	case config.IsMoving():
+	case config.IsMoving() || config.IsSplitting():
 		return phaseWatch, (*task).watchMove
+	case config.GetCarriedChild() != nil:
+		return "settle", (*task).settleSplit
+	case local.NeedsTrim():
+		return "trim", (*task).trimSource
 	}
 	return "", nil
 }
@@ -191,6 +205,8 @@ func (r *Reconfigurer) runStep(ctx context.Context, bucketID routing.BucketID) t
 		t.failureCount++
 		waitReason, delay = err.Error(), minRetryDelay+clock.ComputeBackoff(t.failureCount, minRetryDelay, maxRetryDelay)
 		r.Logger.Debug("config step will retry", "config", config.String(), "phase", phase, "error", err)
+	case config.IsView(): // A parent config that omits the child installs no view, and so schedules nothing.
+		delay = max(delay, minRetryDelay)
 	}
 	local.UpdateProgress(func(progress *wire.Progress) { progress.WaitReason = waitReason })
 	return delay
@@ -205,7 +221,7 @@ func (t *task) setPhase(phase string) {
 
 // proposeSuccessor ends a step with a proposal. Whichever successor is chosen, its install schedules the next step.
 func (t *task) proposeSuccessor(ctx context.Context, successor *routing.Config) (time.Duration, error) {
-	_, err := t.chooseSuccessor(ctx, t.config, successor)
+	_, err := t.chooseSuccessor(ctx, t.config.GetChosen(), successor)
 	return 0, err
 }
 
@@ -221,10 +237,10 @@ func (r *Reconfigurer) publishConfig(ctx context.Context, bucketID routing.Bucke
 }
 
 // serveSync collects the evidence that this source owes under the fenced config: R11 if it is recovering, and otherwise
-// R9. A reply is that evidence.
+// R9, or the sync of a pending child source. A reply is that evidence.
 func (r *Reconfigurer) serveSync(ctx context.Context, call replica.FencedCall, _ *wire.Fence) (replica.FencedReply, []byte, error) {
 	source := call.Config.FindSource(r.Caller.NodeID)
-	if source.Incarnation != r.Replicas.GetIncarnation() || !source.IsRecovering && !call.Config.IsJoint() {
+	if source.Incarnation != r.Replicas.GetIncarnation() || !source.IsRecovering && !call.Config.IsJoint() && !call.Config.IsView() {
 		return nil, nil, wire.NewError(wire.CodeUnavailable, "node %s has no evidence to collect under %s", r.Caller.NodeID, call.Config)
 	}
 	t := r.getTask(call.Replica, call.Config)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/peer"
-	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -105,36 +104,4 @@ func (t *task) syncForRecovery(ctx context.Context) error {
 	}
 	_, err := t.Puller.SyncUntil(ctx, t.local, config, candidates, func(evidence routing.SyncEvidence) bool { return config.HasRecovered(t.ownIndex, evidence) })
 	return err
-}
-
-// ForceRecover rebuilds a bucket from survivor alone, without Paxos. Writes that survivor lacks are lost. It refuses
-// while the bucket has a quorum, and the other sources must never come back with their data.
-func (r *Reconfigurer) ForceRecover(ctx context.Context, bucketID routing.BucketID, survivor routing.Destination, destinations []routing.Destination) (*routing.Config, error) {
-	config, err := r.FetchConfig(ctx, bucketID)
-	if err != nil {
-		return nil, err
-	}
-	replies, err := r.Caller.Probe(ctx, config, config.GetAllSources(), nil)
-	index := config.FindIndex(survivor.NodeID)
-	switch {
-	case peer.GetNewerConfig(config, err) != nil || config.HasQuorum(replies.Voters):
-		return nil, wire.NewError(wire.CodeInvalid, "bucket %s has a quorum and needs no forced recovery", config.Name)
-	case !(replies.Responders & config.GetMembers()).Contains(index):
-		return nil, wire.NewError(wire.CodeInvalid, "node %s is not a reachable, backfilled source of bucket %s", survivor.NodeID, config.Name)
-	}
-	survivor.Incarnation = replies.Messages[index].Standing.Incarnation
-	forced, err := config.ForceRebuild(survivor, destinations, r.getTime())
-	if err != nil {
-		return nil, wire.WrapInvalid(err)
-	}
-	if err := requester.CheckWaiting(ctx); err != nil {
-		return nil, err
-	}
-	// The survivor decides between concurrent calls, because it installs only one config of this version.
-	newer, err := r.Caller.ExchangeConfig(ctx, survivor.Address, bucketID, forced)
-	if err != nil || newer != nil {
-		return newer, err
-	}
-	r.Logger.Warn("forced a recovery", "config", forced.String(), "survivor", survivor.NodeID)
-	return forced, r.announceChosen(ctx, config, forced)
 }

@@ -1,0 +1,69 @@
+package directory
+
+import "github.com/reelhouse/reelstore/internal/routing"
+
+// The directory is the partition map of every bucket (R16).
+
+// FindPartition returns the newest known config that covers routingKey in the bucket rootID, or nil. It returns the
+// root's config if that is deleted.
+func (d *Directory) FindPartition(rootID routing.BucketID, routingKey string) *routing.Config {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	config := d.configs[rootID].config
+	if config != nil && config.Status == routing.StatusDeleted {
+		return config
+	}
+	if childID := d.children[rootID].Find(routingKey); childID != 0 {
+		config = d.configs[childID].config
+	}
+	if config == nil || !config.Interval.Contains(routingKey) {
+		return nil
+	}
+	return config
+}
+
+// ListPartitions returns the configs of all partitions that are not deleted, the system bucket included, in no particular order.
+func (d *Directory) ListPartitions() []*routing.Config {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	configs := make([]*routing.Config, 0, len(d.names))
+	for _, known := range d.configs {
+		// A stale copy may know a root only from before the deletion that has freed its name.
+		if config := known.config; isLive(config) && (!config.IsRoot() || d.names[config.Name].BucketID == config.BucketID) {
+			configs = append(configs, config)
+		}
+	}
+	return configs
+}
+
+// ListBucketPartitions returns root and the newest known configs of the other partitions of its bucket, in key order.
+// They may leave gaps or overlap while this node's copy is behind.
+func (d *Directory) ListBucketPartitions(root *routing.Config) []*routing.Config {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.appendPartitions(nil, root)
+}
+
+func (d *Directory) appendPartitions(configs []*routing.Config, root *routing.Config) []*routing.Config {
+	configs = append(configs, root)
+	for _, childID := range d.children[root.BucketID].List() {
+		configs = append(configs, d.configs[childID].config)
+	}
+	return configs
+}
+
+// addChild enters the partition of config into the map. Two partitions have one start only after a forced recovery.
+func (d *Directory) addChild(config *routing.Config) {
+	children := d.children[config.RootID]
+	if heldID := children.Get(config.Interval.Start); d.configs[heldID].config.GetVersion() < config.Version {
+		d.children[config.RootID] = children.With(config.Interval.Start, config.BucketID)
+	}
+}
+
+func (d *Directory) reportStateChange(root *routing.Config) {
+	for _, childID := range d.children[root.BucketID].List() {
+		if d.configs[childID].config.LacksState(root) {
+			d.OnStateChange(childID)
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package reconfig
+
+import (
+	"context"
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/requester"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// ForceRecover rebuilds a partition from survivor alone, without Paxos. Writes that survivor lacks are lost. It refuses
+// while the partition has a quorum, and the other sources must never come back with their data. Each child source of a
+// split in progress must answer, unless it is in destroyed.
+func (r *Reconfigurer) ForceRecover(ctx context.Context, bucketID routing.BucketID, survivor routing.Destination, destinations []routing.Destination,
+	destroyed ...routing.NodeID,
+) (*routing.Config, error) {
+	if bucketID != routing.SystemBucketID { // The survivor may have missed a split, which the directory records before it can commit.
+		if _, err := r.Directory.ReadConfig(ctx, bucketID); err != nil {
+			return nil, err
+		}
+	}
+	config, err := r.FetchConfig(ctx, bucketID)
+	if err != nil {
+		return nil, err
+	}
+	replies, err := r.Caller.Probe(ctx, config, config.GetAllSources(), nil)
+	index := config.FindIndex(survivor.NodeID)
+	switch {
+	case peer.GetNewerConfig(config, err) != nil || config.HasQuorum(replies.Voters):
+		return nil, wire.NewError(wire.CodeInvalid, "bucket %s has a quorum and needs no forced recovery", config.Name)
+	case !(replies.Responders & config.GetMembers()).Contains(index):
+		return nil, wire.NewError(wire.CodeInvalid, "node %s is not a reachable, backfilled source of bucket %s", survivor.NodeID, config.Name)
+	}
+	survivor.Incarnation = replies.Messages[index].Standing.Incarnation
+	base, err := r.includeCommittedChild(ctx, config, destroyed)
+	if err != nil {
+		return nil, err
+	}
+	forced, err := base.ForceRebuild(survivor, destinations, r.getTime())
+	if err != nil {
+		return nil, wire.WrapInvalid(err)
+	}
+	if err := requester.CheckWaiting(ctx); err != nil {
+		return nil, err
+	}
+	// The survivor decides between concurrent calls, because it installs only one config of this version.
+	newer, err := r.Caller.ExchangeConfig(ctx, survivor.Address, bucketID, forced)
+	if err != nil || newer != nil {
+		return newer, err
+	}
+	r.Logger.Warn("forced a recovery", "config", forced.String(), "survivor", survivor.NodeID)
+	return forced, r.announceChosen(ctx, config, forced)
+}
+
+// includeCommittedChild returns config, or config without the child's interval if its split has committed unnoticed.
+func (r *Reconfigurer) includeCommittedChild(ctx context.Context, config *routing.Config, destroyed []routing.NodeID) (*routing.Config, error) {
+	if !config.IsSplitting() {
+		return config, nil
+	}
+	childID := config.Split.ChildID
+	for _, source := range config.Split.Sources {
+		if _, err := r.Caller.ExchangeConfig(ctx, source.Address, childID, nil); err != nil && !slices.Contains(destroyed, source.NodeID) {
+			return nil, wire.NewError(wire.CodePreconditionFailed, "bucket %s was splitting at %q, and node %s, which may serve those keys now, "+
+				"does not answer; start it, or declare it destroyed: %v", config.Name, config.Split.Point, source.NodeID, err)
+		}
+	}
+	child, err := r.Directory.ReadConfig(ctx, childID)
+	if err != nil || child == nil {
+		return config, err
+	}
+	return config.IncludeChild(child), r.Directory.RecordConfig(ctx, child)
+}

@@ -1,0 +1,138 @@
+package reconfig
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// The child's sources drive a split under its view, as an incoming source drives a move, and the first of them proposes
+// the parent's successors. The parent's sources abort a split that stalls, settle it, and remove the child's keys (R14).
+
+// trimInterval separates the batches of rows that a parent removes, to leave room for clients' writes.
+const trimInterval = 2 * time.Millisecond
+
+// listChildSources returns the child's sources in a split that chosen continues or ends.
+func listChildSources(previous, chosen *routing.Config) []routing.Source {
+	for _, config := range []*routing.Config{chosen, previous} {
+		if config.IsSplitting() {
+			return config.Split.Sources
+		}
+	}
+	return nil
+}
+
+// selectChildStep is selectStep for a child source that has installed no config of the child.
+func (r *Reconfigurer) selectChildStep(local *replica.Replica, view *routing.Config) (phase string, next step) {
+	parent := r.Replicas.GetReplica(view.Parent.BucketID)
+	switch source := view.FindSource(r.Caller.NodeID); {
+	case !local.HasData():
+		return "", nil
+	case parent != nil && parent.GetConfig().Version > view.Version && !parent.GetConfig().HasChild(view.BucketID):
+		return "discard", (*task).resolveOmittedChild
+	case source.Incarnation != r.Replicas.GetIncarnation():
+		return "discard", (*task).abortAfterRestart
+	case source.State == routing.StatePending:
+		return "backfill", (*task).backfillChild
+	}
+	return "sync", (*task).commitSplit
+}
+
+func (t *task) isFirstChildSource() bool { return t.ownIndex == len(t.config.Parent.Sources) }
+
+// backfillChild copies the child's keys. It proposes the joint config once all three sources have, and once the directory
+// has recorded the split, so that a forced recovery knows where to look for the child.
+func (t *task) backfillChild(ctx context.Context) (time.Duration, error) {
+	view := t.config
+	if _, err := t.catchUpForCommit(ctx); err != nil || !t.isFirstChildSource() {
+		return scheduledSyncInterval, err
+	}
+	children := view.SelectStates(routing.StatePending)
+	err := t.gatherSyncs(ctx, children, func(replies *peer.Replies[wire.Vote]) bool {
+		return replies.Responders|routing.NewSet(t.ownIndex) == children
+	})
+	if err == nil {
+		err = t.Directory.RecordConfig(ctx, view.Parent)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return t.proposeSuccessor(ctx, view.Parent.EnterJointSplit())
+}
+
+// commitSplit collects the evidence of R9 for the child's interval, and proposes the commit.
+func (t *task) commitSplit(ctx context.Context) (time.Duration, error) {
+	parent := t.config.Parent
+	if !t.isFirstChildSource() {
+		_, err := t.catchUpForCommit(ctx)
+		return scheduledSyncInterval, err
+	}
+	record, err := t.collectCommitEvidence(ctx, parent.Split.Record)
+	if err != nil {
+		return 0, err
+	}
+	successor, err := parent.CommitSplit(record)
+	if err != nil {
+		return 0, err
+	}
+	t.Logger.Info("committing a split", "bucket", parent.Name, "point", parent.Split.Point, "verified_count", record.VerifiedCount, "gap_count", record.GapCount)
+	return t.proposeSuccessor(ctx, successor)
+}
+
+// abortAfterRestart runs on a child source whose disk may lack what it has acknowledged. It cannot recover before the
+// commit, because the child's first config must name the incarnations that have given the evidence.
+func (t *task) abortAfterRestart(ctx context.Context) (time.Duration, error) {
+	return t.abortSplit(ctx, fmt.Sprintf("node %s restarted without proof that its disk is current", t.Caller.NodeID))
+}
+
+func (t *task) abortSplit(ctx context.Context, reason string) (time.Duration, error) {
+	successor, err := t.config.GetChosen().AbortSplit(reason, t.getTime())
+	if err != nil {
+		return 0, err
+	}
+	t.Logger.Warn("aborting a split", "bucket", successor.Name, "reason", reason)
+	return t.proposeSuccessor(ctx, successor)
+}
+
+// resolveOmittedChild runs after a later parent config has omitted the child. The split has either settled, and then the
+// directory had recorded the child before, or it was aborted.
+func (t *task) resolveOmittedChild(ctx context.Context) (time.Duration, error) {
+	child, err := t.Directory.ReadConfig(ctx, t.config.BucketID)
+	switch {
+	case err != nil:
+		return 0, err
+	case child != nil:
+		return 0, t.Caller.Install(child)
+	}
+	return minRetryDelay, t.local.Discard(t.config.Version) // The next step finds nothing to do.
+}
+
+// settleSplit runs on the parent's sources. It omits the child once that no longer depends on the parent's config.
+func (t *task) settleSplit(ctx context.Context) (time.Duration, error) {
+	if delay := t.computeRecoveryDelay(t.config) - time.Since(t.startedAt); delay > 0 {
+		return delay, nil
+	}
+	child := t.config.GetCarriedChild()
+	for _, config := range []*routing.Config{child, t.config} {
+		if err := t.Directory.RecordConfig(ctx, config); err != nil {
+			return 0, err
+		}
+	}
+	if t.Directory.GetConfig(child.BucketID).Version == child.Version {
+		if err := t.confirmInstalled(ctx, child); err != nil {
+			return 0, err
+		}
+	}
+	return t.proposeSuccessor(ctx, t.config.SettleSplit())
+}
+
+// trimSource runs on the parent's sources after a split has settled. It removes one batch of the child's keys.
+func (t *task) trimSource(context.Context) (_ time.Duration, err error) {
+	t.trimPosition, err = t.local.TrimRows(t.config, t.trimPosition)
+	return trimInterval, err
+}
