@@ -30,7 +30,11 @@ func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
 		page, err := r.registry.store.ReadFeed(sourceID, reply.Cursor.Sequence, feedPageRows)
 		reply.Cursor.Head, reply.IsEnd, reply.Rows = page.Head, page.IsEnd, make([]wire.FeedRow, 0, len(page.Rows))
 		for _, row := range page.Rows {
-			if reply.Cursor.Sequence = row.Sequence; row.Key == "" || config.HoldsKey(row.Key) {
+			isFed, err := r.isRowFed(config, sourceID, &row)
+			if err != nil {
+				return err
+			}
+			if reply.Cursor.Sequence = row.Sequence; isFed {
 				reply.Rows = append(reply.Rows, wire.FeedRow{Key: row.Key, Version: row.Version, Chunk: row.Chunk, Size: row.Size})
 			}
 		}
@@ -39,6 +43,16 @@ func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
 		}
 		return err
 	})
+}
+
+// isRowFed reports whether the feed under config has row. A chunk does not name its key. So a split copies all that no
+// entry has pinned yet, and the child fetches the others together with their entries (R15).
+func (r *Replica) isRowFed(config *routing.Config, sourceID routing.SourceID, row *storage.FeedRow) (bool, error) {
+	if row.Key != "" || !config.IsView() {
+		return row.Key == "" || config.HoldsKey(row.Key), nil
+	}
+	lifetime, err := r.registry.store.GetBlobLifetime(sourceID, row.Chunk.Blob)
+	return lifetime > 0, err
 }
 
 // getResumeSequence returns the position after which cursor continues (R8). The cursor of an earlier incarnation

@@ -87,7 +87,7 @@ func (a *AntiEntropy) Run(ctx context.Context) {
 
 func (a *AntiEntropy) markForPeers(config *routing.Config, flags announceFlags) {
 	ownIndex := config.FindIndex(a.puller.caller.NodeID)
-	if ownIndex < 0 {
+	if ownIndex < 0 || config.IsView() { // A child source pulls at the pace of its split.
 		return
 	}
 	for index := range (config.GetAllSources() &^ routing.NewSet(ownIndex)).All() {

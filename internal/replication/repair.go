@@ -71,6 +71,9 @@ func (r *Repairer) repairDamage(ctx context.Context, local *replica.Replica, con
 	if damage.key == "" {
 		return repair.importChunk(ctx, damage.chunk)
 	}
+	if !config.HoldsKey(damage.key) { // The source removes the keys that a split has taken.
+		return nil
+	}
 	stored, err := local.GetEntry(config.Version, damage.key)
 	if err != nil || !stored.IsDamaged {
 		return err

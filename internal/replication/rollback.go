@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/reelhouse/reelstore/internal/peer"
@@ -39,9 +40,12 @@ func (r *Repairer) rollBackEntry(ctx context.Context, local *replica.Replica, co
 	if _, err := r.fetchLowerEntry(ctx, config, damaged); err != nil {
 		return err
 	}
-	fenced, err := r.advanceConfig(ctx, config.BucketID)
-	if err != nil {
-		return err
+	fenced, err := r.advanceConfig(ctx, config.GetChosen().BucketID)
+	if err == nil && config.IsView() {
+		fenced = fenced.GetChildView()
+	}
+	if err != nil || fenced == nil || fenced.BucketID != config.BucketID || !fenced.HoldsKey(damaged.Key) {
+		return cmp.Or(err, error(wire.NewError(wire.CodeUnavailable, "the split of bucket %s has ended during the repair", config.Name)))
 	}
 	replacement, err := r.fetchLowerEntry(ctx, fenced, damaged)
 	if err != nil {

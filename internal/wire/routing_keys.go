@@ -39,3 +39,8 @@ func (r *ListRequest) ComputeRoutingKey(routing.Interval) string { return r.From
 
 // ComputeRoutingKey implements RoutedRequest.
 func (*GetBatchRequest) ComputeRoutingKey(i routing.Interval) string { return i.Start }
+
+// ComputeRoutingKey implements RoutedRequest.
+func (r *RenewBlobRequest) ComputeRoutingKey(i routing.Interval) string {
+	return i.ComputeRoutingKey(r.Renewal.Key)
+}
