@@ -24,7 +24,7 @@ type localState struct {
 func (l *localState) ReadNode() monitor.NodeReport {
 	statistics := l.store.GetStatistics()
 	report := monitor.NodeReport{NodeID: l.nodeID, Incarnation: l.replicas.GetIncarnation(), DiskTotalBytes: statistics.TotalBytes,
-		DiskFreeBytes: statistics.FreeBytes, DiskUsedBytes: statistics.UsedBytes, IsNearlyFull: statistics.IsNearlyFull}
+		DiskFreeBytes: statistics.FreeBytes, DiskUsedBytes: statistics.UsedBytes, DiskReserveBytes: statistics.ReserveBytes, IsNearlyFull: statistics.IsNearlyFull}
 	for address, duration := range l.listUnreachedPeers() {
 		if duration >= monitor.LagThreshold {
 			report.UnreachedPeers = append(report.UnreachedPeers, monitor.UnreachedPeer{Address: address, Duration: duration.Truncate(time.Second)})

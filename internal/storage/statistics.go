@@ -15,6 +15,7 @@ type Statistics struct {
 	LiveBytes             int64 // The part of the log that compaction cannot reclaim.
 	IndexBytes            int64
 	SegmentCount          int
+	ReserveBytes          int64 // The free space below which IsNearlyFull is set.
 	IsNearlyFull          bool
 
 	SyncCount    uint64
@@ -94,8 +95,8 @@ func (s *Store) GetStatistics() Statistics {
 	return Statistics{
 		TotalBytes: budget.totalBytes, FreeBytes: s.getAvailableBytes(budget), UsedBytes: sample.usedBytes,
 		LiveBytes: sample.liveBytes, IndexBytes: sample.indexBytes, SegmentCount: sample.segmentCount,
-		IsNearlyFull: s.IsNearlyFull(),
-		SyncCount:    c.syncCount.Load(), SyncDuration: time.Duration(c.syncDuration.Load()),
+		ReserveBytes: budget.reserveBytes, IsNearlyFull: s.IsNearlyFull(),
+		SyncCount: c.syncCount.Load(), SyncDuration: time.Duration(c.syncDuration.Load()),
 		SyncLatency: time.Duration(c.syncLatency.Load()), WrittenBytes: c.writtenBytes.Load(),
 		CompactedSegmentCount: c.compactedSegmentCount.Load(), ScrubbedBytes: c.scrubbedBytes.Load(),
 		DamagedCount: c.damagedCount.Load(),
