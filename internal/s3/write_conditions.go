@@ -25,6 +25,7 @@ type writeCondition struct {
 	native      wire.Condition
 	accepts     func(live *object.Entry) bool // nil if native says everything.
 	needsObject bool                          // With accepts: an absent key is CodeNotFound.
+	hasIfMatch  bool
 }
 
 func parseWriteCondition(headers message.Fields) (writeCondition, error) {
@@ -37,9 +38,9 @@ func parseWriteCondition(headers message.Fields) (writeCondition, error) {
 		case ifMatch == "" && ifNoneMatch == "*":
 			return writeCondition{native: wire.Condition{Kind: wire.IfAbsent}}, nil
 		case ifMatch == "*" && ifNoneMatch == "":
-			return writeCondition{native: wire.Condition{Kind: wire.IfPresent}}, nil
+			return writeCondition{native: wire.Condition{Kind: wire.IfPresent}, hasIfMatch: true}, nil
 		case ifNoneMatch == "" && !strings.Contains(ifMatch, ","):
-			return writeCondition{native: wire.Condition{Kind: wire.IfETag, ETag: strings.Trim(ifMatch, `"`)}}, nil
+			return writeCondition{native: wire.Condition{Kind: wire.IfETag, ETag: strings.Trim(ifMatch, `"`)}, hasIfMatch: true}, nil
 		}
 	}
 	size, sizeErr := strconv.ParseInt(sizeText, 10, 64)
@@ -52,7 +53,7 @@ func parseWriteCondition(headers message.Fields) (writeCondition, error) {
 	}
 	names := readConditions
 	names.ifModifiedSince = "" // It applies only to reads.
-	return writeCondition{needsObject: ifMatch != "" || sizeText != "" || modifiedAtText != "", accepts: func(live *object.Entry) bool {
+	return writeCondition{hasIfMatch: ifMatch != "", needsObject: ifMatch != "" || sizeText != "" || modifiedAtText != "", accepts: func(live *object.Entry) bool {
 		isNoneMatchViolated, err := names.evaluateConditions(headers, live)
 		return err == nil && !isNoneMatchViolated && (sizeText == "" || size == live.Size) &&
 			(modifiedAtText == "" || modifiedAt.Unix() == time.Unix(0, live.ModifiedAt).Unix())

@@ -47,3 +47,18 @@ func TestRepeatedConditionalCompleteSucceeds(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyOneConditionalDeleteSucceeds(t *testing.T) {
+	client, bucket, key := newSDKClient(), createBucket(t), "key"
+	target := &s3.DeleteObjectInput{Bucket: &bucket, Key: &key}
+	putObject(t, client, bucket, key, []byte("lock"))
+	eTag := *requireObject(t, client, s3.GetObjectInput{Bucket: &bucket, Key: &key}, []byte("lock")).ETag
+	_, err := client.DeleteObject(t.Context(), target, addHeader("If-Match", eTag))
+	require.NoError(t, err)
+	for _, ifMatch := range []string{eTag, "*", `"other", ` + eTag} {
+		_, err = client.DeleteObject(t.Context(), target, addHeader("If-Match", ifMatch))
+		require.Equal(t, "NoSuchKey", getErrorCode(err), ifMatch)
+	}
+	_, err = client.DeleteObject(t.Context(), target, addHeader("x-amz-if-match-size", "4"))
+	require.NoError(t, err)
+}
