@@ -120,8 +120,9 @@ func (f *fixture) countEntries(prefix string) int {
 // createSweeper returns a function that sweeps with the clock advanced by an offset.
 func (f *fixture) createSweeper(dispatcher Dispatcher, store LocalStore) func(offset time.Duration) {
 	var now time.Time
+	startedAt := time.Now()
 	sweeper := NewSweeper(SweeperOptions{NodeID: "n1", Dispatcher: dispatcher, Store: store, ListConfigs: f.node.Directory.ListConfigs,
-		Clock: func() time.Time { return now }})
+		Clock: func() time.Time { return now }, GetUptime: func() time.Duration { return now.Sub(startedAt) }})
 	return func(offset time.Duration) {
 		time.Sleep(time.Second) // The local copy receives the latest writes.
 		now = time.Now().Add(offset)

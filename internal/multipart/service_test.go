@@ -186,6 +186,30 @@ func TestSweeperExpiresUploadsAndSkipsIdleBuckets(t *testing.T) {
 	})
 }
 
+func TestWallClockJumpDoesNotExpireAnUpload(t *testing.T) {
+	for name, retention := range map[string]time.Duration{"running sweeper": DefaultExpiry, "restarted sweeper": 24 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(f *fixture) {
+				var uptime time.Duration
+				sweeper := NewSweeper(SweeperOptions{NodeID: "n1", Dispatcher: f.Dispatcher, Store: f.node.Store, ListConfigs: f.node.Directory.ListConfigs,
+					Clock: func() time.Time { return time.Now().Add(10 * DefaultExpiry) }, GetUptime: func() time.Duration { return uptime }})
+				if retention == DefaultExpiry {
+					sweeper.Sweep(f.Context())
+				}
+				f.createUpload("open", "a")
+				time.Sleep(time.Second)
+				for _, uptime = range []time.Duration{0, retention - time.Minute} {
+					sweeper.Sweep(f.Context())
+					require.Equal(f, [2]int{1, 1}, [2]int{f.countEntries(object.UploadPrefix), f.countEntries(object.PartPrefix)})
+				}
+				uptime = retention
+				sweeper.Sweep(f.Context())
+				require.Zero(f, f.countEntries(object.UploadPrefix)+f.countEntries(object.PartPrefix))
+			})
+		})
+	}
+}
+
 func TestListUploadsPagesThroughKeysAndPrefixes(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		for _, key := range []string{"a", "a", "a!", "b/1", "b/2", "c"} {

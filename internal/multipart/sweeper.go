@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"strings"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	// decisionGrace is how long the Sweeper leaves a decided upload to the call that decided it.
 	decisionGrace = time.Minute
 	scanPageSize  = 1000
+	// An upload that predates the Sweeper's first look at its source is kept for at least Expiry divided by this.
+	minRetentionDivisor = 7
 )
 
 // LocalStore is the part of *storage.Store that the Sweeper reads.
@@ -40,6 +43,7 @@ type SweeperOptions struct {
 	Store       LocalStore
 	ListConfigs func() []*routing.Config
 	Clock       clock.Clock
+	GetUptime   func() time.Duration // Monotonic; the default is the time since NewSweeper.
 	Logger      *slog.Logger
 	Expiry      time.Duration // The age at which an open upload is aborted.
 	Interval    time.Duration // Between sweeps; the default is 5 minutes.
@@ -54,10 +58,12 @@ type Sweeper struct {
 	swept   map[routing.SourceID]sweptSource
 }
 
-// sweptSource records that a source at feed position head has no work before dueAt.
+// sweptSource records that a source at feed position head has no work before the uptime dueAt, or none if that is 0.
 type sweptSource struct {
 	head  uint64
-	dueAt time.Time
+	dueAt time.Duration
+	// expiries holds, by upload ID, the uptime before which an upload does not expire, whatever the wall clock says.
+	expiries map[string]time.Duration
 }
 
 // NewSweeper returns a Sweeper, which does nothing until Run or Sweep is called.
@@ -66,6 +72,9 @@ func NewSweeper(options SweeperOptions) *Sweeper {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.Clock == nil {
 		options.Clock = time.Now
+	}
+	if startedAt := time.Now(); options.GetUptime == nil {
+		options.GetUptime = func() time.Duration { return time.Since(startedAt) }
 	}
 	return &Sweeper{options: options, service: Service{Dispatcher: options.Dispatcher, Clock: options.Clock}}
 }
@@ -86,15 +95,20 @@ func (s *Sweeper) Sweep(ctx context.Context) {
 			config.BucketID == routing.SystemBucketID || ctx.Err() != nil {
 			continue
 		}
-		now, head, last := s.options.Clock(), s.options.Store.GetSummary(source.ID).Head, s.swept[source.ID]
-		if head == 0 || head == last.head && (last.dueAt.IsZero() || now.Before(last.dueAt)) {
+		uptime, head := s.options.GetUptime(), s.options.Store.GetSummary(source.ID).Head
+		last, isKnown := s.swept[source.ID]
+		if head == 0 || head == last.head && (last.dueAt == 0 || uptime < last.dueAt) {
 			swept[source.ID] = last
 			continue
 		}
-		sweep := bucketSweep{Sweeper: s, bucket: config.Name, source: source.ID, now: now, completedIDs: map[string]bool{}}
+		sweep := bucketSweep{Sweeper: s, bucket: config.Name, source: source.ID, now: s.options.Clock(), uptime: uptime, isFirst: !isKnown,
+			completedIDs: map[string]bool{}, previousExpiries: last.expiries, expiries: map[string]time.Duration{}}
 		if err := sweep.sweepBucket(ctx); err == nil {
-			swept[source.ID] = sweptSource{head: head, dueAt: sweep.dueAt}
+			swept[source.ID] = sweptSource{head: head, dueAt: sweep.dueAt, expiries: sweep.expiries}
 		} else if ctx.Err() == nil {
+			if maps.Copy(sweep.expiries, last.expiries); isKnown {
+				swept[source.ID] = sweptSource{expiries: sweep.expiries}
+			}
 			s.options.Logger.Warn("multipart cleanup failed and will be retried", "bucket", config.Name, "error", err)
 		}
 	}
@@ -104,19 +118,39 @@ func (s *Sweeper) Sweep(ctx context.Context) {
 // bucketSweep is one pass over one bucket.
 type bucketSweep struct {
 	*Sweeper
-	bucket       string
-	source       routing.SourceID
-	now          time.Time
-	dueAt        time.Time       // The earliest work that is not yet due, or zero.
-	completedIDs map[string]bool // Of uploads with parts: whether the upload was seen completed.
+	bucket                     string
+	source                     routing.SourceID
+	now                        time.Time
+	uptime                     time.Duration
+	isFirst                    bool                     // No sweep of the source has ended before.
+	dueAt                      time.Duration            // The uptime of the earliest work that is not yet due, or 0.
+	previousExpiries, expiries map[string]time.Duration // See sweptSource.
+	completedIDs               map[string]bool          // Of uploads with parts: whether the upload was seen completed.
 }
 
 // isDue reports whether dueAt has come, and otherwise notes it for the next sweep.
 func (b *bucketSweep) isDue(dueAt time.Time) bool {
-	if b.now.Before(dueAt) && (b.dueAt.IsZero() || dueAt.Before(b.dueAt)) {
-		b.dueAt = dueAt
+	delay := min(dueAt.Sub(b.now), b.options.Expiry)
+	if delay > 0 && (b.dueAt == 0 || b.uptime+delay < b.dueAt) {
+		b.dueAt = b.uptime + delay
 	}
-	return !b.now.Before(dueAt)
+	return delay <= 0
+}
+
+// getExpiryTime returns when an upload expires on this node's wall clock. A clock that is ahead does not shorten the time
+// that the upload has left, because that is also measured in uptime from its first sighting.
+func (b *bucketSweep) getExpiryTime(id string) time.Time {
+	createdAt, _ := parseID(id)
+	expiry := b.options.Expiry
+	expiresAt, isKnown := b.previousExpiries[id]
+	remaining := createdAt.Add(expiry).Sub(b.now)
+	if !isKnown {
+		if expiresAt = b.uptime + expiry; b.isFirst {
+			expiresAt = b.uptime + min(max(remaining, expiry/minRetentionDivisor), expiry)
+		}
+	}
+	b.expiries[id] = expiresAt
+	return b.now.Add(max(remaining, expiresAt-b.uptime))
 }
 
 func (b *bucketSweep) sweepBucket(ctx context.Context) error {
@@ -133,7 +167,7 @@ func (b *bucketSweep) sweepBucket(ctx context.Context) error {
 	}
 	for _, id := range ids {
 		// A part's record may not have reached this copy, so its absence proves nothing before the expiry.
-		if createdAt, _ := parseID(id); err == nil && (b.completedIDs[id] || b.isDue(createdAt.Add(b.options.Expiry))) {
+		if err == nil && (b.completedIDs[id] || b.isDue(b.getExpiryTime(id))) {
 			err = b.service.deleteParts(ctx, b.bucket, id)
 		}
 	}
@@ -161,7 +195,7 @@ func (b *bucketSweep) getDueTime(name Name, current state, modifiedAt int64) tim
 	case stateCompleted:
 		return time.Unix(0, modifiedAt).Add(completedRetention)
 	}
-	return name.GetCreationTime().Add(b.options.Expiry)
+	return b.getExpiryTime(name.ID)
 }
 
 func (b *bucketSweep) sweepRecord(ctx context.Context, row *wire.Row) error {
@@ -179,10 +213,10 @@ func (b *bucketSweep) sweepRecord(ctx context.Context, row *wire.Row) error {
 	case err != nil || !b.isDue(b.getDueTime(name, upload.getState(), upload.record.ModifiedAt)):
 	case upload.getState() == stateDecided:
 		_, err = b.service.finishDecision(ctx, upload)
-		if err != nil && b.isDue(time.Unix(0, upload.record.ModifiedAt).Add(b.options.Expiry)) {
+		if err != nil && b.isDue(b.getExpiryTime(name.ID)) && b.isDue(time.Unix(0, upload.record.ModifiedAt).Add(b.options.Expiry)) {
 			_, err = b.service.discardUpload(ctx, upload)
 		} else if wire.GetCode(err) == wire.CodeOutcomeUnknown {
-			b.dueAt, err = b.now, nil // One undecidable upload must not block the others.
+			b.dueAt, err = b.uptime+1, nil // One undecidable upload must not block the others.
 		}
 	default:
 		_, err = b.service.discardUpload(ctx, upload)
