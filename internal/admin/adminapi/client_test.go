@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -170,4 +171,32 @@ func TestVerifyBucketFindsEachKindOfDifference(t *testing.T) {
 		})
 		assert.True(t, verification.IsMatch, "a write in flight is not a difference")
 	})
+}
+
+func TestVerifyMatchesKeysThatAreOverwrittenContinuously(t *testing.T) {
+	for _, isCopyStalled := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			transport := &fakeTransport{
+				serveAdmin: func(string, string) (any, error) {
+					return adminapi.Config{Sources: []adminapi.Source{{NodeID: "a", Address: "a", State: "active"}, {NodeID: "c", Address: "c", State: "active"}}}, nil
+				},
+				listRows: func(address string) []wire.Row {
+					timestamp := uint64(time.Since(start)) + 2
+					if address == "c" && isCopyStalled {
+						timestamp = 1
+					} else if address == "c" {
+						timestamp--
+					}
+					rows := make([]wire.Row, 1100)
+					for index := range rows {
+						rows[index].Key, rows[index].Version.Timestamp = strconv.Itoa(10_000+index), timestamp
+					}
+					return rows
+				}}
+			verification, err := adminapi.NewClient(transport, []string{"a"}).VerifyBucket(t.Context(), "clips", nil)
+			require.NoError(t, err)
+			assert.Equal(t, !isCopyStalled, verification.IsMatch)
+		})
+	}
 }

@@ -17,7 +17,7 @@ import (
 const (
 	verifyPageSize = 2000 // Rows with keys of the maximum length fit rpc.MaxFrameSize.
 	inspectTimeout = 5 * time.Second
-	// maxDifferenceCount bounds the differences that are reported, and those that are read a second time.
+	// maxDifferenceCount bounds the differences that are reported, and those that wait to be read again.
 	maxDifferenceCount = 1000
 	// A write that is in flight reaches the copies at different times, so a difference is read again before it counts.
 	recheckCount    = 3
@@ -46,6 +46,8 @@ type VerifiedCopy struct {
 type Difference struct {
 	Key    string                    `json:"key"`
 	Copies map[routing.NodeID]string `json:"copies"` // What each copy holds.
+
+	rows []*wire.Row // By cursor; nil where the key was absent.
 }
 
 // copyCursor iterates over the live keys of one copy.
@@ -72,6 +74,7 @@ func (c *Client) VerifyBucket(ctx context.Context, name string, onProgress func(
 		}
 	}
 	result := &Verification{Name: name, Version: bucket.Version}
+	var suspects []Difference
 	for keyCount := int64(0); ; keyCount++ {
 		c.fillCursors(ctx, bucket.BucketID, cursors)
 		key, rows := takeSmallestKey(cursors)
@@ -82,20 +85,13 @@ func (c *Client) VerifyBucket(ctx context.Context, name string, onProgress func(
 			break
 		}
 		if difference := compareRows(key, cursors, rows); difference != nil {
-			if result.DifferenceCount++; len(result.Differences) < maxDifferenceCount {
-				result.Differences = append(result.Differences, *difference)
+			if suspects = append(suspects, *difference); len(suspects) == maxDifferenceCount {
+				c.addLastingDifferences(ctx, result, bucket.BucketID, suspects, cursors)
+				suspects = nil
 			}
 		}
 	}
-	for attempt := 0; attempt < recheckCount && result.DifferenceCount > 0 && result.DifferenceCount <= maxDifferenceCount; attempt++ {
-		if clock.Sleep(ctx, recheckInterval) != nil {
-			break
-		}
-		result.Differences = slices.DeleteFunc(result.Differences, func(difference Difference) bool {
-			return c.isKeyEqual(ctx, bucket.BucketID, difference.Key, cursors)
-		})
-		result.DifferenceCount = len(result.Differences)
-	}
+	c.addLastingDifferences(ctx, result, bucket.BucketID, suspects, cursors)
 	if ctx.Err() != nil {
 		return nil, wire.NewError(wire.CodeUnavailable, "verify bucket %s: %v", name, ctx.Err())
 	}
@@ -105,6 +101,18 @@ func (c *Client) VerifyBucket(ctx context.Context, name string, onProgress func(
 		result.IsMatch = result.IsMatch && cursor.Error == ""
 	}
 	return result, nil
+}
+
+// addLastingDifferences adds to result the suspects that further reads do not settle. Once result is full, it only counts.
+func (c *Client) addLastingDifferences(ctx context.Context, result *Verification, bucketID routing.BucketID, suspects []Difference, cursors []*copyCursor) {
+	for attempt := 0; attempt < recheckCount && len(suspects) > 0 && result.DifferenceCount < maxDifferenceCount; attempt++ {
+		if clock.Sleep(ctx, recheckInterval) != nil {
+			break
+		}
+		suspects = slices.DeleteFunc(suspects, func(difference Difference) bool { return c.isSettled(ctx, bucketID, &difference, cursors) })
+	}
+	result.DifferenceCount += len(suspects)
+	result.Differences = append(result.Differences, suspects[:min(len(suspects), maxDifferenceCount-len(result.Differences))]...)
 }
 
 // fillCursors reads, in parallel, the next page of each cursor that has no rows left.
@@ -185,7 +193,7 @@ func compareRows(key string, cursors []*copyCursor, rows []*wire.Row) *Differenc
 	if isEqual {
 		return nil
 	}
-	difference := &Difference{Key: key, Copies: map[routing.NodeID]string{}}
+	difference := &Difference{Key: key, Copies: map[routing.NodeID]string{}, rows: rows}
 	for index, row := range rows {
 		if cursors[index].Error == "" {
 			difference.Copies[cursors[index].NodeID] = describeRow(row)
@@ -211,8 +219,10 @@ func describeRow(row *wire.Row) string {
 	return fmt.Sprintf("version %s, %d bytes, MD5 %x, checksum %08x", row.Version, row.Size, row.MD5, row.Checksum)
 }
 
-// isKeyEqual reads key from the copies again, in parallel, and reports whether they now agree.
-func (c *Client) isKeyEqual(ctx context.Context, bucketID routing.BucketID, key string, cursors []*copyCursor) bool {
+// isSettled reads a differing key from the copies again, in parallel, and reports whether they now agree, or have all
+// reached the newest state of the first read. A key that is overwritten continuously may never agree at one instant.
+func (c *Client) isSettled(ctx context.Context, bucketID routing.BucketID, difference *Difference, cursors []*copyCursor) bool {
+	key := difference.Key
 	rows, errs := make([]*wire.Row, len(cursors)), make([]error, len(cursors))
 	var group sync.WaitGroup
 	for index, cursor := range cursors {
@@ -227,5 +237,23 @@ func (c *Client) isKeyEqual(ctx context.Context, bucketID routing.BucketID, key 
 		})
 	}
 	group.Wait()
-	return errors.Join(errs...) == nil && compareRows(key, cursors, rows) == nil
+	return errors.Join(errs...) == nil && (compareRows(key, cursors, rows) == nil || haveAdvanced(difference.rows, rows, cursors))
+}
+
+// haveAdvanced reports whether each copy holds the highest version in previous or a later one, or has deleted its row since.
+func haveAdvanced(previous, current []*wire.Row, cursors []*copyCursor) bool {
+	var highest *wire.Row
+	for _, row := range previous {
+		if row != nil && (highest == nil || highest.Version.IsBelow(row.Version)) {
+			highest = row
+		}
+	}
+	for index, row := range current {
+		isDeleted := row == nil && previous[index] != nil
+		isNewer := row != nil && !row.IsDamaged && highest.Version.IsBelow(row.Version)
+		if cursors[index].Error == "" && !isDeleted && !isNewer && !isSameRow(row, highest) {
+			return false
+		}
+	}
+	return true
 }
