@@ -124,9 +124,11 @@ func (m *mirror) Apply(_ uint64, items ...replica.Item) error {
 	})
 }
 
-func (*mirror) ApplyChunk(uint64, object.ChunkID, uint32, []byte) error {
+func (*mirror) ApplyChunk(uint64, object.ChunkID, uint32, []byte, time.Duration) error {
 	return errors.New("the system bucket holds inline entries only")
 }
+
+func (*mirror) RenewBlobs(uint64, []object.BlobID) ([]object.BlobID, error) { return nil, nil }
 
 func (m *mirror) GetCursor(peerID routing.SourceID) wire.Cursor {
 	m.mutex.Lock()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -125,12 +126,13 @@ func (r *Replica) RollBack(version uint64, damaged *storage.Stored, replacement 
 	})
 }
 
-// ApplyChunk stores a chunk under the fence of version. The store verifies its size and checksum.
-func (r *Replica) ApplyChunk(version uint64, chunk object.ChunkID, checksum uint32, body []byte) error {
+// ApplyChunk stores a chunk under the fence of version. The store verifies its size and checksum. lifetime is that of
+// the blob on the source of an import, or 0 for a full one.
+func (r *Replica) ApplyChunk(version uint64, chunk object.ChunkID, checksum uint32, body []byte, lifetime time.Duration) error {
 	return r.updateFenced(version, len(body), func(transaction *storage.Transaction, sourceID routing.SourceID) error {
 		transaction.OnCommit(r.markChanged)
 		transaction.AllowClass(r.registry.getImportClass(r.pending.Config, ""))
-		_, err := transaction.PutChunk(sourceID, chunk, checksum, body)
+		_, err := transaction.ImportChunk(sourceID, chunk, checksum, body, lifetime)
 		return err
 	})
 }

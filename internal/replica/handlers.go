@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -86,6 +87,7 @@ func (r *Registry) Register(mux *wire.Mux, fetchChunks ChunkFetcher) {
 		}
 		return new(wire.Vote), nil, call.Replica.applyPushedChunk(request, call.Body)
 	})
+	RegisterFenced(r, mux, wire.MethodReplicateRenewal, serveRenewal)
 	RegisterFenced(r, mux, wire.MethodInstancePaxos, func(ctx context.Context, call FencedCall, request *wire.InstancePaxosRequest) (reply FencedReply, body []byte, err error) {
 		if request.Value != nil {
 			if err := request.Value.ValidateContent(call.Body); err != nil {
@@ -142,11 +144,14 @@ func serveFetch(_ context.Context, call FencedCall, request *wire.FetchRequest) 
 }
 
 func serveFetchChunk(_ context.Context, call FencedCall, request *wire.FetchChunkRequest) (reply FencedReply, body []byte, err error) {
-	err = call.Replica.readFenced(request.ConfigVersion, func(routing.SourceID) (err error) {
-		body, err = call.Replica.ReadChunk(request.Chunk, object.Range{})
+	var lifetime time.Duration
+	err = call.Replica.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) (err error) {
+		if body, err = call.Replica.ReadChunk(request.Chunk, object.Range{}); err == nil {
+			lifetime, err = call.Replica.registry.store.GetBlobLifetime(sourceID, request.Chunk.Blob)
+		}
 		return err
 	})
-	return &wire.FetchChunkReply{Checksum: object.ComputeChecksum(body)}, body, err
+	return &wire.FetchChunkReply{Checksum: object.ComputeChecksum(body), Lifetime: lifetime}, body, err
 }
 
 // Inspect describes this node's copy of a bucket, whatever its state.

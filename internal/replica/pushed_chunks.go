@@ -12,7 +12,7 @@ type pushCounts struct{ started, finished atomic.Uint64 }
 func (r *Replica) applyPushedChunk(request *wire.ReplicateChunkRequest, body []byte) error {
 	r.pushedChunks.started.Add(1)
 	defer r.pushedChunks.finished.Add(1)
-	return r.ApplyChunk(request.ConfigVersion, request.Chunk, request.Checksum, body)
+	return r.ApplyChunk(request.ConfigVersion, request.Chunk, request.Checksum, body, 0)
 }
 
 // CountPushedChunks returns how many chunks from coordinators this source has started to store, and how many of those

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -34,10 +35,11 @@ type transfer struct {
 	index       int
 	chunkMethod rpc.Method
 	batchSlots  chan struct{} // Limits the batches of importRows, over all its calls.
+	awaited     *awaitedBlobs
 }
 
 func (p *Puller) newBackfill(sink Sink, config *routing.Config, index int) transfer {
-	return transfer{p, sink, config, index, wire.MethodBackfillChunk, make(chan struct{}, batchConcurrency)}
+	return transfer{p, sink, config, index, wire.MethodBackfillChunk, make(chan struct{}, batchConcurrency), new(awaitedBlobs)}
 }
 
 // importRows returns once every row, or a higher version of its key, is durable in sink. It returns the rows that sink
@@ -86,7 +88,7 @@ func splitIntoBatches(rows []wire.FeedRow, selectChunks bool) (batches [][]*wire
 }
 
 func (t transfer) importBatch(ctx context.Context, batch []*wire.FeedRow) (lacking []*wire.FeedRow, err error) {
-	if err := ctx.Err(); err != nil {
+	if err := cmp.Or(ctx.Err(), t.awaited.renewIfDue(t.sink, t.config.Version)); err != nil {
 		return nil, err
 	}
 	var byteCount int64
@@ -189,13 +191,22 @@ func (t transfer) fetchEntries(ctx context.Context, index int, rows []*wire.Feed
 			}
 		}
 		queue = queue[len(fetched):]
-		err = t.storeWithChunks(ctx, func() error { return t.sink.Apply(t.config.Version, items...) })
+		err = t.storeWithChunks(ctx, func() error { return t.applyItems(items) })
 		// A version above the fetched one is recorded here, and its repair is a task of its own.
 		if err != nil && !errors.Is(err, replica.ErrHeldDamaged) {
 			return rows, err
 		}
 	}
 	return remaining, nil
+}
+
+func (t transfer) applyItems(items []replica.Item) error {
+	err := t.sink.Apply(t.config.Version, items...)
+	if _, isMissing := errors.AsType[*storage.MissingChunksError](err); isMissing {
+		t.awaited.addEntries(items)
+		return cmp.Or(t.awaited.renewIfDue(t.sink, t.config.Version), err)
+	}
+	return err
 }
 
 // storeWithChunks runs store, and again after fetching the chunks that it reports as missing.
@@ -244,7 +255,13 @@ func (t transfer) fetchChunk(ctx context.Context, index int, chunk object.ChunkI
 	if err != nil {
 		return err
 	}
-	return t.sink.ApplyChunk(t.config.Version, chunk, reply.Checksum, body)
+	if err := t.sink.ApplyChunk(t.config.Version, chunk, reply.Checksum, body, reply.Lifetime); err != nil {
+		return err
+	}
+	if reply.Lifetime == 0 {
+		t.awaited.addBlob(chunk.Blob)
+	}
+	return t.awaited.renewIfDue(t.sink, t.config.Version)
 }
 
 // StoreWithChunks is the replica.ChunkFetcher of a source that receives an entry without having all its chunks (R6).
@@ -268,5 +285,5 @@ func (p *Puller) StoreWithChunks(ctx context.Context, local *replica.Replica, co
 // newRepair returns a transfer into local that starts with the fastest other member.
 func (p *Puller) newRepair(local *replica.Replica, config *routing.Config, chunkMethod rpc.Method) transfer {
 	others := config.GetMembers() &^ routing.NewSet(config.FindIndex(p.caller.NodeID))
-	return transfer{p, local, config, p.caller.SortByLatency(nil, config, others)[0], chunkMethod, nil}
+	return transfer{p, local, config, p.caller.SortByLatency(nil, config, others)[0], chunkMethod, nil, new(awaitedBlobs)}
 }

@@ -32,7 +32,8 @@ const (
 type Sink interface {
 	IsLacking(row *wire.FeedRow) (bool, error)
 	Apply(configVersion uint64, items ...replica.Item) error
-	ApplyChunk(configVersion uint64, chunk object.ChunkID, checksum uint32, body []byte) error
+	ApplyChunk(configVersion uint64, chunk object.ChunkID, checksum uint32, body []byte, lifetime time.Duration) error
+	RenewBlobs(configVersion uint64, blobs []object.BlobID) (unreferenced []object.BlobID, err error)
 	GetCursor(peerID routing.SourceID) wire.Cursor
 	SetCursor(config *routing.Config, cursor wire.Cursor)
 	GetSummary() storage.Summary
@@ -49,6 +50,8 @@ type Puller struct {
 	locks    sync.Map // Of chan struct{}, by routing.BucketID.
 
 	deleteCursors sync.Map // Of wire.Cursor, by deleteCursorKey.
+	// awaitedBlobs holds an *awaitedBlobs by routing.BucketID, from which an interrupted Sync resumes.
+	awaitedBlobs sync.Map
 }
 
 // NewPuller returns a Puller that calls yield before each large transfer, to leave room for clients' requests.
@@ -69,6 +72,7 @@ func (p *Puller) SetBandwidthLimit(bytesPerSecond int64) {
 // applyFeed is Sync without the import of missed deletes.
 func (p *Puller) applyFeed(ctx context.Context, sink Sink, config *routing.Config, index int) (routing.Standing, error) {
 	t := p.newBackfill(sink, config, index)
+	t.awaited = p.getAwaitedBlobs(config.BucketID)
 	page, err := p.readPage(ctx, sink, config, index, sink.GetCursor(config.Sources[index].ID))
 	finishPrevious := func() error { return nil }
 	for err == nil {
@@ -80,6 +84,7 @@ func (p *Puller) applyFeed(ctx context.Context, sink Sink, config *routing.Confi
 			err = finish()
 		}
 		if err == nil && page.IsEnd {
+			p.awaitedBlobs.Delete(config.BucketID)
 			return page.Standing, nil
 		} else if err == nil {
 			page, err = next()

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/paxos"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -117,6 +119,7 @@ type FetchChunkRequest struct {
 type FetchChunkReply struct {
 	Vote
 	Checksum uint32
+	Lifetime time.Duration // What remains of the lifetime of the blob, or 0 if an entry refers to it.
 }
 
 // ScanRequest asks for one copy's rows in key order (MethodScan, MethodVerify).

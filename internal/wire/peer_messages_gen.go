@@ -1313,8 +1313,8 @@ func (z *Fence) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FetchChunkReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Vote.NodeID.MarshalMsg(o)
@@ -1328,6 +1328,7 @@ func (z *FetchChunkReply) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint32(o, z.Checksum)
+	o = msgp.AppendDuration(o, z.Lifetime)
 	return
 }
 
@@ -1382,6 +1383,14 @@ func (z *FetchChunkReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Lifetime, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lifetime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1396,7 +1405,7 @@ func (z *FetchChunkReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchChunkReply) Msgsize() (s int) {
-	s = 1 + 1 + z.Vote.NodeID.Msgsize() + z.Vote.Standing.Msgsize() + msgp.Uint32Size
+	s = 1 + 1 + z.Vote.NodeID.Msgsize() + z.Vote.Standing.Msgsize() + msgp.Uint32Size + msgp.DurationSize
 	return
 }
 
