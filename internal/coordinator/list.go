@@ -23,16 +23,17 @@ const (
 
 // List returns one page of live keys and common prefixes that reflects every operation acknowledged before it (R4).
 func (c *Coordinator) List(ctx context.Context, config *routing.Config, request *wire.ListRequest) (reply *wire.ListReply, err error) {
-	err = runOperation(config, request.From, func(config *routing.Config) (err error) {
+	err = runOperation(config, request.ComputeRoutingKey(config.Interval), func(config *routing.Config) (err error) {
 		reply, err = c.ListAtVersion(ctx, config, request)
 		return err
 	})
 	return reply, err
 }
 
-// ListAtVersion is List under exactly this config, which covers request.From and may be sealed (R13).
+// ListAtVersion is List under exactly this config, which covers the request's routing key and may be sealed (R13).
 func (c *Coordinator) ListAtVersion(ctx context.Context, config *routing.Config, request *wire.ListRequest) (*wire.ListReply, error) {
-	config = config.SelectQuorums(request.From)
+	from := request.ComputeRoutingKey(config.Interval)
+	config = config.SelectQuorums(from)
 	listing := newListing(request)
 	for !listing.isExhausted && len(listing.items) <= request.Limit && listing.byteCount <= maxListBytes {
 		limit := max(request.Limit+1-len(listing.items), minScanRowCount)
@@ -40,7 +41,7 @@ func (c *Coordinator) ListAtVersion(ctx context.Context, config *routing.Config,
 		replies, err := peer.Gather(ctx, c.Caller, peer.Request{Config: config, Targets: quorum, Reserves: config.GetPossibleVoters(),
 			HedgeDelay: scanHedgeDelay + time.Duration(limit)*scanHedgeDelayPerRow, Method: wire.MethodScan, IsBulk: limit > bulkScanRowCount,
 			Message: &wire.ScanRequest{Fence: wire.NewFence(config), Prefix: request.Prefix, Delimiter: request.Delimiter,
-				StartAfter: listing.position, Limit: limit, From: request.From},
+				StartAfter: listing.position, Limit: limit, From: from},
 		}, func(replies *peer.Replies[wire.ScanReply]) bool { return config.HasQuorum(replies.Voters) })
 		if err != nil {
 			return nil, err
@@ -52,7 +53,7 @@ func (c *Coordinator) ListAtVersion(ctx context.Context, config *routing.Config,
 		listing.addCandidates(candidates, isTruncated)
 	}
 	reply := listing.createReply()
-	reply.End = config.GetIntervalFrom(request.From).End
+	reply.End = config.GetIntervalFrom(from).End
 	return reply, nil
 }
 

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -68,26 +67,8 @@ type listing struct {
 	isExhausted bool
 }
 
-// afterPrefix, appended to a prefix, sorts after every object key with that prefix.
-const afterPrefix = "\xff"
-
 func newListing(request *wire.ListRequest) *listing {
-	l := &listing{request: request, position: request.StartAfter}
-	if prefix, isGrouped := l.getCommonPrefix(request.StartAfter); isGrouped { // That prefix does not sort after StartAfter.
-		l.position = prefix + afterPrefix
-	}
-	return l
-}
-
-func (l *listing) getCommonPrefix(key string) (prefix string, isGrouped bool) {
-	if l.request.Delimiter == "" || !strings.HasPrefix(key, l.request.Prefix) {
-		return "", false
-	}
-	index := strings.Index(key[len(l.request.Prefix):], l.request.Delimiter)
-	if index < 0 {
-		return "", false
-	}
-	return key[:len(l.request.Prefix)+index+len(l.request.Delimiter)], true
+	return &listing{request: request, position: request.GetPosition()}
 }
 
 // addCandidates emits a common prefix only for a key that is confirmed live. A voter reports just its first live key of
@@ -100,14 +81,14 @@ func (l *listing) addCandidates(candidates []candidate, isTruncated bool) {
 			continue
 		}
 		l.position = item.Key
-		prefix, isGrouped := l.getCommonPrefix(item.Key)
+		prefix, isGrouped := l.request.GetCommonPrefix(item.Key)
 		switch {
 		case !candidates[index].isLive && isGrouped:
 			return
 		case !candidates[index].isLive:
 			continue
 		case isGrouped:
-			item, l.position = wire.ListItem{Key: prefix, IsPrefix: true}, prefix+afterPrefix
+			item, l.position = wire.ListItem{Key: prefix, IsPrefix: true}, prefix+wire.AfterPrefix
 		}
 		l.items = append(l.items, item)
 		if l.byteCount += item.Msgsize(); l.byteCount > maxListBytes {

@@ -35,7 +35,7 @@ func (r *PutRequest) ComputeRoutingKey(i routing.Interval) string {
 }
 
 // ComputeRoutingKey implements RoutedRequest.
-func (r *ListRequest) ComputeRoutingKey(routing.Interval) string { return r.From }
+func (r *ListRequest) ComputeRoutingKey(i routing.Interval) string { return r.ComputeInterval(i).Start }
 
 // ComputeRoutingKey implements RoutedRequest.
 func (*GetBatchRequest) ComputeRoutingKey(i routing.Interval) string { return i.Start }
