@@ -94,7 +94,8 @@ func newCopy(node *monitor.NodeView, bucketID routing.BucketID) *adminapi.Copy {
 		return &adminapi.Copy{Error: "the node has not installed a config that lists it"}
 	}
 	return &adminapi.Copy{ConfigVersion: report.ConfigVersion, IsVoter: report.IsVoter, ObjectCount: report.ObjectCount, ByteCount: report.ByteCount,
-		Phase: report.Phase, WaitReason: report.WaitReason, BackfillSource: report.BackfillSource,
+		UnreferencedBytes: report.UnreferencedBytes,
+		Phase:             report.Phase, WaitReason: report.WaitReason, BackfillSource: report.BackfillSource,
 		RequestCount: report.RequestCount, StaleRequestCount: report.StaleRequestCount}
 }
 

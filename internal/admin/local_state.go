@@ -24,7 +24,8 @@ type localState struct {
 func (l *localState) ReadNode() monitor.NodeReport {
 	statistics := l.store.GetStatistics()
 	report := monitor.NodeReport{NodeID: l.nodeID, Incarnation: l.replicas.GetIncarnation(), DiskTotalBytes: statistics.TotalBytes,
-		DiskFreeBytes: statistics.FreeBytes, DiskUsedBytes: statistics.UsedBytes, DiskReserveBytes: statistics.ReserveBytes, IsNearlyFull: statistics.IsNearlyFull}
+		DiskFreeBytes: statistics.FreeBytes, DiskUsedBytes: statistics.UsedBytes, DiskReserveBytes: statistics.ReserveBytes, IsNearlyFull: statistics.IsNearlyFull,
+		UnreferencedBytes: l.store.SumUnreferencedBytes()}
 	for address, duration := range l.listUnreachedPeers() {
 		if duration >= monitor.LagThreshold {
 			report.UnreachedPeers = append(report.UnreachedPeers, monitor.UnreachedPeer{Address: address, Duration: duration.Truncate(time.Second)})
@@ -58,7 +59,7 @@ func (l *localState) readReplica(local *replica.Replica) (monitor.CopyReport, *r
 	return monitor.CopyReport{BucketID: config.BucketID, ConfigVersion: config.Version, HasData: local.HasData(),
 		IsVoter: local.IsVoter(), IsLost: standing.IsLost, IsConfirmed: standing.IsConfirmed,
 		Phase: progress.Phase, WaitReason: progress.WaitReason, BackfillSource: progress.BackfillSource,
-		ObjectCount: summary.ObjectCount, ByteCount: summary.ByteCount,
+		ObjectCount: summary.ObjectCount, ByteCount: summary.ByteCount, UnreferencedBytes: local.GetUnreferencedBytes(),
 		RequestCount: progress.RequestCount, StaleRequestCount: progress.StaleRequestCount, Lag: l.readLag(local)}, config
 }
 

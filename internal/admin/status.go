@@ -134,7 +134,8 @@ func summarizeNodes(snapshot *monitor.Snapshot) []adminapi.Node {
 func newNode(snapshot *monitor.Snapshot, record *directory.NodeRecord) adminapi.Node {
 	view := snapshot.GetNode(record.NodeID)
 	node := adminapi.Node{NodeIdentity: newNodeIdentity(record), State: adminapi.NodeUp, IsDraining: record.IsDraining,
-		IsNearlyFull: view.Report.IsNearlyFull, DiskTotalBytes: view.Report.DiskTotalBytes, DiskFreeBytes: view.Report.DiskFreeBytes}
+		IsNearlyFull: view.Report.IsNearlyFull, DiskTotalBytes: view.Report.DiskTotalBytes, DiskFreeBytes: view.Report.DiskFreeBytes,
+		UnreferencedBytes: view.Report.UnreferencedBytes}
 	if !view.IsDown() {
 		node.RequestRate, node.Traffic = view.Report.RequestRate, adminapi.Traffic(view.Report.Traffic)
 		return node

@@ -147,6 +147,9 @@ func describeCopy(report *adminapi.Copy) string {
 		return "no report: " + escapeText(report.Error)
 	}
 	description := fmt.Sprintf("v%d, %s, %s", report.ConfigVersion, formatCount(report.ObjectCount, "object"), formatBytes(report.ByteCount))
+	if report.UnreferencedBytes > 0 {
+		description += ", " + formatBytes(report.UnreferencedBytes) + " unreferenced"
+	}
 	if report.Phase != "" {
 		description += ", " + report.Phase
 	}

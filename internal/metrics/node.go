@@ -20,6 +20,8 @@ func NewNodeCollector(n *node.Node, rpcServer *rpc.Server, peerPool *rpc.Pool) p
 		s.addGauge("peer_connections", "Open connections to other nodes.", float64(peerPool.GetConnectionCount()))
 		sampleAdmission(s, n.Admission.GetStatistics())
 		sampleStorage(s, n.Store.GetStatistics())
+		s.addGauge("storage_unreferenced_bytes", "Chunks that no object refers to: of running uploads, or waiting for their expiry.",
+			float64(n.Store.SumUnreferencedBytes()))
 		sampleReplicas(s, n.Replicas.ListReplicas())
 		sampleConnections(s, rpcServer.GetStatistics())
 	})

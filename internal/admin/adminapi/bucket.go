@@ -29,6 +29,7 @@ type Copy struct {
 	IsVoter           bool           `json:"voter"`
 	ObjectCount       int64          `json:"object_count"`
 	ByteCount         int64          `json:"byte_count"`
+	UnreferencedBytes int64          `json:"unreferenced_bytes"` // Chunks of running uploads, and those that wait for their expiry.
 	Phase             string         `json:"phase,omitempty"`
 	WaitReason        string         `json:"wait_reason,omitempty"`
 	Lag               string         `json:"lag,omitempty"`             // How far the copy lags behind the others, and why.

@@ -71,6 +71,7 @@ type NodeReport struct {
 	DiskReserveBytes                             int64 // The part of DiskFreeBytes that no upload or move may use.
 	LaggingCopyCount                             int
 	UnreachedPeers                               []UnreachedPeer
+	UnreferencedBytes                            int64
 }
 
 // UnreachedPeer is a peer that has answered no announcement for at least LagThreshold.
@@ -104,6 +105,7 @@ type CopyReport struct {
 	RequestCount, StaleRequestCount uint64
 	RequestRate, StaleRequestRate   float32 // Per second, as exponential moving averages.
 	Lag                             Lag
+	UnreferencedBytes               int64
 }
 
 // PhaseScheduled is the phase of a pending source that has caught up and waits for its window.

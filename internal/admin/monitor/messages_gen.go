@@ -199,8 +199,8 @@ func (z *Advisory) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.BucketID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "BucketID")
@@ -229,6 +229,7 @@ func (z *CopyReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Lag.Duration)
 	o = msgp.AppendBool(o, z.Lag.IsCatchingUp)
 	o = msgp.AppendString(o, z.Lag.Cause)
+	o = msgp.AppendInt64(o, z.UnreferencedBytes)
 	return
 }
 
@@ -403,6 +404,14 @@ func (z *CopyReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnreferencedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnreferencedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -417,7 +426,7 @@ func (z *CopyReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyReport) Msgsize() (s int) {
-	s = 3 + z.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Phase) + msgp.StringPrefixSize + len(z.WaitReason) + z.BackfillSource.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Float32Size + msgp.Float32Size + 1 + msgp.DurationSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Lag.Cause)
+	s = 3 + z.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Phase) + msgp.StringPrefixSize + len(z.WaitReason) + z.BackfillSource.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Float32Size + msgp.Float32Size + 1 + msgp.DurationSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Lag.Cause) + msgp.Int64Size
 	return
 }
 
@@ -543,8 +552,8 @@ func (z Lag) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.NodeID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "NodeID")
@@ -574,6 +583,7 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.UnreachedPeers[za0001].Address)
 		o = msgp.AppendDuration(o, z.UnreachedPeers[za0001].Duration)
 	}
+	o = msgp.AppendInt64(o, z.UnreferencedBytes)
 	return
 }
 
@@ -717,6 +727,14 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnreferencedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnreferencedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -735,6 +753,7 @@ func (z *NodeReport) Msgsize() (s int) {
 	for za0001 := range z.UnreachedPeers {
 		s += 1 + msgp.StringPrefixSize + len(z.UnreachedPeers[za0001].Address) + msgp.DurationSize
 	}
+	s += msgp.Int64Size
 	return
 }
 

@@ -163,7 +163,7 @@ func (r *Reporter) sampleCopies(isExact bool) {
 }
 
 func omitCounts(report CopyReport) CopyReport {
-	report.ObjectCount, report.ByteCount, report.RequestCount, report.StaleRequestCount = 0, 0, 0, 0
+	report.ObjectCount, report.ByteCount, report.RequestCount, report.StaleRequestCount, report.UnreferencedBytes = 0, 0, 0, 0, 0
 	report.RequestRate, report.StaleRequestRate = 0, 0
 	return report
 }
