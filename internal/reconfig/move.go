@@ -21,9 +21,10 @@ const (
 	minExtension  = 10 * time.Second
 	// A source that waits for its window pulls again at this interval, so that little is left when the window opens.
 	scheduledSyncInterval = 2 * time.Second
-	// evidenceTimeout bounds one MethodSync. The sync keeps its progress, so the next one continues it.
-	evidenceTimeout = 10 * time.Second
-	watchCount      = 5 // Probes of the incoming source per abort timeout.
+	// minEvidenceTimeout bounds the first MethodSync. The next one repeats the page that it has interrupted, and so gets
+	// twice as long as it took.
+	minEvidenceTimeout = 10 * time.Second
+	watchCount         = 5 // Probes of the incoming source per abort timeout.
 )
 
 // backfillSource runs on a pending source: it copies the bucket, waits for the window and proposes the joint config.
@@ -70,8 +71,10 @@ func (t *task) collectCommitEvidence(ctx context.Context, record routing.MoveRec
 
 // gatherSyncs asks the other sources in targets for their evidence at this version.
 func (t *task) gatherSyncs(ctx context.Context, targets routing.Set, isComplete func(*peer.Replies[wire.Vote]) bool) error {
+	requestedAt := time.Now()
 	_, err := peer.Gather(ctx, t.Caller, peer.Request{Config: t.config, Targets: targets &^ routing.NewSet(t.ownIndex),
-		Method: wire.MethodSync, Message: new(wire.NewFence(t.config)), Timeout: evidenceTimeout}, isComplete)
+		Method: wire.MethodSync, Message: new(wire.NewFence(t.config)), Timeout: max(minEvidenceTimeout, 2*t.longestEvidenceWait)}, isComplete)
+	t.longestEvidenceWait = max(t.longestEvidenceWait, time.Since(requestedAt))
 	return err
 }
 

@@ -74,10 +74,11 @@ type task struct {
 	startedAt time.Time
 
 	// Used by the bucket's step only.
-	failureCount     int
-	lastIncomingAt   time.Time // When the incoming source last answered.
-	discardableSince time.Time
-	trimPosition     string
+	failureCount        int
+	lastIncomingAt      time.Time // When the incoming source last answered.
+	discardableSince    time.Time
+	longestEvidenceWait time.Duration
+	trimPosition        string
 
 	verifyLock    chan struct{}
 	verifications map[int]replication.Verification // By source index. Guarded by verifyLock.
