@@ -74,15 +74,17 @@ func (r *Reconfigurer) tryRecordConfig(ctx context.Context, config *routing.Conf
 }
 
 // chooseSuccessor runs Paxos for the version after config (R2). It returns a chosen config above config, which may
-// differ from proposal.
+// differ from proposal. A failure after an accept phase has begun is CodeOutcomeUnknown, because an acceptor may finish it.
 func (r *Reconfigurer) chooseSuccessor(ctx context.Context, config, proposal *routing.Config) (*routing.Config, error) {
 	if err := proposal.Validate(); err != nil {
 		return nil, wire.WrapInvalid(err)
 	}
 	var proposer paxos.Proposer[routing.Config]
+	hasSentValue := false
 	for round := 0; ; round++ {
 		start := time.Now()
 		chosen, err := proposer.RunRound(config.Version, proposal, func(ballot paxos.Ballot, value *routing.Config) ([]paxos.Promise[routing.Config], error) {
+			hasSentValue = hasSentValue || value != nil
 			return r.runPhase(ctx, config, ballot, value)
 		})
 		if err == nil {
@@ -93,6 +95,9 @@ func (r *Reconfigurer) chooseSuccessor(ctx context.Context, config, proposal *ro
 		}
 		if !errors.Is(err, peer.ErrPreempted) || round == maxRoundCount ||
 			clock.Sleep(ctx, paxos.ComputeBackoff(round, time.Since(start), time.Second)) != nil {
+			if hasSentValue {
+				err = wire.NewError(wire.CodeOutcomeUnknown, "version %d of bucket %s may still be chosen: %v", proposal.Version, config.Name, err)
+			}
 			return nil, err
 		}
 	}

@@ -68,13 +68,23 @@ type MoveRequest struct {
 // MoveBucket starts a move and returns the config whose Move describes it. That move has already committed if the
 // request is a repetition. It fails with CodeConflict while a different move of the bucket is in progress.
 func (c *Client) MoveBucket(ctx context.Context, request MoveRequest) (*Config, error) {
-	return callOperation[Config](ctx, c, OperationMoveBucket, request)
+	return c.changeMove(ctx, OperationMoveBucket, request)
 }
 
 // AbortMove returns the bucket to its old set, and returns the resulting config. It does nothing if the last move was
 // aborted, and otherwise fails with CodePreconditionFailed if no move is in progress.
 func (c *Client) AbortMove(ctx context.Context, name string) (*Config, error) {
-	return callOperation[Config](ctx, c, OperationAbortMove, BucketRequest{Name: name})
+	return c.changeMove(ctx, OperationAbortMove, BucketRequest{Name: name})
+}
+
+// changeMove fails with CodeOutcomeUnknown if no attempt got a final answer and one may still take effect.
+func (c *Client) changeMove(ctx context.Context, operation string, request any) (*Config, error) {
+	config := new(Config)
+	isRepeated, err := c.callWithFailover(ctx, operation, request, config)
+	if err != nil {
+		return nil, classifyBucketChange(isRepeated && isRetryable(wire.GetCode(err)), err)
+	}
+	return config, nil
 }
 
 // WaitForMove blocks until the move in started, a result of MoveBucket, has ended, and returns its record. For an
