@@ -32,7 +32,7 @@ func (b *dialBudget) recordDial(now time.Time, isHedge bool) {
 		b.nextSpacedAt.store(now.Add(clock.AddJitter(rejectedDialSpacing)))
 	}
 	if isHedge {
-		b.fullAt.nanoseconds.Store(max(b.fullAt.nanoseconds.Load(), now.UnixNano()) + int64(dialInterval) - 1)
+		b.fullAt.nanoseconds.Store(max(b.fullAt.nanoseconds.Load(), clock.ToMonotonic(now)) + int64(dialInterval) - 1)
 	}
 }
 

@@ -35,7 +35,7 @@ const (
 type usageMeter struct{ emptyAt atomicTime }
 
 func (m *usageMeter) recordRequest(now time.Time, interval time.Duration) (isFrequent bool) {
-	level := max(time.Duration(m.emptyAt.nanoseconds.Load()-now.UnixNano()), 0)
+	level := max(time.Duration(m.emptyAt.nanoseconds.Load()-clock.ToMonotonic(now)), 0)
 	if limit := 2 * frequentBurst * interval; level < limit-interval {
 		m.emptyAt.store(now.Add(level + interval))
 	}

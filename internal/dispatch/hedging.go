@@ -3,6 +3,8 @@ package dispatch
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
 )
 
 const (
@@ -25,11 +27,11 @@ type peakLatency struct{ nanoseconds, recordedAt atomic.Int64 }
 
 func (p *peakLatency) recordLatency(latency time.Duration, now time.Time) {
 	p.nanoseconds.Store(int64(max(min(latency, maxPeakLatency), p.getLatency(now)*3/4)))
-	p.recordedAt.Store(now.UnixNano())
+	p.recordedAt.Store(clock.ToMonotonic(now))
 }
 
 func (p *peakLatency) getLatency(now time.Time) time.Duration {
-	return time.Duration(p.nanoseconds.Load() >> (max(now.UnixNano()-p.recordedAt.Load(), 0) / int64(peakHalfLife)))
+	return time.Duration(p.nanoseconds.Load() >> (max(clock.ToMonotonic(now)-p.recordedAt.Load(), 0) / int64(peakHalfLife)))
 }
 
 // getHedgeDelays returns the estimate that the operation's latency feeds.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/health"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
@@ -22,15 +23,14 @@ const (
 	aliveLifetime           = time.Second
 )
 
-// atomicTime holds an expiry time. The zero value is in the past. It follows the wall clock, which is harmless because
-// it only expires hints and paces lookups.
+// atomicTime holds a time on the monotonic clock. The zero value is in the past.
 type atomicTime struct{ nanoseconds atomic.Int64 }
 
-func (t *atomicTime) store(value time.Time) { t.nanoseconds.Store(value.UnixNano()) }
+func (t *atomicTime) store(value time.Time) { t.nanoseconds.Store(clock.ToMonotonic(value)) }
 
-func (t *atomicTime) load() time.Time { return time.Unix(0, t.nanoseconds.Load()) }
+func (t *atomicTime) load() time.Time { return clock.FromMonotonic(t.nanoseconds.Load()) }
 
-func (t *atomicTime) isBefore(now time.Time) bool { return t.nanoseconds.Load() < now.UnixNano() }
+func (t *atomicTime) isBefore(now time.Time) bool { return t.nanoseconds.Load() < clock.ToMonotonic(now) }
 
 // update sets the time to value if isSet, and otherwise clears it.
 func (t *atomicTime) update(isSet bool, value time.Time) {
