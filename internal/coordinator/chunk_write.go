@@ -13,7 +13,7 @@ import (
 // first attempt, WriteChunk calls releaseBody, possibly after it has returned.
 func (c *Coordinator) WriteChunk(ctx context.Context, config *routing.Config, request *wire.PutChunkRequest, body []byte, releaseBody func()) error {
 	return runOperation(config, config.Interval.ComputeRoutingKey(request.Key), func(config *routing.Config) error {
-		if err := c.checkFreeSpace(config); err != nil {
+		if err := c.checkFreeSpace(ctx, config, request.Key, wire.WriteBody); err != nil {
 			return err
 		}
 		waiters := make(chan peer.VoteWaiter, 1)

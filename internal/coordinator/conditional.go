@@ -50,8 +50,7 @@ func (w *conditionalWrite) resolveInstance(ctx context.Context, config *routing.
 			return w.runPhase(ctx, config, ballot, value)
 		})
 		if err == nil {
-			_, err = w.coordinator.replicateEntry(ctx, config, *chosen, 0, false)
-			return chosen.Entry.WriterID, err
+			return chosen.Entry.WriterID, w.coordinator.writeBack(ctx, config, *chosen, 0)
 		}
 		// Leave the other proposer about as long as a round takes. A source that holds a higher version damaged
 		// refuses every round until it is repaired.

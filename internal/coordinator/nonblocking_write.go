@@ -60,7 +60,7 @@ func (c *Coordinator) StartWrite(config *routing.Config, request *wire.PutReques
 	}
 	size := int64(writeOverheadBytes + item.Entry.Msgsize() + len(body))
 	c.startedWriteBytes.Add(size)
-	replication := createReplication(config, item, 0, isUpload(config, item.Entry), getPeerTimeout(deadline))
+	replication := createReplication(config, item, 0, false, getPeerTimeout(deadline))
 	c.Caller.StartVote(replication, releaseBody, func(waitForVotes peer.VoteWaiter) {
 		if waitForVotes == nil {
 			c.startedWriteBytes.Add(-size)

@@ -54,7 +54,7 @@ func (c *Coordinator) readKey(ctx context.Context, config *routing.Config, reque
 			continue
 		}
 		if err == nil && !config.HasQuorum(holders) && !item.Entry.Version.IsZero() {
-			_, err = c.replicateEntry(ctx, config, item, holders, false)
+			err = c.writeBack(ctx, config, item, holders)
 		}
 		if err != nil {
 			return nil, nil, err

@@ -15,6 +15,7 @@ import (
 )
 
 // CreateToken fixes the version of a write (R5), or tests its condition and pins the base (R7). It stores nothing new.
+// It returns CodeDiskFull if no quorum has space for the write.
 func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (wire.Token, error) {
 	token := c.createDraftToken()
 	operationID := token.Version.OperationID
@@ -27,7 +28,10 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 			return err
 		}
 		token.Version, token.WriterID = base.Version.GetSuccessor(), operationID
-		return CheckCondition(request.Condition, base)
+		if err := CheckCondition(request.Condition, base); err != nil {
+			return err
+		}
+		return c.checkConditionalSpace(ctx, config, request, base)
 	})
 	if err != nil {
 		return wire.Token{}, err
@@ -58,7 +62,7 @@ func (c *Coordinator) pickTimestamp(ctx context.Context, config *routing.Config,
 }
 
 func createTokenRound(config *routing.Config, request *wire.TokenRequest, timestamp uint64) peer.VersionRound {
-	round := peer.VersionRound{Config: config, Key: request.Key}
+	round := peer.VersionRound{Config: config, Key: request.Key, Write: request.Write}
 	if request.ShouldReserve {
 		round.Reserve = timestamp
 	}

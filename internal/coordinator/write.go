@@ -5,7 +5,6 @@ import (
 	"crypto/hmac"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -27,7 +26,7 @@ func (c *Coordinator) Write(ctx context.Context, config *routing.Config, request
 	return c.WriteVersioned(ctx, config, item)
 }
 
-// prepareWrite checks the token, the content and the free space, and returns what the sources are to store.
+// prepareWrite checks the token and the content, and returns what the sources are to store.
 func (c *Coordinator) prepareWrite(config *routing.Config, request *wire.PutRequest, body []byte) (item replica.Item, err error) {
 	entry, token := request.Entry, &request.Token
 	if expected := c.computeMAC(config.GetRootID(), entry.Key, entry.ComputeDigest(), token); !hmac.Equal(expected[:], token.MAC[:]) {
@@ -37,10 +36,7 @@ func (c *Coordinator) prepareWrite(config *routing.Config, request *wire.PutRequ
 		return item, wire.WrapInvalid(err)
 	}
 	entry.Version, entry.ModifiedAt, entry.WriterID = token.Version, token.ModifiedAt, token.WriterID
-	if isUpload(config, &entry) {
-		err = c.checkFreeSpace(config)
-	}
-	return replica.Item{Entry: &entry, Body: body}, err
+	return replica.Item{Entry: &entry, Body: body}, nil
 }
 
 // WriteVersioned is the second step of R5, for an entry whose version is fixed.
@@ -52,13 +48,14 @@ func (c *Coordinator) WriteVersioned(ctx context.Context, config *routing.Config
 func (c *Coordinator) completeWrite(ctx context.Context, config *routing.Config, item replica.Item, waitForVotes peer.VoteWaiter) error {
 	var mayBeStored bool
 	err := runOperation(config, config.Interval.ComputeRoutingKey(item.Entry.Key), func(config *routing.Config) (err error) {
-		var isSent bool
+		var replies *peer.Replies[wire.Vote]
 		if waitForVotes == nil {
-			isSent, err = c.replicateEntry(ctx, config, item, 0, isUpload(config, item.Entry))
+			replies, err = peer.Gather(ctx, c.Caller, createReplication(config, item, 0, false, getTimeout(ctx)),
+				func(replies *peer.Replies[wire.Vote]) bool { return config.HasQuorum(replies.Voters) })
 		} else {
-			replies, voteErr := waitForVotes(ctx)
-			isSent, err = classifyReplication(config, replies, voteErr)
+			replies, err = waitForVotes(ctx)
 		}
+		isSent, err := classifyReplication(config, replies, err)
 		mayBeStored, waitForVotes = mayBeStored || isSent, nil
 		return err
 	})
@@ -68,20 +65,10 @@ func (c *Coordinator) completeWrite(ctx context.Context, config *routing.Config,
 	return err
 }
 
-func createReplication(config *routing.Config, item replica.Item, holders routing.Set, isUpload bool, timeout time.Duration) peer.Request {
+func createReplication(config *routing.Config, item replica.Item, holders routing.Set, mayUseReserve bool, timeout time.Duration) peer.Request {
 	return peer.Request{Config: config, Targets: config.GetMembers() &^ holders, Method: wire.MethodReplicate,
-		Message: &wire.ReplicateRequest{Fence: wire.NewFence(config), Entry: *item.Entry, IsUpload: isUpload},
+		Message: &wire.ReplicateRequest{Fence: wire.NewFence(config), Entry: *item.Entry, MayUseReserve: mayUseReserve},
 		Body:    item.Body, Timeout: timeout, IsBulk: len(item.Body) >= bulkBodySize}
-}
-
-// replicateEntry sends item to the members outside holders, until a quorum holds it or a higher version.
-func (c *Coordinator) replicateEntry(ctx context.Context, config *routing.Config, item replica.Item, holders routing.Set, isUpload bool) (mayBeStored bool, err error) {
-	replies, err := peer.Gather(ctx, c.Caller, createReplication(config, item, holders, isUpload, getTimeout(ctx)),
-		func(replies *peer.Replies[wire.Vote]) bool { return config.HasQuorum(replies.Voters | holders) })
-	if holders != 0 {
-		return true, err
-	}
-	return classifyReplication(config, replies, err)
 }
 
 // classifyReplication interprets the result of sending an entry to all members. mayBeStored is false only if every one
@@ -94,23 +81,4 @@ func classifyReplication(config *routing.Config, replies *peer.Replies[wire.Vote
 		}
 	}
 	return false, cause
-}
-
-// isUpload reports whether a nearly full disk refuses entry. It accepts deletes and the directory's writes.
-func isUpload(config *routing.Config, entry *object.Entry) bool {
-	return !entry.IsTombstone && entry.IsInline() && config.BucketID != routing.SystemBucketID && !object.IsHiddenKey(entry.Key)
-}
-
-// checkFreeSpace refuses an upload before anything is stored, if the sources known to have space lack a quorum.
-func (c *Coordinator) checkFreeSpace(config *routing.Config) error {
-	full := config.SelectSources(func(source *routing.Source) bool {
-		if source.NodeID == c.Caller.NodeID {
-			return c.Replicas.CheckFreeSpace() != nil
-		}
-		return c.Caller.IsNearlyFull(source.Address)
-	})
-	if !config.HasQuorum(config.GetMembers() &^ full) {
-		return wire.NewError(wire.CodeDiskFull, "%d sources of bucket %s have nearly full disks", full.Count(), config.Name)
-	}
-	return nil
 }

@@ -70,7 +70,7 @@ func (d *Dispatcher) WriteWithToken(ctx context.Context, bucket string, token wi
 
 func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions, deadline time.Time) (token wire.Token, issuer *server, err error) {
 	c := createTokenCall(&wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(), Condition: options.Condition,
-		ShouldReserve: options.ShouldReserve})
+		ShouldReserve: options.ShouldReserve, Write: wire.GetWriteKind(entry)})
 	c.bucketName, c.deadline, c.decodeReply = bucket, deadline, createDecoder(&token)
 	_, err = d.executeCall(ctx, c)
 	if err == nil && options.BeforeStore != nil {

@@ -20,6 +20,7 @@ const (
 	maxInFlightBatches  = 8
 	maxQueuedQueries    = 16 * maxBatchQueries
 	batchTimeout        = time.Second
+	spaceReportLifetime = time.Second
 	minHedgeDelay       = 2 * time.Millisecond
 	maxHedgeDelay       = 20 * time.Millisecond
 )
@@ -30,6 +31,7 @@ type Versions struct {
 	Highest  object.Version
 	Holders  routing.Set // The voters that hold Highest undamaged.
 	Reserved uint64      // The highest timestamp that a voter had reserved.
+	full     routing.Set // The voters that lack space for the round's Write.
 	// intactVoters and highestIntact leave out the voters whose entry is damaged.
 	intactVoters  routing.Set
 	highestIntact object.Version
@@ -39,6 +41,9 @@ type Versions struct {
 func (v *Versions) Add(index int, answer *wire.VersionAnswer) {
 	v.Voters |= routing.NewSet(index)
 	v.Reserved = max(v.Reserved, answer.Reserved)
+	if answer.LacksSpace {
+		v.full |= routing.NewSet(index)
+	}
 	if v.Highest.IsBelow(answer.Version) {
 		v.Highest = answer.Version
 	}
@@ -54,13 +59,13 @@ func (v *Versions) Add(index int, answer *wire.VersionAnswer) {
 	}
 }
 
-// isComplete reports whether a quorum has answered. For a read, the highest version must also have an undamaged
+// isComplete reports whether a quorum with space has answered. For a read, the highest version must also have an undamaged
 // holder; if it has none, a quorum without the damaged voters decides.
 func (v *Versions) isComplete(config *routing.Config, isRead bool) bool {
 	if isRead && config.HasQuorum(v.intactVoters) {
 		v.Highest = v.highestIntact
 	}
-	return config.HasQuorum(v.Voters) && (!isRead || v.Highest == v.highestIntact)
+	return config.HasQuorum(v.Voters&^v.full) && (!isRead || v.Highest == v.highestIntact)
 }
 
 // VersionRound describes one round of version queries.
@@ -69,13 +74,14 @@ type VersionRound struct {
 	Key     string
 	Reserve uint64
 	IsRead  bool
+	Write   wire.WriteKind
 	// Known holds this node's own answer, if the caller has read it since the client's request arrived.
 	Known Versions
 }
 
 // GetQuery returns the query that each source receives.
 func (r *VersionRound) GetQuery() wire.VersionQuery {
-	return wire.VersionQuery{Fence: wire.NewFence(r.Config), Key: r.Key, Reserve: r.Reserve}
+	return wire.VersionQuery{Fence: wire.NewFence(r.Config), Key: r.Key, Reserve: r.Reserve, Write: r.Write}
 }
 
 type versionResult struct {
@@ -95,7 +101,7 @@ type versionWaiter struct {
 }
 
 // CollectVersions asks the fastest quorum for a key's version, and the other voters too if one is slow or fails.
-// Errors are those of Gather.
+// Errors are those of Gather, and CodeDiskFull.
 func (c *Caller) CollectVersions(ctx context.Context, round *VersionRound) (Versions, error) {
 	config, versions := round.Config, round.Known
 	results := make(chan versionResult, len(config.Sources))
@@ -114,11 +120,17 @@ func (c *Caller) CollectVersions(ctx context.Context, round *VersionRound) (Vers
 	defer hedge.Stop()
 	var errs [routing.MaxSourceCount]error
 	for !versions.isComplete(config, round.IsRead) {
-		if answered != versions.Voters || answered == sent {
+		if versions.full != 0 && !config.HasQuorum(config.GetMembers()&^versions.full) {
+			return versions, describeFullSources(config, versions.full)
+		}
+		for index := range versions.full.All() {
+			errs[index] = errLacksSpace
+		}
+		if answered != versions.Voters&^versions.full || answered == sent {
 			sendTo(config.GetPossibleVoters())
 		}
 		if answered == sent {
-			return versions, DescribeFailure(config, config.GetMembers(), versions.intactVoters, answered|config.GetMembers()&^sent, errs[:])
+			return versions, DescribeFailure(config, config.GetMembers(), versions.intactVoters&^versions.full, answered|config.GetMembers()&^sent, errs[:])
 		}
 		select {
 		case result := <-results:
@@ -132,24 +144,33 @@ func (c *Caller) CollectVersions(ctx context.Context, round *VersionRound) (Vers
 		case <-hedge.C:
 			sendTo(config.GetPossibleVoters())
 		case <-ctx.Done():
-			return versions, DescribeFailure(config, sent, versions.intactVoters, answered, errs[:])
+			return versions, DescribeFailure(config, sent, versions.intactVoters&^versions.full, answered, errs[:])
 		}
 	}
 	return versions, nil
 }
 
-// IsNearlyFull reports whether the node at address had a nearly full disk at its last version reply.
-func (c *Caller) IsNearlyFull(address string) bool {
-	queue := c.getVersionQueue(address)
-	return time.Now().UnixNano() < queue.nearlyFullUntil.Load()
+var errLacksSpace = wire.NewError(wire.CodeDiskFull, "its disk is nearly full")
+
+func describeFullSources(config *routing.Config, full routing.Set) error {
+	var nodeIDs []routing.NodeID
+	for index := range full.All() {
+		nodeIDs = append(nodeIDs, config.Sources[index].NodeID)
+	}
+	return wire.NewError(wire.CodeDiskFull, "nodes %v of bucket %s have nearly full disks", nodeIDs, config.Name)
+}
+
+// HasReportedSpace reports whether the last version reply of the node at address is recent, and said that it takes uploads.
+func (c *Caller) HasReportedSpace(address string) bool {
+	return time.Now().UnixNano() < c.getVersionQueue(address).hasSpaceUntil.Load()
 }
 
 // versionQueue batches the queries to one peer. A small batch waits for those in flight, so batches grow with the load.
 // A query never joins a batch that has been sent, so its answer is produced after the client's request arrived.
 type versionQueue struct {
-	caller          *Caller
-	address         string
-	nearlyFullUntil atomic.Int64
+	caller        *Caller
+	address       string
+	hasSpaceUntil atomic.Int64
 
 	mutex           sync.Mutex
 	waiters         []versionWaiter
@@ -261,7 +282,9 @@ func (q *versionQueue) deliverAnswers(batch []versionWaiter, response rpc.Respon
 		err = wire.NewError(wire.CodeInternal, "%d answers to %d version queries", len(reply.Answers), len(batch))
 	}
 	if reply.IsNearlyFull {
-		q.nearlyFullUntil.Store(time.Now().Add(time.Second).UnixNano())
+		q.hasSpaceUntil.Store(0)
+	} else if err == nil {
+		q.hasSpaceUntil.Store(time.Now().Add(spaceReportLifetime).UnixNano())
 	}
 	for position, waiter := range batch {
 		if err != nil {

@@ -16,7 +16,7 @@ func getPushClass(request *wire.ReplicateRequest) storage.WriteClass {
 	switch {
 	case request.BucketID == routing.SystemBucketID:
 		return storage.ClassControl
-	case !request.IsUpload && !request.Entry.IsTombstone:
+	case request.MayUseReserve:
 		return storage.ClassQuorum
 	}
 	return storage.ClassBody

@@ -98,6 +98,7 @@ type TokenRequest struct {
 	// ShouldReserve leaves the token's timestamp in memory at a quorum, so that later tokens go above it. The S3
 	// gateway sets it, because the retry of an S3 request is a new operation.
 	ShouldReserve bool
+	Write         WriteKind // The token is refused unless a quorum has space for such a write.
 }
 
 // Token fixes the version of one write. Every retry and hedge of that write reuses it.

@@ -1631,8 +1631,8 @@ func (z *Token) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TokenRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Target.BucketID.MarshalMsg(o)
@@ -1650,6 +1650,11 @@ func (z *TokenRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.ShouldReserve)
+	o, err = z.Write.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Write")
+		return
+	}
 	return
 }
 
@@ -1736,6 +1741,14 @@ func (z *TokenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Write.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Write")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1750,6 +1763,6 @@ func (z *TokenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TokenRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + z.Condition.Msgsize() + msgp.BoolSize
+	s = 1 + 1 + z.Target.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + z.Condition.Msgsize() + msgp.BoolSize + z.Write.Msgsize()
 	return
 }

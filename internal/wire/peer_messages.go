@@ -79,8 +79,8 @@ type VersionsReply struct {
 // ReplicateRequest stores Entry, whose inline body is the request body. The reply is a Vote.
 type ReplicateRequest struct {
 	Fence
-	Entry    object.Entry
-	IsUpload bool // A nearly full disk refuses uploads, but not deletes or write-backs.
+	Entry         object.Entry
+	MayUseReserve bool // The quorum of a write-back needs this source, even if its disk is nearly full.
 }
 
 // ReplicateChunkRequest stores the request body as a chunk. The reply is a Vote.

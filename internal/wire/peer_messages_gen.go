@@ -2266,7 +2266,7 @@ func (z *ReplicateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Entry")
 		return
 	}
-	o = msgp.AppendBool(o, z.IsUpload)
+	o = msgp.AppendBool(o, z.MayUseReserve)
 	return
 }
 
@@ -2329,9 +2329,9 @@ func (z *ReplicateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsUpload, bts, err = msgp.ReadBoolBytes(bts)
+		z.MayUseReserve, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsUpload")
+			err = msgp.WrapError(err, "MayUseReserve")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

@@ -1,0 +1,144 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+func (s *scenario) isLiveOn(name, key string) bool {
+	stored, err := s.getMachine(name).getNode().Store.GetEntry(s.getReplica(name).GetSourceID(), key)
+	require.NoError(s.t, err)
+	return stored.IsLive()
+}
+
+func TestWriteWithoutAQuorumWithSpaceIsRefusedAtOnce(t *testing.T) {
+	for _, coordinator := range []string{"a", "b"} {
+		for name, modify := range map[string]func(*write){
+			"put":                     func(*write) {},
+			"put through S3":          func(w *write) { w.shouldReserve = true },
+			"chunked put":             func(w *write) { w.isChunked = true },
+			"conditional put":         func(w *write) { w.condition = history.IfAbsent },
+			"delete of an absent key": func(w *write) { w.content = nil },
+		} {
+			t.Run(name+" via "+coordinator, func(t *testing.T) {
+				runScenario(t, func(s *scenario) {
+					s.fillDisks("b", "c")
+					time.Sleep(time.Second) // The last reports of free space expire.
+					before, w, start := s.getReplica("a").GetSummary(), s.newPut(testKey), time.Now()
+					modify(&w)
+					err := s.newClientVia(3*time.Second, coordinator).writeObject(w)
+					require.Equal(t, wire.CodeDiskFull, wire.GetCode(err), "%v", err)
+					require.Less(t, time.Since(start), 100*time.Millisecond)
+					s.healCluster()
+					require.Equal(t, before, s.getReplica("a").GetSummary())
+				})
+			})
+		}
+	}
+}
+
+func TestWriteWithOneSourceFullAndOneDownStoresNothing(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.fillDisks("b")
+		s.getMachine("c").crashProcess()
+		err := s.newClientVia(time.Second, "a").writeObject(s.newPut(testKey))
+		require.Equal(t, wire.CodeUnavailable, wire.GetCode(err), "%v", err)
+		require.ErrorContains(t, err, "node b: ")
+		require.ErrorContains(t, err, "nearly full")
+		require.False(t, s.isLiveOn("a", testKey))
+	})
+}
+
+func TestFullSourcesServeReadsAndDeletes(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		expected := s.putOn("a", "b", "c")
+		s.writeOn(s.newPut("other"), "a", "b", "c")
+		s.fillDisks("a", "b", "c")
+		s.requireRead(expected)
+		writer := s.newClientVia(time.Second)
+		require.NoError(t, writer.writeObject(write{bucket: mainBucket, key: testKey}))
+		require.NoError(t, writer.writeObject(write{bucket: mainBucket, key: "other", condition: history.IfPresent}))
+		s.requireRead(nil)
+		_, err := s.proposeLabel("e", "label")
+		require.NoError(t, err)
+	})
+}
+
+func TestWriteBackUsesTheReserveOnlyIfTheQuorumNeedsIt(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.fillDisks("c")
+		w := s.newPut(testKey)
+		w.condition = history.IfAbsent
+		require.NoError(t, s.newClientVia(time.Second, "a").writeObject(w))
+		s.requireRead(w.content, "c")
+		time.Sleep(time.Second)
+		require.False(t, s.isLiveOn("c", testKey))
+
+		s.network.dropMessages(matchCrossing("b"))
+		s.requireRead(w.content, "a", "c")
+		s.requireHolder("c", w.content)
+	})
+}
+
+func TestFullSourceImportsTheDeletesThatItMissed(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const keyCount = 20
+		for index := range keyCount {
+			s.writeOn(s.newPut(fmt.Sprint(index)), "a", "b", "c")
+		}
+		s.fillDisks("c")
+		// Each delete follows an upload that c has no space for, and half of them lie beyond the first page of the feed.
+		deleteKeys := func(start, end int) {
+			for index := start; index < end; index++ {
+				s.writeOn(s.newPut(fmt.Sprint("new", index)), "a", "b")
+				s.writeOn(write{bucket: mainBucket, key: fmt.Sprint(index)}, "a", "b")
+			}
+		}
+		deleteKeys(0, keyCount/4)
+		s.addFillerRows("a", "b")
+		deleteKeys(keyCount/4, keyCount/2)
+		require.Equal(t, wire.CodeDiskFull, wire.GetCode(s.syncCopy("c", "a")))
+		require.EqualValues(t, keyCount/2, s.getReplica("c").GetSummary().ObjectCount)
+
+		deleteKeys(keyCount/2, keyCount)
+		require.Equal(t, wire.CodeDiskFull, wire.GetCode(s.syncCopy("c", "a")))
+		require.Zero(t, s.getReplica("c").GetSummary().ObjectCount)
+
+		s.healCluster() // The cursor has not passed the uploads.
+		require.EqualValues(t, keyCount, s.getReplica("c").GetSummary().ObjectCount)
+	})
+}
+
+func TestFullSourcesRecoverFromAPowerCut(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		expected := s.putOn("a", "b")
+		s.writeOn(s.newPut("other"), "b", "c")
+		s.fillDisks("a", "b", "c")
+		for _, name := range []string{"a", "b", "c"} {
+			s.getMachine(name).cutPower()
+		}
+		s.startMachines("a", "b", "c")
+		for _, name := range []string{"a", "b", "c"} {
+			s.waitForVoter(name)
+		}
+		s.requireRead(expected)
+	})
+}
+
+func TestMultipartUploadCanBeAbortedOnFullDisks(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		gateway := s.newClientVia(time.Second)
+		started, err := gateway.startUpload(mainBucket, testKey, 100)
+		require.NoError(t, err)
+		s.fillDisks("a", "b", "c")
+		_, err = gateway.startUpload(mainBucket, testKey, 100)
+		require.Equal(t, wire.CodeDiskFull, wire.GetCode(err), "%v", err)
+		require.NoError(t, started.abortUpload(gateway))
+	})
+}
