@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"os"
@@ -10,20 +11,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-var previousBinary = flag.String("previous-binary", "", "the absolute path of an earlier reelstore executable, which the upgrade tests need")
+var previousBinary = flag.String("previous-binary", "", "the absolute path of an earlier reelstore executable with the same wire version")
+
+// getPreviousBinary defaults to the tested binary, which turns the rolling upgrade into a rolling restart. Package
+// test/upgrade covers the releases with another wire version.
+func getPreviousBinary() string { return cmp.Or(*previousBinary, getTestedBinary()) }
 
 // startPreviousCluster starts the nodes through a symbolic link, which selectBinary replaces.
 func startPreviousCluster(t *testing.T) *testCluster {
-	if *previousBinary == "" {
-		t.Skip("-previous-binary is not set")
-	}
 	link := filepath.Join(t.TempDir(), "reelstore")
-	require.NoError(t, os.Symlink(*previousBinary, link))
+	require.NoError(t, os.Symlink(getPreviousBinary(), link))
 	c := startClusterOf(t, link, 6)
 	c.stores = append(c.stores, c.openPhone())
 	return c
@@ -46,44 +47,11 @@ func (c *testCluster) listIncarnations() (incarnations []routing.Incarnation) {
 	return incarnations
 }
 
-func TestDisksOfPreviousVersionOpenAfterCrash(t *testing.T) {
-	c := startPreviousCluster(t)
-	incarnations := c.listIncarnations()
-	const movingBucket = "moving"
-	require.Equal(t, outcomeOK, c.stores[0].createBucket(t.Context(), movingBucket))
-	for key, template := range map[string]value{"small": {size: 1000}, "large": {size: 20 << 20}, "multipart": {size: 6 << 20, isMultipart: true}} {
-		require.Equal(t, outcomeOK, c.writeObject(c.stores[0], objectName{movingBucket, key}, template, ""))
-	}
-	c.runMixedLoad(newLoad(t), c.createBuckets(), func() {
-		time.Sleep(time.Duration(*roundCount) * 5 * time.Second)
-		for _, node := range c.nodes { // A clean stop writes the index to tables, so the crash leaves both tables and a log to replay.
-			require.NoError(t, c.StopNode(node.ID))
-			require.NoError(t, c.StartNode(node.ID))
-		}
-		time.Sleep(3 * time.Second)
-		shown, err := c.admin.ShowBucket(t.Context(), adminapi.ShowBucketRequest{Name: movingBucket})
-		require.NoError(t, err)
-		_, err = c.admin.MoveBucket(t.Context(), adminapi.MoveRequest{Name: movingBucket, From: shown.Sources[0].NodeID, At: time.Now().Add(2 * time.Second)})
-		require.NoError(t, err)
-		for _, node := range c.nodes {
-			require.NoError(t, c.KillNode(node.ID))
-		}
-		c.selectBinary(getTestedBinary())
-		for _, node := range c.nodes {
-			require.NoError(t, c.StartNode(node.ID))
-		}
-		time.Sleep(3 * time.Second)
-	})
-	c.requirePromises(listMixedLoadEvents()...)
-	require.NoError(t, c.runCommand(t.Context(), "bucket", "verify", movingBucket))
-	require.Equal(t, incarnations, c.listIncarnations())
-}
-
 func TestPromisesHoldDuringRollingUpgradeAndRollback(t *testing.T) {
 	c := startPreviousCluster(t)
 	incarnations := c.listIncarnations()
 	c.runMixedLoad(newLoad(t), c.createBuckets(), func() {
-		for _, binary := range []string{getTestedBinary(), *previousBinary} {
+		for _, binary := range []string{getTestedBinary(), getPreviousBinary()} {
 			c.selectBinary(binary)
 			for _, node := range c.nodes {
 				time.Sleep(time.Duration(*roundCount) * time.Second)
