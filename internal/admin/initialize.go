@@ -71,10 +71,22 @@ func (s *Service) initializeCluster(ctx context.Context, _ caller, request *admi
 		s.pollSignal.notifyWaiter()
 	}
 	reply.AccessKey, reply.SecretKey, reply.SystemNodeIDs = key.ID, key.Secret, listSourceNodes(s.options.Directory.GetSystemConfig())
-	for _, record := range s.listNodeRecords() {
-		reply.Nodes = append(reply.Nodes, newNodeIdentity(record))
-	}
+	reply.Nodes = s.listNodeIdentities()
 	return reply, nil
+}
+
+func (s *Service) listAddresses(ctx context.Context, _ caller, _ *empty) ([]adminapi.NodeIdentity, error) {
+	if err := s.options.Directory.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	return s.listNodeIdentities(), nil
+}
+
+func (s *Service) listNodeIdentities() (nodes []adminapi.NodeIdentity) {
+	for _, record := range s.listNodeRecords() {
+		nodes = append(nodes, newNodeIdentity(record))
+	}
+	return nodes
 }
 
 // describeNodes returns the nodes at addresses, ordered by ID. All must answer, since any may hold a system bucket.
@@ -172,8 +184,7 @@ func (s *Service) joinCluster(ctx context.Context, _ caller, request *joinReques
 	}
 }
 
-// createFirstKey returns the first admin key. If that was revoked, it issues the ID again with a new secret, so the
-// holder of the cluster secret can always regain access.
+// createFirstKey returns the first admin key, or an empty one if that has been revoked.
 func (s *Service) createFirstKey(ctx context.Context) (*directory.AccessKey, error) {
 	key := &directory.AccessKey{Description: firstKeyDescription, CreatedAt: s.options.Clock().UnixNano(),
 		Rights: map[string]directory.Right{directory.AllBuckets: directory.RightAdmin}}
@@ -189,8 +200,15 @@ func (s *Service) createFirstKey(ctx context.Context) (*directory.AccessKey, err
 	key.ID = first.AccessKey
 	var stored *directory.AccessKey
 	err = s.options.Directory.AccessKeys.Update(ctx, key.ID, func(current *directory.AccessKey) (*directory.AccessKey, error) {
-		stored = cmp.Or(current, key)
-		return stored, nil
+		if stored = current; current != nil {
+			return current, nil
+		}
+		if _, err := s.options.Directory.ReadRevocation(ctx, key.ID); wire.GetCode(err) != wire.CodeNotFound {
+			stored = new(directory.AccessKey)
+			return nil, err
+		}
+		stored = key
+		return key, nil
 	})
 	return stored, err
 }

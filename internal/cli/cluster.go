@@ -18,7 +18,8 @@ const maxNodeRowCount = 24
 func newClusterCommand() *cobra.Command {
 	return newGroupCommand("cluster", "Create, inspect and rebalance the cluster",
 		newCommand("create-secret FILE", "Write a new cluster secret, which every node needs to join", createSecret),
-		newInitCommand(), newStatusCommand(), newRebalanceCommand(), newLimitsCommand())
+		newInitCommand(), newRefreshCommand(), newRecoverKeyCommand(),
+		newStatusCommand(), newRebalanceCommand(), newLimitsCommand())
 }
 
 func newStatusCommand() *cobra.Command {

@@ -14,6 +14,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/clusterfile"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/server"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 func createSecret(cmd *cobra.Command, arguments []string) error {
@@ -29,6 +30,12 @@ type initOptions struct {
 	isPlaintext bool
 }
 
+func (o *initOptions) addSecretFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&o.secretPath, "secret-file", "", "`file` that holds the cluster secret (required)")
+	cmd.Flags().BoolVar(&o.isPlaintext, "plaintext", false, "the nodes run with --plaintext")
+	requireFlag(cmd, "secret-file")
+}
+
 func newInitCommand() *cobra.Command {
 	var options initOptions
 	cmd := newCommand("init ADDRESS...", "Create the cluster from at least three nodes, and write the cluster file",
@@ -36,11 +43,9 @@ func newInitCommand() *cobra.Command {
 	cmd.Long = `Create the cluster from the nodes at the given host:port addresses, and write the cluster file with an admin key.
 
 If the secret file does not exist, init generates it. It then waits while you copy it to the nodes and start them.
-Running init again is harmless, and writes the cluster file again.`
-	cmd.Flags().StringVar(&options.secretPath, "secret-file", "", "`file` that holds the cluster secret (required)")
+Running init again is harmless: it issues no key, and an existing cluster file keeps its own.`
 	cmd.Flags().DurationVar(&options.timeout, "timeout", 10*time.Minute, "how long to wait for the nodes")
-	cmd.Flags().BoolVar(&options.isPlaintext, "plaintext", false, "the nodes run with --plaintext")
-	requireFlag(cmd, "secret-file")
+	options.addSecretFlags(cmd)
 	return cmd
 }
 
@@ -48,10 +53,8 @@ func initializeCluster(cmd *cobra.Command, addresses []string, options *initOpti
 	if len(addresses) < routing.CopyCount {
 		return fmt.Errorf("a cluster needs at least %d node addresses, separated by spaces; got %d", routing.CopyCount, len(addresses))
 	}
-	for _, address := range addresses {
-		if err := server.ValidateAddress(address); err != nil {
-			return err
-		}
+	if err := validateAddresses(addresses); err != nil {
+		return err
 	}
 	if err := server.CreateSecretFile(options.secretPath); err == nil {
 		printNote(cmd, "wrote a new cluster secret to %s; start each node with a copy of it as --secret-file", options.secretPath)
@@ -63,7 +66,8 @@ func initializeCluster(cmd *cobra.Command, addresses []string, options *initOpti
 		return err
 	}
 	path, _ := getClusterPath(cmd)
-	if existing, err := clusterfile.Load(path); !errors.Is(err, fs.ErrNotExist) && (err != nil || existing.CACertificate != secret.GetCACertificate()) {
+	existing, err := clusterfile.Load(path)
+	if !errors.Is(err, fs.ErrNotExist) && (err != nil || existing.CACertificate != secret.GetCACertificate()) {
 		return fmt.Errorf("%s exists and is not a file of this cluster; name another one with --cluster", path)
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
@@ -82,7 +86,19 @@ func initializeCluster(cmd *cobra.Command, addresses []string, options *initOpti
 	} else if err != nil {
 		return err
 	}
-	if err := file.Save(path); err != nil {
+	keyLocation := "its admin key is in " + path
+	switch {
+	case existing != nil:
+		file, keyLocation = existing, path+" keeps its access key"
+		if err = refreshFile(cmd, file, path, addresses); wire.GetCode(err) == wire.CodeDenied {
+			err = fmt.Errorf("the cluster is running, but does not accept the key in %s, which is unchanged; name a new file with --cluster: %w", path, err)
+		}
+	case file.AccessKey == "":
+		err = errors.New("the cluster already exists, and its first admin key was revoked; `reelstore cluster recover-key` issues a new one")
+	default:
+		err = file.Save(path)
+	}
+	if err != nil {
 		return err
 	}
 	outcome := "the cluster already exists"
@@ -90,5 +106,14 @@ func initializeCluster(cmd *cobra.Command, addresses []string, options *initOpti
 		outcome = "created the cluster"
 	}
 	return printMessage(cmd, map[string]any{"created": isCreated, "cluster_file": path, "access_key": file.AccessKey, "node_count": len(file.Nodes)},
-		"%s, with %d nodes; its admin key is in %s", outcome, len(file.Nodes), path)
+		"%s, with %d nodes; %s", outcome, len(file.Nodes), keyLocation)
+}
+
+func validateAddresses(addresses []string) error {
+	for _, address := range addresses {
+		if err := server.ValidateAddress(address); err != nil {
+			return err
+		}
+	}
+	return nil
 }

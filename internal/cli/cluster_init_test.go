@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/clusterfile"
 	"github.com/reelhouse/reelstore/internal/localcluster"
 )
 
@@ -71,4 +72,65 @@ func TestInitAndJoin(t *testing.T) {
 	waitForText(t, startServer(t, "d", addresses[3], "--secret-file", secretPath, "--join", addresses[0]), `"msg":"ready"`)
 	waitForText(t, startServer(t, "e", addresses[4], "--secret-file", otherSecretPath, "--join", addresses[0]), "has another cluster secret")
 	require.Len(t, requireJSON[[]adminapi.Node](r, "node", "list"), 4)
+}
+
+// startInitializedCluster returns a runner with the first admin key of three new nodes, and the arguments that have initialized them.
+func startInitializedCluster(t *testing.T, secretPath string) (r commandRunner, addresses, initArguments []string) {
+	r = commandRunner{t: t, clusterPath: filepath.Join(t.TempDir(), "cluster.json")}
+	if _, err := os.Stat(secretPath); err != nil {
+		r.requireSuccess("cluster", "create-secret", secretPath)
+	}
+	for _, nodeID := range []string{"a", "b", "c"} {
+		address, reservation, err := localcluster.ReserveAddress()
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = reservation.Close() })
+		startServer(t, nodeID, address, "--secret-file", secretPath)
+		addresses = append(addresses, address)
+	}
+	initArguments = append([]string{"cluster", "init", "--secret-file", secretPath}, addresses...)
+	r.requireSuccess(initArguments...)
+	return r, addresses, initArguments
+}
+
+func loadFile(r commandRunner) *clusterfile.File {
+	file, err := clusterfile.Load(r.clusterPath)
+	require.NoError(r.t, err)
+	return file
+}
+
+func TestRepeatedInitIssuesNoKeyAndReplacesNone(t *testing.T) {
+	t.Parallel()
+	secretPath := filepath.Join(t.TempDir(), "secret")
+	first, addresses, initArguments := startInitializedCluster(t, secretPath)
+	newRunner := func() commandRunner {
+		return commandRunner{t: t, clusterPath: filepath.Join(t.TempDir(), "cluster.json")}
+	}
+	reader, second, recovered := newRunner(), newRunner(), newRunner()
+
+	first.requireSuccess("key", "create", "--read", "*", "--output", reader.clusterPath)
+	expected := loadFile(reader)
+	reader.requireSuccess(initArguments...)
+	require.Equal(t, expected, loadFile(reader))
+
+	outdated := *expected
+	outdated.Nodes = []clusterfile.Node{{ID: "gone", Address: addresses[0]}}
+	for _, arguments := range [][]string{{"cluster", "refresh"}, {"cluster", "refresh", addresses[1]}, initArguments} {
+		require.NoError(t, outdated.Save(reader.clusterPath))
+		reader.requireSuccess(arguments...)
+		require.Equal(t, expected, loadFile(reader))
+	}
+
+	first.requireSuccess("key", "create", "--admin", "*", "--output", second.clusterPath)
+	revoked := loadFile(first)
+	second.requireSuccess("key", "revoke", revoked.AccessKey)
+	first.requireFailure("does not accept the key", initArguments...)
+	require.Equal(t, revoked, loadFile(first))
+	recovered.requireFailure("cluster recover-key", initArguments...)
+	require.Len(t, requireJSON[[]adminapi.Key](second, "key", "list"), 2)
+
+	recoverArguments := []string{"cluster", "recover-key", addresses[2], "--secret-file", secretPath}
+	reader.requireFailure("exists", recoverArguments...)
+	recovered.requireSuccess(recoverArguments...)
+	require.Len(t, requireJSON[[]adminapi.Key](recovered, "key", "list"), 3)
+	require.NotEqual(t, revoked.AccessKey, loadFile(recovered).AccessKey)
 }

@@ -35,12 +35,17 @@ func openPool(cmd *cobra.Command) (*rpc.Pool, *clusterfile.File, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	pool, err := newPool(file)
+	return pool, file, err
+}
+
+func newPool(file *clusterfile.File) (*rpc.Pool, error) {
 	options, err := file.NewPoolOptions()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	options.Dial = rpc.DialPriorityTCP
-	return rpc.NewPool(options), file, nil
+	return rpc.NewPool(options), nil
 }
 
 // adminAction is the body of a command that administers the cluster.

@@ -12,10 +12,10 @@ type InitializeRequest struct {
 	Addresses []string `json:"addresses"` // Of at least three running nodes. All must answer.
 }
 
-// InitializeReply is the same for every repetition of the request, apart from IsCreated.
+// InitializeReply is the same for every repetition of the request, apart from IsCreated, until its key is revoked.
 type InitializeReply struct {
-	IsCreated     bool             `json:"created"` // False if the system bucket existed.
-	AccessKey     string           `json:"access_key"`
+	IsCreated     bool             `json:"created"`    // False if the system bucket existed.
+	AccessKey     string           `json:"access_key"` // "" once the first key has been revoked.
 	SecretKey     string           `json:"secret_key"`
 	SystemNodeIDs []routing.NodeID `json:"system_node_ids"`
 	Nodes         []NodeIdentity   `json:"nodes"` // Every registered node.
@@ -25,6 +25,12 @@ type InitializeReply struct {
 // the access key. It completes an interrupted run, and never creates a second system bucket.
 func (c *Client) InitializeCluster(ctx context.Context, addresses []string) (*InitializeReply, error) {
 	return callOperation[InitializeReply](ctx, c, OperationInitialize, InitializeRequest{Addresses: addresses})
+}
+
+// ListAddresses returns every node that has not been removed. Any access key may call it.
+func (c *Client) ListAddresses(ctx context.Context) (nodes []NodeIdentity, err error) {
+	_, err = c.callWithFailover(ctx, OperationListAddresses, struct{}{}, &nodes)
+	return nodes, err
 }
 
 // Health summarizes a bucket or the cluster.

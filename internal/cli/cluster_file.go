@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/clusterfile"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/server"
+)
+
+func newRefreshCommand() *cobra.Command {
+	cmd := newCommand("refresh [ADDRESS]...", "Write the current addresses of all nodes to the cluster file", func(cmd *cobra.Command, addresses []string) error {
+		file, err := loadClusterFile(cmd)
+		if err = cmp.Or(validateAddresses(addresses), err); err != nil {
+			return err
+		}
+		path, _ := getClusterPath(cmd)
+		if err := refreshFile(cmd, file, path, slices.Concat(addresses, file.ListAddresses())); err != nil {
+			return err
+		}
+		return printMessage(cmd, map[string]any{"cluster_file": path, "node_count": len(file.Nodes)}, "%s lists %d nodes", path, len(file.Nodes))
+	})
+	cmd.Long = `Write the current addresses of all nodes to the cluster file, which keeps its access key. Any key may do this.
+
+If no node is still at an address in the file, pass the host:port address of one.`
+	return cmd
+}
+
+// refreshFile asks the nodes at addresses for all nodes, with the key of file, and saves file at path if they have changed.
+func refreshFile(cmd *cobra.Command, file *clusterfile.File, path string, addresses []string) error {
+	pool, err := newPool(file)
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	nodes, err := adminapi.NewClient(pool, addresses).ListAddresses(cmd.Context())
+	if err != nil || !server.SetNodes(file, nodes) {
+		return err
+	}
+	return file.Save(path)
+}
+
+func newRecoverKeyCommand() *cobra.Command {
+	var options initOptions
+	cmd := newCommand("recover-key ADDRESS...", "Issue a new admin key with the cluster secret, and write a new cluster file",
+		func(cmd *cobra.Command, addresses []string) error { return recoverKey(cmd, addresses, &options) })
+	options.addSecretFlags(cmd)
+	return cmd
+}
+
+func recoverKey(cmd *cobra.Command, addresses []string, options *initOptions) error {
+	path, _ := getClusterPath(cmd)
+	secret, err := server.ReadSecretFile(options.secretPath)
+	if err = cmp.Or(validateAddresses(addresses), checkAbsent(path), err); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	pool := rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewPeerCredentials(secret), IsPlaintext: options.isPlaintext, Dial: rpc.DialPriorityTCP})
+	defer pool.Close()
+	admin := adminapi.NewClient(pool, addresses)
+	nodes, err := admin.ListAddresses(cmd.Context())
+	if err != nil {
+		return err
+	}
+	key, err := admin.CreateKey(cmd.Context(), "created by cluster recover-key", map[string]adminapi.Right{adminapi.AllBuckets: adminapi.RightAdmin})
+	if err != nil {
+		return err
+	}
+	file := &clusterfile.File{AccessKey: key.AccessKey, SecretKey: key.SecretKey, CACertificate: secret.GetCACertificate(), IsPlaintext: options.isPlaintext}
+	server.SetNodes(file, nodes)
+	if err := file.Save(path); err != nil {
+		return fmt.Errorf("access key %s was created, but not saved: %w", key.AccessKey, err)
+	}
+	return printMessage(cmd, map[string]any{"cluster_file": path, "access_key": key.AccessKey},
+		"wrote the new admin key %s to %s; revoke the lost one with `reelstore key revoke`", key.AccessKey, path)
+}
