@@ -30,7 +30,9 @@ func (t *atomicTime) store(value time.Time) { t.nanoseconds.Store(clock.ToMonoto
 
 func (t *atomicTime) load() time.Time { return clock.FromMonotonic(t.nanoseconds.Load()) }
 
-func (t *atomicTime) isBefore(now time.Time) bool { return t.nanoseconds.Load() < clock.ToMonotonic(now) }
+func (t *atomicTime) isBefore(now time.Time) bool {
+	return t.nanoseconds.Load() < clock.ToMonotonic(now)
+}
 
 // update sets the time to value if isSet, and otherwise clears it.
 func (t *atomicTime) update(isSet bool, value time.Time) {

@@ -1,6 +1,7 @@
 package multipart
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"testing"
@@ -160,8 +161,6 @@ func (s *countingStore) Scan(source routing.SourceID, options storage.ScanOption
 func TestSweeperExpiresUploadsAndSkipsIdleBuckets(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		abandoned, _ := f.createUpload("abandoned", "a")
-		orphaned, _ := f.createUpload("orphaned", "b")
-		require.Error(f, f.createCrashingService(1).Abort(f.Context(), orphaned.Name))
 		completed, parts := f.createUpload("completed", "c")
 		_, err := f.Complete(f.Context(), completed.Name, parts, CompleteOptions{})
 		require.NoError(f, err)
@@ -177,12 +176,38 @@ func TestSweeperExpiresUploadsAndSkipsIdleBuckets(t *testing.T) {
 		sweep := f.createSweeper(f.Dispatcher, f.node.Store)
 		sweep(DefaultExpiry / 2)
 		sweep(DefaultExpiry / 2)
-		require.Equal(f, [2]int{1, 2}, [2]int{f.countEntries(object.UploadPrefix), f.countEntries(object.PartPrefix)})
+		require.Equal(f, [2]int{1, 1}, [2]int{f.countEntries(object.UploadPrefix), f.countEntries(object.PartPrefix)})
 		sweep(DefaultExpiry)
 		require.Zero(f, f.countEntries(object.UploadPrefix)+f.countEntries(object.PartPrefix))
 		_, err = f.GetUpload(f.Context(), abandoned.Name)
 		require.ErrorIs(f, err, ErrNoSuchUpload)
 		require.Equal(f, "c", f.readObject("completed"))
+	})
+}
+
+// recordHidingStore is a copy that has received the parts of uploads, but not their records.
+type recordHidingStore struct{ LocalStore }
+
+func (s recordHidingStore) Scan(source routing.SourceID, options storage.ScanOptions) ([]wire.Row, bool, error) {
+	if options.Prefix == object.UploadPrefix {
+		return nil, false, nil
+	}
+	return s.LocalStore.Scan(source, options)
+}
+
+func TestInterruptedAbortFreesItsChunksWithinTenMinutes(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		open, parts := f.createUpload("open", "a")
+		aborted, _ := f.createUpload("aborted", "b")
+		require.Error(f, f.createCrashingService(1).Abort(f.Context(), aborted.Name))
+		ctx, cancel := context.WithTimeout(f.Context(), 10*time.Minute)
+		defer cancel()
+		NewSweeper(SweeperOptions{NodeID: "n1", Dispatcher: f.Dispatcher, Store: recordHidingStore{f.node.Store}, ListConfigs: f.node.Directory.ListConfigs}).Run(ctx)
+		require.Equal(f, 1, f.countEntries(object.PartPrefix))
+		require.Zero(f, f.node.Store.SumUnreferencedBytes())
+		_, err := f.Complete(f.Context(), open.Name, parts, CompleteOptions{})
+		require.NoError(f, err)
+		require.Equal(f, "a", f.readObject("open"))
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
@@ -20,7 +21,7 @@ import (
 const DefaultExpiry = 7 * 24 * time.Hour
 
 const (
-	defaultSweepInterval = 5 * time.Minute
+	defaultSweepInterval = 2 * time.Minute // With object.BlobLifetime, leftover parts are freed within 10 minutes.
 	// completedRetention is how long a retry of a successful Complete succeeds too.
 	completedRetention = time.Hour
 	// decisionGrace is how long the Sweeper leaves a decided upload to the call that decided it.
@@ -46,7 +47,7 @@ type SweeperOptions struct {
 	GetUptime   func() time.Duration // Monotonic; the default is the time since NewSweeper.
 	Logger      *slog.Logger
 	Expiry      time.Duration // The age at which an open upload is aborted.
-	Interval    time.Duration // Between sweeps; the default is 5 minutes.
+	Interval    time.Duration // Between sweeps; the default is 2 minutes.
 }
 
 // Sweeper aborts abandoned uploads, finishes decided ones, and deletes leftover records and parts, in the buckets of
@@ -155,23 +156,47 @@ func (b *bucketSweep) getExpiryTime(id string) time.Time {
 
 func (b *bucketSweep) sweepBucket(ctx context.Context) error {
 	var ids []string
+	orphanIDs := map[string]bool{} // Of uploads with parts and without a record.
 	err := b.scanRows(storage.ScanOptions{Prefix: object.PartPrefix, Delimiter: "/"}, func(row *wire.Row) (string, error) {
 		id, _, _ := strings.Cut(row.Key[len(object.PartPrefix):], "/")
-		ids, b.completedIDs[id] = append(ids, id), false
+		ids, b.completedIDs[id], orphanIDs[id] = append(ids, id), false, true
 		return getPartPrefix(id) + afterAllSuffixes, nil
 	})
 	if err == nil {
 		err = b.scanRows(storage.ScanOptions{Prefix: object.UploadPrefix}, func(row *wire.Row) (string, error) {
+			name, _ := parseRecordKey(b.bucket, row.Key)
+			delete(orphanIDs, name.ID)
 			return row.Key, b.sweepRecord(ctx, row)
 		})
 	}
+	if err == nil {
+		err = b.confirmOrphans(ctx, orphanIDs)
+	}
 	for _, id := range ids {
-		// A part's record may not have reached this copy, so its absence proves nothing before the expiry.
-		if err == nil && (b.completedIDs[id] || b.isDue(b.getExpiryTime(id))) {
+		if err == nil && (b.completedIDs[id] || orphanIDs[id] || b.isDue(b.getExpiryTime(id))) {
 			err = b.service.deleteParts(ctx, b.bucket, id)
 		}
 	}
 	return err
+}
+
+// confirmOrphans removes from ids the uploads whose records a quorum lists, since a record may not have reached this copy.
+// A record is acknowledged before its first part is written, so the remaining uploads have ended.
+func (b *bucketSweep) confirmOrphans(ctx context.Context, ids map[string]bool) error {
+	options := dispatch.ListOptions{Prefix: object.UploadPrefix}
+	for isTruncated := true; isTruncated && len(ids) > 0; {
+		page, err := b.options.Dispatcher.List(ctx, b.bucket, options)
+		if err != nil {
+			return err
+		}
+		for _, item := range page.Items {
+			name, _ := parseRecordKey(b.bucket, item.Key)
+			delete(ids, name.ID)
+			options.StartAfter = item.Key
+		}
+		isTruncated = page.IsTruncated
+	}
+	return nil
 }
 
 // scanRows visits rows of the local copy. visit returns the key after which the scan may resume.
