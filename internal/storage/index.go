@@ -36,6 +36,7 @@ func (s *Store) openIndex() (err error) {
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		Logger:             indexLogger{s},
 		CacheSize:          computeIndexCacheBytes(s.options.CacheBytes, s.tuning.memtableBytes),
+		MaxOpenFiles:       s.options.MaxOpenFiles - s.log.MaxOpenFiles,
 		MemTableSize:       uint64(s.tuning.memtableBytes),
 		// A write stall in Pebble cannot be interrupted if flushes keep failing. limitUnflushedData stalls instead.
 		MemTableStopWritesThreshold: 1 << 10,

@@ -40,9 +40,18 @@ type Options struct {
 	ReserveBytes int64
 	// CapacityBytes limits the size of the store below that of its filesystem. Default: no limit.
 	CapacityBytes int64
+	// MaxOpenFiles bounds the segments (a third) and index tables that stay open. It is from MinOpenFiles to its default,
+	// DefaultOpenFiles.
+	MaxOpenFiles int
 	// ShouldRebuildIndex discards the index and rebuilds it from the log.
 	ShouldRebuildIndex bool
 }
+
+// Bounds of Options.MaxOpenFiles. Pebble needs 74 files at least.
+const (
+	MinOpenFiles     = 128
+	DefaultOpenFiles = 1536
+)
 
 const defaultMemtableBytes = 16 << 20
 
@@ -84,6 +93,7 @@ func (o *Options) applyDefaults() (tuning, error) {
 		o.ScrubInterval = cmp.Or(o.ScrubInterval, time.Minute)
 	}
 	o.CacheBytes = cmp.Or(o.CacheBytes, 256<<20)
+	o.MaxOpenFiles = min(max(cmp.Or(o.MaxOpenFiles, DefaultOpenFiles), MinOpenFiles), DefaultOpenFiles)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, computeSegmentBytes(o))
 	sizes.prewriteBytes = min(sizes.prewriteBytes, max(o.SegmentBytes/256, 4<<10)) // It also sizes the reserved space.
 	o.BlobLifetime = cmp.Or(o.BlobLifetime, object.BlobLifetime)

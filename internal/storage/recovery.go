@@ -79,6 +79,7 @@ func (r *recovery) openDirectory() (err error) {
 		return err
 	}
 	r.log = seglog.New(filesystem, r.getPath(logDirectoryName), r.identity.Salt)
+	r.log.MaxOpenFiles = r.options.MaxOpenFiles / 3
 	r.log.RetryWrite = r.retryWithBallast
 	if r.segments, err = r.log.ListSegments(); err != nil {
 		return err

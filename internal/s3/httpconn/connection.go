@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync/atomic"
 
 	"github.com/reelhouse/reelstore/internal/rawio"
 )
@@ -17,16 +18,35 @@ type Connection struct {
 	isTLS       bool
 	defersWrite bool
 	unsentLimit int
+	activity    atomic.Int32
+	listener    *Listener
 }
 
-func newConnection(accepted *net.TCPConn, tlsConfig *tls.Config) *Connection {
-	c := &Connection{isTLS: tlsConfig != nil}
+func (l *Listener) newConnection(accepted *net.TCPConn) *Connection {
+	c := &Connection{isTLS: l.options.TLS != nil, listener: l}
 	c.socket.initialize(accepted)
+	c.socket.budget = &l.budget
 	if c.Conn = &c.socket; c.isTLS {
-		c.Conn = tls.Server(&c.socket, tlsConfig)
+		c.Conn = tls.Server(&c.socket, l.options.TLS)
 	}
 	return c
 }
+
+// Close implements net.Conn.
+func (c *Connection) Close() error {
+	c.listener.connections.removeConnection(c)
+	return c.Conn.Close()
+}
+
+// ChargeRequestMemory sets the memory that a partly received body holds, and counts as progress. The caller must reset
+// it to 0. The connection may be closed to free that memory.
+func (c *Connection) ChargeRequestMemory(byteCount int64) {
+	c.socket.budget.setCharge(&c.socket, byteCount)
+}
+
+// SetResponseMemory sets the memory that the next response holds. The connection may be closed to free that memory while
+// its client does not read.
+func (c *Connection) SetResponseMemory(byteCount int64) { c.socket.responseBytes = byteCount }
 
 // IsTLS reports whether the connection is encrypted.
 func (c *Connection) IsTLS() bool { return c.isTLS }

@@ -2,6 +2,7 @@ package httpconn
 
 import (
 	"crypto/tls"
+	"errors"
 	"net"
 	"runtime"
 	"syscall"
@@ -15,6 +16,8 @@ import (
 // acceptBurst lets the pool of one client connect at once, even to a congested server.
 const acceptBurst = 128
 
+const acceptRetryDelay = 20 * time.Millisecond
+
 // pacedWriteSize fits one packet with segmentation offload. BBR arms a timer for every further packet of a write, even
 // if the path is faster than the processor (journal/large-objects.md).
 const pacedWriteSize = 44 << 10
@@ -25,6 +28,10 @@ type Options struct {
 	// CheckCongestion reports whether more connections would only add to the requests that wait. It is called about 20
 	// times a second while connections arrive. isShedding means that the kernel drops some of them.
 	CheckCongestion func(isShedding bool) bool
+	// HasFreeDescriptor is called for each new connection, which is closed if the result is false. It may be nil.
+	HasFreeDescriptor func() bool
+	// MemoryBytes bounds the sum of ChargeRequestMemory and, for blocked writes, SetResponseMemory.
+	MemoryBytes int64
 }
 
 // Listener accepts connections only as fast as the server can serve their requests. An HTTP/1.1 client opens a
@@ -36,30 +43,37 @@ type Listener struct {
 	pacer   pacer
 	limiter *rate.Limiter
 	usesBBR bool
+
+	connections connectionSet
+	budget      memoryBudget
 }
 
 // NewListener returns a Listener that accepts from listener.
 func NewListener(listener *net.TCPListener, options Options) *Listener {
 	l := &Listener{TCPListener: listener, options: options, pacer: newPacer(runtime.GOMAXPROCS(0))}
+	l.connections.members, l.budget.limit = map[*Connection]struct{}{}, options.MemoryBytes
 	l.limiter = rate.NewLimiter(rate.Limit(l.pacer.rate), acceptBurst)
 	raw, _ := listener.SyscallConn()                                              // It fails only for a nil listener.
 	_ = raw.Control(func(descriptor uintptr) { l.usesBBR = usesBBR(descriptor) }) // Only speed depends on it.
 	return l
 }
 
-// Accept returns a *Connection. It is not safe for concurrent use.
+// Accept returns a *Connection. It fails only if the listener is closed, and is not safe for concurrent use.
 func (l *Listener) Accept() (net.Conn, error) {
 	for {
 		accepted, err := l.AcceptTCP()
-		if err != nil {
+		if errors.Is(err, net.ErrClosed) {
 			return nil, err
+		} else if err != nil { // A lack of descriptors or memory, or a network error of the new connection: see accept(2).
+			time.Sleep(acceptRetryDelay)
+			continue
 		}
-		connection, now := newConnection(accepted, l.options.TLS), time.Now()
+		connection, now := l.newConnection(accepted), time.Now()
 		if l.pacer.isWindowOver(now) {
 			l.updatePacing(now)
 		}
 		// Connections that their clients gave up in the accept queue must not take the turns of those behind them.
-		if l.pacer.isCautious(now) && connection.IsClosedByClient() {
+		if l.pacer.isCautious(now) && connection.IsClosedByClient() || l.options.HasFreeDescriptor != nil && !l.options.HasFreeDescriptor() {
 			accepted.Close()
 			continue
 		}
@@ -68,6 +82,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		}
 		l.pacer.acceptCount++
 		time.Sleep(l.limiter.ReserveN(now, 1).DelayFrom(now))
+		l.connections.addConnection(connection)
 		return connection, nil
 	}
 }

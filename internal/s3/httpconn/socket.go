@@ -31,6 +31,12 @@ type socket struct {
 	outputBuffer *[outputBufferSize]byte // Backs unsent, unless nil.
 	unsent       []byte
 
+	budget *memoryBudget
+	charge memoryCharge
+	// responseBytes is charged while a write is blocked.
+	responseBytes int64
+	isBlocked     bool
+
 	// Arguments and results of the attempts, which are bound once so that a call allocates nothing.
 	boundAttemptRead, boundAttemptWrite func(uintptr) bool
 	destination                         []byte
@@ -99,6 +105,10 @@ func (s *socket) flushOutput() error {
 		if err != nil {
 			s.writeErr = err
 		}
+		if s.isBlocked {
+			s.isBlocked = false
+			s.budget.setCharge(s, 0)
+		}
 	}
 	s.replaceUnsent(nil)
 	return s.writeErr
@@ -110,6 +120,10 @@ func (s *socket) attemptWrite(descriptor uintptr) (isDone bool) {
 		if errors.Is(err, syscall.EAGAIN) {
 			if s.outputBuffer != nil && len(s.unsent) < outputBufferSize/2 {
 				s.replaceUnsent(bytes.Clone(s.unsent)) // A slow client must not pin a large buffer with a few bytes.
+			}
+			if s.responseBytes > 0 {
+				s.isBlocked = true
+				s.budget.setCharge(s, s.responseBytes)
 			}
 			return false
 		}
@@ -123,6 +137,12 @@ func (s *socket) replaceUnsent(unsent []byte) {
 		outputBuffers.Put(s.outputBuffer)
 	}
 	s.outputBuffer, s.unsent = nil, unsent
+}
+
+// resetConnection also frees the output that the kernel holds. It may be called concurrently, like Close.
+func (s *socket) resetConnection() {
+	_ = s.Conn.(*net.TCPConn).SetLinger(0) // Both calls fail only if the connection is closed already.
+	_ = s.Close()
 }
 
 func (s *socket) SetReadDeadline(deadline time.Time) error {

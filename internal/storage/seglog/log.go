@@ -15,12 +15,15 @@ import (
 )
 
 const (
-	segmentSuffix = ".log"
-	maxOpenFiles  = 512
+	segmentSuffix       = ".log"
+	defaultMaxOpenFiles = 512
 )
 
 // Log is a directory of segments. Its methods are safe for concurrent use.
 type Log struct {
+	// MaxOpenFiles bounds the segments that stay open for reading. It must not change after the first read.
+	MaxOpenFiles int
+
 	// RetryWrite runs each write, and may run it again after an error. It never receives an fsync of data. It is set before first use.
 	RetryWrite func(write func() error) error
 
@@ -41,7 +44,7 @@ type handle struct {
 
 // New returns the log in directory, which must exist. The same salt must be passed for the life of the log.
 func New(filesystem vfs.FS, directory string, salt uint64) *Log {
-	return &Log{fs: filesystem, directory: directory, salt: salt, handles: map[SegmentID]*handle{},
+	return &Log{MaxOpenFiles: defaultMaxOpenFiles, fs: filesystem, directory: directory, salt: salt, handles: map[SegmentID]*handle{},
 		RetryWrite: func(write func() error) error { return write() }}
 }
 
@@ -125,7 +128,7 @@ func (l *Log) acquireHandle(segment SegmentID) (*handle, error) {
 		if err != nil {
 			return nil, err
 		}
-		if len(l.handles) >= maxOpenFiles {
+		if len(l.handles) >= l.MaxOpenFiles {
 			for evicted := range l.handles { // Map order makes this random eviction.
 				l.evictHandle(evicted)
 				break

@@ -71,6 +71,8 @@ func TestNewWriterErasesTheTail(t *testing.T) {
 
 func TestOpenFilesAreBounded(t *testing.T) {
 	log := New(vfs.NewMem(), "", testSalt)
+	const maxOpenFiles = 40
+	log.MaxOpenFiles = maxOpenFiles
 	for segment := SegmentID(1); segment < 2*maxOpenFiles; segment++ {
 		appendFrames(t, log, NewPosition(segment, 0), 1)
 		require.NoError(t, log.ReadAt(make([]byte, 1), NewPosition(segment, 0)))

@@ -1,0 +1,47 @@
+package httpconn
+
+import (
+	"container/list"
+	"sync"
+)
+
+// memoryBudget bounds the memory that connections hold while they wait for their clients. Above the limit it closes the
+// connections that have gone longest without progress, so stalled clients cannot keep the memory from others.
+type memoryBudget struct {
+	limit int64
+
+	mutex   sync.Mutex
+	total   int64
+	holders list.List // Of *socket, in the order of their last progress.
+}
+
+// memoryCharge is the part of a socket that memoryBudget.mutex guards.
+type memoryCharge struct {
+	byteCount int64
+	element   *list.Element // nil if byteCount is 0.
+}
+
+// setCharge replaces the charge of holder, and counts as its progress.
+func (b *memoryBudget) setCharge(holder *socket, byteCount int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.removeCharge(holder)
+	if byteCount == 0 {
+		return
+	}
+	for b.total+byteCount > b.limit && b.holders.Len() > 0 {
+		evicted := b.holders.Front().Value.(*socket)
+		b.removeCharge(evicted)
+		go evicted.resetConnection() // Close waits for the socket's current call, which may need the mutex.
+	}
+	b.total += byteCount
+	holder.charge = memoryCharge{byteCount, b.holders.PushBack(holder)}
+}
+
+func (b *memoryBudget) removeCharge(holder *socket) {
+	if holder.charge.element != nil {
+		b.holders.Remove(holder.charge.element)
+		b.total -= holder.charge.byteCount
+		holder.charge = memoryCharge{}
+	}
+}
