@@ -51,6 +51,7 @@ type retryState struct {
 	isHedgeScheduled  bool // The next attempt is the free hedge.
 	hasSourceAnswered bool
 	isSuperseded      bool
+	isHandshakeDenied bool      // The last CodeDenied may come from another cluster that has taken an address over.
 	refusedBy         candidate // Its last answer was CodeOverloaded.
 	wasRefused        bool      // A node has answered with CodeOverloaded.
 	slot              windowSlot
@@ -220,6 +221,8 @@ func (o *operation) isAwaitingLiveNode(now time.Time) bool {
 
 func (o *operation) isRetryFutile() bool {
 	switch code := o.lastFailure.Code; {
+	case code == wire.CodeDenied && o.isHandshakeDenied && o.route != nil:
+		return o.roundCount >= limitedRoundCount && !o.isRefreshing // The first round has started a refresh of the config.
 	case code == wire.CodeDenied || code == wire.CodeDiskFull || code == wire.CodeOverloaded && o.call.config != nil:
 		return true
 	case code == wire.CodeMissingChunk || o.call.isForwarded:
@@ -271,8 +274,8 @@ func (o *operation) handleFailure(result *attemptResult, status *wire.Status, no
 		o.mayHaveExecuted = true
 	}
 	isMisrouted := status.Code == wire.CodeRedirect || status.Code == wire.CodeUnknownBucket
-	if o.lastFailure == nil || isAnswered && !isMisrouted || status.Code == wire.CodeDenied {
-		o.lastFailure = status
+	if o.lastFailure == nil || isAnswered && !isMisrouted || status.Code == wire.CodeDenied && !o.hasSourceAnswered {
+		o.lastFailure, o.isHandshakeDenied = status, !isAnswered && status.Code == wire.CodeDenied
 	}
 	o.hasSourceAnswered = o.hasSourceAnswered || isAnswered && !result.isForwarded && !isMisrouted
 

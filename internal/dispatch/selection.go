@@ -154,6 +154,20 @@ func (s *selection) considerLookupNodes() {
 			consideredCount++
 		}
 	}
+	if s.operation.roundCount > 0 && len(dispatcher.connections.listServers()) == 0 {
+		s.considerKnownNodes(isForwarded)
+	}
+}
+
+// considerKnownNodes samples the nodes that configs and hints have named, since all seeds may have changed their addresses.
+func (s *selection) considerKnownNodes(isForwarded bool) {
+	var known []*server
+	for _, value := range s.operation.dispatcher.servers.Range {
+		known = append(known, value.(*server))
+	}
+	for _, index := range rand.Perm(len(known))[:min(len(known), sampleSize)] {
+		s.considerServer(known[index], 0, isForwarded)
+	}
 }
 
 // computeLoadCost converts a load hint to a delay. A load that reflects only CPU time is bounded by the measured latency:
