@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
@@ -162,7 +163,7 @@ func describeFullSources(config *routing.Config, full routing.Set) error {
 
 // HasReportedSpace reports whether the last version reply of the node at address is recent, and said that it takes uploads.
 func (c *Caller) HasReportedSpace(address string) bool {
-	return time.Now().UnixNano() < c.getVersionQueue(address).hasSpaceUntil.Load()
+	return clock.ToMonotonic(time.Now()) < c.getVersionQueue(address).hasSpaceUntil.Load()
 }
 
 // versionQueue batches the queries to one peer. A small batch waits for those in flight, so batches grow with the load.
@@ -284,7 +285,7 @@ func (q *versionQueue) deliverAnswers(batch []versionWaiter, response rpc.Respon
 	if reply.IsNearlyFull {
 		q.hasSpaceUntil.Store(0)
 	} else if err == nil {
-		q.hasSpaceUntil.Store(time.Now().Add(spaceReportLifetime).UnixNano())
+		q.hasSpaceUntil.Store(clock.ToMonotonic(time.Now().Add(spaceReportLifetime)))
 	}
 	for position, waiter := range batch {
 		if err != nil {
