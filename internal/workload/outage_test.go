@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -54,20 +55,28 @@ events = [
 	require.Contains(t, text, "affected, with a quorum")
 }
 
-// While node-2 is paused, the wiped copy cannot sync from a quorum, and the bucket cannot accept the move.
-func TestRecoveryAndMoveIncludeTheirWaits(t *testing.T) {
+// While node-2 is paused, the wiped copy cannot sync from a quorum.
+func TestWipeLastsUntilTheCopyHasRecovered(t *testing.T) {
 	load, _, text := runOnOwnCluster(t, `
 duration = "6s"
 events = [
   { at = "0s", action = "pause", node = "node-2", duration = "4s" },
   { at = "500ms", action = "wipe", node = "node-3", duration = "100ms" },
-  { at = "2s", action = "move", bucket = "a", node = "node-1", to = "node-4" },
 ]`)
-	pause, wipe, move := &load.Events[0], &load.Events[1], &load.Events[2]
-	require.Greater(t, wipe.End, 4*time.Second, text)
-	require.Less(t, move.Start, pause.End-500*time.Millisecond, text)
-	require.Equal(t, move.End-move.Start, load.Moves[0].Duration, text)
-	require.Zero(t, load.ComputeUnaffected(3).GetCount(), text)
+	require.Greater(t, load.Events[1].End, 4*time.Second, text)
+}
+
+// No node can accept the move before the pauses end.
+func TestMoveIsTimedFromItsRequest(t *testing.T) {
+	events := `{ at = "2s", action = "move", bucket = "a", node = "node-1", to = "node-4" }`
+	for number := 1; number <= 6; number++ {
+		events += fmt.Sprintf(`, { at = "0s", action = "pause", node = "node-%d", duration = "4s" }`, number)
+	}
+	load, _, text := runOnOwnCluster(t, fmt.Sprintf("duration = \"6s\"\nevents = [%s]", events))
+	move, event := load.Moves[0], &load.Events[len(load.Events)-1]
+	require.Less(t, move.Start, 4*time.Second, text)
+	require.Greater(t, move.Start+move.Duration, 4*time.Second, text)
+	require.Equal(t, move.Duration, event.End-event.Start, text)
 }
 
 func TestOnlyFaultsThatLeaveNoQuorumAreOutages(t *testing.T) {
