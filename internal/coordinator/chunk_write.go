@@ -12,6 +12,9 @@ import (
 // failure is always a refusal. Each source verifies the size and the checksum. If all of them accept the chunk at the
 // first attempt, WriteChunk calls releaseBody, possibly after it has returned.
 func (c *Coordinator) WriteChunk(ctx context.Context, config *routing.Config, request *wire.PutChunkRequest, body []byte, releaseBody func()) error {
+	if err := c.waitForWriteLimit(ctx, config, len(body)); err != nil {
+		return err
+	}
 	return runOperation(config, config.Interval.ComputeRoutingKey(request.Key), func(config *routing.Config) error {
 		if err := c.checkFreeSpace(ctx, config, request.Key, wire.WriteBody); err != nil {
 			return err

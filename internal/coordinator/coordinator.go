@@ -35,6 +35,7 @@ type Coordinator struct {
 	catchUps          singleflight.Group
 	macs              sync.Pool // Of hash.Hash.
 	startedWriteBytes atomic.Int64
+	writeLimits       writeLimits
 }
 
 // AdmitClient decides whether this node serves a client's request, and returns the config to serve it under. An active

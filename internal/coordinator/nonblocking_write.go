@@ -58,6 +58,9 @@ func (c *Coordinator) StartWrite(config *routing.Config, request *wire.PutReques
 	if err != nil {
 		return false
 	}
+	if _, isReserved := c.writeLimits.reserveWrite(config.BucketID, len(body), 0); !isReserved {
+		return false
+	}
 	size := int64(writeOverheadBytes + item.Entry.Msgsize() + len(body))
 	c.startedWriteBytes.Add(size)
 	replication := createReplication(config, item, 0, false, getPeerTimeout(deadline))

@@ -17,6 +17,9 @@ const bulkBodySize = 64 << 10
 // Write stores the request's entry at its token's version, and returns once a quorum has made it durable (R5, R7).
 func (c *Coordinator) Write(ctx context.Context, config *routing.Config, request *wire.PutRequest, body []byte) error {
 	item, err := c.prepareWrite(config, request, body)
+	if err == nil {
+		err = c.waitForWriteLimit(ctx, config, len(body))
+	}
 	switch {
 	case err != nil:
 		return err

@@ -164,6 +164,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit, ListUnreachedPeers: antiEntropy.ListUnreachedPeers})
 
 	n.Replicas.Register(mux, n.Puller.StoreWithChunks)
+	quorums.Register(mux)
 	n.Directory.Register(mux)
 	clients.Register(mux)
 	n.Admin.Register(mux)

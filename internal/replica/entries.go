@@ -22,11 +22,16 @@ var ErrHeldDamaged = wire.NewError(wire.CodeUnavailable, "the stored entry is da
 // Apply stores each item that is above the held version, under the fence of version. It returns nil once every item,
 // or a higher version, is durable. If chunks are missing it stores the other items and returns *storage.MissingChunksError.
 func (r *Replica) Apply(version uint64, items ...Item) error {
-	return r.applyItems(version, items, r.registry.getImportClass)
+	return r.Import(version, wire.Cursor{}, items...)
 }
 
-// applyItems is Apply with the least storage.WriteClass of each key.
-func (r *Replica) applyItems(version uint64, items []Item, getClass func(*routing.Config, string) storage.WriteClass) error {
+// Import is Apply for items that another source holds at or before origin in its feed.
+func (r *Replica) Import(version uint64, origin wire.Cursor, items ...Item) error {
+	return r.applyItems(version, origin, items, r.registry.getImportClass)
+}
+
+// applyItems is Import with the least storage.WriteClass of each key.
+func (r *Replica) applyItems(version uint64, origin wire.Cursor, items []Item, getClass func(*routing.Config, string) storage.WriteClass) error {
 	var missing storage.MissingChunksError
 	var isHeldDamaged bool
 	var appliedTo routing.SourceID
@@ -42,6 +47,7 @@ func (r *Replica) applyItems(version uint64, items []Item, getClass func(*routin
 	}
 	err := r.updateFenced(version, byteCount, func(transaction *storage.Transaction, sourceID routing.SourceID) error {
 		appliedTo = sourceID
+		firstSequence := transaction.GetLastSequence() + 1
 		for _, item := range items {
 			transaction.AllowClass(getClass(r.pending.Config, item.Entry.Key))
 			err := r.applyItem(transaction, sourceID, item)
@@ -52,6 +58,9 @@ func (r *Replica) applyItems(version uint64, items []Item, getClass func(*routin
 			} else if err != nil {
 				return err
 			}
+		}
+		if lastSequence := transaction.GetLastSequence(); origin.SourceID != 0 && lastSequence+1-firstSequence >= minOriginRows {
+			transaction.OnCommit(func() { r.registry.origins.addOrigin(importOrigin{firstSequence, lastSequence, origin}) })
 		}
 		transaction.OnCommit(r.markChanged)
 		return nil
@@ -237,16 +246,19 @@ const maxFetchBytes = 2 << 20
 func (r *Replica) Fetch(request *wire.FetchRequest) (*wire.FetchReply, [][]byte, error) {
 	var entries []storage.Stored
 	var bodies [][]byte
+	origin := wire.Cursor{Incarnation: r.registry.identity.Incarnation}
 	err := r.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) (err error) {
+		origin.SourceID = sourceID
 		entries, bodies, err = r.registry.store.ReadEntries(sourceID, request.Keys, maxFetchBytes)
 		return err
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	reply := &wire.FetchReply{Entries: make([]wire.FetchedEntry, len(entries))}
+	reply := &wire.FetchReply{Entries: make([]wire.FetchedEntry, len(entries)), Origin: origin}
 	for index := range entries {
 		reply.Entries[index] = wire.FetchedEntry{Entry: entries[index].Entry, IsDamaged: entries[index].IsDamaged}
+		reply.Origin.Sequence = max(reply.Origin.Sequence, entries[index].Sequence)
 	}
 	return reply, bodies, nil
 }

@@ -13,7 +13,7 @@ import (
 const feedPageRows = 3072
 
 // ReadFeed returns the page that follows the request's cursor (R8). The cursor passes the rows outside the interval of
-// the fenced config (R15).
+// the fenced config (R15), and those that the puller is known to hold.
 func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
 	config, err := r.resolveFence(request.Fence)
 	if err != nil {
@@ -34,7 +34,7 @@ func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
 			if err != nil {
 				return err
 			}
-			if reply.Cursor.Sequence = row.Sequence; isFed {
+			if reply.Cursor.Sequence = row.Sequence; isFed && !r.registry.origins.isCovered(row.Sequence, request.Synced) {
 				reply.Rows = append(reply.Rows, wire.FeedRow{Key: row.Key, Version: row.Version, Chunk: row.Chunk, Size: row.Size})
 			}
 		}
@@ -78,6 +78,27 @@ func (r *Replica) GetCursor(peerID routing.SourceID) wire.Cursor {
 	return wire.FindCursor(r.cursors.Cursors, peerID)
 }
 
+// ListSyncedCursors returns wire.FeedRequest.Synced: this source's own head, and its last cursors of end pages. Any
+// other cursor may have passed a row that an overwrite has moved ahead of it.
+func (r *Replica) ListSyncedCursors() []wire.Cursor {
+	sourceID := r.GetSourceID()
+	synced := []wire.Cursor{{SourceID: sourceID, Incarnation: r.registry.identity.Incarnation, Sequence: r.registry.store.GetSummary(sourceID).Head}}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.cursors.SourceID == sourceID {
+		synced = append(synced, r.endCursors...)
+	}
+	return synced
+}
+
+// recordEndCursor ignores a cursor that is not that of an end page. The caller holds the mutex.
+func (r *Replica) recordEndCursor(cursor wire.Cursor) {
+	if cursor.Sequence >= cursor.Head {
+		others := slices.DeleteFunc(r.endCursors, func(other wire.Cursor) bool { return other.SourceID == cursor.SourceID })
+		r.endCursors = slices.Insert(others[:min(len(others), routing.MaxSourceCount)], 0, cursor)
+	}
+}
+
 // SetCursor stores cursor in memory. The data that it covers must be durable in this node's source under config.
 func (r *Replica) SetCursor(config *routing.Config, cursor wire.Cursor) {
 	r.mutex.Lock()
@@ -87,8 +108,9 @@ func (r *Replica) SetCursor(config *routing.Config, cursor wire.Cursor) {
 		return
 	}
 	if r.cursors.SourceID != ownID {
-		r.cursors = cursorRecord{SourceID: ownID, DamageCount: r.registry.identity.DamageCount}
+		r.cursors, r.endCursors = cursorRecord{SourceID: ownID, DamageCount: r.registry.identity.DamageCount}, nil
 	}
+	r.recordEndCursor(cursor)
 	if !slices.Contains(r.cursors.Cursors, cursor) {
 		r.cursors.Cursors, r.areCursorsDirty = wire.ReplaceCursor(r.cursors.Cursors, config, cursor), true
 		r.getLagTracker().advanceCursor(cursor, time.Now())
@@ -100,6 +122,9 @@ func (r *Replica) loadCursors(value []byte) error {
 	_, err := record.UnmarshalMsg(value)
 	if r != nil && record.DamageCount == r.registry.identity.DamageCount { // Untraced damage voids every cursor.
 		r.cursors = record
+		for _, cursor := range record.Cursors {
+			r.recordEndCursor(cursor)
+		}
 	}
 	return err
 }

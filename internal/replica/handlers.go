@@ -77,7 +77,7 @@ func (r *Registry) Register(mux *wire.Mux, fetchChunks ChunkFetcher) {
 			return nil, nil, wire.WrapInvalid(err)
 		}
 		return new(wire.Vote), nil, fetchChunks(ctx, call.Replica, call.Config, func() error {
-			return call.Replica.applyItems(request.ConfigVersion, []Item{{&request.Entry, call.Body}},
+			return call.Replica.applyItems(request.ConfigVersion, wire.Cursor{}, []Item{{&request.Entry, call.Body}},
 				func(*routing.Config, string) storage.WriteClass { return getPushClass(request) })
 		})
 	})

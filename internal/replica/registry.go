@@ -29,6 +29,7 @@ type Registry struct {
 	isConfirmed   atomic.Bool
 	replicas      idmap.Map[routing.BucketID, Replica]
 	reservations  reservationTable
+	origins       originTable
 	importedSlots *semaphore.Weighted // The budget of all importedSets.
 
 	changedMutex sync.Mutex

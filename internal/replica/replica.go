@@ -34,6 +34,7 @@ type Replica struct {
 	mutex           sync.Mutex
 	cursors         cursorRecord
 	areCursorsDirty bool
+	endCursors      []wire.Cursor // The last cursors of end pages, newest first. They outlast their sources' removal.
 	progress        wire.Progress
 	lag             lagTracker
 }

@@ -188,7 +188,7 @@ func (a *AntiEntropy) sendBatch(ctx context.Context, address string, buckets map
 	if len(request.Announcements) == 0 {
 		return reply, nil
 	}
-	response, err := wire.Call(ctx, caller, address, rpc.Request{Method: wire.MethodAnnounce, Header: wire.Encode(request), Timeout: transferTimeout})
+	response, err := wire.Call(ctx, caller, address, rpc.Request{Method: wire.MethodAnnounce, Header: wire.Encode(request), Timeout: caller.GetTransferTimeout(address)})
 	if err == nil {
 		_, err = wire.DecodeResponse(response, reply)
 	}
@@ -239,6 +239,7 @@ func (a *AntiEntropy) serveAnnounce(_ context.Context, _ *rpc.Call, request *wir
 		case sender.State == routing.StatePending || local.GetCursor(sender.ID) == cursor:
 		case config.Version == announcement.ConfigVersion && local.GetSummary().Fingerprint == announcement.Fingerprint:
 			local.SetCursor(config, cursor) // Both copies hold the same entries, so the feed has nothing to add.
+		case sender.IsLost: // It is being refilled from its peers. The config that ends this marks the bucket again.
 		default:
 			a.pulls.Add(pullKey{config.BucketID, request.NodeID})
 		}
@@ -258,15 +259,18 @@ func (a *AntiEntropy) pullFeed(ctx context.Context, key pullKey) time.Duration {
 		a.pullFromOtherVoters(local, config, index)
 		return clock.AddJitter(2 * announceInterval)
 	}
-	lock := a.puller.getBucketLock(key.bucketID)
-	select {
-	case lock <- struct{}{}:
-		defer func() { <-lock }()
-	default:
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	state := a.puller.getBucketState(key.bucketID)
+	if !state.tryAcquireLock(cancel) {
 		return clock.AddJitter(announceInterval / 5)
 	}
+	defer state.releaseLock()
 	startedAt := time.Now()
 	standing, err := a.puller.Sync(ctx, local, config, index)
+	if ctx.Err() != nil {
+		return clock.AddJitter(announceInterval) // A sync that a config change waits for has taken over.
+	}
 	if err != nil || config.IsVoter(index, standing) {
 		local.RecordPull(startedAt, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/object"
@@ -22,7 +23,7 @@ import (
 const (
 	maxBatchRows  = 256
 	maxBatchBytes = 512 << 10
-	// One batch uses a processor while two more are on the network or in an fsync.
+	// At the least effort, one batch uses a processor while two more are on the network or in an fsync.
 	batchConcurrency = 3
 	chunkConcurrency = 4
 )
@@ -34,12 +35,13 @@ type transfer struct {
 	config      *routing.Config
 	index       int
 	chunkMethod rpc.Method
-	batchSlots  chan struct{} // Limits the batches of importRows, over all its calls.
+	batchSlots  *semaphore.Weighted // Limits the batches of importRows, over all its calls.
+	regulator   *regulator
 	awaited     *awaitedBlobs
 }
 
-func (p *Puller) newBackfill(sink Sink, config *routing.Config, index int) transfer {
-	return transfer{p, sink, config, index, wire.MethodBackfillChunk, make(chan struct{}, batchConcurrency), new(awaitedBlobs)}
+func (p *Puller) newBackfill(sink Sink, config *routing.Config, index int, regulator *regulator) transfer {
+	return transfer{p, sink, config, index, wire.MethodBackfillChunk, semaphore.NewWeighted(batchConcurrency << maxLevel), regulator, new(awaitedBlobs)}
 }
 
 // importRows returns once every row, or a higher version of its key, is durable in sink. It returns the rows that sink
@@ -53,10 +55,15 @@ func (t transfer) importRows(ctx context.Context, rows []wire.FeedRow) ([]*wire.
 	for _, isChunkPass := range []bool{true, false} {
 		group, groupContext := errgroup.WithContext(ctx)
 		for _, batch := range splitIntoBatches(rows, isChunkPass) {
-			t.batchSlots <- struct{}{} // A batch ends promptly once ctx has.
+			slotCount := int64(1) << (maxLevel - t.regulator.getLevel())
+			_ = t.batchSlots.Acquire(context.WithoutCancel(ctx), slotCount) // A batch ends promptly once ctx has.
 			group.Go(func() error {
-				defer func() { <-t.batchSlots }()
+				defer t.batchSlots.Release(slotCount)
+				startedAt := time.Now()
 				imported, err := t.importBatch(groupContext, batch)
+				if err == nil {
+					t.regulator.recordBatch(batch, time.Since(startedAt))
+				}
 				mutex.Lock()
 				defer mutex.Unlock()
 				lacking = append(lacking, imported...)
@@ -134,6 +141,7 @@ func (t transfer) acquireBudget(ctx context.Context, byteCount int64) error {
 		// Limiter.WaitN would fail at once if ctx had a deadline before the end of the wait.
 		reservation := t.limiter.ReserveN(time.Now(), min(int(byteCount), t.limiter.Burst()))
 		if delay := reservation.Delay(); delay > 0 {
+			t.regulator.recordBandwidthDelay()
 			if err := clock.Sleep(ctx, delay); err != nil {
 				reservation.Cancel()
 				return err
@@ -167,8 +175,7 @@ func (t transfer) fetchEntries(ctx context.Context, index int, rows []*wire.Feed
 		for position, row := range queue {
 			request.Keys[position] = row.Key
 		}
-		reply, bodies, err := peer.Call[wire.FetchReply](ctx, t.caller, index,
-			peer.Request{Config: t.config, Method: wire.MethodBackfill, Message: request, Timeout: transferTimeout, IsBulk: true})
+		reply, bodies, err := peer.Call[wire.FetchReply](ctx, t.caller, index, t.newRequest(t.config, index, t.selectMethod(wire.MethodBackfill, wire.MethodFetch), request))
 		if err != nil {
 			return rows, err
 		}
@@ -191,7 +198,7 @@ func (t transfer) fetchEntries(ctx context.Context, index int, rows []*wire.Feed
 			}
 		}
 		queue = queue[len(fetched):]
-		err = t.storeWithChunks(ctx, func() error { return t.applyItems(items) })
+		err = t.storeWithChunks(ctx, func() error { return t.applyItems(reply.Origin, items) })
 		// A version above the fetched one is recorded here, and its repair is a task of its own.
 		if err != nil && !errors.Is(err, replica.ErrHeldDamaged) {
 			return rows, err
@@ -200,13 +207,25 @@ func (t transfer) fetchEntries(ctx context.Context, index int, rows []*wire.Feed
 	return remaining, nil
 }
 
-func (t transfer) applyItems(items []replica.Item) error {
-	err := t.sink.Apply(t.config.Version, items...)
+func (t transfer) applyItems(origin wire.Cursor, items []replica.Item) (err error) {
+	if source, isSource := t.sink.(sourceSink); isSource {
+		err = source.Import(t.config.Version, origin, items...)
+	} else {
+		err = t.sink.Apply(t.config.Version, items...)
+	}
 	if _, isMissing := errors.AsType[*storage.MissingChunksError](err); isMissing {
 		t.awaited.addEntries(items)
 		return cmp.Or(t.awaited.renewIfDue(t.sink, t.config.Version), err)
 	}
 	return err
+}
+
+// selectMethod returns foreground if the transfer's sources must not let clients' requests go first.
+func (t transfer) selectMethod(usual, foreground rpc.Method) rpc.Method {
+	if t.regulator.getLevel() >= foregroundLevel {
+		return foreground
+	}
+	return usual
 }
 
 // storeWithChunks runs store, and again after fetching the chunks that it reports as missing.
@@ -250,8 +269,8 @@ func (t transfer) importChunk(ctx context.Context, chunk object.ChunkID) error {
 }
 
 func (t transfer) fetchChunk(ctx context.Context, index int, chunk object.ChunkID) error {
-	reply, body, err := peer.Call[wire.FetchChunkReply](ctx, t.caller, index, peer.Request{Config: t.config, Method: t.chunkMethod,
-		Message: &wire.FetchChunkRequest{Fence: wire.NewFence(t.config), Chunk: chunk}, Timeout: transferTimeout, IsBulk: true})
+	reply, body, err := peer.Call[wire.FetchChunkReply](ctx, t.caller, index, t.newRequest(t.config, index,
+		t.selectMethod(t.chunkMethod, wire.MethodFetchChunk), &wire.FetchChunkRequest{Fence: wire.NewFence(t.config), Chunk: chunk}))
 	if err != nil {
 		return err
 	}
@@ -285,5 +304,5 @@ func (p *Puller) StoreWithChunks(ctx context.Context, local *replica.Replica, co
 // newRepair returns a transfer into local that starts with the fastest other member.
 func (p *Puller) newRepair(local *replica.Replica, config *routing.Config, chunkMethod rpc.Method) transfer {
 	others := config.GetMembers() &^ routing.NewSet(config.FindIndex(p.caller.NodeID))
-	return transfer{p, local, config, p.caller.SortByLatency(nil, config, others)[0], chunkMethod, nil, new(awaitedBlobs)}
+	return transfer{p, local, config, p.caller.SortByLatency(nil, config, others)[0], chunkMethod, nil, nil, new(awaitedBlobs)}
 }

@@ -24,7 +24,11 @@ func (p *Puller) getDeleteCursorKey(config *routing.Config, index int) deleteCur
 // Sync applies the feed of the source at index through a page that this source, with config installed, marks as the
 // end (R8). It returns that source's standing. If it fails with CodeDiskFull, it has still imported the deletes.
 func (p *Puller) Sync(ctx context.Context, sink Sink, config *routing.Config, index int) (routing.Standing, error) {
-	standing, err := p.applyFeed(ctx, sink, config, index)
+	return p.syncRegulated(ctx, sink, config, index, nil)
+}
+
+func (p *Puller) syncRegulated(ctx context.Context, sink Sink, config *routing.Config, index int, regulator *regulator) (routing.Standing, error) {
+	standing, err := p.applyFeed(ctx, sink, config, index, regulator)
 	local, isReplica := sink.(*replica.Replica)
 	switch {
 	case !isReplica:
@@ -83,8 +87,8 @@ func selectDeletedKeys(local *replica.Replica, config *routing.Config, rows []wi
 // importTombstones fetches the entries of keys, and stores those that are tombstones.
 func (p *Puller) importTombstones(ctx context.Context, local *replica.Replica, config *routing.Config, index int, keys []string) error {
 	for len(keys) > 0 {
-		reply, bodies, err := peer.Call[wire.FetchReply](ctx, p.caller, index, peer.Request{Config: config, Method: wire.MethodBackfill,
-			Message: &wire.FetchRequest{Fence: wire.NewFence(config), Keys: keys}, Timeout: transferTimeout, IsBulk: true})
+		reply, bodies, err := peer.Call[wire.FetchReply](ctx, p.caller, index,
+			p.newRequest(config, index, wire.MethodBackfill, &wire.FetchRequest{Fence: wire.NewFence(config), Keys: keys}))
 		if err != nil {
 			return err
 		}

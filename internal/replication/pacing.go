@@ -17,11 +17,11 @@ const (
 
 // yieldForWork leaves room for clients' requests, for a time that is at most proportional to byteCount. On one core a
 // transfer itself makes requests queue, so a fixed delay per step would set its rate (journal/replication-protocol.md).
-func (p *Puller) yieldForWork(ctx context.Context, byteCount int64) error {
-	if byteCount >= yieldThresholdBytes {
+func (t transfer) yieldForWork(ctx context.Context, byteCount int64) error {
+	if byteCount >= yieldThresholdBytes && t.regulator.getLevel() == 0 {
 		limited, cancel := context.WithTimeout(ctx, time.Duration(byteCount)*time.Second/minBytesPerSecond)
 		defer cancel()
-		_ = p.yield(limited) // It fails only if limited has ended.
+		_ = t.yield(limited) // It fails only if limited has ended.
 	}
 	return ctx.Err()
 }

@@ -14,16 +14,16 @@ import (
 func TestBusyNodeDelaysATransferInProportionToItsWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const maxYield = 100 * time.Millisecond
-		puller := NewPuller(nil, nil, nil, func(ctx context.Context) error { return clock.Sleep(ctx, maxYield) })
+		backfill := transfer{Puller: NewPuller(nil, nil, nil, func(ctx context.Context) error { return clock.Sleep(ctx, maxYield) })}
 		for byteCount, expected := range map[int64]time.Duration{
 			yieldThresholdBytes - 1: 0, minBytesPerSecond / 64: time.Second / 64, minBytesPerSecond: maxYield,
 		} {
 			start := time.Now()
-			require.NoError(t, puller.yieldForWork(t.Context(), byteCount))
+			require.NoError(t, backfill.yieldForWork(t.Context(), byteCount))
 			require.Equal(t, expected, time.Since(start))
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		require.ErrorIs(t, puller.yieldForWork(ctx, minBytesPerSecond), context.DeadlineExceeded)
+		require.ErrorIs(t, backfill.yieldForWork(ctx, minBytesPerSecond), context.DeadlineExceeded)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -17,16 +18,13 @@ import (
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-const (
-	// maxFetchedBytes bounds the bytes that a node's background transfers hold in memory.
-	maxFetchedBytes = 32 << 20
-	// transferTimeout bounds one page or batch. It also bounds the wait for a source that has gone silent.
-	transferTimeout = 3 * time.Second
-)
+// maxFetchedBytes bounds the bytes that a node's background transfers hold in memory.
+const maxFetchedBytes = 32 << 20
 
 // Sink is a store that follows a feed: a replica, or a node's copy of the directory.
 type Sink interface {
@@ -39,6 +37,12 @@ type Sink interface {
 	GetSummary() storage.Summary
 }
 
+// sourceSink is a Sink whose own feed other sources follow.
+type sourceSink interface {
+	Import(configVersion uint64, origin wire.Cursor, items ...replica.Item) error
+	ListSyncedCursors() []wire.Cursor
+}
+
 // Puller runs a node's background transfers.
 type Puller struct {
 	caller   *peer.Caller
@@ -47,7 +51,7 @@ type Puller struct {
 	yield    func(context.Context) error
 	limiter  *rate.Limiter
 	memory   *semaphore.Weighted
-	locks    sync.Map // Of chan struct{}, by routing.BucketID.
+	buckets  sync.Map // Of *bucketState, by routing.BucketID.
 
 	deleteCursors sync.Map // Of wire.Cursor, by deleteCursorKey.
 	// awaitedBlobs holds an *awaitedBlobs by routing.BucketID, from which an interrupted Sync resumes.
@@ -69,13 +73,19 @@ func (p *Puller) SetBandwidthLimit(bytesPerSecond int64) {
 	}
 }
 
+// newRequest returns a request of a transfer to the source at index.
+func (p *Puller) newRequest(config *routing.Config, index int, method rpc.Method, message msgp.Marshaler) peer.Request {
+	return peer.Request{Config: config, Method: method, Message: message, Timeout: p.caller.GetTransferTimeout(config.Sources[index].Address), IsBulk: true}
+}
+
 // applyFeed is Sync without the import of missed deletes.
-func (p *Puller) applyFeed(ctx context.Context, sink Sink, config *routing.Config, index int) (routing.Standing, error) {
-	t := p.newBackfill(sink, config, index)
+func (p *Puller) applyFeed(ctx context.Context, sink Sink, config *routing.Config, index int, regulator *regulator) (routing.Standing, error) {
+	t := p.newBackfill(sink, config, index, regulator)
 	t.awaited = p.getAwaitedBlobs(config.BucketID)
 	page, err := p.readPage(ctx, sink, config, index, sink.GetCursor(config.Sources[index].ID))
 	finishPrevious := func() error { return nil }
 	for err == nil {
+		regulator.recordPage(page)
 		next := p.prefetchPage(ctx, sink, config, index, page)
 		finish := t.startPage(ctx, page, finishPrevious)
 		// The next page starts before this one ends, unless its entries could refer to chunks of this one.
@@ -116,8 +126,11 @@ func (t transfer) startPage(ctx context.Context, page *wire.FeedReply, finishPre
 }
 
 func (p *Puller) readPage(ctx context.Context, sink Sink, config *routing.Config, index int, cursor wire.Cursor) (*wire.FeedReply, error) {
-	page, _, err := peer.Call[wire.FeedReply](ctx, p.caller, index, peer.Request{Config: config, Method: wire.MethodFeed, Timeout: transferTimeout, IsBulk: true,
-		Message: &wire.FeedRequest{Fence: wire.NewFence(config), Cursor: cursor, Fingerprint: sink.GetSummary().Fingerprint}})
+	request := &wire.FeedRequest{Fence: wire.NewFence(config), Cursor: cursor, Fingerprint: sink.GetSummary().Fingerprint}
+	if source, isSource := sink.(sourceSink); isSource {
+		request.Synced = source.ListSyncedCursors()
+	}
+	page, _, err := peer.Call[wire.FeedReply](ctx, p.caller, index, p.newRequest(config, index, wire.MethodFeed, request))
 	return page, err
 }
 
@@ -139,40 +152,32 @@ func (p *Puller) prefetchPage(ctx context.Context, sink Sink, config *routing.Co
 	}
 }
 
-// getBucketLock returns the lock that keeps a replica from fetching the same bytes from two sources at once.
-func (p *Puller) getBucketLock(bucketID routing.BucketID) chan struct{} {
-	lock, isFound := p.locks.Load(bucketID)
-	if !isFound {
-		lock, _ = p.locks.LoadOrStore(bucketID, make(chan struct{}, 1))
-	}
-	return lock.(chan struct{})
-}
-
 // SyncUntil syncs local from one member of candidates after another, until isSufficient accepts the evidence, which
-// includes local itself. If a source fails, the next one supplies what is still missing.
+// includes local itself. If a source fails, the next one supplies what is still missing. Unlike Sync, it ends
+// under any load.
 func (p *Puller) SyncUntil(ctx context.Context, local *replica.Replica, config *routing.Config, candidates routing.Set, isSufficient func(routing.SyncEvidence) bool) (routing.SyncEvidence, error) {
 	var evidence routing.SyncEvidence
 	ownIndex := config.FindIndex(p.caller.NodeID)
 	evidence.Add(config, ownIndex, local.GetVote(config).Standing)
-	lock := p.getBucketLock(config.BucketID)
-	select {
-	case lock <- struct{}{}:
-	case <-ctx.Done():
-		return evidence, ctx.Err()
+	state := p.getBucketState(config.BucketID)
+	if err := state.acquireLock(ctx); err != nil {
+		return evidence, err
 	}
+	regulator, stopRegulator := p.startRegulator(ctx, config)
 	defer func() {
+		stopRegulator()
 		local.UpdateProgress(func(progress *wire.Progress) { progress.BackfillSource = "" })
-		<-lock
+		state.releaseLock()
 	}()
 	errs := make([]error, len(config.Sources))
 	for untried := candidates &^ evidence.Synced; !isSufficient(evidence); {
 		if untried == 0 || ctx.Err() != nil {
 			return evidence, peer.DescribeFailure(config, candidates&^routing.NewSet(ownIndex), evidence.Voters, evidence.Synced, errs)
 		}
-		index := p.selectNextSource(ctx, config, untried)
+		index := p.selectNextSource(ctx, local, config, untried)
 		untried &^= routing.NewSet(index)
 		local.UpdateProgress(func(progress *wire.Progress) { progress.BackfillSource = config.Sources[index].NodeID })
-		standing, err := p.Sync(ctx, local, config, index)
+		standing, err := p.syncRegulated(ctx, local, config, index, regulator)
 		if peer.GetNewerConfig(config, err) != nil {
 			return evidence, err
 		}
@@ -183,10 +188,12 @@ func (p *Puller) SyncUntil(ctx context.Context, local *replica.Replica, config *
 	return evidence, nil
 }
 
-// selectNextSource prefers a responsive voter, and among those the outgoing source, which has the least to do for clients.
-func (p *Puller) selectNextSource(ctx context.Context, config *routing.Config, candidates routing.Set) int {
+// selectNextSource prefers a responsive voter, then one whose feed local has begun, and then the outgoing source, which
+// has the least to do for clients.
+func (p *Puller) selectNextSource(ctx context.Context, local *replica.Replica, config *routing.Config, candidates routing.Set) int {
 	outgoing := config.SelectSources(func(source *routing.Source) bool { return source.WriteUntil != 0 })
-	for _, preferred := range []routing.Set{p.caller.SelectResponsive(ctx, config, candidates), p.caller.SelectReachable(config, candidates), config.GetPossibleVoters(), outgoing} {
+	begun := config.SelectSources(func(source *routing.Source) bool { return local.GetCursor(source.ID).SourceID != 0 })
+	for _, preferred := range []routing.Set{p.caller.SelectResponsive(ctx, config, candidates), p.caller.SelectReachable(config, candidates), config.GetPossibleVoters(), begun, outgoing} {
 		if candidates&preferred != 0 {
 			candidates &= preferred
 		}

@@ -28,6 +28,9 @@ type Verification struct {
 // checksums, and fetches what local lacks (R9).
 func (p *Puller) Verify(ctx context.Context, local *replica.Replica, config *routing.Config, index int) (Verification, error) {
 	var result Verification
+	regulator, stopRegulator := p.startRegulator(ctx, config)
+	defer stopRegulator()
+	t := p.newBackfill(local, config, index, regulator)
 	for position, isTruncated := "", true; isTruncated; {
 		cursor := local.GetCursor(config.Sources[index].ID)
 		request := &wire.ScanRequest{Fence: wire.NewFence(config), StartAfter: position, Limit: verifyPageRows, IncludeAll: true}
@@ -38,8 +41,7 @@ func (p *Puller) Verify(ctx context.Context, local *replica.Replica, config *rou
 			return err
 		})
 		group.Go(func() (err error) {
-			remote, _, err = peer.Call[wire.ScanReply](ctx, p.caller, index,
-				peer.Request{Config: config, Method: wire.MethodVerify, Message: request, Timeout: transferTimeout, IsBulk: true})
+			remote, _, err = peer.Call[wire.ScanReply](ctx, p.caller, index, p.newRequest(config, index, t.selectMethod(wire.MethodVerify, wire.MethodScan), request))
 			return err
 		})
 		if err := group.Wait(); err != nil {
@@ -48,12 +50,12 @@ func (p *Puller) Verify(ctx context.Context, local *replica.Replica, config *rou
 		if !config.IsVoter(index, remote.Standing) {
 			return result, wire.NewError(wire.CodeUnavailable, "node %s is not a voter", remote.NodeID)
 		}
-		if err := p.verifyPage(ctx, local, config, index, remote.Rows, stored.Rows, cursor, &result); err != nil {
+		if err := t.verifyPage(ctx, remote.Rows, stored.Rows, cursor, &result); err != nil {
 			return result, err
 		}
 		if isTruncated = remote.IsTruncated; isTruncated {
 			position = remote.Rows[len(remote.Rows)-1].Key
-			if err := p.yieldForWork(ctx, int64(len(remote.Rows))*comparedRowBytes); err != nil {
+			if err := t.yieldForWork(ctx, int64(len(remote.Rows))*comparedRowBytes); err != nil {
 				return result, err
 			}
 		}
@@ -61,11 +63,13 @@ func (p *Puller) Verify(ctx context.Context, local *replica.Replica, config *rou
 	return result, nil
 }
 
-func (p *Puller) verifyPage(ctx context.Context, local *replica.Replica, config *routing.Config, index int, remote, stored []wire.Row, cursor wire.Cursor, result *Verification) error {
+func (t transfer) verifyPage(ctx context.Context, remote, stored []wire.Row, cursor wire.Cursor, result *Verification) error {
+	config, index := t.config, t.index
 	var mismatches []wire.FeedRow
 	isDelivered := map[string]bool{}
 	for position := range remote {
 		row := &remote[position]
+		t.regulator.recordProgress(1, row.Size)
 		result.EntryCount++
 		result.Fingerprint += hashRow(row)
 		for len(stored) > 0 && stored[0].Key < row.Key {
@@ -84,11 +88,11 @@ func (p *Puller) verifyPage(ctx context.Context, local *replica.Replica, config 
 		// The row may also lie past the end of the local page; importRows looks it up before it fetches anything.
 		mismatches = append(mismatches, wire.FeedRow{Key: row.Key, Version: row.Version, Size: min(row.Size, object.MaxInlineSize)})
 	}
-	lacking, err := p.newBackfill(local, config, index).importRows(ctx, mismatches)
+	lacking, err := t.importRows(ctx, mismatches)
 	for _, row := range lacking {
 		if isDelivered[row.Key] {
 			result.GapCount++
-			p.logger.Error("verification found a gap in the backfill and filled it", "bucket", config.Name, "key", row.Key,
+			t.logger.Error("verification found a gap in the backfill and filled it", "bucket", config.Name, "key", row.Key,
 				"version", row.Version.String(), "source", config.Sources[index].NodeID)
 		}
 	}

@@ -108,6 +108,7 @@ var methodTypes = map[rpc.Method]methodType{
 	wire.MethodExchangeConfig:   describeMethod[wire.ExchangeConfigRequest, wire.ExchangeConfigReply]("ExchangeConfig"),
 	wire.MethodSync:             describeMethod[wire.Fence, wire.Vote]("Sync"),
 	wire.MethodProbe:            describeMethod[wire.Fence, wire.Vote]("Probe"),
+	wire.MethodLimitWrites:      describeMethod[wire.LimitWritesRequest, wire.LimitWritesReply]("LimitWrites"),
 	wire.MethodAnnounce:         describeMethod[wire.AnnounceRequest, wire.AnnounceReply]("Announce"),
 	wire.MethodFeed:             describeMethod[wire.FeedRequest, wire.FeedReply]("Feed"),
 	wire.MethodBackfill:         describeMethod[wire.FetchRequest, wire.FetchReply]("Backfill"),

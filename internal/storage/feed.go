@@ -23,6 +23,9 @@ type FeedRow struct {
 	Size     int64          // Bytes of the inline body or the chunk.
 }
 
+// GetLastSequence returns the sequence of the node's newest feed row. A transaction's rows have consecutive sequences.
+func (t *Transaction) GetLastSequence() uint64 { return t.group.header.Sequence }
+
 // FeedPage is a part of a source's feed, from one consistent view.
 type FeedPage struct {
 	Rows  []FeedRow

@@ -38,6 +38,7 @@ const (
 	MethodGetHotBatch       // MethodGetBatch for a bucket with cache nodes. It is paced, and so needs no admission as a new request.
 	MethodReportSlow        // Tells a node that it is much slower than the sender's other peers. Its header is the sender's ID.
 	MethodReplicateRenewal
+	MethodLimitWrites
 )
 
 // Methods for peers that run in the background.

@@ -106,6 +106,7 @@ type FetchedEntry struct {
 type FetchReply struct {
 	Vote
 	Entries []FetchedEntry
+	Origin  Cursor // The highest position of the entries in the source's feed.
 }
 
 // FetchChunkRequest asks for a whole chunk (MethodFetchChunk, MethodBackfillChunk). The failure is CodeNotFound if the
@@ -195,6 +196,8 @@ type FeedRequest struct {
 	Fence
 	Cursor      Cursor
 	Fingerprint [2]uint64
+	// The sender holds all that these sources had at these positions. The page omits rows that were imported from there.
+	Synced []Cursor
 }
 
 // FeedRow names one entry, or one chunk if Key is "".

@@ -1037,8 +1037,8 @@ func (z *FeedReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FeedRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Fence.BucketID.MarshalMsg(o)
@@ -1060,6 +1060,14 @@ func (z *FeedRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(2))
 	for za0001 := range z.Fingerprint {
 		o = msgp.AppendUint64(o, z.Fingerprint[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Synced)))
+	for za0002 := range z.Synced {
+		o, err = z.Synced[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Synced", za0002)
+			return
+		}
 	}
 	return
 }
@@ -1143,6 +1151,31 @@ func (z *FeedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Synced")
+			return
+		}
+		if zb0004 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Synced) >= int(zb0004) {
+			z.Synced = (z.Synced)[:zb0004]
+		} else {
+			z.Synced = make([]Cursor, zb0004)
+		}
+		for za0002 := range z.Synced {
+			bts, err = z.Synced[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Synced", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1157,7 +1190,10 @@ func (z *FeedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FeedRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + z.Cursor.Msgsize() + msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size))
+	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + z.Cursor.Msgsize() + msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Synced {
+		s += z.Synced[za0002].Msgsize()
+	}
 	return
 }
 
@@ -1515,8 +1551,8 @@ func (z *FetchChunkRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FetchReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Vote.NodeID.MarshalMsg(o)
@@ -1539,6 +1575,11 @@ func (z *FetchReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		o = msgp.AppendBool(o, z.Entries[za0001].IsDamaged)
+	}
+	o, err = z.Origin.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Origin")
+		return
 	}
 	return
 }
@@ -1637,6 +1678,14 @@ func (z *FetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Origin.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1655,6 +1704,7 @@ func (z *FetchReply) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += 1 + z.Entries[za0001].Entry.Msgsize() + msgp.BoolSize
 	}
+	s += z.Origin.Msgsize()
 	return
 }
 
