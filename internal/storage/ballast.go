@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"strconv"
 	"sync"
@@ -112,8 +113,10 @@ func (s *Store) adjustBallast() {
 // retryWithBallast repeats write while it fails with ENOSPC and there is ballast to release.
 func (s *Store) retryWithBallast(write func() error) error {
 	for isReleased := true; ; {
-		if err := write(); !errors.Is(err, syscall.ENOSPC) || !isReleased {
+		if err := write(); !errors.Is(err, syscall.ENOSPC) {
 			return err
+		} else if !isReleased {
+			return fmt.Errorf("%w, and no ballast is left in %s; free %d MiB on that filesystem", err, s.ballast.directory, max(s.options.SegmentBytes>>19, 1))
 		}
 		// Without ballast it is repeated once, because a failed attempt to grow the ballast may have held the space.
 		isReleased = s.ballast.releaseFile()

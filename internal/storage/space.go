@@ -76,6 +76,8 @@ func (b *spaceBudget) getFloor(class WriteClass) int64 {
 type spaceState struct {
 	mutex  sync.Mutex // Serializes measurements.
 	budget atomic.Pointer[spaceBudget]
+	// peakBytes is the most that has been available since Open. A store that starts with less than its headroom divides that.
+	peakBytes int64
 	// A transaction charges its estimated bytes in the log and the index. They are settled once a measurement includes them.
 	chargedBytes, settledBytes atomic.Int64
 }
@@ -112,7 +114,9 @@ func (s *Store) measureSpace() {
 	})
 	budget.availableBytes = min(budget.availableBytes, budget.totalBytes-usedBytes) - unflushedBytes
 	budget.reserveBytes = computeReserveBytes(&s.options, budget.totalBytes)
-	budget.headroomBytes = min(budget.reserveBytes/2, 4*s.options.SegmentBytes, s.options.SegmentBytes/8+usedBytes)
+	s.space.peakBytes = max(s.space.peakBytes, budget.availableBytes)
+	minimumBytes := s.options.SegmentBytes / 8
+	budget.headroomBytes = min(budget.reserveBytes/2, 4*s.options.SegmentBytes, minimumBytes+usedBytes, max(minimumBytes, s.space.peakBytes))
 	s.space.budget.Store(budget)
 }
 

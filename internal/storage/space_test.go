@@ -204,3 +204,20 @@ func TestBallastFollowsTheSizeOfTheStore(t *testing.T) {
 	require.NoError(t, store.Update(func(t *Transaction) error { t.DropSource(testSource); return nil }))
 	require.Less(t, measureBallast(), int64(1<<20))
 }
+
+// Such a directory comes from a copy, or from a version that had no ballast.
+func TestStoreWithoutBallastFreesSpaceOnAnAlmostFullDisk(t *testing.T) {
+	runOnLimitedDisk(t, func(t *testing.T, f *fixture, disk *limitedDisk) {
+		objectCount := writeUntilRefused(t, f.putLimitedObject)
+		f.closeStore()
+		require.NoError(t, f.getOptions().FS.RemoveAll(f.getPath(ballastDirectoryName)))
+		disk.fillDisk()
+		_, err := Open(f.getOptions())
+		require.ErrorContains(t, err, "no ballast")
+
+		disk.foreignBytes -= 600_000
+		f.openStore()
+		f.deleteObjects(objectCount, 2)
+		require.False(t, f.IsNearlyFull())
+	})
+}
