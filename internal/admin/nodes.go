@@ -17,11 +17,11 @@ const confirmTimeout = 10 * time.Second
 func (s *Service) findNode(ctx context.Context, nodeID routing.NodeID) (*directory.NodeRecord, error) {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	record, isFound := s.options.Directory.Nodes.Lookup(ctx, string(nodeID))
-	if !isFound {
+	record, err := s.options.Directory.Nodes.Lookup(ctx, string(nodeID))
+	if err == nil && record == nil {
 		return nil, wire.NewError(wire.CodeNotFound, "node %q is not in the cluster", nodeID)
 	}
-	return record, nil
+	return record, err
 }
 
 func (s *Service) drainNode(ctx context.Context, principal caller, request *adminapi.DrainRequest) (*adminapi.DrainProgress, error) {

@@ -25,7 +25,7 @@ func (c caller) hasRight(bucketName string, right directory.Right) bool {
 	if bucketName == routing.SystemBucketName {
 		bucketName, right = directory.AllBuckets, directory.RightAdmin
 	}
-	return c.key == nil || c.key.HasRight(bucketName, right)
+	return c.key == nil || c.key.HasRightOnName(bucketName, right)
 }
 
 func (c caller) checkRight(bucketName string, right directory.Right) error {
@@ -39,13 +39,15 @@ func (s *Service) authorizeCaller(ctx context.Context, isPeer bool, envelope *ad
 	if isPeer {
 		return caller{}, nil
 	}
-	key, isFound := s.options.Directory.LookupAccessKey(ctx, envelope.AccessKey)
+	key, err := s.options.Directory.LookupAccessKey(ctx, envelope.AccessKey)
 	switch {
-	case !isFound:
+	case err != nil:
+		return caller{}, err
+	case key == nil:
 		return caller{}, wire.NewError(wire.CodeDenied, "access key %q is unknown or revoked", envelope.AccessKey)
 	case allowed == forPeers:
 		return caller{}, wire.NewError(wire.CodeDenied, "%s requires the cluster secret", envelope.Operation)
-	case allowed == forClusterAdmins && !key.HasRight(directory.AllBuckets, directory.RightAdmin):
+	case allowed == forClusterAdmins && !key.IsClusterAdmin():
 		return caller{}, wire.NewError(wire.CodeDenied, "%s requires the admin right on all buckets, which access key %s lacks", envelope.Operation, key.ID)
 	}
 	return caller{key}, nil

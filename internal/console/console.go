@@ -39,7 +39,7 @@ type Admin interface {
 type Options struct {
 	Admin Admin
 	// LookupAdminSecret returns the secret of accessKey, if that key exists and administers the cluster.
-	LookupAdminSecret func(accessKey string) (secretKey string, isAdmin bool)
+	LookupAdminSecret func(accessKey string) (secretKey string, isAdmin bool, err error)
 	Logger            *slog.Logger
 }
 

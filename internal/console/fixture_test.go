@@ -36,11 +36,11 @@ type fakeCluster struct {
 func startConsole(t *testing.T) (*fakeCluster, string) {
 	cluster := new(fakeCluster)
 	server := httptest.NewServer(New(Options{Admin: cluster, Logger: slog.New(slog.DiscardHandler),
-		LookupAdminSecret: func(accessKey string) (string, bool) {
+		LookupAdminSecret: func(accessKey string) (string, bool, error) {
 			if accessKey != adminAccessKey || cluster.isKeyRevoked.Load() {
-				return "", false
+				return "", false, nil
 			}
-			return adminSecretKey, true
+			return adminSecretKey, true, nil
 		}}))
 	t.Cleanup(server.Close)
 	return cluster, server.URL

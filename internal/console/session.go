@@ -61,9 +61,14 @@ func isSecretEqual(left, right string) bool {
 	return subtle.ConstantTimeCompare([]byte(left), []byte(right)) == 1
 }
 
-func (c *Console) isAdmin(accessKey, secretKey string) bool {
-	expectedSecret, isAdmin := c.options.LookupAdminSecret(accessKey)
-	return isAdmin && isSecretEqual(expectedSecret, secretKey)
+// checkAdmin returns CodeDenied unless the credential administers the cluster, or the error of a lookup that has failed.
+func (c *Console) checkAdmin(accessKey, secretKey string) error {
+	if accessKey != "" {
+		if expectedSecret, isAdmin, err := c.options.LookupAdminSecret(accessKey); err != nil || isAdmin && isSecretEqual(expectedSecret, secretKey) {
+			return err
+		}
+	}
+	return wire.NewError(wire.CodeDenied, "wrong key, or a key without admin rights on all buckets")
 }
 
 func (c *Console) serveLogin(w http.ResponseWriter, r *http.Request) {
@@ -75,10 +80,10 @@ func (c *Console) serveLogin(w http.ResponseWriter, r *http.Request) {
 		writeReply(w, nil, err)
 		return
 	}
-	if !c.isAdmin(request.AccessKey, request.SecretKey) {
+	if err := c.checkAdmin(request.AccessKey, request.SecretKey); err != nil {
 		// The access key is not logged, since it may be a secret that was pasted into the wrong field.
 		c.options.Logger.Warn("console login failed", "remote_address", r.RemoteAddr)
-		writeReply(w, nil, wire.NewError(wire.CodeDenied, "wrong key, or a key without admin rights on all buckets"))
+		writeReply(w, nil, err)
 		return
 	}
 	c.options.Logger.Info("console login", "access_key", request.AccessKey, "remote_address", r.RemoteAddr)
@@ -94,7 +99,7 @@ func (c *Console) serveLogout(w http.ResponseWriter, r *http.Request) {
 func (c *Console) requireSession(serve func(w http.ResponseWriter, r *http.Request, accessKey string)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		current, isFound := c.sessions.findSession(r.Header.Get(sessionHeader))
-		if !isFound || !c.isAdmin(current.accessKey, current.secretKey) {
+		if !isFound || c.checkAdmin(current.accessKey, current.secretKey) != nil {
 			writeReply(w, nil, wire.NewError(wire.CodeDenied, "log in first"))
 			return
 		}
@@ -105,9 +110,13 @@ func (c *Console) requireSession(serve func(w http.ResponseWriter, r *http.Reque
 // RequireBasicAuth admits requests whose user name and password are an admin's access key and secret key.
 func (c *Console) RequireBasicAuth(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if accessKey, secretKey, _ := r.BasicAuth(); !c.isAdmin(accessKey, secretKey) {
+		accessKey, secretKey, _ := r.BasicAuth()
+		if err := c.checkAdmin(accessKey, secretKey); wire.GetCode(err) == wire.CodeDenied {
 			w.Header().Set("WWW-Authenticate", `Basic realm="reelstore"`)
 			http.Error(w, "an admin's access key and secret key are required", http.StatusUnauthorized)
+			return
+		} else if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		next.ServeHTTP(w, r)

@@ -41,8 +41,13 @@ type AccessKey struct {
 // IsClusterAdmin reports whether the key holds RightAdmin on AllBuckets.
 func (k *AccessKey) IsClusterAdmin() bool { return k.Rights[AllBuckets] >= RightAdmin }
 
-// HasRight reports whether the key holds right on the bucket called bucketName.
-func (k *AccessKey) HasRight(bucketName string, right Right) bool {
+// HasRight reports whether the key holds right on the bucket of config.
+func (k *AccessKey) HasRight(config *routing.Config, right Right) bool {
+	return k.HasRightOnName(config.Name, right)
+}
+
+// HasRightOnName reports whether the key holds right on some bucket called bucketName, which may be AllBuckets.
+func (k *AccessKey) HasRightOnName(bucketName string, right Right) bool {
 	return max(k.Rights[AllBuckets], k.Rights[bucketName]) >= right
 }
 

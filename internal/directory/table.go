@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // record is the copy in memory of one entry of a Table.
@@ -32,11 +33,12 @@ func NewTable[Record any](directory *Directory, name string) Table[Record] {
 }
 
 // Get returns a record from this node's copy.
-func (t Table[Record]) Get(id string) (*Record, bool) {
+func (t Table[Record]) Get(id string) (*Record, bool) { return t.decodeRecord(t.getStored(id)) }
+
+func (t Table[Record]) getStored(id string) *record {
 	t.directory.mutex.RLock()
-	stored := t.directory.tables[t.name][id]
-	t.directory.mutex.RUnlock()
-	return t.decodeRecord(stored)
+	defer t.directory.mutex.RUnlock()
+	return t.directory.tables[t.name][id]
 }
 
 func (t Table[Record]) decodeRecord(stored *record) (*Record, bool) {
@@ -55,15 +57,19 @@ func (t Table[Record]) decodeRecord(stored *record) (*Record, bool) {
 	return decoded, true
 }
 
-// Lookup is Get, but confirms a miss with the system bucket, so that a new record is found at once.
-func (t Table[Record]) Lookup(ctx context.Context, id string) (*Record, bool) {
+// Lookup is Get, but confirms a miss with the system bucket, so that a new record is found at once. It returns nil if
+// there is no record, and CodeUnavailable if it cannot tell.
+func (t Table[Record]) Lookup(ctx context.Context, id string) (*Record, error) {
 	if found, isFound := t.Get(id); isFound || object.ValidateKey(t.name+id) != nil {
-		return found, isFound
+		return found, nil
 	}
-	if _, err := t.directory.readItem(ctx, t.name+id); err != nil {
-		return nil, false
+	_, err := t.directory.readItem(ctx, t.name+id)
+	stored := t.getStored(id)
+	if err != nil && stored == nil { // A deletion in this node's copy is an answer too.
+		return nil, wire.NewError(wire.CodeUnavailable, "node %s cannot look up a record in table %s: %v", t.directory.options.Caller.NodeID, t.name, err)
 	}
-	return t.Get(id)
+	found, _ := t.decodeRecord(stored)
+	return found, nil
 }
 
 // List returns the records in this node's copy, ordered by ID.
@@ -109,8 +115,8 @@ func (t Table[Record]) Update(ctx context.Context, id string, update func(curren
 	})
 }
 
-// LookupAccessKey returns the access key called id, or false if it does not exist or cannot be confirmed.
-func (d *Directory) LookupAccessKey(ctx context.Context, id string) (*AccessKey, bool) {
+// LookupAccessKey returns the access key called id, or nil if it does not exist. See Table.Lookup.
+func (d *Directory) LookupAccessKey(ctx context.Context, id string) (*AccessKey, error) {
 	return d.AccessKeys.Lookup(ctx, id)
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
@@ -42,7 +43,7 @@ func (d *Dispatcher) findLocalReader(name string) (LocalReader, *routing.Config)
 
 // getPreferringLocal reads key from the node's own copy if a peer confirms that, and otherwise sends a request.
 func (d *Dispatcher) getPreferringLocal(ctx context.Context, bucket, key string, options GetOptions) (*Object, error) {
-	if local, config := d.findLocalReader(bucket); local != nil && !options.IsHeadOnly {
+	if local, config := d.findLocalReader(bucket); local != nil && !options.IsHeadOnly && requester.Authorize(ctx, config) == nil {
 		deadline := d.computeDeadline(ctx)
 		if found, err := local.GetLocal(ctx, config, key, options.Range); found != nil || err != nil {
 			return found, err

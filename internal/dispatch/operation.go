@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -105,6 +106,9 @@ func (d *Dispatcher) executeCall(ctx context.Context, c *call) (configVersion ui
 	for mayPin := d.options.PinConfig != nil; ; mayPin = false {
 		bucket, start, err := d.resolveName(ctx, c.bucketName, c.deadline)
 		if err != nil {
+			return 0, err
+		}
+		if err := requester.Authorize(ctx, start.config); err != nil {
 			return 0, err
 		}
 		if mayPin {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -69,7 +70,7 @@ func (d *Dispatcher) findReadCache(name string) (ReadCache, *routing.Config) {
 
 // Get reads key (R4). It returns CodeNotFound unless the key is live.
 func (d *Dispatcher) Get(ctx context.Context, bucket, key string, options GetOptions) (*Object, error) {
-	if cache, config := d.findReadCache(bucket); cache != nil {
+	if cache, config := d.findReadCache(bucket); cache != nil && requester.Authorize(ctx, config) == nil {
 		if found, err := cache.Get(ctx, config, key, options); wire.GetCode(err) != wire.CodeNoSuchBucket {
 			return found, err
 		}

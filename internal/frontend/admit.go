@@ -30,7 +30,7 @@ func (f *Frontend) admitRequest(ctx context.Context, principal rpc.Principal, ta
 		revealed = wire.GetStatus(err).Config
 	}
 	if revealed != nil {
-		if err := f.authorizeBucket(ctx, principal, revealed.Name, revealed.Settings, right); err != nil {
+		if err := f.authorizeBucket(ctx, principal, revealed, right); err != nil {
 			return admitted, err
 		}
 	}
@@ -58,18 +58,49 @@ func (f *Frontend) findForwardingConfig(ctx context.Context, bucketID routing.Bu
 	return nil, wire.NewError(wire.CodeUnknownBucket, "node %s cannot forward to bucket %s: %v", f.options.NodeID, bucketID, err)
 }
 
-func (f *Frontend) authorizeBucket(ctx context.Context, principal rpc.Principal, name string, settings routing.Settings, right directory.Right) error {
+// getNewestConfig returns a config that is no older than any under which admitted has been served.
+func (f *Frontend) getNewestConfig(admitted admittedRequest) *routing.Config {
+	if admitted.isForwarded {
+		return f.options.Dispatcher.GetNewestConfig(admitted.config)
+	}
+	return f.options.Replicas.GetReplica(admitted.config.BucketID).GetConfig()
+}
+
+// runRead returns the error of read, which may meet configs above the admitted one, and advances admitted to those. A
+// principal that relies on a public ACL gets only a result that was confirmed under a config with that ACL.
+func (f *Frontend) runRead(ctx context.Context, principal rpc.Principal, admitted *admittedRequest, read func() error) error {
+	for {
+		err, before := read(), admitted.config
+		if admitted.config = f.getNewestConfig(*admitted); admitted.config.Version == before.Version || f.hasKnownRight(principal, admitted.config, directory.RightRead) {
+			return err
+		}
+		if err := f.authorizeBucket(ctx, principal, admitted.config, directory.RightRead); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *Frontend) authorizeBucket(ctx context.Context, principal rpc.Principal, config *routing.Config, right directory.Right) error {
+	return f.authorizeKey(ctx, principal, config.Name, right, func(key *directory.AccessKey) bool {
+		return key.HasRight(config, right) || right == directory.RightRead && config.Settings.IsPublicRead
+	})
+}
+
+// authorizeKey returns an error that names right, unless principal is a peer or has a key that satisfies isAllowed.
+func (f *Frontend) authorizeKey(ctx context.Context, principal rpc.Principal, name string, right directory.Right, isAllowed func(*directory.AccessKey) bool) error {
 	if principal.IsPeer {
 		return nil
 	}
 	if name == routing.SystemBucketName {
 		return wire.NewError(wire.CodeDenied, "the system bucket requires the cluster secret")
 	}
-	key, isFound := f.options.Directory.LookupAccessKey(ctx, principal.AccessKey)
+	key, err := f.options.Directory.LookupAccessKey(ctx, principal.AccessKey)
 	switch {
-	case !isFound:
+	case err != nil:
+		return err
+	case key == nil:
 		return wire.NewError(wire.CodeDenied, "access key %s is unknown or revoked", principal.AccessKey)
-	case key.HasRight(name, right) || right == directory.RightRead && settings.IsPublicRead:
+	case isAllowed(key):
 		return nil
 	case right == directory.RightRead:
 		return wire.NewError(wire.CodeDenied, "access key %s may not read bucket %q", principal.AccessKey, name)

@@ -28,6 +28,7 @@ func (f *Frontend) serveGetBatch(ctx context.Context, call *rpc.Call, request *w
 	} else {
 		reads, err = f.options.Coordinator.ReadBatch(ctx, admitted.config, request.Queries)
 	}
+	admitted.config = f.getNewestConfig(admitted) // The sender decides public reads from it.
 	if call.Method == wire.MethodGetHotBatch {
 		reply.RoundIntervalMicros = uint32(f.balancer.GetRoundInterval().Microseconds())
 	}

@@ -20,7 +20,12 @@ func (f *Frontend) serveGet(ctx context.Context, call *rpc.Call, request *wire.G
 	if err != nil {
 		return wire.Reply{}, err
 	}
-	entry, body, err := f.readEntry(ctx, admitted, request)
+	var entry *object.Entry
+	var body []byte
+	err = f.runRead(ctx, call.Principal, &admitted, func() (err error) {
+		entry, body, err = f.readEntry(ctx, admitted, request)
+		return err
+	})
 	var reply *wire.GetReply
 	if err == nil {
 		reply = &wire.GetReply{Entry: *entry}
@@ -148,10 +153,18 @@ func (f *Frontend) serveOrForward(ctx context.Context, call *rpc.Call, request w
 	if err != nil {
 		return reply, err
 	}
-	if admitted.isForwarded {
-		reply.Message, err = f.options.Dispatcher.Forward(ctx, admitted.config, request, call.Body)
+	execute := func() (err error) {
+		if admitted.isForwarded {
+			reply.Message, err = f.options.Dispatcher.Forward(ctx, admitted.config, request, call.Body)
+		} else {
+			reply.Message, err = serve(admitted.config)
+		}
+		return err
+	}
+	if right == directory.RightRead {
+		err = f.runRead(ctx, call.Principal, &admitted, execute)
 	} else {
-		reply.Message, err = serve(admitted.config)
+		err = execute()
 	}
 	return f.completeReply(admitted, reply, err)
 }

@@ -16,6 +16,10 @@ func (f *Frontend) completeReply(admitted admittedRequest, reply wire.Reply, err
 		failure := *wire.GetStatus(err) // The error may be shared.
 		status, err = &failure, &failure
 	}
+	if status.Code == wire.CodeDenied {
+		status.Config = nil // The principal has lost the right to see it.
+		return reply, err
+	}
 	if admitted.isForwarded {
 		config = f.options.Dispatcher.GetNewestConfig(config)
 	}

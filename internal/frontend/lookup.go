@@ -25,17 +25,14 @@ func (f *Frontend) serveLookup(ctx context.Context, call *rpc.Call, request *wir
 	return wire.Reply{Status: wire.Status{Config: config, Hints: f.createHints(config, config.FindSource(f.options.NodeID) == nil)}}, nil
 }
 
-func (f *Frontend) servePrefetch(ctx context.Context, call *rpc.Call, request *wire.PrefetchRequest) (wire.Reply, error) {
+func (f *Frontend) servePrefetch(_ context.Context, call *rpc.Call, request *wire.PrefetchRequest) (wire.Reply, error) {
 	if request.Partition >= wire.NamePartitionCount {
 		return wire.Reply{}, wire.NewError(wire.CodeInvalid, "partition is %d; it must be below %d", request.Partition, wire.NamePartitionCount)
 	}
 	reply := new(wire.PrefetchReply)
-	if _, isKnown := f.options.Directory.AccessKeys.Get(call.Principal.AccessKey); !isKnown && !call.Principal.IsPeer {
-		return wire.Reply{Message: reply}, nil // Authorizing a revoked key would read the system bucket once per config.
-	}
 	for _, config := range f.options.Directory.ListPartitionConfigs(request.Partition) {
-		// The empty settings hide public buckets: a key may read one, but not discover its name.
-		if len(reply.Configs) < wire.MaxPrefetchCount && f.authorizeBucket(ctx, call.Principal, config.Name, routing.Settings{}, directory.RightRead) == nil {
+		// A key may read a public bucket, but not discover its name.
+		if len(reply.Configs) < wire.MaxPrefetchCount && f.hasKnownRight(call.Principal, config, directory.RightRead) {
 			reply.Configs = append(reply.Configs, *config)
 		}
 	}
@@ -75,11 +72,15 @@ func resolveTarget[Request interface{ GetTarget() *wire.Target }](f *Frontend, s
 func (f *Frontend) lookupConfig(ctx context.Context, call *rpc.Call, request *wire.LookupRequest) (*routing.Config, error) {
 	if request.BucketID == 0 {
 		// Authorizing first keeps a key from probing for names, and from loading the system bucket with misses.
-		var settings routing.Settings
-		if known := f.options.Directory.GetConfigByName(request.Name); known != nil {
-			settings = known.Settings
-		}
-		if err := f.authorizeBucket(ctx, call.Principal, request.Name, settings, directory.RightRead); err != nil {
+		known := f.options.Directory.GetConfigByName(request.Name)
+		err := f.authorizeKey(ctx, call.Principal, request.Name, directory.RightRead, func(key *directory.AccessKey) bool {
+			isNamed := key.HasRightOnName(request.Name, directory.RightRead)
+			if isNamed && known != nil && !key.HasRight(known, directory.RightRead) { // The right may be for a later bucket.
+				request.KnownVersion = max(request.KnownVersion, known.Version)
+			}
+			return isNamed || known != nil && known.Settings.IsPublicRead
+		})
+		if err != nil {
 			return nil, err
 		}
 	} else if request.KnownVersion >= f.options.Directory.GetConfig(request.BucketID).GetVersion() && !f.refreshLimiter.Allow() {
@@ -91,7 +92,7 @@ func (f *Frontend) lookupConfig(ctx context.Context, call *rpc.Call, request *wi
 		failure.Config = nil // A deleted config is not needed, and the principal may have no right to see it.
 		return nil, &failure
 	}
-	if err := f.authorizeBucket(ctx, call.Principal, config.Name, config.Settings, directory.RightRead); err != nil {
+	if err := f.authorizeBucket(ctx, call.Principal, config, directory.RightRead); err != nil {
 		return nil, err
 	}
 	return config, nil

@@ -63,7 +63,7 @@ func (f *Frontend) hasKnownRight(principal rpc.Principal, config *routing.Config
 		return true
 	}
 	key, isFound := f.options.Directory.AccessKeys.Get(principal.AccessKey)
-	return isFound && config.Name != routing.SystemBucketName && key.HasRight(config.Name, right)
+	return isFound && config.Name != routing.SystemBucketName && key.HasRight(config, right)
 }
 
 func sendReply(call *rpc.Call, local *replica.Replica, admitted admittedRequest, reply *wire.Reply, err error) {

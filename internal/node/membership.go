@@ -59,14 +59,20 @@ func (n *Node) IsReady() bool {
 	return isFound && record.Incarnation == n.Replicas.GetIncarnation()
 }
 
-// LookupAccessSecret returns the secret of an access key. It may block for a read of the directory.
-func (n *Node) LookupAccessSecret(accessKey string) (string, bool) {
+// LookupAccessSecret implements that option of an rpc.Server. It may block for a read of the directory.
+func (n *Node) LookupAccessSecret(accessKey string) (secret string, isFound bool, err error) {
+	key, err := n.LookupAccessKey(accessKey)
+	if key == nil {
+		return "", false, err
+	}
+	return key.Secret, true, nil
+}
+
+// LookupAccessKey is Directory.LookupAccessKey with a timeout.
+func (n *Node) LookupAccessKey(accessKey string) (*directory.AccessKey, error) {
 	ctx, cancel := context.WithTimeout(n.ctx, keyLookupTimeout)
 	defer cancel()
-	if key, isFound := n.Directory.LookupAccessKey(ctx, accessKey); isFound {
-		return key.Secret, true
-	}
-	return "", false
+	return n.Directory.LookupAccessKey(ctx, accessKey)
 }
 
 // serveInspect reports this node's own copy of a bucket to a principal that may read it.
@@ -80,7 +86,7 @@ func (n *Node) serveInspect(_ context.Context, call *rpc.Call, request *wire.Ins
 		if request.BucketID == routing.SystemBucketID || object.IsHiddenKey(request.Prefix) {
 			right = directory.RightAdmin
 		}
-		if key, isFound := n.Directory.AccessKeys.Get(call.Principal.AccessKey); !isFound || !key.HasRight(local.GetConfig().Name, right) {
+		if key, isFound := n.Directory.AccessKeys.Get(call.Principal.AccessKey); !isFound || !key.HasRight(local.GetConfig(), right) {
 			return wire.Reply{}, wire.NewError(wire.CodeDenied, "access key %s may not inspect bucket ID %s", call.Principal.AccessKey, request.BucketID)
 		}
 	}

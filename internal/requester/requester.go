@@ -1,9 +1,16 @@
 // Package requester lets the layers that execute a request consult the layer that received it, through the context.
 package requester
 
-import "context"
+import (
+	"context"
 
-type waitCheckKey struct{}
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+type (
+	waitCheckKey  struct{}
+	authorizerKey struct{}
+)
 
 // WithWaitCheck returns a context for a client's command. check returns nil only if the client was still waiting for the
 // result at some time during that call of check. A nil check removes that of ctx.
@@ -27,4 +34,17 @@ func CheckWaiting(ctx context.Context) error {
 func getWaitCheck(ctx context.Context) func(context.Context) error {
 	check, _ := ctx.Value(waitCheckKey{}).(func(context.Context) error)
 	return check
+}
+
+// WithAuthorizer returns a context for a request that names a bucket, whose name may pass to another bucket meanwhile.
+func WithAuthorizer(ctx context.Context, authorize func(*routing.Config) error) context.Context {
+	return context.WithValue(ctx, authorizerKey{}, authorize)
+}
+
+// Authorize returns an error if the request of ctx must not use config, to which a name has been resolved.
+func Authorize(ctx context.Context, config *routing.Config) error {
+	if authorize, isSet := ctx.Value(authorizerKey{}).(func(*routing.Config) error); isSet {
+		return authorize(config)
+	}
+	return nil
 }

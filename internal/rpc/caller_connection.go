@@ -333,7 +333,7 @@ func (c *callerConnection) closeAndUnlock(cause error) {
 		failed = append(failed, c.removeCall(id, queuedErr, sentErr))
 	}
 	link := c.link
-	if link == nil || errors.Is(cause, ErrUnauthenticated) {
+	if link == nil || errors.Is(cause, ErrUnauthenticated) || errors.Is(cause, errKeyUnconfirmed) {
 		c.dialErr = queuedErr
 	}
 	c.mutex.Unlock()

@@ -55,10 +55,14 @@ const (
 	statusUnsupportedVersion
 	statusTLSMismatch
 	statusUnauthenticated
+	statusKeyUnconfirmed
 )
 
 // ErrBusy accompanies ErrNotSent when a server has refused a connection for lack of capacity.
 var ErrBusy = errors.New("server is at its limit of connections or handshakes")
+
+// errKeyUnconfirmed ends a connection whose server has discarded its requests.
+var errKeyUnconfirmed = fmt.Errorf("%w: server does not know the access key, and cannot reach the directory to look it up", ErrNotSent)
 
 func getMagic() [len(protocolMagic)]byte { return [len(protocolMagic)]byte([]byte(protocolMagic)) }
 

@@ -103,7 +103,9 @@ func readAuthenticationResult(stream io.Reader, credentials Credentials) error {
 	if _, err := io.ReadFull(stream, status[:]); err != nil {
 		return err
 	}
-	if handshakeStatus(status[0]) != statusAccepted {
+	if handshakeStatus(status[0]) == statusKeyUnconfirmed {
+		return errKeyUnconfirmed
+	} else if handshakeStatus(status[0]) != statusAccepted {
 		return fmt.Errorf("%w: server rejected the %s", ErrUnauthenticated, credentials)
 	}
 	return nil

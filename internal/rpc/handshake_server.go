@@ -151,8 +151,9 @@ func (h *serverHandshake) verifyIdentity(link *link) (*session, error) {
 	result := &session{link: link, isBulk: h.preamble.Flags&flagBulk != 0}
 	result.principal = Principal{IsPeer: h.accessKey == "", AccessKey: h.accessKey}
 	key, isKnown := h.server.peerKeys.proofKey, true
+	var lookupErr error
 	if !result.principal.IsPeer {
-		result.accessSecret, isKnown = h.server.lookupAccessSecret(h.accessKey)
+		result.accessSecret, isKnown, lookupErr = h.server.lookupAccessSecret(h.accessKey)
 		key = []byte(result.accessSecret)
 	}
 	expected, err := h.computeProof(key)
@@ -160,7 +161,9 @@ func (h *serverHandshake) verifyIdentity(link *link) (*session, error) {
 		return nil, err
 	}
 	status := statusAccepted
-	if !hmac.Equal(expected, identity.Proof[:]) || !isKnown {
+	if lookupErr != nil {
+		status, err = statusKeyUnconfirmed, lookupErr
+	} else if !hmac.Equal(expected, identity.Proof[:]) || !isKnown {
 		status, err = statusUnauthenticated, fmt.Errorf("%w for access key %q", ErrUnauthenticated, h.accessKey)
 	}
 	_, writeErr := link.stream.Write([]byte{byte(status)})

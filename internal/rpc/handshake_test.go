@@ -80,6 +80,15 @@ func TestRevokedOrReplacedKeyStopsWorkingOnOpenConnection(t *testing.T) {
 	}
 }
 
+func TestFailedKeyLookupIsNoFailedAuthentication(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, ServerOptions{})
+	server.accessKeys.Store(testAccessKey, io.ErrUnexpectedEOF)
+	err := sendPing(server.newPool(t, PoolOptions{}), server.address)
+	require.ErrorIs(t, err, errKeyUnconfirmed)
+	require.NotErrorIs(t, err, ErrUnauthenticated)
+}
+
 func TestIncompatibleCallersAreToldWhy(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, ServerOptions{})

@@ -51,10 +51,11 @@ func startServerAt(t testing.TB, address string, options ServerOptions) *testSer
 	require.NoError(t, err)
 	server := &testServer{address: listener.Addr().String()}
 	server.accessKeys.Store(testAccessKey, testSecretKey)
-	options.LookupAccessSecret = func(accessKey string) (string, bool) {
+	options.LookupAccessSecret = func(accessKey string) (string, bool, error) {
 		value, _ := server.accessKeys.Load(accessKey)
 		secret, isFound := value.(string)
-		return secret, isFound
+		err, _ := value.(error)
+		return secret, isFound, err
 	}
 	if options.Secret == (auth.Secret{}) {
 		options.Secret = auth.GenerateSecret()

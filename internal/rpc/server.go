@@ -36,9 +36,9 @@ const (
 type ServerOptions struct {
 	Secret auth.Secret
 	// LookupAccessSecret is called by each handshake, and once a second for each key that has connected. It may
-	// block briefly for an unknown key.
+	// block briefly for an unknown key, and returns an error if it cannot tell whether the key exists.
 	// If it is nil, only peers can connect.
-	LookupAccessSecret func(accessKey string) (string, bool)
+	LookupAccessSecret func(accessKey string) (secret string, isFound bool, err error)
 	Handler            Handler // May also be a Gate.
 	IsPlaintext        bool    // See PoolOptions.IsPlaintext.
 	Logger             *slog.Logger
@@ -190,9 +190,9 @@ func (s *Server) GetStatistics() ServerStatistics {
 	}
 }
 
-func (s *Server) lookupAccessSecret(accessKey string) (string, bool) {
+func (s *Server) lookupAccessSecret(accessKey string) (secret string, isFound bool, err error) {
 	if s.options.LookupAccessSecret == nil {
-		return "", false
+		return "", false, nil
 	}
 	return s.options.LookupAccessSecret(accessKey)
 }

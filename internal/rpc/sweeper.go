@@ -77,7 +77,7 @@ func (s *Server) runRevocationChecks() {
 		isRevoked := map[clientCredential]bool{}
 		for key := range s.usedCredentials.Range {
 			used, _ := key.(clientCredential)
-			if secret, isKnown := s.lookupAccessSecret(used.accessKey); !isKnown || secret != used.secret {
+			if secret, isKnown, err := s.lookupAccessSecret(used.accessKey); err == nil && (!isKnown || secret != used.secret) {
 				isRevoked[used] = true
 				s.usedCredentials.Delete(key)
 			}

@@ -68,7 +68,7 @@ func (r *request) listBuckets() error {
 	r.refreshDirectory()
 	prefix := r.Query.Get("prefix")
 	configs := slices.DeleteFunc(slices.Clone(r.server.options.Directory.ListConfigs()), func(config *routing.Config) bool {
-		return config.BucketID == routing.SystemBucketID || config.Name <= marker || !strings.HasPrefix(config.Name, prefix) || !r.hasRight(config.Name, readRight)
+		return config.BucketID == routing.SystemBucketID || config.Name <= marker || !strings.HasPrefix(config.Name, prefix) || !r.hasRight(config, readRight)
 	})
 	slices.SortFunc(configs, func(a, b *routing.Config) int { return strings.Compare(a.Name, b.Name) })
 
@@ -115,9 +115,9 @@ func (r *request) checkBucketConfiguration() error {
 // createBucket succeeds on an existing bucket, as S3 does in us-east-1, but never changes that bucket's ACL.
 func (r *request) createBucket() error {
 	errExists := s3error.New(s3error.BucketAlreadyOwnedByYou, "bucket %q already exists", r.bucket)
-	if !r.hasRight(r.bucket, adminRight) {
+	if !r.hasRightOnName(r.bucket, adminRight) {
 		// Tools such as rclone create the bucket before each upload, and go on after errExists.
-		if r.hasRight(r.bucket, writeRight) {
+		if r.hasRightOnName(r.bucket, writeRight) {
 			if _, err := r.server.options.Directory.LookupName(r.ctx, r.bucket); err == nil {
 				return errExists
 			}
@@ -156,8 +156,10 @@ func (r *request) deleteBucket() error {
 // headBucket asks the bucket's sources, because this node's directory may not have learned of a deletion yet.
 func (r *request) headBucket() error {
 	r.setHeader("x-amz-bucket-region", region)
-	_, err := r.server.options.Dispatcher.List(r.ctx, r.bucket, dispatch.ListOptions{Limit: 1})
-	return r.confirmReadRight(r.bucket, err)
+	return r.runRead(r.bucket, func() error {
+		_, err := r.server.options.Dispatcher.List(r.ctx, r.bucket, dispatch.ListOptions{Limit: 1})
+		return err
+	})
 }
 
 // getBucketLocation returns the empty constraint, which means us-east-1.

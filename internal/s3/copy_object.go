@@ -35,15 +35,15 @@ func (r *request) readCopySource(selected object.Range) (*dispatch.Object, error
 	if err != nil {
 		return nil, err
 	}
-	config, err := r.server.options.Directory.LookupName(r.ctx, bucket)
+	if _, err := r.authorizeClient(bucket, readRight); err != nil {
+		return nil, err
+	}
+	var source *dispatch.Object
+	err = r.runRead(bucket, func() (err error) {
+		source, err = r.server.options.Dispatcher.Get(r.ctx, bucket, key, dispatch.GetOptions{Range: selected})
+		return err
+	})
 	if err != nil {
-		return nil, err
-	}
-	if err := r.authorizeClient(config, readRight); err != nil {
-		return nil, err
-	}
-	source, err := r.server.options.Dispatcher.Get(r.ctx, bucket, key, dispatch.GetOptions{Range: selected})
-	if err := r.confirmReadRight(bucket, err); err != nil {
 		return nil, err
 	}
 	if isNotModified, err := copyConditions.evaluateConditions(r.Headers, &source.Entry); isNotModified || err != nil {

@@ -14,9 +14,12 @@ import (
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 )
 
-func (r *request) readObject(options dispatch.GetOptions) (*dispatch.Object, error) {
-	found, err := r.server.options.Dispatcher.Get(r.ctx, r.bucket, r.key, options)
-	if err = r.confirmReadRight(r.bucket, err); err == nil {
+func (r *request) readObject(options dispatch.GetOptions) (found *dispatch.Object, err error) {
+	err = r.runRead(r.bucket, func() (err error) {
+		found, err = r.server.options.Dispatcher.Get(r.ctx, r.bucket, r.key, options)
+		return err
+	})
+	if err == nil {
 		r.observeConfigVersion(found.ConfigVersion)
 	}
 	return found, err

@@ -73,8 +73,11 @@ func (q *listQuery) startDocument(root string, isTruncated bool) *xmlDocument {
 func (r *request) listPage(root string, query listQuery) (document *xmlDocument, items []wire.ListItem, nextMarker string, err error) {
 	page := new(wire.ListReply)
 	if query.Limit > 0 {
-		page, err = r.server.options.Dispatcher.List(r.ctx, r.bucket, query.ListOptions)
-		if err := r.confirmReadRight(r.bucket, err); err != nil {
+		err = r.runRead(r.bucket, func() (err error) {
+			page, err = r.server.options.Dispatcher.List(r.ctx, r.bucket, query.ListOptions)
+			return err
+		})
+		if err != nil {
 			return nil, nil, "", err
 		}
 	}

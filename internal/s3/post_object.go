@@ -116,7 +116,7 @@ func (r *request) authorizeForm(form message.Fields, fileName string) (policy *p
 	if err := r.verifyClaim(); err != nil {
 		return nil, err
 	}
-	if err := r.authorizeClient(r.config, writeRight); err != nil {
+	if _, err := r.authorizeClient(r.bucket, writeRight); err != nil {
 		return nil, err
 	}
 	if policy, err = postpolicy.Parse(form.Get("policy")); err != nil {

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
@@ -135,10 +134,7 @@ func (r *request) prepareOperation(shouldAdmit bool) error {
 	}
 	if r.bucket != "" && r.operation != createBucketOperation {
 		var err error
-		if r.config, err = r.server.options.Directory.LookupName(r.ctx, r.bucket); err != nil {
-			return err
-		}
-		if err := r.authorizeClient(r.config, r.operation.right); err != nil {
+		if r.config, err = r.authorizeClient(r.bucket, r.operation.right); err != nil {
 			return err
 		}
 	}
@@ -156,8 +152,10 @@ func (r *request) authenticateClient() (err error) {
 }
 
 func (r *request) verifyClaim() error {
-	key, isKnown := r.server.options.Directory.LookupAccessKey(r.ctx, r.claim.AccessKey)
-	if !isKnown {
+	key, err := r.server.options.Directory.LookupAccessKey(r.ctx, r.claim.AccessKey)
+	if err != nil {
+		return err
+	} else if key == nil {
 		return s3error.New(s3error.InvalidAccessKeyID, "the access key does not exist or was revoked")
 	}
 	if err := r.server.verifier.Verify(&r.claim, key.Secret, &r.Request, r.hostBucket); err != nil {
@@ -165,37 +163,6 @@ func (r *request) verifyClaim() error {
 	}
 	r.accessKey = key
 	return nil
-}
-
-func (r *request) hasRight(bucket string, right directory.Right) bool {
-	return right == directory.RightNone || r.accessKey != nil && r.accessKey.HasRight(bucket, right)
-}
-
-func (r *request) authorizeClient(config *routing.Config, right directory.Right) error {
-	if r.hasRight(config.Name, right) || right == directory.RightRead && config.Settings.IsPublicRead {
-		return nil
-	}
-	return r.createAccessError(config.Name)
-}
-
-// confirmReadRight follows a read of bucket, and returns readError unless the caller must not see the result. A right
-// that came from a public ACL does not extend to a later bucket with that name, which the read may have found.
-func (r *request) confirmReadRight(bucket string, readError error) error {
-	if r.hasRight(bucket, readRight) {
-		return readError
-	}
-	config, err := r.server.options.Directory.LookupName(r.ctx, bucket)
-	if err == nil {
-		err = r.authorizeClient(config, readRight)
-	}
-	return cmp.Or(err, readError)
-}
-
-func (r *request) createAccessError(bucket string) error {
-	if r.accessKey == nil {
-		return s3error.New(s3error.AccessDenied, "%s requires a signed request", r.operation.name)
-	}
-	return s3error.New(s3error.AccessDenied, "the access key lacks the right to %s on bucket %q", r.operation.name, bucket)
 }
 
 // observeConfigVersion notes the version under which a quorum served the request.

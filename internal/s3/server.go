@@ -50,11 +50,13 @@ const (
 type Dispatcher interface {
 	multipart.Dispatcher
 	transfer.ChunkStore
+	AdvanceConfig(config *routing.Config)
+	GetConfig(ctx context.Context, bucket string) (*routing.Config, error)
 }
 
 // Directory is the part of *directory.Directory that the gateway uses.
 type Directory interface {
-	LookupAccessKey(ctx context.Context, id string) (*directory.AccessKey, bool)
+	LookupAccessKey(ctx context.Context, id string) (*directory.AccessKey, error)
 	LookupName(ctx context.Context, name string) (*routing.Config, error)
 	ListConfigs() []*routing.Config
 	Refresh(ctx context.Context) error

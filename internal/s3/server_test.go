@@ -36,8 +36,8 @@ type mockNode struct {
 	write         func(dispatch.WriteOptions) error
 }
 
-func (*mockNode) LookupAccessKey(_ context.Context, id string) (*directory.AccessKey, bool) {
-	return &directory.AccessKey{ID: id, Secret: "secret", Rights: map[string]directory.Right{directory.AllBuckets: directory.RightWrite}}, true
+func (*mockNode) LookupAccessKey(_ context.Context, id string) (*directory.AccessKey, error) {
+	return &directory.AccessKey{ID: id, Secret: "secret", Rights: map[string]directory.Right{directory.AllBuckets: directory.RightWrite}}, nil
 }
 
 func (*mockNode) LookupName(_ context.Context, name string) (*routing.Config, error) {

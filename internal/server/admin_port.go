@@ -14,7 +14,6 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/console"
-	"github.com/reelhouse/reelstore/internal/directory"
 	"github.com/reelhouse/reelstore/internal/metrics"
 )
 
@@ -55,10 +54,10 @@ func newMetricsHandler(sources ...prometheus.Collector) http.Handler {
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount})
 }
 
-func (s *server) lookupAdminSecret(accessKey string) (secretKey string, isAdmin bool) {
-	key, isFound := s.node.Directory.AccessKeys.Get(accessKey)
-	if !isFound || !key.HasRight(directory.AllBuckets, directory.RightAdmin) {
-		return "", false
+func (s *server) lookupAdminSecret(accessKey string) (secretKey string, isAdmin bool, err error) {
+	key, err := s.node.LookupAccessKey(accessKey)
+	if key == nil || !key.IsClusterAdmin() {
+		return "", false, err
 	}
-	return key.Secret, true
+	return key.Secret, true, nil
 }

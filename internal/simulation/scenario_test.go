@@ -40,17 +40,22 @@ type scenario struct {
 }
 
 func runScenario(t *testing.T, script func(*scenario)) {
-	runInBubble(t, func(t *testing.T, setCluster func(*cluster)) {
-		s := &scenario{t: t, cluster: newCluster(1, 8, node.Timing{DiscardGrace: time.Second})}
-		setCluster(s.cluster)
-		require.NoError(t, s.createSystemBucket(systemNames))
-		config, err := s.createBucket("e", mainBucket, []string{"a", "b", "c"})
-		require.NoError(t, err)
-		s.bucketID = config.BucketID
-		s.waitForCheck(s.checkSettled)
-		s.network.dropMessages(matchRequests(wire.MethodAnnounce))
-		script(s)
-	})
+	runInBubble(t, func(t *testing.T, setCluster func(*cluster)) { script(startScenario(t, setCluster)) })
+}
+
+// startScenario passes the cluster to setCluster, whose owner closes it.
+func startScenario(t *testing.T, setCluster func(*cluster)) *scenario {
+	s := &scenario{t: t, cluster: newCluster(1, 8, node.Timing{DiscardGrace: time.Second})}
+	setCluster(s.cluster)
+	s.removeFaults()
+	s.waitForCheck(s.checkRunning)
+	require.NoError(t, s.createSystemBucket(systemNames))
+	config, err := s.createBucket("e", mainBucket, []string{"a", "b", "c"})
+	require.NoError(t, err)
+	s.bucketID = config.BucketID
+	s.waitForCheck(s.checkSettled)
+	s.network.dropMessages(matchRequests(wire.MethodAnnounce))
+	return s
 }
 
 func (s *scenario) waitForCheck(check func() error) {

@@ -95,7 +95,7 @@ func (c *cluster) startSource(address string) {
 		call.Respond(wire.EncodeResponse(c.createReply(call), nil))
 	}})
 	server, err := rpc.NewServer(rpc.ServerOptions{Secret: c.secret, Handler: bulkGate{controller}, IsPlaintext: true,
-		LookupAccessSecret: func(string) (string, bool) { return secretKey, true }})
+		LookupAccessSecret: func(string) (string, bool, error) { return secretKey, true, nil }})
 	require.NoError(c.t, err)
 	listener := &pipeListener{connections: make(chan net.Conn)}
 	listener.ctx, listener.cancel = context.WithCancel(context.Background())

@@ -1,0 +1,98 @@
+package s3
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/requester"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/s3/s3error"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// probeKey is read only to learn the config that a bucket's sources have.
+const probeKey = "-"
+
+func (r *request) hasRight(config *routing.Config, right directory.Right) bool {
+	return right == directory.RightNone || r.accessKey != nil && r.accessKey.HasRight(config, right)
+}
+
+func (r *request) hasRightOnName(bucket string, right directory.Right) bool {
+	return r.accessKey != nil && r.accessKey.HasRightOnName(bucket, right)
+}
+
+func (r *request) isAuthorized(config *routing.Config, right directory.Right) bool {
+	return r.hasRight(config, right) || right == readRight && config.Settings.IsPublicRead
+}
+
+// authorizeClient looks bucket up, and checks right on it. It also returns the config with a denial. This node's copy of
+// the directory may be stale, so a read must then use runRead, and r.ctx keeps a write out of a later bucket with the name.
+func (r *request) authorizeClient(bucket string, right directory.Right) (*routing.Config, error) {
+	config, err := r.server.options.Directory.LookupName(r.ctx, bucket)
+	if err != nil || right == directory.RightNone || r.hasRightOnName(directory.AllBuckets, right) {
+		return config, err
+	}
+	r.server.options.Dispatcher.AdvanceConfig(config)
+	if !r.isAuthorized(config, right) && (right == readRight || r.hasRightOnName(bucket, right)) {
+		config = r.fetchConfig(config)
+	}
+	if !r.isAuthorized(config, right) {
+		return config, r.createAccessError(bucket)
+	}
+	if key, operation := r.accessKey, r.operation; right > readRight {
+		r.ctx = requester.WithAuthorizer(r.ctx, func(resolved *routing.Config) error {
+			if resolved.Name != bucket || key.HasRight(resolved, right) {
+				return nil
+			}
+			return fmt.Errorf("%w: %w", &wire.Status{Code: wire.CodeDenied}, createKeyAccessError(operation, bucket))
+		})
+	}
+	return config, nil
+}
+
+// fetchConfig returns the config that the sources have for the name of known, or known if they do not answer.
+func (r *request) fetchConfig(known *routing.Config) *routing.Config {
+	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
+	defer cancel()
+	_, _ = r.server.options.Dispatcher.Get(ctx, known.Name, probeKey, dispatch.GetOptions{IsHeadOnly: true})
+	if newest, err := r.server.options.Dispatcher.GetConfig(ctx, known.Name); err == nil {
+		return newest
+	}
+	return known
+}
+
+// runRead returns the error of read, unless the config under which a quorum confirmed it denies the client that result.
+// An answer brings that config, or a newer one, into the dispatcher's cache. The read is repeated until the cache is the
+// same before and after it, which identifies the config.
+func (r *request) runRead(bucket string, read func() error) error {
+	if r.hasRightOnName(directory.AllBuckets, readRight) {
+		return read()
+	}
+	before, err := r.server.options.Dispatcher.GetConfig(r.ctx, bucket)
+	for err == nil {
+		readErr := read()
+		var after *routing.Config
+		switch after, err = r.server.options.Dispatcher.GetConfig(r.ctx, bucket); {
+		case err != nil:
+		case !r.isAuthorized(after, readRight):
+			return r.createAccessError(bucket)
+		case after.Version == before.Version || after.GetRootID() == before.GetRootID() && r.hasRight(after, readRight):
+			return readErr
+		}
+		before = after
+	}
+	return err
+}
+
+func (r *request) createAccessError(bucket string) error {
+	if r.accessKey == nil {
+		return s3error.New(s3error.AccessDenied, "%s requires a signed request", r.operation.name)
+	}
+	return createKeyAccessError(r.operation, bucket)
+}
+
+func createKeyAccessError(denied *operation, bucket string) error {
+	return s3error.New(s3error.AccessDenied, "the access key lacks the right to %s on bucket %q", denied.name, bucket)
+}
