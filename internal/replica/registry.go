@@ -73,7 +73,7 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 			return nil, fmt.Errorf("load records with prefix %s: %w", loader.prefix, err)
 		}
 	}
-	return r, nil
+	return r, r.InheritReservation(0)
 }
 
 // bucketIDLength is the length of routing.BucketID.String.

@@ -2,29 +2,12 @@ package replica
 
 import (
 	"context"
-	"sync/atomic"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
-
-// reservationTable holds the highest reserved timestamp of each key (R5). Keys share slots, which can only raise a
-// timestamp, so memory is fixed.
-type reservationTable [1 << 13]atomic.Uint64
-
-// reserveTimestamp raises the slot of the query's key to query.Reserve and returns its previous value.
-func (t *reservationTable) reserveTimestamp(query *wire.VersionQuery) uint64 {
-	slot := &t[xxh3.HashStringSeed(query.Key, uint64(query.BucketID))%uint64(len(t))]
-	for {
-		if previous := slot.Load(); previous >= query.Reserve || slot.CompareAndSwap(previous, query.Reserve) {
-			return previous
-		}
-	}
-}
 
 // AnswerQuery returns this node's version of one key.
 func (r *Registry) AnswerQuery(query *wire.VersionQuery) wire.VersionAnswer {
@@ -46,6 +29,11 @@ func (r *Registry) answerQuery(query *wire.VersionQuery, mayBlock bool) (answer 
 	err := replica.readFenced(query.ConfigVersion, func(sourceID routing.SourceID) (err error) {
 		if err := checkKey(replica.GetConfig(), query.Key); err != nil {
 			return err
+		}
+		if query.Reserve != 0 { // Inside the fence, so that every feed page of a later config version carries it.
+			if _, err := r.store.RaiseReservation(query.Reserve); err != nil {
+				return err
+			}
 		}
 		if mayBlock {
 			stored, err = r.store.GetEntry(sourceID, query.Key)

@@ -109,7 +109,7 @@ func (t transfer) startPage(ctx context.Context, page *wire.FeedReply, finishPre
 	done := make(chan struct{})
 	importPage := func() {
 		defer close(done)
-		_, err = t.importRows(ctx, page.Rows)
+		err = t.importPage(ctx, page)
 		if err = cmp.Or(finishPrevious(), err); err == nil {
 			t.sink.SetCursor(t.config, page.Cursor)
 		}
@@ -123,6 +123,23 @@ func (t transfer) startPage(ctx context.Context, page *wire.FeedReply, finishPre
 		<-done
 		return err
 	}
+}
+
+// importPage imports the rows of page. A source whose sync is evidence for a move or a recovery also inherits the peer's
+// reservations (R5).
+func (t transfer) importPage(ctx context.Context, page *wire.FeedReply) error {
+	lacking, err := t.importRows(ctx, page.Rows)
+	local, isReplica := t.sink.(*replica.Replica)
+	if err != nil || !isReplica {
+		return err
+	}
+	if len(lacking) == 0 && len(page.Rows) > 0 {
+		local.RecordMatchingPage()
+	}
+	if t.config.IsJoint() || !t.replicas.IsVoter(t.config) {
+		return t.replicas.InheritReservation(page.Reserved)
+	}
+	return nil
 }
 
 func (p *Puller) readPage(ctx context.Context, sink Sink, config *routing.Config, index int, cursor wire.Cursor) (*wire.FeedReply, error) {

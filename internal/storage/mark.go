@@ -24,6 +24,25 @@ type Mark interface {
 	Reset(MarkValue)
 	// Advance replaces the position. It is called after every fsync.
 	Advance(position uint64)
+	// RaiseReservation raises the highest timestamp that the node has reserved (R5), and returns the result.
+	RaiseReservation(timestamp uint64) uint64
+}
+
+// RaiseReservation is Mark.RaiseReservation, which outlives a crash at the cost of no system call.
+func (s *Store) RaiseReservation(timestamp uint64) (uint64, error) {
+	if err := s.beginRead(); err != nil {
+		return 0, err
+	}
+	defer s.endRead()
+	return s.options.Mark.RaiseReservation(timestamp), nil
+}
+
+func raiseWord(word *atomic.Uint64, value uint64) uint64 {
+	for {
+		if previous := word.Load(); previous >= value || word.CompareAndSwap(previous, value) {
+			return max(previous, value)
+		}
+	}
 }
 
 // MarkValue is the content of a Mark.
@@ -37,8 +56,9 @@ func hashNodeID(id routing.NodeID) uint64 { return xxh3.HashString(string(id)) |
 
 // MemoryMark is a Mark for simulations and tests. The zero value is no mark, as after a reboot.
 type MemoryMark struct {
-	mutex sync.Mutex
-	value MarkValue
+	mutex       sync.Mutex
+	value       MarkValue
+	reservation atomic.Uint64
 }
 
 // Load implements Mark.
@@ -62,8 +82,17 @@ func (m *MemoryMark) Advance(position uint64) {
 	m.value.Position = position
 }
 
+// RaiseReservation implements Mark.
+func (m *MemoryMark) RaiseReservation(timestamp uint64) uint64 {
+	return raiseWord(&m.reservation, timestamp)
+}
+
 // Clone returns an independent copy. To simulate a crash, clone the mark first and the filesystem second.
-func (m *MemoryMark) Clone() *MemoryMark { return &MemoryMark{value: m.Load()} }
+func (m *MemoryMark) Clone() *MemoryMark {
+	clone := &MemoryMark{value: m.Load()}
+	clone.reservation.Store(m.reservation.Load())
+	return clone
+}
 
 // FileMark is a Mark in a locked, memory-mapped file, which belongs on tmpfs.
 type FileMark struct {
@@ -75,7 +104,8 @@ type FileMark struct {
 type markWords struct {
 	nodeIDHash, incarnation, position atomic.Uint64
 	// bootIDHash invalidates a mark that outlived a reboot because it is not on tmpfs. It may have missed updates.
-	bootIDHash atomic.Uint64
+	bootIDHash  atomic.Uint64
+	reservation atomic.Uint64 // Absent from the files of earlier versions.
 }
 
 // OpenFileMark opens or creates the mark at path. It fails if another process has it open.
@@ -108,8 +138,8 @@ func mapMarkFile(file *os.File) ([]byte, error) {
 		return nil, fmt.Errorf("another process holds its lock: %w", err)
 	}
 	info, err := file.Stat()
-	if err == nil && info.Size() == 0 {
-		_, err = file.Write(make([]byte, size)) // Unlike Truncate, this reports a full tmpfs instead of a later SIGBUS.
+	if err == nil && (info.Size() == 0 || info.Size() == int64(unsafe.Offsetof(markWords{}.reservation))) {
+		_, err = file.WriteAt(make([]byte, size-info.Size()), info.Size()) // Unlike Truncate, this reports a full tmpfs instead of a later SIGBUS.
 	} else if err == nil && info.Size() != size {
 		err = fmt.Errorf("file has %d bytes, expected %d", info.Size(), size)
 	}
@@ -139,6 +169,11 @@ func (m *FileMark) Reset(value MarkValue) {
 
 // Advance implements Mark.
 func (m *FileMark) Advance(position uint64) { m.words.position.Store(position) }
+
+// RaiseReservation implements Mark.
+func (m *FileMark) RaiseReservation(timestamp uint64) uint64 {
+	return raiseWord(&m.words.reservation, timestamp)
+}
 
 // Close releases the lock and keeps the file. The store must be closed first.
 func (m *FileMark) Close() error { return errors.Join(unix.Munmap(m.mapping), m.file.Close()) }

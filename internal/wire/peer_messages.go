@@ -211,9 +211,10 @@ type FeedRow struct {
 // FeedReply is one page of a feed.
 type FeedReply struct {
 	Vote
-	Rows   []FeedRow
-	Cursor Cursor // To be stored once every row is applied.
-	IsEnd  bool
+	Rows     []FeedRow
+	Cursor   Cursor // To be stored once every row is applied.
+	IsEnd    bool
+	Reserved uint64 // The highest timestamp that the node has reserved for any key (R5).
 }
 
 // Announcement tells a peer that a shared bucket has changed.

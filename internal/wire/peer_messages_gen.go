@@ -897,8 +897,8 @@ func (z *ExchangeConfigRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FeedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Vote.NodeID.MarshalMsg(o)
@@ -925,6 +925,7 @@ func (z *FeedReply) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsEnd)
+	o = msgp.AppendUint64(o, z.Reserved)
 	return
 }
 
@@ -1012,6 +1013,14 @@ func (z *FeedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Reserved, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserved")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1030,7 +1039,7 @@ func (z *FeedReply) Msgsize() (s int) {
 	for za0001 := range z.Rows {
 		s += z.Rows[za0001].Msgsize()
 	}
-	s += z.Cursor.Msgsize() + msgp.BoolSize
+	s += z.Cursor.Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
