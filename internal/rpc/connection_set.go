@@ -18,12 +18,21 @@ const (
 
 // connectionSet holds the listeners and connections of a Server, and enforces its connection limit.
 type connectionSet struct {
-	limit int
+	maxCount           int
+	getDescriptorLimit func() int // May be nil.
 
 	mutex     sync.Mutex
 	members   map[*serverConnection]struct{}
 	listeners []net.Listener
 	isClosed  bool
+}
+
+// getLimit returns the limit for clients, which leaves descriptors for the margin of addConnection.
+func (s *connectionSet) getLimit() int {
+	if s.getDescriptorLimit == nil {
+		return s.maxCount
+	}
+	return min(s.maxCount, s.getDescriptorLimit()/17*16)
 }
 
 func (s *connectionSet) addListener(listener net.Listener) bool {
@@ -36,7 +45,7 @@ func (s *connectionSet) addListener(listener net.Listener) bool {
 // addConnection starts the handshake of connection, unless the set is closed or full. The set exceeds its limit by a margin, in
 // which a peer can identify itself.
 func (s *connectionSet) addConnection(connection *serverConnection) bool {
-	if s.getCount() >= s.limit+max(s.limit/16, 4) && !s.evictIdle() {
+	if limit := s.getLimit(); s.getCount() >= limit+max(limit/16, 4) && !s.evictIdle() {
 		return false
 	}
 	s.mutex.Lock()
@@ -50,7 +59,9 @@ func (s *connectionSet) addConnection(connection *serverConnection) bool {
 }
 
 // reserveClientSlot reports whether a member that has identified itself as a client may stay.
-func (s *connectionSet) reserveClientSlot() bool { return s.getCount() <= s.limit || s.evictIdle() }
+func (s *connectionSet) reserveClientSlot() bool {
+	return s.getCount() <= s.getLimit() || s.evictIdle()
+}
 
 // evictIdle closes a connection that has long been idle and is not a peer's, if it finds one.
 func (s *connectionSet) evictIdle() bool {

@@ -28,7 +28,7 @@ const (
 	defaultHandshakeRate     = 2400 // Per second and processor, on an idle server.
 	handshakeBurst           = 16   // Handshakes that start together delay the established connections.
 	defaultMaxBufferedBytes  = 192 << 20
-	maxDefaultConnections    = 1 << 15
+	defaultMaxConnections    = 1 << 15
 	acceptRetryDelay         = 20 * time.Millisecond
 )
 
@@ -43,8 +43,10 @@ type ServerOptions struct {
 	IsPlaintext        bool    // See PoolOptions.IsPlaintext.
 	Logger             *slog.Logger
 	EventLoop          *EventLoop // May be nil.
-	// MaxConnections defaults to 80% of the file descriptor limit, up to 32,768. Peers may exceed it by a sixteenth.
+	// MaxConnections defaults to 32,768. Peers may exceed it by a sixteenth.
 	MaxConnections int
+	// GetConnectionLimit returns how many connections, peers included, the process has descriptors for at present. It may be nil.
+	GetConnectionLimit func() int
 	// HandshakeRate limits the client handshakes per second. Default 2,400 per processor.
 	HandshakeRate int
 	// GetLoad returns 0 (idle) to 255 (refusing). At 255 the handshake rate falls to a quarter. It may be nil.
@@ -105,11 +107,7 @@ func NewServer(options ServerOptions) (*Server, error) {
 	case options.Secret == auth.Secret{}:
 		return nil, errors.New("ServerOptions.Secret is not set")
 	}
-	var descriptorLimit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptorLimit); err != nil {
-		return nil, fmt.Errorf("get file descriptor limit: %w", err)
-	}
-	options.MaxConnections = cmp.Or(options.MaxConnections, int(min(descriptorLimit.Cur/5*4, maxDefaultConnections)))
+	options.MaxConnections = cmp.Or(options.MaxConnections, defaultMaxConnections)
 	options.HandshakeRate = cmp.Or(options.HandshakeRate, defaultHandshakeRate*runtime.GOMAXPROCS(0))
 	options.MaxBufferedBytes = cmp.Or(options.MaxBufferedBytes, defaultMaxBufferedBytes)
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultServerIdleTimeout)
@@ -118,7 +116,7 @@ func NewServer(options ServerOptions) (*Server, error) {
 	s := &Server{
 		options:          options,
 		peerKeys:         derivePeerKeys(options.Secret),
-		connections:      connectionSet{limit: options.MaxConnections, members: map[*serverConnection]struct{}{}},
+		connections:      connectionSet{maxCount: options.MaxConnections, getDescriptorLimit: options.GetConnectionLimit, members: map[*serverConnection]struct{}{}},
 		handshakeLimiter: rate.NewLimiter(rate.Limit(options.HandshakeRate), min(handshakeBurst, options.HandshakeRate)),
 		receiveBudget:    semaphore.NewWeighted(max(options.MaxBufferedBytes/3, MaxFrameSize)),
 		memoryPressure:   make(chan struct{}, 1),

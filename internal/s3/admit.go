@@ -67,6 +67,6 @@ func (s *Server) checkCongestion(isShedding bool) bool {
 	if isShedding {
 		s.limiter.PreferNewest(lifoDuration)
 	}
-	return int(s.http.GetOpenConnectionsCount()) >= s.options.MaxConnections || s.limiter.GetLongestWait() >= maxWait ||
+	return s.CountConnections() >= int(s.connectionLimit.Load()) || s.limiter.GetLongestWait() >= maxWait ||
 		s.options.Admission != nil && s.options.Admission.GetLoad() == math.MaxUint8
 }

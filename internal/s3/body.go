@@ -1,8 +1,6 @@
 package s3
 
 import (
-	"crypto/md5"
-	"encoding/xml"
 	"errors"
 	"io"
 	"net"
@@ -14,12 +12,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/s3/payload"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/s3/transfer"
-)
-
-// Limits on XML bodies.
-const (
-	maxSettingsXMLSize = 64 << 10
-	maxListXMLSize     = 4 << 20 // DeleteObjects and CompleteMultipartUpload.
 )
 
 // clientReader reads a request's body as HTTP frames it. Each read has the client timeout.
@@ -91,35 +83,6 @@ func (r *request) receiveBody(body *payload.Reader, mayInline bool) (transfer.Up
 		}
 	}
 	return upload, err
-}
-
-// readBody returns the whole of a small body.
-func (r *request) readBody(maxSize int64) (text []byte, err error) {
-	body, err := r.openBody(maxSize, nil)
-	if err == nil {
-		text, err = io.ReadAll(body)
-	}
-	if s3error.GetCode(err) == s3error.EntityTooLarge {
-		return nil, s3error.New(s3error.MaxMessageLengthExceeded, "the XML body exceeds the limit of %d bytes", maxSize)
-	} else if err != nil {
-		return nil, err
-	}
-	return text, body.VerifyMD5(md5.Sum(text))
-}
-
-func (r *request) readXML(maxSize int64, document any) error {
-	text, err := r.readBody(maxSize)
-	if err != nil {
-		return err
-	}
-	return parseXML(text, document)
-}
-
-func parseXML(text []byte, document any) error {
-	if err := xml.Unmarshal(text, document); err != nil {
-		return s3error.New(s3error.MalformedXML, "the body is not the expected XML document: %v", err)
-	}
-	return nil
 }
 
 var errClientDisconnected = s3error.New(s3error.RequestTimeout, "the client closed the connection before the write was stored")

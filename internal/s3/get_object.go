@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/multipart"
@@ -118,6 +119,7 @@ func (r *request) setObjectBody(found *dispatch.Object, start, end int64) error 
 		if err != nil {
 			return err
 		}
+		r.entryBytes = int64(len(found.Entry.Extents)) * int64(unsafe.Sizeof(object.Extent{}))
 		r.http.SetBodyStream(&responseStream{Download: download, connection: r.connection, timeout: r.server.options.ClientTimeout}, int(end-start))
 	}
 	return nil

@@ -44,6 +44,8 @@ type request struct {
 	hasSlot       bool
 	endAdmission  func()
 	body          clientReader
+	documentBytes int64    // Reserved of Server.documentMemory.
+	entryBytes    int64    // Held by a download, besides its buffers.
 	scratch       [64]byte // For formatting header values.
 }
 
@@ -62,6 +64,9 @@ func (s *Server) serveRequest(httpCtx *fasthttp.RequestCtx) {
 		// serveExpectation has already admitted a request that waited for 100 Continue.
 		if err := r.prepareOperation(!httpCtx.Request.MayContinue()); err != nil {
 			return err
+		}
+		if r.operation.isListing {
+			return r.serveListing()
 		}
 		return r.operation.serve(r)
 	})
@@ -99,6 +104,7 @@ func (s *Server) serveMalformedRequest(httpCtx *fasthttp.RequestCtx, err error) 
 func (r *request) runRecovering(run func() error) (err error) {
 	defer func() {
 		r.releaseAdmission()
+		r.releaseDocumentMemory()
 		if cause := recover(); cause != nil {
 			r.server.options.Logger.Error("S3 handler panicked", "operation", r.operation.name, "cause", cause, "stack", string(debug.Stack()))
 			err = s3error.New(s3error.InternalError, "the request failed unexpectedly")
@@ -179,12 +185,15 @@ func (r *request) finishResponse(err error, startedAt time.Time) {
 		r.setHeaderBytes(ConfigVersionHeader, strconv.AppendUint(r.scratch[:0], max(r.configVersion, r.config.Version), 10))
 		r.addCORSHeaders()
 	}
-	if r.server.isShortOfConnections() {
+	if r.server.countExcessConnections() > 0 {
 		r.http.SetConnectionClose()
 	}
+	responseBytes := r.entryBytes
 	if response := &r.http.Response; !response.IsBodyStream() && len(response.Body()) > writeBufferSize && !r.http.IsHead() {
 		r.connection.DeferNextWrite() // fasthttp writes its full buffer, and then the rest of the body.
+		responseBytes += int64(cap(response.Body()))
 	}
+	r.connection.SetResponseMemory(max(responseBytes-unchargedResponseBytes, 0))
 	if onRequest := r.server.options.OnRequest; onRequest != nil {
 		onRequest(r.operation.name, r.http.Response.StatusCode(), time.Since(startedAt))
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/directory"
@@ -33,6 +34,7 @@ const ConfigVersionHeader = "x-reelstore-config-version"
 const (
 	DefaultMaxConnections = 8192
 	DefaultTransferMemory = 192 << 20
+	DefaultWaitingMemory  = 64 << 20
 	DefaultClientTimeout  = time.Minute
 )
 
@@ -44,6 +46,10 @@ const (
 	// prefetchSize is how much of a body fasthttp reads before it calls the handler.
 	prefetchSize    = 8 << 10
 	writeBufferSize = 4 << 10
+	// unchargedResponseBytes is what any response may hold outside Options.WaitingMemory.
+	unchargedResponseBytes = 16 << 10
+	// idleSweepInterval is how long an idle connection is kept at least, when connections are short.
+	idleSweepInterval = time.Second
 )
 
 // Dispatcher is the part of *dispatch.Dispatcher that the gateway uses.
@@ -88,8 +94,12 @@ type Options struct {
 	// IsBehindProxy takes the host from X-Forwarded-Host, for a proxy that rewrites Host.
 	IsBehindProxy  bool
 	MaxConnections int
+	// GetConnectionLimit returns how many connections the process has descriptors for at present. It may be nil.
+	GetConnectionLimit func() int
 	// TransferMemory bounds the bytes that all uploads and downloads hold, beyond 16 KiB each.
 	TransferMemory int64
+	// WaitingMemory bounds the bytes of partly received XML bodies and of responses that clients do not read.
+	WaitingMemory int64
 	// SpillDirectory holds the partial chunks of slow uploads, in unlinked files. "" means os.TempDir.
 	SpillDirectory string
 	// ClientTimeout closes a connection that is idle, or makes no progress with a body, for this long.
@@ -111,6 +121,10 @@ type Server struct {
 	uploads   multipart.Service
 	requests  sync.Pool // Of *request.
 	corsCache corsCache
+	listings  *listingLimit
+	// documentMemory is held by requests that work on a large XML body.
+	documentMemory  *semaphore.Weighted
+	connectionLimit atomic.Int64
 	// hasAbandonedRequest is set when a client has closed its connection while its request waited.
 	hasAbandonedRequest atomic.Bool
 }
@@ -130,9 +144,13 @@ func NewServer(options Options) *Server {
 			MemoryBytes: cmp.Or(options.TransferMemory, DefaultTransferMemory), MaxSpillFileCount: int64(options.MaxConnections+1) / 2}),
 		uploads: multipart.Service{Dispatcher: options.Dispatcher, Clock: options.Clock, MinPartSize: multipart.DefaultMinPartSize},
 	}
+	s.documentMemory, s.listings = semaphore.NewWeighted(documentMemoryBytes), newListingLimit()
 	s.requests.New = func() any { return &request{server: s} }
 	s.http = &fasthttp.Server{
 		Handler: s.serveRequest, ExpectHandler: s.serveExpectation, ErrorHandler: s.serveMalformedRequest,
+		ConnState: func(connection net.Conn, state fasthttp.ConnState) {
+			connection.(*httpconn.Connection).SetServing(state == fasthttp.StateActive)
+		},
 		Name: "reelstore", Logger: connectionLogger{options.Logger}, SecureErrorLogMessage: true,
 		Concurrency: options.MaxConnections, ReadBufferSize: maxHeaderBytes, WriteBufferSize: writeBufferSize,
 		ReadTimeout: min(headerTimeout, options.ClientTimeout), WriteTimeout: options.ClientTimeout, IdleTimeout: options.ClientTimeout,
@@ -143,16 +161,44 @@ func NewServer(options Options) *Server {
 
 // Serve accepts connections from listener until Shutdown. It then returns nil.
 func (s *Server) Serve(listener *net.TCPListener) error {
-	return s.http.Serve(httpconn.NewListener(listener, httpconn.Options{TLS: s.options.TLS, CheckCongestion: s.checkCongestion}))
+	s.updateConnectionLimit()
+	paced := httpconn.NewListener(listener, httpconn.Options{TLS: s.options.TLS, CheckCongestion: s.checkCongestion,
+		HasFreeDescriptor: s.hasFreeDescriptor, MemoryBytes: cmp.Or(s.options.WaitingMemory, DefaultWaitingMemory)})
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		for clock.Sleep(ctx, idleSweepInterval) == nil {
+			s.updateConnectionLimit()
+			if excessCount := s.countExcessConnections(); excessCount > 0 {
+				paced.CloseIdleConnections(excessCount)
+			}
+		}
+	}()
+	return s.http.Serve(paced)
 }
 
 // Shutdown stops accepting connections, and waits for the requests in progress or for the end of ctx.
 func (s *Server) Shutdown(ctx context.Context) error { return s.http.ShutdownWithContext(ctx) }
 
-// isShortOfConnections reports whether responses should close their connections. The last quarter of the limit then
+// CountConnections returns the number of open connections.
+func (s *Server) CountConnections() int { return int(s.http.GetOpenConnectionsCount()) }
+
+func (s *Server) updateConnectionLimit() {
+	limit := s.options.MaxConnections
+	if s.options.GetConnectionLimit != nil {
+		limit = min(limit, s.options.GetConnectionLimit())
+	}
+	s.connectionLimit.Store(int64(limit))
+}
+
+func (s *Server) hasFreeDescriptor() bool {
+	return s.options.GetConnectionLimit == nil || s.CountConnections() < s.options.GetConnectionLimit()
+}
+
+// countExcessConnections is positive if responses and idle connections should close. The last quarter of the limit then
 // circulates among the clients that have no connection, instead of idling.
-func (s *Server) isShortOfConnections() bool {
-	return int(s.http.GetOpenConnectionsCount()) > s.options.MaxConnections*3/4
+func (s *Server) countExcessConnections() int {
+	return s.CountConnections() - int(s.connectionLimit.Load())*3/4
 }
 
 // connectionLogger logs fasthttp's messages, which any client can provoke, at debug level.

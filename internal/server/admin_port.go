@@ -20,6 +20,8 @@ import (
 const (
 	clusterScrapeTimeout = 8 * time.Second // Below Prometheus's default of 10 s.
 	maxScrapeCount       = 4
+	// adminClientTimeout ends a stalled request, which may hold one of maxScrapeCount. A profile adds its own duration.
+	adminClientTimeout = time.Minute
 )
 
 // newAdminServer returns the HTTP server for health checks, metrics, profiles and the console.
@@ -45,6 +47,7 @@ func (s *server) newAdminServer() *http.Server {
 		return admin.GetStatus(ctx, adminapi.StatusRequest{BucketLimit: 1})
 	})))
 	return &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		ReadTimeout: adminClientTimeout, WriteTimeout: adminClientTimeout, ConnState: new(adminConnections).observeState,
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug)}
 }
 

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/x509"
 	"encoding/pem"
@@ -49,7 +50,7 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T, options localcluster.Options) *testCluster {
-	options.Binary, options.NodeCount = binaryPath, 3
+	options.Binary, options.NodeCount = cmp.Or(options.Binary, binaryPath), 3
 	cluster, err := localcluster.Start(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Destroy()) })

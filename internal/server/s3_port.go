@@ -15,11 +15,12 @@ func (s *server) startS3(listener net.Listener, tlsConfig *tls.Config) {
 	gateway := s3.NewServer(s3.Options{
 		Dispatcher: s.node.Dispatcher, Directory: s.node.Directory, Admin: s.node.Admin, Admission: s.node.Admission,
 		TLS: tlsConfig, Domains: s.config.S3Domains, IsBehindProxy: s.config.IsBehindProxy, MaxConnections: s.config.MaxS3Connections,
+		GetConnectionLimit: s.descriptors.getS3Limit,
 		// The system's temporary directory may be in memory.
 		SpillDirectory: s.config.DataDirectory,
 		Logger:         s.logger, OnRequest: s.requests.ObserveS3Request,
 	})
-	s.drainS3 = gateway.Shutdown
+	s.drainS3, s.descriptors.countS3Connections = gateway.Shutdown, gateway.CountConnections
 	s.serveListener(listener, func(listener net.Listener) error { return gateway.Serve(listener.(*net.TCPListener)) })
 }
 

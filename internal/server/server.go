@@ -31,12 +31,13 @@ type server struct {
 	config Config
 	logger *slog.Logger
 
-	eventLoop *rpc.EventLoop
-	peerPool  *rpc.Pool
-	node      *node.Node
-	requests  *metrics.Requests
-	calls     *callHandler
-	rpcServer *rpc.Server
+	descriptors *descriptorBudget
+	eventLoop   *rpc.EventLoop
+	peerPool    *rpc.Pool
+	node        *node.Node
+	requests    *metrics.Requests
+	calls       *callHandler
+	rpcServer   *rpc.Server
 	// drainS3 stops accepting S3 requests and waits for the active ones. It is nil if S3 is off.
 	drainS3 func(context.Context) error
 
@@ -80,6 +81,9 @@ func (s *server) startServices() error {
 	if err != nil {
 		return err
 	}
+	if s.descriptors, err = readDescriptorBudget(); err != nil {
+		return err
+	}
 	// A port that is in use is found before the disk is touched.
 	sockets, err := openListeners(&s.config, s.logger)
 	if err != nil {
@@ -94,17 +98,18 @@ func (s *server) startServices() error {
 	s.calls = newCallHandler(s.node.Handler(), s.requests)
 	s.rpcServer, err = rpc.NewServer(rpc.ServerOptions{Secret: secret, LookupAccessSecret: s.node.LookupAccessSecret,
 		Handler: s.calls, EventLoop: s.eventLoop, GetLoad: s.node.Admission.GetLoad, ShouldLimitAccepts: s.node.Admission.IsLimitingClients,
-		IsPlaintext: s.config.IsPlaintext, Logger: s.logger})
+		GetConnectionLimit: s.descriptors.getNativeLimit, IsPlaintext: s.config.IsPlaintext, Logger: s.logger})
 	if err != nil {
 		return err
 	}
 	s.closers = append(s.closers, s.rpcServer.Close)
-	s.serveListener(sockets.native, s.rpcServer.Serve)
-	s.startTask(s.sweepUploads)
-	s.startTask(s.reportReadiness)
+	s.descriptors.countNativeConnections = func() int { return s.rpcServer.GetStatistics().ConnectionCount }
 	if sockets.s3 != nil {
 		s.startS3(sockets.s3, sockets.s3TLS)
 	}
+	s.serveListener(sockets.native, s.rpcServer.Serve)
+	s.startTask(s.sweepUploads)
+	s.startTask(s.reportReadiness)
 	if sockets.admin != nil {
 		adminServer := s.newAdminServer()
 		s.closers = append(s.closers, adminServer.Close)
@@ -143,7 +148,7 @@ func (s *server) startNode(secret auth.Secret) (err error) {
 	s.node, err = node.Start(node.Options{
 		ID: routing.NodeID(config.NodeID), Address: config.Address, Zone: config.Zone, S3Endpoint: config.getS3Endpoint(),
 		Seeds: config.Seeds, Secret: secret, Transport: s.peerPool, EventLoop: s.eventLoop, Clock: time.Now, Logger: s.logger,
-		Store:     storage.Options{Directory: config.DataDirectory, Mark: mark, CacheBytes: storeCacheBytes},
+		Store:     storage.Options{Directory: config.DataDirectory, Mark: mark, CacheBytes: storeCacheBytes, MaxOpenFiles: s.descriptors.storeFileCount},
 		Admission: admission.Options{IsDisabled: config.IsAdmissionDisabled},
 		Timing:    node.Timing{DiscardGrace: config.DiscardGrace, AbortTimeout: config.AbortTimeout, DeadTimeout: config.DeadTimeout},
 	})
