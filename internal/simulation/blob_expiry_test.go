@@ -34,9 +34,10 @@ func (s *scenario) moveSource(from, to string) {
 // startStalledUpload uploads the first chunk of w, and returns the pipe that accepts the rest of its body.
 func (s *scenario) startStalledUpload(writer *client, w write) (body *io.PipeWriter, wait func() (object.Entry, error)) {
 	reader, body := io.Pipe()
+	s.t.Cleanup(func() { _ = body.Close() }) // It never fails.
 	var entry object.Entry
 	waitForUpload := startCall(func() (err error) {
-		entry, _, err = writer.dispatcher.UploadBody(context.Background(), w.bucket, w.key, io.MultiReader(bytes.NewReader(w.content.body[:object.ChunkSize]), reader), -1)
+		entry, _, err = writer.dispatcher.UploadBody(s.t.Context(), w.bucket, w.key, io.MultiReader(bytes.NewReader(w.content.body[:object.ChunkSize]), reader), -1)
 		return err
 	})
 	time.Sleep(time.Second)
