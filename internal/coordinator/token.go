@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"hash"
 	"math/rand/v2"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/peer"
@@ -14,20 +15,25 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
+// maxAdoptedClockLead bounds how far a timestamp may advance a modification time. Keys share reservations, so one wrong
+// clock would otherwise set the times of all keys.
+const maxAdoptedClockLead = 15 * time.Minute
+
 // CreateToken fixes the version of a write (R5), or tests its condition and pins the base (R7). It stores nothing new.
 // It returns CodeDiskFull if no quorum has space for the write.
 func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (wire.Token, error) {
-	token := c.createDraftToken()
-	operationID := token.Version.OperationID
+	var token wire.Token
 	err := runOperation(config, config.Interval.ComputeRoutingKey(request.Key), func(config *routing.Config) error {
-		if request.Condition.Kind == wire.Unconditional {
+		if token = c.createDraftToken(); request.Condition.Kind == wire.Unconditional {
 			return c.pickTimestamp(ctx, config, request, &token)
 		}
 		base, _, err := c.readKey(ctx, config, &wire.GetRequest{Key: request.Key, IsHeadOnly: true})
 		if err != nil {
 			return err
 		}
-		token.Version, token.WriterID = base.Version.GetSuccessor(), operationID
+		token.Version, token.WriterID = base.Version.GetSuccessor(), token.Version.OperationID
+		earliest := object.ComputeEarliestModifiedAt(base.ModifiedAt, token.ModifiedAt)
+		token.ModifiedAt = object.EncodeModifiedAt(max(token.ModifiedAt, earliest), base.ModifiedAt)
 		if err := CheckCondition(request.Condition, base); err != nil {
 			return err
 		}
@@ -46,10 +52,17 @@ func (c *Coordinator) createDraftToken() wire.Token {
 	return wire.Token{ModifiedAt: now, Version: object.Version{Timestamp: uint64(max(now, 1)), OperationID: rand.Uint64() | 1}}
 }
 
-// raiseTimestamp puts the token's timestamp above every version and reservation of a quorum.
+// raiseTimestamp puts a draft token's timestamp above every version, reservation and modification time of a quorum. The
+// timestamp becomes the modification time, so that overlapping writes have their times in the order of their versions.
 func raiseTimestamp(token *wire.Token, versions *peer.Versions) (isRaised bool) {
-	previous := token.Version.Timestamp
-	token.Version.Timestamp = max(previous, versions.Highest.Timestamp+1, versions.Reserved+1)
+	previous, now := token.Version.Timestamp, token.ModifiedAt
+	earliest := object.ComputeEarliestModifiedAt(versions.ModifiedAt, now)
+	token.Version.Timestamp = max(previous, versions.Highest.Timestamp+1, versions.Reserved+1, uint64(earliest))
+	writtenAt := int64(token.Version.Timestamp)
+	if writtenAt > now+int64(maxAdoptedClockLead) {
+		writtenAt = max(now, earliest)
+	}
+	token.ModifiedAt = object.EncodeModifiedAt(writtenAt, versions.ModifiedAt)
 	return token.Version.Timestamp > previous
 }
 

@@ -32,7 +32,9 @@ type Versions struct {
 	Highest  object.Version
 	Holders  routing.Set // The voters that hold Highest undamaged.
 	Reserved uint64      // The highest timestamp that a voter had reserved.
-	full     routing.Set // The voters that lack space for the round's Write.
+	// ModifiedAt is the latest of the voters' entries.
+	ModifiedAt int64
+	full       routing.Set // The voters that lack space for the round's Write.
 	// intactVoters and highestIntact leave out the voters whose entry is damaged.
 	intactVoters  routing.Set
 	highestIntact object.Version
@@ -41,7 +43,7 @@ type Versions struct {
 // Add records the answer of the voter at index.
 func (v *Versions) Add(index int, answer *wire.VersionAnswer) {
 	v.Voters |= routing.NewSet(index)
-	v.Reserved = max(v.Reserved, answer.Reserved)
+	v.Reserved, v.ModifiedAt = max(v.Reserved, answer.Reserved), max(v.ModifiedAt, answer.ModifiedAt)
 	if answer.LacksSpace {
 		v.full |= routing.NewSet(index)
 	}

@@ -49,7 +49,7 @@ func (r *Registry) answerQuery(query *wire.VersionQuery, mayBlock bool) (answer 
 	case !mayBlock && !isKnown:
 		return answer, false
 	}
-	return wire.VersionAnswer{Version: stored.Version, IsDamaged: stored.IsDamaged, Reserved: r.reservations.reserveTimestamp(query),
+	return wire.VersionAnswer{Version: stored.Version, IsDamaged: stored.IsDamaged, ModifiedAt: stored.ModifiedAt, Reserved: r.reservations.reserveTimestamp(query),
 		LacksSpace: r.lacksSpace(query, &stored)}, true
 }
 

@@ -3,13 +3,16 @@ package s3
 import (
 	"encoding/xml"
 	"io"
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/s3/message"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 )
 
@@ -132,5 +135,25 @@ func TestIfRangeMatchesOnlyOneStrongETag(t *testing.T) {
 	eTag := quoteETag(entry.GetETag())
 	for validator, expected := range map[string]bool{"": true, eTag: true, "W/" + eTag: false, "*": false, `"other", ` + eTag: false} {
 		require.Equal(t, expected, matchesIfRange(validator, entry), validator)
+	}
+}
+
+func TestAmbiguousDateDoesNotValidateCachedContent(t *testing.T) {
+	writtenAt := time.Date(2030, 1, 1, 0, 0, 0, 500_000_000, time.UTC)
+	for _, test := range []struct {
+		previousAge, dateOffset     time.Duration
+		isNotModified, appliesRange bool
+	}{
+		{time.Second, -time.Second, false, false},
+		{time.Second, 0, true, true},
+		{time.Millisecond, 0, false, false},
+		{time.Millisecond, time.Second, true, false},
+	} {
+		entry := &object.Entry{ModifiedAt: object.EncodeModifiedAt(writtenAt.UnixNano(), writtenAt.Add(-test.previousAge).UnixNano())}
+		date := writtenAt.Add(test.dateOffset).Format(http.TimeFormat)
+		isNotModified, err := readConditions.evaluateConditions(message.Fields{{Name: "if-modified-since", Value: date}}, entry)
+		require.NoError(t, err)
+		require.Equal(t, test.isNotModified, isNotModified, test)
+		require.Equal(t, test.appliesRange, matchesIfRange(date, entry), test)
 	}
 }

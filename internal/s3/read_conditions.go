@@ -38,7 +38,12 @@ func (c *conditionHeaders) evaluateConditions(headers message.Fields, entry *obj
 		return matchesETag(eTags, entry, true), nil
 	}
 	date, isValid := parseDate(headers.Get(c.ifModifiedSince))
-	return isValid && !modifiedAt.After(date), nil
+	return isValid && (modifiedAt.Before(date) || identifiesEntry(date, entry)), nil
+}
+
+// identifiesEntry reports whether date is the Last-Modified of entry, and of no earlier content (RFC 9110, section 8.8.2.2).
+func identifiesEntry(date time.Time, entry *object.Entry) bool {
+	return date.Unix() == time.Unix(0, entry.ModifiedAt).Unix() && !entry.HasAmbiguousDate()
 }
 
 func parseDate(text string) (date time.Time, isValid bool) {
@@ -64,7 +69,7 @@ func matchesETag(eTags string, entry *object.Entry, allowsWeak bool) bool {
 // matchesIfRange reports whether the Range header applies.
 func matchesIfRange(validator string, entry *object.Entry) bool {
 	if date, isDate := parseDate(validator); isDate {
-		return date.Unix() == time.Unix(0, entry.ModifiedAt).Unix()
+		return identifiesEntry(date, entry)
 	}
 	return validator == "" || strings.Trim(validator, `"`) == entry.GetETag() // Unlike If-Match, it is neither a list nor "*".
 }

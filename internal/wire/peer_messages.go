@@ -60,12 +60,14 @@ type VersionsRequest struct {
 
 // VersionAnswer answers one VersionQuery.
 type VersionAnswer struct {
-	Code       Code
-	Config     *routing.Config // Set with CodeRedirect.
-	Version    object.Version
-	IsDamaged  bool
-	Reserved   uint64 // The highest timestamp reserved for the key before this query.
-	LacksSpace bool   // For the query's Write.
+	Code      Code
+	Config    *routing.Config // Set with CodeRedirect.
+	Version   object.Version
+	IsDamaged bool
+	Reserved  uint64 // The highest timestamp reserved for the key before this query.
+	// ModifiedAt is that of the entry or tombstone.
+	ModifiedAt int64
+	LacksSpace bool // For the query's Write.
 }
 
 // VersionsReply answers each query, in order.

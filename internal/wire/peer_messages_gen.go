@@ -2688,8 +2688,8 @@ func (z *ScanRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VersionAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Code.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Code")
@@ -2711,6 +2711,7 @@ func (z *VersionAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsDamaged)
 	o = msgp.AppendUint64(o, z.Reserved)
+	o = msgp.AppendInt64(o, z.ModifiedAt)
 	o = msgp.AppendBool(o, z.LacksSpace)
 	return
 }
@@ -2775,6 +2776,14 @@ func (z *VersionAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ModifiedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.LacksSpace, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "LacksSpace")
@@ -2803,7 +2812,7 @@ func (z *VersionAnswer) Msgsize() (s int) {
 	} else {
 		s += z.Config.Msgsize()
 	}
-	s += z.Version.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
+	s += z.Version.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

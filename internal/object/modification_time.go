@@ -1,0 +1,45 @@
+package object
+
+import "time"
+
+// An HTTP date has whole seconds, and a cache takes an unchanged date for unchanged content. So the digits of
+// Entry.ModifiedAt below the second also record how a write relates to the previous one (journal/modification-time.md).
+const (
+	second      = int64(time.Second)
+	microsecond = int64(time.Microsecond)
+	// sharedSecondNanoseconds, added to whole microseconds, marks a write in the same second as the previous one.
+	sharedSecondNanoseconds = microsecond - 1
+	// The nth write in a row that skips to the next second is dated n*skipUnit into it. maxSkipCount thereby bounds how
+	// far a frequently written key gets ahead of the fastest clock.
+	skipUnit     = 100 * microsecond
+	maxSkipCount = 30
+)
+
+// ComputeEarliestModifiedAt returns the lowest time for a write whose key was last modified at previous. If that came
+// from a clock that is ahead of now, every write until now has caught up would get its date, so the result is in the
+// next second.
+func ComputeEarliestModifiedAt(previous, now int64) int64 {
+	previous -= previous % microsecond
+	skipCount := previous % second / skipUnit
+	switch {
+	case previous <= now+second:
+		return previous + microsecond
+	case skipCount == maxSkipCount:
+		return previous
+	case skipCount > maxSkipCount: // previous is the reading of a clock.
+		skipCount = 0
+	}
+	return (previous/second+1)*second + (skipCount+1)*skipUnit
+}
+
+// EncodeModifiedAt returns the ModifiedAt of a write at writtenAt, whose key was last modified at previous.
+func EncodeModifiedAt(writtenAt, previous int64) int64 {
+	modifiedAt := writtenAt - writtenAt%microsecond
+	if modifiedAt/second == previous/second {
+		return modifiedAt + sharedSecondNanoseconds
+	}
+	return modifiedAt
+}
+
+// HasAmbiguousDate reports whether the previous entry of the key was modified in the same second.
+func (e *Entry) HasAmbiguousDate() bool { return e.ModifiedAt%microsecond == sharedSecondNanoseconds }
