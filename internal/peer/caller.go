@@ -49,12 +49,12 @@ func (c *Caller) Send(address string, request rpc.Request, done func(rpc.Respons
 	endpoint, size := c.Health.GetEndpoint(address), int64(len(request.Body))
 	c.addBacklog(endpoint, size)
 	if request.IsBulk || request.Method == wire.MethodSync || wire.IsBackgroundMethod(request.Method) {
-		sentAt, isTransfer := time.Now(), isTransferRequest(&request)
+		sentAt, timeout, isTransfer := time.Now(), request.Timeout, isTransferRequest(&request)
 		c.Transport.Send(address, request, func(response rpc.Response, err error) {
 			c.addBacklog(endpoint, -size)
 			endpoint.RecordOutcome(err == nil)
 			if isTransfer {
-				c.transferTimeouts.recordDuration(address, time.Since(sentAt))
+				c.transferTimeouts.recordDuration(address, min(time.Since(sentAt), timeout))
 			}
 			done(response, err)
 		})

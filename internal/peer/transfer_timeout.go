@@ -11,6 +11,10 @@ import (
 const (
 	// minTransferTimeout is how long a transfer waits for a node that is usually fast before it turns to another.
 	minTransferTimeout = 3 * time.Second
+	// maxTransferTimeout is how long it waits at most for one whose disk hangs.
+	maxTransferTimeout = 10 * time.Minute
+	// timeoutFactor leaves room for a transfer to double its batches in flight.
+	timeoutFactor = 3
 	// A raised timeout holds for this many times its own length.
 	timeoutLifetimeFactor = 10
 )
@@ -27,8 +31,8 @@ type raisedTimeout struct {
 	expiresAt time.Time
 }
 
-// GetTransferTimeout returns the timeout of a page or batch from the node at address: twice as long as the slowest recent
-// one has taken, answered or not.
+// GetTransferTimeout returns the timeout of a page or batch from the node at address: a multiple of what the slowest
+// recent one has taken, answered or not.
 func (c *Caller) GetTransferTimeout(address string) time.Duration {
 	t := &c.transferTimeouts
 	t.mutex.Lock()
@@ -45,7 +49,7 @@ func (t *transferTimeouts) getTimeout(address string) time.Duration {
 }
 
 func (t *transferTimeouts) recordDuration(address string, duration time.Duration) {
-	if 2*duration <= minTransferTimeout {
+	if timeoutFactor*duration <= minTransferTimeout {
 		return
 	}
 	t.mutex.Lock()
@@ -53,8 +57,8 @@ func (t *transferTimeouts) recordDuration(address string, duration time.Duration
 	if t.byAddress == nil {
 		t.byAddress = map[string]raisedTimeout{}
 	}
-	if current := t.getTimeout(address); 4*duration > current { // A much faster request lets the timeout expire.
-		timeout := max(current, 2*duration)
+	if current := t.getTimeout(address); 2*timeoutFactor*duration > current { // A much faster request lets the timeout expire.
+		timeout := min(max(current, timeoutFactor*duration), maxTransferTimeout)
 		t.byAddress[address] = raisedTimeout{timeout, time.Now().Add(timeoutLifetimeFactor * timeout)}
 	}
 }

@@ -1,9 +1,6 @@
 package replication
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 const (
 	// The level of a transfer rises while it advances less than minGain times as fast as clients write, and falls above
@@ -16,9 +13,10 @@ const (
 	foregroundLevel = 2
 	maxLevel        = 3
 	// A batch that takes maxBatchDuration waits for a disk or link that is saturated, so more would only queue.
-	maxBatchDuration = 3 * time.Second
+	maxBatchDuration = 2 * time.Second
 	// minWriteLimit is in writes per second.
-	minWriteLimit = 3
+	minWriteLimit  = 3
+	maxLimitGrowth = 1.25
 )
 
 // throughput is a rate of entries and chunks, and of their bodies.
@@ -39,15 +37,21 @@ func adjustEffort(current effort, progress, writes throughput, batchDuration tim
 	}
 	canRise := current.level < maxLevel && batchDuration < maxBatchDuration
 	switch {
-	case matchedWrites > maxGain*writes.rowsPerSecond && current.writeLimit > 0:
+	case current.writeLimit > maxGain*writes.rowsPerSecond: // The clients no longer reach it.
 		return effort{level: current.level}
+	case current.writeLimit > 0:
+		return effort{current.level, adjustWriteLimit(current.writeLimit, matchedWrites)}
 	case matchedWrites > maxGain*writes.rowsPerSecond:
 		return effort{level: max(current.level-1, 0)}
-	case current.writeLimit > 0, !canRise && matchedWrites < minUnlimitedGain*writes.rowsPerSecond:
-		// One period of little progress must not stop the writes, so the limit falls by half at most.
-		return effort{current.level, max(matchedWrites/minGain, cmp.Or(current.writeLimit, writes.rowsPerSecond)/2, minWriteLimit)}
 	case canRise && matchedWrites < minGain*writes.rowsPerSecond:
 		return effort{level: current.level + 1}
+	case matchedWrites < minUnlimitedGain*writes.rowsPerSecond:
+		return effort{current.level, adjustWriteLimit(writes.rowsPerSecond, matchedWrites)}
 	}
 	return current
+}
+
+// adjustWriteLimit moves in bounded steps, because a stall, or a run of rows that need no fetch, distorts one period.
+func adjustWriteLimit(previous, matchedWrites float64) float64 {
+	return max(min(matchedWrites/minGain, previous*maxLimitGrowth), previous/2, minWriteLimit)
 }

@@ -26,7 +26,7 @@ type regulator struct {
 	rowCount, byteCount atomic.Int64 // Of the rows that were imported or compared since the last adjustment.
 	isBandwidthLimited  atomic.Bool  // The operator's limit has delayed the transfer since then.
 	batchDuration       atomic.Int64 // Of the last batch.
-	isAtEndPage         atomic.Bool  // The rows that remain are known, so further writes cannot add to them.
+	isEnding            atomic.Bool  // Only a small end page remains, to which further writes cannot add.
 }
 
 func (r *regulator) getLevel() int {
@@ -57,7 +57,11 @@ func (r *regulator) recordBatch(rows []*wire.FeedRow, duration time.Duration) {
 
 func (r *regulator) recordPage(page *wire.FeedReply) {
 	if r != nil {
-		r.isAtEndPage.Store(page.IsEnd)
+		var byteCount int64
+		for _, row := range page.Rows {
+			byteCount += row.Size
+		}
+		r.isEnding.Store(page.IsEnd && byteCount <= maxFetchedBytes)
 	}
 }
 
@@ -98,9 +102,9 @@ func (p *Puller) regulateTransfer(ctx context.Context, config *routing.Config, r
 				current = effort{}
 			} else if !isFirst { // The first request only starts the measurement.
 				next := adjustEffort(current, progress, writes, batchDuration)
-				if r.isAtEndPage.Load() {
+				if isNewLimit := next.writeLimit > 0 && current.writeLimit == 0; isNewLimit && r.isEnding.Load() {
 					next.writeLimit = 0
-				} else if next.writeLimit > 0 && current.writeLimit == 0 {
+				} else if isNewLimit {
 					p.logger.Warn("limiting writes until a copy has caught up", "bucket", config.Name, "writes_per_second", int(next.writeLimit))
 				}
 				current = next
