@@ -119,8 +119,9 @@ func (d *Dispatcher) sendSingleAttempt(attempt Attempt, request rpc.Request, rep
 	attempt.Method = request.Method
 	d.options.Transport.Send(attempt.Address, request, func(response rpc.Response, err error) {
 		if attempt.Err = err; err == nil {
-			attempt.Status, err = wire.DecodeResponse(response, reply)
-			handleAnswer(err)
+			if attempt.Status, err = wire.DecodeResponse(response, reply); !response.IsLocal {
+				handleAnswer(err)
+			}
 		}
 		if d.options.OnAttempt != nil {
 			d.options.OnAttempt(attempt)

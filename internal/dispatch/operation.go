@@ -204,7 +204,7 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	dispatcher.options.Transport.Send(attempt.Address, request, func(response rpc.Response, err error) {
 		result := &attemptResult{candidate: chosen, configVersion: attempt.ConfigVersion, isRetry: isRetry, transportErr: err, body: response.Body,
 			buffer: response.Buffer}
-		chosen.server.endpoint.EndRequest(attempt.StartedAt, err == nil)
+		dispatcher.recordLiveness(chosen.server, attempt.StartedAt, response.IsLocal, err)
 		if err == nil {
 			now := time.Now()
 			result.status, _ = wire.DecodeResponse(response, &result.header)
@@ -226,12 +226,23 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	})
 }
 
+// recordLiveness records what the end of the request sent at startedAt shows about target. A local refusal shows nothing.
+func (d *Dispatcher) recordLiveness(target *server, startedAt time.Time, isLocal bool, transportErr error) {
+	if isLocal {
+		target.endpoint.CancelRequest()
+		return
+	}
+	now := startedAt.Add(target.endpoint.EndRequest(startedAt, transportErr == nil))
+	if transportErr == nil {
+		d.connections.setListed(target, true)
+		target.avoidedUntil.update(false, now)
+		target.aliveUntil.store(now.Add(aliveLifetime))
+	}
+}
+
 // recordAnswer caches the config and the hints of an answer to a request that named the route served.
 func (d *Dispatcher) recordAnswer(bucket *bucketState, served *route, result *attemptResult, now time.Time) {
 	status := result.status
-	d.connections.setListed(result.server, true)
-	result.server.avoidedUntil.update(false, now)
-	result.server.aliveUntil.store(now.Add(aliveLifetime))
 	if status.Config != nil {
 		bucket = d.advanceBucket(status.Config)
 		served = d.getRoute(bucket, status.Config)

@@ -73,6 +73,13 @@ func (e *Endpoint) EndRequest(start time.Time, isAnswered bool) time.Duration {
 	return now.Sub(start)
 }
 
+// CancelRequest replaces EndRequest for a request that was refused before it left this process.
+func (e *Endpoint) CancelRequest() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.outstandingCount--
+}
+
 // RecordOutcome replaces BeginRequest and EndRequest for a request whose duration says nothing about the server.
 func (e *Endpoint) RecordOutcome(isAnswered bool) {
 	now := time.Now()

@@ -56,6 +56,7 @@ type callerConnection struct {
 	lastID       uint32
 	usedAt       timestamp
 	waitingSince timestamp // When a call was sent on a connection that owed nothing.
+	probedAt     timestamp // When a throttled connection last sent a heartbeat.
 	timer        *time.Timer
 	dialErr      error // Set on closing, unless the connection was established. Constant afterwards.
 	timerAt      timestamp
@@ -121,9 +122,7 @@ func (c *callerConnection) sendRequest(request *Request, done func(Response, err
 		return err
 	}
 	if refusal, delay := c.throttles.findRefusal(request, now); refusal != nil {
-		c.mutex.Unlock()
-		// The refusal always waits, so that a caller that retries at once cannot spin.
-		time.AfterFunc(max(delay, minExpiryInterval), func() { done(Response{Header: refusal}, nil) })
+		c.repeatRefusalAndUnlock(refusal, delay, now, done)
 		return nil
 	}
 	isAlone := len(c.calls) == 0

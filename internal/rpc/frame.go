@@ -14,7 +14,7 @@ const (
 	kindRequest frameKind = iota + 1
 	kindResponse
 	kindThrottle  // A response that the caller repeats for similar requests; see Verdict. If empty, it ends all throttles.
-	kindHeartbeat // From a server that owes responses, so that the caller can tell a slow call from a dead link.
+	kindHeartbeat // From a server that owes responses, so that the caller can tell a slow call from a dead link. See also throttle_probe.go.
 )
 
 const (

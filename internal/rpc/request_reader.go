@@ -85,6 +85,12 @@ func (r *requestReader) processInput() error {
 		if err != nil {
 			return err
 		}
+		if p.kind == kindHeartbeat {
+			if err := r.echoHeartbeat(&p); err != nil {
+				return err
+			}
+			continue
+		}
 		if p.kind != kindRequest {
 			return fmt.Errorf("caller sent frame kind %d, expected a request", p.kind)
 		}

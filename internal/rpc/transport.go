@@ -42,6 +42,8 @@ type Response struct {
 	Body   []byte
 	// Buffer may hold Body. A Server reuses it once the response is written. The receiver of a Response may release it.
 	Buffer BodyBuffer
+	// IsLocal marks the refusal that a Pool repeats during a throttle. The server has not seen the request.
+	IsLocal bool
 }
 
 // Errors that a Transport passes to done, possibly wrapped. After any error other than ErrNotSent and
