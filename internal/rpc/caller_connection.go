@@ -9,6 +9,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"github.com/reelhouse/reelstore/internal/rawio"
 )
 
 const (
@@ -97,10 +99,8 @@ func (c *callerConnection) establishLink(ctx context.Context) {
 }
 
 func (c *callerConnection) dialServer(ctx context.Context) (*link, error) {
-	dialCtx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
 	startedAt := getTimestamp()
-	conn, err := c.pool.options.Dial(dialCtx, c.route.address)
+	conn, err := dialWithTimeout(ctx, c.pool.options.Dial, c.route.address)
 	if err != nil {
 		return nil, err
 	}
@@ -257,6 +257,10 @@ func (c *callerConnection) handleTimer() {
 	defer c.goroutines.Done()
 	now := getTimestamp()
 	next, cause := c.getCloseDeadline(now)
+	if next <= now && errors.Is(cause, errSilent) && c.hasUnreadInput() {
+		c.waitingSince = now
+		next, cause = c.getCloseDeadline(now)
+	}
 	if next <= now {
 		c.closeAndUnlock(cause)
 		return
@@ -293,6 +297,12 @@ func (c *callerConnection) getCloseDeadline(now timestamp) (timestamp, error) {
 		return silentSince + timeout, errSilent
 	}
 	return c.usedAt + c.pool.options.IdleTimeout, errIdle
+}
+
+// hasUnreadInput reports whether this process has yet to read the server's input. If a starved process
+// replaced its connections, the handshakes would starve it further.
+func (c *callerConnection) hasUnreadInput() bool {
+	return c.link.socket.raw != nil && rawio.IsReadable(c.link.socket.raw)
 }
 
 // isLastEstablished is false in a pool that has no room for this connection beside a dial and its hedge.

@@ -42,6 +42,7 @@ func dialWithClass(ctx context.Context, address string, trafficClass int) (net.C
 		if delayAcknowledgements(raw); trafficClass != 0 {
 			setTrafficClass(raw, trafficClass)
 		}
+		recordDialSocket(ctx, raw)
 		return nil
 	}
 	conn, err := dialer.DialContext(ctx, "tcp", address)
