@@ -13,6 +13,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/admin/monitor"
 	"github.com/reelhouse/reelstore/internal/directory"
 	"github.com/reelhouse/reelstore/internal/placement"
+	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -33,12 +34,12 @@ func (c *creationCache) expireChooser() {
 	c.expiresAt = time.Time{}
 }
 
-// CreateBucket creates a bucket on nodes that it chooses. The caller has checked the right to do so.
-func (s *Service) CreateBucket(ctx context.Context, name string) (*routing.Config, error) {
-	return s.createBucketOnChosenNodes(ctx, name, rand.Uint64())
+// CreateBucket creates a bucket on nodes that it chooses. The caller has checked the right of creator to do so.
+func (s *Service) CreateBucket(ctx context.Context, name string, creator *directory.AccessKey) (*routing.Config, error) {
+	return s.createBucketOnChosenNodes(ctx, name, rand.Uint64(), creator)
 }
 
-func (s *Service) createBucketOnChosenNodes(ctx context.Context, name string, requestID uint64) (*routing.Config, error) {
+func (s *Service) createBucketOnChosenNodes(ctx context.Context, name string, requestID uint64, creator *directory.AccessKey) (*routing.Config, error) {
 	if err := routing.ValidateBucketName(name); err != nil {
 		return nil, wire.WrapInvalid(err)
 	}
@@ -53,7 +54,7 @@ func (s *Service) createBucketOnChosenNodes(ctx context.Context, name string, re
 			return nil, wire.NewError(wire.CodeUnavailable, "create bucket %s: %v", name, err)
 		}
 	}
-	return s.options.Directory.CreateBucketOnce(ctx, name, requestID, destinations)
+	return s.options.Directory.CreateBucketOnce(ctx, name, requestID, creator, destinations)
 }
 
 var errNodeChanged = errors.New("a node changed during the placement")
@@ -95,7 +96,7 @@ func (s *Service) serveCreateBucket(ctx context.Context, principal caller, reque
 	}
 	var config *routing.Config
 	if request.RequestID = cmp.Or(request.RequestID, rand.Uint64()); len(request.NodeIDs) == 0 {
-		config, err = s.createBucketOnChosenNodes(ctx, request.Name, request.RequestID)
+		config, err = s.createBucketOnChosenNodes(ctx, request.Name, request.RequestID, principal.key)
 	} else if err = principal.checkRight(directory.AllBuckets, directory.RightAdmin); err == nil {
 		config, err = s.createBucketOnNodes(ctx, request)
 	}
@@ -120,7 +121,7 @@ func (s *Service) createBucketOnNodes(ctx context.Context, request *adminapi.Cre
 		}
 		destinations = append(destinations, destination)
 	}
-	return s.options.Directory.CreateBucketOnce(ctx, request.Name, request.RequestID, destinations)
+	return s.options.Directory.CreateBucketOnce(ctx, request.Name, request.RequestID, nil, destinations)
 }
 
 // DeleteBucket deletes an empty bucket (R13). The caller has checked the right to do so.
@@ -137,6 +138,9 @@ func (s *Service) deleteBucket(ctx context.Context, request *adminapi.DeleteBuck
 	if request.BucketID != 0 && request.BucketID != config.BucketID {
 		return wire.NewError(wire.CodeConflict, "bucket %s with ID %s was deleted, and a later bucket has the name", request.Name, request.BucketID)
 	}
+	if err := requester.Authorize(ctx, config); err != nil {
+		return err
+	}
 	return s.options.Reconfigurer.DeleteBucket(ctx, config.BucketID)
 }
 
@@ -144,13 +148,14 @@ func (s *Service) serveDeleteBucket(ctx context.Context, principal caller, reque
 	if err := principal.checkRight(request.Name, directory.RightAdmin); err != nil {
 		return empty{}, err
 	}
+	ctx = requester.WithAuthorizer(ctx, func(config *routing.Config) error { return principal.checkResolvedRight(config, directory.RightAdmin) })
 	return empty{}, s.deleteBucket(ctx, request)
 }
 
 // UpdateSettings changes a bucket's settings by a new config version. update may run several times. The caller has
 // checked the right to do so.
 func (s *Service) UpdateSettings(ctx context.Context, name string, update func(*routing.Settings)) error {
-	_, err := s.proposeByName(ctx, name, func(current *routing.Config) (*routing.Config, error) {
+	config, err := s.proposeByName(ctx, name, func(current *routing.Config) (*routing.Config, error) {
 		if current.Status != routing.StatusOpen {
 			return nil, wire.NewError(wire.CodeUnavailable, "bucket %s is %s", name, current.Status)
 		}
@@ -158,7 +163,14 @@ func (s *Service) UpdateSettings(ctx context.Context, name string, update func(*
 		update(&successor.Settings) // Proposed even if equal, because another change may be chosen and not installed yet.
 		return successor, nil
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	// A chosen config decides no read until a quorum has installed it.
+	if _, err := s.options.Directory.ConfirmOpen(ctx, config); err != nil {
+		return wire.NewError(wire.CodeUnavailable, "the settings of bucket %s are changed, but its sources have not confirmed that: %v", name, err)
+	}
+	return nil
 }
 
 // proposeByName is Reconfigurer.Propose for the bucket that has name now, even if this node has not seen a re-creation yet.
@@ -171,6 +183,9 @@ func (s *Service) proposeByName(ctx context.Context, name string, plan func(*rou
 		var planned *routing.Config
 		config, err := s.options.Reconfigurer.Propose(ctx, known.BucketID, func(current *routing.Config) (*routing.Config, error) {
 			planned = current
+			if err := requester.Authorize(ctx, current); err != nil {
+				return nil, err
+			}
 			return plan(current)
 		})
 		switch {

@@ -38,6 +38,9 @@ func (s *Service) showBucket(ctx context.Context, principal caller, request *adm
 		return nil, wire.NewError(wire.CodeInvalid, "history limit %d is outside 0 to %d", request.HistoryLimit, adminapi.MaxPageSize)
 	}
 	config, view, err := s.pollBucket(ctx, request.Name)
+	if err == nil {
+		err = principal.checkResolvedRight(config, directory.RightRead)
+	}
 	if err != nil {
 		return nil, err
 	}

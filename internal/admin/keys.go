@@ -30,14 +30,31 @@ func (s *Service) createKey(ctx context.Context, _ caller, request *adminapi.Cre
 		return nil, err
 	}
 	key := &directory.AccessKey{Description: request.Description, CreatedAt: s.options.Clock().UnixNano(), Rights: rights}
+	if err := s.bindRights(ctx, key); err != nil {
+		return nil, err
+	}
 	key.ID, key.Secret = auth.GenerateAccessKey()
 	if err := s.options.Directory.AccessKeys.Update(ctx, key.ID, func(*directory.AccessKey) (*directory.AccessKey, error) { return key, nil }); err != nil {
 		return nil, err
 	}
 	s.options.Logger.Info("access key created", "access_key", key.ID)
-	reply := newKey(key)
+	reply := s.describeKey(key)
 	reply.SecretKey = key.Secret
 	return &reply, nil
+}
+
+// bindRights limits each right of key to the bucket that has the name or, if there is none, to the next one that gets it.
+func (s *Service) bindRights(ctx context.Context, key *directory.AccessKey) error {
+	if err := s.options.Directory.Refresh(ctx); err != nil {
+		return err
+	}
+	key.Generations = map[string]uint64{}
+	for bucketName := range key.Rights {
+		if generation := s.options.Directory.GetGeneration(bucketName); generation > 0 {
+			key.Generations[bucketName] = generation
+		}
+	}
+	return nil
 }
 
 func parseRights(named map[string]adminapi.Right) (map[string]directory.Right, error) {
@@ -58,12 +75,16 @@ func parseRights(named map[string]adminapi.Right) (map[string]directory.Right, e
 	return rights, nil
 }
 
-// newKey returns the JSON form of key without its secret.
-func newKey(key *directory.AccessKey) adminapi.Key {
+// describeKey returns the JSON form of key without its secret.
+func (s *Service) describeKey(key *directory.AccessKey) adminapi.Key {
 	converted := adminapi.Key{AccessKey: key.ID, Description: key.Description, CreatedAt: adminapi.DecodeTime(key.CreatedAt), Rights: map[string]adminapi.Right{}}
 	for bucketName, right := range key.Rights {
 		converted.Rights[bucketName] = rightNames[min(right, directory.RightAdmin)]
+		if config := s.options.Directory.GetConfigByName(bucketName); config != nil && config.Status != routing.StatusDeleted && !key.HasRight(config, right) {
+			converted.EndedRights = append(converted.EndedRights, bucketName)
+		}
 	}
+	slices.Sort(converted.EndedRights)
 	return converted
 }
 
@@ -74,5 +95,5 @@ func (s *Service) listKeys(ctx context.Context, _ caller, request *adminapi.Page
 	if request.Limit <= 0 || request.Limit > keyPageSize {
 		request.Limit = keyPageSize
 	}
-	return selectPage(s.options.Directory.AccessKeys.List(), request, func(key *directory.AccessKey) string { return key.ID }, newKey), nil
+	return selectPage(s.options.Directory.AccessKeys.List(), request, func(key *directory.AccessKey) string { return key.ID }, s.describeKey), nil
 }

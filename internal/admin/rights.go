@@ -21,16 +21,22 @@ const (
 // caller is the authenticated sender of a request. Its key is nil for a peer.
 type caller struct{ key *directory.AccessKey }
 
-func (c caller) hasRight(bucketName string, right directory.Right) bool {
-	if bucketName == routing.SystemBucketName {
-		bucketName, right = directory.AllBuckets, directory.RightAdmin
-	}
-	return c.key == nil || c.key.HasRightOnName(bucketName, right)
+func (c caller) hasRight(config *routing.Config, right directory.Right) bool {
+	return c.key == nil || c.key.HasRight(config, right)
 }
 
+// checkRight returns an error unless the caller holds right on some bucket called bucketName.
 func (c caller) checkRight(bucketName string, right directory.Right) error {
-	if !c.hasRight(bucketName, right) {
-		return wire.NewError(wire.CodeDenied, "access key %s lacks the %s right on bucket %q", c.key.ID, rightNames[right], bucketName)
+	if c.key == nil || c.key.IsClusterAdmin() || bucketName != routing.SystemBucketName && c.key.HasRightOnName(bucketName, right) {
+		return nil
+	}
+	return wire.NewError(wire.CodeDenied, "access key %s lacks the %s right on bucket %q", c.key.ID, rightNames[right], bucketName)
+}
+
+// checkResolvedRight follows checkRight, once the name has been resolved to config.
+func (c caller) checkResolvedRight(config *routing.Config, right directory.Right) error {
+	if !c.hasRight(config, right) {
+		return wire.NewError(wire.CodeDenied, "the right of access key %s was for an earlier bucket called %q", c.key.ID, config.Name)
 	}
 	return nil
 }

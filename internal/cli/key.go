@@ -47,7 +47,7 @@ func newKeyCreateCommand() *cobra.Command {
 				return err
 			}
 			err = printResult(cmd, key, func(w io.Writer) {
-				fmt.Fprintf(w, "access key:\t%s\nsecret key:\t%s\nrights:\t%s\n", key.AccessKey, key.SecretKey, describeRights(key.Rights))
+				fmt.Fprintf(w, "access key:\t%s\nsecret key:\t%s\nrights:\t%s\n", key.AccessKey, key.SecretKey, describeRights(key))
 			})
 			if err == nil && outputPath != "" {
 				err = saveClientFile(cmd, key, outputPath)
@@ -83,15 +83,19 @@ func listKeys(cmd *cobra.Command, admin *adminapi.Client, _ []string) error {
 	return printResult(cmd, keys, func(w io.Writer) {
 		fmt.Fprintln(w, "ACCESS KEY\tCREATED\tRIGHTS\tDESCRIPTION")
 		for _, key := range keys {
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", escapeText(key.AccessKey), formatTime(key.CreatedAt), describeRights(key.Rights), escapeText(key.Description))
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", escapeText(key.AccessKey), formatTime(key.CreatedAt), describeRights(&key), escapeText(key.Description))
 		}
 	})
 }
 
-func describeRights(rights map[string]adminapi.Right) string {
+func describeRights(key *adminapi.Key) string {
 	var descriptions []string
-	for _, bucketName := range slices.Sorted(maps.Keys(rights)) {
-		descriptions = append(descriptions, bucketName+":"+string(rights[bucketName]))
+	for _, bucketName := range slices.Sorted(maps.Keys(key.Rights)) {
+		description := bucketName + ":" + string(key.Rights[bucketName])
+		if slices.Contains(key.EndedRights, bucketName) {
+			description += "(ended)"
+		}
+		descriptions = append(descriptions, description)
 	}
 	return joinNames(descriptions)
 }

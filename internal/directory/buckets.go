@@ -214,31 +214,34 @@ func (d *Directory) ConfirmOpen(ctx context.Context, known *routing.Config) (new
 
 // CreateBucket is CreateBucketOnce for a request that is never repeated.
 func (d *Directory) CreateBucket(ctx context.Context, name string, destinations []routing.Destination) (*routing.Config, error) {
-	return d.CreateBucketOnce(ctx, name, rand.Uint64(), destinations)
+	return d.CreateBucketOnce(ctx, name, rand.Uint64(), nil, destinations)
 }
 
 // CreateBucketOnce decides the creation by a conditional write of the name (R13), and offers the first config to the
 // sources. A repetition of requestID creates nothing, and returns the config of the bucket that the request has
-// created, which may have been deleted since.
-func (d *Directory) CreateBucketOnce(ctx context.Context, name string, requestID uint64, destinations []routing.Destination) (*routing.Config, error) {
+// created, which may have been deleted since. creator is nil for a holder of the cluster secret.
+func (d *Directory) CreateBucketOnce(ctx context.Context, name string, requestID uint64, creator *AccessKey, destinations []routing.Destination) (*routing.Config, error) {
 	if err := routing.ValidateBucketName(name); err != nil {
 		return nil, wire.WrapInvalid(err)
 	}
 	var config *routing.Config
 	bucketID := d.deriveBucketID(name, requestID)
 	err := d.updateItem(ctx, nameTable+name, func(current []byte) (_ []byte, err error) {
-		var lastVersion uint64
+		var previous *routing.Config
 		if current != nil {
 			if config, err = d.ReadConfig(ctx, bucketID); err != nil || config != nil {
 				return current, err
 			}
-			if lastVersion, err = d.confirmDeletion(ctx, current); err != nil {
+			if previous, err = d.confirmDeletion(ctx, current); err != nil {
 				return nil, err
 			}
 		}
-		config, err = routing.NewConfig(bucketID, name, lastVersion+1, destinations, d.options.Clock().UnixNano())
+		config, err = routing.NewConfig(bucketID, name, previous.GetVersion()+1, destinations, d.options.Clock().UnixNano())
 		if err != nil {
 			return nil, wire.WrapInvalid(err)
+		}
+		if config.Settings.Generation = selectGeneration(previous); creator != nil && !creator.HasRight(config, RightAdmin) {
+			config.Settings.CreatorKeyID = creator.ID
 		}
 		return wire.Encode(config), nil
 	})
@@ -249,6 +252,22 @@ func (d *Directory) CreateBucketOnce(ctx context.Context, name string, requestID
 	return config, nil
 }
 
+// GetGeneration returns the generation of the bucket called name in this node's copy or, if there is none, of the next one.
+func (d *Directory) GetGeneration(name string) uint64 {
+	return selectGeneration(d.GetConfigByName(name))
+}
+
+// selectGeneration is GetGeneration for the newest config of a name, which may be nil.
+func selectGeneration(newest *routing.Config) uint64 {
+	switch {
+	case newest == nil:
+		return 0
+	case isLive(newest):
+		return newest.Settings.Generation
+	}
+	return newest.Settings.Generation + 1
+}
+
 // deriveBucketID is keyed, so that a client cannot choose a requestID that yields the ID of another bucket.
 func (d *Directory) deriveBucketID(name string, requestID uint64) routing.BucketID {
 	mac := hmac.New(sha256.New, d.options.BucketIDKey)
@@ -256,23 +275,23 @@ func (d *Directory) deriveBucketID(name string, requestID uint64) routing.Bucket
 	return routing.BucketID(binary.BigEndian.Uint64(mac.Sum(nil)) | 1<<63) // Outside the reserved low values.
 }
 
-// confirmDeletion returns the last version of the bucket whose first config is nameValue, or CodeAlreadyExists. A name
+// confirmDeletion returns the last config of the bucket whose first config is nameValue, or CodeAlreadyExists. A name
 // is free once the directory has recorded the deletion of its last bucket.
-func (d *Directory) confirmDeletion(ctx context.Context, nameValue []byte) (lastVersion uint64, err error) {
+func (d *Directory) confirmDeletion(ctx context.Context, nameValue []byte) (*routing.Config, error) {
 	config, err := decodeConfig(nameValue)
 	if err == nil {
 		config, err = d.ReadConfig(ctx, config.BucketID)
 	}
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	// Clients learn of a deletion from the sources, possibly before it is recorded.
 	if config, err = d.ConfirmOpen(ctx, config); err == nil {
-		return 0, wire.NewError(wire.CodeAlreadyExists, "bucket %s exists", config.Name)
+		return nil, wire.NewError(wire.CodeAlreadyExists, "bucket %s exists", config.Name)
 	} else if isLive(config) {
-		return 0, err
+		return nil, err
 	}
-	return config.Version, d.RecordConfig(ctx, config)
+	return config, d.RecordConfig(ctx, config)
 }
 
 func decodeConfig(value []byte) (*routing.Config, error) {

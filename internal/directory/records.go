@@ -36,6 +36,8 @@ type AccessKey struct {
 	Description string
 	CreatedAt   int64
 	Rights      map[string]Right // By bucket name.
+	// Generations holds, by name, the routing.Settings.Generation of the bucket to which a right applies, unless that is 0.
+	Generations map[string]uint64 `json:",omitempty"`
 }
 
 // IsClusterAdmin reports whether the key holds RightAdmin on AllBuckets.
@@ -43,10 +45,12 @@ func (k *AccessKey) IsClusterAdmin() bool { return k.Rights[AllBuckets] >= Right
 
 // HasRight reports whether the key holds right on the bucket of config.
 func (k *AccessKey) HasRight(config *routing.Config, right Right) bool {
-	return k.HasRightOnName(config.Name, right)
+	return k.Rights[AllBuckets] >= right ||
+		k.Rights[config.Name] >= right && (k.Generations[config.Name] == config.Settings.Generation || k.ID == config.Settings.CreatorKeyID)
 }
 
 // HasRightOnName reports whether the key holds right on some bucket called bucketName, which may be AllBuckets.
+// Only a creation needs no more than that.
 func (k *AccessKey) HasRightOnName(bucketName string, right Right) bool {
 	return max(k.Rights[AllBuckets], k.Rights[bucketName]) >= right
 }

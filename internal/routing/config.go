@@ -92,6 +92,10 @@ type Settings struct {
 	CreatedAt    int64
 	IsPublicRead bool
 	CORS         string // The S3 CORSConfiguration document, or "".
+	// Generation distinguishes the buckets that have had one name, so that rights end with their bucket. Each re-creation raises it.
+	Generation uint64
+	// CreatorKeyID is the access key that created the bucket by a right on its name, or "". It keeps that right.
+	CreatorKeyID string
 }
 
 // MoveRecord describes a bucket's current or most recent move. Times are Unix nanoseconds.

@@ -57,11 +57,11 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendInt64(o, z.Settings.CreatedAt)
-	o = msgp.AppendBool(o, z.Settings.IsPublicRead)
-	o = msgp.AppendString(o, z.Settings.CORS)
+	o, err = z.Settings.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Settings")
+		return
+	}
 	o, err = z.Move.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Move")
@@ -178,44 +178,10 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Settings.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Settings")
 			return
-		}
-		for zb0005 > 0 {
-			z.Settings.CreatedAt, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Settings", "CreatedAt")
-				return
-			}
-			if zb0005--; zb0005 == 0 {
-				break
-			}
-			z.Settings.IsPublicRead, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Settings", "IsPublicRead")
-				return
-			}
-			if zb0005--; zb0005 == 0 {
-				break
-			}
-			z.Settings.CORS, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Settings", "CORS")
-				return
-			}
-			if zb0005--; zb0005 == 0 {
-				break
-			}
-			for ; zb0005 > 0; zb0005-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -229,13 +195,13 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0006 uint64
-			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0005 uint64
+			zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RootID")
 				return
 			}
-			z.RootID = BucketID(zb0006)
+			z.RootID = BucketID(zb0005)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -256,19 +222,19 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Interval")
 			return
 		}
-		for zb0007 > 0 {
+		for zb0006 > 0 {
 			z.Interval.Start, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Interval", "Start")
 				return
 			}
-			if zb0007--; zb0007 == 0 {
+			if zb0006--; zb0006 == 0 {
 				break
 			}
 			z.Interval.End, bts, err = msgp.ReadStringBytes(bts)
@@ -276,7 +242,7 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Interval", "End")
 				return
 			}
-			if zb0007--; zb0007 == 0 {
+			if zb0006--; zb0006 == 0 {
 				break
 			}
 			z.Interval.IsHashed, bts, err = msgp.ReadBoolBytes(bts)
@@ -284,10 +250,10 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Interval", "IsHashed")
 				return
 			}
-			if zb0007--; zb0007 == 0 {
+			if zb0006--; zb0006 == 0 {
 				break
 			}
-			for ; zb0007 > 0; zb0007-- {
+			for ; zb0006 > 0; zb0006-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -354,7 +320,7 @@ func (z *Config) Msgsize() (s int) {
 	for za0001 := range z.Sources {
 		s += z.Sources[za0001].Msgsize()
 	}
-	s += 1 + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Settings.CORS) + z.Move.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Interval.Start) + msgp.StringPrefixSize + len(z.Interval.End) + msgp.BoolSize
+	s += z.Settings.Msgsize() + z.Move.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Interval.Start) + msgp.StringPrefixSize + len(z.Interval.End) + msgp.BoolSize
 	if z.Split == nil {
 		s += msgp.NilSize
 	} else {
@@ -611,13 +577,15 @@ func (z NodeID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Settings) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt64(o, z.CreatedAt)
 	o = msgp.AppendBool(o, z.IsPublicRead)
 	o = msgp.AppendString(o, z.CORS)
+	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendString(o, z.CreatorKeyID)
 	return
 }
 
@@ -654,6 +622,22 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CreatorKeyID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CreatorKeyID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -667,8 +651,8 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Settings) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.CORS)
+func (z *Settings) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.CORS) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.CreatorKeyID)
 	return
 }
 

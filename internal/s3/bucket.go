@@ -27,11 +27,17 @@ func (r *request) refreshDirectory() {
 	_ = r.server.options.Directory.Refresh(ctx)
 }
 
-// refreshConfig makes the request's config reflect every acknowledged change.
+// refreshConfig makes the request's config reflect every acknowledged change. It needs the admin right on that config.
 func (r *request) refreshConfig() (err error) {
 	r.refreshDirectory()
-	r.config, err = r.server.options.Directory.LookupName(r.ctx, r.bucket)
-	return err
+	if r.config, err = r.authorizeClient(r.bucket, adminRight); err != nil {
+		return err
+	}
+	r.server.options.Dispatcher.AdvanceConfig(r.config)
+	if r.config = r.fetchConfig(r.config); !r.hasRight(r.config, adminRight) {
+		return r.createAccessError(r.bucket)
+	}
+	return nil
 }
 
 // beginCommand returns the context for a change of the bucket itself, which is made only while the client waits.
@@ -118,7 +124,7 @@ func (r *request) createBucket() error {
 	if !r.hasRightOnName(r.bucket, adminRight) {
 		// Tools such as rclone create the bucket before each upload, and go on after errExists.
 		if r.hasRightOnName(r.bucket, writeRight) {
-			if _, err := r.server.options.Directory.LookupName(r.ctx, r.bucket); err == nil {
+			if _, err := r.authorizeClient(r.bucket, writeRight); err == nil {
 				return errExists
 			}
 		}
@@ -131,12 +137,19 @@ func (r *request) createBucket() error {
 	if err := r.checkBucketConfiguration(); err != nil {
 		return err
 	}
-	r.config, err = r.server.options.Admin.CreateBucket(r.beginCommand(), r.bucket)
+	r.config, err = r.server.options.Admin.CreateBucket(r.beginCommand(), r.bucket, r.accessKey)
 	if wire.GetCode(err) == wire.CodeAlreadyExists {
 		if err = r.refreshConfig(); err == nil && r.Headers.Has(aclHeader) && isPublic != r.config.Settings.IsPublicRead {
 			err = errExists
 		}
 	} else if err == nil && isPublic {
+		createdID := r.config.BucketID
+		r.ctx = requester.WithAuthorizer(r.ctx, func(resolved *routing.Config) error {
+			if resolved.GetRootID() != createdID {
+				return s3error.New(s3error.NoSuchBucket, "bucket %q was deleted before its ACL was set", resolved.Name)
+			}
+			return nil
+		})
 		err = r.setPublicRead(true)
 	}
 	if err == nil {

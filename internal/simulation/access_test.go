@@ -1,11 +1,14 @@
 package simulation
 
 import (
+	"encoding/json"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/directory"
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
@@ -125,4 +128,67 @@ func (s *scenario) hideConfigChanges(names ...string) {
 		s.cutOffFromDirectory(name)
 	}
 	s.network.rejectMessages(matchRequests(wire.MethodExchangeConfig, wire.MethodConfigPaxos, wire.MethodProbe), matchReceiver(names...))
+}
+
+// Nothing tells the sources that the config was chosen, so they would go on serving public reads under the previous one.
+func TestSettingsAreNotAcknowledgedBeforeSourcesHaveThem(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		require.NoError(s.t, s.setPublicRead(true))
+		s.blockDirectoryFeed("a", "b", "c")
+		s.network.rejectMessages(matchRequests(wire.MethodExchangeConfig), matchReceiver("a", "b", "c"))
+		require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(s.setPublicRead(false)))
+	})
+}
+
+func TestRightsEndWithTheirBucket(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		ctx := s.t.Context()
+		newAdmin := func(key *adminapi.Key, via string) *adminapi.Client {
+			return adminapi.NewClient(s.newKeyTransport(key.AccessKey), []string{via})
+		}
+		recreateBucket := func(creator *adminapi.Client) {
+			created, err := creator.CreateBucket(ctx, adminapi.CreateBucketRequest{Name: mainBucket})
+			require.NoError(s.t, err)
+			s.bucketID = created.BucketID
+		}
+		requireNoRights := func(key *adminapi.Key) {
+			for _, name := range s.names {
+				for _, method := range []rpc.Method{wire.MethodGet, wire.MethodList, wire.MethodToken} {
+					require.Equal(s.t, wire.CodeDenied, s.callWithKey(key.AccessKey, name, method), "method %d on node %s", method, name)
+				}
+				require.Equal(s.t, wire.CodeDenied, wire.GetCode(newAdmin(key, name).DeleteBucket(ctx, mainBucket)), "node %s", name)
+				err := adminapi.Send(ctx, s.newKeyTransport(key.AccessKey), name, stepTimeout, adminapi.Envelope{Operation: adminapi.OperationDeleteBucket},
+					adminapi.DeleteBucketRequest{Name: mainBucket}, nil)
+				require.Equal(s.t, wire.CodeDenied, wire.GetCode(err), "node %s", name)
+			}
+			configs, err := newAdmin(key, "e").ListConfigs(ctx, "")
+			require.NoError(s.t, err)
+			require.Empty(s.t, configs)
+		}
+		// The record is as disk format 1 stores it.
+		stored := &adminapi.Key{AccessKey: "stored"}
+		require.NoError(s.t, directory.NewTable[json.RawMessage](s.getMachine("e").getNode().Directory, "key").Update(ctx, stored.AccessKey,
+			func(*json.RawMessage) (*json.RawMessage, error) {
+				return new(json.RawMessage(`{"ID":"stored","Secret":"secret","Description":"","CreatedAt":1,"Rights":{"` + mainBucket + `":3}}`)), nil
+			}))
+		first := s.createKey(mainBucket, adminapi.RightAdmin)
+		require.Equal(s.t, wire.CodeOK, s.callWithKey(stored.AccessKey, "a", wire.MethodToken))
+		require.NoError(s.t, newAdmin(first, "e").DeleteBucket(ctx, mainBucket))
+
+		early := s.createKey(mainBucket, adminapi.RightAdmin)
+		recreateBucket(s.newAdminVia("e"))
+		require.Equal(s.t, wire.CodeOK, s.callWithKey(early.AccessKey, "e", wire.MethodToken))
+		requireNoRights(stored)
+		requireNoRights(first)
+		keys, err := s.newAdminVia("e").ListKeys(ctx)
+		require.NoError(s.t, err)
+		for _, key := range keys {
+			require.Equal(s.t, key.AccessKey == stored.AccessKey || key.AccessKey == first.AccessKey, slices.Contains(key.EndedRights, mainBucket))
+		}
+
+		require.NoError(s.t, newAdmin(early, "e").DeleteBucket(ctx, mainBucket))
+		recreateBucket(newAdmin(early, "e"))
+		require.Equal(s.t, wire.CodeOK, s.callWithKey(early.AccessKey, "e", wire.MethodToken))
+		requireNoRights(first)
+	})
 }

@@ -54,7 +54,7 @@ func (s *scenario) startGateway(name string) gateway {
 }
 
 // assertStatus sends a request without a body, which is anonymous if key is nil. header is empty, or a name and a value.
-func (g gateway) assertStatus(expected int, key *adminapi.Key, method, path string, header ...string) {
+func (g gateway) assertStatus(expected int, key *adminapi.Key, method, path string, header ...string) (responseBody string) {
 	g.t.Helper()
 	request, err := http.NewRequestWithContext(g.t.Context(), method, g.url+path, nil)
 	require.NoError(g.t, err)
@@ -71,6 +71,7 @@ func (g gateway) assertStatus(expected int, key *adminapi.Key, method, path stri
 	body, err := io.ReadAll(response.Body)
 	require.NoError(g.t, err)
 	assert.Equal(g.t, expected, response.StatusCode, "%s %s: %s", method, path, body)
+	return string(body)
 }
 
 // Each request is the first after the change of the ACL, so nothing else has told the gateway of it.
@@ -79,7 +80,7 @@ func TestStaleGatewayFollowsACL(t *testing.T) {
 	writer := s.createKey("other", adminapi.RightWrite)
 	_, err := s.createBucket("e", "other", []string{"e", "f", "g"})
 	require.NoError(t, err)
-	owner, live := s.createKey(mainBucket, adminapi.RightWrite), s.startGateway("e")
+	owner, live := s.createKey(mainBucket, adminapi.RightAdmin), s.startGateway("e")
 	live.assertStatus(http.StatusOK, owner, http.MethodPut, objectPath)
 	s.hideConfigChanges("a", "d")
 	s.network.rejectMessages(matchRequests(wire.MethodGet, wire.MethodGetBatch, wire.MethodList), matchSender("d"), matchReceiver("b", "c"))
@@ -103,6 +104,8 @@ func TestStaleGatewayFollowsACL(t *testing.T) {
 		stale.assertStatus(http.StatusNotFound, nil, http.MethodGet, bucketPath+"/absent")
 		require.NoError(t, s.setPublicRead(false))
 		stale.assertStatus(http.StatusForbidden, nil, http.MethodGet, bucketPath+"/absent")
+		require.NoError(t, s.setPublicRead(true))
+		assert.Contains(t, stale.assertStatus(http.StatusOK, owner, http.MethodGet, bucketPath+"?acl"), "AllUsers")
 	}
 }
 
@@ -113,4 +116,32 @@ func TestGatewayWithoutDirectoryDoesNotDenyNewKey(t *testing.T) {
 	stale.assertStatus(http.StatusServiceUnavailable, s.issueKey(mainBucket, adminapi.RightRead), http.MethodGet, bucketPath)
 	require.NoError(t, s.newAdminVia("e").RevokeKey(t.Context(), revoked.AccessKey))
 	stale.assertStatus(http.StatusForbidden, revoked, http.MethodGet, bucketPath)
+}
+
+// Each gateway authorizes its request for the deleted bucket, and then finds the later one under that name.
+func TestStaleGatewayKeepsRightsOutOfRecreatedBucket(t *testing.T) {
+	for _, request := range []struct{ method, path string }{
+		{http.MethodGet, objectPath}, {http.MethodGet, bucketPath}, {http.MethodPut, objectPath}, {http.MethodDelete, objectPath},
+		{http.MethodPost, objectPath + "?uploads"}, {http.MethodDelete, bucketPath + "?cors"}, {http.MethodDelete, bucketPath}, {http.MethodPut, bucketPath},
+	} {
+		t.Run(request.method+request.path, func(t *testing.T) {
+			s := startGatewayScenario(t)
+			previous, stale := s.createKey(mainBucket, adminapi.RightAdmin), s.startGateway("d")
+			stale.assertStatus(http.StatusOK, previous, http.MethodGet, bucketPath)
+			s.recreateBucketUnknownToD()
+			stale.assertStatus(http.StatusForbidden, previous, request.method, request.path)
+		})
+	}
+}
+
+func TestStaleGatewayAcceptsKeyOfRecreatedBucket(t *testing.T) {
+	s := startGatewayScenario(t)
+	stale := s.startGateway("d")
+	s.recreateBucketUnknownToD()
+	owner := s.issueKey(mainBucket, adminapi.RightAdmin)
+	stale.assertStatus(http.StatusOK, owner, http.MethodPut, objectPath)
+	stale.assertStatus(http.StatusNoContent, owner, http.MethodDelete, objectPath)
+	stale.assertStatus(http.StatusNoContent, owner, http.MethodDelete, bucketPath)
+	stale.assertStatus(http.StatusOK, owner, http.MethodPut, bucketPath, "X-Amz-Acl", "public-read")
+	stale.assertStatus(http.StatusOK, owner, http.MethodPut, objectPath)
 }

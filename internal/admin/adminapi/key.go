@@ -28,6 +28,8 @@ type Key struct {
 	Description string           `json:"description"`
 	CreatedAt   time.Time        `json:"created_at,omitzero"`
 	Rights      map[string]Right `json:"rights"` // By bucket name.
+	// EndedRights are the names in Rights that a later bucket has, on which the key has no right.
+	EndedRights []string `json:"ended_rights,omitempty"`
 }
 
 // CreateKeyRequest creates an access key.
