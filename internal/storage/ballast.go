@@ -116,7 +116,7 @@ func (s *Store) retryWithBallast(write func() error) error {
 		if err := write(); !errors.Is(err, syscall.ENOSPC) {
 			return err
 		} else if !isReleased {
-			return fmt.Errorf("%w, and no ballast is left in %s; free %d MiB on that filesystem", err, s.ballast.directory, max(s.options.SegmentBytes>>19, 1))
+			return fmt.Errorf("%w, and no ballast is left in %s; free 128 MiB on that filesystem", err, s.ballast.directory)
 		}
 		// Without ballast it is repeated once, because a failed attempt to grow the ballast may have held the space.
 		isReleased = s.ballast.releaseFile()
