@@ -174,3 +174,15 @@ func TestBlobRowsOfEarlierVersions(t *testing.T) {
 		})
 	}
 }
+
+func TestExpiryClockAdvancesOnDiskThatRefusesRecords(t *testing.T) {
+	runBlobTest(t, func(t *testing.T, f *fixture) {
+		synctest.Wait()
+		budget := *f.space.budget.Load()
+		budget.headroomBytes = 1 << 20
+		budget.availableBytes = budget.getFloor(ClassControl) / 2
+		f.space.budget.Store(&budget)
+		require.Error(t, f.Update(func(t *Transaction) error { t.PutRecord("config", []byte{1}); return nil }))
+		require.NoError(t, f.advanceExpiryClock(time.Second))
+	})
+}
