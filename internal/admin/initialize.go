@@ -35,7 +35,7 @@ const (
 
 type nodeDescription struct {
 	routing.Destination
-	IsInitialized bool // The node knows a config of the system bucket.
+	ClusterID uint32 // 0 unless the node knows a config of the system bucket.
 }
 
 type joinRequest struct {
@@ -93,10 +93,20 @@ func (s *Service) listNodeIdentities() (nodes []adminapi.NodeIdentity) {
 func (s *Service) describeNodes(ctx context.Context, addresses []string) ([]nodeDescription, error) {
 	nodes := make([]nodeDescription, len(addresses))
 	err := callEachNode(ctx, len(nodes), func(ctx context.Context, index int) error {
-		return s.callPeer(ctx, addresses[index], describeTimeout, adminapi.Envelope{Operation: operationDescribe}, empty{}, &nodes[index])
+		err := s.callPeer(ctx, addresses[index], describeTimeout, adminapi.Envelope{Operation: operationDescribe}, empty{}, &nodes[index])
+		if wire.GetCode(err) == wire.CodeUnknownBucket { // The refusal of a node of another cluster.
+			return newMixedClustersError(s.options.Self.Address, addresses[index])
+		}
+		return err
 	})
 	if err != nil {
 		return nil, err
+	}
+	members := slices.DeleteFunc(slices.Clone(nodes), func(node nodeDescription) bool { return node.ClusterID == 0 })
+	for _, member := range members {
+		if member.ClusterID != members[0].ClusterID {
+			return nil, newMixedClustersError(members[0].Address, member.Address)
+		}
 	}
 	slices.SortFunc(nodes, func(left, right nodeDescription) int { return cmp.Compare(left.NodeID, right.NodeID) })
 	nodes = slices.CompactFunc(nodes, func(left, right nodeDescription) bool { return left.Destination == right.Destination })
@@ -108,8 +118,16 @@ func (s *Service) describeNodes(ctx context.Context, addresses []string) ([]node
 	return nodes, nil
 }
 
+func newMixedClustersError(firstAddress, secondAddress string) error {
+	return wire.NewError(wire.CodeInvalid, "the nodes at %s and %s belong to different clusters", firstAddress, secondAddress)
+}
+
 func (s *Service) describeNode(context.Context, caller, *empty) (nodeDescription, error) {
-	return nodeDescription{s.options.Self, s.options.Directory.GetSystemConfig() != nil}, nil
+	description := nodeDescription{Destination: s.options.Self}
+	if config := s.options.Directory.GetSystemConfig(); config != nil {
+		description.ClusterID = config.GetClusterID()
+	}
+	return description, nil
 }
 
 // createSystemBucket leaves this node knowing the system bucket, which it creates unless one of nodes knows one.
@@ -117,7 +135,7 @@ func (s *Service) describeNode(context.Context, caller, *empty) (nodeDescription
 func (s *Service) createSystemBucket(ctx context.Context, nodes []nodeDescription) (isCreated bool, err error) {
 	var candidates []routing.Destination
 	for _, node := range nodes {
-		if node.IsInitialized {
+		if node.ClusterID != 0 {
 			return false, s.options.Directory.JoinCluster(ctx, node.Address)
 		}
 		candidates = append(candidates, node.Destination)

@@ -15,20 +15,21 @@ import (
 // localState implements monitor.Local.
 type localState struct {
 	nodeID             routing.NodeID
+	address            string
 	replicas           *replica.Registry
 	store              *storage.Store
-	listUnreachedPeers func() map[string]time.Duration
+	listUnreachedPeers func() map[routing.NodeID]time.Duration
 	getTraffic         atomic.Pointer[func() adminapi.Traffic]
 }
 
 func (l *localState) ReadNode() monitor.NodeReport {
 	statistics := l.store.GetStatistics()
-	report := monitor.NodeReport{NodeID: l.nodeID, Incarnation: l.replicas.GetIncarnation(), DiskTotalBytes: statistics.TotalBytes,
+	report := monitor.NodeReport{NodeID: l.nodeID, Address: l.address, Incarnation: l.replicas.GetIncarnation(), DiskTotalBytes: statistics.TotalBytes,
 		DiskFreeBytes: statistics.FreeBytes, DiskUsedBytes: statistics.UsedBytes, DiskReserveBytes: statistics.ReserveBytes, IsNearlyFull: statistics.IsNearlyFull,
 		UnreferencedBytes: l.store.SumUnreferencedBytes()}
-	for address, duration := range l.listUnreachedPeers() {
+	for nodeID, duration := range l.listUnreachedPeers() {
 		if duration >= monitor.LagThreshold {
-			report.UnreachedPeers = append(report.UnreachedPeers, monitor.UnreachedPeer{Address: address, Duration: duration.Truncate(time.Second)})
+			report.UnreachedPeers = append(report.UnreachedPeers, monitor.UnreachedPeer{NodeID: nodeID, Duration: duration.Truncate(time.Second)})
 		}
 	}
 	if getTraffic := l.getTraffic.Load(); getTraffic != nil {

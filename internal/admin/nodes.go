@@ -115,11 +115,12 @@ func (s *Service) confirmDisk(ctx context.Context, _ caller, request *adminapi.N
 		return empty{}, err
 	}
 	var target nodeDescription
-	if err := s.callPeer(ctx, record.Address, describeTimeout, adminapi.Envelope{Operation: operationDescribe}, empty{}, &target); err != nil {
+	address := s.options.Addresses.Resolve(record.NodeID, record.Address)
+	if err := s.callPeer(ctx, address, describeTimeout, adminapi.Envelope{Operation: operationDescribe}, empty{}, &target); err != nil {
 		return empty{}, err
 	}
 	if target.NodeID != request.NodeID {
-		return empty{}, wire.NewError(wire.CodeUnavailable, "node %s answers at %s, the address of node %s", target.NodeID, record.Address, request.NodeID)
+		return empty{}, wire.NewError(wire.CodeUnavailable, "node %s answers at %s, the address of node %s", target.NodeID, address, request.NodeID)
 	}
-	return empty{}, s.callPeer(ctx, record.Address, confirmTimeout, adminapi.Envelope{Operation: adminapi.OperationConfirmDisk}, request, nil)
+	return empty{}, s.callPeer(ctx, address, confirmTimeout, adminapi.Envelope{Operation: adminapi.OperationConfirmDisk}, request, nil)
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/addressbook"
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/admin/monitor"
 	"github.com/reelhouse/reelstore/internal/admin/placer"
@@ -28,6 +29,7 @@ const refreshTimeout = time.Second
 // Options are the parts of a node that the service uses.
 type Options struct {
 	Self         routing.Destination
+	Addresses    *addressbook.Book
 	Directory    *directory.Directory
 	Reconfigurer *reconfig.Reconfigurer
 	Replicas     *replica.Registry
@@ -41,7 +43,7 @@ type Options struct {
 	// SetBandwidthLimit receives the limit of backfill in bytes per second, or 0 for none, whenever it changes.
 	SetBandwidthLimit func(bytesPerSecond int64)
 	// ListUnreachedPeers is AntiEntropy.ListUnreachedPeers.
-	ListUnreachedPeers func() map[string]time.Duration
+	ListUnreachedPeers func() map[routing.NodeID]time.Duration
 }
 
 // Service is one node's admin service.
@@ -66,9 +68,11 @@ type Service struct {
 // NewService returns a service that starts no goroutine until Run.
 func NewService(options Options) *Service {
 	s := &Service{options: options, leadership: monitor.NewLeadership(options.Self), pollSignal: newSignal(), workSignal: newSignal()}
-	s.local = &localState{nodeID: options.Self.NodeID, replicas: options.Replicas, store: options.Store, listUnreachedPeers: options.ListUnreachedPeers}
+	s.local = &localState{nodeID: options.Self.NodeID, address: options.Self.Address,
+		replicas: options.Replicas, store: options.Store, listUnreachedPeers: options.ListUnreachedPeers}
 	s.reporter = monitor.NewReporter(s.local)
 	s.collector = monitor.NewCollector(options.Transport, s.leadership, s.listPolledNodes)
+	s.collector.Addresses = options.Addresses
 	s.placer = placer.New(placer.Options{Nodes: options.Directory.Nodes, Propose: options.Reconfigurer.Propose,
 		Limits:       directory.NewTable[adminapi.Limits](options.Directory, "limits"),
 		Rebalances:   directory.NewTable[placer.RebalanceRecord](options.Directory, "rebalance"),
@@ -100,7 +104,9 @@ func (s *Service) listNodeRecords() []*directory.NodeRecord {
 func (s *Service) listPolledNodes() ([]routing.Destination, *routing.Config) {
 	var nodes []routing.Destination
 	for _, record := range s.listNodeRecords() {
-		nodes = append(nodes, record.Destination)
+		node := record.Destination
+		node.Address = s.options.Addresses.Resolve(node.NodeID, node.Address)
+		nodes = append(nodes, node)
 	}
 	return nodes, s.options.Directory.GetSystemConfig()
 }

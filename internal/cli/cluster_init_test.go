@@ -134,3 +134,20 @@ func TestRepeatedInitIssuesNoKeyAndReplacesNone(t *testing.T) {
 	require.Len(t, requireJSON[[]adminapi.Key](recovered, "key", "list"), 3)
 	require.NotEqual(t, revoked.AccessKey, loadFile(recovered).AccessKey)
 }
+
+func TestInitRefusesNodesOfTwoClusters(t *testing.T) {
+	t.Parallel()
+	secretPath := filepath.Join(t.TempDir(), "secret")
+	first, firstAddresses, initArguments := startInitializedCluster(t, secretPath)
+	second, secondAddresses, _ := startInitializedCluster(t, secretPath)
+	first.requireFailure("belong to different clusters", append(initArguments, secondAddresses[0])...)
+
+	address, reservation, err := localcluster.ReserveAddress()
+	require.NoError(t, err)
+	defer reservation.Close()
+	waitForText(t, startServer(t, "d", address, "--secret-file", secretPath), "listening")
+	first.requireFailure("belong to different clusters", "cluster", "init", "--secret-file", secretPath, address, firstAddresses[0], secondAddresses[1])
+	for _, r := range []commandRunner{first, second} {
+		require.Len(t, requireJSON[[]adminapi.Node](r, "node", "list"), 3)
+	}
+}

@@ -20,7 +20,7 @@ func (c *Coordinator) checkFreeSpace(ctx context.Context, config *routing.Config
 		if source.NodeID == c.Caller.NodeID {
 			return c.Replicas.CheckFreeSpace() == nil
 		}
-		return c.Caller.HasReportedSpace(source.Address)
+		return c.Caller.HasReportedSpace(source.NodeID)
 	})
 	if config.BucketID == routing.SystemBucketID || config.HasQuorum(withSpace) {
 		return nil

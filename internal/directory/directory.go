@@ -67,6 +67,7 @@ type Directory struct {
 	sortedTables    sync.Map      // Of []*record, by table.
 	nodeChangeCount atomic.Uint64 // Rises with each change of Nodes.
 	hasRelay        atomic.Bool
+	hasCaughtUp     atomic.Bool
 
 	refreshLock      chan struct{}
 	refreshTicket    atomic.Uint64

@@ -20,33 +20,39 @@ const (
 	discoverySampleSize  = 3
 )
 
-// listAddresses returns the seeds and the addresses of all known nodes.
-func (d *Directory) listAddresses() []string {
-	addresses := slices.Clone(d.options.Seeds)
+// listNodes returns all known nodes, and the other seeds without a node ID.
+func (d *Directory) listNodes() (nodes []routing.Destination) {
+	seeds := slices.Clone(d.options.Seeds)
 	for _, node := range d.Nodes.List() {
 		if !node.IsRemoved {
-			addresses = append(addresses, node.Address)
+			nodes, seeds = append(nodes, node.Destination), slices.DeleteFunc(seeds, func(seed string) bool { return seed == node.Address })
 		}
 	}
-	slices.Sort(addresses)
-	return slices.Compact(addresses)
+	return append(nodes, convertSeeds(seeds...)...)
 }
 
-func (d *Directory) sampleAddresses() []string {
-	addresses := d.listAddresses()
-	rand.Shuffle(len(addresses), func(first, second int) { addresses[first], addresses[second] = addresses[second], addresses[first] })
-	return addresses[:min(len(addresses), discoverySampleSize)]
+func convertSeeds(addresses ...string) (nodes []routing.Destination) {
+	for _, address := range addresses {
+		nodes = append(nodes, routing.Destination{Address: address})
+	}
+	return nodes
 }
 
-// discoverSystemConfig exchanges the system config with each address, and returns the failures.
-func (d *Directory) discoverSystemConfig(ctx context.Context, addresses []string) []error {
+func (d *Directory) sampleNodes() []routing.Destination {
+	nodes := d.listNodes()
+	rand.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
+	return nodes[:min(len(nodes), discoverySampleSize)]
+}
+
+// discoverSystemConfig exchanges the system config with each of nodes, and returns the failures.
+func (d *Directory) discoverSystemConfig(ctx context.Context, nodes []routing.Destination) []error {
 	var group errgroup.Group
 	var mutex sync.Mutex
 	var failures []error
 	group.SetLimit(discoveryConcurrency)
-	for _, address := range addresses {
+	for _, node := range nodes {
 		group.Go(func() error {
-			if _, err := d.options.Caller.ExchangeConfig(ctx, address, routing.SystemBucketID, d.GetSystemConfig()); err != nil {
+			if _, err := d.options.Caller.ExchangeConfig(ctx, node.NodeID, node.Address, routing.SystemBucketID, d.GetSystemConfig()); err != nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				failures = append(failures, err)
@@ -60,12 +66,12 @@ func (d *Directory) discoverSystemConfig(ctx context.Context, addresses []string
 
 // JoinCluster learns the system config from the node at address, as from a seed.
 func (d *Directory) JoinCluster(ctx context.Context, address string) error {
-	return errors.Join(d.discoverSystemConfig(ctx, []string{address})...)
+	return errors.Join(d.discoverSystemConfig(ctx, convertSeeds(address))...)
 }
 
 // SurveySystemConfig returns the newest system config that any reachable node knows (R12).
 func (d *Directory) SurveySystemConfig(ctx context.Context) (*routing.Config, error) {
-	d.discoverSystemConfig(ctx, d.listAddresses())
+	d.discoverSystemConfig(ctx, d.listNodes())
 	return d.GetSystemConfig(), ctx.Err()
 }
 
@@ -77,21 +83,18 @@ func (d *Directory) CreateSystemBucket(ctx context.Context, destinations []routi
 	if err != nil {
 		return wire.WrapInvalid(err)
 	}
-	var addresses []string
-	for _, destination := range destinations {
-		addresses = append(addresses, destination.Address)
-	}
-	d.discoverSystemConfig(ctx, d.options.Seeds)
-	if failures := d.discoverSystemConfig(ctx, addresses); len(failures) > 0 {
+	config.Settings.ClusterID = max(rand.Uint32(), 1)
+	d.discoverSystemConfig(ctx, convertSeeds(d.options.Seeds...))
+	if failures := d.discoverSystemConfig(ctx, destinations); len(failures) > 0 {
 		return failures[0]
 	}
 	if existing := d.GetSystemConfig(); existing != nil {
 		d.options.Caller.BroadcastConfig(ctx, existing, existing.Sources)
 		return wire.NewError(wire.CodeAlreadyExists, "the cluster is already initialized")
 	}
-	for _, address := range addresses {
-		newer, err := d.options.Caller.ExchangeConfig(ctx, address, routing.SystemBucketID, config)
-		if err == nil && newer != nil && address == addresses[0] {
+	for index, destination := range destinations {
+		newer, err := d.options.Caller.ExchangeConfig(ctx, destination.NodeID, destination.Address, routing.SystemBucketID, config)
+		if err == nil && newer != nil && index == 0 {
 			err = wire.NewError(wire.CodeAlreadyExists, "the cluster is already initialized")
 		}
 		if err != nil {
@@ -101,8 +104,9 @@ func (d *Directory) CreateSystemBucket(ctx context.Context, destinations []routi
 	return d.options.Caller.Install(config)
 }
 
-func (d *Directory) serveExchangeConfig(_ context.Context, _ *rpc.Call, request *wire.ExchangeConfigRequest) (wire.Reply, error) {
-	if request.Config != nil {
+func (d *Directory) serveExchangeConfig(_ context.Context, call *rpc.Call, request *wire.ExchangeConfigRequest) (wire.Reply, error) {
+	// Being another node's seed does not make this one a member of that node's cluster.
+	if request.Config != nil && (call.Recipient.NodeHash != 0 || d.GetSystemConfig() != nil) {
 		if err := d.options.Caller.Install(request.Config); err != nil {
 			return wire.Reply{}, err
 		}

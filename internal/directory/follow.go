@@ -31,7 +31,7 @@ type follower struct {
 	*Directory
 	pollCount int
 
-	relayAddress  string // "" if this node follows the sources.
+	relay         *NodeRecord // Nil if this node follows the sources.
 	relayInputs   relayInputs
 	relayPosition relayRequest
 	relayedAt     time.Time // When the last page of a relay was applied.
@@ -54,7 +54,9 @@ func (d *Directory) Run(ctx context.Context) {
 		if err := f.pollFeed(ctx); err != nil {
 			d.options.Logger.Debug("directory poll failed", "error", err)
 			f.pollCount += pollsPerSource
-			d.discoverSystemConfig(ctx, d.sampleAddresses())
+			d.discoverSystemConfig(ctx, d.sampleNodes())
+		} else {
+			d.hasCaughtUp.Store(true)
 		}
 		interval := f.getPollInterval()
 		if d.GetSystemConfig() == nil {
@@ -69,9 +71,12 @@ func (d *Directory) Run(ctx context.Context) {
 	}
 }
 
+// HasCaughtUp reports whether this node's copy has reached the end of a feed since the node started.
+func (d *Directory) HasCaughtUp() bool { return d.hasCaughtUp.Load() }
+
 func (f *follower) getPollInterval() time.Duration {
 	pollerCount := f.countNodes()
-	if f.relayAddress == "" {
+	if f.relay == nil {
 		pollerCount = min(pollerCount, countRelays(pollerCount))
 	}
 	return pollInterval + time.Duration(pollerCount)*pollIntervalPerNode
@@ -93,10 +98,10 @@ func (f *follower) pollFeed(ctx context.Context) error {
 		return err
 	}
 	if inputs := (relayInputs{f.nodeChangeCount.Load(), config}); inputs != f.relayInputs {
-		f.relayInputs, f.relayAddress = inputs, chooseRelay(f.options.Caller.NodeID, f.Nodes.List(), config)
-		f.hasRelay.Store(f.relayAddress != "")
+		f.relayInputs, f.relay = inputs, chooseRelay(f.options.Caller.NodeID, f.Nodes.List(), config)
+		f.hasRelay.Store(f.relay != nil)
 	}
-	if f.relayAddress == "" || time.Now().Before(f.relayRetryAt) || !f.pollRelay(ctx) {
+	if f.relay == nil || time.Now().Before(f.relayRetryAt) || !f.pollRelay(ctx) {
 		err = f.pollSource(ctx, config)
 	}
 	return errors.Join(err, f.mirror.saveCursors())
@@ -105,9 +110,9 @@ func (f *follower) pollFeed(ctx context.Context) error {
 // pollRelay tolerates failures for maxRelayLag, so that a busy relay's followers do not all turn to the sources at once.
 func (f *follower) pollRelay(ctx context.Context) (isRelayUsable bool) {
 	for {
-		isEnd, err := f.pullFromRelay(ctx, f.relayAddress, &f.relayPosition)
+		isEnd, err := f.pullFromRelay(ctx, f.relay, &f.relayPosition)
 		if err != nil {
-			f.options.Logger.Debug("directory relay failed", "relay", f.relayAddress, "error", err)
+			f.options.Logger.Debug("directory relay failed", "relay", f.relay.NodeID, "error", err)
 			break
 		}
 		if f.relayedAt = time.Now(); isEnd {

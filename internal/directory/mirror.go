@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/addressbook"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -218,6 +219,9 @@ func (d *Directory) cacheItem(item replica.Item) (*routing.Config, error) {
 		}
 		if d.tables[table][id] = stored; table == nodeTable {
 			d.nodeChangeCount.Add(1)
+			if node, isFound := d.Nodes.decodeRecord(stored); isFound {
+				d.options.Caller.Addresses.AddClaims(addressbook.Claim{NodeID: node.NodeID, Address: node.Address, Generation: node.AddressGeneration})
+			}
 		}
 	}
 	return nil, nil

@@ -24,18 +24,20 @@ func createNodes(count int) (nodes []*NodeRecord, systemConfig *routing.Config) 
 
 func TestRelaysShareTheFollowersAndFewChangeWhenANodeJoins(t *testing.T) {
 	nodes, systemConfig := createNodes(1000)
-	followerCounts, changeCount := map[string]int{}, 0
+	followerCounts, changeCount := map[*NodeRecord]int{}, 0
 	for _, node := range nodes {
 		relay := chooseRelay(node.NodeID, nodes, systemConfig)
 		if followerCounts[relay]++; relay != chooseRelay(node.NodeID, nodes[:980], systemConfig) {
 			changeCount++
 		}
 	}
-	assert.Equal(t, 5+32, followerCounts[""], "nodes that follow the system bucket")
+	assert.Equal(t, 5+32, followerCounts[nil], "nodes that follow the system bucket")
 	assert.Len(t, followerCounts, 1+32)
 	for relay, followerCount := range followerCounts {
 		assert.Less(t, followerCount, 64)
-		assert.Empty(t, chooseRelay(routing.NodeID(relay), nodes, systemConfig), "relay of relay %s", relay)
+		if relay != nil {
+			assert.Nil(t, chooseRelay(relay.NodeID, nodes, systemConfig), "relay of relay %s", relay.NodeID)
+		}
 	}
 	assert.Less(t, changeCount, 150)
 }

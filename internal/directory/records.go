@@ -9,10 +9,11 @@ import (
 // NodeRecord is the directory's record of one server. The node maintains its Destination; operators set the rest.
 type NodeRecord struct {
 	routing.Destination
-	S3Endpoint string
-	IsDraining bool
-	DrainAt    int64 // Unix nanoseconds at which the windows of a drain switch; 0 means at once.
-	IsRemoved  bool  // The node was removed, and its ID is not used again.
+	AddressGeneration uint64 `json:",omitempty"` // Of the node's addressbook.Claim.
+	S3Endpoint        string
+	IsDraining        bool
+	DrainAt           int64 // Unix nanoseconds at which the windows of a drain switch; 0 means at once.
+	IsRemoved         bool  // The node was removed, and its ID is not used again.
 }
 
 // Right is what an access key may do with a bucket. Each right includes the lower ones.

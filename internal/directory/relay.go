@@ -47,11 +47,11 @@ type relayedItem struct {
 	Body  []byte
 }
 
-// pullFromRelay applies one page of the relay at address, and advances request past it.
-func (d *Directory) pullFromRelay(ctx context.Context, address string, request *relayRequest) (isEnd bool, err error) {
+// pullFromRelay applies one page of relay, and advances request past it.
+func (d *Directory) pullFromRelay(ctx context.Context, relay *NodeRecord, request *relayRequest) (isEnd bool, err error) {
 	request.Fingerprint, request.SystemVersion = d.mirror.getIntactFingerprint(), d.GetSystemConfig().GetVersion()
-	response, err := wire.Call(ctx, d.options.Caller, address,
-		rpc.Request{Method: wire.MethodRelay, Header: wire.Encode(request), Timeout: d.options.Caller.GetTransferTimeout(address), IsBulk: true})
+	response, err := wire.Call(ctx, d.options.Caller.GetTransport(relay.NodeID), relay.Address,
+		rpc.Request{Method: wire.MethodRelay, Header: wire.Encode(request), Timeout: d.options.Caller.GetTransferTimeout(relay.Address), IsBulk: true})
 	if err != nil {
 		return false, err
 	}

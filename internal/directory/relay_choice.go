@@ -18,9 +18,9 @@ func countRelays(nodeCount int) int {
 	return max(minRelayCount, int(math.Ceil(math.Sqrt(float64(nodeCount)))))
 }
 
-// chooseRelay returns the address of the relay that self follows, or "" if self follows the system bucket. Both choices
+// chooseRelay returns the relay that self follows, or nil if self follows the system bucket. Both choices
 // are by hash, so that a node that joins or leaves changes the relay of few others.
-func chooseRelay(self routing.NodeID, nodes []*NodeRecord, systemConfig *routing.Config) string {
+func chooseRelay(self routing.NodeID, nodes []*NodeRecord, systemConfig *routing.Config) *NodeRecord {
 	compareHashes := func(seed uint64) func(first, second *NodeRecord) int {
 		return func(first, second *NodeRecord) int {
 			return cmp.Compare(xxh3.HashStringSeed(string(first.NodeID), seed), xxh3.HashStringSeed(string(second.NodeID), seed))
@@ -30,7 +30,7 @@ func chooseRelay(self routing.NodeID, nodes []*NodeRecord, systemConfig *routing
 	slices.SortFunc(relays, compareHashes(0))
 	relayCount := countRelays(len(relays))
 	if slices.IndexFunc(relays, func(node *NodeRecord) bool { return node.NodeID == self }) < relayCount {
-		return "" // Also for a source, and for a node that has not registered yet.
+		return nil // Also for a source, and for a node that has not registered yet.
 	}
-	return slices.MinFunc(relays[:relayCount], compareHashes(xxh3.HashString(string(self)))).Address
+	return slices.MinFunc(relays[:relayCount], compareHashes(xxh3.HashString(string(self))))
 }

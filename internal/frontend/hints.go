@@ -72,7 +72,7 @@ func (f *Frontend) selectSlowSources(config *routing.Config, now time.Time) (slo
 	others := config.GetMembers() &^ routing.NewSet(config.FindIndex(f.options.NodeID))
 	fastest := time.Hour
 	for index := range others.All() {
-		endpoint := f.options.Health.GetEndpoint(config.Sources[index].Address)
+		endpoint := f.options.Health.GetEndpoint(string(config.Sources[index].NodeID))
 		if latencies[index] = endpoint.EstimateLatency(now); endpoint.IsSlow() {
 			slow |= routing.NewSet(index)
 		}

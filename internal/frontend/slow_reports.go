@@ -65,8 +65,11 @@ func (f *Frontend) ExchangeSlowReports(ctx context.Context) {
 	report := rpc.Request{Method: wire.MethodReportSlow, Header: msgp.AppendString(nil, string(f.options.NodeID)), Timeout: slowReportLifetime}
 	var loadedAt time.Time
 	for clock.Sleep(ctx, comparisonInterval) == nil {
-		for _, address := range f.options.Health.CompareServers(f.options.Dispatcher.GetLocalAddress()) {
-			f.options.Coordinator.Caller.Transport.Send(address, report, func(rpc.Response, error) {})
+		for _, nodeID := range f.options.Health.CompareServers(string(f.options.NodeID)) {
+			if slow, isFound := f.options.Directory.Nodes.Get(nodeID); isFound {
+				report.Recipient.NodeHash = wire.HashNodeID(slow.NodeID)
+				f.options.Coordinator.Caller.Transport.Send(slow.Address, report, func(rpc.Response, error) {})
+			}
 		}
 		if f.balancer.GetLoad() >= maxSlowLoad {
 			loadedAt = time.Now()

@@ -51,24 +51,24 @@ func (r *latencyRecord) updateScore(isHigh bool, weight float64) {
 	r.isSlow = r.score > slowScore || r.isSlow && r.score > recoveredScore
 }
 
-// CompareServers returns the addresses of the servers that have been much slower than the median one for several calls.
+// CompareServers returns the names of the servers that have been much slower than the median one for several calls.
 // A single stall, or a slowness that all share, marks none. One goroutine calls it at a fixed interval.
-func (t *Tracker) CompareServers(ownAddress string) (slowAddresses []string) {
+func (t *Tracker) CompareServers(ownName string) (slowNames []string) {
 	endpoints := map[string]*Endpoint{}
-	for address, endpoint := range t.endpoints.Range {
-		endpoints[address.(string)] = endpoint.(*Endpoint) //nolint:forcetypeassert // The map holds these types.
+	for name, endpoint := range t.endpoints.Range {
+		endpoints[name.(string)] = endpoint.(*Endpoint) //nolint:forcetypeassert // The map holds these types.
 	}
-	delete(endpoints, ownAddress) // Its requests cross no network.
+	delete(endpoints, ownName) // Its requests cross no network.
 	for kind := range kindCount {
 		compareRecords(endpoints, kind)
 	}
-	for address, endpoint := range endpoints {
+	for name, endpoint := range endpoints {
 		isSlow := endpoint.records[KindQuery].isSlow || endpoint.records[KindWrite].isSlow
 		if endpoint.isSlow.Store(isSlow); isSlow {
-			slowAddresses = append(slowAddresses, address)
+			slowNames = append(slowNames, name)
 		}
 	}
-	return slowAddresses
+	return slowNames
 }
 
 func compareRecords(endpoints map[string]*Endpoint, kind RequestKind) {

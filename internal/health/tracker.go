@@ -17,16 +17,16 @@ const (
 	silenceThreshold = 100 * time.Millisecond
 )
 
-// Tracker holds one Endpoint per address. The zero value is ready for use.
+// Tracker holds one Endpoint per server name. The zero value is ready for use.
 type Tracker struct {
 	endpoints sync.Map
 }
 
-// GetEndpoint returns the Endpoint of address.
-func (t *Tracker) GetEndpoint(address string) *Endpoint {
-	endpoint, isFound := t.endpoints.Load(address)
+// GetEndpoint returns the Endpoint of name.
+func (t *Tracker) GetEndpoint(name string) *Endpoint {
+	endpoint, isFound := t.endpoints.Load(name)
 	if !isFound {
-		endpoint, _ = t.endpoints.LoadOrStore(address, new(Endpoint))
+		endpoint, _ = t.endpoints.LoadOrStore(name, new(Endpoint))
 	}
 	return endpoint.(*Endpoint) //nolint:forcetypeassert // The map holds one type.
 }

@@ -13,10 +13,11 @@ import (
 const maxIdleWorkers = 128
 
 // loopback is a transport that serves calls to the node's own address in process. They bypass admission control,
-// because each is part of a request that has been admitted already.
+// because each is part of a request that has been admitted already. It names the node's cluster as the recipient of every call.
 type loopback struct {
 	rpc.Transport
 	address   string
+	identity  *wire.Identity
 	serve     func(*rpc.Call)
 	tryServe  wire.NonBlockingHandler
 	handoff   chan *rpc.Call // To an idle worker.
@@ -28,7 +29,7 @@ type loopback struct {
 }
 
 func (l *loopback) Send(address string, request rpc.Request, done func(rpc.Response, error)) {
-	if address != l.address {
+	if request.Recipient.ClusterID = l.identity.GetClusterID(); address != l.address {
 		l.Transport.Send(address, request, done)
 		return
 	}

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
@@ -41,10 +43,11 @@ func (n *Node) updateOwnRecord(ctx context.Context) error {
 	return n.Directory.Nodes.Update(ctx, string(n.options.ID), func(record *directory.NodeRecord) (*directory.NodeRecord, error) {
 		if record == nil {
 			record = new(directory.NodeRecord)
-		} else if err := n.checkPreviousAddress(record.Address); err != nil {
+		} else if err := n.addresses.ReplaceAddress(record.Address, record.AddressGeneration); err != nil {
 			return nil, err
 		}
 		record.Destination, record.S3Endpoint = n.getDestination(), n.options.S3Endpoint
+		record.AddressGeneration = max(record.AddressGeneration, n.addresses.GetOwnClaim().Generation)
 		return record, nil
 	})
 }
@@ -53,8 +56,51 @@ func (n *Node) getDestination() routing.Destination {
 	return routing.Destination{NodeID: n.options.ID, Incarnation: n.Replicas.GetIncarnation(), Address: n.options.Address, Zone: n.options.Zone}
 }
 
-// IsReady reports whether the node is a member of a cluster under its current incarnation.
-func (n *Node) IsReady() bool {
+// listNodes returns the recorded address of every node that has not been removed.
+func (n *Node) listNodes() map[routing.NodeID]string {
+	addresses := map[routing.NodeID]string{}
+	for _, record := range n.Directory.Nodes.List() {
+		if !record.IsRemoved {
+			addresses[record.NodeID] = record.Address
+		}
+	}
+	return addresses
+}
+
+// listPeers returns the listed address of every node that shares a bucket with this one.
+func (n *Node) listPeers() map[routing.NodeID]string {
+	addresses := map[routing.NodeID]string{}
+	for _, local := range n.Replicas.ListReplicas() {
+		if config := local.GetConfig(); config.FindIndex(n.options.ID) >= 0 {
+			for _, source := range config.Sources {
+				addresses[source.NodeID] = source.Address
+			}
+		}
+	}
+	return addresses
+}
+
+// CheckReadiness returns why the node is not ready. It is ready once it is a member of a cluster under its current
+// incarnation, and its sources vote at its current address, so that a rolling restart may stop the next node. It then stays ready.
+func (n *Node) CheckReadiness() error {
+	if n.isReady.Load() {
+		return nil
+	}
+	if !n.IsRegistered() {
+		return errors.New("the node is not registered in a cluster")
+	}
+	if !n.wasRegistered && !n.Directory.HasCaughtUp() {
+		return errors.New("the node is copying the directory")
+	}
+	if count := n.Reconfigurer.CountRecoveries(); count > 0 {
+		return fmt.Errorf("%d of the node's copies are recovering, or recording its new address", count)
+	}
+	n.isReady.Store(true)
+	return nil
+}
+
+// IsRegistered reports whether the node is a member of a cluster under its current incarnation.
+func (n *Node) IsRegistered() bool {
 	record, isFound := n.Directory.Nodes.Get(string(n.options.ID))
 	return isFound && record.Incarnation == n.Replicas.GetIncarnation()
 }

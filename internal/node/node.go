@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/addressbook"
 	"github.com/reelhouse/reelstore/internal/admin"
 	"github.com/reelhouse/reelstore/internal/admission"
 	"github.com/reelhouse/reelstore/internal/auth"
@@ -80,7 +81,12 @@ type Node struct {
 	repairer atomic.Pointer[replication.Repairer]
 	failures chan error
 
-	addressChecks sync.Map // Of func() error, by address.
+	identity         *wire.Identity
+	isClusterIDSaved atomic.Bool
+	wasRegistered    bool // At the start.
+	isReady          atomic.Bool
+	addresses        *addressbook.Book
+	addressChecks    sync.Map // Of *addressCheck, by address.
 }
 
 // Start opens the node's store and starts its background work. The node joins a cluster through its seeds, or waits
@@ -132,23 +138,30 @@ func (n *Node) openStore() (err error) {
 
 // assembleParts connects the parts, and returns the loops that they need.
 func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
-	options, mux := n.options, new(wire.Mux)
+	n.identity, n.addresses = wire.NewIdentity(n.options.ID), addressbook.NewBook(n.options.ID, n.options.Address, n.checkPreviousAddress)
+	options, mux := n.options, &wire.Mux{Identity: n.identity}
 	serve := func(call *rpc.Call) { mux.ServeCall(n.ctx, call) }
 	options.Admission.Serve, options.Admission.TryServe = serve, mux.TryServeCall
 	n.Admission = admission.NewController(options.Admission)
-	n.loopback = &loopback{Transport: options.Transport, address: options.Address, serve: serve, tryServe: mux.TryServeCall, handoff: make(chan *rpc.Call)}
-	caller := &peer.Caller{NodeID: options.ID, Transport: n.loopback, EventLoop: options.EventLoop, Health: new(health.Tracker), Install: n.installConfigs}
+	n.loopback = &loopback{Transport: options.Transport, address: options.Address, identity: n.identity, serve: serve,
+		tryServe: mux.TryServeCall, handoff: make(chan *rpc.Call)}
+	caller := &peer.Caller{NodeID: options.ID, Transport: n.loopback, EventLoop: options.EventLoop, Health: new(health.Tracker),
+		Addresses: n.addresses, Install: n.installConfigs}
 	quorums := &coordinator.Coordinator{Context: n.ctx, Caller: caller, Replicas: n.Replicas, Clock: options.Clock, TokenKey: options.Secret.DeriveKey("write token"),
 		GetKnownConfig: func(bucketID routing.BucketID) *routing.Config { return n.Directory.GetConfig(bucketID) }}
 	n.Puller = replication.NewPuller(caller, n.Replicas, options.Logger, n.Admission.YieldToForeground)
 	n.Directory, err = directory.Open(directory.Options{Seeds: options.Seeds, Store: n.Store, Replicas: n.Replicas, Caller: caller,
 		Coordinator: quorums, Puller: n.Puller, Clock: options.Clock, Logger: options.Logger, BucketIDKey: options.Secret.DeriveKey("bucket ID")})
+	if err == nil {
+		err = n.loadClusterID()
+	}
 	if err != nil {
 		return nil, err
 	}
+	n.wasRegistered = n.IsRegistered()
 	n.repairer.Store(replication.NewRepairer(n.Puller, n.advanceConfig))
 	n.Reconfigurer = reconfig.New(reconfig.Options{Address: options.Address, Zone: options.Zone, Caller: caller, Replicas: n.Replicas, Coordinator: quorums,
-		Puller: n.Puller, Directory: n.Directory, Clock: options.Clock, Logger: options.Logger, CheckPreviousAddress: n.checkPreviousAddress,
+		Puller: n.Puller, Directory: n.Directory, Clock: options.Clock, Logger: options.Logger,
 		DiscardGrace: options.Timing.DiscardGrace, AbortTimeout: options.Timing.AbortTimeout, DeadTimeout: options.Timing.DeadTimeout}, mux)
 	n.Replicas.OnAccept = n.Reconfigurer.WatchProposal
 	n.Replicas.OnInstall = func(local *replica.Replica) {
@@ -158,8 +171,12 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.Dispatcher = dispatch.New(dispatch.Options{Transport: n.loopback, Clock: options.Clock, LocalAddress: options.Address, Lookup: n.Directory.Lookup})
 	clients := frontend.New(frontend.Options{NodeID: options.ID, Logger: options.Logger, Coordinator: quorums, Directory: n.Directory, Replicas: n.Replicas,
 		Dispatcher: n.Dispatcher, Admission: n.Admission, Health: caller.Health, CacheBytes: options.Store.CacheBytes / 4})
+	exchanger := &addressbook.Exchanger{Book: n.addresses, Identity: n.identity, Transport: n.loopback, Seeds: options.Seeds, Logger: options.Logger,
+		ListNodes: n.listNodes, ListPeers: n.listPeers}
+	exchanger.Register(mux)
 	antiEntropy := replication.NewAntiEntropy(n.Puller, mux)
-	n.Admin = admin.NewService(admin.Options{Self: n.getDestination(), Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
+	n.Admin = admin.NewService(admin.Options{Self: n.getDestination(), Addresses: n.addresses,
+		Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
 		Store: n.Store, Transport: n.loopback, Dispatcher: n.Dispatcher, Clock: options.Clock, Logger: options.Logger,
 		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit, ListUnreachedPeers: antiEntropy.ListUnreachedPeers})
 
@@ -170,7 +187,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.Admin.Register(mux)
 	wire.Register(mux, wire.MethodInspect, n.serveInspect)
 	reportUtilization := func(ctx context.Context) { n.reportUtilization(ctx, clients.GetBalancer()) }
-	return []func(context.Context){n.Directory.Run, antiEntropy.Run, clients.ExchangeSlowReports, n.registerSelf, n.Admin.Run, reportUtilization}, nil
+	return []func(context.Context){n.Directory.Run, exchanger.Run, antiEntropy.Run, clients.ExchangeSlowReports, n.registerSelf, n.Admin.Run, reportUtilization}, nil
 }
 
 // advanceConfig has an unchanged successor chosen, which fences the requests of earlier versions.
@@ -180,6 +197,9 @@ func (n *Node) advanceConfig(ctx context.Context, bucketID routing.BucketID) (*r
 
 // installConfigs receives the chosen configs that peers reveal.
 func (n *Node) installConfigs(configs ...*routing.Config) error {
+	if err := n.joinCluster(configs); err != nil {
+		return err
+	}
 	if err := n.Replicas.Install(configs...); err != nil {
 		return err
 	}

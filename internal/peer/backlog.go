@@ -19,7 +19,7 @@ func (c *Caller) shouldSkipSource(config *routing.Config, index int) bool {
 	if totalBytes <= maxBacklogBytes {
 		return false
 	}
-	sourceBytes := c.Health.GetEndpoint(config.Sources[index].Address).BacklogBytes.Load()
+	sourceBytes := c.GetEndpoint(&config.Sources[index]).BacklogBytes.Load()
 	return sourceBytes-maxBacklogBytes > totalBytes-sourceBytes &&
 		config.HasQuorum(c.SelectReachable(config, config.GetPossibleVoters()&^routing.NewSet(index)))
 }

@@ -34,7 +34,7 @@ func (c *Caller) ConfirmVersions(ctx context.Context, config *routing.Config, ke
 	own := routing.NewSet(config.FindIndex(c.NodeID))
 	targets, hedgeDelay := c.SelectQuorum(config)&^own, minHedgeDelay
 	for index := range targets.All() {
-		hedgeDelay = max(hedgeDelay, c.getVersionQueue(config.Sources[index].Address).getHedgeDelay())
+		hedgeDelay = max(hedgeDelay, c.getVersionQueue(config.Sources[index].NodeID).getHedgeDelay())
 	}
 	replies, err := Gather(ctx, c, Request{Config: config, Targets: targets, Reserves: config.GetPossibleVoters() &^ own,
 		HedgeDelay: hedgeDelay, Method: wire.MethodVersions, Message: request, Timeout: batchTimeout,

@@ -4,12 +4,12 @@ package peer
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/addressbook"
 	"github.com/reelhouse/reelstore/internal/health"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
@@ -24,15 +24,16 @@ const probeTimeout = 50 * time.Millisecond
 // Caller is one node's connection to its peers.
 type Caller struct {
 	NodeID    routing.NodeID
-	Transport rpc.Transport  // Must also reach the node itself.
-	EventLoop *rpc.EventLoop // The version queries of one of its passes share a message. It may be nil.
-	Health    *health.Tracker
+	Transport rpc.Transport     // Must also reach the node itself.
+	EventLoop *rpc.EventLoop    // The version queries of one of its passes share a message. It may be nil.
+	Health    *health.Tracker   // By node ID.
+	Addresses *addressbook.Book // May be nil.
 	// Install receives each chosen config that a peer reveals, and returns once it is durable.
 	Install func(configs ...*routing.Config) error
 
 	mutex  sync.Mutex
 	pushes map[pushKey][]func(error)
-	queues sync.Map // Of *versionQueue, by address.
+	queues sync.Map // Of *versionQueue, by node ID.
 
 	transferTimeouts  transferTimeouts
 	confirmationCount atomic.Int32
@@ -40,52 +41,24 @@ type Caller struct {
 }
 
 type pushKey struct {
-	address string
-	fence   wire.Fence
+	nodeID routing.NodeID
+	fence  wire.Fence
 }
 
-// Send is Transport.Send, and records the outcome in Health.
-func (c *Caller) Send(address string, request rpc.Request, done func(rpc.Response, error)) {
-	endpoint, size := c.Health.GetEndpoint(address), int64(len(request.Body))
-	c.addBacklog(endpoint, size)
-	if request.IsBulk || request.Method == wire.MethodSync || wire.IsBackgroundMethod(request.Method) {
-		sentAt, timeout, isTransfer := time.Now(), request.Timeout, isTransferRequest(&request)
-		c.Transport.Send(address, request, func(response rpc.Response, err error) {
-			c.addBacklog(endpoint, -size)
-			endpoint.RecordOutcome(err == nil)
-			if isTransfer {
-				c.transferTimeouts.recordDuration(address, min(time.Since(sentAt), timeout))
-			}
-			done(response, err)
-		})
-		return
-	}
-	start, method := endpoint.BeginRequest(), request.Method
-	c.Transport.Send(address, request, func(response rpc.Response, err error) {
-		c.addBacklog(endpoint, -size)
-		switch latency := endpoint.EndRequest(start, err == nil); {
-		case err != nil && !errors.Is(err, rpc.ErrTimeout):
-		case method == wire.MethodVersions:
-			endpoint.RecordSample(health.KindQuery, latency)
-		case method == wire.MethodReplicate:
-			endpoint.RecordSample(health.KindWrite, latency)
-		}
-		done(response, err)
-	})
+// GetEndpoint returns the health record of the node of source.
+func (c *Caller) GetEndpoint(source *routing.Source) *health.Endpoint {
+	return c.Health.GetEndpoint(string(source.NodeID))
 }
-
-// IsConnected completes rpc.Transport.
-func (c *Caller) IsConnected(address string) bool { return c.Transport.IsConnected(address) }
 
 func newExchangeRequest(bucketID routing.BucketID, config *routing.Config) rpc.Request {
 	return rpc.Request{Method: wire.MethodExchangeConfig, Timeout: DefaultTimeout,
 		Header: wire.Encode(&wire.ExchangeConfigRequest{BucketID: bucketID, Config: config})}
 }
 
-// PushConfig makes the node at address install config, and then calls done. Concurrent pushes share one request.
-func (c *Caller) PushConfig(address string, config *routing.Config, done func(error)) {
+// PushConfig makes the node of recipient install config, and then calls done. Concurrent pushes share one request.
+func (c *Caller) PushConfig(recipient *routing.Source, config *routing.Config, done func(error)) {
 	config = config.GetChosen()
-	key := pushKey{address, wire.NewFence(config)}
+	key := pushKey{recipient.NodeID, wire.NewFence(config)}
 	c.mutex.Lock()
 	if c.pushes == nil {
 		c.pushes = map[pushKey][]func(error){}
@@ -96,7 +69,7 @@ func (c *Caller) PushConfig(address string, config *routing.Config, done func(er
 	if !isFirst {
 		return
 	}
-	c.Send(address, newExchangeRequest(config.BucketID, config), func(response rpc.Response, err error) {
+	c.GetTransport(recipient.NodeID).Send(recipient.Address, newExchangeRequest(config.BucketID, config), func(response rpc.Response, err error) {
 		if err == nil {
 			_, err = wire.DecodeResponse(response, nil)
 		}
@@ -115,7 +88,7 @@ func (c *Caller) PushConfig(address string, config *routing.Config, done func(er
 func (c *Caller) BroadcastConfig(ctx context.Context, config *routing.Config, recipients []routing.Source) {
 	results := make(chan error, len(recipients))
 	for _, recipient := range recipients {
-		c.PushConfig(recipient.Address, config, func(err error) { results <- err })
+		c.PushConfig(&recipient, config, func(err error) { results <- err })
 	}
 	for answerCount, installCount := 0, 0; answerCount < len(recipients) && 2*installCount <= len(config.Sources); answerCount++ {
 		select {
@@ -129,10 +102,10 @@ func (c *Caller) BroadcastConfig(ctx context.Context, config *routing.Config, re
 	}
 }
 
-// ExchangeConfig offers known, which may be nil, to the node at address. It installs and returns that node's config if
-// it is newer, and otherwise returns nil.
-func (c *Caller) ExchangeConfig(ctx context.Context, address string, bucketID routing.BucketID, known *routing.Config) (*routing.Config, error) {
-	response, err := wire.Call(ctx, c, address, newExchangeRequest(bucketID, known))
+// ExchangeConfig offers known, which may be nil, to nodeID, or to any node at address if that is "". It
+// installs and returns that node's config if it is newer, and otherwise returns nil.
+func (c *Caller) ExchangeConfig(ctx context.Context, nodeID routing.NodeID, address string, bucketID routing.BucketID, known *routing.Config) (*routing.Config, error) {
+	response, err := wire.Call(ctx, c.GetTransport(nodeID), address, newExchangeRequest(bucketID, known))
 	if err != nil {
 		return nil, wire.NewError(wire.CodeUnavailable, "exchange config with %s: %v", address, err)
 	}
@@ -147,7 +120,7 @@ func (c *Caller) ExchangeConfig(ctx context.Context, address string, bucketID ro
 func (c *Caller) SelectReachable(config *routing.Config, set routing.Set) routing.Set {
 	now := time.Now()
 	for index := range set.All() {
-		if source := &config.Sources[index]; source.NodeID != c.NodeID && c.Health.GetEndpoint(source.Address).IsUnreachable(now) {
+		if source := &config.Sources[index]; source.NodeID != c.NodeID && c.GetEndpoint(source).IsUnreachable(now) {
 			set &^= routing.NewSet(index)
 		}
 	}
@@ -158,7 +131,7 @@ func (c *Caller) SelectReachable(config *routing.Config, set routing.Set) routin
 // starts with one of them does not wait out a timeout on a silent source.
 func (c *Caller) SelectResponsive(ctx context.Context, config *routing.Config, set routing.Set) routing.Set {
 	now := time.Now()
-	responsive := set & config.SelectSources(func(source *routing.Source) bool { return c.Health.GetEndpoint(source.Address).IsResponsive(now) })
+	responsive := set & config.SelectSources(func(source *routing.Source) bool { return c.GetEndpoint(source).IsResponsive(now) })
 	if unknown := c.SelectReachable(config, set) &^ responsive; unknown != 0 {
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 		defer cancel()
@@ -177,7 +150,7 @@ func (c *Caller) SortByLatency(order []int, config *routing.Config, set routing.
 		if source := &config.Sources[index]; source.NodeID == c.NodeID {
 			latencies[index] = -1
 		} else {
-			latencies[index] = c.Health.GetEndpoint(source.Address).EstimateLatency(now)
+			latencies[index] = c.GetEndpoint(source).EstimateLatency(now)
 		}
 	}
 	slices.SortFunc(order[start:], func(first, second int) int { return cmp.Compare(latencies[first], latencies[second]) })

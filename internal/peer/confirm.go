@@ -51,7 +51,7 @@ func (c *Caller) StartConfirmation(pending *Confirmation) (isStarted bool) {
 func (c *Confirmation) getWeight() int32 { return int32(1 + c.BodySize/bytesPerConfirmation) }
 
 func (c *Confirmation) askPeer(index int) {
-	c.caller.getVersionQueue(c.Round.Config.Sources[index].Address).addWaiter(versionWaiter{round: &c.Round, index: index, confirmation: c})
+	c.caller.getVersionQueue(c.Round.Config.Sources[index].NodeID).addWaiter(versionWaiter{round: &c.Round, index: index, confirmation: c})
 }
 
 // sendHedge asks the third voter too. With any other number of voters it gives up, since a quorum may then need more peers.

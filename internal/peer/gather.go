@@ -180,7 +180,7 @@ func (g *gathering[Reply, Pointer]) sendFenced(index int, mayPush bool) {
 		g.reportOutcome(outcome[Reply]{index: index, err: errLagging})
 		return
 	}
-	caller.Send(source.Address, g.encoded, func(response rpc.Response, err error) {
+	caller.GetTransport(source.NodeID).Send(source.Address, g.encoded, func(response rpc.Response, err error) {
 		message := new(Reply)
 		if err != nil {
 			err = wire.NewError(wire.CodeUnavailable, "%v", err)
@@ -191,7 +191,7 @@ func (g *gathering[Reply, Pointer]) sendFenced(index int, mayPush bool) {
 			g.reportOutcome(outcome[Reply]{index, message, response.Body, err})
 			return
 		}
-		caller.PushConfig(source.Address, config, func(err error) {
+		caller.PushConfig(source, config, func(err error) {
 			if err != nil {
 				g.reportOutcome(outcome[Reply]{index: index, err: wire.NewError(wire.CodeUnavailable, "push config: %v", err)})
 				return

@@ -112,7 +112,7 @@ func (c *Caller) CollectVersions(ctx context.Context, round *VersionRound) (Vers
 	hedgeDelay := minHedgeDelay
 	sendTo := func(targets routing.Set) {
 		for index := range (targets &^ sent).All() {
-			queue := c.getVersionQueue(config.Sources[index].Address)
+			queue := c.getVersionQueue(config.Sources[index].NodeID)
 			hedgeDelay = max(hedgeDelay, queue.getHedgeDelay())
 			queue.addWaiter(versionWaiter{round: round, index: index, results: results})
 		}
@@ -163,16 +163,16 @@ func describeFullSources(config *routing.Config, full routing.Set) error {
 	return wire.NewError(wire.CodeDiskFull, "nodes %v of bucket %s have nearly full disks", nodeIDs, config.Name)
 }
 
-// HasReportedSpace reports whether the last version reply of the node at address is recent, and said that it takes uploads.
-func (c *Caller) HasReportedSpace(address string) bool {
-	return clock.ToMonotonic(time.Now()) < c.getVersionQueue(address).hasSpaceUntil.Load()
+// HasReportedSpace reports whether the last version reply of nodeID is recent, and said that it takes uploads.
+func (c *Caller) HasReportedSpace(nodeID routing.NodeID) bool {
+	return clock.ToMonotonic(time.Now()) < c.getVersionQueue(nodeID).hasSpaceUntil.Load()
 }
 
 // versionQueue batches the queries to one peer. A small batch waits for those in flight, so batches grow with the load.
 // A query never joins a batch that has been sent, so its answer is produced after the client's request arrived.
 type versionQueue struct {
 	caller        *Caller
-	address       string
+	nodeID        routing.NodeID
 	hasSpaceUntil atomic.Int64
 
 	mutex           sync.Mutex
@@ -192,13 +192,13 @@ type versionBatch struct {
 }
 
 func (q *versionQueue) getHedgeDelay() time.Duration {
-	return max(minHedgeDelay, min(4*q.caller.Health.GetEndpoint(q.address).GetAverageLatency(), maxHedgeDelay))
+	return max(minHedgeDelay, min(4*q.caller.Health.GetEndpoint(string(q.nodeID)).GetAverageLatency(), maxHedgeDelay))
 }
 
-func (c *Caller) getVersionQueue(address string) *versionQueue {
-	queue, isFound := c.queues.Load(address)
+func (c *Caller) getVersionQueue(nodeID routing.NodeID) *versionQueue {
+	queue, isFound := c.queues.Load(nodeID)
 	if !isFound {
-		queue, _ = c.queues.LoadOrStore(address, &versionQueue{caller: c, address: address})
+		queue, _ = c.queues.LoadOrStore(nodeID, &versionQueue{caller: c, nodeID: nodeID})
 	}
 	return queue.(*versionQueue)
 }
@@ -267,7 +267,9 @@ func (q *versionQueue) sendBatch() {
 	}
 	header := wire.Encode(&messages.Request)
 	messages.Release()
-	q.caller.Send(q.address, rpc.Request{Method: wire.MethodVersions, Header: header, Timeout: batchTimeout},
+	first := &batch.waiters[0]
+	q.caller.GetTransport(q.nodeID).Send(first.round.Config.Sources[first.index].Address,
+		rpc.Request{Method: wire.MethodVersions, Header: header, Timeout: batchTimeout},
 		func(response rpc.Response, err error) {
 			q.endBatch(batch)
 			q.deliverAnswers(batch.waiters, response, err)
@@ -309,7 +311,7 @@ func (q *versionQueue) deliverAnswer(waiter versionWaiter, reply *wire.VersionsR
 	case answer.Code == wire.CodeUnknownBucket && !waiter.hasPushed && waiter.confirmation == nil:
 		retry := waiter
 		retry.hasPushed = true
-		q.caller.PushConfig(q.address, config, func(error) { q.addWaiter(retry) })
+		q.caller.PushConfig(&config.Sources[waiter.index], config, func(error) { q.addWaiter(retry) })
 	default:
 		waiter.failQuery(&wire.Status{Code: answer.Code, Config: answer.Config})
 	}

@@ -46,7 +46,7 @@ func (r *Reconfigurer) ForceRecover(ctx context.Context, bucketID routing.Bucket
 		return nil, err
 	}
 	// The survivor decides between concurrent calls, because it installs only one config of this version.
-	newer, err := r.Caller.ExchangeConfig(ctx, survivor.Address, bucketID, forced)
+	newer, err := r.Caller.ExchangeConfig(ctx, survivor.NodeID, survivor.Address, bucketID, forced)
 	if err != nil || newer != nil {
 		return newer, err
 	}
@@ -61,7 +61,7 @@ func (r *Reconfigurer) includeCommittedChild(ctx context.Context, config *routin
 	}
 	childID := config.Split.ChildID
 	for _, source := range config.Split.Sources {
-		if _, err := r.Caller.ExchangeConfig(ctx, source.Address, childID, nil); err != nil && !slices.Contains(destroyed, source.NodeID) {
+		if _, err := r.Caller.ExchangeConfig(ctx, source.NodeID, source.Address, childID, nil); err != nil && !slices.Contains(destroyed, source.NodeID) {
 			return nil, wire.NewError(wire.CodePreconditionFailed, "bucket %s was splitting at %q, and node %s, which may serve those keys now, "+
 				"does not answer; start it, or declare it destroyed: %v", config.Name, config.Split.Point, source.NodeID, err)
 		}

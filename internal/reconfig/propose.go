@@ -132,7 +132,7 @@ func (r *Reconfigurer) announceChosen(ctx context.Context, previous, chosen *rou
 		}
 	}
 	for _, source := range listChildSources(previous, chosen) {
-		r.Caller.PushConfig(source.Address, chosen, func(error) {}) // A child source that misses it learns of it from the directory.
+		r.Caller.PushConfig(&source, chosen, func(error) {}) // A child source that misses it learns of it from the directory.
 	}
 	r.Caller.BroadcastConfig(ctx, chosen, recipients)
 	err := r.Caller.Install(chosen)

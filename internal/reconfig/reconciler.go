@@ -43,8 +43,6 @@ type Options struct {
 	Directory   *directory.Directory
 	Clock       clock.Clock
 	Logger      *slog.Logger
-	// CheckPreviousAddress fails if another process serves this node's ID at address.
-	CheckPreviousAddress func(address string) error
 	// DiscardGrace is how long a removed source keeps its data (R10).
 	DiscardGrace time.Duration
 	// A move is aborted when its source has been unreachable for AbortTimeout while joining, or DeadTimeout while pending.

@@ -48,7 +48,7 @@ func (t *task) waitForDirectory(ctx context.Context) (hasWaited bool) {
 // at this version. It also records a changed address or zone.
 func (t *task) nameIncarnations(ctx context.Context) (time.Duration, error) {
 	config, own := t.config, routing.NewSet(t.ownIndex)
-	if err := t.CheckPreviousAddress(config.Sources[t.ownIndex].Address); err != nil {
+	if err := t.Caller.Addresses.ReplaceAddress(config.Sources[t.ownIndex].Address, 0); err != nil {
 		return 0, err
 	}
 	probeContext, cancel := context.WithTimeout(ctx, peerRecoveryTimeout)

@@ -29,12 +29,12 @@ const (
 // batch per peer, and the peer pulls their feeds. An idle bucket costs no message and no goroutine.
 type AntiEntropy struct {
 	puller        *Puller
-	announcements *workqueue.Queue[string] // By peer address.
+	announcements *workqueue.Queue[routing.NodeID]
 	pulls         *workqueue.Queue[pullKey]
 
 	mutex          sync.Mutex
-	unannounced    map[string]map[routing.BucketID]announceFlags // By peer address.
-	unreachedSince map[string]time.Time                          // By peer address: the first of the announcements that got no answer.
+	unannounced    map[routing.NodeID]map[routing.BucketID]announceFlags
+	unreachedSince map[routing.NodeID]time.Time // The first of the announcements that got no answer.
 }
 
 type announceFlags uint8
@@ -51,7 +51,7 @@ type pullKey struct {
 
 // NewAntiEntropy returns an AntiEntropy that answers announcements at once, and sends its own while Run runs.
 func NewAntiEntropy(puller *Puller, mux *wire.Mux) *AntiEntropy {
-	a := &AntiEntropy{puller: puller, unannounced: map[string]map[routing.BucketID]announceFlags{}, unreachedSince: map[string]time.Time{}}
+	a := &AntiEntropy{puller: puller, unannounced: map[routing.NodeID]map[routing.BucketID]announceFlags{}, unreachedSince: map[routing.NodeID]time.Time{}}
 	a.announcements = workqueue.New(announceConcurrency, a.sendAnnouncements)
 	a.pulls = workqueue.New(pullConcurrency, a.pullFeed)
 	wire.Register(mux, wire.MethodAnnounce, a.serveAnnounce)
@@ -70,8 +70,8 @@ func (a *AntiEntropy) Run(ctx context.Context) {
 		}
 		a.mutex.Lock()
 		interval := min(max(announceInterval, time.Duration(len(a.unannounced))*announceSpacing), maxAnnounceInterval)
-		for address := range a.unannounced {
-			a.announcements.AddAfter(address, clock.AddJitter(interval-announceInterval))
+		for nodeID := range a.unannounced {
+			a.announcements.AddAfter(nodeID, clock.AddJitter(interval-announceInterval))
 		}
 		a.mutex.Unlock()
 		if clock.Sleep(ctx, clock.AddJitter(announceInterval)) != nil || time.Since(lastSave) > cursorSaveInterval {
@@ -91,23 +91,23 @@ func (a *AntiEntropy) markForPeers(config *routing.Config, flags announceFlags) 
 		return
 	}
 	for index := range (config.GetAllSources() &^ routing.NewSet(ownIndex)).All() {
-		a.markBucket(config.Sources[index].Address, config.BucketID, flags)
+		a.markBucket(config.Sources[index].NodeID, config.BucketID, flags)
 	}
 }
 
-func (a *AntiEntropy) markBucket(address string, bucketID routing.BucketID, flags announceFlags) {
+func (a *AntiEntropy) markBucket(nodeID routing.NodeID, bucketID routing.BucketID, flags announceFlags) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.unannounced[address] == nil {
-		a.unannounced[address] = map[routing.BucketID]announceFlags{}
+	if a.unannounced[nodeID] == nil {
+		a.unannounced[nodeID] = map[routing.BucketID]announceFlags{}
 	}
-	a.unannounced[address][bucketID] |= flags
+	a.unannounced[nodeID][bucketID] |= flags
 }
 
-func (a *AntiEntropy) takeBuckets(address string) map[routing.BucketID]announceFlags {
+func (a *AntiEntropy) takeBuckets(nodeID routing.NodeID) map[routing.BucketID]announceFlags {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	taken, unannounced := map[routing.BucketID]announceFlags{}, a.unannounced[address]
+	taken, unannounced := map[routing.BucketID]announceFlags{}, a.unannounced[nodeID]
 	for bucketID, flags := range unannounced {
 		if len(taken) == maxAnnouncements {
 			return taken
@@ -115,24 +115,24 @@ func (a *AntiEntropy) takeBuckets(address string) map[routing.BucketID]announceF
 		taken[bucketID] = flags
 		delete(unannounced, bucketID)
 	}
-	delete(a.unannounced, address)
+	delete(a.unannounced, nodeID)
 	return taken
 }
 
-// sendAnnouncements sends what is marked for address. What fails is marked again, and retried without spacing.
-func (a *AntiEntropy) sendAnnouncements(ctx context.Context, address string) time.Duration {
+// sendAnnouncements sends what is marked for nodeID. What fails is marked again, and retried without spacing.
+func (a *AntiEntropy) sendAnnouncements(ctx context.Context, nodeID routing.NodeID) time.Duration {
 	for {
-		buckets := a.takeBuckets(address)
-		reply, err := a.sendBatch(ctx, address, buckets)
-		a.recordContact(address, err)
+		buckets := a.takeBuckets(nodeID)
+		reply, err := a.sendBatch(ctx, nodeID, buckets)
+		a.recordContact(nodeID, err)
 		if err != nil {
 			for bucketID, flags := range buckets {
-				a.markBucket(address, bucketID, flags)
+				a.markBucket(nodeID, bucketID, flags)
 			}
 			return clock.AddJitter(announceInterval)
 		}
 		for _, bucketID := range reply.Behind {
-			a.markBucket(address, bucketID, flagAttachConfig|flagRestart)
+			a.markBucket(nodeID, bucketID, flagAttachConfig|flagRestart)
 		}
 		for _, config := range reply.Newer {
 			a.markForPeers(config, flagRestart)
@@ -143,41 +143,41 @@ func (a *AntiEntropy) sendAnnouncements(ctx context.Context, address string) tim
 	}
 }
 
-func (a *AntiEntropy) recordContact(address string, err error) {
+func (a *AntiEntropy) recordContact(nodeID routing.NodeID, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if err == nil || wire.GetCode(err) == wire.CodeOverloaded {
-		delete(a.unreachedSince, address)
-	} else if a.unreachedSince[address].IsZero() {
-		a.unreachedSince[address] = time.Now()
+		delete(a.unreachedSince, nodeID)
+	} else if a.unreachedSince[nodeID].IsZero() {
+		a.unreachedSince[nodeID] = time.Now()
 	}
 }
 
-// ListUnreachedPeers returns, by address, for how long announcements to a peer have failed. Such a peer cannot know that it lags.
-func (a *AntiEntropy) ListUnreachedPeers() map[string]time.Duration {
+// ListUnreachedPeers returns for how long announcements to a peer have failed. Such a peer cannot know that it lags.
+func (a *AntiEntropy) ListUnreachedPeers() map[routing.NodeID]time.Duration {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	durations := map[string]time.Duration{}
-	for address, since := range a.unreachedSince {
-		durations[address] = time.Since(since)
+	durations := map[routing.NodeID]time.Duration{}
+	for nodeID, since := range a.unreachedSince {
+		durations[nodeID] = time.Since(since)
 	}
 	return durations
 }
 
-func (a *AntiEntropy) sendBatch(ctx context.Context, address string, buckets map[routing.BucketID]announceFlags) (*wire.AnnounceReply, error) {
+func (a *AntiEntropy) sendBatch(ctx context.Context, nodeID routing.NodeID, buckets map[routing.BucketID]announceFlags) (*wire.AnnounceReply, error) {
 	caller, replicas := a.puller.caller, a.puller.replicas
 	request := &wire.AnnounceRequest{NodeID: caller.NodeID, Incarnation: replicas.GetIncarnation()}
-	byteCount := 0
+	byteCount, listedAddress := 0, ""
 	for bucketID, flags := range buckets {
 		local := replicas.GetReplica(bucketID)
 		if local == nil {
 			continue
 		}
 		config, summary := local.GetConfig(), local.GetSummary()
-		isShared := config.FindIndex(caller.NodeID) >= 0 && config.SelectSources(func(source *routing.Source) bool { return source.Address == address }) != 0
-		if !isShared || local.GetConfig() != config { // An install marks the bucket again.
+		if config.FindIndex(caller.NodeID) < 0 || config.FindIndex(nodeID) < 0 || local.GetConfig() != config { // An install marks the bucket again.
 			continue
 		}
+		listedAddress = config.FindSource(nodeID).Address
 		announcement := wire.Announcement{Fence: wire.NewFence(config), Head: summary.Head, Fingerprint: summary.Fingerprint, IsRestart: flags&flagRestart != 0}
 		if flags&flagAttachConfig != 0 && byteCount < maxConfigBytes {
 			announcement.Config, byteCount = config, byteCount+config.Msgsize()
@@ -188,7 +188,8 @@ func (a *AntiEntropy) sendBatch(ctx context.Context, address string, buckets map
 	if len(request.Announcements) == 0 {
 		return reply, nil
 	}
-	response, err := wire.Call(ctx, caller, address, rpc.Request{Method: wire.MethodAnnounce, Header: wire.Encode(request), Timeout: caller.GetTransferTimeout(address)})
+	response, err := wire.Call(ctx, caller.GetTransport(nodeID), listedAddress,
+		rpc.Request{Method: wire.MethodAnnounce, Header: wire.Encode(request), Timeout: caller.GetTransferTimeout(listedAddress)})
 	if err == nil {
 		_, err = wire.DecodeResponse(response, reply)
 	}
@@ -228,7 +229,7 @@ func (a *AntiEntropy) serveAnnounce(_ context.Context, _ *rpc.Call, request *wir
 			continue
 		}
 		if announcement.IsRestart {
-			a.markBucket(sender.Address, config.BucketID, 0)
+			a.markBucket(sender.NodeID, config.BucketID, 0)
 		}
 		cursor := wire.Cursor{SourceID: sender.ID, Incarnation: request.Incarnation, Sequence: announcement.Head, Head: announcement.Head}
 		if config.IsVoter(config.FindIndex(request.NodeID), routing.Standing{Incarnation: request.Incarnation}) &&

@@ -2,6 +2,7 @@
 package routing
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -96,6 +97,8 @@ type Settings struct {
 	Generation uint64
 	// CreatorKeyID is the access key that created the bucket by a right on its name, or "". It keeps that right.
 	CreatorKeyID string
+	// ClusterID is set in the system bucket only. See Config.GetClusterID.
+	ClusterID uint32
 }
 
 // MoveRecord describes a bucket's current or most recent move. Times are Unix nanoseconds.
@@ -172,6 +175,12 @@ func (c *Config) GetVersion() uint64 {
 		return 0
 	}
 	return c.Version
+}
+
+// GetClusterID returns the identity of the cluster whose system config is c. It is never 0. A system bucket that was
+// created without a random ClusterID is identified by the nanosecond of its creation.
+func (c *Config) GetClusterID() uint32 {
+	return cmp.Or(c.Settings.ClusterID, uint32(c.Settings.CreatedAt>>32^c.Settings.CreatedAt), 1)
 }
 
 // FindSource returns the source on nodeID, or nil. The caller must not modify the source of a proposed config.

@@ -579,13 +579,14 @@ func (z NodeID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt64(o, z.CreatedAt)
 	o = msgp.AppendBool(o, z.IsPublicRead)
 	o = msgp.AppendString(o, z.CORS)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendString(o, z.CreatorKeyID)
+	o = msgp.AppendUint32(o, z.ClusterID)
 	return
 }
 
@@ -638,6 +639,14 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClusterID, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -652,7 +661,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.CORS) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.CreatorKeyID)
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.CORS) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.CreatorKeyID) + msgp.Uint32Size
 	return
 }
 

@@ -24,11 +24,11 @@ const (
 )
 
 func (s *server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
-	switch {
+	switch err := s.node.CheckReadiness(); {
 	case s.isStopping.Load():
 		http.Error(w, "shutting down", http.StatusServiceUnavailable)
-	case !s.node.IsReady():
-		http.Error(w, "the node is not registered in a cluster", http.StatusServiceUnavailable)
+	case err != nil:
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	default:
 		fmt.Fprintln(w, "ready")
 	}
@@ -36,7 +36,7 @@ func (s *server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 
 // reportReadiness logs when the node becomes ready, and until then what it waits for.
 func (s *server) reportReadiness(ctx context.Context) {
-	for nextWarning := time.Now().Add(firstWarningDelay); !s.node.IsReady(); {
+	for nextWarning := time.Now().Add(firstWarningDelay); s.node.CheckReadiness() != nil; {
 		if time.Now().After(nextWarning) {
 			s.logger.Warn("not ready", "reason", s.diagnoseWait(ctx))
 			nextWarning = time.Now().Add(warningInterval)
@@ -71,6 +71,9 @@ func diagnoseRegistration(self routing.NodeID, nodes []*directory.NodeRecord) st
 
 // diagnoseWait returns why the node is not ready.
 func (s *server) diagnoseWait(ctx context.Context) string {
+	if err := s.node.CheckReadiness(); err != nil && s.node.IsRegistered() {
+		return err.Error()
+	}
 	if s.node.Directory.GetSystemConfig() != nil {
 		return "the system bucket has not accepted this node's registration; see `reelstore cluster status`"
 	}

@@ -93,7 +93,7 @@ func (s *scenario) rejectFirstRequests(method rpc.Method) {
 }
 
 func (s *scenario) newAdminVia(name string) *adminapi.Client {
-	return adminapi.NewClient(s.getMachine("e").getNode().Reconfigurer.Caller, []string{name})
+	return adminapi.NewClient(s.getMachine("e").getNode().Reconfigurer.Caller.Transport, []string{name})
 }
 
 func TestStaleDirectoryDoesNotConfirmDeletionOfRecreatedBucket(t *testing.T) {

@@ -62,7 +62,7 @@ func newCluster(seed uint64, machineCount int, timing node.Timing) *cluster {
 
 // addMachine must not be called once a machine has started.
 func (c *cluster) addMachine(name, zone string) *machine {
-	added := &machine{name: name, zone: zone, scrubInterval: defaultScrubInterval, cluster: c, random: c.random.deriveStream(),
+	added := &machine{name: name, address: name, zone: zone, scrubInterval: defaultScrubInterval, cluster: c, random: c.random.deriveStream(),
 		filesystem: vfs.NewCrashableMem(), mark: &storage.MemoryMark{}}
 	c.names, c.machines, c.machinesByName[name] = append(c.names, name), append(c.machines, added), added
 	return added
@@ -181,12 +181,16 @@ func (c *cluster) removeFaults() {
 
 // close stops every node, and returns once every timer of the simulation has fired.
 func (c *cluster) close() {
+	c.stopMachines()
+	time.Sleep(time.Hour)
+}
+
+func (c *cluster) stopMachines() {
 	c.isClosed.Store(true)
 	for _, host := range c.machines {
 		host.crashProcess()
 	}
 	c.processes.Wait()
-	time.Sleep(time.Hour)
 }
 
 // checkPromises returns the violations that the monitor has seen, and those in the clients' history. It must be called

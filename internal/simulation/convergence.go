@@ -49,7 +49,7 @@ func (c *cluster) checkConfigSettled(config *routing.Config) error {
 		return fmt.Errorf("the move or deletion of bucket %s has not ended", config.Name)
 	}
 	for _, source := range config.Sources {
-		if err := c.getMachine(source.Address).checkVoter(config); err != nil {
+		if err := c.getMachine(string(source.NodeID)).checkVoter(config); err != nil {
 			return err
 		}
 	}
@@ -70,7 +70,7 @@ func (m *machine) checkVoter(config *routing.Config) error {
 func (c *cluster) checkCopiesMatch(config *routing.Config) error {
 	var expected []wire.Row
 	for index, source := range config.Sources {
-		running := c.getMachine(source.Address).getNode()
+		running := c.getMachine(string(source.NodeID)).getNode()
 		if running == nil {
 			return errNodeStopped
 		}

@@ -79,7 +79,7 @@ func (b *diskBound) hasRecovered(config *routing.Config) bool {
 		return b.damaged.checkVoter(config) == nil
 	}
 	installed := config.SelectSources(func(source *routing.Source) bool {
-		return b.cluster.getMachine(source.Address).checkVoter(config) == nil
+		return b.cluster.getMachine(string(source.NodeID)).checkVoter(config) == nil
 	})
 	local := running.Replicas.GetReplica(config.BucketID)
 	return running.Directory.IsRecorded(config) && (config.Status == routing.StatusDeleted || installed.HasMajorityOf(config.GetNewSet())) &&

@@ -83,7 +83,7 @@ func (m *monitor) checkQuorumsHold(bucketID routing.BucketID, confirmed map[stri
 	for key, version := range confirmed {
 		var lacking routing.Set
 		for index, source := range config.Sources {
-			if running := m.cluster.getMachine(source.Address).getNode(); running != nil && running.Replicas.IsVoter(config) {
+			if running := m.cluster.getMachine(string(source.NodeID)).getNode(); running != nil && running.Replicas.IsVoter(config) {
 				if isLacking(running.Store, source.ID, key, version) {
 					lacking |= routing.NewSet(index)
 				}

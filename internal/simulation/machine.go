@@ -20,7 +20,8 @@ const (
 	defaultScrubInterval = 6 * time.Second
 )
 
-// machine is a disk, a clock, a high-water mark and at most one running process. Its name is the node's ID and address.
+// machine is a disk, a clock, a high-water mark and at most one running process. Its name is the node's ID and its first
+// address.
 type machine struct {
 	name, zone    string
 	scrubInterval time.Duration
@@ -39,6 +40,7 @@ type machine struct {
 	mutex      sync.Mutex
 	filesystem *vfs.MemFS
 	mark       *storage.MemoryMark
+	address    string
 }
 
 // process is one run of a node. After a crash it shuts down unobserved, on a filesystem that nothing else refers to.
@@ -61,7 +63,22 @@ func (m *machine) getNode() *node.Node {
 }
 
 func (m *machine) getDestination() routing.Destination {
-	return routing.Destination{NodeID: m.getNodeID(), Incarnation: routing.Incarnation(m.incarnation.Load()), Address: m.name, Zone: m.zone}
+	return routing.Destination{NodeID: m.getNodeID(), Incarnation: routing.Incarnation(m.incarnation.Load()), Address: m.getAddress(), Zone: m.zone}
+}
+
+func (m *machine) getAddress() string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.address
+}
+
+// changeAddress stops the process, and gives the next one address.
+func (m *machine) changeAddress(address string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.cluster.trace.addEvent("fault: %s moves to the address %s", m.name, address)
+	m.stopLocked()
+	m.address = address
 }
 
 // startProcess starts the node in the background, unless it is running.
@@ -73,9 +90,9 @@ func (m *machine) startProcess() {
 		return
 	}
 	started := &process{stopped: make(chan struct{})}
-	started.endpoint = &endpoint{network: c.network, name: m.name, principal: rpc.Principal{IsPeer: true},
+	started.endpoint = &endpoint{network: c.network, name: m.name, address: m.address, principal: rpc.Principal{IsPeer: true},
 		beforeSend: func() { c.monitor.observeProcess(m, started) }}
-	options := node.Options{ID: m.getNodeID(), Address: m.name, Zone: m.zone, Seeds: c.seeds, Transport: started.endpoint,
+	options := node.Options{ID: m.getNodeID(), Address: m.address, Zone: m.zone, Seeds: c.seeds, Transport: started.endpoint,
 		Clock: m.getTime, Timing: c.timing,
 		Logger: slog.New(slog.NewTextHandler(c.trace, nil)).With("node", m.name),
 		Store: storage.Options{FS: &disk{m.filesystem, &m.diskFaults, m.random, started.stopped}, Directory: dataDirectory,

@@ -14,7 +14,8 @@ import (
 // message is a request or its response on the simulated network. It is immutable.
 type message struct {
 	id       uint64 // Shared by a request and its response.
-	from, to string
+	from, to string // Names of endpoints.
+	address  string // That the request was sent to.
 	request  *rpc.Request
 	response *rpc.Response // Nil in a request.
 	// finish ends the call. Only its first use has an effect.

@@ -102,7 +102,7 @@ func (m *monitor) observeProcess(host *machine, running *process) {
 			m.cluster.trace.addEvent("config: %s has installed %v", host.name, current.config)
 			m.recordConfig(current.config)
 			now := time.Now().UnixNano()
-			m.history.ConfigReports = append(m.history.ConfigReports, history.ConfigReport{NodeID: host.getNodeID(), Address: host.name,
+			m.history.ConfigReports = append(m.history.ConfigReports, history.ConfigReport{NodeID: host.getNodeID(), Address: running.endpoint.address,
 				Incarnation: current.incarnation, Start: now, End: now, Config: *current.config})
 		}
 	}

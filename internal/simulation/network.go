@@ -51,6 +51,7 @@ func newNetwork(random random, trace *trace) *network {
 type endpoint struct {
 	network    *network
 	name       string
+	address    string // Where it listens.
 	principal  rpc.Principal
 	beforeSend func() // May be nil.
 	handler    rpc.Handler
@@ -61,14 +62,14 @@ func (e *endpoint) startListening(handler rpc.Handler) {
 	e.network.mutex.Lock()
 	defer e.network.mutex.Unlock()
 	if !e.isClosed.Load() {
-		e.handler, e.network.listeners[e.name] = handler, e
+		e.handler, e.network.listeners[e.address] = handler, e
 	}
 }
 
-func (n *network) findListener(name string) *endpoint {
+func (n *network) findListener(address string) *endpoint {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if listener := n.listeners[name]; listener != nil && !listener.isClosed.Load() {
+	if listener := n.listeners[address]; listener != nil && !listener.isClosed.Load() {
 		return listener
 	}
 	return nil
@@ -92,11 +93,15 @@ func (e *endpoint) Send(address string, request rpc.Request, done func(rpc.Respo
 			done(response, err)
 		}
 	}
-	if n.findListener(address) == nil && n.random.drawEvent(.8) || e.isClosed.Load() {
+	listener, to := n.findListener(address), address
+	if listener != nil {
+		to = listener.name
+	}
+	if listener == nil && n.random.drawEvent(.8) || e.isClosed.Load() {
 		time.AfterFunc(baseLatency, func() { finish(rpc.Response{}, rpc.ErrNotSent) })
 		return
 	}
-	sent := &message{id: n.messageCount.Add(1), from: e.name, to: address, request: &request, finish: finish}
+	sent := &message{id: n.messageCount.Add(1), from: e.name, to: to, address: address, request: &request, finish: finish}
 	e.sendMessage(sent, func() { e.deliverRequest(sent, false) })
 	if !isWrite(request.Method) {
 		e.drawDuplicate(sent)
@@ -121,7 +126,7 @@ func (e *endpoint) drawDuplicate(request *message) {
 
 // deliverRequest runs the receiver's handler. The response to a duplicate is discarded.
 func (e *endpoint) deliverRequest(request *message, isDuplicate bool) {
-	receiver := e.network.findListener(request.to)
+	receiver := e.network.findListener(request.address)
 	if receiver == nil {
 		return
 	}
@@ -129,7 +134,7 @@ func (e *endpoint) deliverRequest(request *message, isDuplicate bool) {
 		if isDuplicate {
 			return
 		}
-		receiver.sendMessage(&message{request.id, request.to, request.from, request.request, &response, request.finish}, func() {
+		receiver.sendMessage(&message{request.id, receiver.name, request.from, request.address, request.request, &response, request.finish}, func() {
 			if !e.isClosed.Load() {
 				request.finish(response, nil)
 			}

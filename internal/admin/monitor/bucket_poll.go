@@ -49,6 +49,7 @@ func (c *Collector) pollCopy(ctx context.Context, source *routing.Source, bucket
 	if downSince := c.leadership.GetDownSince(source.NodeID); !downSince.IsZero() {
 		result.sentAt, timeout = downSince, downNodeTimeout
 	}
-	result.response, result.err = wire.Call(ctx, c.transport, source.Address, newPoll(&ReportRequest{BucketID: bucketID}, timeout))
+	result.response, result.err = wire.Call(ctx, c.transport, c.Addresses.Resolve(source.NodeID, source.Address),
+		newPoll(&ReportRequest{BucketID: bucketID}, timeout))
 	return applyResult(&unknownNode, &result)
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/addressbook"
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
@@ -25,6 +26,8 @@ const (
 
 // Collector polls nodes and maintains a View.
 type Collector struct {
+	Addresses *addressbook.Book // Locates the sources of a bucket. It may be nil.
+
 	transport  rpc.Transport
 	leadership *Leadership
 	// listNodes returns the nodes to poll and the config of the system bucket, which may be nil.

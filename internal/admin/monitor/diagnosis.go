@@ -78,6 +78,8 @@ func (v View) describeNonVoter(config *routing.Config, source *routing.Source) s
 		description = fmt.Sprintf("%s lost its disk and has not recovered", source.NodeID)
 	case source.IsRecovering:
 		description = fmt.Sprintf("%s is recovering", source.NodeID)
+	case node.hasMovedFrom(source):
+		description = fmt.Sprintf("%s is at %s, and the config still lists it at %s", source.NodeID, node.Report.Address, source.Address)
 	default:
 		description = fmt.Sprintf("%s restarted with a disk that is not proven current", source.NodeID)
 	}

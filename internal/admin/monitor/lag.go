@@ -37,7 +37,7 @@ func (v View) getIsolationDuration(config *routing.Config, index int) time.Durat
 	shortest := time.Duration(math.MaxInt64)
 	for otherIndex := range (config.GetMembers() &^ routing.NewSet(index)).All() {
 		if other := v.GetNode(config.Sources[otherIndex].NodeID); !other.IsDown() {
-			position := slices.IndexFunc(other.Report.UnreachedPeers, func(peer UnreachedPeer) bool { return peer.Address == config.Sources[index].Address })
+			position := slices.IndexFunc(other.Report.UnreachedPeers, func(peer UnreachedPeer) bool { return peer.NodeID == config.Sources[index].NodeID })
 			if position < 0 {
 				return 0
 			}

@@ -72,11 +72,12 @@ type NodeReport struct {
 	LaggingCopyCount                             int
 	UnreachedPeers                               []UnreachedPeer
 	UnreferencedBytes                            int64
+	Address                                      string
 }
 
 // UnreachedPeer is a peer that has answered no announcement for at least LagThreshold.
 type UnreachedPeer struct {
-	Address  string
+	NodeID   routing.NodeID
 	Duration time.Duration
 }
 

@@ -552,8 +552,8 @@ func (z Lag) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.NodeID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "NodeID")
@@ -580,10 +580,15 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.UnreachedPeers {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendString(o, z.UnreachedPeers[za0001].Address)
+		o, err = z.UnreachedPeers[za0001].NodeID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "UnreachedPeers", za0001, "NodeID")
+			return
+		}
 		o = msgp.AppendDuration(o, z.UnreachedPeers[za0001].Duration)
 	}
 	o = msgp.AppendInt64(o, z.UnreferencedBytes)
+	o = msgp.AppendString(o, z.Address)
 	return
 }
 
@@ -699,9 +704,9 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 			for zb0003 > 0 {
-				z.UnreachedPeers[za0001].Address, bts, err = msgp.ReadStringBytes(bts)
+				bts, err = z.UnreachedPeers[za0001].NodeID.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "UnreachedPeers", za0001, "Address")
+					err = msgp.WrapError(err, "UnreachedPeers", za0001, "NodeID")
 					return
 				}
 				if zb0003--; zb0003 == 0 {
@@ -735,6 +740,14 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Address, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Address")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -751,9 +764,9 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *NodeReport) Msgsize() (s int) {
 	s = 1 + z.NodeID.Msgsize() + z.Incarnation.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Float64Size + z.Traffic.Msgsize() + msgp.Int64Size + msgp.IntSize + msgp.ArrayHeaderSize
 	for za0001 := range z.UnreachedPeers {
-		s += 1 + msgp.StringPrefixSize + len(z.UnreachedPeers[za0001].Address) + msgp.DurationSize
+		s += 1 + z.UnreachedPeers[za0001].NodeID.Msgsize() + msgp.DurationSize
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.StringPrefixSize + len(z.Address)
 	return
 }
 
@@ -1178,11 +1191,15 @@ func (z *Traffic) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z UnreachedPeer) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *UnreachedPeer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o = msgp.AppendString(o, z.Address)
+	o, err = z.NodeID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "NodeID")
+		return
+	}
 	o = msgp.AppendDuration(o, z.Duration)
 	return
 }
@@ -1196,9 +1213,9 @@ func (z *UnreachedPeer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		z.Address, bts, err = msgp.ReadStringBytes(bts)
+		bts, err = z.NodeID.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Address")
+			err = msgp.WrapError(err, "NodeID")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1225,7 +1242,7 @@ func (z *UnreachedPeer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z UnreachedPeer) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Address) + msgp.DurationSize
+func (z *UnreachedPeer) Msgsize() (s int) {
+	s = 1 + z.NodeID.Msgsize() + msgp.DurationSize
 	return
 }

@@ -137,7 +137,13 @@ func (v View) SelectDown(config *routing.Config) routing.Set {
 	return config.SelectSources(func(source *routing.Source) bool { return v.GetNode(source.NodeID).IsDown() })
 }
 
-// SelectVoters returns the voters (R1) that are up. A source's own report overrides a config that is older.
+// hasMovedFrom reports whether the node has another address than source lists.
+func (n *NodeView) hasMovedFrom(source *routing.Source) bool {
+	return n.Report.Address != "" && n.Report.Address != source.Address
+}
+
+// SelectVoters returns the voters (R1) that are up where clients look for them. A source's own report overrides a config
+// that is older.
 func (v View) SelectVoters(config *routing.Config) routing.Set {
 	var voters routing.Set
 	for index := range config.GetMembers().All() {
@@ -150,7 +156,7 @@ func (v View) SelectVoters(config *routing.Config) routing.Set {
 		if report := node.Copies[config.BucketID]; report.ConfigVersion > config.Version {
 			isVoter = report.IsVoter
 		}
-		if isVoter && !node.IsDown() {
+		if isVoter && !node.IsDown() && !node.hasMovedFrom(source) {
 			voters |= routing.NewSet(index)
 		}
 	}
