@@ -37,7 +37,10 @@ Three processes, each on its own filesystem. One run each, on a busy machine.
 | `BenchmarkPutGroups/size=24`, µs of CPU, alternating | 25.9, 26.9, 28.9 | 29.7, 29.9, 27.6 |
 | `BenchmarkPutGroups/size=8` | 52.6, 43.4, 43.8 | 45.0, 47.2, 41.5 |
 
-## Wrong guess
+## Wrong guesses
+
+Compaction of segments that are up to 90% live first stopped as soon as the disk was no longer nearly full. After half of 50 objects of
+6.7 MB had been deleted, the next upload was refused beside 77 MiB of garbage. It now goes on until twice the reserve is available.
 
 Fixed floors assumed that the ballast exists. A directory without one, on a disk with less than half of the headroom free, would
 start and then refuse every delete. The headroom is now at most what has been available since `Open`. A directory that the previous

@@ -39,10 +39,10 @@ func (u *segmentUsage) getLiveFraction() float64 {
 }
 
 func (s *Store) getLiveFractionLimit() float64 {
-	switch {
+	switch budget := s.space.budget.Load(); {
 	case s.checkFloor(ClassQuorum, 0) != nil:
 		return liveFractionLimitFull
-	case s.IsNearlyFull():
+	case s.getAvailableBytes(budget) < 2*budget.reserveBytes: // Stopping at the reserve would leave uploads no space.
 		return liveFractionLimitNearlyFull
 	}
 	return liveFractionLimit

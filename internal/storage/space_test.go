@@ -221,3 +221,14 @@ func TestStoreWithoutBallastFreesSpaceOnAnAlmostFullDisk(t *testing.T) {
 		require.False(t, f.IsNearlyFull())
 	})
 }
+
+func TestDeletedBytesCanBeUploadedAgainWithoutARefusal(t *testing.T) {
+	runOnLimitedDisk(t, func(t *testing.T, f *fixture, _ *limitedDisk) {
+		objectCount := writeUntilRefused(t, f.putLimitedObject)
+		f.deleteObjects(objectCount, 4)
+		for index := range objectCount / 8 {
+			require.False(t, f.IsNearlyFull(), "after %d uploads", index)
+			require.NoError(t, f.putLimitedObject(objectCount+index))
+		}
+	})
+}
