@@ -29,8 +29,9 @@ func TestClusterOfEarlierReleaseOpens(t *testing.T) {
 	require.NotEmpty(t, archivePaths)
 	for _, archivePath := range archivePaths {
 		for name, mode := range map[string]restart{
-			"restart": {},
-			"reboot":  {isRebooted: true},
+			"restart":                 {},
+			"reboot":                  {isRebooted: true},
+			"reboot at new addresses": {isRebooted: true, hasNewAddresses: true},
 		} {
 			t.Run(strings.TrimSuffix(filepath.Base(archivePath), ".tar.gz")+"/"+name, func(t *testing.T) { checkUpgrade(t, archivePath, mode) })
 		}
