@@ -35,6 +35,8 @@ func TestWriteLimitDelaysOneBucketUntilItsLeaseEnds(t *testing.T) {
 
 		time.Sleep(4 * time.Second)
 		require.Zero(t, timeWrites(limited, 100))
+		c.writeLimits.mutex.Lock()
+		defer c.writeLimits.mutex.Unlock()
 		require.Empty(t, c.writeLimits.byBucket)
 		require.Zero(t, c.writeLimits.leaseCount.Load())
 	})
