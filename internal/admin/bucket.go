@@ -159,16 +159,16 @@ func (s *Service) UpdateSettings(ctx context.Context, name string, update func(*
 		if current.Status != routing.StatusOpen {
 			return nil, wire.NewError(wire.CodeUnavailable, "bucket %s is %s", name, current.Status)
 		}
-		successor := current.CreateSuccessor()
-		update(&successor.Settings) // Proposed even if equal, because another change may be chosen and not installed yet.
-		return successor, nil
+		settings := current.Settings
+		update(&settings)
+		return current.ChangeSettings(settings), nil // Proposed even if equal, because another change may be chosen and not installed yet.
 	})
 	if err != nil {
 		return err
 	}
-	// A chosen config decides no read until a quorum has installed it.
-	if _, err := s.options.Directory.ConfirmOpen(ctx, config); err != nil {
-		return wire.NewError(wire.CodeUnavailable, "the settings of bucket %s are changed, but its sources have not confirmed that: %v", name, err)
+	// A chosen config decides no read until a majority of each partition has installed it (R17).
+	if err := s.options.Reconfigurer.PropagateState(ctx, config); err != nil {
+		return wire.NewError(wire.CodeOutcomeUnknown, "the settings of bucket %s are changed, but its sources have not confirmed that: %v", name, err)
 	}
 	return nil
 }

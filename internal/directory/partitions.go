@@ -7,6 +7,15 @@ import "github.com/reelhouse/reelstore/internal/routing"
 // FindPartition returns the newest known config that covers routingKey in the bucket rootID, or nil. It returns the
 // root's config if that is deleted.
 func (d *Directory) FindPartition(rootID routing.BucketID, routingKey string) *routing.Config {
+	if config := d.FindNearestPartition(rootID, routingKey); !isLive(config) || config.Interval.Contains(routingKey) {
+		return config
+	}
+	return nil
+}
+
+// FindNearestPartition is FindPartition, except that for a key that has left for an unknown partition it returns the config
+// of the last known one before it. The result is no older than any known config that has covered routingKey.
+func (d *Directory) FindNearestPartition(rootID routing.BucketID, routingKey string) *routing.Config {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	config := d.configs[rootID].config
@@ -15,9 +24,6 @@ func (d *Directory) FindPartition(rootID routing.BucketID, routingKey string) *r
 	}
 	if childID := d.children[rootID].Find(routingKey); childID != 0 {
 		config = d.configs[childID].config
-	}
-	if config == nil || !config.Interval.Contains(routingKey) {
-		return nil
 	}
 	return config
 }

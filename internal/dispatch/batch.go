@@ -20,7 +20,7 @@ type BatchResult struct {
 func (d *Dispatcher) GetBatch(ctx context.Context, config *routing.Config, queries []wire.BatchQuery, isHot bool) (*BatchResult, error) {
 	request, result := &wire.GetBatchRequest{Queries: queries}, new(BatchResult)
 	c := &call{method: wire.MethodGetBatch, class: classRead, bucketName: config.Name, config: config, message: request,
-		target: &request.Target, isInRound: true, deadline: d.computeDeadline(ctx)}
+		request: request, isInRound: true, deadline: d.computeDeadline(ctx)}
 	if isHot {
 		c.method = wire.MethodGetHotBatch
 	}
@@ -37,7 +37,7 @@ func (d *Dispatcher) GetBatch(ctx context.Context, config *routing.Config, queri
 	if result.ConfigVersion, err = d.executeCall(ctx, c); err != nil {
 		return nil, err
 	}
-	d.advanceBucket(config).setRoundInterval(time.Duration(reply.RoundIntervalMicros)*time.Microsecond, time.Now())
+	d.advancePartition(config).setRoundInterval(time.Duration(reply.RoundIntervalMicros)*time.Microsecond, time.Now())
 	return result, nil
 }
 

@@ -46,5 +46,5 @@ func (d *Dispatcher) renewBlob(ctx context.Context, bucket string, renewal wire.
 }
 
 func createRenewBlobCall(request *wire.RenewBlobRequest) *call {
-	return &call{method: wire.MethodRenewBlob, class: classPut, key: request.Renewal.Key, message: request, target: &request.Target}
+	return &call{method: wire.MethodRenewBlob, class: classPut, key: request.Renewal.Key, message: request, request: request}
 }

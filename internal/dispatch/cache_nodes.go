@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -72,18 +73,17 @@ func WithDirectRoute(ctx context.Context) context.Context {
 // HasDirectRoute reports whether ctx derives from WithDirectRoute.
 func HasDirectRoute(ctx context.Context) bool { return ctx.Value(directRouteKey{}) != nil }
 
-// HasCacheNodes reports whether a recent reply has named cache nodes of the bucket.
-func (d *Dispatcher) HasCacheNodes(bucketName string) bool {
-	bucket := d.findBucket(bucketName)
-	return bucket != nil && len(bucket.cacheNodes.listServers(time.Now(), cacheNodeHintLifetime)) > 0
+// HasCacheNodes reports whether a recent reply has named cache nodes of the partition of config.
+func (d *Dispatcher) HasCacheNodes(config *routing.Config) bool {
+	return len(d.advancePartition(config).cacheNodes.listServers(time.Now(), cacheNodeHintLifetime)) > 0
 }
 
 // listCacheNodes returns the cache nodes that the operation should use instead of the sources.
 func (o *operation) listCacheNodes(ctx context.Context, now time.Time) []*server {
-	if o.bucket == nil || o.call.method == wire.MethodPutChunk { // A chunk fills its packets, so batching gains nothing.
+	if o.partition == nil || o.call.method == wire.MethodPutChunk { // A chunk fills its packets, so batching gains nothing.
 		return nil
 	}
-	servers := o.bucket.cacheNodes.listServers(now, cacheNodeHintLifetime)
+	servers := o.partition.cacheNodes.listServers(now, cacheNodeHintLifetime)
 	if o.dispatcher.options.LocalAddress == "" {
 		return servers
 	}

@@ -101,7 +101,7 @@ func TestNodeForwardsToACacheNodeUnlessAnotherNodeSentTheRequest(t *testing.T) {
 func TestPacedRequestsLeaveTogetherForOneSource(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		dispatcher := cluster.createDispatcher(Options{LocalAddress: "h"})
-		dispatcher.advanceBucket(cluster.config).setRoundInterval(10*time.Millisecond, time.Now())
+		dispatcher.advancePartition(cluster.config).setRoundInterval(10*time.Millisecond, time.Now())
 		var requests sync.WaitGroup
 		for range 100 {
 			requests.Go(func() {

@@ -1,26 +1,27 @@
 package dispatch
 
 import (
-	"context"
+	"cmp"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/routing"
-	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-// refreshInterval is the minimum time between two lookups of a bucket whose sources do not answer.
+// refreshInterval is the minimum time between two lookups of a partition whose sources do not answer.
 const refreshInterval = 200 * time.Millisecond
 
 // route is a config together with the client's record of each of its sources.
 type route struct {
 	config    *routing.Config
 	servers   []*server // Parallel to config.Sources.
-	isDeleted bool      // The bucket with config.BucketID no longer exists, although its name may.
+	partition *partitionState
 }
 
-// bucketState is what the client knows about one bucket name.
-type bucketState struct {
+// partitionState is what the client knows about one partition.
+type partitionState struct {
+	bucket        *bucketState
 	route         atomic.Pointer[route] // Never nil.
 	cacheNodes    cacheNodeSet
 	rounds        atomic.Pointer[roundSchedule] // nil until a source has asked for pacing.
@@ -29,20 +30,62 @@ type bucketState struct {
 	window        bucketWindow
 }
 
-func (d *Dispatcher) createRoute(config *routing.Config) *route {
-	created := &route{config: config, servers: make([]*server, len(config.Sources)), isDeleted: config.Status == routing.StatusDeleted}
+// bucketState holds the known partitions of one bucket. A later bucket with the name replaces it.
+type bucketState struct {
+	mutex      sync.Mutex // Serializes the changes of partitions and their routes.
+	partitions atomic.Pointer[routing.PartitionMap[*partitionState]]
+	state      atomic.Pointer[routing.Config] // Of any partition, with the latest status and settings. Never nil.
+	isDeleted  atomic.Bool
+}
+
+// findNearestRoute returns the route of the last known partition that starts at or before routingKey, or nil.
+func (b *bucketState) findNearestRoute(routingKey string) *route {
+	if partition := b.partitions.Load().Find(routingKey); partition != nil {
+		return partition.route.Load()
+	}
+	return nil
+}
+
+// findRoute returns the newest route that covers routingKey, or nil if the key has left for an unknown partition (R16).
+func (b *bucketState) findRoute(routingKey string) *route {
+	if nearest := b.findNearestRoute(routingKey); nearest != nil && nearest.config.Interval.Contains(routingKey) {
+		return nearest
+	}
+	return nil
+}
+
+// getKeySpace returns the interval of all keys of the bucket.
+func (b *bucketState) getKeySpace() routing.Interval {
+	return routing.Interval{IsHashed: b.state.Load().Interval.IsHashed}
+}
+
+// computeLastVersion returns a version that the root of a deleted bucket has reached.
+func (b *bucketState) computeLastVersion() uint64 {
+	root := b.findNearestRoute("")
+	switch {
+	case root == nil:
+		return 1
+	case root.config.Status != routing.StatusDeleted:
+		return root.config.Version + 1 // The deletion has a later version, which the client has not seen.
+	}
+	return root.config.Version
+}
+
+func (d *Dispatcher) createRoute(partition *partitionState, config *routing.Config) *route {
+	created := &route{config: config, servers: make([]*server, len(config.Sources)), partition: partition}
 	for index := range config.Sources {
 		created.servers[index] = d.getServer(config.Sources[index].Address)
 	}
 	return created
 }
 
-// getRoute returns the route of exactly config, which need not be the newest.
-func (d *Dispatcher) getRoute(bucket *bucketState, config *routing.Config) *route {
-	if newest := bucket.route.Load(); newest.config.BucketID == config.BucketID && newest.config.Version == config.Version {
+// getRoute caches config, and returns the route of exactly that config, which need not be the newest.
+func (d *Dispatcher) getRoute(config *routing.Config) *route {
+	partition := d.advancePartition(config)
+	if newest := partition.route.Load(); newest.config.BucketID == config.BucketID && newest.config.Version == config.Version {
 		return newest
 	}
-	return d.createRoute(config)
+	return d.createRoute(partition, config)
 }
 
 func (d *Dispatcher) findBucket(name string) *bucketState {
@@ -51,98 +94,76 @@ func (d *Dispatcher) findBucket(name string) *bucketState {
 	return bucket
 }
 
-// AdvanceConfig caches config unless the cache holds the same version or a higher one.
-func (d *Dispatcher) AdvanceConfig(config *routing.Config) { d.advanceBucket(config) }
+// findKeyRoute returns the cached route of key in the live bucket called name, or nil.
+func (d *Dispatcher) findKeyRoute(name, key string) *route {
+	if bucket := d.findBucket(name); bucket != nil && !bucket.isDeleted.Load() {
+		return bucket.findRoute(bucket.getKeySpace().ComputeRoutingKey(key))
+	}
+	return nil
+}
 
-// GetNewestConfig returns known, or a newer cached config of the same bucket.
-func (d *Dispatcher) GetNewestConfig(known *routing.Config) *routing.Config {
-	if newest := d.advanceBucket(known).route.Load().config; newest.BucketID == known.BucketID {
-		return newest
+// AdvanceConfig caches config unless the cache holds the same version or a higher one.
+func (d *Dispatcher) AdvanceConfig(config *routing.Config) { d.advancePartition(config) }
+
+// GetNewestConfig returns known, or a newer cached config of its bucket that is no older than any under which this
+// dispatcher has had routingKey served.
+func (d *Dispatcher) GetNewestConfig(known *routing.Config, routingKey string) *routing.Config {
+	if nearest := d.advancePartition(known).bucket.findNearestRoute(routingKey); nearest != nil {
+		return nearest.config
 	}
 	return known
 }
 
-// advanceBucket compares versions across bucket IDs too, because a re-created name continues its version numbers (R13).
-func (d *Dispatcher) advanceBucket(config *routing.Config) *bucketState {
-	bucket := d.findBucket(config.Name)
-	if bucket == nil {
+// getBucket returns the state of the bucket of config. If a later bucket has the name, that state is deleted and not cached.
+func (d *Dispatcher) getBucket(config *routing.Config) *bucketState {
+	for {
+		current, order := d.findBucket(config.Name), 1
+		if current != nil {
+			if order = routing.CompareBuckets(config, current.state.Load()); order == 0 {
+				return current
+			}
+		}
 		created := new(bucketState)
-		created.route.Store(d.createRoute(config))
-		d.buckets.LoadOrStore(config.Name, created)
-		bucket = d.findBucket(config.Name)
-	}
-	for {
-		current := bucket.route.Load()
-		if config.Version <= current.config.Version || bucket.route.CompareAndSwap(current, d.createRoute(config)) {
-			return bucket
+		created.state.Store(config)
+		created.partitions.Store(new(routing.PartitionMap[*partitionState]))
+		switch {
+		case order < 0:
+			created.isDeleted.Store(true)
+			return created
+		case current == nil:
+			d.buckets.LoadOrStore(config.Name, created)
+		case d.buckets.CompareAndSwap(config.Name, current, created):
+			current.isDeleted.Store(true)
 		}
 	}
 }
 
-// markDeleted records that bucketID no longer exists, so that the next operation resolves the name again.
-func (b *bucketState) markDeleted(bucketID routing.BucketID) {
-	for {
-		current := b.route.Load()
-		if current.config.BucketID != bucketID || b.route.CompareAndSwap(current, &route{current.config, current.servers, true}) {
-			return
-		}
+// advancePartition caches config and the child that it carries, and returns the state of its partition.
+func (d *Dispatcher) advancePartition(config *routing.Config) *partitionState {
+	bucket := d.getBucket(config)
+	if partition := bucket.partitions.Load().Get(config.Interval.Start); partition != nil && partition.route.Load().config.Version >= config.Version {
+		return partition
 	}
-}
-
-// GetConfig returns the cached config of bucket, which may be stale. It looks the name up if there is none.
-func (d *Dispatcher) GetConfig(ctx context.Context, bucket string) (*routing.Config, error) {
-	_, newest, err := d.resolveName(ctx, bucket, d.computeDeadline(ctx))
-	if err != nil {
-		return nil, err
+	if child := config.GetCarriedChild(); child != nil {
+		d.advancePartition(child)
 	}
-	return newest.config, nil
-}
-
-// RefreshConfig returns the newest config of bucket that the directory or the cache holds.
-func (d *Dispatcher) RefreshConfig(ctx context.Context, bucket string) (*routing.Config, error) {
-	cached, err := d.GetConfig(ctx, bucket)
-	if err != nil {
-		return nil, err
+	bucket.mutex.Lock()
+	defer bucket.mutex.Unlock()
+	// The version orders the states of disk format 1, which have no version of their own.
+	if held := bucket.state.Load(); cmp.Or(cmp.Compare(config.StateVersion, held.StateVersion), cmp.Compare(config.Version, held.Version)) > 0 {
+		bucket.state.Store(config)
 	}
-	if err := d.lookupConfig(ctx, wire.LookupRequest{Name: bucket, KnownVersion: cached.Version}, d.computeDeadline(ctx)); err != nil {
-		return nil, err
+	if config.Status == routing.StatusDeleted {
+		bucket.isDeleted.Store(true)
 	}
-	return d.GetConfig(ctx, bucket)
-}
-
-// resolveName returns the newest known route of the live bucket called name.
-func (d *Dispatcher) resolveName(ctx context.Context, name string, deadline time.Time) (*bucketState, *route, error) {
-	request := wire.LookupRequest{Name: name}
-	for isLookedUp := false; ; isLookedUp = true {
-		knownVersion := uint64(0)
-		if bucket := d.findBucket(name); bucket != nil {
-			newest := bucket.route.Load()
-			if !newest.isDeleted {
-				return bucket, newest, nil
-			}
-			if knownVersion = newest.config.Version; newest.config.Status != routing.StatusDeleted {
-				knownVersion++ // The deletion has a later version, which the client has not seen.
-			}
-		}
-		if isLookedUp && knownVersion == request.KnownVersion {
-			return nil, nil, wire.NewError(wire.CodeNoSuchBucket, "bucket %q was deleted", name)
-		}
-		request.KnownVersion = knownVersion
-		if err := d.lookupConfig(ctx, request, deadline); err != nil {
-			return nil, nil, err
-		}
+	partitions := bucket.partitions.Load()
+	partition := partitions.Get(config.Interval.Start)
+	if partition == nil {
+		partition = &partitionState{bucket: bucket}
+		partition.route.Store(d.createRoute(partition, config))
+		bucket.partitions.Store(new(partitions.With(config.Interval.Start, partition)))
+	} else if partition.route.Load().config.Version < config.Version {
+		partition.route.Store(d.createRoute(partition, config))
 	}
-}
-
-// refreshBucket asks the directory for a successor of stale, at most once per refreshInterval.
-func (d *Dispatcher) refreshBucket(ctx context.Context, bucket *bucketState, stale *routing.Config, deadline time.Time) {
-	request := wire.LookupRequest{BucketID: stale.BucketID, KnownVersion: stale.Version}
-	if now := time.Now(); bucket.nextRefreshAt.isBefore(now) {
-		bucket.nextRefreshAt.store(now.Add(refreshInterval))
-	} else if !d.lookups.isRunning(request) {
-		return
-	}
-	if err := d.lookupConfig(ctx, request, deadline); wire.GetCode(err) == wire.CodeNoSuchBucket {
-		bucket.markDeleted(stale.BucketID)
-	}
+	return partition
 }

@@ -46,7 +46,7 @@ func (m *usageMeter) recordRequest(now time.Time, interval time.Duration) (isFre
 // connections that are worth having for later requests.
 func (o *operation) planConnections(now time.Time) {
 	if o.isQuietClient() && !o.call.isBulk && !o.call.isRefresh {
-		o.avoidsDialing = o.bucket == nil || !o.bucket.usage.recordRequest(now, frequentInterval)
+		o.avoidsDialing = o.partition == nil || !o.partition.usage.recordRequest(now, frequentInterval)
 	}
 	switch {
 	case len(o.cacheNodes) == 0:
@@ -54,7 +54,7 @@ func (o *operation) planConnections(now time.Time) {
 		if rand.N(hotSourceLeavePeriod) == 0 && o.dependsOnBusySource(now) {
 			o.dispatcher.startConnection(o.cacheNodes[0], now)
 		}
-	case o.bucket.cacheNodes.usage.recordRequest(now, denseInterval):
+	case o.partition.cacheNodes.usage.recordRequest(now, denseInterval):
 		o.usesAllCacheNodes = o.dispatcher.options.LocalAddress == "" // A node's requests should share batches.
 		for _, cacheNode := range o.cacheNodes {
 			o.dispatcher.startConnection(cacheNode, now)

@@ -44,7 +44,7 @@ type Options struct {
 	// Lookup replaces MethodLookup. Nodes set it.
 	Lookup func(context.Context, wire.LookupRequest) (*routing.Config, error)
 
-	// PinConfig returns the config from which a request starts; redirects hold for that request only. Load tests use it
+	// PinConfig returns the config from which a request starts, if that covers its key; redirects hold for that request only. Load tests use it
 	// to keep a client stale.
 	PinConfig func(newest *routing.Config) *routing.Config
 	// IsBackoffDisabled retries at once, without a budget, and ignores retry-after and hints that forbid hedging. It

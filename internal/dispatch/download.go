@@ -26,7 +26,7 @@ func (d *Dispatcher) OpenBody(ctx context.Context, found *Object, selected objec
 	if found.Entry.IsInline() {
 		return io.NopCloser(bytes.NewReader(found.Body)) // NopCloser forwards io.WriterTo.
 	}
-	reader := &chunkReader{dispatcher: d, bucket: found.Bucket, extents: found.Entry.Extents, readAhead: minReadAhead}
+	reader := &chunkReader{dispatcher: d, bucket: found.Bucket, key: found.Entry.Key, extents: found.Entry.Extents, readAhead: minReadAhead}
 	reader.ctx, reader.cancel = context.WithCancel(ctx)
 	start, end := selected.Resolve(found.Entry.Size)
 	reader.offset, reader.remaining = start, end-start
@@ -50,21 +50,21 @@ type ChunkData struct {
 func (d *ChunkData) Share() ChunkData { return ChunkData{d.Bytes, d.Buffer.Share()} }
 
 // getChunk returns the selected range of chunk, which must lie within it.
-func (d *Dispatcher) getChunk(ctx context.Context, bucket string, chunk object.ChunkID, selected object.Range) (ChunkData, error) {
-	if cache, config := d.findReadCache(bucket); cache != nil {
-		return cache.GetChunk(ctx, config, chunk, selected)
+func (d *Dispatcher) getChunk(ctx context.Context, bucket, key string, chunk object.ChunkID, selected object.Range) (ChunkData, error) {
+	if cache, config := d.findReadCache(bucket, key); cache != nil {
+		return cache.GetChunk(ctx, config, key, chunk, selected)
 	}
-	return d.fetchChunk(ctx, &call{bucketName: bucket}, chunk, selected)
+	return d.fetchChunk(ctx, &call{bucketName: bucket, key: key}, chunk, selected)
 }
 
-// GetChunkFromSources reads the selected range of chunk in the bucket of config, without the read cache.
-func (d *Dispatcher) GetChunkFromSources(ctx context.Context, config *routing.Config, chunk object.ChunkID, selected object.Range) (ChunkData, error) {
-	return d.fetchChunk(ctx, &call{bucketName: config.Name, config: config}, chunk, selected)
+// GetChunkFromSources reads the selected range of a chunk of key in the bucket of config, without the read cache.
+func (d *Dispatcher) GetChunkFromSources(ctx context.Context, config *routing.Config, key string, chunk object.ChunkID, selected object.Range) (ChunkData, error) {
+	return d.fetchChunk(ctx, &call{bucketName: config.Name, key: key, config: config}, chunk, selected)
 }
 
 func (d *Dispatcher) fetchChunk(ctx context.Context, c *call, chunk object.ChunkID, selected object.Range) (data ChunkData, err error) {
-	request := &wire.GetChunkRequest{Chunk: chunk, Range: selected}
-	c.method, c.class, c.message, c.target = wire.MethodGetChunk, classGetChunk, request, &request.Target
+	request := &wire.GetChunkRequest{Chunk: chunk, Range: selected, Key: c.key}
+	c.method, c.class, c.message, c.request = wire.MethodGetChunk, classGetChunk, request, request
 	c.isBulk, c.deadline = selected.Length == 0 || selected.Length > object.MaxInlineSize, d.computeDeadline(ctx)
 	c.decodeReply = func(header, body []byte) error {
 		var reply wire.ChunkReply
@@ -83,10 +83,10 @@ func (d *Dispatcher) fetchChunk(ctx context.Context, c *call, chunk object.Chunk
 
 // chunkReader is not safe for concurrent use.
 type chunkReader struct {
-	dispatcher *Dispatcher
-	bucket     string
-	ctx        context.Context // io.Reader has no parameter for it.
-	cancel     context.CancelFunc
+	dispatcher  *Dispatcher
+	bucket, key string
+	ctx         context.Context // io.Reader has no parameter for it.
+	cancel      context.CancelFunc
 
 	// The bytes that have not been requested: remaining bytes from offset in extents.
 	extents           []object.Extent
@@ -118,7 +118,7 @@ func (r *chunkReader) requestNextChunk() {
 	id, selected := locateChunk(&r.extents[0], r.offset, r.remaining)
 	r.offset, r.remaining = r.offset+selected.Length, r.remaining-selected.Length
 	go func() {
-		data, err := r.dispatcher.getChunk(r.ctx, r.bucket, id, selected)
+		data, err := r.dispatcher.getChunk(r.ctx, r.bucket, r.key, id, selected)
 		if err == nil && int64(len(data.Bytes)) != selected.Length {
 			err = wire.NewError(wire.CodeInternal, "range of chunk %s has %d bytes, expected %d", id, len(data.Bytes), selected.Length)
 		}

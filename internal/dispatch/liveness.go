@@ -66,7 +66,7 @@ func (o *operation) computeStartTime(chosen candidate, now time.Time) time.Time 
 
 // isHot reports whether the operation goes to cache nodes, or belongs to the rounds of one.
 func (o *operation) isHot() bool {
-	return len(o.cacheNodes) > 0 || o.call.method == wire.MethodGetHotBatch || o.bucket.findRoundSchedule(o.lastAttemptAt) != nil
+	return len(o.cacheNodes) > 0 || o.call.method == wire.MethodGetHotBatch || o.partition.findRoundSchedule(o.lastAttemptAt) != nil
 }
 
 // computeSilenceTime returns when every awaited node will have been silent for the duration silence, unless it answers.

@@ -28,22 +28,22 @@ type LocalReader interface {
 	ReadLocalChunk(bucketID routing.BucketID, chunk object.ChunkID, selected object.Range, buffer []byte) []byte
 }
 
-// findLocalReader returns the node's LocalReader and the newest config of the bucket called name, or nils.
-func (d *Dispatcher) findLocalReader(name string) (LocalReader, *routing.Config) {
+// findLocalReader returns the node's LocalReader and the newest config of the partition of key, or nils.
+func (d *Dispatcher) findLocalReader(bucket, key string) (LocalReader, *routing.Config) {
 	cache := d.readCache.Load()
 	if cache == nil {
 		return nil, nil
 	}
 	local, isLocal := (*cache).(LocalReader)
-	if bucket := d.findBucket(name); isLocal && bucket != nil {
-		return local, bucket.route.Load().config
+	if newest := d.findKeyRoute(bucket, key); isLocal && newest != nil {
+		return local, newest.config
 	}
 	return nil, nil
 }
 
 // getPreferringLocal reads key from the node's own copy if a peer confirms that, and otherwise sends a request.
 func (d *Dispatcher) getPreferringLocal(ctx context.Context, bucket, key string, options GetOptions) (*Object, error) {
-	if local, config := d.findLocalReader(bucket); local != nil && !options.IsHeadOnly && requester.Authorize(ctx, config) == nil {
+	if local, config := d.findLocalReader(bucket, key); local != nil && !options.IsHeadOnly && requester.Authorize(ctx, config) == nil {
 		deadline := d.computeDeadline(ctx)
 		if found, err := local.GetLocal(ctx, config, key, options.Range); found != nil || err != nil {
 			return found, err
@@ -62,7 +62,7 @@ func (d *Dispatcher) ReadLocalBody(found *Object, offset, end int64, buffer []by
 	for len(extents) > 0 && offset >= extents[0].Size {
 		offset, extents = offset-extents[0].Size, extents[1:]
 	}
-	local, config := d.findLocalReader(found.Bucket)
+	local, config := d.findLocalReader(found.Bucket, found.Entry.Key)
 	if local == nil || len(extents) == 0 {
 		return nil
 	}

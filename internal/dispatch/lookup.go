@@ -95,8 +95,8 @@ func (d *Dispatcher) runLookup(ctx context.Context, request wire.LookupRequest, 
 		return wire.NewError(wire.CodeInvalid, "cannot look up bucket %q: no node address is configured", request.Name)
 	}
 	_, err := d.runOperation(ctx, &call{method: wire.MethodLookup, class: classLookup, bucketName: request.Name,
-		message: &request, isRefresh: request.KnownVersion != 0, deadline: deadline}, nil, nil)
-	if err == nil && request.BucketID == 0 && request.KnownVersion == 0 {
+		message: &request, isRefresh: request.KnownVersion != 0, deadline: deadline}, nil)
+	if err == nil && request == (wire.LookupRequest{Name: request.Name}) {
 		d.prefetchConfigs(request.Name)
 	}
 	return err
@@ -112,9 +112,9 @@ func (d *Dispatcher) shouldSendByName(c *call) bool {
 
 // executeByName sends c to any node, whose answer includes the config.
 func (d *Dispatcher) executeByName(ctx context.Context, c *call) (configVersion uint64, err error) {
-	*c.target, c.body = wire.Target{ConfigVersion: xxh3.HashString(c.bucketName), MayForward: true}, []byte(c.bucketName)
+	*c.request.GetTarget(), c.body = wire.Target{ConfigVersion: xxh3.HashString(c.bucketName), MayForward: true}, []byte(c.bucketName)
 	defer func() { c.body = nil }()
-	return d.runOperation(ctx, c, nil, nil)
+	return d.runOperation(ctx, c, nil)
 }
 
 // isLookupNeeded reports whether a request by name that ended with code might succeed with a config.

@@ -24,7 +24,7 @@ type call struct {
 	bucketName string
 	key        string
 	message    msgp.Marshaler
-	target     *wire.Target // Inside message; set before each attempt. nil for a lookup.
+	request    wire.RoutedRequest // message, whose Target is set before each attempt. nil for a lookup.
 	body       []byte
 	buffer     rpc.BodyBuffer // May hold body. Each attempt shares it.
 	isBulk     bool
@@ -72,10 +72,11 @@ func (h *rawHeader) UnmarshalMsg(encoded []byte) ([]byte, error) {
 type operation struct {
 	dispatcher        *Dispatcher
 	call              *call
-	bucket            *bucketState // nil for a lookup, and for a request by the bucket's name.
-	route             *route       // nil exactly if bucket is.
-	cacheNodes        []*server    // Preferred to the sources.
-	usesAllCacheNodes bool         // Rather than the first of them.
+	route             *route          // nil for a lookup, and for a request by the bucket's name.
+	partition         *partitionState // That of route.
+	routingKey        string
+	cacheNodes        []*server // Preferred to the sources.
+	usesAllCacheNodes bool      // Rather than the first of them.
 	isBusyClient      bool
 	avoidsDialing     bool
 	results           chan *attemptResult // Has room for every outstanding attempt and one refresh.
@@ -91,12 +92,11 @@ type operation struct {
 // executeCall runs c against its bucket, and returns the version of the config under which it was served.
 func (d *Dispatcher) executeCall(ctx context.Context, c *call) (configVersion uint64, err error) {
 	if c.createdAt = time.Now(); c.config != nil {
-		bucket := d.advanceBucket(c.config)
-		start := bucket.route.Load()
-		if start.config.BucketID != c.config.BucketID {
-			start = d.createRoute(c.config)
+		start, err := d.resolveBoundRoute(ctx, c)
+		if err != nil {
+			return 0, err
 		}
-		return d.runOperation(ctx, c, bucket, start)
+		return d.runOperation(ctx, c, start)
 	}
 	if d.shouldSendByName(c) {
 		if configVersion, err = d.executeByName(ctx, c); !isLookupNeeded(wire.GetCode(err)) || !time.Now().Before(c.deadline) {
@@ -104,7 +104,7 @@ func (d *Dispatcher) executeCall(ctx context.Context, c *call) (configVersion ui
 		}
 	}
 	for mayPin := d.options.PinConfig != nil; ; mayPin = false {
-		bucket, start, err := d.resolveName(ctx, c.bucketName, c.deadline)
+		start, err := d.resolveRoute(ctx, c.bucketName, c.request, c.deadline)
 		if err != nil {
 			return 0, err
 		}
@@ -112,11 +112,11 @@ func (d *Dispatcher) executeCall(ctx context.Context, c *call) (configVersion ui
 			return 0, err
 		}
 		if mayPin {
-			if pinned := d.options.PinConfig(start.config); pinned != nil {
-				start = d.getRoute(bucket, pinned)
+			if pinned := d.options.PinConfig(start.config); pinned != nil && pinned.Interval.Contains(c.request.ComputeRoutingKey(start.config.Interval)) {
+				start = d.getRoute(pinned)
 			}
 		}
-		configVersion, err = d.runOperation(ctx, c, bucket, start)
+		configVersion, err = d.runOperation(ctx, c, start)
 		// The name may belong to a new bucket by now, but a write token belongs to the old one.
 		if wire.GetCode(err) != wire.CodeNoSuchBucket || c.method == wire.MethodPut {
 			return configVersion, err
@@ -124,13 +124,16 @@ func (d *Dispatcher) executeCall(ctx context.Context, c *call) (configVersion ui
 	}
 }
 
-func (d *Dispatcher) runOperation(ctx context.Context, c *call, bucket *bucketState, start *route) (uint64, error) {
+func (d *Dispatcher) runOperation(ctx context.Context, c *call, start *route) (uint64, error) {
+	o := &operation{dispatcher: d, call: c, route: start, results: make(chan *attemptResult, maxOutstandingCount+1)}
+	if start != nil {
+		o.partition, o.routingKey = start.partition, c.request.ComputeRoutingKey(start.config.Interval)
+	}
 	if !c.isInRound && !c.isBulk {
-		bucket.waitForRound(ctx)
+		o.partition.waitForRound(ctx)
 	}
 	now := time.Now()
-	o := &operation{dispatcher: d, call: c, bucket: bucket, route: start, isBusyClient: d.budget.recordRequest(now),
-		results: make(chan *attemptResult, maxOutstandingCount+1)}
+	o.isBusyClient = d.budget.recordRequest(now)
 	o.cacheNodes = o.listCacheNodes(ctx, now)
 	o.planConnections(now)
 	now, failure := o.enterWindow(ctx, now)
@@ -146,8 +149,8 @@ func (d *Dispatcher) runOperation(ctx context.Context, c *call, bucket *bucketSt
 	if failure == nil {
 		return configVersion, nil
 	}
-	if failure.Code == wire.CodeNoSuchBucket && bucket != nil {
-		bucket.markDeleted(start.config.BucketID)
+	if failure.Code == wire.CodeNoSuchBucket && start != nil {
+		start.partition.bucket.isDeleted.Store(true)
 	}
 	return configVersion, o.classifyFailure(failure)
 }
@@ -190,7 +193,7 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 		Number: o.attemptCount, IsHedge: len(o.outstanding) > 0, IsForwarded: chosen.isForwarded}
 	if served != nil {
 		attempt.BucketID, attempt.ConfigVersion = served.config.BucketID, served.config.Version
-		*c.target = wire.Target{BucketID: attempt.BucketID, ConfigVersion: attempt.ConfigVersion, MayForward: chosen.isForwarded}
+		*c.request.GetTarget() = wire.Target{BucketID: attempt.BucketID, ConfigVersion: attempt.ConfigVersion, MayForward: chosen.isForwarded}
 	}
 	isRetry := o.isRetry(now)
 	o.attemptCount, o.awaitsForwarder = o.attemptCount+1, chosen.isForwarded
@@ -199,7 +202,7 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 		Flow: c.bucketName, IsContinuation: c.method == wire.MethodPut, IsRetry: isRetry, Buffer: c.buffer.Share()}
 	attempt.StartedAt = chosen.server.endpoint.BeginRequest()
 	// The callback outlives the operation if a hedge wins, so it must not retain the call and its body.
-	dispatcher, bucket, results, class, extraDelay := o.dispatcher, o.bucket, o.results, c.class, c.extraHedgeDelay
+	dispatcher, results, class, extraDelay := o.dispatcher, o.results, c.class, c.extraHedgeDelay
 	delays := o.getHedgeDelays()
 	dispatcher.options.Transport.Send(attempt.Address, request, func(response rpc.Response, err error) {
 		result := &attemptResult{candidate: chosen, configVersion: attempt.ConfigVersion, isRetry: isRetry, transportErr: err, body: response.Body,
@@ -208,7 +211,7 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 		if err == nil {
 			now := time.Now()
 			result.status, _ = wire.DecodeResponse(response, &result.header)
-			dispatcher.recordAnswer(bucket, served, result, now)
+			dispatcher.recordAnswer(served, result, now)
 			if chosen.isConnected && (class == classRead || class == classLookup) {
 				dispatcher.peakLatency.recordLatency(now.Sub(attempt.StartedAt), now)
 			}
@@ -241,15 +244,14 @@ func (d *Dispatcher) recordLiveness(target *server, startedAt time.Time, isLocal
 }
 
 // recordAnswer caches the config and the hints of an answer to a request that named the route served.
-func (d *Dispatcher) recordAnswer(bucket *bucketState, served *route, result *attemptResult, now time.Time) {
+func (d *Dispatcher) recordAnswer(served *route, result *attemptResult, now time.Time) {
 	status := result.status
 	if status.Config != nil {
-		bucket = d.advanceBucket(status.Config)
-		served = d.getRoute(bucket, status.Config)
+		served = d.getRoute(status.Config)
 	}
 	// Refusals and lookups may omit hints, which then does not mean that the sources are idle.
 	if served != nil && (status.Hints != nil || status.Code == wire.CodeOK && len(result.header) > 0) {
-		d.applyHints(bucket, served, result.server, status.Hints, now)
+		d.applyHints(served, result.server, status.Hints, now)
 	}
 	if status.Code == wire.CodeOverloaded {
 		result.server.setLoad(255, now)
@@ -264,11 +266,11 @@ func (o *operation) startRefresh(ctx context.Context) {
 	}
 	ctx, o.stopRefresh = context.WithCancel(ctx)
 	o.isRefreshing = true
-	go func(stale *routing.Config, cancel context.CancelFunc) {
+	go func(stale *route, cancel context.CancelFunc) {
 		defer cancel()
-		o.dispatcher.refreshBucket(ctx, o.bucket, stale, o.call.deadline)
+		o.dispatcher.refreshRoute(ctx, stale, o.routingKey, o.call.deadline)
 		o.results <- &attemptResult{}
-	}(o.route.config, o.stopRefresh)
+	}(o.route, o.stopRefresh)
 }
 
 // handleResult returns isFinal if result ends the operation, and otherwise schedules the next attempt.
@@ -299,7 +301,7 @@ func (o *operation) handleResult(result *attemptResult, now time.Time) (configVe
 		}
 		return configVersion, nil, true
 	}
-	if o.route == nil && o.call.target != nil && result.status != nil && status.Code != wire.CodeOverloaded {
+	if o.route == nil && o.call.request != nil && result.status != nil && status.Code != wire.CodeOverloaded {
 		return configVersion, status, true // executeCall decides whether to look the name up.
 	}
 	failure = o.handleFailure(result, status, now)

@@ -1,22 +1,14 @@
 package dispatch
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
-)
-
-const (
-	defaultListLimit = 1000
-	// listDelayPerItem extends the hedge delay of a listing.
-	listDelayPerItem = 5 * time.Microsecond
 )
 
 // GetOptions select the part of an object that Get returns.
@@ -39,7 +31,7 @@ type Object struct {
 // lacks with GetFromSources, GetBatch and GetChunkFromSources.
 type ReadCache interface {
 	Get(ctx context.Context, config *routing.Config, key string, options GetOptions) (*Object, error)
-	GetChunk(ctx context.Context, config *routing.Config, chunk object.ChunkID, selected object.Range) (ChunkData, error)
+	GetChunk(ctx context.Context, config *routing.Config, key string, chunk object.ChunkID, selected object.Range) (ChunkData, error)
 	// ListUpstreams returns the nodes through which this node reaches a hot bucket, in order of preference, or none if
 	// it asks the sources. Unless isAssigned, it uses the cache nodes as a client does.
 	ListUpstreams(bucketID routing.BucketID) (addresses []string, isAssigned bool)
@@ -48,21 +40,17 @@ type ReadCache interface {
 // SetReadCache routes later calls of Get and OpenBody through cache.
 func (d *Dispatcher) SetReadCache(cache ReadCache) { d.readCache.Store(&cache) }
 
-// findReadCache returns the cache that should serve a read of bucket and the bucket's config, or nils.
-func (d *Dispatcher) findReadCache(name string) (ReadCache, *routing.Config) {
+// findReadCache returns the cache that should serve a read of key and the config of the key's partition, or nils.
+func (d *Dispatcher) findReadCache(bucket, key string) (ReadCache, *routing.Config) {
 	cache := d.readCache.Load()
-	if cache == nil || name == routing.SystemBucketName {
+	if cache == nil || bucket == routing.SystemBucketName {
 		return nil, nil
 	}
-	bucket := d.findBucket(name)
-	if bucket == nil {
-		return nil, nil
-	}
-	newest := bucket.route.Load()
+	newest := d.findKeyRoute(bucket, key)
 	isLocal := func(source *routing.Source) bool {
 		return source.Address == d.options.LocalAddress && source.ServesClients()
 	}
-	if newest.isDeleted || newest.config.SelectSources(isLocal) != 0 {
+	if newest == nil || newest.config.SelectSources(isLocal) != 0 {
 		return nil, nil
 	}
 	return *cache, newest.config
@@ -70,7 +58,7 @@ func (d *Dispatcher) findReadCache(name string) (ReadCache, *routing.Config) {
 
 // Get reads key (R4). It returns CodeNotFound unless the key is live.
 func (d *Dispatcher) Get(ctx context.Context, bucket, key string, options GetOptions) (*Object, error) {
-	if cache, config := d.findReadCache(bucket); cache != nil && requester.Authorize(ctx, config) == nil {
+	if cache, config := d.findReadCache(bucket, key); cache != nil && requester.Authorize(ctx, config) == nil {
 		if found, err := cache.Get(ctx, config, key, options); wire.GetCode(err) != wire.CodeNoSuchBucket {
 			return found, err
 		}
@@ -86,7 +74,7 @@ func (d *Dispatcher) GetFromSources(ctx context.Context, config *routing.Config,
 func (d *Dispatcher) getObject(ctx context.Context, c *call, key string, options GetOptions) (*Object, error) {
 	request := &wire.GetRequest{Key: key, Range: options.Range, IsHeadOnly: options.IsHeadOnly}
 	found := &Object{Bucket: c.bucketName}
-	c.method, c.class, c.key, c.message, c.target = wire.MethodGet, classRead, key, request, &request.Target
+	c.method, c.class, c.key, c.message, c.request = wire.MethodGet, classRead, key, request, request
 	c.deadline = d.computeDeadline(ctx)
 	c.decodeReply = func(header, body []byte) error {
 		var reply wire.GetReply
@@ -127,30 +115,6 @@ func verifyBody(body []byte, expectedSize int64, expectedChecksum uint32) error 
 		return fmt.Errorf("body has checksum %08x, expected %08x", checksum, expectedChecksum)
 	}
 	return nil
-}
-
-// ListOptions select one page of a listing. A Limit of 0 means 1,000.
-type ListOptions struct {
-	Prefix, Delimiter, StartAfter string
-	Limit                         int
-}
-
-// List returns one page of the live keys of bucket.
-func (d *Dispatcher) List(ctx context.Context, bucket string, options ListOptions) (*wire.ListReply, error) {
-	request := &wire.ListRequest{Prefix: options.Prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter,
-		Limit: min(cmp.Or(options.Limit, defaultListLimit), wire.MaxListLimit)}
-	reply := new(wire.ListReply)
-	c := createListCall(request)
-	c.bucketName, c.deadline, c.decodeReply = bucket, d.computeDeadline(ctx), createDecoder(reply)
-	if _, err := d.executeCall(ctx, c); err != nil {
-		return nil, err
-	}
-	return reply, nil
-}
-
-func createListCall(request *wire.ListRequest) *call {
-	return &call{method: wire.MethodList, class: classList, message: request, target: &request.Target,
-		isBulk: request.Limit > defaultListLimit, extraHedgeDelay: time.Duration(request.Limit) * listDelayPerItem}
 }
 
 // createDecoder returns a decodeReply function for a reply without a body.

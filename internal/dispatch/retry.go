@@ -162,7 +162,7 @@ func (o *operation) scheduleHedge(sent candidate, now time.Time) {
 	switch {
 	case o.wasRefused:
 		o.scheduleAttempt(now.Add(clock.AddJitter(refusedHedgeDelay)), true)
-	case o.bucket != nil && o.bucket.window.isCongested.Load():
+	case o.partition != nil && o.partition.window.isCongested.Load():
 		o.scheduleAttempt(now.Add(max(delay*hedgeDelayGrowth, clock.AddJitter(congestedHedgeDelay))), true)
 	case !sent.server.hedgeForbiddenUntil.isBefore(now) && !o.dispatcher.options.IsBackoffDisabled && !o.isHot():
 		o.scheduleAttempt(now.Add(max(delay*hedgeDelayGrowth, clock.AddJitter(forbiddenHedgeDelay))), true)
@@ -239,23 +239,29 @@ func (o *operation) adoptNewestRoute(now time.Time) *wire.Status {
 	if o.route == nil {
 		return nil
 	}
-	newest, current := o.bucket.route.Load(), o.route.config
-	if newest.isDeleted || newest.config.BucketID != current.BucketID {
-		return wire.NewError(wire.CodeNoSuchBucket, "bucket %q was deleted", current.Name)
+	bucket := o.partition.bucket
+	if bucket.isDeleted.Load() {
+		return wire.NewError(wire.CodeNoSuchBucket, "bucket %q was deleted", o.route.config.Name)
 	}
 	// A pinned client learns nothing from its cache until the sources of its own config have failed it.
-	if o.dispatcher.options.PinConfig == nil || o.roundCount > 0 {
+	if newest := bucket.findRoute(o.routingKey); newest != nil && (o.dispatcher.options.PinConfig == nil || o.roundCount > 0) {
 		o.adoptRoute(newest, now)
 	}
 	return nil
 }
 
+// adoptRoute accepts a route that covers the operation's key. The versions of all such routes form one sequence.
 func (o *operation) adoptRoute(newer *route, now time.Time) {
-	if newer.config.BucketID == o.route.config.BucketID && newer.config.Version > o.route.config.Version {
-		o.route, o.tried, o.hasSourceAnswered = newer, o.tried[:0], false
-		if !slices.ContainsFunc(newer.servers, o.isExcluded) {
-			o.scheduleAttempt(now, false)
-		}
+	if newer.partition.bucket != o.partition.bucket || newer.config.Version <= o.route.config.Version {
+		return
+	}
+	if newer.partition != o.partition {
+		o.leaveWindow(&wire.Status{Code: wire.CodeRedirect})
+		o.partition, o.cacheNodes = newer.partition, nil
+	}
+	o.route, o.tried, o.hasSourceAnswered = newer, o.tried[:0], false
+	if !slices.ContainsFunc(newer.servers, o.isExcluded) {
+		o.scheduleAttempt(now, false)
 	}
 }
 
@@ -313,7 +319,9 @@ func (o *operation) handleFailure(result *attemptResult, status *wire.Status, no
 		o.isFreeRetryUsed = true
 	}
 	if status.Config != nil && o.route != nil {
-		o.adoptRoute(o.dispatcher.getRoute(o.bucket, status.Config), now)
+		if owner := status.Config.FindOwner(o.routingKey); owner != nil {
+			o.adoptRoute(o.dispatcher.getRoute(owner), now)
+		}
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ type roundSchedule struct {
 }
 
 // setRoundInterval applies the interval that a source has asked for.
-func (b *bucketState) setRoundInterval(interval time.Duration, now time.Time) {
+func (b *partitionState) setRoundInterval(interval time.Duration, now time.Time) {
 	if b.rounds.Load() == nil {
 		if interval == 0 {
 			return
@@ -46,7 +46,7 @@ func (b *bucketState) setRoundInterval(interval time.Duration, now time.Time) {
 }
 
 // findRoundSchedule returns nil unless the bucket's requests are paced. b may be nil.
-func (b *bucketState) findRoundSchedule(now time.Time) *roundSchedule {
+func (b *partitionState) findRoundSchedule(now time.Time) *roundSchedule {
 	if b != nil {
 		if schedule := b.rounds.Load(); schedule != nil && !schedule.validUntil.isBefore(now) {
 			return schedule
@@ -81,7 +81,7 @@ func (s *roundSchedule) recordUpstream(chosen *server, now time.Time) {
 }
 
 // waitForRound returns when the next round starts or ctx ends. b may be nil.
-func (b *bucketState) waitForRound(ctx context.Context) {
+func (b *partitionState) waitForRound(ctx context.Context) {
 	if b == nil || b.rounds.Load() == nil {
 		return
 	}
@@ -95,6 +95,6 @@ func (b *bucketState) waitForRound(ctx context.Context) {
 
 // WaitForRound returns when a batch for the bucket of config may be sent, or ctx ends.
 func (d *Dispatcher) WaitForRound(ctx context.Context, config *routing.Config) {
-	d.findBucket(config.Name).waitForRound(ctx)
+	d.advancePartition(config).waitForRound(ctx)
 	runtime.Gosched() // Runnable reads join the batch, and the round's writes are queued for the same packet.
 }

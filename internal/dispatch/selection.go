@@ -63,7 +63,7 @@ func (o *operation) selectCandidate(now time.Time) candidate {
 		return s.best
 	}
 	mayForward := o.dispatcher.options.LocalAddress == ""
-	if schedule := o.bucket.findRoundSchedule(now); schedule != nil && o.attemptCount == 0 {
+	if schedule := o.partition.findRoundSchedule(now); schedule != nil && o.attemptCount == 0 {
 		s.upstream = schedule.getUpstream(now)
 		defer func() { schedule.recordUpstream(s.best.server, now) }()
 	}
@@ -139,7 +139,7 @@ func (s *selection) considerForwarder(forwarder *server, baseCost time.Duration)
 }
 
 func (s *selection) considerLookupNodes() {
-	dispatcher, isForwarded := s.operation.dispatcher, s.operation.call.target != nil
+	dispatcher, isForwarded := s.operation.dispatcher, s.operation.call.request != nil
 	for _, connected := range dispatcher.connections.sampleServers(make([]*server, 0, sampleSize), dispatcher.options.Transport) {
 		s.considerServer(connected, 0, isForwarded)
 	}

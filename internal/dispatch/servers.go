@@ -88,7 +88,7 @@ func (s *server) isUnreachable(now time.Time) bool {
 
 // applyHints records what sender reports about the sources of served. A node rarely knows the load of the others, so a
 // load of 0 and a permission to hedge count only for sender itself.
-func (d *Dispatcher) applyHints(bucket *bucketState, served *route, sender *server, hints *wire.Hints, now time.Time) {
+func (d *Dispatcher) applyHints(served *route, sender *server, hints *wire.Hints, now time.Time) {
 	if hints == nil {
 		hints = &wire.Hints{}
 	}
@@ -109,17 +109,17 @@ func (d *Dispatcher) applyHints(bucket *bucketState, served *route, sender *serv
 	if !isSource && len(served.servers) <= wire.SenderIndex && hints.Unreachable.Contains(wire.SenderIndex) {
 		sender.unreachableUntil.store(now.Add(unreachableHintLifetime))
 	}
-	d.mergeCacheNodes(&bucket.cacheNodes, sender, isSource, hints.CacheAddresses, now)
+	d.mergeCacheNodes(&served.partition.cacheNodes, sender, isSource, hints.CacheAddresses, now)
 }
 
 // GetHints returns what this dispatcher knows about the sources of config. A forwarder passes it on to its clients.
 func (d *Dispatcher) GetHints(config *routing.Config) wire.Hints {
-	now, bucket := time.Now(), d.advanceBucket(config)
+	now, known := time.Now(), d.getRoute(config)
 	hints := wire.Hints{Loads: make([]uint8, len(config.Sources))}
-	for _, cacheNode := range bucket.cacheNodes.listServers(now, cacheNodeHintLifetime) {
+	for _, cacheNode := range known.partition.cacheNodes.listServers(now, cacheNodeHintLifetime) {
 		hints.CacheAddresses = append(hints.CacheAddresses, cacheNode.address)
 	}
-	for index, source := range d.getRoute(bucket, config).servers {
+	for index, source := range known.servers {
 		hints.Loads[index] = source.getLoad(now)
 		hints.IsHedgeForbidden = hints.IsHedgeForbidden || !source.hedgeForbiddenUntil.isBefore(now)
 		if source.isUnreachable(now) {

@@ -73,7 +73,7 @@ func (d *Dispatcher) uploadChunks(ctx context.Context, bucket, key string, chunk
 		current, id := chunk, object.ChunkID{Blob: extent.Blob, Index: index}
 		extent.Size += int64(len(current.Bytes))
 		sent := current.Share()
-		uploads.Go(func() error { return d.PutChunk(uploadCtx, bucket, id, sent) })
+		uploads.Go(func() error { return d.PutChunk(uploadCtx, bucket, key, id, sent) })
 		hashing.Go(func() error {
 			if digest != nil {
 				digest.Write(current.Bytes)
@@ -108,10 +108,10 @@ func (d *Dispatcher) uploadChunks(ctx context.Context, bucket, key string, chunk
 	return object.Extent{}, readErr
 }
 
-// PutChunk stores chunk on a quorum, and takes over the reference chunk.Buffer. Sends may outlast the call, so nobody
+// PutChunk stores a chunk of key on a quorum, and takes over the reference chunk.Buffer. Sends may outlast the call, so nobody
 // may modify chunk.Bytes afterwards.
-func (d *Dispatcher) PutChunk(ctx context.Context, bucket string, id object.ChunkID, chunk ChunkData) error {
-	c := createPutChunkCall(&wire.PutChunkRequest{Chunk: id, Checksum: object.ComputeChecksum(chunk.Bytes)}, chunk.Bytes)
+func (d *Dispatcher) PutChunk(ctx context.Context, bucket, key string, id object.ChunkID, chunk ChunkData) error {
+	c := createPutChunkCall(&wire.PutChunkRequest{Chunk: id, Checksum: object.ComputeChecksum(chunk.Bytes), Key: key}, chunk.Bytes)
 	c.bucketName, c.deadline, c.buffer = bucket, d.computeDeadline(ctx), chunk.Buffer
 	defer c.buffer.Release()
 	_, err := d.executeCall(ctx, c)

@@ -219,7 +219,7 @@ func (o *operation) areSourcesLoaded(now time.Time) bool {
 
 // enterWindow waits until the operation may send its first attempt, and returns that time.
 func (o *operation) enterWindow(ctx context.Context, now time.Time) (time.Time, *wire.Status) {
-	if o.call.class != classRead || o.bucket == nil || o.call.method == wire.MethodGetHotBatch { // Hot batches have their own limit.
+	if o.call.class != classRead || o.partition == nil || o.call.method == wire.MethodGetHotBatch { // Hot batches have their own limit.
 		return now, nil
 	}
 	allowance := o.dispatcher.options.QueueingAllowance
@@ -227,8 +227,8 @@ func (o *operation) enterWindow(ctx context.Context, now time.Time) (time.Time, 
 		// Nodes let such requests queue for long. A window that yielded to that delay would shrink to one slot.
 		allowance = max(allowance, o.call.deadline.Sub(now)/longQueueingDivisor)
 	}
-	o.slot = o.bucket.window.acquireSlot(ctx, now, o.call.deadline, allowance, o.call.config != nil)
-	if o.slot.number == 0 && o.bucket.window.isSilent() {
+	o.slot = o.partition.window.acquireSlot(ctx, now, o.call.deadline, allowance, o.call.config != nil)
+	if o.slot.number == 0 && o.partition.window.isSilent() {
 		return now, wire.NewError(wire.CodeUnavailable, "the sources of bucket %q answer none of the requests in flight", o.call.bucketName)
 	}
 	if o.slot.number == 0 {
@@ -256,6 +256,6 @@ func (o *operation) leaveWindow(failure *wire.Status) {
 	if len(o.cacheNodes) > 0 {
 		latency /= cacheLatencyDivisor
 	}
-	o.bucket.window.releaseSlot(o.slot, now, latency, code, o.areSourcesLoaded(now))
+	o.partition.window.releaseSlot(o.slot, now, latency, code, o.areSourcesLoaded(now))
 	o.slot = windowSlot{}
 }

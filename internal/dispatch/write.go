@@ -96,11 +96,11 @@ func (d *Dispatcher) putEntry(ctx context.Context, bucket string, token wire.Tok
 }
 
 func createTokenCall(request *wire.TokenRequest) *call {
-	return &call{method: wire.MethodToken, class: classRead, key: request.Key, message: request, target: &request.Target}
+	return &call{method: wire.MethodToken, class: classRead, key: request.Key, message: request, request: request}
 }
 
 func createPutCall(request *wire.PutRequest, inline []byte) *call {
-	c := &call{method: wire.MethodPut, class: classPut, key: request.Entry.Key, message: request, target: &request.Target,
+	c := &call{method: wire.MethodPut, class: classPut, key: request.Entry.Key, message: request, request: request,
 		body: inline, isConditional: request.Token.WriterID != 0}
 	c.extraHedgeDelay = time.Duration(len(inline))*putDelayPerByte + time.Duration(request.Entry.Size/object.ChunkSize)*putDelayPerChunk
 	if c.isConditional {
@@ -110,5 +110,5 @@ func createPutCall(request *wire.PutRequest, inline []byte) *call {
 }
 
 func createPutChunkCall(request *wire.PutChunkRequest, body []byte) *call {
-	return &call{method: wire.MethodPutChunk, class: classPutChunk, message: request, target: &request.Target, body: body, isBulk: true}
+	return &call{method: wire.MethodPutChunk, class: classPutChunk, message: request, request: request, body: body, isBulk: true}
 }

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/reelhouse/reelstore/internal/directory"
@@ -12,12 +13,14 @@ import (
 // admittedRequest is a client's request that this node will serve or forward.
 type admittedRequest struct {
 	config       *routing.Config
+	routingKey   string
 	namedVersion uint64
 	isForwarded  bool
 }
 
 // admitRequest applies the stale-client rule and checks that principal holds right on the bucket.
-func (f *Frontend) admitRequest(ctx context.Context, principal rpc.Principal, target wire.Target, right directory.Right) (admittedRequest, error) {
+func (f *Frontend) admitRequest(ctx context.Context, principal rpc.Principal, request wire.RoutedRequest, right directory.Right) (admittedRequest, error) {
+	target := *request.GetTarget()
 	admitted := admittedRequest{namedVersion: target.ConfigVersion, isForwarded: target.MayForward && !f.isServingSource(target.BucketID)}
 	var err error
 	if admitted.isForwarded {
@@ -29,12 +32,17 @@ func (f *Frontend) admitRequest(ctx context.Context, principal rpc.Principal, ta
 	if err != nil {
 		revealed = wire.GetStatus(err).Config
 	}
-	if revealed != nil {
-		if err := f.authorizeBucket(ctx, principal, revealed, right); err != nil {
-			return admitted, err
-		}
+	if revealed == nil {
+		return admitted, err
 	}
-	return admitted, err
+	if admitted.routingKey = request.ComputeRoutingKey(revealed.Interval); err == nil && admitted.isForwarded {
+		admitted.config = f.getNewestConfig(admitted)
+		revealed = admitted.config
+	} else if revealed.Status != routing.StatusDeleted && !revealed.Interval.Contains(admitted.routingKey) { // A split has taken the key (R16).
+		revealed = cmp.Or(f.options.Directory.FindPartition(revealed.GetRootID(), admitted.routingKey), revealed)
+		err = &wire.Status{Code: wire.CodeRedirect, Config: revealed}
+	}
+	return admitted, cmp.Or(f.authorizeBucket(ctx, principal, revealed, right), err)
 }
 
 func (f *Frontend) isServingSource(bucketID routing.BucketID) bool {
@@ -49,7 +57,7 @@ func (f *Frontend) isServingSource(bucketID routing.BucketID) bool {
 func (f *Frontend) findForwardingConfig(ctx context.Context, bucketID routing.BucketID) (*routing.Config, error) {
 	config, err := f.options.Directory.Lookup(ctx, wire.LookupRequest{BucketID: bucketID})
 	if err == nil {
-		return f.options.Dispatcher.GetNewestConfig(config), nil
+		return config, nil
 	}
 	if status := wire.GetStatus(err); status.Config != nil {
 		return nil, status
@@ -61,9 +69,10 @@ func (f *Frontend) findForwardingConfig(ctx context.Context, bucketID routing.Bu
 // getNewestConfig returns a config that is no older than any under which admitted has been served.
 func (f *Frontend) getNewestConfig(admitted admittedRequest) *routing.Config {
 	if admitted.isForwarded {
-		return f.options.Dispatcher.GetNewestConfig(admitted.config)
+		return f.options.Dispatcher.GetNewestConfig(admitted.config, admitted.routingKey)
 	}
-	return f.options.Replicas.GetReplica(admitted.config.BucketID).GetConfig()
+	// The directory has every config that the coordinator has met, those of a child included.
+	return cmp.Or(f.options.Directory.FindNearestPartition(admitted.config.GetRootID(), admitted.routingKey), admitted.config)
 }
 
 // runRead returns the error of read, which may meet configs above the admitted one, and advances admitted to those. A

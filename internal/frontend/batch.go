@@ -17,7 +17,7 @@ func (f *Frontend) serveGetBatch(ctx context.Context, call *rpc.Call, request *w
 	if !call.Principal.IsPeer {
 		return wire.Reply{}, wire.NewError(wire.CodeDenied, "method %d requires the cluster secret", call.Method)
 	}
-	admitted, err := f.admitRequest(ctx, call.Principal, request.Target, directory.RightRead)
+	admitted, err := f.admitRequest(ctx, call.Principal, request, directory.RightRead)
 	if err != nil {
 		return wire.Reply{}, err
 	}
@@ -29,6 +29,9 @@ func (f *Frontend) serveGetBatch(ctx context.Context, call *rpc.Call, request *w
 		reads, err = f.options.Coordinator.ReadBatch(ctx, admitted.config, request.Queries)
 	}
 	admitted.config = f.getNewestConfig(admitted) // The sender decides public reads from it.
+	for index := range reads {                    // So it gets no key that a child may have served.
+		reads[index].IsAnswered = reads[index].IsAnswered && admitted.config.DecidesKey(request.Queries[index].Key)
+	}
 	if call.Method == wire.MethodGetHotBatch {
 		reply.RoundIntervalMicros = uint32(f.balancer.GetRoundInterval().Microseconds())
 	}

@@ -126,11 +126,11 @@ func TestFrontend(t *testing.T) {
 		}{
 			wire.MethodLookup:   {&wire.LookupRequest{BucketID: f.config.BucketID}, wire.CodeOK},
 			wire.MethodGet:      {&wire.GetRequest{Target: forwardable, Key: "key"}, wire.CodeOK},
-			wire.MethodGetChunk: {&wire.GetChunkRequest{Target: forwardable}, wire.CodeMissingChunk},
+			wire.MethodGetChunk: {&wire.GetChunkRequest{Target: forwardable, Key: "key"}, wire.CodeMissingChunk},
 			wire.MethodList:     {&wire.ListRequest{Target: forwardable, Limit: 1}, wire.CodeOK},
 			wire.MethodToken:    {&wire.TokenRequest{Target: forwardable, Key: "key"}, wire.CodeDenied},
 			wire.MethodPut:      {&wire.PutRequest{Target: forwardable, Entry: entry}, wire.CodeDenied},
-			wire.MethodPutChunk: {&wire.PutChunkRequest{Target: forwardable, Checksum: object.ComputeChecksum(chunk)}, wire.CodeDenied},
+			wire.MethodPutChunk: {&wire.PutChunkRequest{Target: forwardable, Key: "key", Checksum: object.ComputeChecksum(chunk)}, wire.CodeDenied},
 		} {
 			for _, address := range []string{f.source, f.forwarder} {
 				require.Equal(t, test.expectedForReader, sendRequest(t, reader, address, method, test.request, chunk).Code, "method %d", method)
@@ -158,7 +158,7 @@ func TestFrontend(t *testing.T) {
 			{wire.MethodList, &wire.ListRequest{Target: forwardable, Prefix: object.HiddenPrefix, Limit: 1}, "0xFF"},
 			{wire.MethodToken, &wire.TokenRequest{Target: forwardable, Key: "key", Condition: wire.Condition{Kind: 99}}, "condition kind 99"},
 			{wire.MethodPut, &wire.PutRequest{Target: forwardable, Entry: entry}, "token"},
-			{wire.MethodPutChunk, &wire.PutChunkRequest{Target: forwardable}, "checksum"},
+			{wire.MethodPutChunk, &wire.PutChunkRequest{Target: forwardable, Key: "key"}, "checksum"},
 		} {
 			for _, address := range []string{f.source, f.forwarder} {
 				status := sendRequest(t, f.pool, address, test.method, test.request, chunk)

@@ -16,7 +16,7 @@ func (f *Frontend) serveGet(ctx context.Context, call *rpc.Call, request *wire.G
 	if err := cmp.Or(validateKey(call.Principal, request.Key), validateRange(request.Range)); err != nil {
 		return wire.Reply{}, err
 	}
-	admitted, err := f.admitRequest(ctx, call.Principal, request.Target, directory.RightRead)
+	admitted, err := f.admitRequest(ctx, call.Principal, request, directory.RightRead)
 	if err != nil {
 		return wire.Reply{}, err
 	}
@@ -69,17 +69,17 @@ func checkLiveness(config *routing.Config, entry *object.Entry) error {
 }
 
 func (f *Frontend) serveGetChunk(ctx context.Context, call *rpc.Call, request *wire.GetChunkRequest) (wire.Reply, error) {
-	if err := validateRange(request.Range); err != nil {
+	if err := cmp.Or(validateKey(call.Principal, request.Key), validateRange(request.Range)); err != nil {
 		return wire.Reply{}, err
 	}
-	admitted, err := f.admitRequest(ctx, call.Principal, request.Target, directory.RightRead)
+	admitted, err := f.admitRequest(ctx, call.Principal, request, directory.RightRead)
 	if err != nil {
 		return wire.Reply{}, err
 	}
 	var body []byte
 	var buffer rpc.BodyBuffer
 	if admitted.isForwarded {
-		data, fetchErr := f.cache.GetChunk(ctx, admitted.config, request.Chunk, request.Range)
+		data, fetchErr := f.cache.GetChunk(ctx, admitted.config, request.Key, request.Chunk, request.Range)
 		body, buffer, err = data.Bytes, data.Buffer, fetchErr
 	} else {
 		var reused []byte // A small range must not hold a large buffer while its reply waits.
@@ -93,10 +93,10 @@ func (f *Frontend) serveGetChunk(ctx context.Context, call *rpc.Call, request *w
 }
 
 func (f *Frontend) servePutChunk(ctx context.Context, call *rpc.Call, request *wire.PutChunkRequest) (wire.Reply, error) {
-	if err := validateChunk(call.Principal, request, call.Body); err != nil {
+	if err := cmp.Or(validateKey(call.Principal, request.Key), validateChunk(call.Principal, request, call.Body)); err != nil {
 		return wire.Reply{}, err
 	}
-	return f.serveOrForward(ctx, call, request, request.Target, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
+	return f.serveOrForward(ctx, call, request, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
 		return nil, f.options.Coordinator.WriteChunk(ctx, config, request, call.Body, call.ReleasePayload)
 	})
 }
@@ -105,7 +105,7 @@ func (f *Frontend) serveRenewBlob(ctx context.Context, call *rpc.Call, request *
 	if err := validateKey(call.Principal, request.Renewal.Key); err != nil {
 		return wire.Reply{}, err
 	}
-	return f.serveOrForward(ctx, call, request, request.Target, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
+	return f.serveOrForward(ctx, call, request, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
 		return nil, f.options.Coordinator.RenewBlob(ctx, config, request.Renewal)
 	})
 }
@@ -114,7 +114,7 @@ func (f *Frontend) serveToken(ctx context.Context, call *rpc.Call, request *wire
 	if err := cmp.Or(validateKey(call.Principal, request.Key), validateCondition(request.Condition)); err != nil {
 		return wire.Reply{}, err
 	}
-	return f.serveOrForward(ctx, call, request, request.Target, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
+	return f.serveOrForward(ctx, call, request, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
 		token, err := f.options.Coordinator.CreateToken(ctx, config, request)
 		return &token, err
 	})
@@ -131,7 +131,7 @@ func (f *Frontend) servePut(ctx context.Context, call *rpc.Call, request *wire.P
 			return wire.Reply{}, wire.WrapInvalid(err)
 		}
 	}
-	return f.serveOrForward(ctx, call, request, request.Target, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
+	return f.serveOrForward(ctx, call, request, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
 		return nil, f.options.Coordinator.Write(ctx, config, request, call.Body)
 	})
 }
@@ -140,16 +140,16 @@ func (f *Frontend) serveList(ctx context.Context, call *rpc.Call, request *wire.
 	if err := validateListRequest(call.Principal, request); err != nil {
 		return wire.Reply{}, err
 	}
-	return f.serveOrForward(ctx, call, request, request.Target, directory.RightRead, func(config *routing.Config) (wire.Message, error) {
+	return f.serveOrForward(ctx, call, request, directory.RightRead, func(config *routing.Config) (wire.Message, error) {
 		return f.options.Coordinator.List(ctx, config, request)
 	})
 }
 
 // serveOrForward admits a request that is never cached, and runs serve unless a source must do so.
-func (f *Frontend) serveOrForward(ctx context.Context, call *rpc.Call, request wire.Message, target wire.Target, right directory.Right,
+func (f *Frontend) serveOrForward(ctx context.Context, call *rpc.Call, request wire.RoutedRequest, right directory.Right,
 	serve func(*routing.Config) (wire.Message, error),
 ) (reply wire.Reply, err error) {
-	admitted, err := f.admitRequest(ctx, call.Principal, target, right)
+	admitted, err := f.admitRequest(ctx, call.Principal, request, right)
 	if err != nil {
 		return reply, err
 	}

@@ -21,7 +21,7 @@ func (f *Frontend) completeReply(admitted admittedRequest, reply wire.Reply, err
 		return reply, err
 	}
 	if admitted.isForwarded {
-		config = f.options.Dispatcher.GetNewestConfig(config)
+		config = f.getNewestConfig(admitted)
 	}
 	if status.Config.GetVersion() > config.Version {
 		config = status.Config

@@ -41,7 +41,7 @@ func (f *Frontend) servePrefetch(_ context.Context, call *rpc.Call, request *wir
 
 // resolveTarget wraps the handler of a request that may be forwarded. It looks up a bucket that the request names in
 // its body, and confines a request that a node has forwarded to the sources.
-func resolveTarget[Request interface{ GetTarget() *wire.Target }](f *Frontend, serve func(context.Context, *rpc.Call, Request) (wire.Reply, error),
+func resolveTarget[Request wire.RoutedRequest](f *Frontend, serve func(context.Context, *rpc.Call, Request) (wire.Reply, error),
 ) func(context.Context, *rpc.Call, Request) (wire.Reply, error) {
 	return func(ctx context.Context, call *rpc.Call, request Request) (wire.Reply, error) {
 		target := request.GetTarget()
@@ -52,6 +52,9 @@ func resolveTarget[Request interface{ GetTarget() *wire.Target }](f *Frontend, s
 			return serve(ctx, call, request)
 		}
 		config, err := f.lookupConfig(ctx, call, &wire.LookupRequest{Name: string(call.Body)})
+		if err == nil && !config.Interval.IsWhole() {
+			config, err = f.lookupConfig(ctx, call, &wire.LookupRequest{BucketID: config.BucketID, RoutingKey: request.ComputeRoutingKey(config.Interval)})
+		}
 		if err != nil {
 			return wire.Reply{}, err
 		}
@@ -83,7 +86,7 @@ func (f *Frontend) lookupConfig(ctx context.Context, call *rpc.Call, request *wi
 		if err != nil {
 			return nil, err
 		}
-	} else if request.KnownVersion >= f.options.Directory.GetConfig(request.BucketID).GetVersion() && !f.refreshLimiter.Allow() {
+	} else if request.KnownVersion >= f.options.Directory.FindPartition(request.BucketID, request.RoutingKey).GetVersion() && !f.refreshLimiter.Allow() {
 		request.KnownVersion = 0
 	}
 	config, err := f.options.Directory.Lookup(ctx, *request)

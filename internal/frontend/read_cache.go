@@ -19,7 +19,7 @@ func (c readCache) ListUpstreams(bucketID routing.BucketID) (addresses []string,
 
 // isHot reports whether this node knows of cache nodes of the bucket, from a poll or from a hint.
 func (f *Frontend) isHot(config *routing.Config) bool {
-	return f.balancer.IsHot(config.BucketID) || f.options.Dispatcher.HasCacheNodes(config.Name)
+	return f.balancer.IsHot(config.BucketID) || f.options.Dispatcher.HasCacheNodes(config)
 }
 
 // ReadLocalChunk implements dispatch.LocalReader. Chunks are immutable, so any intact copy will do.

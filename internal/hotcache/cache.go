@@ -32,7 +32,7 @@ type Sources interface {
 	GetFromSources(ctx context.Context, config *routing.Config, key string, options dispatch.GetOptions) (*dispatch.Object, error)
 	GetBatch(ctx context.Context, config *routing.Config, queries []wire.BatchQuery, isHot bool) (*dispatch.BatchResult, error)
 	WaitForRound(ctx context.Context, config *routing.Config)
-	GetChunkFromSources(ctx context.Context, config *routing.Config, chunk object.ChunkID, selected object.Range) (dispatch.ChunkData, error)
+	GetChunkFromSources(ctx context.Context, config *routing.Config, key string, chunk object.ChunkID, selected object.Range) (dispatch.ChunkData, error)
 }
 
 // itemKey names an entry, or a chunk if key is empty.
@@ -153,17 +153,17 @@ func selectPart(whole *dispatch.Object, options dispatch.GetOptions) *dispatch.O
 	return &part
 }
 
-// GetChunk reads the selected range of chunk.
-func (c *Cache) GetChunk(ctx context.Context, config *routing.Config, chunk object.ChunkID, selected object.Range) (dispatch.ChunkData, error) {
+// GetChunk reads the selected range of a chunk of key.
+func (c *Cache) GetChunk(ctx context.Context, config *routing.Config, key string, chunk object.ChunkID, selected object.Range) (dispatch.ChunkData, error) {
 	id := itemKey{bucketID: config.BucketID, chunk: chunk}
 	if cached, isFound := c.items.GetIfPresent(id); isFound {
 		return dispatch.ChunkData{Bytes: selected.Slice(cached.Body)}, nil
 	}
 	if !c.recordMiss(id) {
-		return c.sources.GetChunkFromSources(ctx, config, chunk, selected)
+		return c.sources.GetChunkFromSources(ctx, config, key, chunk, selected)
 	}
 	fetched, err := c.fetches.runFetch(ctx, id, func() (*dispatch.Object, error) {
-		data, err := c.sources.GetChunkFromSources(ctx, config, chunk, object.Range{})
+		data, err := c.sources.GetChunkFromSources(ctx, config, key, chunk, object.Range{})
 		if err != nil {
 			return nil, err
 		}

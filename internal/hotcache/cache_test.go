@@ -49,7 +49,7 @@ func (s *fakeSources) GetFromSources(ctx context.Context, _ *routing.Config, key
 	return &dispatch.Object{Entry: object.Entry{Key: key, Version: version}, Body: options.Range.Slice(s.createBody())}, nil
 }
 
-func (s *fakeSources) GetChunkFromSources(ctx context.Context, _ *routing.Config, _ object.ChunkID, selected object.Range) (dispatch.ChunkData, error) {
+func (s *fakeSources) GetChunkFromSources(ctx context.Context, _ *routing.Config, _ string, _ object.ChunkID, selected object.Range) (dispatch.ChunkData, error) {
 	s.fetchCount.Add(1)
 	_, err := s.readVersion(ctx)
 	return dispatch.ChunkData{Bytes: selected.Slice(s.createBody())}, err
@@ -123,7 +123,7 @@ func TestRangesAreServedFromOneCachedCopy(t *testing.T) {
 			found, err := cache.Get(t.Context(), testConfig, "key", dispatch.GetOptions{Range: selected})
 			require.NoError(t, err)
 			require.Equal(t, expected, string(found.Body))
-			data, err := cache.GetChunk(t.Context(), testConfig, object.ChunkID{}, selected)
+			data, err := cache.GetChunk(t.Context(), testConfig, "key", object.ChunkID{}, selected)
 			require.NoError(t, err)
 			require.Equal(t, expected, string(data.Bytes))
 		}

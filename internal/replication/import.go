@@ -114,7 +114,10 @@ func (t transfer) importBatch(ctx context.Context, batch []*wire.FeedRow) (lacki
 	if err := t.replicas.CheckImportSpace(t.config, lacking); err != nil {
 		return nil, err
 	}
-	if err := t.acquireBudget(ctx, byteCount); err != nil {
+	if err := t.waitForBandwidth(ctx, byteCount); err != nil {
+		return nil, err
+	}
+	if err := t.memory.Acquire(ctx, byteCount); err != nil {
 		return nil, err
 	}
 	defer t.memory.Release(byteCount)
@@ -132,23 +135,24 @@ func (t transfer) importBatch(ctx context.Context, batch []*wire.FeedRow) (lacki
 	return nil, nil
 }
 
-// acquireBudget waits for the foreground, the bandwidth limit and memory. The caller releases the memory.
-func (t transfer) acquireBudget(ctx context.Context, byteCount int64) error {
-	if byteCount >= yieldThresholdBytes && t.config.BucketID != routing.SystemBucketID {
-		if err := t.yieldForWork(ctx, byteCount); err != nil {
+// waitForBandwidth waits for the foreground and the bandwidth limit.
+func (t transfer) waitForBandwidth(ctx context.Context, byteCount int64) error {
+	if byteCount < yieldThresholdBytes || t.config.BucketID == routing.SystemBucketID {
+		return nil
+	}
+	if err := t.yieldForWork(ctx, byteCount); err != nil {
+		return err
+	}
+	// Limiter.WaitN would fail at once if ctx had a deadline before the end of the wait.
+	reservation := t.limiter.ReserveN(time.Now(), min(int(byteCount), t.limiter.Burst()))
+	if delay := reservation.Delay(); delay > 0 {
+		t.regulator.recordBandwidthDelay()
+		if err := clock.Sleep(ctx, delay); err != nil {
+			reservation.Cancel()
 			return err
 		}
-		// Limiter.WaitN would fail at once if ctx had a deadline before the end of the wait.
-		reservation := t.limiter.ReserveN(time.Now(), min(int(byteCount), t.limiter.Burst()))
-		if delay := reservation.Delay(); delay > 0 {
-			t.regulator.recordBandwidthDelay()
-			if err := clock.Sleep(ctx, delay); err != nil {
-				reservation.Cancel()
-				return err
-			}
-		}
 	}
-	return t.memory.Acquire(ctx, byteCount)
+	return nil
 }
 
 // listSources returns the transfer's source, and then the other members, which can replace what it holds damaged.
@@ -241,7 +245,15 @@ func (t transfer) storeWithChunks(ctx context.Context, store func() error) error
 		if groupContext.Err() != nil {
 			break
 		}
-		group.Go(func() error { return t.importChunk(groupContext, chunk) })
+		group.Go(func() error {
+			if t.config.IsView() && t.batchSlots != nil { // The feed of a split has no rows for these chunks (R15).
+				if err := t.waitForBandwidth(groupContext, object.ChunkSize); err != nil {
+					return err
+				}
+				defer t.regulator.recordProgress(1, object.ChunkSize)
+			}
+			return t.importChunk(groupContext, chunk)
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return err

@@ -120,6 +120,7 @@ func (p *Puller) regulateTransfer(ctx context.Context, config *routing.Config, r
 // limitWrites divides writeLimit among the sources that coordinate writes, and returns what they have coordinated since
 // the previous call.
 func (p *Puller) limitWrites(ctx context.Context, config *routing.Config, transferID uint64, writeLimit float64) (writes throughput) {
+	config = config.GetChosen() // In a split, the parent's sources coordinate.
 	targets := p.caller.SelectReachable(config, config.SelectSources((*routing.Source).ServesClients))
 	request := &wire.LimitWritesRequest{Fence: wire.NewFence(config), TransferID: transferID, LeaseMillis: uint32(effortLifetime.Milliseconds()),
 		WritesPerSecond: writeLimit / float64(max(targets.Count(), 1))}

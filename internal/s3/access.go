@@ -57,28 +57,28 @@ func (r *request) fetchConfig(known *routing.Config) *routing.Config {
 	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
 	defer cancel()
 	_, _ = r.server.options.Dispatcher.Get(ctx, known.Name, probeKey, dispatch.GetOptions{IsHeadOnly: true})
-	if newest, err := r.server.options.Dispatcher.GetConfig(ctx, known.Name); err == nil {
+	if newest, err := r.server.options.Dispatcher.GetState(ctx, known.Name); err == nil {
 		return newest
 	}
 	return known
 }
 
 // runRead returns the error of read, unless the config under which a quorum confirmed it denies the client that result.
-// An answer brings that config, or a newer one, into the dispatcher's cache. The read is repeated until the cache is the
+// An answer brings that config's state, or a newer one, into the dispatcher's cache. The read is repeated until the cache is the
 // same before and after it, which identifies the config.
 func (r *request) runRead(bucket string, read func() error) error {
 	if r.hasRightOnName(directory.AllBuckets, readRight) {
 		return read()
 	}
-	before, err := r.server.options.Dispatcher.GetConfig(r.ctx, bucket)
+	before, err := r.server.options.Dispatcher.GetState(r.ctx, bucket)
 	for err == nil {
 		readErr := read()
 		var after *routing.Config
-		switch after, err = r.server.options.Dispatcher.GetConfig(r.ctx, bucket); {
+		switch after, err = r.server.options.Dispatcher.GetState(r.ctx, bucket); {
 		case err != nil:
 		case !r.isAuthorized(after, readRight):
 			return r.createAccessError(bucket)
-		case after.Version == before.Version || after.GetRootID() == before.GetRootID() && r.hasRight(after, readRight):
+		case after == before || after.GetRootID() == before.GetRootID() && r.hasRight(after, readRight):
 			return readErr
 		}
 		before = after

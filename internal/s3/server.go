@@ -57,7 +57,7 @@ type Dispatcher interface {
 	multipart.Dispatcher
 	transfer.ChunkStore
 	AdvanceConfig(config *routing.Config)
-	GetConfig(ctx context.Context, bucket string) (*routing.Config, error)
+	GetState(ctx context.Context, bucket string) (*routing.Config, error)
 }
 
 // Directory is the part of *directory.Directory that the gateway uses.

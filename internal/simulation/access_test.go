@@ -136,7 +136,7 @@ func TestSettingsAreNotAcknowledgedBeforeSourcesHaveThem(t *testing.T) {
 		require.NoError(s.t, s.setPublicRead(true))
 		s.blockDirectoryFeed("a", "b", "c")
 		s.network.rejectMessages(matchRequests(wire.MethodExchangeConfig), matchReceiver("a", "b", "c"))
-		require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(s.setPublicRead(false)))
+		require.Equal(s.t, wire.CodeOutcomeUnknown, wire.GetCode(s.setPublicRead(false)))
 	})
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
-// AfterPrefix, appended to a prefix, sorts after every object key with that prefix.
+// AfterPrefix is a suffix with which a prefix sorts after every object key that starts with it.
 const AfterPrefix = "\xff"
 
 // GetCommonPrefix returns the common prefix under which the listing reports key.

@@ -55,9 +55,9 @@ func sendBoundaryRequest(ctx context.Context, transport rpc.Transport, address s
 		send(wire.MethodGet, &wire.GetRequest{Target: target, Key: drawBoundaryText(), Range: selected, IsHeadOnly: rand.N(2) == 0}, nil, &reply)
 		keys = append(keys, reply.Entry.Key)
 	case 1:
-		send(wire.MethodGetChunk, &wire.GetChunkRequest{Target: target, Chunk: chunk, Range: selected}, nil, nil)
+		send(wire.MethodGetChunk, &wire.GetChunkRequest{Target: target, Key: drawBoundaryText(), Chunk: chunk, Range: selected}, nil, nil)
 	case 2:
-		send(wire.MethodPutChunk, &wire.PutChunkRequest{Target: target, Chunk: chunk, Checksum: object.ComputeChecksum(body)}, body, nil)
+		send(wire.MethodPutChunk, &wire.PutChunkRequest{Target: target, Key: drawBoundaryText(), Chunk: chunk, Checksum: object.ComputeChecksum(body)}, body, nil)
 	case 3:
 		var reply wire.ListReply
 		send(wire.MethodList, &wire.ListRequest{Target: target, Prefix: drawBoundaryText(), Delimiter: drawBoundaryText(),

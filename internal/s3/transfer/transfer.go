@@ -19,7 +19,7 @@ const smallBufferSize = 16 << 10
 
 // ChunkStore is the part of *dispatch.Dispatcher that transfers use.
 type ChunkStore interface {
-	PutChunk(ctx context.Context, bucket string, id object.ChunkID, chunk dispatch.ChunkData) error
+	PutChunk(ctx context.Context, bucket, key string, id object.ChunkID, chunk dispatch.ChunkData) error
 	StartRenewals(ctx context.Context, bucket, key string, blob object.BlobID) (finish func(uploadErr error))
 	OpenBody(ctx context.Context, found *dispatch.Object, selected object.Range) io.ReadCloser
 }

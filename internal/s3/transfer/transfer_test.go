@@ -33,7 +33,7 @@ type memoryStore struct {
 	releaseCount    atomic.Int64
 }
 
-func (s *memoryStore) PutChunk(_ context.Context, _ string, id object.ChunkID, chunk dispatch.ChunkData) error {
+func (s *memoryStore) PutChunk(_ context.Context, _, _ string, id object.ChunkID, chunk dispatch.ChunkData) error {
 	s.chunks.Store(id, bytes.Clone(chunk.Bytes))
 	chunk.Buffer.Release()
 	return s.putErr

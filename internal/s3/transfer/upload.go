@@ -121,7 +121,7 @@ func (r *receiver) storeChunks(ctx context.Context, bucket, key string, current 
 				close(hashed)
 			}()
 			if len(stored.data) > 0 {
-				err = store.PutChunk(writeCtx, bucket, id, dispatch.ChunkData{Bytes: stored.data, Buffer: stored.buffer.Share()})
+				err = store.PutChunk(writeCtx, bucket, key, id, dispatch.ChunkData{Bytes: stored.data, Buffer: stored.buffer.Share()})
 			}
 			<-hashed
 			stored.buffer.Release()

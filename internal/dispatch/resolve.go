@@ -1,0 +1,118 @@
+package dispatch
+
+import (
+	"context"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// resolveRoot returns the newest known route of the root of the live bucket called name.
+func (d *Dispatcher) resolveRoot(ctx context.Context, name string) (*route, error) {
+	return d.resolveRoute(ctx, name, new(wire.ListRequest), d.computeDeadline(ctx))
+}
+
+// GetConfig returns the cached config of the root of bucket, which may be stale. It looks the name up if there is none.
+func (d *Dispatcher) GetConfig(ctx context.Context, bucket string) (*routing.Config, error) {
+	root, err := d.resolveRoot(ctx, bucket)
+	if err != nil {
+		return nil, err
+	}
+	return root.config, nil
+}
+
+// RefreshConfig returns the newest config of the root of bucket that the directory or the cache holds.
+func (d *Dispatcher) RefreshConfig(ctx context.Context, bucket string) (*routing.Config, error) {
+	cached, err := d.GetConfig(ctx, bucket)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.lookupConfig(ctx, wire.LookupRequest{Name: bucket, KnownVersion: cached.Version}, d.computeDeadline(ctx)); err != nil {
+		return nil, err
+	}
+	return d.GetConfig(ctx, bucket)
+}
+
+// GetState returns a config of some partition of the bucket called name, whose status and settings are no older than
+// those under which this dispatcher has had any request served (R17). It is the same pointer until the cache changes.
+func (d *Dispatcher) GetState(ctx context.Context, name string) (*routing.Config, error) {
+	if bucket := d.findBucket(name); bucket != nil && !bucket.isDeleted.Load() {
+		return bucket.state.Load(), nil
+	}
+	root, err := d.resolveRoot(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return root.partition.bucket.state.Load(), nil
+}
+
+// resolveRoute returns the newest known route of request in the live bucket called name.
+func (d *Dispatcher) resolveRoute(ctx context.Context, name string, request wire.RoutedRequest, deadline time.Time) (*route, error) {
+	for previous := (wire.LookupRequest{}); ; {
+		lookup, bucket := wire.LookupRequest{Name: name}, d.findBucket(name)
+		switch {
+		case bucket == nil:
+		case bucket.isDeleted.Load():
+			if lookup.KnownVersion = bucket.computeLastVersion(); lookup == previous {
+				return nil, wire.NewError(wire.CodeNoSuchBucket, "bucket %q was deleted", name)
+			}
+		default:
+			lookup.RoutingKey = request.ComputeRoutingKey(bucket.getKeySpace())
+			nearest := bucket.findNearestRoute(lookup.RoutingKey)
+			if nearest != nil && nearest.config.Interval.Contains(lookup.RoutingKey) {
+				return nearest, nil
+			} else if nearest != nil && previous.RoutingKey == lookup.RoutingKey {
+				lookup.KnownVersion = nearest.config.Version // The node that answered has not seen the split.
+			}
+			if lookup == previous {
+				return nil, newUnknownPartitionError(name, lookup.RoutingKey)
+			}
+		}
+		if err := d.lookupConfig(ctx, lookup, deadline); err != nil {
+			return nil, err
+		}
+		previous = lookup
+	}
+}
+
+// resolveBoundRoute is resolveRoute for a call that is bound to the bucket of its config.
+func (d *Dispatcher) resolveBoundRoute(ctx context.Context, c *call) (*route, error) {
+	bucket, routingKey := d.advancePartition(c.config).bucket, c.request.ComputeRoutingKey(c.config.Interval)
+	if found := bucket.findRoute(routingKey); found != nil {
+		return found, nil
+	}
+	if err := d.lookupConfig(ctx, wire.LookupRequest{BucketID: c.config.GetRootID(), RoutingKey: routingKey}, c.deadline); err != nil {
+		return nil, err
+	}
+	if found := bucket.findRoute(routingKey); found != nil {
+		return found, nil
+	}
+	return nil, newUnknownPartitionError(c.bucketName, routingKey)
+}
+
+func newUnknownPartitionError(bucket, routingKey string) error {
+	return wire.NewError(wire.CodeUnavailable, "the directory does not name the partition of %q in bucket %q yet", routingKey, bucket)
+}
+
+// refreshRoute asks the directory for a successor of stale that covers routingKey. Keys that its partition may still hold
+// share one lookup per refreshInterval.
+func (d *Dispatcher) refreshRoute(ctx context.Context, stale *route, routingKey string, deadline time.Time) {
+	partition := stale.partition
+	request := wire.LookupRequest{BucketID: stale.config.GetRootID(), KnownVersion: stale.config.Version, RoutingKey: stale.config.Interval.Start}
+	if now := time.Now(); partition.bucket.findRoute(routingKey) == nil {
+		request.RoutingKey = routingKey
+	} else if partition.nextRefreshAt.isBefore(now) {
+		partition.nextRefreshAt.store(now.Add(refreshInterval))
+	} else if !d.lookups.isRunning(request) {
+		return
+	}
+	err := d.lookupConfig(ctx, request, deadline)
+	if err == nil && request.RoutingKey != routingKey && partition.bucket.findRoute(routingKey) == nil { // It has revealed a split.
+		request.RoutingKey = routingKey
+		err = d.lookupConfig(ctx, request, deadline)
+	}
+	if wire.GetCode(err) == wire.CodeNoSuchBucket {
+		partition.bucket.isDeleted.Store(true)
+	}
+}
