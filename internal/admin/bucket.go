@@ -135,13 +135,13 @@ func (s *Service) deleteBucket(ctx context.Context, request *adminapi.DeleteBuck
 	if err != nil {
 		return err
 	}
-	if request.BucketID != 0 && request.BucketID != config.BucketID {
+	if request.BucketID != 0 && request.BucketID != config.PartitionID {
 		return wire.NewError(wire.CodeConflict, "bucket %s with ID %s was deleted, and a later bucket has the name", request.Name, request.BucketID)
 	}
 	if err := requester.Authorize(ctx, config); err != nil {
 		return err
 	}
-	return s.options.Reconfigurer.DeleteBucket(ctx, config.BucketID)
+	return s.options.Reconfigurer.DeleteBucket(ctx, config.PartitionID)
 }
 
 func (s *Service) serveDeleteBucket(ctx context.Context, principal caller, request *adminapi.DeleteBucketRequest) (empty, error) {
@@ -181,7 +181,7 @@ func (s *Service) proposeByName(ctx context.Context, name string, plan func(*rou
 			return nil, err
 		}
 		var planned *routing.Config
-		config, err := s.options.Reconfigurer.Propose(ctx, known.BucketID, func(current *routing.Config) (*routing.Config, error) {
+		config, err := s.options.Reconfigurer.Propose(ctx, known.PartitionID, func(current *routing.Config) (*routing.Config, error) {
 			planned = current
 			if err := requester.Authorize(ctx, current); err != nil {
 				return nil, err

@@ -36,7 +36,7 @@ func (s *Service) listConfigs(ctx context.Context, principal caller, request *ad
 // selectBucketPage is selectPage over the users' buckets that principal may read.
 func selectBucketPage[Item any](principal caller, configs []*routing.Config, request *adminapi.PageRequest, convert func(*routing.Config) Item) *adminapi.Page[Item] {
 	configs = slices.DeleteFunc(configs, func(config *routing.Config) bool {
-		return config.BucketID == routing.SystemBucketID || !principal.hasRight(config, directory.RightRead)
+		return config.PartitionID == routing.SystemBucketID || !principal.hasRight(config, directory.RightRead)
 	})
 	return selectPage(configs, request, func(config *routing.Config) string { return config.Name }, convert)
 }

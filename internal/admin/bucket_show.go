@@ -46,7 +46,7 @@ func (s *Service) showBucket(ctx context.Context, principal caller, request *adm
 	}
 	bucket := &adminapi.Bucket{Config: adminapi.NewConfig(config), Condition: view.DiagnoseBucket(config, s.options.Clock(), s.options.DeadTimeout)}
 	for index := range bucket.Sources {
-		bucket.Sources[index].Copy = newCopy(view.GetNode(bucket.Sources[index].NodeID), config.BucketID)
+		bucket.Sources[index].Copy = newCopy(view.GetNode(bucket.Sources[index].NodeID), config.PartitionID)
 		bucket.Sources[index].Copy.Lag = view.DescribeLag(config, index)
 	}
 	if request.HistoryLimit > 0 && bucket.Health == adminapi.HealthWaiting {
@@ -72,22 +72,22 @@ func (s *Service) pollBucket(ctx context.Context, name string) (*routing.Config,
 		if s.options.Directory.AdvanceConfig(config); config.Status == routing.StatusDeleted {
 			continue
 		}
-		if view.GetHealth(config) != adminapi.HealthWaiting || !s.isDeletionRecorded(ctx, config.BucketID) {
+		if view.GetHealth(config) != adminapi.HealthWaiting || !s.isDeletionRecorded(ctx, config.PartitionID) {
 			return config, view, nil
 		}
 	}
 }
 
 // isDeletionRecorded is false if the system bucket does not answer, because an operator needs the report most in an outage.
-func (s *Service) isDeletionRecorded(ctx context.Context, bucketID routing.BucketID) bool {
+func (s *Service) isDeletionRecorded(ctx context.Context, partitionID routing.PartitionID) bool {
 	ctx, cancel := context.WithTimeout(ctx, deletionCheckTimeout)
 	defer cancel()
-	config, err := s.options.Directory.ReadConfig(ctx, bucketID)
+	config, err := s.options.Directory.ReadConfig(ctx, partitionID)
 	return err == nil && config.Status == routing.StatusDeleted
 }
 
-func newCopy(node *monitor.NodeView, bucketID routing.BucketID) *adminapi.Copy {
-	report, hasCopy := node.Copies[bucketID]
+func newCopy(node *monitor.NodeView, partitionID routing.PartitionID) *adminapi.Copy {
+	report, hasCopy := node.Copies[partitionID]
 	switch {
 	case node.IsDown():
 		return &adminapi.Copy{Error: node.Error}

@@ -26,7 +26,7 @@ func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.
 	if err != nil {
 		return nil, err
 	}
-	report := view.GetNode(survivor.NodeID).Copies[config.BucketID]
+	report := view.GetNode(survivor.NodeID).Copies[config.PartitionID]
 	reply := &adminapi.ForceRecoverReply{Survivor: survivor.NodeID, ObjectCount: report.ObjectCount, ByteCount: report.ByteCount,
 		Abandoned: slices.DeleteFunc(listSourceNodes(config), func(nodeID routing.NodeID) bool { return nodeID == survivor.NodeID })}
 	destinations, err := chooseRebuildDestinations(snapshot, config, survivor, view.GetLoad(config).EstimateDiskBytes())
@@ -49,7 +49,7 @@ func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.
 	if !request.IsConfirmed {
 		return reply, nil
 	}
-	forced, err := s.options.Reconfigurer.ForceRecover(ctx, config.BucketID, survivor, destinations)
+	forced, err := s.options.Reconfigurer.ForceRecover(ctx, config.PartitionID, survivor, destinations)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func chooseSurvivor(config *routing.Config, view monitor.View, requested routing
 	var bestRank []int64
 	for index := range config.GetMembers().All() {
 		source := &config.Sources[index]
-		report, hasCopy := view.GetNode(source.NodeID).Copies[config.BucketID]
+		report, hasCopy := view.GetNode(source.NodeID).Copies[config.PartitionID]
 		if !hasCopy || requested != "" && requested != source.NodeID {
 			continue
 		}

@@ -48,8 +48,8 @@ func (l *localState) ReadCopies() iter.Seq[monitor.CopyReport] {
 	}
 }
 
-func (l *localState) ReadCopy(bucketID routing.BucketID) (monitor.CopyReport, *routing.Config) {
-	if local := l.replicas.GetReplica(bucketID); local != nil {
+func (l *localState) ReadCopy(partitionID routing.PartitionID) (monitor.CopyReport, *routing.Config) {
+	if local := l.replicas.GetReplica(partitionID); local != nil {
 		return l.readReplica(local)
 	}
 	return monitor.CopyReport{}, nil
@@ -57,7 +57,7 @@ func (l *localState) ReadCopy(bucketID routing.BucketID) (monitor.CopyReport, *r
 
 func (l *localState) readReplica(local *replica.Replica) (monitor.CopyReport, *routing.Config) {
 	config, progress, summary, standing := local.GetConfig(), local.GetProgress(), local.GetSummary(), local.GetStanding()
-	return monitor.CopyReport{BucketID: config.BucketID, ConfigVersion: config.Version, HasData: local.HasData(),
+	return monitor.CopyReport{PartitionID: config.PartitionID, ConfigVersion: config.Version, HasData: local.HasData(),
 		IsVoter: local.IsVoter(), IsLost: standing.IsLost, IsConfirmed: standing.IsConfirmed,
 		Phase: progress.Phase, WaitReason: progress.WaitReason, BackfillSource: progress.BackfillSource,
 		ObjectCount: summary.ObjectCount, ByteCount: summary.ByteCount, UnreferencedBytes: local.GetUnreferencedBytes(),

@@ -46,7 +46,7 @@ func (s *Service) describePlan(snapshot *monitor.Snapshot, plan placement.Plan) 
 		Before: adminapi.Imbalance(plan.Before), After: adminapi.Imbalance(plan.After)}
 	for _, move := range plan.Moves {
 		if reply.ByteCount += move.ByteCount; len(reply.Moves) < adminapi.MaxPageSize {
-			reply.Moves = append(reply.Moves, adminapi.PlannedMove{Bucket: s.options.Directory.GetConfig(move.BucketID).Name,
+			reply.Moves = append(reply.Moves, adminapi.PlannedMove{Bucket: s.options.Directory.GetConfig(move.PartitionID).Name,
 				From: move.From, To: move.To, ByteCount: move.ByteCount})
 		}
 	}

@@ -48,7 +48,7 @@ func summarizeBuckets(status *adminapi.Status, snapshot *monitor.Snapshot, limit
 		if config.IsMoving() {
 			status.MovingCount++
 		}
-		if config.BucketID != routing.SystemBucketID {
+		if config.PartitionID != routing.SystemBucketID {
 			load := snapshot.GetLoad(config)
 			status.BucketCount++
 			status.ObjectCount += load.ObjectCount
@@ -73,7 +73,7 @@ func summarizeBuckets(status *adminapi.Status, snapshot *monitor.Snapshot, limit
 
 // getSortKey orders the system bucket first, because other buckets may wait for it.
 func getSortKey(config *routing.Config) string {
-	if config.BucketID == routing.SystemBucketID {
+	if config.PartitionID == routing.SystemBucketID {
 		return ""
 	}
 	return config.Name
@@ -119,11 +119,11 @@ func summarizeNodes(snapshot *monitor.Snapshot) []adminapi.Node {
 			if config.IsMoving() && (config.Move.From == node.ID || config.Move.To == node.ID) {
 				node.MoveCount++
 			}
-			if config.BucketID == routing.SystemBucketID {
+			if config.PartitionID == routing.SystemBucketID {
 				node.IsSystemSource = true
 				continue
 			}
-			report := snapshot.GetNode(node.ID).Copies[config.BucketID]
+			report := snapshot.GetNode(node.ID).Copies[config.PartitionID]
 			node.ObjectCount += report.ObjectCount
 			node.ByteCount += report.ByteCount
 		}

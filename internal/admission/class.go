@@ -45,7 +45,7 @@ func newQueues() [ClassCount]*fairQueue {
 func classifyRequest(method rpc.Method, header []byte, isPeer bool) (Class, uint64) {
 	key := uint64(method)
 	if target, isFound := wire.PeekTarget(&rpc.Request{Method: method, Header: header}); isFound {
-		key = ^cmp.Or(uint64(target.BucketID), target.ConfigVersion) // A request by name has the name's hash as its version.
+		key = ^cmp.Or(uint64(target.PartitionID), target.ConfigVersion) // A request by name has the name's hash as its version.
 	} else if method == wire.MethodLookup {
 		key = xxh3.Hash(header[:min(len(header), rpc.HeaderPrefixSize)]) // The header starts with the bucket's name.
 	}
@@ -68,7 +68,7 @@ func measureScope(preview *rpc.Preview) int {
 	}
 	const arrayHeaderBytes = 2 // Of the request and of its Target.
 	var buffer [msgp.Uint64Size]byte
-	return arrayHeaderBytes + len(msgp.AppendUint64(buffer[:0], uint64(target.BucketID)))
+	return arrayHeaderBytes + len(msgp.AppendUint64(buffer[:0], uint64(target.PartitionID)))
 }
 
 // countSlots returns the weight of a running request. The response to a bulk request is presumed to hold a chunk.

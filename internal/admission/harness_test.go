@@ -35,7 +35,7 @@ func (o *outcomes) getMaxLatency() time.Duration {
 }
 
 func encodeHeader(bucket int) []byte {
-	return wire.Encode(&wire.GetRequest{Target: wire.Target{BucketID: routing.BucketID(bucket)}, Key: "key"})
+	return wire.Encode(&wire.GetRequest{Target: wire.Target{PartitionID: routing.PartitionID(bucket)}, Key: "key"})
 }
 
 // newCall returns a bulk call if it is a client's, so that few of them use all slots.

@@ -62,7 +62,7 @@ func openCopy(ctx context.Context, session *objectSession, nodeID routing.NodeID
 		ctx, cancel := context.WithTimeout(ctx, session.timeout)
 		defer cancel()
 		reply, err := dispatch.Inspect(ctx, session.transport, bucket.Sources[index].Address,
-			wire.InspectRequest{BucketID: bucket.BucketID, Prefix: session.key, StartAfter: startAfter, Limit: listPageSize})
+			wire.InspectRequest{PartitionID: bucket.PartitionID, Prefix: session.key, StartAfter: startAfter, Limit: listPageSize})
 		if err != nil {
 			return nil, err
 		}

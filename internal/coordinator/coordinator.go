@@ -30,7 +30,7 @@ type Coordinator struct {
 	Clock    clock.Clock
 	TokenKey []byte
 	// GetKnownConfig returns the newest config in this node's copy of the directory, or nil.
-	GetKnownConfig func(routing.BucketID) *routing.Config
+	GetKnownConfig func(routing.PartitionID) *routing.Config
 
 	catchUps          singleflight.Group
 	macs              sync.Pool // Of hash.Hash.
@@ -41,10 +41,10 @@ type Coordinator struct {
 // AdmitClient decides whether this node serves a client's request, and returns the config to serve it under. An active
 // or joining voter serves any config version; every other node refuses, and attaches its config.
 func (c *Coordinator) AdmitClient(ctx context.Context, target wire.Target) (*routing.Config, error) {
-	local := c.Replicas.GetReplica(target.BucketID)
+	local := c.Replicas.GetReplica(target.PartitionID)
 	if local == nil || local.GetConfig().Version < target.ConfigVersion {
 		err := c.catchUp(ctx, target)
-		if local = c.Replicas.GetReplica(target.BucketID); err != nil && local != nil && local.GetConfig().Version < target.ConfigVersion {
+		if local = c.Replicas.GetReplica(target.PartitionID); err != nil && local != nil && local.GetConfig().Version < target.ConfigVersion {
 			return nil, wire.NewError(wire.CodeUnknownBucket, "node %s has not reached config version %d: %v", c.Caller.NodeID, target.ConfigVersion, err)
 		}
 	}
@@ -54,8 +54,8 @@ func (c *Coordinator) AdmitClient(ctx context.Context, target wire.Target) (*rou
 	} else if local != nil {
 		config = local.GetConfig()
 		local.CountRequest(target.ConfigVersion < config.Version)
-	} else if config = c.GetKnownConfig(target.BucketID); config == nil {
-		return nil, wire.NewError(wire.CodeUnknownBucket, "node %s knows nothing of bucket %s", c.Caller.NodeID, target.BucketID)
+	} else if config = c.GetKnownConfig(target.PartitionID); config == nil {
+		return nil, wire.NewError(wire.CodeUnknownBucket, "node %s knows nothing of bucket %s", c.Caller.NodeID, target.PartitionID)
 	}
 	source := config.FindSource(c.Caller.NodeID)
 	switch {
@@ -73,14 +73,14 @@ func (c *Coordinator) AdmitClient(ctx context.Context, target wire.Target) (*rou
 // catchUp asks the bucket's sources for the config that a client has named. A client's word installs nothing (R2).
 // It also succeeds if a quorum has nothing newer than this node, which then serves under the config that it has.
 func (c *Coordinator) catchUp(ctx context.Context, target wire.Target) error {
-	config := c.GetKnownConfig(target.BucketID)
-	if local := c.Replicas.GetReplica(target.BucketID); local != nil && local.GetConfig().Version > config.GetVersion() {
+	config := c.GetKnownConfig(target.PartitionID)
+	if local := c.Replicas.GetReplica(target.PartitionID); local != nil && local.GetConfig().Version > config.GetVersion() {
 		config = local.GetConfig().GetChosen()
 	}
 	if config == nil {
 		return nil
 	}
-	done := c.catchUps.DoChan(fmt.Sprint(target.BucketID, target.ConfigVersion), func() (any, error) {
+	done := c.catchUps.DoChan(fmt.Sprint(target.PartitionID, target.ConfigVersion), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), catchUpTimeout)
 		defer cancel()
 		if err := c.Caller.Install(config); err != nil {
@@ -142,7 +142,7 @@ func (c *Coordinator) getLocalVoter(config *routing.Config) *replica.Replica {
 	if !c.Replicas.IsVoter(config) {
 		return nil
 	}
-	return c.Replicas.GetReplica(config.BucketID)
+	return c.Replicas.GetReplica(config.PartitionID)
 }
 
 // getTimeout returns the time that a peer may spend on a request made under ctx.

@@ -43,7 +43,7 @@ func (t *startedToken) HandleVersions(versions peer.Versions, isComplete bool) {
 		t.done(nil)
 		return
 	}
-	t.token.MAC = t.coordinator.computeMAC(t.Round.Config.GetRootID(), t.request.Key, t.request.Digest, &t.token)
+	t.token.MAC = t.coordinator.computeMAC(t.Round.Config.GetBucketID(), t.request.Key, t.request.Digest, &t.token)
 	t.done(&t.token)
 }
 
@@ -58,7 +58,7 @@ func (c *Coordinator) StartWrite(config *routing.Config, request *wire.PutReques
 	if err != nil {
 		return false
 	}
-	if _, isReserved := c.writeLimits.reserveWrite(config.BucketID, len(body), 0); !isReserved {
+	if _, isReserved := c.writeLimits.reserveWrite(config.PartitionID, len(body), 0); !isReserved {
 		return false
 	}
 	size := int64(writeOverheadBytes + item.Entry.Msgsize() + len(body))

@@ -134,7 +134,7 @@ func selectFetched(config *routing.Config, replies *peer.Replies[wire.FetchReply
 
 // ReadChunk returns a range of this node's copy of a chunk, or CodeMissingChunk.
 func (c *Coordinator) ReadChunk(_ context.Context, config *routing.Config, request *wire.GetChunkRequest, buffer []byte) ([]byte, error) {
-	local, err := c.Replicas.FindReplica(config.BucketID)
+	local, err := c.Replicas.FindReplica(config.PartitionID)
 	if err != nil {
 		return nil, err
 	}

@@ -22,7 +22,7 @@ func (c *Coordinator) checkFreeSpace(ctx context.Context, config *routing.Config
 		}
 		return c.Caller.HasReportedSpace(source.NodeID)
 	})
-	if config.BucketID == routing.SystemBucketID || config.HasQuorum(withSpace) {
+	if config.PartitionID == routing.SystemBucketID || config.HasQuorum(withSpace) {
 		return nil
 	}
 	_, err := c.queryVersions(ctx, config, &wire.TokenRequest{Key: key, Write: kind}, 0)

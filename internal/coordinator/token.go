@@ -42,7 +42,7 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 	if err != nil {
 		return wire.Token{}, err
 	}
-	token.MAC = c.computeMAC(config.GetRootID(), request.Key, request.Digest, &token)
+	token.MAC = c.computeMAC(config.GetBucketID(), request.Key, request.Digest, &token)
 	return token, nil
 }
 
@@ -116,7 +116,7 @@ func CheckCondition(condition wire.Condition, base *object.Entry) error {
 }
 
 // computeMAC binds a token to one bucket, key and content, so that a client can neither invent a version nor use one twice.
-func (c *Coordinator) computeMAC(bucketID routing.BucketID, key string, digest uint64, token *wire.Token) [16]byte {
+func (c *Coordinator) computeMAC(bucketID routing.PartitionID, key string, digest uint64, token *wire.Token) [16]byte {
 	message := make([]byte, 0, 56+len(key))
 	for _, field := range [...]uint64{uint64(bucketID), digest, token.Version.Timestamp, token.Version.OperationID,
 		token.Version.CASCount, token.WriterID, uint64(token.ModifiedAt)} {

@@ -32,7 +32,7 @@ func (c *Coordinator) Write(ctx context.Context, config *routing.Config, request
 // prepareWrite checks the token and the content, and returns what the sources are to store.
 func (c *Coordinator) prepareWrite(config *routing.Config, request *wire.PutRequest, body []byte) (item replica.Item, err error) {
 	entry, token := request.Entry, &request.Token
-	if expected := c.computeMAC(config.GetRootID(), entry.Key, entry.ComputeDigest(), token); !hmac.Equal(expected[:], token.MAC[:]) {
+	if expected := c.computeMAC(config.GetBucketID(), entry.Key, entry.ComputeDigest(), token); !hmac.Equal(expected[:], token.MAC[:]) {
 		return item, wire.NewError(wire.CodeInvalid, "the write token was not issued for this bucket, key and content")
 	}
 	if err := entry.ValidateContent(body); err != nil {

@@ -24,7 +24,7 @@ const (
 type writeLimits struct {
 	leaseCount atomic.Int32 // While it is 0, a write takes no lock.
 	mutex      sync.Mutex
-	byBucket   map[routing.BucketID][]*writeLease
+	byBucket   map[routing.PartitionID][]*writeLease
 }
 
 // writeLease is the state of one transfer's wire.LimitWritesRequest.
@@ -48,12 +48,12 @@ func (c *Coordinator) Register(mux *wire.Mux) {
 func (l *writeLimits) renewLease(request *wire.LimitWritesRequest) *wire.LimitWritesReply {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now, bucketID, duration := time.Now(), request.BucketID, time.Duration(request.LeaseMillis)*time.Millisecond
-	index := slices.IndexFunc(l.byBucket[bucketID], func(lease *writeLease) bool { return lease.transferID == request.TransferID })
+	now, partitionID, duration := time.Now(), request.PartitionID, time.Duration(request.LeaseMillis)*time.Millisecond
+	index := slices.IndexFunc(l.byBucket[partitionID], func(lease *writeLease) bool { return lease.transferID == request.TransferID })
 	if index < 0 {
-		index = l.addLease(bucketID, &writeLease{transferID: request.TransferID, renewedAt: now}, duration)
+		index = l.addLease(partitionID, &writeLease{transferID: request.TransferID, renewedAt: now}, duration)
 	}
-	lease, reply := l.byBucket[bucketID][index], new(wire.LimitWritesReply)
+	lease, reply := l.byBucket[partitionID][index], new(wire.LimitWritesReply)
 	if seconds := now.Sub(lease.renewedAt).Seconds(); seconds > 0 {
 		reply.WritesPerSecond, reply.BytesPerSecond = float64(lease.writeCount)/seconds, float64(lease.byteCount)/seconds
 	}
@@ -66,34 +66,34 @@ func (l *writeLimits) renewLease(request *wire.LimitWritesRequest) *wire.LimitWr
 }
 
 // addLease returns the index of added. The caller holds the mutex.
-func (l *writeLimits) addLease(bucketID routing.BucketID, added *writeLease, duration time.Duration) int {
+func (l *writeLimits) addLease(partitionID routing.PartitionID, added *writeLease, duration time.Duration) int {
 	if l.byBucket == nil {
-		l.byBucket = map[routing.BucketID][]*writeLease{}
+		l.byBucket = map[routing.PartitionID][]*writeLease{}
 	}
-	l.byBucket[bucketID] = append(l.byBucket[bucketID], added)
+	l.byBucket[partitionID] = append(l.byBucket[partitionID], added)
 	l.leaseCount.Add(1)
 	added.expiry = time.AfterFunc(duration, func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		leases := l.byBucket[bucketID]
+		leases := l.byBucket[partitionID]
 		if index := slices.Index(leases, added); index >= 0 {
 			l.leaseCount.Add(-1)
-			if l.byBucket[bucketID] = slices.Delete(leases, index, index+1); len(leases) == 1 {
-				delete(l.byBucket, bucketID)
+			if l.byBucket[partitionID] = slices.Delete(leases, index, index+1); len(leases) == 1 {
+				delete(l.byBucket, partitionID)
 			}
 		}
 	})
-	return len(l.byBucket[bucketID]) - 1
+	return len(l.byBucket[partitionID]) - 1
 }
 
 // reserveWrite returns how long a write must wait. It counts the write unless that is longer than maxDelay.
-func (l *writeLimits) reserveWrite(bucketID routing.BucketID, byteCount int, maxDelay time.Duration) (delay time.Duration, isReserved bool) {
+func (l *writeLimits) reserveWrite(partitionID routing.PartitionID, byteCount int, maxDelay time.Duration) (delay time.Duration, isReserved bool) {
 	if l.leaseCount.Load() == 0 {
 		return 0, true
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now, leases := time.Now(), l.byBucket[bucketID]
+	now, leases := time.Now(), l.byBucket[partitionID]
 	for _, lease := range leases {
 		if lease.spacing > 0 {
 			delay = max(delay, lease.nextWriteAt.Sub(now))
@@ -115,7 +115,7 @@ func (c *Coordinator) waitForWriteLimit(ctx context.Context, config *routing.Con
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		maxDelay = min(maxDelay, time.Until(deadline)/2)
 	}
-	delay, isReserved := c.writeLimits.reserveWrite(config.BucketID, byteCount, maxDelay)
+	delay, isReserved := c.writeLimits.reserveWrite(config.PartitionID, byteCount, maxDelay)
 	if !isReserved || delay > 0 && clock.Sleep(ctx, delay) != nil {
 		return wire.NewError(wire.CodeOverloaded, "writes to bucket %s are limited until a copy has caught up with them; this one would wait %s", config.Name, delay)
 	}

@@ -14,7 +14,7 @@ import (
 
 func TestWriteLimitDelaysOneBucketUntilItsLeaseEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, limited, other := new(Coordinator), &routing.Config{BucketID: 7}, &routing.Config{BucketID: 8}
+		c, limited, other := new(Coordinator), &routing.Config{PartitionID: 7}, &routing.Config{PartitionID: 8}
 		timeWrites := func(config *routing.Config, count int) time.Duration {
 			start := time.Now()
 			for range count {

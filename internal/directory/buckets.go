@@ -14,10 +14,10 @@ import (
 )
 
 // GetConfig returns the newest config of the bucket that this node has seen, or nil.
-func (d *Directory) GetConfig(bucketID routing.BucketID) *routing.Config {
+func (d *Directory) GetConfig(partitionID routing.PartitionID) *routing.Config {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	return d.configs[bucketID].config
+	return d.configs[partitionID].config
 }
 
 // GetSystemConfig returns the newest config of the system bucket that this node has seen, or nil before it has joined.
@@ -34,7 +34,7 @@ func (d *Directory) GetConfigByName(name string) *routing.Config {
 func (d *Directory) IsRecorded(config *routing.Config) bool {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	return d.configs[config.BucketID].recordedVersion >= config.Version
+	return d.configs[config.PartitionID].recordedVersion >= config.Version
 }
 
 // ListConfigs returns the configs of the system bucket and of the roots of all buckets that are not deleted, in no particular order.
@@ -50,11 +50,11 @@ func (d *Directory) ListConfigs() []*routing.Config {
 	return configs
 }
 
-// ListPartitionConfigs is ListPartitions for the names in partition, which is below wire.NamePartitionCount.
-func (d *Directory) ListPartitionConfigs(partition uint8) (configs []*routing.Config) {
+// ListShardConfigs is ListPartitions for the names in shard, which is below wire.NameShardCount.
+func (d *Directory) ListShardConfigs(shard uint8) (configs []*routing.Config) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	for _, name := range d.partitionedNames[partition] {
+	for _, name := range d.shardedNames[shard] {
 		if config := d.names[name]; config.Status != routing.StatusDeleted {
 			configs = d.appendPartitions(configs, config)
 		}
@@ -73,24 +73,24 @@ func (d *Directory) advanceConfig(config *routing.Config, recordedVersion uint64
 	if child := config.GetCarriedChild(); child != nil {
 		d.advanceConfig(child, 0)
 	}
-	known := d.configs[config.BucketID]
-	if known.config == nil && config.BucketID == routing.SystemBucketID {
+	known := d.configs[config.PartitionID]
+	if known.config == nil && config.PartitionID == routing.SystemBucketID {
 		d.systemConfigSet <- struct{}{} // Happens once, and the channel has room.
 	}
 	if known.config.GetVersion() < config.Version {
 		known.config = config
 	}
 	known.recordedVersion = max(known.recordedVersion, recordedVersion)
-	if d.configs[config.BucketID] = known; !config.IsRoot() {
+	if d.configs[config.PartitionID] = known; !config.IsRoot() {
 		d.addChild(known.config)
 		return
 	}
-	if previous := d.names[config.Name]; previous == nil || previous.BucketID != config.BucketID || previous.StateVersion < config.StateVersion {
+	if previous := d.names[config.Name]; previous == nil || previous.PartitionID != config.PartitionID || previous.StateVersion < config.StateVersion {
 		d.reportStateChange(config)
 	}
 	if d.names[config.Name] == nil && config.Version > 0 {
-		partition := wire.GetNamePartition(config.Name)
-		d.partitionedNames[partition] = append(d.partitionedNames[partition], config.Name)
+		shard := wire.GetNameShard(config.Name)
+		d.shardedNames[shard] = append(d.shardedNames[shard], config.Name)
 	}
 	if d.names[config.Name].GetVersion() < config.Version {
 		d.names[config.Name] = config
@@ -104,7 +104,7 @@ func (d *Directory) RecordConfig(ctx context.Context, config *routing.Config) er
 	if err != nil {
 		return err
 	}
-	item := newItem(configTable+config.BucketID.String(), wire.Encode(config))
+	item := newItem(configTable+config.PartitionID.String(), wire.Encode(config))
 	item.Entry.Version.Timestamp = config.Version
 	if err := d.options.Coordinator.WriteVersioned(ctx, system, item); err != nil {
 		return wire.NewError(wire.CodeUnavailable, "record config version %d in the directory: %v", config.Version, err)
@@ -113,9 +113,9 @@ func (d *Directory) RecordConfig(ctx context.Context, config *routing.Config) er
 }
 
 // ReadConfig reads the bucket's recorded config (R4). It returns that config or a newer one, or nil if none is known.
-func (d *Directory) ReadConfig(ctx context.Context, bucketID routing.BucketID) (*routing.Config, error) {
-	_, err := d.readItem(ctx, configTable+bucketID.String())
-	return d.GetConfig(bucketID), err
+func (d *Directory) ReadConfig(ctx context.Context, partitionID routing.PartitionID) (*routing.Config, error) {
+	_, err := d.readItem(ctx, configTable+partitionID.String())
+	return d.GetConfig(partitionID), err
 }
 
 // LookupName returns the config of the bucket called name. It confirms a miss with the system bucket.
@@ -134,7 +134,7 @@ func (d *Directory) ReadName(ctx context.Context, name string) (*routing.Config,
 // A lookup by ID only asks where a bucket has gone, and reaches every node at once when a server fails. A node that
 // has a relay is one of too many to pass that on, and answers from its copy, which lags by about one poll.
 func (d *Directory) Lookup(ctx context.Context, request wire.LookupRequest) (*routing.Config, error) {
-	if config := d.getKnownConfig(request); isLive(config) && (config.Version > request.KnownVersion || request.BucketID != 0 && d.hasRelay.Load()) {
+	if config := d.getKnownConfig(request); isLive(config) && (config.Version > request.KnownVersion || request.PartitionID != 0 && d.hasRelay.Load()) {
 		return config, nil
 	}
 	config, err := d.readBucket(ctx, request)
@@ -149,8 +149,8 @@ func isLive(config *routing.Config) bool {
 }
 
 func (d *Directory) getNamedConfig(request wire.LookupRequest) *routing.Config {
-	if request.BucketID != 0 {
-		return d.GetConfig(request.BucketID)
+	if request.PartitionID != 0 {
+		return d.GetConfig(request.PartitionID)
 	}
 	return d.GetConfigByName(request.Name)
 }
@@ -161,13 +161,13 @@ func (d *Directory) getKnownConfig(request wire.LookupRequest) *routing.Config {
 	if !isLive(named) {
 		return named
 	}
-	return d.FindPartition(named.GetRootID(), max(request.RoutingKey, named.Interval.Start))
+	return d.FindPartition(named.GetBucketID(), max(request.RoutingKey, named.Interval.Start))
 }
 
 // readBucket answers request from the system bucket.
 func (d *Directory) readBucket(ctx context.Context, request wire.LookupRequest) (_ *routing.Config, err error) {
 	switch {
-	case request.BucketID == 0 && request.Name != routing.SystemBucketName:
+	case request.PartitionID == 0 && request.Name != routing.SystemBucketName:
 		if err := routing.ValidateBucketName(request.Name); err != nil {
 			return nil, wire.NewError(wire.CodeNoSuchBucket, "%v", err)
 		}
@@ -182,7 +182,7 @@ func (d *Directory) readBucket(ctx context.Context, request wire.LookupRequest) 
 		}
 	}
 	if config := d.getKnownConfig(request); err == nil && isLive(config) {
-		_, err = d.ReadConfig(ctx, config.BucketID)
+		_, err = d.ReadConfig(ctx, config.PartitionID)
 	}
 	switch config := d.getKnownConfig(request); {
 	case err != nil:
@@ -191,8 +191,8 @@ func (d *Directory) readBucket(ctx context.Context, request wire.LookupRequest) 
 		return config, nil
 	case config == nil && isLive(d.getNamedConfig(request)):
 		return d.readBucket(ctx, request) // The read has revealed a split.
-	case request.BucketID != 0:
-		return nil, &wire.Status{Code: wire.CodeNoSuchBucket, Message: fmt.Sprintf("bucket ID %s does not exist", request.BucketID), Config: config}
+	case request.PartitionID != 0:
+		return nil, &wire.Status{Code: wire.CodeNoSuchBucket, Message: fmt.Sprintf("bucket ID %s does not exist", request.PartitionID), Config: config}
 	}
 	return nil, wire.NewError(wire.CodeNoSuchBucket, "bucket %s does not exist", request.Name)
 }
@@ -269,10 +269,10 @@ func selectGeneration(newest *routing.Config) uint64 {
 }
 
 // deriveBucketID is keyed, so that a client cannot choose a requestID that yields the ID of another bucket.
-func (d *Directory) deriveBucketID(name string, requestID uint64) routing.BucketID {
+func (d *Directory) deriveBucketID(name string, requestID uint64) routing.PartitionID {
 	mac := hmac.New(sha256.New, d.options.BucketIDKey)
 	mac.Write(binary.BigEndian.AppendUint64([]byte(name), requestID))
-	return routing.BucketID(binary.BigEndian.Uint64(mac.Sum(nil)) | 1<<63) // Outside the reserved low values.
+	return routing.PartitionID(binary.BigEndian.Uint64(mac.Sum(nil)) | 1<<63) // Outside the reserved low values.
 }
 
 // confirmDeletion returns the last config of the bucket whose first config is nameValue, or CodeAlreadyExists. A name
@@ -280,7 +280,7 @@ func (d *Directory) deriveBucketID(name string, requestID uint64) routing.Bucket
 func (d *Directory) confirmDeletion(ctx context.Context, nameValue []byte) (*routing.Config, error) {
 	config, err := decodeConfig(nameValue)
 	if err == nil {
-		config, err = d.ReadConfig(ctx, config.BucketID)
+		config, err = d.ReadConfig(ctx, config.PartitionID)
 	}
 	if err != nil {
 		return nil, err

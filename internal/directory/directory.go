@@ -51,18 +51,18 @@ type Directory struct {
 	AccessKeys Table[AccessKey]
 	// OnStateChange receives each partition that lacks the state of its root (R17). It is set before Run, and must neither
 	// block nor use the Directory.
-	OnStateChange func(routing.BucketID)
+	OnStateChange func(routing.PartitionID)
 
 	options Options
 	mirror  *mirror
 
 	mutex    sync.RWMutex
-	configs  map[routing.BucketID]knownConfig
-	children map[routing.BucketID]routing.PartitionMap[routing.BucketID] // The partitions other than the root, by its ID.
-	names    map[string]*routing.Config                                  // Of roots. A re-created name continues its versions, so the highest one is current.
+	configs  map[routing.PartitionID]knownConfig
+	children map[routing.PartitionID]routing.PartitionMap[routing.PartitionID] // The partitions other than the root, by its ID.
+	names    map[string]*routing.Config                                        // Of roots. A re-created name continues its versions, so the highest one is current.
 	tables   map[string]map[string]*record
-	// partitionedNames holds the keys of names, by wire.GetNamePartition.
-	partitionedNames [wire.NamePartitionCount][]string
+	// shardedNames holds the keys of names, by wire.GetNameShard.
+	shardedNames [wire.NameShardCount][]string
 
 	sortedTables    sync.Map      // Of []*record, by table.
 	nodeChangeCount atomic.Uint64 // Rises with each change of Nodes.
@@ -82,8 +82,8 @@ type knownConfig struct {
 
 // Open loads this node's copy of the directory.
 func Open(options Options) (*Directory, error) {
-	d := &Directory{options: options, configs: map[routing.BucketID]knownConfig{}, names: map[string]*routing.Config{},
-		children: map[routing.BucketID]routing.PartitionMap[routing.BucketID]{}, OnStateChange: func(routing.BucketID) {},
+	d := &Directory{options: options, configs: map[routing.PartitionID]knownConfig{}, names: map[string]*routing.Config{},
+		children: map[routing.PartitionID]routing.PartitionMap[routing.PartitionID]{}, OnStateChange: func(routing.PartitionID) {},
 		tables: map[string]map[string]*record{}, refreshLock: make(chan struct{}, 1), systemConfigSet: make(chan struct{}, 1)}
 	d.Nodes, d.AccessKeys = NewTable[NodeRecord](d, nodeTable), NewTable[AccessKey](d, keyTable)
 	d.mirror = &mirror{directory: d, store: options.Store}

@@ -112,7 +112,7 @@ func (d *Directory) serveExchangeConfig(_ context.Context, call *rpc.Call, reque
 		}
 	}
 	reply := new(wire.ExchangeConfigReply)
-	if known := d.GetConfig(request.BucketID); known.GetVersion() > request.Config.GetVersion() {
+	if known := d.GetConfig(request.PartitionID); known.GetVersion() > request.Config.GetVersion() {
 		reply.Newer = known
 	}
 	return wire.Reply{Message: reply}, nil

@@ -204,7 +204,7 @@ func (d *Directory) cacheItem(item replica.Item) (*routing.Config, error) {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		d.advanceConfig(config, config.Version)
-		return d.configs[config.BucketID].config, nil
+		return d.configs[config.PartitionID].config, nil
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

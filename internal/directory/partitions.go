@@ -6,7 +6,7 @@ import "github.com/reelhouse/reelstore/internal/routing"
 
 // FindPartition returns the newest known config that covers routingKey in the bucket rootID, or nil. It returns the
 // root's config if that is deleted.
-func (d *Directory) FindPartition(rootID routing.BucketID, routingKey string) *routing.Config {
+func (d *Directory) FindPartition(rootID routing.PartitionID, routingKey string) *routing.Config {
 	if config := d.FindNearestPartition(rootID, routingKey); !isLive(config) || config.Interval.Contains(routingKey) {
 		return config
 	}
@@ -15,7 +15,7 @@ func (d *Directory) FindPartition(rootID routing.BucketID, routingKey string) *r
 
 // FindNearestPartition is FindPartition, except that for a key that has left for an unknown partition it returns the config
 // of the last known one before it. The result is no older than any known config that has covered routingKey.
-func (d *Directory) FindNearestPartition(rootID routing.BucketID, routingKey string) *routing.Config {
+func (d *Directory) FindNearestPartition(rootID routing.PartitionID, routingKey string) *routing.Config {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	config := d.configs[rootID].config
@@ -35,7 +35,7 @@ func (d *Directory) ListPartitions() []*routing.Config {
 	configs := make([]*routing.Config, 0, len(d.names))
 	for _, known := range d.configs {
 		// A stale copy may know a root only from before the deletion that has freed its name.
-		if config := known.config; isLive(config) && (!config.IsRoot() || d.names[config.Name].BucketID == config.BucketID) {
+		if config := known.config; isLive(config) && (!config.IsRoot() || d.names[config.Name].PartitionID == config.PartitionID) {
 			configs = append(configs, config)
 		}
 	}
@@ -52,7 +52,7 @@ func (d *Directory) ListBucketPartitions(root *routing.Config) []*routing.Config
 
 func (d *Directory) appendPartitions(configs []*routing.Config, root *routing.Config) []*routing.Config {
 	configs = append(configs, root)
-	for _, childID := range d.children[root.BucketID].List() {
+	for _, childID := range d.children[root.PartitionID].List() {
 		configs = append(configs, d.configs[childID].config)
 	}
 	return configs
@@ -62,12 +62,12 @@ func (d *Directory) appendPartitions(configs []*routing.Config, root *routing.Co
 func (d *Directory) addChild(config *routing.Config) {
 	children := d.children[config.RootID]
 	if heldID := children.Get(config.Interval.Start); d.configs[heldID].config.GetVersion() < config.Version {
-		d.children[config.RootID] = children.With(config.Interval.Start, config.BucketID)
+		d.children[config.RootID] = children.With(config.Interval.Start, config.PartitionID)
 	}
 }
 
 func (d *Directory) reportStateChange(root *routing.Config) {
-	for _, childID := range d.children[root.BucketID].List() {
+	for _, childID := range d.children[root.PartitionID].List() {
 		if d.configs[childID].config.LacksState(root) {
 			d.OnStateChange(childID)
 		}

@@ -91,7 +91,7 @@ func (o *operation) listCacheNodes(ctx context.Context, now time.Time) []*server
 	if cache == nil {
 		return nil
 	}
-	addresses, isAssigned := (*cache).ListUpstreams(o.route.config.BucketID)
+	addresses, isAssigned := (*cache).ListUpstreams(o.route.config.PartitionID)
 	if !isAssigned && len(servers) > 0 && !HasDirectRoute(ctx) {
 		return servers
 	}

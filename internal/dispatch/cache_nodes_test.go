@@ -81,7 +81,7 @@ func TestClientsSpreadEvenlyAsCacheNodesChange(t *testing.T) {
 // forwarderCache is the ReadCache of a node that is no cache node.
 type forwarderCache struct{ ReadCache }
 
-func (forwarderCache) ListUpstreams(routing.BucketID) ([]string, bool) { return nil, false }
+func (forwarderCache) ListUpstreams(routing.PartitionID) ([]string, bool) { return nil, false }
 
 func TestNodeForwardsToACacheNodeUnlessAnotherNodeSentTheRequest(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
@@ -147,7 +147,7 @@ func TestQuietClientNeedsNoLookup(t *testing.T) {
 		require.Empty(t, cluster.takeRequests(wire.MethodLookup))
 
 		cluster.script = func(sent sentRequest) (answer scriptedAnswer) {
-			if sent.Method == wire.MethodGet && sent.target.BucketID == 0 { // As a node that is behind the directory does.
+			if sent.Method == wire.MethodGet && sent.target.PartitionID == 0 { // As a node that is behind the directory does.
 				answer = refuseWith(wire.CodeUnknownBucket)
 			}
 			return answer

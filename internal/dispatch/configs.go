@@ -82,7 +82,7 @@ func (d *Dispatcher) createRoute(partition *partitionState, config *routing.Conf
 // getRoute caches config, and returns the route of exactly that config, which need not be the newest.
 func (d *Dispatcher) getRoute(config *routing.Config) *route {
 	partition := d.advancePartition(config)
-	if newest := partition.route.Load(); newest.config.BucketID == config.BucketID && newest.config.Version == config.Version {
+	if newest := partition.route.Load(); newest.config.PartitionID == config.PartitionID && newest.config.Version == config.Version {
 		return newest
 	}
 	return d.createRoute(partition, config)

@@ -61,7 +61,7 @@ type Attempt struct {
 	Address       string
 	Method        rpc.Method
 	Bucket        string
-	BucketID      routing.BucketID
+	PartitionID   routing.PartitionID
 	Key           string // "" unless the request names a key.
 	ConfigVersion uint64 // The version that the request named.
 	Number        int    // 0 for the first attempt of a request.

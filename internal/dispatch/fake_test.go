@@ -52,12 +52,12 @@ type fakeCluster struct {
 	tokenCount uint64
 }
 
-func createConfig(t *testing.T, bucketID routing.BucketID, version uint64, addresses ...string) *routing.Config {
+func createConfig(t *testing.T, partitionID routing.PartitionID, version uint64, addresses ...string) *routing.Config {
 	var destinations []routing.Destination
 	for _, address := range addresses {
 		destinations = append(destinations, createDestination(address))
 	}
-	config, err := routing.NewConfig(bucketID, testBucket, version, destinations, 0)
+	config, err := routing.NewConfig(partitionID, testBucket, version, destinations, 0)
 	require.NoError(t, err)
 	return config
 }
@@ -124,8 +124,8 @@ func (c *connection) Send(address string, request rpc.Request, done func(rpc.Res
 
 func (c *fakeCluster) serveRequest(sent sentRequest) (wire.Reply, error) {
 	reply := wire.Reply{Status: wire.Status{Hints: c.hints}}
-	if sent.target.BucketID == 0 && string(sent.Body) == testBucket {
-		sent.target = wire.Target{BucketID: c.config.BucketID, MayForward: true}
+	if sent.target.PartitionID == 0 && string(sent.Body) == testBucket {
+		sent.target = wire.Target{PartitionID: c.config.PartitionID, MayForward: true}
 	}
 	if sent.Method == wire.MethodLookup || sent.target.ConfigVersion < c.config.Version {
 		reply.Status.Config = c.config
@@ -134,7 +134,7 @@ func (c *fakeCluster) serveRequest(sent sentRequest) (wire.Reply, error) {
 	switch {
 	case sent.Method == wire.MethodLookup:
 		return reply, nil
-	case sent.target.BucketID != c.config.BucketID:
+	case sent.target.PartitionID != c.config.PartitionID:
 		return reply, wire.NewError(wire.CodeNoSuchBucket, "deleted")
 	case !sent.target.MayForward && (source == nil || !source.ServesClients()):
 		return reply, &wire.Status{Code: wire.CodeRedirect, Config: c.config}

@@ -25,7 +25,7 @@ type LocalReader interface {
 	// GetLocal is the common case of Get on a source. It returns nil twice if the read must be sent as a request.
 	GetLocal(ctx context.Context, config *routing.Config, key string, selected object.Range) (*Object, error)
 	// ReadLocalChunk returns the selected range of this node's own copy of a chunk, or nil. It uses buffer if it can.
-	ReadLocalChunk(bucketID routing.BucketID, chunk object.ChunkID, selected object.Range, buffer []byte) []byte
+	ReadLocalChunk(partitionID routing.PartitionID, chunk object.ChunkID, selected object.Range, buffer []byte) []byte
 }
 
 // findLocalReader returns the node's LocalReader and the newest config of the partition of key, or nils.
@@ -68,7 +68,7 @@ func (d *Dispatcher) ReadLocalBody(found *Object, offset, end int64, buffer []by
 	}
 	// A piece that ends at a multiple of the buffer size keeps the later ones aligned with the checksummed blocks.
 	id, selected := locateChunk(&extents[0], offset, min(remaining, int64(len(buffer))-offset%int64(len(buffer))))
-	if body := local.ReadLocalChunk(config.BucketID, id, selected, buffer); int64(len(body)) == selected.Length {
+	if body := local.ReadLocalChunk(config.PartitionID, id, selected, buffer); int64(len(body)) == selected.Length {
 		return body
 	}
 	return nil

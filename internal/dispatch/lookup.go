@@ -72,7 +72,7 @@ func (d *Dispatcher) lookupConfig(ctx context.Context, request wire.LookupReques
 		}
 		// A lookup that began before this call may have missed a bucket whose creation was acknowledged in between.
 		// If the name is known already, such a lookup can succeed with the config of the previous bucket.
-		isRefreshOfName := request.BucketID == 0 && request.KnownVersion != 0
+		isRefreshOfName := request.PartitionID == 0 && request.KnownVersion != 0
 		if lookup.err == nil && (isLaterLookup || !isRefreshOfName) || isLaterLookup && !lookup.isAbandoned {
 			return lookup.err
 		}

@@ -192,8 +192,8 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	attempt := Attempt{Address: chosen.server.address, Method: c.method, Bucket: c.bucketName, Key: c.key,
 		Number: o.attemptCount, IsHedge: len(o.outstanding) > 0, IsForwarded: chosen.isForwarded}
 	if served != nil {
-		attempt.BucketID, attempt.ConfigVersion = served.config.BucketID, served.config.Version
-		*c.request.GetTarget() = wire.Target{BucketID: attempt.BucketID, ConfigVersion: attempt.ConfigVersion, MayForward: chosen.isForwarded}
+		attempt.PartitionID, attempt.ConfigVersion = served.config.PartitionID, served.config.Version
+		*c.request.GetTarget() = wire.Target{PartitionID: attempt.PartitionID, ConfigVersion: attempt.ConfigVersion, MayForward: chosen.isForwarded}
 	}
 	isRetry := o.isRetry(now)
 	o.attemptCount, o.awaitsForwarder = o.attemptCount+1, chosen.isForwarded

@@ -11,10 +11,10 @@ import (
 // prefetchThreshold is the number of names that a client looks up singly before it counts as a user of many buckets.
 const prefetchThreshold = 32
 
-// prefetchState lets such a client fetch each partition of the names once, in place of a lookup per bucket.
+// prefetchState lets such a client fetch each shard of the names once, in place of a lookup per bucket.
 type prefetchState struct {
-	lookupCount         atomic.Int64
-	requestedPartitions atomic.Uint64 // A bit for each of wire.NamePartitionCount.
+	lookupCount     atomic.Int64
+	requestedShards atomic.Uint64 // A bit for each of wire.NameShardCount.
 }
 
 // prefetchConfigs follows the first successful lookup of name. It does not block.
@@ -22,16 +22,16 @@ func (d *Dispatcher) prefetchConfigs(name string) {
 	if d.prefetch.lookupCount.Add(1) <= prefetchThreshold {
 		return
 	}
-	partition := wire.GetNamePartition(name)
-	bit := uint64(1) << partition
+	shard := wire.GetNameShard(name)
+	bit := uint64(1) << shard
 	connected := d.connections.sampleServers(nil, d.options.Transport)
-	if len(connected) == 0 || d.prefetch.requestedPartitions.Or(bit)&bit != 0 {
+	if len(connected) == 0 || d.prefetch.requestedShards.Or(bit)&bit != 0 {
 		return
 	}
-	request := rpc.Request{Method: wire.MethodPrefetch, Header: wire.Encode(&wire.PrefetchRequest{Partition: partition}), Timeout: d.options.Timeout}
+	request := rpc.Request{Method: wire.MethodPrefetch, Header: wire.Encode(&wire.PrefetchRequest{Shard: shard}), Timeout: d.options.Timeout}
 	var reply wire.PrefetchReply
 	d.sendSingleAttempt(Attempt{Address: connected[0].address, Bucket: name, StartedAt: time.Now()}, request, &reply, func(err error) {
-		if err == nil { // After a failure, the partition's names are looked up singly.
+		if err == nil { // After a failure, the shard's names are looked up singly.
 			for _, config := range reply.Configs {
 				d.AdvanceConfig(&config)
 			}

@@ -34,7 +34,7 @@ type ReadCache interface {
 	GetChunk(ctx context.Context, config *routing.Config, key string, chunk object.ChunkID, selected object.Range) (ChunkData, error)
 	// ListUpstreams returns the nodes through which this node reaches a hot bucket, in order of preference, or none if
 	// it asks the sources. Unless isAssigned, it uses the cache nodes as a client does.
-	ListUpstreams(bucketID routing.BucketID) (addresses []string, isAssigned bool)
+	ListUpstreams(partitionID routing.PartitionID) (addresses []string, isAssigned bool)
 }
 
 // SetReadCache routes later calls of Get and OpenBody through cache.

@@ -82,7 +82,7 @@ func (d *Dispatcher) resolveBoundRoute(ctx context.Context, c *call) (*route, er
 	if found := bucket.findRoute(routingKey); found != nil {
 		return found, nil
 	}
-	if err := d.lookupConfig(ctx, wire.LookupRequest{BucketID: c.config.GetRootID(), RoutingKey: routingKey}, c.deadline); err != nil {
+	if err := d.lookupConfig(ctx, wire.LookupRequest{PartitionID: c.config.GetBucketID(), RoutingKey: routingKey}, c.deadline); err != nil {
 		return nil, err
 	}
 	if found := bucket.findRoute(routingKey); found != nil {
@@ -99,7 +99,7 @@ func newUnknownPartitionError(bucket, routingKey string) error {
 // share one lookup per refreshInterval.
 func (d *Dispatcher) refreshRoute(ctx context.Context, stale *route, routingKey string, deadline time.Time) {
 	partition := stale.partition
-	request := wire.LookupRequest{BucketID: stale.config.GetRootID(), KnownVersion: stale.config.Version, RoutingKey: stale.config.Interval.Start}
+	request := wire.LookupRequest{PartitionID: stale.config.GetBucketID(), KnownVersion: stale.config.Version, RoutingKey: stale.config.Interval.Start}
 	if now := time.Now(); partition.bucket.findRoute(routingKey) == nil {
 		request.RoutingKey = routingKey
 	} else if partition.nextRefreshAt.isBefore(now) {

@@ -21,10 +21,10 @@ type admittedRequest struct {
 // admitRequest applies the stale-client rule and checks that principal holds right on the bucket.
 func (f *Frontend) admitRequest(ctx context.Context, principal rpc.Principal, request wire.RoutedRequest, right directory.Right) (admittedRequest, error) {
 	target := *request.GetTarget()
-	admitted := admittedRequest{namedVersion: target.ConfigVersion, isForwarded: target.MayForward && !f.isServingSource(target.BucketID)}
+	admitted := admittedRequest{namedVersion: target.ConfigVersion, isForwarded: target.MayForward && !f.isServingSource(target.PartitionID)}
 	var err error
 	if admitted.isForwarded {
-		admitted.config, err = f.findForwardingConfig(ctx, target.BucketID)
+		admitted.config, err = f.findForwardingConfig(ctx, target.PartitionID)
 	} else {
 		admitted.config, err = f.options.Coordinator.AdmitClient(ctx, target)
 	}
@@ -39,14 +39,14 @@ func (f *Frontend) admitRequest(ctx context.Context, principal rpc.Principal, re
 		admitted.config = f.getNewestConfig(admitted)
 		revealed = admitted.config
 	} else if revealed.Status != routing.StatusDeleted && !revealed.Interval.Contains(admitted.routingKey) { // A split has taken the key (R16).
-		revealed = cmp.Or(f.options.Directory.FindPartition(revealed.GetRootID(), admitted.routingKey), revealed)
+		revealed = cmp.Or(f.options.Directory.FindPartition(revealed.GetBucketID(), admitted.routingKey), revealed)
 		err = &wire.Status{Code: wire.CodeRedirect, Config: revealed}
 	}
 	return admitted, cmp.Or(f.authorizeBucket(ctx, principal, revealed, right), err)
 }
 
-func (f *Frontend) isServingSource(bucketID routing.BucketID) bool {
-	local := f.options.Replicas.GetReplica(bucketID)
+func (f *Frontend) isServingSource(partitionID routing.PartitionID) bool {
+	local := f.options.Replicas.GetReplica(partitionID)
 	if local == nil || !local.IsVoter() {
 		return false
 	}
@@ -54,8 +54,8 @@ func (f *Frontend) isServingSource(bucketID routing.BucketID) bool {
 	return source != nil && source.ServesClients()
 }
 
-func (f *Frontend) findForwardingConfig(ctx context.Context, bucketID routing.BucketID) (*routing.Config, error) {
-	config, err := f.options.Directory.Lookup(ctx, wire.LookupRequest{BucketID: bucketID})
+func (f *Frontend) findForwardingConfig(ctx context.Context, partitionID routing.PartitionID) (*routing.Config, error) {
+	config, err := f.options.Directory.Lookup(ctx, wire.LookupRequest{PartitionID: partitionID})
 	if err == nil {
 		return config, nil
 	}
@@ -63,7 +63,7 @@ func (f *Frontend) findForwardingConfig(ctx context.Context, bucketID routing.Bu
 		return nil, status
 	}
 	// Only a deleted config proves that the bucket is gone; the client still has the sources to ask.
-	return nil, wire.NewError(wire.CodeUnknownBucket, "node %s cannot forward to bucket %s: %v", f.options.NodeID, bucketID, err)
+	return nil, wire.NewError(wire.CodeUnknownBucket, "node %s cannot forward to bucket %s: %v", f.options.NodeID, partitionID, err)
 }
 
 // getNewestConfig returns a config that is no older than any under which admitted has been served.
@@ -72,7 +72,7 @@ func (f *Frontend) getNewestConfig(admitted admittedRequest) *routing.Config {
 		return f.options.Dispatcher.GetNewestConfig(admitted.config, admitted.routingKey)
 	}
 	// The directory has every config that the coordinator has met, those of a child included.
-	return cmp.Or(f.options.Directory.FindNearestPartition(admitted.config.GetRootID(), admitted.routingKey), admitted.config)
+	return cmp.Or(f.options.Directory.FindNearestPartition(admitted.config.GetBucketID(), admitted.routingKey), admitted.config)
 }
 
 // runRead returns the error of read, which may meet configs above the admitted one, and advances admitted to those. A

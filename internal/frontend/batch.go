@@ -36,7 +36,7 @@ func (f *Frontend) serveGetBatch(ctx context.Context, call *rpc.Call, request *w
 		reply.RoundIntervalMicros = uint32(f.balancer.GetRoundInterval().Microseconds())
 	}
 	body := fillAnswers(reply.Answers, request.Queries, reads)
-	f.balancer.RecordRead(admitted.config.BucketID, len(body)/max(len(reads), 1))
+	f.balancer.RecordRead(admitted.config.PartitionID, len(body)/max(len(reads), 1))
 	return f.completeReply(admitted, wire.Reply{Message: reply, Body: body}, err)
 }
 

@@ -72,7 +72,7 @@ func sendRequest(t *testing.T, pool *rpc.Pool, address string, method rpc.Method
 
 func TestFrontend(t *testing.T) {
 	f := startFixture(t)
-	direct := wire.Target{BucketID: f.config.BucketID, ConfigVersion: f.config.Version}
+	direct := wire.Target{PartitionID: f.config.PartitionID, ConfigVersion: f.config.Version}
 	forwardable := direct
 	forwardable.MayForward = true
 	chunk := []byte("chunk")
@@ -85,7 +85,7 @@ func TestFrontend(t *testing.T) {
 	})
 
 	t.Run("a stale client is handed the config, also with a failure", func(t *testing.T) {
-		stale := wire.Target{BucketID: f.config.BucketID, MayForward: true}
+		stale := wire.Target{PartitionID: f.config.PartitionID, MayForward: true}
 		for _, address := range []string{f.source, f.forwarder} {
 			for key, expected := range map[string]wire.Code{"key": wire.CodeOK, "absent": wire.CodeNotFound} {
 				status := sendRequest(t, f.pool, address, wire.MethodGet, &wire.GetRequest{Target: stale, Key: key}, nil)
@@ -124,7 +124,7 @@ func TestFrontend(t *testing.T) {
 			request           wire.Message
 			expectedForReader wire.Code
 		}{
-			wire.MethodLookup:   {&wire.LookupRequest{BucketID: f.config.BucketID}, wire.CodeOK},
+			wire.MethodLookup:   {&wire.LookupRequest{PartitionID: f.config.PartitionID}, wire.CodeOK},
 			wire.MethodGet:      {&wire.GetRequest{Target: forwardable, Key: "key"}, wire.CodeOK},
 			wire.MethodGetChunk: {&wire.GetChunkRequest{Target: forwardable, Key: "key"}, wire.CodeMissingChunk},
 			wire.MethodList:     {&wire.ListRequest{Target: forwardable, Limit: 1}, wire.CodeOK},
@@ -139,7 +139,7 @@ func TestFrontend(t *testing.T) {
 				require.Nil(t, status.Config)
 			}
 		}
-		system := wire.Target{BucketID: routing.SystemBucketID, MayForward: true}
+		system := wire.Target{PartitionID: routing.SystemBucketID, MayForward: true}
 		for _, address := range f.cluster.File.ListAddresses() {
 			require.Equal(t, wire.CodeDenied, sendRequest(t, f.pool, address, wire.MethodList, &wire.ListRequest{Target: system, Limit: 1}, nil).Code)
 		}

@@ -35,7 +35,7 @@ func (f *Frontend) serveGet(ctx context.Context, call *rpc.Call, request *wire.G
 
 // completeGetReply counts a read and adds the checksum of body to reply, which it ignores after an error.
 func (f *Frontend) completeGetReply(admitted admittedRequest, reply *wire.GetReply, body []byte, err error) (wire.Reply, error) {
-	f.balancer.RecordRead(admitted.config.BucketID, len(body))
+	f.balancer.RecordRead(admitted.config.PartitionID, len(body))
 	if err != nil {
 		return f.completeReply(admitted, wire.Reply{}, err)
 	}
@@ -88,7 +88,7 @@ func (f *Frontend) serveGetChunk(ctx context.Context, call *rpc.Call, request *w
 		}
 		body, err = f.options.Coordinator.ReadChunk(ctx, admitted.config, request, reused)
 	}
-	f.balancer.RecordRead(admitted.config.BucketID, len(body))
+	f.balancer.RecordRead(admitted.config.PartitionID, len(body))
 	return f.completeReply(admitted, wire.Reply{Message: &wire.ChunkReply{BodyChecksum: object.ComputeChecksum(body)}, Body: body, Buffer: buffer}, err)
 }
 

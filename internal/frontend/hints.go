@@ -48,7 +48,7 @@ func (f *Frontend) createHints(config *routing.Config, isForwarded bool) *wire.H
 		hints.Unreachable |= routing.NewSet(ownIndex) | routing.NewSet(wire.SenderIndex)
 	}
 	hints.IsHedgeForbidden = hints.IsHedgeForbidden || f.options.Admission.GetLoad() >= wire.MinQueueingLoad
-	if sample := f.balancer.SampleCacheNodes(config.BucketID); len(sample) > 0 {
+	if sample := f.balancer.SampleCacheNodes(config.PartitionID); len(sample) > 0 {
 		hints.CacheAddresses = sample
 	}
 	var loads [routing.MaxSourceCount]uint8

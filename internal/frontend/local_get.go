@@ -17,7 +17,7 @@ var _ dispatch.LocalReader = readCache{}
 // GetLocal implements dispatch.LocalReader. It declines a hot bucket, whose replies carry hints for the dispatcher.
 func (c readCache) GetLocal(ctx context.Context, config *routing.Config, key string, selected object.Range) (*dispatch.Object, error) {
 	f, self := c.frontend, rpc.Principal{IsPeer: true}
-	request := wire.GetRequest{Target: wire.Target{BucketID: config.BucketID, ConfigVersion: config.Version}, Key: key, Range: selected}
+	request := wire.GetRequest{Target: wire.Target{PartitionID: config.PartitionID, ConfigVersion: config.Version}, Key: key, Range: selected}
 	local, admitted := f.tryAdmitRequest(self, request.Target, directory.RightRead)
 	// Only a reply teaches the dispatcher a newer config.
 	if local == nil || admitted.config.Version != config.Version || f.isHot(config) || validateKey(self, key) != nil || validateRange(selected) != nil {
@@ -36,7 +36,7 @@ func (c readCache) GetLocal(ctx context.Context, config *routing.Config, key str
 		return nil, nil
 	}
 	local.CountRequest(false)
-	f.balancer.RecordRead(config.BucketID, len(get.Body))
+	f.balancer.RecordRead(config.PartitionID, len(get.Body))
 	if err := checkLiveness(config, &get.Reply.Entry); err != nil {
 		return nil, err
 	}

@@ -26,11 +26,11 @@ func (f *Frontend) serveLookup(ctx context.Context, call *rpc.Call, request *wir
 }
 
 func (f *Frontend) servePrefetch(_ context.Context, call *rpc.Call, request *wire.PrefetchRequest) (wire.Reply, error) {
-	if request.Partition >= wire.NamePartitionCount {
-		return wire.Reply{}, wire.NewError(wire.CodeInvalid, "partition is %d; it must be below %d", request.Partition, wire.NamePartitionCount)
+	if request.Shard >= wire.NameShardCount {
+		return wire.Reply{}, wire.NewError(wire.CodeInvalid, "shard is %d; it must be below %d", request.Shard, wire.NameShardCount)
 	}
 	reply := new(wire.PrefetchReply)
-	for _, config := range f.options.Directory.ListPartitionConfigs(request.Partition) {
+	for _, config := range f.options.Directory.ListShardConfigs(request.Shard) {
 		// A key may read a public bucket, but not discover its name.
 		if len(reply.Configs) < wire.MaxPrefetchCount && f.hasKnownRight(call.Principal, config, directory.RightRead) {
 			reply.Configs = append(reply.Configs, *config)
@@ -48,17 +48,17 @@ func resolveTarget[Request wire.RoutedRequest](f *Frontend, serve func(context.C
 		if call.Principal.IsPeer && target.MayForward {
 			ctx = dispatch.WithDirectRoute(ctx)
 		}
-		if target.BucketID != 0 || call.Method == wire.MethodPut {
+		if target.PartitionID != 0 || call.Method == wire.MethodPut {
 			return serve(ctx, call, request)
 		}
 		config, err := f.lookupConfig(ctx, call, &wire.LookupRequest{Name: string(call.Body)})
 		if err == nil && !config.Interval.IsWhole() {
-			config, err = f.lookupConfig(ctx, call, &wire.LookupRequest{BucketID: config.BucketID, RoutingKey: request.ComputeRoutingKey(config.Interval)})
+			config, err = f.lookupConfig(ctx, call, &wire.LookupRequest{PartitionID: config.PartitionID, RoutingKey: request.ComputeRoutingKey(config.Interval)})
 		}
 		if err != nil {
 			return wire.Reply{}, err
 		}
-		target.BucketID, target.ConfigVersion = config.BucketID, config.Version
+		target.PartitionID, target.ConfigVersion = config.PartitionID, config.Version
 		reply, err := serve(ctx, call, request)
 		status := &reply.Status
 		if err != nil {
@@ -73,7 +73,7 @@ func resolveTarget[Request wire.RoutedRequest](f *Frontend, serve func(context.C
 }
 
 func (f *Frontend) lookupConfig(ctx context.Context, call *rpc.Call, request *wire.LookupRequest) (*routing.Config, error) {
-	if request.BucketID == 0 {
+	if request.PartitionID == 0 {
 		// Authorizing first keeps a key from probing for names, and from loading the system bucket with misses.
 		known := f.options.Directory.GetConfigByName(request.Name)
 		err := f.authorizeKey(ctx, call.Principal, request.Name, directory.RightRead, func(key *directory.AccessKey) bool {
@@ -86,7 +86,7 @@ func (f *Frontend) lookupConfig(ctx context.Context, call *rpc.Call, request *wi
 		if err != nil {
 			return nil, err
 		}
-	} else if request.KnownVersion >= f.options.Directory.FindPartition(request.BucketID, request.RoutingKey).GetVersion() && !f.refreshLimiter.Allow() {
+	} else if request.KnownVersion >= f.options.Directory.FindPartition(request.PartitionID, request.RoutingKey).GetVersion() && !f.refreshLimiter.Allow() {
 		request.KnownVersion = 0
 	}
 	config, err := f.options.Directory.Lookup(ctx, *request)

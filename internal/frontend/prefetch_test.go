@@ -15,8 +15,8 @@ import (
 )
 
 func (f *fixture) prefetchNames(t *testing.T, pool *rpc.Pool) (names []string) {
-	for partition := range uint8(wire.NamePartitionCount) {
-		request := rpc.Request{Method: wire.MethodPrefetch, Header: wire.Encode(&wire.PrefetchRequest{Partition: partition}), Timeout: 10 * time.Second}
+	for shard := range uint8(wire.NameShardCount) {
+		request := rpc.Request{Method: wire.MethodPrefetch, Header: wire.Encode(&wire.PrefetchRequest{Shard: shard}), Timeout: 10 * time.Second}
 		response, err := wire.Call(t.Context(), pool, f.source, request)
 		require.NoError(t, err)
 		var reply wire.PrefetchReply
@@ -45,8 +45,8 @@ func TestPrefetch(t *testing.T) {
 		require.Equal(t, []string{"bucket-7"}, f.prefetchNames(t, f.openPoolWithRights(t, map[string]adminapi.Right{"bucket-7": adminapi.RightRead})))
 	})
 
-	t.Run("an unknown partition is refused", func(t *testing.T) {
-		request := &wire.PrefetchRequest{Partition: wire.NamePartitionCount}
+	t.Run("an unknown shard is refused", func(t *testing.T) {
+		request := &wire.PrefetchRequest{Shard: wire.NameShardCount}
 		require.Equal(t, wire.CodeInvalid, sendRequest(t, f.pool, f.source, wire.MethodPrefetch, request, nil).Code)
 	})
 

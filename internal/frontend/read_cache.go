@@ -13,25 +13,25 @@ type readCache struct {
 }
 
 // ListUpstreams implements dispatch.ReadCache.
-func (c readCache) ListUpstreams(bucketID routing.BucketID) (addresses []string, isAssigned bool) {
-	return c.frontend.balancer.ListUpstreams(bucketID)
+func (c readCache) ListUpstreams(partitionID routing.PartitionID) (addresses []string, isAssigned bool) {
+	return c.frontend.balancer.ListUpstreams(partitionID)
 }
 
 // isHot reports whether this node knows of cache nodes of the bucket, from a poll or from a hint.
 func (f *Frontend) isHot(config *routing.Config) bool {
-	return f.balancer.IsHot(config.BucketID) || f.options.Dispatcher.HasCacheNodes(config)
+	return f.balancer.IsHot(config.PartitionID) || f.options.Dispatcher.HasCacheNodes(config)
 }
 
 // ReadLocalChunk implements dispatch.LocalReader. Chunks are immutable, so any intact copy will do.
-func (c readCache) ReadLocalChunk(bucketID routing.BucketID, chunk object.ChunkID, selected object.Range, buffer []byte) []byte {
-	local := c.frontend.options.Replicas.GetReplica(bucketID)
+func (c readCache) ReadLocalChunk(partitionID routing.PartitionID, chunk object.ChunkID, selected object.Range, buffer []byte) []byte {
+	local := c.frontend.options.Replicas.GetReplica(partitionID)
 	if local == nil || !local.HasData() {
 		return nil
 	}
-	body, err := c.Cache.ReadLocalChunk(local, bucketID, chunk, selected, buffer)
+	body, err := c.Cache.ReadLocalChunk(local, partitionID, chunk, selected, buffer)
 	if err != nil {
 		return nil // The caller asks the sources.
 	}
-	c.frontend.balancer.RecordRead(bucketID, len(body))
+	c.frontend.balancer.RecordRead(partitionID, len(body))
 	return body
 }

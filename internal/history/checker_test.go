@@ -17,7 +17,7 @@ func createOperation(kind Kind, key string, value uint64, start, end int64) Oper
 
 func createReport(node string, version uint64, instant int64, stateOfA routing.State) ConfigReport {
 	return ConfigReport{NodeID: routing.NodeID(node), Address: node, Start: instant, End: instant + 1, Config: routing.Config{
-		BucketID: 7, Name: "b", Version: version, Sources: []routing.Source{{NodeID: "a", Address: "a", State: stateOfA}}}}
+		PartitionID: 7, Name: "b", Version: version, Sources: []routing.Source{{NodeID: "a", Address: "a", State: stateOfA}}}}
 }
 
 // createValidHistory returns a history that exercises every promise and violates none.
@@ -34,8 +34,8 @@ func createValidHistory() *History {
 			{Bucket: "b", Start: 40, End: 50, Delimiter: "/", Items: []ListedKey{{Key: "d/", IsPrefix: true}}, IsTruncated: true},
 		},
 		Attempts: []Attempt{
-			{BucketID: 7, Address: "a", Start: 5, End: 25, NamedVersion: 1, ReplyVersion: 2, IsStored: true},
-			{BucketID: 7, Address: "a", Start: 30, End: 35, NamedVersion: 1, ReplyVersion: 2, IsRedirected: true},
+			{PartitionID: 7, Address: "a", Start: 5, End: 25, NamedVersion: 1, ReplyVersion: 2, IsStored: true},
+			{PartitionID: 7, Address: "a", Start: 30, End: 35, NamedVersion: 1, ReplyVersion: 2, IsRedirected: true},
 		},
 		ConfigReports: []ConfigReport{createReport("a", 1, 0, routing.StateActive), createReport("a", 2, 20, routing.StateLeaving)},
 		Comparisons: []Comparison{

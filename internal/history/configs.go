@@ -9,13 +9,13 @@ import (
 )
 
 type configKey struct {
-	bucketID routing.BucketID
-	version  uint64
+	partitionID routing.PartitionID
+	version     uint64
 }
 
 type copyKey struct {
-	bucketID routing.BucketID
-	address  string
+	partitionID routing.PartitionID
+	address     string
 }
 
 // configIndex holds every config seen, and what each copy had reported at any time.
@@ -35,15 +35,15 @@ func checkConfigs(reports []ConfigReport, allowance int64, result *Result) *conf
 		report := &reports[position]
 		config := &report.Config
 		verdict.CheckedCount++
-		if first := index.configs[configKey{config.BucketID, config.Version}]; first == nil {
-			index.configs[configKey{config.BucketID, config.Version}] = config
+		if first := index.configs[configKey{config.PartitionID, config.Version}]; first == nil {
+			index.configs[configKey{config.PartitionID, config.Version}] = config
 		} else if !first.IsEqual(config) {
 			verdict.addViolation("one version has two configs: %s and %s", first, config)
 		}
 		if report.NodeID == "" {
 			continue
 		}
-		key := copyKey{config.BucketID, report.Address}
+		key := copyKey{config.PartitionID, report.Address}
 		if earlier := index.findReport(key, report.Start); earlier != nil && earlier.NodeID == report.NodeID &&
 			earlier.Incarnation == report.Incarnation && earlier.Config.Version > config.Version {
 			verdict.addViolation("node %s reported %s at %s and then %s at %s", report.NodeID, &earlier.Config,
@@ -68,8 +68,8 @@ func (c *configIndex) findReport(key copyKey, instant int64) *ConfigReport {
 }
 
 // isOutgoing reports whether the config is known, and has no source on address that stays.
-func (c *configIndex) isOutgoing(bucketID routing.BucketID, version uint64, address string) bool {
-	config := c.configs[configKey{bucketID, version}]
+func (c *configIndex) isOutgoing(partitionID routing.PartitionID, version uint64, address string) bool {
+	config := c.configs[configKey{partitionID, version}]
 	return config != nil && !slices.ContainsFunc(config.Sources, func(source routing.Source) bool {
 		return source.Address == address && source.State != routing.StateLeaving
 	})
@@ -80,25 +80,25 @@ func (c *configIndex) isOutgoing(bucketID routing.BucketID, version uint64, addr
 func (c *configIndex) checkAttempt(attempt *Attempt, result *Result) {
 	verdict := &result.Verdicts[PromiseStaleClients]
 	isLateStaleWrite := attempt.IsRedirected && attempt.ReplyVersion > attempt.NamedVersion &&
-		c.isOutgoing(attempt.BucketID, attempt.ReplyVersion, attempt.Address) &&
-		!c.isOutgoing(attempt.BucketID, attempt.NamedVersion, attempt.Address)
+		c.isOutgoing(attempt.PartitionID, attempt.ReplyVersion, attempt.Address) &&
+		!c.isOutgoing(attempt.PartitionID, attempt.NamedVersion, attempt.Address)
 	if isLateStaleWrite {
 		result.LateStaleWriteCount++
 		verdict.CheckedCount++
 	}
 	lowestVersion := attempt.NamedVersion
-	if report := c.findReport(copyKey{attempt.BucketID, attempt.Address}, attempt.Start); report != nil {
+	if report := c.findReport(copyKey{attempt.PartitionID, attempt.Address}, attempt.Start); report != nil {
 		lowestVersion = max(lowestVersion, report.Config.Version)
 	}
 	for version := lowestVersion; version <= max(lowestVersion, attempt.ReplyVersion); version++ {
-		if !c.isOutgoing(attempt.BucketID, version, attempt.Address) {
+		if !c.isOutgoing(attempt.PartitionID, version, attempt.Address) {
 			return
 		}
 	}
 	if !isLateStaleWrite {
 		verdict.CheckedCount++
 	}
-	config := c.configs[configKey{attempt.BucketID, lowestVersion}]
+	config := c.configs[configKey{attempt.PartitionID, lowestVersion}]
 	if attempt.IsStored && !attempt.MayForward {
 		verdict.addViolation("%s accepted a write that named version %d at %s, although it had %s", attempt.Address,
 			attempt.NamedVersion, formatTime(attempt.Start), config)

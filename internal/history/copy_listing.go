@@ -17,15 +17,15 @@ func ComputeDigest(md5 [16]byte) uint64 { return binary.BigEndian.Uint64(md5[:])
 // ReadCopyListing pages through one copy with inspect, and summarizes its live keys, versions and checksums. A damaged
 // entry differs from an intact one.
 func ReadCopyListing(
-	bucketID routing.BucketID, inspect func(wire.InspectRequest) (*wire.InspectReply, error),
+	partitionID routing.PartitionID, inspect func(wire.InspectRequest) (*wire.InspectReply, error),
 ) (CopyListing, error) {
 	var listing CopyListing
 	var encoded []byte
-	request := wire.InspectRequest{BucketID: bucketID, Limit: wire.MaxListLimit}
+	request := wire.InspectRequest{PartitionID: partitionID, Limit: wire.MaxListLimit}
 	for {
 		reply, err := inspect(request)
 		if err != nil {
-			return listing, fmt.Errorf("list copy of bucket %s after key %q: %w", bucketID, request.StartAfter, err)
+			return listing, fmt.Errorf("list copy of bucket %s after key %q: %w", partitionID, request.StartAfter, err)
 		}
 		listing.NodeID = reply.NodeID
 		for _, row := range reply.Rows {

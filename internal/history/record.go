@@ -122,7 +122,7 @@ type ListedKey struct {
 // Attempt is one answered request of a write (wire.MethodToken or wire.MethodPut). Recording only those that named a
 // stale config or a config of a moving bucket is enough.
 type Attempt struct {
-	BucketID     routing.BucketID
+	PartitionID  routing.PartitionID
 	Address      string
 	Start        int64
 	End          int64

@@ -16,9 +16,9 @@ func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 9
 	o = append(o, 0x99)
-	o, err = z.BucketID.MarshalMsg(o)
+	o, err = z.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "BucketID")
+		err = msgp.WrapError(err, "PartitionID")
 		return
 	}
 	o = msgp.AppendString(o, z.Address)
@@ -44,9 +44,9 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
-	bts, err = z.BucketID.UnmarshalMsg(bts)
+	bts, err = z.PartitionID.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "BucketID")
+		err = msgp.WrapError(err, "PartitionID")
 		return
 	}
 	z.Address, bts, err = msgp.ReadStringBytes(bts)
@@ -95,7 +95,7 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Attempt) Msgsize() (s int) {
-	s = 1 + z.BucketID.Msgsize() + msgp.StringPrefixSize + len(z.Address) + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.PartitionID.Msgsize() + msgp.StringPrefixSize + len(z.Address) + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -31,7 +31,7 @@ type BalancerOptions struct {
 	Transport rpc.Transport
 	Logger    *slog.Logger // Default: discard.
 	// GetConfig returns the newest known config of a bucket, or nil.
-	GetConfig func(routing.BucketID) *routing.Config
+	GetConfig func(routing.PartitionID) *routing.Config
 	// ListNodes returns the addresses of the nodes that may act as cache nodes.
 	ListNodes func() []string
 	// GetQueueLoad returns the load of the node's admission queue.
@@ -51,11 +51,11 @@ type Balancer struct {
 	peerLoads sync.Map // Address of a source to report.
 
 	mutex         sync.Mutex
-	rates         map[routing.BucketID]float64 // This node's, in the last interval.
+	rates         map[routing.PartitionID]float64 // This node's, in the last interval.
 	totalRate     float64
 	utilization   float64
-	plans         map[routing.BucketID]*plan // Of the buckets that this node leads.
-	announcements map[routing.BucketID]announcement
+	plans         map[routing.PartitionID]*plan // Of the buckets that this node leads.
+	announcements map[routing.PartitionID]announcement
 }
 
 type announcement struct {
@@ -66,8 +66,8 @@ type announcement struct {
 // NewBalancer returns a Balancer, which FinishInterval drives.
 func NewBalancer(options BalancerOptions) *Balancer {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	b := &Balancer{options: options, plans: make(map[routing.BucketID]*plan),
-		announcements: make(map[routing.BucketID]announcement)}
+	b := &Balancer{options: options, plans: make(map[routing.PartitionID]*plan),
+		announcements: make(map[routing.PartitionID]announcement)}
 	b.view.Store(new(view))
 	return b
 }
@@ -79,29 +79,29 @@ func (b *Balancer) Register(mux *wire.Mux) {
 		defer b.mutex.Unlock()
 		b.recordAnnouncement(request, time.Now())
 		b.publishView(b.GetRoundInterval())
-		return wire.Reply{Message: new(b.getOwnDemand(request.BucketID))}, nil
+		return wire.Reply{Message: new(b.getOwnDemand(request.PartitionID))}, nil
 	})
 }
 
 // recordAnnouncement keeps request unless a higher leader is active. A leader without cache nodes displaces no other.
 func (b *Balancer) recordAnnouncement(request *DemandRequest, now time.Time) {
-	held := b.announcements[request.BucketID]
+	held := b.announcements[request.PartitionID]
 	switch {
 	case len(request.CacheAddresses) == 0:
 		if request.Leadership == held.Leadership {
-			delete(b.announcements, request.BucketID)
+			delete(b.announcements, request.PartitionID)
 		}
 	case !request.Leadership.isBelow(held.Leadership) || now.Sub(held.receivedAt) > takeoverDelay && held.Leadership.NodeID != b.options.NodeID:
-		b.announcements[request.BucketID] = announcement{*request, now}
+		b.announcements[request.PartitionID] = announcement{*request, now}
 		if request.Leadership.NodeID != b.options.NodeID {
-			delete(b.plans, request.BucketID)
+			delete(b.plans, request.PartitionID)
 		}
 	}
 }
 
 // RecordRead counts a read request that this node answered with byteCount bytes.
-func (b *Balancer) RecordRead(bucketID routing.BucketID, byteCount int) {
-	b.meter.recordRead(bucketID, byteCount)
+func (b *Balancer) RecordRead(partitionID routing.PartitionID, byteCount int) {
+	b.meter.recordRead(partitionID, byteCount)
 }
 
 // GetRoundInterval returns the time that this node asks each other node to leave between its hot batches.
@@ -139,15 +139,15 @@ func (b *Balancer) updatePlans(elapsed time.Duration, cpuUtilization float64, no
 	defer b.mutex.Unlock()
 	b.rates, b.totalRate = b.meter.takeRates(elapsed)
 	b.utilization = max(cpuUtilization, convertToUtilization(b.options.GetQueueLoad()))
-	maps.DeleteFunc(b.announcements, func(_ routing.BucketID, held announcement) bool {
+	maps.DeleteFunc(b.announcements, func(_ routing.PartitionID, held announcement) bool {
 		return now.Sub(held.receivedAt) > announcementLifetime
 	})
 	if elapsed > takeoverDelay { // This process was paused, so other sources lead by now.
 		clear(b.plans)
 	}
 	b.startPlans(now)
-	for bucketID, led := range b.plans {
-		polls = append(polls, b.updatePlan(bucketID, led, now)...)
+	for partitionID, led := range b.plans {
+		polls = append(polls, b.updatePlan(partitionID, led, now)...)
 	}
 	b.publishView(computeRoundInterval(b.GetRoundInterval(), b.view.Load().callerCount, b.utilization, b.totalRate, b.getRoundTrip()))
 	b.cpuLoad.Store(uint32(convertToLoad(cpuUtilization)))
@@ -155,20 +155,20 @@ func (b *Balancer) updatePlans(elapsed time.Duration, cpuUtilization float64, no
 }
 
 // getOwnDemand requires b.mutex, as do the methods below up to sendPoll.
-func (b *Balancer) getOwnDemand(bucketID routing.BucketID) Demand {
-	demand := Demand{RequestRate: b.rates[bucketID], Share: b.rates[bucketID] / max(b.totalRate, 1), Utilization: b.utilization}
-	if role := b.view.Load().hotBuckets[bucketID]; role.isCacheNode && !role.isHinted {
+func (b *Balancer) getOwnDemand(partitionID routing.PartitionID) Demand {
+	demand := Demand{RequestRate: b.rates[partitionID], Share: b.rates[partitionID] / max(b.totalRate, 1), Utilization: b.utilization}
+	if role := b.view.Load().hotBuckets[partitionID]; role.isCacheNode && !role.isHinted {
 		demand.RequestRate = 0 // The callers of a relay have counted its requests.
 	}
 	for otherID, hot := range b.view.Load().hotBuckets {
-		demand.HasOtherHotBucket = demand.HasOtherHotBucket || otherID != bucketID && (hot.isCacheNode || hot.isSource)
+		demand.HasOtherHotBucket = demand.HasOtherHotBucket || otherID != partitionID && (hot.isCacheNode || hot.isSource)
 	}
 	return demand
 }
 
 // listSources returns the addresses of the bucket's sources, or nil unless this node is one of them.
-func (b *Balancer) listSources(bucketID routing.BucketID) (addresses []string) {
-	if config := b.options.GetConfig(bucketID); config != nil && config.FindSource(b.options.NodeID) != nil {
+func (b *Balancer) listSources(partitionID routing.PartitionID) (addresses []string) {
+	if config := b.options.GetConfig(partitionID); config != nil && config.FindSource(b.options.NodeID) != nil {
 		for _, source := range config.Sources {
 			addresses = append(addresses, source.Address)
 		}
@@ -178,40 +178,40 @@ func (b *Balancer) listSources(bucketID routing.BucketID) (addresses []string) {
 
 // startPlans makes this source the leader of each bucket that saturates it and has none, or whose leader is silent.
 func (b *Balancer) startPlans(now time.Time) {
-	startPlan := func(bucketID routing.BucketID, inherited DemandRequest) {
-		if b.plans[bucketID] == nil && b.listSources(bucketID) != nil {
-			b.plans[bucketID] = newPlan(Leadership{inherited.Leadership.Term + 1, b.options.NodeID}, inherited)
+	startPlan := func(partitionID routing.PartitionID, inherited DemandRequest) {
+		if b.plans[partitionID] == nil && b.listSources(partitionID) != nil {
+			b.plans[partitionID] = newPlan(Leadership{inherited.Leadership.Term + 1, b.options.NodeID}, inherited)
 		}
 	}
-	for bucketID, held := range b.announcements {
+	for partitionID, held := range b.announcements {
 		if now.Sub(held.receivedAt) > takeoverDelay {
-			startPlan(bucketID, held.DemandRequest)
+			startPlan(partitionID, held.DemandRequest)
 		}
 	}
-	for bucketID := range b.rates {
-		if _, hasLeader := b.announcements[bucketID]; !hasLeader && b.getOwnDemand(bucketID).isSaturated() {
-			startPlan(bucketID, DemandRequest{})
+	for partitionID := range b.rates {
+		if _, hasLeader := b.announcements[partitionID]; !hasLeader && b.getOwnDemand(partitionID).isSaturated() {
+			startPlan(partitionID, DemandRequest{})
 		}
 	}
 }
 
-func (b *Balancer) updatePlan(bucketID routing.BucketID, led *plan, now time.Time) (polls []poll) {
-	sources, own := b.listSources(bucketID), b.getOwnDemand(bucketID)
+func (b *Balancer) updatePlan(partitionID routing.PartitionID, led *plan, now time.Time) (polls []poll) {
+	sources, own := b.listSources(partitionID), b.getOwnDemand(partitionID)
 	if sources == nil {
-		delete(b.plans, bucketID)
+		delete(b.plans, partitionID)
 		return nil
 	}
 	led.recordReport(b.options.Address, own, now)
 	previousCount := len(led.members)
 	addresses := slices.Concat(sources, led.updateCounts(sources, own.isSaturated(), b.options.ListNodes, now))
 	if len(led.members) != previousCount {
-		b.options.Logger.Info("cache nodes changed", "bucket_id", bucketID, "count", len(led.members),
+		b.options.Logger.Info("cache nodes changed", "bucket_id", partitionID, "count", len(led.members),
 			"cache_node_utilization", led.meanUtilization, "source_utilization", own.Utilization)
 	}
 	if len(led.members) == 0 && !own.isSaturated() {
-		delete(b.plans, bucketID)
+		delete(b.plans, partitionID)
 	}
-	request := &DemandRequest{BucketID: bucketID, Leadership: led.leadership, CacheAddresses: led.members,
+	request := &DemandRequest{PartitionID: partitionID, Leadership: led.leadership, CacheAddresses: led.members,
 		RelayCount: led.computeRelayCount(), SaturatingRate: led.saturatingRate}
 	b.recordAnnouncement(request, now)
 	slices.Sort(addresses)
@@ -232,7 +232,7 @@ func (b *Balancer) sendPoll(planned poll, now time.Time) {
 		}
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		switch led := b.plans[planned.request.BucketID]; {
+		switch led := b.plans[planned.request.PartitionID]; {
 		case led == nil:
 		case err == nil:
 			led.recordReport(planned.address, demand, now)

@@ -65,7 +65,7 @@ func startModelCluster(t *testing.T) *modelCluster {
 	for _, destination := range destinations {
 		node := new(modelNode)
 		node.balancer = NewBalancer(BalancerOptions{NodeID: destination.NodeID, Address: destination.Address, Transport: cluster,
-			GetConfig:    func(routing.BucketID) *routing.Config { return cluster.config },
+			GetConfig:    func(routing.PartitionID) *routing.Config { return cluster.config },
 			ListNodes:    func() []string { return addresses },
 			GetQueueLoad: func() uint8 { return uint8(node.load.Load()) }})
 		node.balancer.Register(&node.mux)

@@ -29,7 +29,7 @@ type batcher struct {
 	readKeys     func(ctx context.Context, config *routing.Config, queries []wire.BatchQuery) ([]Result, error)
 
 	mutex  sync.Mutex
-	queues map[routing.BucketID]*batchQueue // Of the buckets with unfinished batches.
+	queues map[routing.PartitionID]*batchQueue // Of the buckets with unfinished batches.
 }
 
 type batchQueue struct {
@@ -73,10 +73,10 @@ func (b *batcher) waitForBatch(ctx context.Context, config *routing.Config, quer
 func (b *batcher) joinBatch(config *routing.Config, queries []wire.BatchQuery, hasDirectRoute bool) (*batchQueue, *batch) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	queue := b.queues[config.BucketID]
+	queue := b.queues[config.PartitionID]
 	if queue == nil {
 		queue = &batchQueue{slots: make(chan struct{}, maxRunningBatchCount)}
-		b.queues[config.BucketID] = queue
+		b.queues[config.PartitionID] = queue
 	}
 	if queue.open == nil || len(queue.open.queries)+len(queries) > maxBatchKeyCount {
 		ctx, cancel := context.WithCancel(context.Background()) // The batch lasts until its last waiter leaves.
@@ -122,6 +122,6 @@ func (b *batcher) runBatch(ctx context.Context, config *routing.Config, queue *b
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if queue.batchCount--; queue.batchCount == 0 {
-		delete(b.queues, config.BucketID)
+		delete(b.queues, config.PartitionID)
 	}
 }

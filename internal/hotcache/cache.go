@@ -37,9 +37,9 @@ type Sources interface {
 
 // itemKey names an entry, or a chunk if key is empty.
 type itemKey struct {
-	bucketID routing.BucketID
-	key      string
-	chunk    object.ChunkID
+	partitionID routing.PartitionID
+	key         string
+	chunk       object.ChunkID
 }
 
 // Cache keeps whole bodies in bounded memory. Reads through it are linearizable: each goes to the sources in a batch
@@ -66,7 +66,7 @@ func NewCache(sources Sources, isHot func(*routing.Config) bool, capacity int64)
 			},
 			Executor: func(maintain func()) { maintain() }, // The default starts goroutines.
 		})}
-	c.batches = batcher{waitForRound: sources.WaitForRound, readKeys: c.readKeys, queues: make(map[routing.BucketID]*batchQueue)}
+	c.batches = batcher{waitForRound: sources.WaitForRound, readKeys: c.readKeys, queues: make(map[routing.PartitionID]*batchQueue)}
 	return c
 }
 
@@ -80,7 +80,7 @@ func (c *Cache) recordMiss(key itemKey) (isRepeated bool) {
 
 // Get reads key. It returns CodeNotFound unless the key is live.
 func (c *Cache) Get(ctx context.Context, config *routing.Config, key string, options dispatch.GetOptions) (*dispatch.Object, error) {
-	isBatched := c.isHot(config) || c.isRepeated(itemKey{bucketID: config.BucketID, key: key})
+	isBatched := c.isHot(config) || c.isRepeated(itemKey{partitionID: config.PartitionID, key: key})
 	for attempt := 0; isBatched && attempt < batchAttemptCount; attempt++ {
 		finished, err := c.batches.waitForBatch(ctx, config, wire.BatchQuery{Key: key, MustResolve: attempt > 0})
 		if err != nil {
@@ -117,7 +117,7 @@ func (c *Cache) GetMany(ctx context.Context, config *routing.Config, queries []w
 func (c *Cache) readKeys(ctx context.Context, config *routing.Config, queries []wire.BatchQuery) ([]Result, error) {
 	objects, results := make([]dispatch.Object, len(queries)), make([]Result, len(queries))
 	for index, query := range queries {
-		if cached, isCached := c.items.GetIfPresent(itemKey{bucketID: config.BucketID, key: query.Key}); isCached {
+		if cached, isCached := c.items.GetIfPresent(itemKey{partitionID: config.PartitionID, key: query.Key}); isCached {
 			objects[index] = *cached
 		}
 		queries[index].CachedVersion = objects[index].Entry.Version
@@ -127,7 +127,7 @@ func (c *Cache) readKeys(ctx context.Context, config *routing.Config, queries []
 		return nil, err
 	}
 	for index, answer := range answered.Answers {
-		switch id := (itemKey{bucketID: config.BucketID, key: queries[index].Key}); answer.Outcome {
+		switch id := (itemKey{partitionID: config.PartitionID, key: queries[index].Key}); answer.Outcome {
 		case wire.BatchChanged:
 			objects[index] = dispatch.Object{Bucket: config.Name, Entry: *answer.Entry, Body: bytes.Clone(answered.Bodies[index])}
 			id.key = answer.Entry.Key // The caller's key may be a part of a larger buffer.
@@ -155,7 +155,7 @@ func selectPart(whole *dispatch.Object, options dispatch.GetOptions) *dispatch.O
 
 // GetChunk reads the selected range of a chunk of key.
 func (c *Cache) GetChunk(ctx context.Context, config *routing.Config, key string, chunk object.ChunkID, selected object.Range) (dispatch.ChunkData, error) {
-	id := itemKey{bucketID: config.BucketID, chunk: chunk}
+	id := itemKey{partitionID: config.PartitionID, chunk: chunk}
 	if cached, isFound := c.items.GetIfPresent(id); isFound {
 		return dispatch.ChunkData{Bytes: selected.Slice(cached.Body)}, nil
 	}

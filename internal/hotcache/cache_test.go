@@ -20,7 +20,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-var testConfig = &routing.Config{BucketID: 7, Name: "clips", Version: 1}
+var testConfig = &routing.Config{PartitionID: 7, Name: "clips", Version: 1}
 
 // fakeSources holds every key at one version, and as a tombstone while that is a multiple of 3. It reads the version
 // when a call starts and answers later, which is the order that exposes a stale answer.

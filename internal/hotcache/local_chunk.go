@@ -19,8 +19,8 @@ type ChunkReader interface {
 
 // ReadLocalChunk is local.ReadChunkInto, except that it keeps the most popular chunks in memory, where they need no
 // copy and no further verification.
-func (c *Cache) ReadLocalChunk(local ChunkReader, bucketID routing.BucketID, chunk object.ChunkID, selected object.Range, buffer []byte) ([]byte, error) {
-	id := itemKey{bucketID: bucketID, chunk: chunk}
+func (c *Cache) ReadLocalChunk(local ChunkReader, partitionID routing.PartitionID, chunk object.ChunkID, selected object.Range, buffer []byte) ([]byte, error) {
+	id := itemKey{partitionID: partitionID, chunk: chunk}
 	if cached, isFound := c.items.GetIfPresent(id); isFound {
 		return selected.Slice(cached.Body), nil
 	}

@@ -19,7 +19,7 @@ func (l Leadership) isBelow(other Leadership) bool {
 // DemandRequest goes from the leading source of a hot bucket to its other sources, its cache nodes and candidates for
 // those. The reply is a Demand.
 type DemandRequest struct {
-	BucketID       routing.BucketID
+	PartitionID    routing.PartitionID
 	Leadership     Leadership
 	CacheAddresses []string
 	RelayCount     int // How many of CacheAddresses are relays.

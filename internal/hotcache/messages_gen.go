@@ -87,9 +87,9 @@ func (z *DemandRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
 	o = append(o, 0x95)
-	o, err = z.BucketID.MarshalMsg(o)
+	o, err = z.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "BucketID")
+		err = msgp.WrapError(err, "PartitionID")
 		return
 	}
 	// array header, size 2
@@ -118,9 +118,9 @@ func (z *DemandRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.BucketID.UnmarshalMsg(bts)
+		bts, err = z.PartitionID.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "BucketID")
+			err = msgp.WrapError(err, "PartitionID")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -215,7 +215,7 @@ func (z *DemandRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DemandRequest) Msgsize() (s int) {
-	s = 1 + z.BucketID.Msgsize() + 1 + msgp.Uint64Size + z.Leadership.NodeID.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.PartitionID.Msgsize() + 1 + msgp.Uint64Size + z.Leadership.NodeID.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.CacheAddresses {
 		s += msgp.StringPrefixSize + len(z.CacheAddresses[za0001])
 	}

@@ -20,10 +20,10 @@ const (
 // readMeter measures the read requests per bucket that this node serves.
 type readMeter struct {
 	mutex  sync.Mutex
-	counts map[routing.BucketID]int
+	counts map[routing.PartitionID]int
 }
 
-func (m *readMeter) recordRead(bucketID routing.BucketID, byteCount int) {
+func (m *readMeter) recordRead(partitionID routing.PartitionID, byteCount int) {
 	weight := 1 + byteCount/bytesPerRead
 	if weight < samplingPeriod {
 		if rand.N(samplingPeriod) >= weight {
@@ -34,22 +34,22 @@ func (m *readMeter) recordRead(bucketID routing.BucketID, byteCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.counts == nil {
-		m.counts = make(map[routing.BucketID]int)
+		m.counts = make(map[routing.PartitionID]int)
 	}
-	m.counts[bucketID] += weight
+	m.counts[partitionID] += weight
 }
 
 // takeRates ends an interval of length elapsed, and returns requests per second.
-func (m *readMeter) takeRates(elapsed time.Duration) (rates map[routing.BucketID]float64, totalRate float64) {
+func (m *readMeter) takeRates(elapsed time.Duration) (rates map[routing.PartitionID]float64, totalRate float64) {
 	m.mutex.Lock()
 	counts := m.counts
 	m.counts = nil
 	m.mutex.Unlock()
-	rates = make(map[routing.BucketID]float64)
-	for bucketID, count := range counts {
+	rates = make(map[routing.PartitionID]float64)
+	for partitionID, count := range counts {
 		rate := float64(count) / elapsed.Seconds()
 		if totalRate += rate; rate >= minTrackedRate {
-			rates[bucketID] = rate
+			rates[partitionID] = rate
 		}
 	}
 	return rates, totalRate

@@ -22,8 +22,8 @@ const (
 
 // view is what requests read without the balancer's mutex. It is immutable.
 type view struct {
-	hotBuckets    map[routing.BucketID]hotBucket
-	denseBuckets  map[routing.BucketID]bool
+	hotBuckets    map[routing.PartitionID]hotBucket
+	denseBuckets  map[routing.PartitionID]bool
 	callerCount   int // Of the nodes that send rounds to this one, each with the weight of its rounds.
 	roundInterval time.Duration
 }
@@ -38,18 +38,18 @@ type hotBucket struct {
 	isSource       bool
 }
 
-func computeRank(bucketID routing.BucketID, address string) uint64 {
-	return xxh3.HashStringSeed(address, uint64(bucketID))
+func computeRank(partitionID routing.PartitionID, address string) uint64 {
+	return xxh3.HashStringSeed(address, uint64(partitionID))
 }
 
 // assignRole returns the role of the node at ownAddress. The relays are the members with the lowest ranks. Every hop
 // thus lowers the rank, and no loop forms even while nodes hold different lists.
-func assignRole(bucketID routing.BucketID, members []string, relayCount int, ownAddress string, isSource bool) hotBucket {
+func assignRole(partitionID routing.PartitionID, members []string, relayCount int, ownAddress string, isSource bool) hotBucket {
 	if relayCount < minRelayCount || relayCount >= len(members) {
 		relayCount = 0
 	} else {
 		members = slices.SortedFunc(slices.Values(members), func(left, right string) int {
-			return cmp.Compare(computeRank(bucketID, left), computeRank(bucketID, right))
+			return cmp.Compare(computeRank(partitionID, left), computeRank(partitionID, right))
 		})
 	}
 	relays, index := members[:relayCount], slices.Index(members, ownAddress)
@@ -70,18 +70,18 @@ func assignRole(bucketID routing.BucketID, members []string, relayCount int, own
 // publishView requires b.mutex.
 func (b *Balancer) publishView(roundInterval time.Duration) {
 	previous := b.view.Load()
-	next := &view{hotBuckets: make(map[routing.BucketID]hotBucket), denseBuckets: make(map[routing.BucketID]bool), roundInterval: roundInterval}
+	next := &view{hotBuckets: make(map[routing.PartitionID]hotBucket), denseBuckets: make(map[routing.PartitionID]bool), roundInterval: roundInterval}
 	var writeDelay time.Duration
-	for bucketID, held := range b.announcements {
-		role := assignRole(bucketID, held.CacheAddresses, held.RelayCount, b.options.Address, b.listSources(bucketID) != nil)
-		next.hotBuckets[bucketID] = role
+	for partitionID, held := range b.announcements {
+		role := assignRole(partitionID, held.CacheAddresses, held.RelayCount, b.options.Address, b.listSources(partitionID) != nil)
+		next.hotBuckets[partitionID] = role
 		if next.callerCount += role.callerCount; role.callerCount > 0 {
 			writeDelay = max(writeDelay, computeWriteDelay(roundInterval, b.getRoundTrip(), role.isSource))
 		}
 	}
-	for bucketID, rate := range b.rates {
-		if rate >= denseRate || rate >= denseRate/2 && previous.denseBuckets[bucketID] {
-			next.denseBuckets[bucketID] = true
+	for partitionID, rate := range b.rates {
+		if rate >= denseRate || rate >= denseRate/2 && previous.denseBuckets[partitionID] {
+			next.denseBuckets[partitionID] = true
 		}
 	}
 	b.view.Store(next)
@@ -91,20 +91,20 @@ func (b *Balancer) publishView(roundInterval time.Duration) {
 }
 
 // IsHot reports whether a leader has announced cache nodes of the bucket to this node.
-func (b *Balancer) IsHot(bucketID routing.BucketID) bool {
-	return len(b.view.Load().hotBuckets[bucketID].cacheAddresses) > 0
+func (b *Balancer) IsHot(partitionID routing.PartitionID) bool {
+	return len(b.view.Load().hotBuckets[partitionID].cacheAddresses) > 0
 }
 
 // ListUpstreams implements the method of dispatch.ReadCache.
-func (b *Balancer) ListUpstreams(bucketID routing.BucketID) (addresses []string, isAssigned bool) {
+func (b *Balancer) ListUpstreams(partitionID routing.PartitionID) (addresses []string, isAssigned bool) {
 	current := b.view.Load()
-	role := current.hotBuckets[bucketID]
-	return role.upstreams, role.isCacheNode || role.isSource || current.denseBuckets[bucketID]
+	role := current.hotBuckets[partitionID]
+	return role.upstreams, role.isCacheNode || role.isSource || current.denseBuckets[partitionID]
 }
 
 // SampleCacheNodes returns a random few cache nodes of the bucket. One that serves clients always names itself.
-func (b *Balancer) SampleCacheNodes(bucketID routing.BucketID) []string {
-	role := b.view.Load().hotBuckets[bucketID]
+func (b *Balancer) SampleCacheNodes(partitionID routing.PartitionID) []string {
+	role := b.view.Load().hotBuckets[partitionID]
 	addresses := role.cacheAddresses
 	if len(addresses) <= hintedCacheNodeCount {
 		return addresses

@@ -93,7 +93,7 @@ func (s *Sweeper) Sweep(ctx context.Context) {
 	for _, config := range s.options.ListConfigs() {
 		source := config.FindSource(s.options.NodeID)
 		if source == nil || !source.ServesClients() || config.Status != routing.StatusOpen ||
-			config.BucketID == routing.SystemBucketID || ctx.Err() != nil {
+			config.PartitionID == routing.SystemBucketID || ctx.Err() != nil {
 			continue
 		}
 		uptime, head := s.options.GetUptime(), s.options.Store.GetSummary(source.ID).Head

@@ -28,7 +28,7 @@ func (n *Node) loadClusterID() error {
 // the system config of a cluster other than the first that this node has met.
 func (n *Node) joinCluster(configs []*routing.Config) error {
 	for _, config := range configs {
-		if config.BucketID == routing.SystemBucketID && !n.identity.JoinCluster(config.GetClusterID()) {
+		if config.PartitionID == routing.SystemBucketID && !n.identity.JoinCluster(config.GetClusterID()) {
 			return wire.NewError(wire.CodeAlreadyExists, "node %s belongs to cluster %08x, not to %08x", n.options.ID, n.identity.GetClusterID(), config.GetClusterID())
 		}
 	}

@@ -123,17 +123,17 @@ func (n *Node) LookupAccessKey(accessKey string) (*directory.AccessKey, error) {
 
 // serveInspect reports this node's own copy of a bucket to a principal that may read it.
 func (n *Node) serveInspect(_ context.Context, call *rpc.Call, request *wire.InspectRequest) (wire.Reply, error) {
-	local, err := n.Replicas.FindReplica(request.BucketID)
+	local, err := n.Replicas.FindReplica(request.PartitionID)
 	if err != nil {
 		return wire.Reply{}, err
 	}
 	if !call.Principal.IsPeer {
 		right := directory.RightRead
-		if request.BucketID == routing.SystemBucketID || object.IsHiddenKey(request.Prefix) {
+		if request.PartitionID == routing.SystemBucketID || object.IsHiddenKey(request.Prefix) {
 			right = directory.RightAdmin
 		}
 		if key, isFound := n.Directory.AccessKeys.Get(call.Principal.AccessKey); !isFound || !key.HasRight(local.GetConfig(), right) {
-			return wire.Reply{}, wire.NewError(wire.CodeDenied, "access key %s may not inspect bucket ID %s", call.Principal.AccessKey, request.BucketID)
+			return wire.Reply{}, wire.NewError(wire.CodeDenied, "access key %s may not inspect bucket ID %s", call.Principal.AccessKey, request.PartitionID)
 		}
 	}
 	reply, err := local.Inspect(request)

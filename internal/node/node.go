@@ -148,7 +148,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	caller := &peer.Caller{NodeID: options.ID, Transport: n.loopback, EventLoop: options.EventLoop, Health: new(health.Tracker),
 		Addresses: n.addresses, Install: n.installConfigs}
 	quorums := &coordinator.Coordinator{Context: n.ctx, Caller: caller, Replicas: n.Replicas, Clock: options.Clock, TokenKey: options.Secret.DeriveKey("write token"),
-		GetKnownConfig: func(bucketID routing.BucketID) *routing.Config { return n.Directory.GetConfig(bucketID) }}
+		GetKnownConfig: func(partitionID routing.PartitionID) *routing.Config { return n.Directory.GetConfig(partitionID) }}
 	n.Puller = replication.NewPuller(caller, n.Replicas, options.Logger, n.Admission.YieldToForeground)
 	n.Directory, err = directory.Open(directory.Options{Seeds: options.Seeds, Store: n.Store, Replicas: n.Replicas, Caller: caller,
 		Coordinator: quorums, Puller: n.Puller, Clock: options.Clock, Logger: options.Logger, BucketIDKey: options.Secret.DeriveKey("bucket ID")})
@@ -191,8 +191,8 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 }
 
 // advanceConfig has an unchanged successor chosen, which fences the requests of earlier versions.
-func (n *Node) advanceConfig(ctx context.Context, bucketID routing.BucketID) (*routing.Config, error) {
-	return n.Reconfigurer.Propose(ctx, bucketID, func(current *routing.Config) (*routing.Config, error) { return current.CreateSuccessor(), nil })
+func (n *Node) advanceConfig(ctx context.Context, partitionID routing.PartitionID) (*routing.Config, error) {
+	return n.Reconfigurer.Propose(ctx, partitionID, func(current *routing.Config) (*routing.Config, error) { return current.CreateSuccessor(), nil })
 }
 
 // installConfigs receives the chosen configs that peers reveal.

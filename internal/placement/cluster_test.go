@@ -35,7 +35,7 @@ func createBuckets(t testing.TB, nodes []*placement.Node, bucketCount int, reque
 	for index := range buckets {
 		sources, err := chooser.ChooseSources()
 		require.NoError(t, err)
-		buckets[index] = placement.Bucket{ID: routing.BucketID(index + 2), Sources: sources, ByteCount: int64(12e9 * math.Exp(random.NormFloat64())),
+		buckets[index] = placement.Bucket{ID: routing.PartitionID(index + 2), Sources: sources, ByteCount: int64(12e9 * math.Exp(random.NormFloat64())),
 			RequestRate: requestRate * math.Pow(float64(index+1), -0.99) / weightSum}
 	}
 	return buckets
@@ -57,7 +57,7 @@ func applyPlan(t testing.TB, nodes []*placement.Node, buckets []placement.Bucket
 		nodesByID[node.NodeID] = node
 	}
 	for _, move := range plan.Moves {
-		bucket := &buckets[move.BucketID-2]
+		bucket := &buckets[move.PartitionID-2]
 		findSource := func(nodeID routing.NodeID) int {
 			return slices.IndexFunc(bucket.Sources, func(source routing.Destination) bool { return source.NodeID == nodeID })
 		}

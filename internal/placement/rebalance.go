@@ -37,7 +37,7 @@ const (
 
 // Bucket is a bucket's sources and load.
 type Bucket struct {
-	ID          routing.BucketID
+	ID          routing.PartitionID
 	Sources     []routing.Destination // After the move in progress, if there is one.
 	ByteCount   int64                 // Of one copy.
 	RequestRate float64               // Of all copies together.
@@ -46,9 +46,9 @@ type Bucket struct {
 
 // Move replaces one source. The moves of one bucket must run in the order of the plan.
 type Move struct {
-	BucketID  routing.BucketID
-	From, To  routing.NodeID
-	ByteCount int64
+	PartitionID routing.PartitionID
+	From, To    routing.NodeID
+	ByteCount   int64
 }
 
 // Imbalance is the largest deviation of any node from the mean, as a fraction of the mean. In a cluster of exactly
@@ -102,7 +102,7 @@ func (p *planner) listMoves() []Move {
 	slices.SortFunc(moved, func(left, right *layoutCopy) int { return cmp.Compare(left.step, right.step) })
 	moves := make([]Move, len(moved))
 	for index, held := range moved {
-		moves[index] = Move{BucketID: held.bucket.ID, From: held.origin.id, To: held.node.id, ByteCount: held.bucket.ByteCount}
+		moves[index] = Move{PartitionID: held.bucket.ID, From: held.origin.id, To: held.node.id, ByteCount: held.bucket.ByteCount}
 	}
 	return moves
 }

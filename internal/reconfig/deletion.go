@@ -21,7 +21,7 @@ const (
 
 // DeleteBucket seals the bucket, lists a quorum of each partition under that seal, and deletes or reopens it (R13, R17).
 // It returns once the name is free, or CodeNotEmpty.
-func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.BucketID) error {
+func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.PartitionID) error {
 	if bucketID == routing.SystemBucketID {
 		return wire.NewError(wire.CodeInvalid, "the system bucket cannot be deleted")
 	}
@@ -92,7 +92,7 @@ func (r *Reconfigurer) decideDeletion(ctx context.Context, sealed *routing.Confi
 		if config.IsRoot() {
 			return r.listUnderSeal(ctx, sealed, sealed, from)
 		}
-		if config, err = r.proposeState(ctx, config.BucketID, sealed); err != nil {
+		if config, err = r.proposeState(ctx, config.PartitionID, sealed); err != nil {
 			return "", err
 		}
 		err = peer.RunOnNewest(config, func(config *routing.Config) (err error) {

@@ -13,15 +13,15 @@ import (
 // ForceRecover rebuilds a partition from survivor alone, without Paxos. Writes that survivor lacks are lost. It refuses
 // while the partition has a quorum, and the other sources must never come back with their data. Each child source of a
 // split in progress must answer, unless it is in destroyed.
-func (r *Reconfigurer) ForceRecover(ctx context.Context, bucketID routing.BucketID, survivor routing.Destination, destinations []routing.Destination,
+func (r *Reconfigurer) ForceRecover(ctx context.Context, partitionID routing.PartitionID, survivor routing.Destination, destinations []routing.Destination,
 	destroyed ...routing.NodeID,
 ) (*routing.Config, error) {
-	if bucketID != routing.SystemBucketID { // The survivor may have missed a split, which the directory records before it can commit.
-		if _, err := r.Directory.ReadConfig(ctx, bucketID); err != nil {
+	if partitionID != routing.SystemBucketID { // The survivor may have missed a split, which the directory records before it can commit.
+		if _, err := r.Directory.ReadConfig(ctx, partitionID); err != nil {
 			return nil, err
 		}
 	}
-	config, err := r.FetchConfig(ctx, bucketID)
+	config, err := r.FetchConfig(ctx, partitionID)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +46,7 @@ func (r *Reconfigurer) ForceRecover(ctx context.Context, bucketID routing.Bucket
 		return nil, err
 	}
 	// The survivor decides between concurrent calls, because it installs only one config of this version.
-	newer, err := r.Caller.ExchangeConfig(ctx, survivor.NodeID, survivor.Address, bucketID, forced)
+	newer, err := r.Caller.ExchangeConfig(ctx, survivor.NodeID, survivor.Address, partitionID, forced)
 	if err != nil || newer != nil {
 		return newer, err
 	}

@@ -24,11 +24,11 @@ const (
 
 // FetchConfig returns the newest config that a quorum of the bucket's sources knows. If no quorum answers, it
 // returns the newest config that it has found.
-func (r *Reconfigurer) FetchConfig(ctx context.Context, bucketID routing.BucketID) (*routing.Config, error) {
-	config := r.Directory.GetConfig(bucketID)
+func (r *Reconfigurer) FetchConfig(ctx context.Context, partitionID routing.PartitionID) (*routing.Config, error) {
+	config := r.Directory.GetConfig(partitionID)
 	if config == nil {
 		var err error
-		if config, err = r.Directory.Lookup(ctx, wire.LookupRequest{BucketID: bucketID}); err != nil {
+		if config, err = r.Directory.Lookup(ctx, wire.LookupRequest{PartitionID: partitionID}); err != nil {
 			return nil, err
 		}
 	}
@@ -38,15 +38,15 @@ func (r *Reconfigurer) FetchConfig(ctx context.Context, bucketID routing.BucketI
 
 // Propose applies plan to the bucket's newest config and has the result chosen. If another successor wins, it calls
 // plan again with that one. plan returns nil to leave the config as it is. Propose returns the resulting config.
-func (r *Reconfigurer) Propose(ctx context.Context, bucketID routing.BucketID, plan func(current *routing.Config) (*routing.Config, error)) (*routing.Config, error) {
-	config, err := r.FetchConfig(ctx, bucketID)
+func (r *Reconfigurer) Propose(ctx context.Context, partitionID routing.PartitionID, plan func(current *routing.Config) (*routing.Config, error)) (*routing.Config, error) {
+	config, err := r.FetchConfig(ctx, partitionID)
 	for err == nil {
 		if config.Status == routing.StatusDeleted {
 			return config, wire.NewError(wire.CodeNoSuchBucket, "bucket %s was deleted", config.Name)
 		}
 		var successor *routing.Config
 		successor, err = plan(config)
-		if newer := peer.GetNewerConfig(config, err); newer != nil && newer.BucketID == bucketID {
+		if newer := peer.GetNewerConfig(config, err); newer != nil && newer.PartitionID == partitionID {
 			config, err = newer, nil
 			continue
 		}
@@ -112,7 +112,7 @@ func (r *Reconfigurer) WatchProposal(local *replica.Replica) {
 }
 
 func (r *Reconfigurer) finishProposal(ctx context.Context, fence wire.Fence) time.Duration {
-	installed, accepted := r.Replicas.GetReplica(fence.BucketID).GetAcceptedSuccessor()
+	installed, accepted := r.Replicas.GetReplica(fence.PartitionID).GetAcceptedSuccessor()
 	if installed.Version != fence.ConfigVersion {
 		return 0
 	}
@@ -137,9 +137,9 @@ func (r *Reconfigurer) announceChosen(ctx context.Context, previous, chosen *rou
 	r.Caller.BroadcastConfig(ctx, chosen, recipients)
 	err := r.Caller.Install(chosen)
 	if own := chosen.FindSource(r.Caller.NodeID); own != nil && own.IsRecovering {
-		r.publications.AddAfter(chosen.BucketID, publicationDelay) // The next version usually follows at once.
+		r.publications.AddAfter(chosen.PartitionID, publicationDelay) // The next version usually follows at once.
 	} else {
-		r.publications.Add(chosen.BucketID)
+		r.publications.Add(chosen.PartitionID)
 	}
 	return err
 }
@@ -159,7 +159,7 @@ func (r *Reconfigurer) runPhase(ctx context.Context, config *routing.Config, bal
 			}
 		}
 		eligible := granted
-		if config.BucketID == routing.SystemBucketID { // The directory cannot vouch for itself, so none may be lost.
+		if config.PartitionID == routing.SystemBucketID { // The directory cannot vouch for itself, so none may be lost.
 			eligible &^= replies.Lost
 		}
 		hasMajority, hasRecoveryQuorum = (granted & replies.Acceptors).HasMajorityOf(oldSet), eligible.HasRecoveryQuorumOf(oldSet, replies.Lost)
@@ -181,10 +181,10 @@ func (r *Reconfigurer) runPhase(ctx context.Context, config *routing.Config, bal
 // checkDirectory returns an error unless the directory confirms that it holds no version above config (R12).
 func (r *Reconfigurer) checkDirectory(ctx context.Context, config *routing.Config) (err error) {
 	var newest *routing.Config
-	if config.BucketID == routing.SystemBucketID {
+	if config.PartitionID == routing.SystemBucketID {
 		newest, err = r.Directory.SurveySystemConfig(ctx)
 	} else {
-		newest, err = r.Directory.ReadConfig(ctx, config.BucketID)
+		newest, err = r.Directory.ReadConfig(ctx, config.PartitionID)
 	}
 	if err == nil && newest.GetVersion() > config.Version {
 		if err = r.Caller.Install(newest); err == nil {

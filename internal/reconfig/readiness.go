@@ -14,7 +14,7 @@ func (r *Reconfigurer) CountRecoveries() (count int) {
 			continue
 		}
 		r.mutex.Lock()
-		current := r.tasks[config.BucketID]
+		current := r.tasks[config.PartitionID]
 		r.mutex.Unlock()
 		if current == nil || time.Since(current.startedAt) < blockedRecoveryDelay || local.GetProgress().WaitReason == "" {
 			count++

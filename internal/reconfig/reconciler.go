@@ -52,15 +52,15 @@ type Options struct {
 // Reconfigurer proposes configs on request, and drives each of this node's buckets until its config is settled.
 type Reconfigurer struct {
 	Options
-	steps        *workqueue.Queue[routing.BucketID]
-	systemSteps  *workqueue.Queue[routing.BucketID] // Other buckets wait for the system bucket, so it must not queue behind them.
-	publications *workqueue.Queue[routing.BucketID]
+	steps        *workqueue.Queue[routing.PartitionID]
+	systemSteps  *workqueue.Queue[routing.PartitionID] // Other buckets wait for the system bucket, so it must not queue behind them.
+	publications *workqueue.Queue[routing.PartitionID]
 	takeovers    *workqueue.Queue[wire.Fence]
 
 	directoryWait directoryWait
 
 	mutex sync.Mutex
-	tasks map[routing.BucketID]*task
+	tasks map[routing.PartitionID]*task
 }
 
 // task is the work on one config version of one unsettled bucket.
@@ -85,14 +85,14 @@ type task struct {
 
 // New returns a Reconfigurer that serves MethodSync on mux.
 func New(options Options, mux *wire.Mux) *Reconfigurer {
-	r := &Reconfigurer{Options: options, tasks: map[routing.BucketID]*task{}}
+	r := &Reconfigurer{Options: options, tasks: map[routing.PartitionID]*task{}}
 	r.directoryWait = directoryWait{lock: make(chan struct{}, 1), deadline: time.Now().Add(directoryWaitTimeout)}
 	r.steps, r.systemSteps = workqueue.New(stepConcurrency, r.runStep), workqueue.New(1, r.runStep)
 	r.publications = workqueue.New(publicationConcurrency, r.publishConfig)
 	r.takeovers = workqueue.New(publicationConcurrency, r.finishProposal)
-	options.Directory.OnStateChange = func(bucketID routing.BucketID) {
-		if r.Replicas.GetReplica(bucketID) != nil {
-			r.steps.Add(bucketID)
+	options.Directory.OnStateChange = func(partitionID routing.PartitionID) {
+		if r.Replicas.GetReplica(partitionID) != nil {
+			r.steps.Add(partitionID)
 		}
 	}
 	replica.RegisterFenced(options.Replicas, mux, wire.MethodSync, r.serveSync)
@@ -112,20 +112,20 @@ func (r *Reconfigurer) Observe(local *replica.Replica) {
 	r.WatchProposal(local)
 	config := local.GetConfig()
 	if !config.IsView() && !r.Directory.IsRecorded(config) {
-		r.publications.AddAfter(config.BucketID, clock.AddJitter(publicationDelay))
+		r.publications.AddAfter(config.PartitionID, clock.AddJitter(publicationDelay))
 	}
 	r.mutex.Lock()
-	hasTask := r.tasks[config.BucketID] != nil
+	hasTask := r.tasks[config.PartitionID] != nil
 	r.mutex.Unlock()
 	steps := r.steps
-	if config.BucketID == routing.SystemBucketID {
+	if config.PartitionID == routing.SystemBucketID {
 		steps = r.systemSteps
 	}
 	switch phase, _ := r.selectStep(local, config); {
 	case phase == phaseRecovery && r.computeRecoveryDelay(config) > 0:
-		steps.AddAfter(config.BucketID, r.computeRecoveryDelay(config))
+		steps.AddAfter(config.PartitionID, r.computeRecoveryDelay(config))
 	case phase != "" || hasTask:
-		steps.Add(config.BucketID)
+		steps.Add(config.PartitionID)
 	}
 }
 
@@ -167,27 +167,27 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 func (r *Reconfigurer) getTask(local *replica.Replica, config *routing.Config) *task {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	current := r.tasks[config.BucketID]
+	current := r.tasks[config.PartitionID]
 	if current != nil && current.config.Version == config.Version {
 		return current
 	}
 	created := &task{Reconfigurer: r, local: local, config: config, ownIndex: config.FindIndex(r.Caller.NodeID), startedAt: time.Now(),
 		lastIncomingAt: time.Now(), verifyLock: make(chan struct{}, 1), verifications: map[int]replication.Verification{}}
 	if current == nil || current.config.Version < config.Version {
-		r.tasks[config.BucketID] = created
+		r.tasks[config.PartitionID] = created
 	}
 	return created
 }
 
-func (r *Reconfigurer) runStep(ctx context.Context, bucketID routing.BucketID) time.Duration {
-	local := r.Replicas.GetReplica(bucketID)
+func (r *Reconfigurer) runStep(ctx context.Context, partitionID routing.PartitionID) time.Duration {
+	local := r.Replicas.GetReplica(partitionID)
 	config := local.GetConfig()
 	phase, next := r.selectStep(local, config)
 	if next == nil {
 		local.UpdateProgress(func(progress *wire.Progress) { *progress = wire.Progress{} })
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		delete(r.tasks, bucketID)
+		delete(r.tasks, partitionID)
 		return 0
 	}
 	t := r.getTask(local, config)
@@ -197,7 +197,7 @@ func (r *Reconfigurer) runStep(ctx context.Context, bucketID routing.BucketID) t
 	switch {
 	case local.GetConfig().Version > config.Version:
 		if phase == phaseRecovery && ctx.Err() == nil {
-			return r.runStep(ctx, bucketID) // The bucket must not wait behind all others between its two steps.
+			return r.runStep(ctx, partitionID) // The bucket must not wait behind all others between its two steps.
 		}
 		delay = time.Nanosecond
 	case err != nil:
@@ -227,8 +227,8 @@ func (t *task) proposeSuccessor(ctx context.Context, successor *routing.Config) 
 func (r *Reconfigurer) getTime() int64 { return r.Clock().UnixNano() }
 
 // publishConfig records the newest known config in the directory.
-func (r *Reconfigurer) publishConfig(ctx context.Context, bucketID routing.BucketID) time.Duration {
-	config := r.Directory.GetConfig(bucketID)
+func (r *Reconfigurer) publishConfig(ctx context.Context, partitionID routing.PartitionID) time.Duration {
+	config := r.Directory.GetConfig(partitionID)
 	if r.Directory.IsRecorded(config) || r.Directory.RecordConfig(ctx, config) == nil {
 		return 0
 	}

@@ -22,7 +22,7 @@ const (
 // computeRecoveryDelay is 0 for one source of each bucket. After a power cut each node so begins with its own share of
 // the buckets, and proposals rarely compete.
 func (r *Reconfigurer) computeRecoveryDelay(config *routing.Config) time.Duration {
-	rank := (uint64(config.BucketID) + uint64(config.FindIndex(r.Caller.NodeID))) % uint64(len(config.Sources))
+	rank := (uint64(config.PartitionID) + uint64(config.FindIndex(r.Caller.NodeID))) % uint64(len(config.Sources))
 	return time.Duration(rank) * recoveryStagger
 }
 
@@ -37,7 +37,7 @@ func (t *task) waitForDirectory(ctx context.Context) (hasWaited bool) {
 	wait.lock <- struct{}{} // Its holder has the same ctx.
 	defer func() { <-wait.lock }()
 	for time.Now().Before(wait.deadline) {
-		if _, err := t.Directory.ReadConfig(ctx, t.config.BucketID); err == nil || clock.Sleep(ctx, recoveryStagger) != nil {
+		if _, err := t.Directory.ReadConfig(ctx, t.config.PartitionID); err == nil || clock.Sleep(ctx, recoveryStagger) != nil {
 			wait.deadline = time.Time{}
 		}
 	}
@@ -57,7 +57,7 @@ func (t *task) nameIncarnations(ctx context.Context) (time.Duration, error) {
 	if peer.GetNewerConfig(config, err) != nil {
 		return 0, nil
 	}
-	if config.BucketID != routing.SystemBucketID && config.Sources[t.ownIndex].Incarnation != t.Replicas.GetIncarnation() &&
+	if config.PartitionID != routing.SystemBucketID && config.Sources[t.ownIndex].Incarnation != t.Replicas.GetIncarnation() &&
 		!replies.Acceptors.HasMajorityOf(config.GetOldSet()) && !t.local.GetVote(config).Standing.IsConfirmed {
 		if t.waitForDirectory(ctx) {
 			return t.nameIncarnations(ctx) // More sources may have started.

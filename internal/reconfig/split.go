@@ -29,11 +29,11 @@ func listChildSources(previous, chosen *routing.Config) []routing.Source {
 
 // selectChildStep is selectStep for a child source that has installed no config of the child.
 func (r *Reconfigurer) selectChildStep(local *replica.Replica, view *routing.Config) (phase string, next step) {
-	parent := r.Replicas.GetReplica(view.Parent.BucketID)
+	parent := r.Replicas.GetReplica(view.Parent.PartitionID)
 	switch source := view.FindSource(r.Caller.NodeID); {
 	case !local.HasData():
 		return "", nil
-	case parent != nil && parent.GetConfig().Version > view.Version && !parent.GetConfig().HasChild(view.BucketID):
+	case parent != nil && parent.GetConfig().Version > view.Version && !parent.GetConfig().HasChild(view.PartitionID):
 		return "discard", (*task).resolveOmittedChild
 	case source.Incarnation != r.Replicas.GetIncarnation():
 		return "discard", (*task).abortAfterRestart
@@ -102,7 +102,7 @@ func (t *task) abortSplit(ctx context.Context, reason string) (time.Duration, er
 // resolveOmittedChild runs after a later parent config has omitted the child. The split has either settled, and then the
 // directory had recorded the child before, or it was aborted.
 func (t *task) resolveOmittedChild(ctx context.Context) (time.Duration, error) {
-	child, err := t.Directory.ReadConfig(ctx, t.config.BucketID)
+	child, err := t.Directory.ReadConfig(ctx, t.config.PartitionID)
 	switch {
 	case err != nil:
 		return 0, err
@@ -123,7 +123,7 @@ func (t *task) settleSplit(ctx context.Context) (time.Duration, error) {
 			return 0, err
 		}
 	}
-	if t.Directory.GetConfig(child.BucketID).Version == child.Version {
+	if t.Directory.GetConfig(child.PartitionID).Version == child.Version {
 		if err := t.confirmInstalled(ctx, child); err != nil {
 			return 0, err
 		}

@@ -43,7 +43,7 @@ func (r *Reconfigurer) coverKeys(ctx context.Context, root *routing.Config, visi
 		}
 		config := root.FindOwner(from)
 		if config == nil {
-			config, err = r.Directory.Lookup(ctx, wire.LookupRequest{BucketID: root.BucketID, RoutingKey: from})
+			config, err = r.Directory.Lookup(ctx, wire.LookupRequest{PartitionID: root.PartitionID, RoutingKey: from})
 		}
 		if err == nil {
 			err = visitFrom(ctx, config, from)
@@ -53,9 +53,9 @@ func (r *Reconfigurer) coverKeys(ctx context.Context, root *routing.Config, visi
 }
 
 // proposeState returns a config of a partition other than the root, with the state of root or a later one.
-func (r *Reconfigurer) proposeState(ctx context.Context, bucketID routing.BucketID, root *routing.Config) (*routing.Config, error) {
+func (r *Reconfigurer) proposeState(ctx context.Context, partitionID routing.PartitionID, root *routing.Config) (*routing.Config, error) {
 	// The root has chosen the state, so it applies whether or not a client still waits.
-	return r.Propose(requester.WithWaitCheck(ctx, nil), bucketID, func(current *routing.Config) (*routing.Config, error) {
+	return r.Propose(requester.WithWaitCheck(ctx, nil), partitionID, func(current *routing.Config) (*routing.Config, error) {
 		return current.AdoptState(root), nil
 	})
 }
@@ -64,7 +64,7 @@ func (r *Reconfigurer) proposeState(ctx context.Context, bucketID routing.Bucket
 func (r *Reconfigurer) PropagateState(ctx context.Context, root *routing.Config) error {
 	return r.coverKeys(ctx, root, func(ctx context.Context, config *routing.Config, from string) (end string, err error) {
 		if !config.IsRoot() {
-			config, err = r.proposeState(ctx, config.BucketID, root)
+			config, err = r.proposeState(ctx, config.PartitionID, root)
 		}
 		switch {
 		case config != nil && config.Status == routing.StatusDeleted: // Every partition was sealed before.

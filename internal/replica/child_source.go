@@ -28,7 +28,7 @@ func (r *Registry) isChildSource(config *routing.Config) bool {
 
 // getFencedReplica returns the replica that answers requests with fence, or nil.
 func (r *Registry) getFencedReplica(fence wire.Fence) *Replica {
-	named := r.GetReplica(fence.BucketID)
+	named := r.GetReplica(fence.PartitionID)
 	if fence.ChildID != 0 && (named == nil || named.GetConfig().Version <= fence.ConfigVersion) {
 		if child := r.GetReplica(fence.ChildID); child != nil {
 			return child

@@ -24,8 +24,8 @@ func (r *Registry) Install(configs ...*routing.Config) error {
 		if err := config.Validate(); err != nil {
 			return wire.NewError(wire.CodeInvalid, "%v", err)
 		}
-		isKnown := r.replicas.Load(config.BucketID) != nil
-		if replica := r.GetReplica(config.BucketID); replica != nil && replica.GetConfig().Version >= config.Version {
+		isKnown := r.replicas.Load(config.PartitionID) != nil
+		if replica := r.GetReplica(config.PartitionID); replica != nil && replica.GetConfig().Version >= config.Version {
 			if err := r.checkAgreement(replica.GetConfig(), config); err != nil {
 				conflict = err
 			}
@@ -51,7 +51,7 @@ func (r *Registry) Install(configs ...*routing.Config) error {
 
 // installIfNewer also installs the view of a split that names this node, as the config of the child (R14).
 func (r *Registry) installIfNewer(transaction *storage.Transaction, config *routing.Config) error {
-	replica := r.getOrCreateReplica(config.BucketID)
+	replica := r.getOrCreateReplica(config.PartitionID)
 	if replica.pending != nil && replica.pending.Config.Version >= config.Version {
 		return r.checkAgreement(replica.pending.Config, config)
 	}
@@ -121,7 +121,7 @@ func (r *Replica) saveState(transaction *storage.Transaction, next *state) {
 	previous := r.pending
 	transaction.OnRollback(func() { r.setPending(previous) })
 	r.setPending(next)
-	transaction.PutRecord(statePrefix+r.bucketID.String(), wire.Encode(next))
+	transaction.PutRecord(statePrefix+r.partitionID.String(), wire.Encode(next))
 	transaction.OnCommit(func() { r.durable.Store(next) })
 }
 
@@ -130,7 +130,7 @@ func (r *Replica) dropData(transaction *storage.Transaction) {
 		return
 	}
 	transaction.DropSource(r.pending.SourceID)
-	transaction.DeleteRecord(cursorPrefix + r.bucketID.String())
+	transaction.DeleteRecord(cursorPrefix + r.partitionID.String())
 	for key := range r.instances {
 		r.dropPromises(transaction, key)
 	}
@@ -159,7 +159,7 @@ func (r *Replica) Discard(version uint64) error {
 // VoteOnConfig runs one phase of R2 on this source's acceptor. The proposer decides whether the vote counts.
 func (r *Replica) VoteOnConfig(request *wire.ConfigPaxosRequest) (*wire.ConfigPaxosReply, error) {
 	if value := request.Value; value != nil {
-		if err := value.Validate(); err != nil || value.BucketID != r.bucketID || value.Version != request.ConfigVersion+1 {
+		if err := value.Validate(); err != nil || value.PartitionID != r.partitionID || value.Version != request.ConfigVersion+1 {
 			return nil, wire.NewError(wire.CodeInvalid, "%s is not a valid successor of version %d: %v", value, request.ConfigVersion, err)
 		}
 	}

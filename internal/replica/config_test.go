@@ -24,7 +24,7 @@ func TestReadDuringTheReplacementOfASourceNeverReportsAbsence(t *testing.T) {
 	installSource := func(version uint64, afterPublication func()) {
 		require.NoError(t, store.Update(func(transaction *storage.Transaction) error {
 			transaction.OnCommit(afterPublication)
-			replica.installConfig(transaction, &routing.Config{BucketID: 1, Version: version,
+			replica.installConfig(transaction, &routing.Config{PartitionID: 1, Version: version,
 				Sources: []routing.Source{{ID: routing.SourceID(version), NodeID: "a", State: routing.StateActive}}})
 			return nil
 		}))

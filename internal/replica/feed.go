@@ -142,7 +142,7 @@ func (r *Registry) SaveCursors() error {
 	for _, replica := range r.ListReplicas() {
 		replica.mutex.Lock()
 		if replica.areCursorsDirty {
-			records = append(records, record{cursorPrefix + replica.bucketID.String(), wire.Encode(&replica.cursors)})
+			records = append(records, record{cursorPrefix + replica.partitionID.String(), wire.Encode(&replica.cursors)})
 		}
 		replica.areCursorsDirty = false
 		replica.mutex.Unlock()

@@ -54,7 +54,7 @@ func RegisterFenced[Request any, Pointer interface {
 func (r *Registry) passFence(fence wire.Fence) (*Replica, *routing.Config, error) {
 	replica := r.getFencedReplica(fence)
 	if replica == nil {
-		return nil, nil, wire.NewError(wire.CodeUnknownBucket, "node %s has no config of bucket %s", r.nodeID, fence.BucketID)
+		return nil, nil, wire.NewError(wire.CodeUnknownBucket, "node %s has no config of bucket %s", r.nodeID, fence.PartitionID)
 	}
 	config, err := replica.resolveFence(fence)
 	return replica, config, err

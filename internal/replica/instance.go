@@ -37,7 +37,7 @@ func ParseInstanceKey(instanceKey string) (key string, base object.Version, isIn
 }
 
 func (r *Replica) getPromiseKey(instanceKey string) string {
-	return promisePrefix + r.bucketID.String() + instanceKey
+	return promisePrefix + r.partitionID.String() + instanceKey
 }
 
 func (r *Replica) loadInstance(instanceKey string) error {

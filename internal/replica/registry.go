@@ -27,7 +27,7 @@ type Registry struct {
 	logger        *slog.Logger
 	identity      storage.Identity
 	isConfirmed   atomic.Bool
-	replicas      idmap.Map[routing.BucketID, Replica]
+	replicas      idmap.Map[routing.PartitionID, Replica]
 	reservations  reservationTable
 	origins       originTable
 	importedSlots *semaphore.Weighted // The budget of all importedSets.
@@ -50,7 +50,7 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 			if _, err := loaded.UnmarshalMsg(value); err != nil {
 				return err
 			}
-			replica := r.getOrCreateReplica(loaded.Config.BucketID)
+			replica := r.getOrCreateReplica(loaded.Config.PartitionID)
 			replica.setPending(loaded)
 			replica.durable.Store(loaded)
 			byRecordID[suffix] = replica
@@ -58,7 +58,7 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 		}},
 		{cursorPrefix, func(suffix string, value []byte) error { return byRecordID[suffix].loadCursors(value) }},
 		{promisePrefix, func(suffix string, _ []byte) error {
-			return byRecordID[suffix[:bucketIDLength]].loadInstance(suffix[bucketIDLength:])
+			return byRecordID[suffix[:partitionIDLength]].loadInstance(suffix[partitionIDLength:])
 		}},
 		{confirmedKey, func(_ string, value []byte) error {
 			var confirmed routing.Incarnation
@@ -76,31 +76,31 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 	return r, r.InheritReservation(0)
 }
 
-// bucketIDLength is the length of routing.BucketID.String.
-const bucketIDLength = 16
+// partitionIDLength is the length of routing.PartitionID.String.
+const partitionIDLength = 16
 
 // getOrCreateReplica runs in Open or under the append lock.
-func (r *Registry) getOrCreateReplica(bucketID routing.BucketID) *Replica {
-	if r.replicas.Load(bucketID) == nil {
-		r.replicas.Store(bucketID, &Replica{registry: r, bucketID: bucketID})
+func (r *Registry) getOrCreateReplica(partitionID routing.PartitionID) *Replica {
+	if r.replicas.Load(partitionID) == nil {
+		r.replicas.Store(partitionID, &Replica{registry: r, partitionID: partitionID})
 	}
-	return r.replicas.Load(bucketID)
+	return r.replicas.Load(partitionID)
 }
 
 // GetReplica returns the bucket's replica, or nil if this node has installed none of its configs.
-func (r *Registry) GetReplica(bucketID routing.BucketID) *Replica {
-	if replica := r.replicas.Load(bucketID); replica != nil && replica.durable.Load() != nil {
+func (r *Registry) GetReplica(partitionID routing.PartitionID) *Replica {
+	if replica := r.replicas.Load(partitionID); replica != nil && replica.durable.Load() != nil {
 		return replica
 	}
 	return nil
 }
 
 // FindReplica is GetReplica with CodeUnknownBucket in place of nil.
-func (r *Registry) FindReplica(bucketID routing.BucketID) (*Replica, error) {
-	if replica := r.GetReplica(bucketID); replica != nil {
+func (r *Registry) FindReplica(partitionID routing.PartitionID) (*Replica, error) {
+	if replica := r.GetReplica(partitionID); replica != nil {
 		return replica, nil
 	}
-	return nil, wire.NewError(wire.CodeUnknownBucket, "node %s has no config of bucket %s", r.nodeID, bucketID)
+	return nil, wire.NewError(wire.CodeUnknownBucket, "node %s has no config of bucket %s", r.nodeID, partitionID)
 }
 
 // ListReplicas returns every replica, in no particular order.

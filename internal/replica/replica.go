@@ -18,7 +18,7 @@ const bulkUpdateBytes = 64 << 10
 // config of a child source is the split's view.
 type Replica struct {
 	registry        *Registry
-	bucketID        routing.BucketID
+	partitionID     routing.PartitionID
 	durable         atomic.Pointer[state]
 	pendingSourceID atomic.Uint64 // That of pending.
 

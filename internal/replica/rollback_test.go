@@ -14,7 +14,7 @@ import (
 )
 
 func buildSingleSourceConfig(version uint64) *routing.Config {
-	return &routing.Config{BucketID: 1, Version: version,
+	return &routing.Config{PartitionID: 1, Version: version,
 		Sources: []routing.Source{{ID: routing.SourceID(version), NodeID: "a", State: routing.StateActive}}}
 }
 

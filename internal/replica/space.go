@@ -14,7 +14,7 @@ import (
 // getPushClass returns the least class of the entry that a coordinator sends.
 func getPushClass(request *wire.ReplicateRequest) storage.WriteClass {
 	switch {
-	case request.BucketID == routing.SystemBucketID:
+	case request.PartitionID == routing.SystemBucketID:
 		return storage.ClassControl
 	case request.MayUseReserve:
 		return storage.ClassQuorum
@@ -24,7 +24,7 @@ func getPushClass(request *wire.ReplicateRequest) storage.WriteClass {
 
 // getImportClass returns the least class of the entry of key, or of a chunk if key is empty, that this node pulls from a feed.
 func (r *Registry) getImportClass(config *routing.Config, key string) storage.WriteClass {
-	if config.BucketID == routing.SystemBucketID || strings.HasPrefix(key, object.HistoryPrefix) {
+	if config.PartitionID == routing.SystemBucketID || strings.HasPrefix(key, object.HistoryPrefix) {
 		return storage.ClassControl
 	}
 	// A source votes again after a reboot, and lets a move end, only once it has synced (R9, R11).
@@ -58,14 +58,14 @@ func (r *Registry) createDiskFullError() error {
 
 // lacksSpace reports whether the write that query announces should not be started. held is the entry of its key.
 func (r *Registry) lacksSpace(query *wire.VersionQuery, held *storage.Stored) bool {
-	return query.Write != wire.WriteNothing && query.BucketID != routing.SystemBucketID &&
+	return query.Write != wire.WriteNothing && query.PartitionID != routing.SystemBucketID &&
 		!r.store.HasSpace(storage.ClassifyWrite(query.Write, held.IsLive()))
 }
 
 // checkVoteSpace classifies one phase of R7. Deletes and the records of multipart uploads, whose abort frees space, must
 // get through on a nearly full disk. A promise does not know its value.
 func checkVoteSpace(transaction *storage.Transaction, config *routing.Config, request *wire.InstancePaxosRequest) error {
-	if config.BucketID == routing.SystemBucketID {
+	if config.PartitionID == routing.SystemBucketID {
 		transaction.AllowClass(storage.ClassControl)
 	} else if request.Value != nil && (request.Value.IsTombstone || object.IsHiddenKey(request.Key)) {
 		transaction.AllowClass(storage.ClassQuorum)

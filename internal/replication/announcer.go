@@ -33,7 +33,7 @@ type AntiEntropy struct {
 	pulls         *workqueue.Queue[pullKey]
 
 	mutex          sync.Mutex
-	unannounced    map[routing.NodeID]map[routing.BucketID]announceFlags
+	unannounced    map[routing.NodeID]map[routing.PartitionID]announceFlags
 	unreachedSince map[routing.NodeID]time.Time // The first of the announcements that got no answer.
 }
 
@@ -45,13 +45,13 @@ const (
 )
 
 type pullKey struct {
-	bucketID routing.BucketID
-	nodeID   routing.NodeID
+	partitionID routing.PartitionID
+	nodeID      routing.NodeID
 }
 
 // NewAntiEntropy returns an AntiEntropy that answers announcements at once, and sends its own while Run runs.
 func NewAntiEntropy(puller *Puller, mux *wire.Mux) *AntiEntropy {
-	a := &AntiEntropy{puller: puller, unannounced: map[routing.NodeID]map[routing.BucketID]announceFlags{}, unreachedSince: map[routing.NodeID]time.Time{}}
+	a := &AntiEntropy{puller: puller, unannounced: map[routing.NodeID]map[routing.PartitionID]announceFlags{}, unreachedSince: map[routing.NodeID]time.Time{}}
 	a.announcements = workqueue.New(announceConcurrency, a.sendAnnouncements)
 	a.pulls = workqueue.New(pullConcurrency, a.pullFeed)
 	wire.Register(mux, wire.MethodAnnounce, a.serveAnnounce)
@@ -91,29 +91,29 @@ func (a *AntiEntropy) markForPeers(config *routing.Config, flags announceFlags) 
 		return
 	}
 	for index := range (config.GetAllSources() &^ routing.NewSet(ownIndex)).All() {
-		a.markBucket(config.Sources[index].NodeID, config.BucketID, flags)
+		a.markBucket(config.Sources[index].NodeID, config.PartitionID, flags)
 	}
 }
 
-func (a *AntiEntropy) markBucket(nodeID routing.NodeID, bucketID routing.BucketID, flags announceFlags) {
+func (a *AntiEntropy) markBucket(nodeID routing.NodeID, partitionID routing.PartitionID, flags announceFlags) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.unannounced[nodeID] == nil {
-		a.unannounced[nodeID] = map[routing.BucketID]announceFlags{}
+		a.unannounced[nodeID] = map[routing.PartitionID]announceFlags{}
 	}
-	a.unannounced[nodeID][bucketID] |= flags
+	a.unannounced[nodeID][partitionID] |= flags
 }
 
-func (a *AntiEntropy) takeBuckets(nodeID routing.NodeID) map[routing.BucketID]announceFlags {
+func (a *AntiEntropy) takeBuckets(nodeID routing.NodeID) map[routing.PartitionID]announceFlags {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	taken, unannounced := map[routing.BucketID]announceFlags{}, a.unannounced[nodeID]
-	for bucketID, flags := range unannounced {
+	taken, unannounced := map[routing.PartitionID]announceFlags{}, a.unannounced[nodeID]
+	for partitionID, flags := range unannounced {
 		if len(taken) == maxAnnouncements {
 			return taken
 		}
-		taken[bucketID] = flags
-		delete(unannounced, bucketID)
+		taken[partitionID] = flags
+		delete(unannounced, partitionID)
 	}
 	delete(a.unannounced, nodeID)
 	return taken
@@ -126,13 +126,13 @@ func (a *AntiEntropy) sendAnnouncements(ctx context.Context, nodeID routing.Node
 		reply, err := a.sendBatch(ctx, nodeID, buckets)
 		a.recordContact(nodeID, err)
 		if err != nil {
-			for bucketID, flags := range buckets {
-				a.markBucket(nodeID, bucketID, flags)
+			for partitionID, flags := range buckets {
+				a.markBucket(nodeID, partitionID, flags)
 			}
 			return clock.AddJitter(announceInterval)
 		}
-		for _, bucketID := range reply.Behind {
-			a.markBucket(nodeID, bucketID, flagAttachConfig|flagRestart)
+		for _, partitionID := range reply.Behind {
+			a.markBucket(nodeID, partitionID, flagAttachConfig|flagRestart)
 		}
 		for _, config := range reply.Newer {
 			a.markForPeers(config, flagRestart)
@@ -164,12 +164,12 @@ func (a *AntiEntropy) ListUnreachedPeers() map[routing.NodeID]time.Duration {
 	return durations
 }
 
-func (a *AntiEntropy) sendBatch(ctx context.Context, nodeID routing.NodeID, buckets map[routing.BucketID]announceFlags) (*wire.AnnounceReply, error) {
+func (a *AntiEntropy) sendBatch(ctx context.Context, nodeID routing.NodeID, buckets map[routing.PartitionID]announceFlags) (*wire.AnnounceReply, error) {
 	caller, replicas := a.puller.caller, a.puller.replicas
 	request := &wire.AnnounceRequest{NodeID: caller.NodeID, Incarnation: replicas.GetIncarnation()}
 	byteCount, listedAddress := 0, ""
-	for bucketID, flags := range buckets {
-		local := replicas.GetReplica(bucketID)
+	for partitionID, flags := range buckets {
+		local := replicas.GetReplica(partitionID)
 		if local == nil {
 			continue
 		}
@@ -215,9 +215,9 @@ func (a *AntiEntropy) serveAnnounce(_ context.Context, _ *rpc.Call, request *wir
 	reply, byteCount := new(wire.AnnounceReply), 0
 	for index := range request.Announcements {
 		announcement := &request.Announcements[index]
-		local := a.puller.replicas.GetReplica(announcement.BucketID)
+		local := a.puller.replicas.GetReplica(announcement.PartitionID)
 		if local == nil || local.GetConfig().Version < announcement.ConfigVersion {
-			reply.Behind = append(reply.Behind, announcement.BucketID)
+			reply.Behind = append(reply.Behind, announcement.PartitionID)
 			continue
 		}
 		config := local.GetConfig()
@@ -229,7 +229,7 @@ func (a *AntiEntropy) serveAnnounce(_ context.Context, _ *rpc.Call, request *wir
 			continue
 		}
 		if announcement.IsRestart {
-			a.markBucket(sender.NodeID, config.BucketID, 0)
+			a.markBucket(sender.NodeID, config.PartitionID, 0)
 		}
 		cursor := wire.Cursor{SourceID: sender.ID, Incarnation: request.Incarnation, Sequence: announcement.Head, Head: announcement.Head}
 		if config.IsVoter(config.FindIndex(request.NodeID), routing.Standing{Incarnation: request.Incarnation}) &&
@@ -242,7 +242,7 @@ func (a *AntiEntropy) serveAnnounce(_ context.Context, _ *rpc.Call, request *wir
 			local.SetCursor(config, cursor) // Both copies hold the same entries, so the feed has nothing to add.
 		case sender.IsLost: // It is being refilled from its peers. The config that ends this marks the bucket again.
 		default:
-			a.pulls.Add(pullKey{config.BucketID, request.NodeID})
+			a.pulls.Add(pullKey{config.PartitionID, request.NodeID})
 		}
 	}
 	return wire.Reply{Message: reply}, nil
@@ -250,7 +250,7 @@ func (a *AntiEntropy) serveAnnounce(_ context.Context, _ *rpc.Call, request *wir
 
 // pullFeed syncs one bucket from one peer, and retries for as long as both are sources.
 func (a *AntiEntropy) pullFeed(ctx context.Context, key pullKey) time.Duration {
-	local := a.puller.replicas.GetReplica(key.bucketID)
+	local := a.puller.replicas.GetReplica(key.partitionID)
 	config := local.GetConfig()
 	index, own := config.FindIndex(key.nodeID), config.FindSource(a.puller.caller.NodeID)
 	if !config.GetMembers().Contains(index) || own == nil || own.State == routing.StatePending {
@@ -262,7 +262,7 @@ func (a *AntiEntropy) pullFeed(ctx context.Context, key pullKey) time.Duration {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	state := a.puller.getBucketState(key.bucketID)
+	state := a.puller.getBucketState(key.partitionID)
 	if !state.tryAcquireLock(cancel) {
 		return clock.AddJitter(announceInterval / 5)
 	}
@@ -290,6 +290,6 @@ func (a *AntiEntropy) pullFromOtherVoters(local *replica.Replica, config *routin
 		return
 	}
 	for index := range (config.GetPossibleVoters() &^ routing.NewSet(failedIndex) &^ routing.NewSet(config.FindIndex(a.puller.caller.NodeID))).All() {
-		a.pulls.AddAfter(pullKey{config.BucketID, config.Sources[index].NodeID}, clock.AddJitter(2*announceInterval))
+		a.pulls.AddAfter(pullKey{config.PartitionID, config.Sources[index].NodeID}, clock.AddJitter(2*announceInterval))
 	}
 }

@@ -20,8 +20,8 @@ type awaitedBlobs struct {
 	renewalAt time.Time // The zero time is due.
 }
 
-func (p *Puller) getAwaitedBlobs(bucketID routing.BucketID) *awaitedBlobs {
-	awaited, _ := p.awaitedBlobs.LoadOrStore(bucketID, new(awaitedBlobs))
+func (p *Puller) getAwaitedBlobs(partitionID routing.PartitionID) *awaitedBlobs {
+	awaited, _ := p.awaitedBlobs.LoadOrStore(partitionID, new(awaitedBlobs))
 	return awaited.(*awaitedBlobs) //nolint:forcetypeassert // The map holds one type.
 }
 

@@ -19,10 +19,10 @@ type bucketState struct {
 	effortSetAt time.Time
 }
 
-func (p *Puller) getBucketState(bucketID routing.BucketID) *bucketState {
-	state, isFound := p.buckets.Load(bucketID)
+func (p *Puller) getBucketState(partitionID routing.PartitionID) *bucketState {
+	state, isFound := p.buckets.Load(partitionID)
 	if !isFound {
-		state, _ = p.buckets.LoadOrStore(bucketID, &bucketState{lock: make(chan struct{}, 1)})
+		state, _ = p.buckets.LoadOrStore(partitionID, &bucketState{lock: make(chan struct{}, 1)})
 	}
 	return state.(*bucketState)
 }

@@ -137,7 +137,7 @@ func (t transfer) importBatch(ctx context.Context, batch []*wire.FeedRow) (lacki
 
 // waitForBandwidth waits for the foreground and the bandwidth limit.
 func (t transfer) waitForBandwidth(ctx context.Context, byteCount int64) error {
-	if byteCount < yieldThresholdBytes || t.config.BucketID == routing.SystemBucketID {
+	if byteCount < yieldThresholdBytes || t.config.PartitionID == routing.SystemBucketID {
 		return nil
 	}
 	if err := t.yieldForWork(ctx, byteCount); err != nil {

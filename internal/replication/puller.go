@@ -51,10 +51,10 @@ type Puller struct {
 	yield    func(context.Context) error
 	limiter  *rate.Limiter
 	memory   *semaphore.Weighted
-	buckets  sync.Map // Of *bucketState, by routing.BucketID.
+	buckets  sync.Map // Of *bucketState, by routing.PartitionID.
 
 	deleteCursors sync.Map // Of wire.Cursor, by deleteCursorKey.
-	// awaitedBlobs holds an *awaitedBlobs by routing.BucketID, from which an interrupted Sync resumes.
+	// awaitedBlobs holds an *awaitedBlobs by routing.PartitionID, from which an interrupted Sync resumes.
 	awaitedBlobs sync.Map
 }
 
@@ -81,7 +81,7 @@ func (p *Puller) newRequest(config *routing.Config, index int, method rpc.Method
 // applyFeed is Sync without the import of missed deletes.
 func (p *Puller) applyFeed(ctx context.Context, sink Sink, config *routing.Config, index int, regulator *regulator) (routing.Standing, error) {
 	t := p.newBackfill(sink, config, index, regulator)
-	t.awaited = p.getAwaitedBlobs(config.BucketID)
+	t.awaited = p.getAwaitedBlobs(config.PartitionID)
 	page, err := p.readPage(ctx, sink, config, index, sink.GetCursor(config.Sources[index].ID))
 	finishPrevious := func() error { return nil }
 	for err == nil {
@@ -94,7 +94,7 @@ func (p *Puller) applyFeed(ctx context.Context, sink Sink, config *routing.Confi
 			err = finish()
 		}
 		if err == nil && page.IsEnd {
-			p.awaitedBlobs.Delete(config.BucketID)
+			p.awaitedBlobs.Delete(config.PartitionID)
 			return page.Standing, nil
 		} else if err == nil {
 			page, err = next()
@@ -176,7 +176,7 @@ func (p *Puller) SyncUntil(ctx context.Context, local *replica.Replica, config *
 	var evidence routing.SyncEvidence
 	ownIndex := config.FindIndex(p.caller.NodeID)
 	evidence.Add(config, ownIndex, local.GetVote(config).Standing)
-	state := p.getBucketState(config.BucketID)
+	state := p.getBucketState(config.PartitionID)
 	if err := state.acquireLock(ctx); err != nil {
 		return evidence, err
 	}

@@ -74,7 +74,7 @@ func (r *regulator) recordBandwidthDelay() {
 // startRegulator regulates a transfer from the sources of config until stop is called. A transfer that ends within
 // regulationInterval causes no message.
 func (p *Puller) startRegulator(ctx context.Context, config *routing.Config) (started *regulator, stop func()) {
-	state := p.getBucketState(config.BucketID)
+	state := p.getBucketState(config.PartitionID)
 	current, started := state.getEffort(), new(regulator)
 	started.level.Store(int32(current.level))
 	ctx, cancel := context.WithCancel(ctx)
@@ -86,7 +86,7 @@ func (p *Puller) startRegulator(ctx context.Context, config *routing.Config) (st
 }
 
 func (p *Puller) regulateTransfer(ctx context.Context, config *routing.Config, r *regulator, current effort) {
-	state, transferID, adjustedAt := p.getBucketState(config.BucketID), rand.Uint64(), time.Now().Add(-regulationInterval)
+	state, transferID, adjustedAt := p.getBucketState(config.PartitionID), rand.Uint64(), time.Now().Add(-regulationInterval)
 	for isFirst := true; ; isFirst = false {
 		writes := p.limitWrites(ctx, config, transferID, current.writeLimit)
 		if ctx.Err() != nil {

@@ -22,7 +22,7 @@ const (
 // Repairer replaces damaged entries and chunks with copies from peers.
 type Repairer struct {
 	puller        *Puller
-	advanceConfig func(context.Context, routing.BucketID) (*routing.Config, error)
+	advanceConfig func(context.Context, routing.PartitionID) (*routing.Config, error)
 	queue         *workqueue.Queue[damageKey]
 }
 
@@ -34,7 +34,7 @@ type damageKey struct {
 }
 
 // NewRepairer returns an idle Repairer. advanceConfig has an unchanged successor of a bucket's newest config chosen.
-func NewRepairer(puller *Puller, advanceConfig func(context.Context, routing.BucketID) (*routing.Config, error)) *Repairer {
+func NewRepairer(puller *Puller, advanceConfig func(context.Context, routing.PartitionID) (*routing.Config, error)) *Repairer {
 	r := &Repairer{puller: puller, advanceConfig: advanceConfig}
 	r.queue = workqueue.New(repairConcurrency, r.runRepair)
 	return r

@@ -40,11 +40,11 @@ func (r *Repairer) rollBackEntry(ctx context.Context, local *replica.Replica, co
 	if _, err := r.fetchLowerEntry(ctx, config, damaged); err != nil {
 		return err
 	}
-	fenced, err := r.advanceConfig(ctx, config.GetChosen().BucketID)
+	fenced, err := r.advanceConfig(ctx, config.GetChosen().PartitionID)
 	if err == nil && config.IsView() {
 		fenced = fenced.GetChildView()
 	}
-	if err != nil || fenced == nil || fenced.BucketID != config.BucketID || !fenced.HoldsKey(damaged.Key) {
+	if err != nil || fenced == nil || fenced.PartitionID != config.PartitionID || !fenced.HoldsKey(damaged.Key) {
 		return cmp.Or(err, error(wire.NewError(wire.CodeUnavailable, "the split of bucket %s has ended during the repair", config.Name)))
 	}
 	replacement, err := r.fetchLowerEntry(ctx, fenced, damaged)

@@ -14,8 +14,8 @@ import (
 //msgp:limit arrays:65536
 
 type (
-	// BucketID is drawn at random each time a bucket is created.
-	BucketID uint64
+	// PartitionID is drawn at random each time a bucket is created or a split starts. A bucket has the ID of its root.
+	PartitionID uint64
 	// SourceID names one copy of one bucket. It is never reused.
 	SourceID uint64
 	// NodeID names a server.
@@ -26,8 +26,8 @@ type (
 
 // The system bucket holds the cluster directory. Its name is not a valid name for other buckets.
 const (
-	SystemBucketID   BucketID = 1
-	SystemBucketName          = "_system"
+	SystemBucketID   PartitionID = 1
+	SystemBucketName             = "_system"
 )
 
 // MirrorSourceID is the local store of a node's copy of the directory.
@@ -39,7 +39,7 @@ const CopyCount = 3
 // DrawID returns a random identifier outside the reserved low values.
 func DrawID[ID ~uint64]() ID { return ID(rand.Uint64() | 1<<63) }
 
-func (id BucketID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+func (id PartitionID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 
 // Status is the life-cycle stage of a bucket (R13).
 type Status uint8
@@ -138,7 +138,7 @@ func (s SplitStep) String() string { return getName(int(s), "ended", "pending", 
 type Split struct {
 	Step    SplitStep
 	Point   string // The child's lowest routing key.
-	ChildID BucketID
+	ChildID PartitionID
 	Sources []Source   // The child's, while pending or joint.
 	Child   *Config    // The child's first config, while committed.
 	Record  MoveRecord // Without nodes and a schedule.
@@ -146,7 +146,7 @@ type Split struct {
 
 // Config is one version of the routing of one partition of a bucket. It is immutable once proposed.
 type Config struct {
-	BucketID     BucketID
+	PartitionID  PartitionID
 	Name         string
 	Version      uint64
 	JointVersion uint64 // First version of the current joint phase, or 0 if the config is not joint.
@@ -154,9 +154,9 @@ type Config struct {
 	Sources      []Source // Empty if Status is StatusDeleted.
 	Settings     Settings
 	Move         MoveRecord
-	RootID       BucketID // The bucket's ID, or 0 in the root, whose own ID that is.
-	FirstVersion uint64   // The version of the bucket's first config.
-	StateVersion uint64   // The root's version at the last change of Status or Settings (R17).
+	RootID       PartitionID // The bucket's ID, or 0 in the root, whose own ID that is.
+	FirstVersion uint64      // The version of the bucket's first config.
+	StateVersion uint64      // The root's version at the last change of Status or Settings (R17).
 	Interval     Interval
 	Split        *Split  // nil if the partition has never started one.
 	Parent       *Config // Set only in a view: see GetChildView.
@@ -212,7 +212,7 @@ func (c *Config) IsEqual(other *Config) bool {
 	if c == nil || other == nil {
 		return c == other
 	}
-	return c.BucketID == other.BucketID && c.Name == other.Name && c.Version == other.Version &&
+	return c.PartitionID == other.PartitionID && c.Name == other.Name && c.Version == other.Version &&
 		c.JointVersion == other.JointVersion && c.Status == other.Status && c.Settings == other.Settings &&
 		c.Move == other.Move && slices.Equal(c.Sources, other.Sources) && c.RootID == other.RootID &&
 		c.FirstVersion == other.FirstVersion && c.StateVersion == other.StateVersion && c.Interval == other.Interval &&

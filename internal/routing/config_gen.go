@@ -12,39 +12,11 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z BucketID) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint64(o, uint64(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *BucketID) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint64
-		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = BucketID(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z BucketID) Msgsize() (s int) {
-	s = msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 14
 	o = append(o, 0x9e)
-	o = msgp.AppendUint64(o, uint64(z.BucketID))
+	o = msgp.AppendUint64(o, uint64(z.PartitionID))
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendUint64(o, z.JointVersion)
@@ -109,10 +81,10 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0002 uint64
 			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "BucketID")
+				err = msgp.WrapError(err, "PartitionID")
 				return
 			}
-			z.BucketID = BucketID(zb0002)
+			z.PartitionID = PartitionID(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -201,7 +173,7 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RootID")
 				return
 			}
-			z.RootID = BucketID(zb0005)
+			z.RootID = PartitionID(zb0005)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -577,6 +549,34 @@ func (z NodeID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z PartitionID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint64(o, uint64(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PartitionID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint64
+		zb0001, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = PartitionID(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PartitionID) Msgsize() (s int) {
+	s = msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -916,7 +916,7 @@ func (z *Split) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ChildID")
 				return
 			}
-			z.ChildID = BucketID(zb0003)
+			z.ChildID = PartitionID(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break

@@ -9,7 +9,7 @@ import (
 // CompareBuckets orders configs by the succession of the buckets that have had their name. It returns 0 for the
 // partitions of one bucket. Buckets of disk format 1 have no first version, but their successors continue their numbers.
 func CompareBuckets(first, second *Config) int {
-	if first.GetRootID() == second.GetRootID() {
+	if first.GetBucketID() == second.GetBucketID() {
 		return 0
 	}
 	return cmp.Or(cmp.Compare(first.FirstVersion, second.FirstVersion), cmp.Compare(first.Version, second.Version))

@@ -33,7 +33,7 @@ func (c *Config) GetCarriedChild() *Config {
 }
 
 // HasChild reports whether the config names or carries the child childID (R14).
-func (c *Config) HasChild(childID BucketID) bool {
+func (c *Config) HasChild(childID PartitionID) bool {
 	return c.GetSplitStep() != SplitNone && c.Split.ChildID == childID
 }
 
@@ -59,7 +59,7 @@ func (c *Config) GetChildView() *Config {
 
 // createChild returns the child's config at the version of c.
 func (c *Config) createChild() *Config {
-	return &Config{BucketID: c.Split.ChildID, RootID: c.GetRootID(), Name: c.Name, Version: c.Version, FirstVersion: c.FirstVersion,
+	return &Config{PartitionID: c.Split.ChildID, RootID: c.GetBucketID(), Name: c.Name, Version: c.Version, FirstVersion: c.FirstVersion,
 		Status: c.Status, Settings: c.Settings, StateVersion: c.StateVersion, Sources: c.Split.Sources,
 		Interval: Interval{Start: c.Split.Point, End: c.Interval.End, IsHashed: c.Interval.IsHashed}}
 }
@@ -129,7 +129,7 @@ func (c *Config) GetIntervalFrom(routingKey string) Interval {
 // StartSplit starts to move the keys from point on to a new child on destinations.
 func (c *Config) StartSplit(point string, destinations []Destination, now int64) (*Config, error) {
 	switch {
-	case c.BucketID == SystemBucketID:
+	case c.PartitionID == SystemBucketID:
 		return nil, errors.New("the system bucket cannot be split")
 	case c.Status != StatusOpen:
 		return nil, fmt.Errorf("bucket %s is %s", c.Name, c.Status)
@@ -139,7 +139,7 @@ func (c *Config) StartSplit(point string, destinations []Destination, now int64)
 		return nil, fmt.Errorf("bucket %s: %w, at %q", c.Name, ErrSplitInProgress, c.Split.Point)
 	}
 	successor := c.CreateSuccessor()
-	successor.Split = &Split{Step: SplitPending, Point: point, ChildID: DrawID[BucketID](), Record: MoveRecord{RequestedAt: now}}
+	successor.Split = &Split{Step: SplitPending, Point: point, ChildID: DrawID[PartitionID](), Record: MoveRecord{RequestedAt: now}}
 	for _, destination := range destinations {
 		successor.Split.Sources = append(successor.Split.Sources, destination.createSource(StateActive, now))
 	}

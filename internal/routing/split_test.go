@@ -39,7 +39,7 @@ func TestEverySuccessorCarriesChildUntilSettled(t *testing.T) {
 	child := committed.GetCarriedChild()
 	require.Equal(t, joint.Split.Sources, child.Sources)
 	require.Equal(t, committed.Version, child.Version)
-	require.Equal(t, committed.BucketID, child.GetRootID())
+	require.Equal(t, committed.PartitionID, child.GetBucketID())
 	require.Same(t, committed, committed.FindOwner("l"))
 	require.Same(t, child, committed.FindOwner("m"))
 

@@ -2,10 +2,10 @@ package routing
 
 // The state of a bucket is its status and its settings. Only the root changes it, and its other partitions adopt it (R17).
 
-// GetRootID returns the ID of the bucket, which is that of the partition with its lowest keys.
-func (c *Config) GetRootID() BucketID {
+// GetBucketID returns the ID of the bucket, which is that of the partition with its lowest keys.
+func (c *Config) GetBucketID() PartitionID {
 	if c.IsRoot() {
-		return c.BucketID
+		return c.PartitionID
 	}
 	return c.RootID
 }

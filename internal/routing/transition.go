@@ -25,8 +25,8 @@ func (d Destination) createSource(state State, writeFrom int64) Source {
 }
 
 // NewConfig returns the first config of a bucket. version is 1 unless the name was used before (R13).
-func NewConfig(bucketID BucketID, name string, version uint64, destinations []Destination, now int64) (*Config, error) {
-	config := &Config{BucketID: bucketID, Name: name, Version: version, FirstVersion: version, Settings: Settings{CreatedAt: now}}
+func NewConfig(partitionID PartitionID, name string, version uint64, destinations []Destination, now int64) (*Config, error) {
+	config := &Config{PartitionID: partitionID, Name: name, Version: version, FirstVersion: version, Settings: Settings{CreatedAt: now}}
 	for _, destination := range destinations {
 		config.Sources = append(config.Sources, destination.createSource(StateActive, now))
 	}

@@ -23,7 +23,7 @@ func ValidateBucketName(name string) error {
 // Validate returns an error if the config breaks a structural invariant.
 func (c *Config) Validate() error {
 	switch {
-	case c.BucketID == 0 || c.Version == 0:
+	case c.PartitionID == 0 || c.Version == 0:
 		return fmt.Errorf("config %s has no bucket ID or no version", c)
 	case c.Status > StatusDeleted || len(c.Sources) > MaxSourceCount:
 		return fmt.Errorf("config %s has an invalid status or more than %d sources", c, MaxSourceCount)

@@ -78,7 +78,7 @@ func (r *request) runRead(bucket string, read func() error) error {
 		case err != nil:
 		case !r.isAuthorized(after, readRight):
 			return r.createAccessError(bucket)
-		case after == before || after.GetRootID() == before.GetRootID() && r.hasRight(after, readRight):
+		case after == before || after.GetBucketID() == before.GetBucketID() && r.hasRight(after, readRight):
 			return readErr
 		}
 		before = after

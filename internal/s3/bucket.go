@@ -74,7 +74,7 @@ func (r *request) listBuckets() error {
 	r.refreshDirectory()
 	prefix := r.Query.Get("prefix")
 	configs := slices.DeleteFunc(slices.Clone(r.server.options.Directory.ListConfigs()), func(config *routing.Config) bool {
-		return config.BucketID == routing.SystemBucketID || config.Name <= marker || !strings.HasPrefix(config.Name, prefix) || !r.hasRight(config, readRight)
+		return config.PartitionID == routing.SystemBucketID || config.Name <= marker || !strings.HasPrefix(config.Name, prefix) || !r.hasRight(config, readRight)
 	})
 	slices.SortFunc(configs, func(a, b *routing.Config) int { return strings.Compare(a.Name, b.Name) })
 
@@ -143,9 +143,9 @@ func (r *request) createBucket() error {
 			err = errExists
 		}
 	} else if err == nil && isPublic {
-		createdID := r.config.BucketID
+		createdID := r.config.PartitionID
 		r.ctx = requester.WithAuthorizer(r.ctx, func(resolved *routing.Config) error {
-			if resolved.GetRootID() != createdID {
+			if resolved.GetBucketID() != createdID {
 				return s3error.New(s3error.NoSuchBucket, "bucket %q was deleted before its ACL was set", resolved.Name)
 			}
 			return nil

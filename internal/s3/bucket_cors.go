@@ -26,7 +26,7 @@ type parsedCORS struct {
 
 // findRule returns nil unless the bucket has a rule that allows the request.
 func (c *corsCache) findRule(config *routing.Config, origin, method, headers string) *cors.Rule {
-	slot := &c[uint64(config.BucketID)%uint64(len(c))]
+	slot := &c[uint64(config.PartitionID)%uint64(len(c))]
 	parsed := slot.Load()
 	if parsed == nil || parsed.document != config.Settings.CORS {
 		parsed = &parsedCORS{document: config.Settings.CORS}

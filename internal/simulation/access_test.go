@@ -41,7 +41,7 @@ func (s *scenario) newKeyTransport(accessKey string) rpc.Transport {
 
 // callWithKey sends one request about the main bucket to the node called via, which may forward it.
 func (s *scenario) callWithKey(accessKey, via string, method rpc.Method) wire.Code {
-	target := wire.Target{BucketID: s.bucketID, ConfigVersion: 1, MayForward: true}
+	target := wire.Target{PartitionID: s.partitionID, ConfigVersion: 1, MayForward: true}
 	request := map[rpc.Method]wire.Message{
 		wire.MethodGet:   &wire.GetRequest{Target: target, Key: testKey},
 		wire.MethodList:  &wire.ListRequest{Target: target, Limit: 1},
@@ -149,7 +149,7 @@ func TestRightsEndWithTheirBucket(t *testing.T) {
 		recreateBucket := func(creator *adminapi.Client) {
 			created, err := creator.CreateBucket(ctx, adminapi.CreateBucketRequest{Name: mainBucket})
 			require.NoError(s.t, err)
-			s.bucketID = created.BucketID
+			s.partitionID = created.PartitionID
 		}
 		requireNoRights := func(key *adminapi.Key) {
 			for _, name := range s.names {

@@ -103,7 +103,7 @@ func TestSlowUploadSurvivesMovesRestartsAndClocks(t *testing.T) {
 		put, writer := s.newLargePut(), s.newClientVia(dispatch.DefaultTimeout)
 		body, wait := s.startStalledUpload(writer, put)
 		for _, move := range []string{"ad", "be", "cf"} {
-			_, err := s.startMove("e", s.bucketID, move[:1], move[1:], object.BlobLifetime+time.Minute)
+			_, err := s.startMove("e", s.partitionID, move[:1], move[1:], object.BlobLifetime+time.Minute)
 			require.NoError(s.t, err)
 			time.Sleep(object.BlobLifetime + time.Minute)
 			s.waitForCondition("the move has ended", func() bool { return !s.getConfig().IsMoving() })

@@ -36,7 +36,7 @@ func TestSealedBucketAbortsMoveThatBlocksQuorum(t *testing.T) {
 		evidence := s.network.dropMessages(matchRequests(wire.MethodSync))
 		s.beginMove("a", "d")
 		s.waitForCapture(evidence)
-		_, err := s.proposeConfig("e", s.bucketID, func(current *routing.Config, _ int64) (*routing.Config, error) {
+		_, err := s.proposeConfig("e", s.partitionID, func(current *routing.Config, _ int64) (*routing.Config, error) {
 			return current.ChangeStatus(routing.StatusSealed), nil
 		})
 		require.NoError(t, err)
@@ -51,7 +51,7 @@ func TestSealedBucketAbortsMoveThatBlocksQuorum(t *testing.T) {
 func TestInterruptedDeletionHasUnknownOutcome(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.network.rejectMessages(matchSender("e"), matchProposal(func(config *routing.Config) bool { return config.Status == routing.StatusDeleted }))
-		err := s.deleteBucket("e", s.bucketID)
+		err := s.deleteBucket("e", s.partitionID)
 		s.waitForCondition("the bucket is deleted", func() bool { return s.getConfig().Status == routing.StatusDeleted })
 		require.Equal(t, wire.CodeOutcomeUnknown, wire.GetCode(err))
 	})
@@ -61,9 +61,9 @@ func TestInterruptedDeletionHasUnknownOutcome(t *testing.T) {
 // the system bucket.
 func TestStaleDirectoryDoesNotDenyRecreatedBucket(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.waitForCondition("d knows the bucket", func() bool { return s.getMachine("d").getNode().Directory.GetConfig(s.bucketID) != nil })
+		s.waitForCondition("d knows the bucket", func() bool { return s.getMachine("d").getNode().Directory.GetConfig(s.partitionID) != nil })
 		s.isolateMachines("d")
-		require.NoError(t, s.deleteBucket("e", s.bucketID))
+		require.NoError(t, s.deleteBucket("e", s.partitionID))
 		reader := s.newClient(dispatch.Options{}, true)
 		s.network.rejectMessages(matchSender(reader.name), matchReceiver("a", "b", "c", "e", "f", "g", "h"))
 		reader.dispatcher.AdvanceConfig(s.getConfig())
@@ -77,9 +77,9 @@ func TestStaleDirectoryDoesNotDenyRecreatedBucket(t *testing.T) {
 // recreateBucketUnknownToD returns d, which knows only the previous bucket of the name, and the new bucket's config.
 func (s *scenario) recreateBucketUnknownToD() (stale *node.Node, recreated *routing.Config) {
 	stale = s.getMachine("d").getNode()
-	s.waitForCondition("d knows the bucket", func() bool { return stale.Directory.GetConfig(s.bucketID) != nil })
+	s.waitForCondition("d knows the bucket", func() bool { return stale.Directory.GetConfig(s.partitionID) != nil })
 	s.blockDirectoryFeed("d")
-	require.NoError(s.t, s.deleteBucket("e", s.bucketID))
+	require.NoError(s.t, s.deleteBucket("e", s.partitionID))
 	recreated, err := s.createBucket("e", mainBucket, []string{"a", "b", "c"})
 	require.NoError(s.t, err)
 	return stale, recreated
@@ -119,7 +119,7 @@ func TestStaleDirectoryChangesSettingsOfRecreatedBucket(t *testing.T) {
 			s.rejectFirstRequests(wire.MethodProbe)
 			require.NoError(s.t, setPublicRead(stale, expected))
 			s.observeMachines()
-			require.Equal(s.t, expected, s.monitor.getNewestByID(recreated.BucketID).Settings.IsPublicRead)
+			require.Equal(s.t, expected, s.monitor.getNewestByID(recreated.PartitionID).Settings.IsPublicRead)
 		})
 	}
 }
@@ -127,12 +127,12 @@ func TestStaleDirectoryChangesSettingsOfRecreatedBucket(t *testing.T) {
 func TestStaleDirectoryAbortsMoveOfRecreatedBucket(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		_, recreated := s.recreateBucketUnknownToD()
-		_, err := s.startMove("e", recreated.BucketID, "a", "e", time.Hour)
+		_, err := s.startMove("e", recreated.PartitionID, "a", "e", time.Hour)
 		require.NoError(t, err)
 		s.rejectFirstRequests(wire.MethodProbe)
 		aborted, err := s.newAdminVia("d").AbortMove(s.t.Context(), mainBucket)
 		require.NoError(t, err)
-		require.Equal(t, recreated.BucketID, aborted.BucketID)
+		require.Equal(t, recreated.PartitionID, aborted.PartitionID)
 	})
 }
 
@@ -142,7 +142,7 @@ func TestStaleDirectoryShowsRecreatedBucket(t *testing.T) {
 		s.rejectFirstRequests(wire.MethodReportLoad)
 		shown, err := s.newAdminVia("d").ShowBucket(s.t.Context(), adminapi.ShowBucketRequest{Name: mainBucket})
 		require.NoError(t, err)
-		require.Equal(t, recreated.BucketID, shown.BucketID)
+		require.Equal(t, recreated.PartitionID, shown.PartitionID)
 	})
 }
 
@@ -150,7 +150,7 @@ func TestStaleDirectoryShowsRecreatedBucket(t *testing.T) {
 func TestCreationFollowsUnrecordedDeletion(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.network.rejectMessages(matchRequests(wire.MethodReplicate), matchBucket(routing.SystemBucketID), matchSender("a", "b", "c", "e"))
-		require.Equal(t, wire.CodeOutcomeUnknown, wire.GetCode(s.deleteBucket("e", s.bucketID)))
+		require.Equal(t, wire.CodeOutcomeUnknown, wire.GetCode(s.deleteBucket("e", s.partitionID)))
 		require.Equal(t, routing.StatusDeleted, s.getConfig().Status)
 		recreated, err := s.createBucket("d", mainBucket, []string{"a", "b", "c"})
 		require.NoError(t, err)

@@ -49,7 +49,7 @@ func (c *client) recordAttempt(attempt dispatch.Attempt) {
 	isStored, isRedirected := attempt.Method == wire.MethodPut && status.Code == wire.CodeOK, status.Code == wire.CodeRedirect && status.Config != nil
 	if isStored || isRedirected && (attempt.Method == wire.MethodPut || attempt.Method == wire.MethodToken) {
 		monitor.updateHistory(func(recorded *history.History) {
-			recorded.Attempts = append(recorded.Attempts, history.Attempt{BucketID: attempt.BucketID, Address: attempt.Address,
+			recorded.Attempts = append(recorded.Attempts, history.Attempt{PartitionID: attempt.PartitionID, Address: attempt.Address,
 				Start: attempt.StartedAt.UnixNano(), End: time.Now().UnixNano(), NamedVersion: attempt.ConfigVersion,
 				ReplyVersion: status.Config.GetVersion(), IsStored: isStored, IsRedirected: isRedirected, MayForward: attempt.IsForwarded})
 		})

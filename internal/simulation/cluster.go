@@ -138,30 +138,30 @@ func (c *cluster) createBucket(via, bucket string, sourceNames []string) (*routi
 }
 
 // proposeConfig has the result of plan chosen, through the node on via. plan receives that node's time.
-func (c *cluster) proposeConfig(via string, bucketID routing.BucketID, plan func(current *routing.Config, now int64) (*routing.Config, error)) (*routing.Config, error) {
+func (c *cluster) proposeConfig(via string, partitionID routing.PartitionID, plan func(current *routing.Config, now int64) (*routing.Config, error)) (*routing.Config, error) {
 	return c.runConfigCommand(via, func(ctx context.Context, running *node.Node) (*routing.Config, error) {
-		return running.Reconfigurer.Propose(ctx, bucketID, func(current *routing.Config) (*routing.Config, error) {
+		return running.Reconfigurer.Propose(ctx, partitionID, func(current *routing.Config) (*routing.Config, error) {
 			return plan(current, c.getMachine(via).getTime().UnixNano())
 		})
 	})
 }
 
 // startMove starts a move whose window opens after delay.
-func (c *cluster) startMove(via string, bucketID routing.BucketID, from, to string, delay time.Duration) (*routing.Config, error) {
-	return c.proposeConfig(via, bucketID, func(current *routing.Config, now int64) (*routing.Config, error) {
+func (c *cluster) startMove(via string, partitionID routing.PartitionID, from, to string, delay time.Duration) (*routing.Config, error) {
+	return c.proposeConfig(via, partitionID, func(current *routing.Config, now int64) (*routing.Config, error) {
 		return current.StartMove(routing.NodeID(from), c.getMachine(to).getDestination(), now+int64(delay), now)
 	})
 }
 
-func (c *cluster) abortMove(via string, bucketID routing.BucketID) (*routing.Config, error) {
-	return c.proposeConfig(via, bucketID, func(current *routing.Config, now int64) (*routing.Config, error) {
+func (c *cluster) abortMove(via string, partitionID routing.PartitionID) (*routing.Config, error) {
+	return c.proposeConfig(via, partitionID, func(current *routing.Config, now int64) (*routing.Config, error) {
 		return current.AbortMove("aborted by the operator", now)
 	})
 }
 
-func (c *cluster) deleteBucket(via string, bucketID routing.BucketID) error {
+func (c *cluster) deleteBucket(via string, partitionID routing.PartitionID) error {
 	return c.runCommand(via, func(ctx context.Context, running *node.Node) error {
-		return running.Reconfigurer.DeleteBucket(ctx, bucketID)
+		return running.Reconfigurer.DeleteBucket(ctx, partitionID)
 	})
 }
 

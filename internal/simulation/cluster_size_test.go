@@ -171,7 +171,7 @@ func (c *measuredCluster) checkStatus(ctx context.Context) {
 // refreshConfigs asks every node for a newer config five times a second, as clients do that cannot reach a bucket.
 func (c *measuredCluster) refreshConfigs(ctx context.Context) {
 	transport := &endpoint{network: c.network, name: "client", principal: rpc.Principal{IsPeer: true}}
-	header := wire.Encode(&wire.LookupRequest{BucketID: c.configs[0].BucketID, KnownVersion: c.configs[0].Version})
+	header := wire.Encode(&wire.LookupRequest{PartitionID: c.configs[0].PartitionID, KnownVersion: c.configs[0].Version})
 	c.runConcurrently(len(c.names), func(_ *adminapi.Client, index int) error {
 		for range 25 {
 			response, err := wire.Call(ctx, transport, c.names[index], rpc.Request{Method: wire.MethodLookup, Header: header, Timeout: commandTimeout})
@@ -212,7 +212,7 @@ func (c *measuredCluster) silenceNode(ctx context.Context) {
 	}
 	silence.releaseMessages()
 	for _, config := range expected {
-		require.Same(c.t, config, c.monitor.getNewestByID(config.BucketID))
+		require.Same(c.t, config, c.monitor.getNewestByID(config.PartitionID))
 	}
 }
 

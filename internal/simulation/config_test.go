@@ -55,7 +55,7 @@ func TestRacingMovesGetOneSuccessor(t *testing.T) {
 		time.AfterFunc(100*time.Millisecond, proposals.releaseMessages)
 		startMove := func(from, to string) func() error {
 			return startCall(func() error {
-				_, err := s.startMove(to, s.bucketID, from, to, time.Hour)
+				_, err := s.startMove(to, s.partitionID, from, to, time.Hour)
 				return err
 			})
 		}
@@ -73,7 +73,7 @@ func TestRacingMovesGetOneSuccessor(t *testing.T) {
 func TestSealRefusesWriteBeforeDeletion(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		deletion := s.network.holdMessages(matchProposal(func(config *routing.Config) bool { return config.Status == routing.StatusDeleted }))
-		waitForDeletion := startCall(func() error { return s.deleteBucket("e", s.bucketID) })
+		waitForDeletion := startCall(func() error { return s.deleteBucket("e", s.partitionID) })
 		s.waitForCapture(deletion)
 		err := s.newClientVia(200 * time.Millisecond).writeObject(s.newPut(testKey))
 		require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err), "%v", err)
@@ -91,7 +91,7 @@ func TestSealRefusesWriteBeforeDeletion(t *testing.T) {
 func TestWriteBeforeSealReopensBucket(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		seal := s.network.holdMessages(matchProposal(func(config *routing.Config) bool { return config.Status != routing.StatusOpen }))
-		waitForDeletion := startCall(func() error { return s.deleteBucket("e", s.bucketID) })
+		waitForDeletion := startCall(func() error { return s.deleteBucket("e", s.partitionID) })
 		s.waitForCapture(seal)
 		written := s.putOn("a", "b")
 		seal.releaseMessages()

@@ -59,7 +59,7 @@ func (c *cluster) checkConfigSettled(config *routing.Config) error {
 // checkVoter returns an error unless the machine has installed config and votes under it.
 func (m *machine) checkVoter(config *routing.Config) error {
 	if running := m.getNode(); running != nil && running.Replicas.IsVoter(config) {
-		if local := running.Replicas.GetReplica(config.BucketID); local != nil && local.GetConfig().Version == config.Version {
+		if local := running.Replicas.GetReplica(config.PartitionID); local != nil && local.GetConfig().Version == config.Version {
 			return nil
 		}
 	}
@@ -96,26 +96,26 @@ func (c *cluster) checkCopiesMatch(config *routing.Config) error {
 // checkDiscarded returns an error while a node that config does not list keeps data of the bucket (R10).
 func (c *cluster) checkDiscarded(config *routing.Config) error {
 	for _, host := range c.machines {
-		if config.FindSource(host.getNodeID()) == nil && host.hasData(config.BucketID) {
+		if config.FindSource(host.getNodeID()) == nil && host.hasData(config.PartitionID) {
 			return fmt.Errorf("node %s has not discarded its copy", host.name)
 		}
 	}
 	return nil
 }
 
-func (m *machine) hasData(bucketID routing.BucketID) bool {
+func (m *machine) hasData(partitionID routing.PartitionID) bool {
 	running := m.getNode()
 	if running == nil {
 		return false
 	}
-	local := running.Replicas.GetReplica(bucketID)
+	local := running.Replicas.GetReplica(partitionID)
 	return local != nil && local.HasData()
 }
 
 func (c *cluster) describeProgress(config *routing.Config) (description string) {
 	for _, host := range c.machines {
 		if running := host.getNode(); running != nil {
-			if local := running.Replicas.GetReplica(config.BucketID); local != nil && local.HasData() {
+			if local := running.Replicas.GetReplica(config.PartitionID); local != nil && local.HasData() {
 				progress := local.GetProgress()
 				description += fmt.Sprintf("\n\tnode %s: version %d, phase %q, wait reason %q", host.name, local.GetConfig().Version, progress.Phase, progress.WaitReason)
 			}

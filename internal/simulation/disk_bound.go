@@ -81,7 +81,7 @@ func (b *diskBound) hasRecovered(config *routing.Config) bool {
 	installed := config.SelectSources(func(source *routing.Source) bool {
 		return b.cluster.getMachine(string(source.NodeID)).checkVoter(config) == nil
 	})
-	local := running.Replicas.GetReplica(config.BucketID)
+	local := running.Replicas.GetReplica(config.PartitionID)
 	return running.Directory.IsRecorded(config) && (config.Status == routing.StatusDeleted || installed.HasMajorityOf(config.GetNewSet())) &&
 		(local == nil || local.GetConfig().Version == config.Version)
 }

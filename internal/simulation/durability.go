@@ -34,12 +34,12 @@ func (m *monitor) confirmVersion(name string, configVersion uint64, key string, 
 		return
 	}
 	m.mutex.Lock()
-	if m.confirmed[config.BucketID] == nil {
-		m.confirmed[config.BucketID] = map[string]object.Version{}
+	if m.confirmed[config.PartitionID] == nil {
+		m.confirmed[config.PartitionID] = map[string]object.Version{}
 	}
-	isNew := m.confirmed[config.BucketID][key].IsBelow(version)
+	isNew := m.confirmed[config.PartitionID][key].IsBelow(version)
 	if isNew {
-		m.confirmed[config.BucketID][key] = version
+		m.confirmed[config.PartitionID][key] = version
 	}
 	m.mutex.Unlock()
 	if !isNew {
@@ -49,37 +49,37 @@ func (m *monitor) confirmVersion(name string, configVersion uint64, key string, 
 	for _, host := range m.cluster.machines {
 		isHolder := false
 		if running := host.getNode(); running != nil {
-			local := running.Replicas.GetReplica(config.BucketID)
+			local := running.Replicas.GetReplica(config.PartitionID)
 			isHolder = local != nil && !isLacking(running.Store, local.GetSourceID(), key, version)
 		}
 		if isHolder || host.stoppedAt.Load() >= start.UnixNano() { // A process that has stopped since may have held it.
 			holderCount++
 		}
 	}
-	if holderCount < 2 && m.getNewestByID(config.BucketID).Status != routing.StatusDeleted {
+	if holderCount < 2 && m.getNewestByID(config.PartitionID).Status != routing.StatusDeleted {
 		m.reportViolation("%s/%s was acknowledged at version %v, which is durable on %d copies", name, key, version, holderCount)
 	}
-	m.checkQuorumsHold(config.BucketID, map[string]object.Version{key: version})
+	m.checkQuorumsHold(config.PartitionID, map[string]object.Version{key: version})
 }
 
-func (m *monitor) getNewestByID(bucketID routing.BucketID) *routing.Config {
+func (m *monitor) getNewestByID(partitionID routing.PartitionID) *routing.Config {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.newest[bucketID]
+	return m.newest[partitionID]
 }
 
 // checkQuorums applies checkQuorumsHold to every confirmed version of a bucket.
-func (m *monitor) checkQuorums(bucketID routing.BucketID) {
+func (m *monitor) checkQuorums(partitionID routing.PartitionID) {
 	m.mutex.Lock()
-	confirmed := maps.Clone(m.confirmed[bucketID])
+	confirmed := maps.Clone(m.confirmed[partitionID])
 	m.mutex.Unlock()
-	m.checkQuorumsHold(bucketID, confirmed)
+	m.checkQuorumsHold(partitionID, confirmed)
 }
 
 // checkQuorumsHold reports a violation if the running voters that lack a confirmed version form a quorum of the newest
 // config. That finds a lost write even if no client reads from that quorum.
-func (m *monitor) checkQuorumsHold(bucketID routing.BucketID, confirmed map[string]object.Version) {
-	config := m.getNewestByID(bucketID)
+func (m *monitor) checkQuorumsHold(partitionID routing.PartitionID, confirmed map[string]object.Version) {
+	config := m.getNewestByID(partitionID)
 	for key, version := range confirmed {
 		var lacking routing.Set
 		for index, source := range config.Sources {
@@ -89,7 +89,7 @@ func (m *monitor) checkQuorumsHold(bucketID routing.BucketID, confirmed map[stri
 				}
 			}
 		}
-		if config.HasQuorum(lacking) && m.getNewestByID(bucketID) == config {
+		if config.HasQuorum(lacking) && m.getNewestByID(partitionID) == config {
 			m.reportViolation("a quorum of %v (source indexes %b) lacks the acknowledged version %v of key %q", config, lacking, version, key)
 		}
 	}

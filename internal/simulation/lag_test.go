@@ -94,7 +94,7 @@ func TestMoveIsAbortedWhenItsDestinationFillsUp(t *testing.T) {
 	runLagScenario(t, func(s *scenario) {
 		s.putLargeObjects("key", 5)
 		s.fillDisks("d")
-		_, err := s.startMove("a", s.bucketID, "a", "d", 0)
+		_, err := s.startMove("a", s.partitionID, "a", "d", 0)
 		require.NoError(s.t, err)
 		time.Sleep(35 * time.Second)
 		require.Contains(s.t, s.getConfig().Move.AbortReason, "destination d is nearly full")

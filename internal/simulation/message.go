@@ -25,13 +25,13 @@ type message struct {
 // getFence returns the bucket and config version that the request names, or zeros.
 func (m *message) getFence() wire.Fence {
 	if target, isFound := wire.PeekTarget(m.request); isFound {
-		return wire.Fence{BucketID: target.BucketID, ConfigVersion: target.ConfigVersion}
+		return wire.Fence{PartitionID: target.PartitionID, ConfigVersion: target.ConfigVersion}
 	}
 	switch request := m.decodeRequest().(type) {
 	case interface{ GetFence() wire.Fence }:
 		return request.GetFence()
 	case *wire.ExchangeConfigRequest:
-		return wire.Fence{BucketID: request.BucketID, ConfigVersion: request.Config.GetVersion()}
+		return wire.Fence{PartitionID: request.PartitionID, ConfigVersion: request.Config.GetVersion()}
 	}
 	return wire.Fence{}
 }
@@ -74,8 +74,8 @@ func matchCrossing(names ...string) filter {
 	return func(m *message) bool { return slices.Contains(names, m.from) != slices.Contains(names, m.to) }
 }
 
-func matchBucket(bucketID routing.BucketID) filter {
-	return func(m *message) bool { return m.getFence().BucketID == bucketID }
+func matchBucket(partitionID routing.PartitionID) filter {
+	return func(m *message) bool { return m.getFence().PartitionID == partitionID }
 }
 
 // methodType names a method and creates its headers.

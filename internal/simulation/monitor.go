@@ -23,10 +23,10 @@ type monitor struct {
 	counters   map[string]int
 	history    history.History
 	configs    map[configKey]*routing.Config
-	newest     map[routing.BucketID]*routing.Config
+	newest     map[routing.PartitionID]*routing.Config
 	installed  map[copyKey]installedConfig
 	// confirmed holds the highest version of each key that a client has written or read.
-	confirmed map[routing.BucketID]map[string]object.Version
+	confirmed map[routing.PartitionID]map[string]object.Version
 }
 
 // configKey has a name rather than a bucket ID, because a re-created name continues its version numbers (R13).
@@ -36,8 +36,8 @@ type configKey struct {
 }
 
 type copyKey struct {
-	machine  *machine
-	bucketID routing.BucketID
+	machine     *machine
+	partitionID routing.PartitionID
 }
 
 type installedConfig struct {
@@ -48,8 +48,8 @@ type installedConfig struct {
 
 func newMonitor(c *cluster) *monitor {
 	return &monitor{cluster: c, counters: map[string]int{}, configs: map[configKey]*routing.Config{},
-		newest: map[routing.BucketID]*routing.Config{}, installed: map[copyKey]installedConfig{},
-		confirmed: map[routing.BucketID]map[string]object.Version{}}
+		newest: map[routing.PartitionID]*routing.Config{}, installed: map[copyKey]installedConfig{},
+		confirmed: map[routing.PartitionID]map[string]object.Version{}}
 }
 
 func (m *monitor) reportViolation(format string, arguments ...any) {
@@ -95,7 +95,7 @@ func (m *monitor) observeProcess(host *machine, running *process) {
 	defer m.mutex.Unlock()
 	for _, local := range observed.Replicas.ListReplicas() {
 		current := installedConfig{local.GetConfig(), observed.Replicas.GetIncarnation(), host.diskGeneration.Load()}
-		key := copyKey{host, current.config.BucketID}
+		key := copyKey{host, current.config.PartitionID}
 		if previous := m.installed[key]; previous != current && host.process.Load() == running {
 			m.checkVersionOrder(host, previous, current)
 			m.installed[key] = current
@@ -115,7 +115,7 @@ func (m *monitor) checkRestart(host *machine, running *process) {
 	defer m.mutex.Unlock()
 	started, generation := running.node.Load(), host.diskGeneration.Load()
 	for key, previous := range m.installed {
-		if key.machine == host && started != nil && started.Replicas.GetReplica(key.bucketID) == nil && host.process.Load() == running {
+		if key.machine == host && started != nil && started.Replicas.GetReplica(key.partitionID) == nil && host.process.Load() == running {
 			m.checkVersionOrder(host, previous, installedConfig{nil, started.Replicas.GetIncarnation(), generation})
 			delete(m.installed, key)
 		}
@@ -146,13 +146,13 @@ func (m *monitor) recordConfig(config *routing.Config) {
 		return
 	}
 	m.configs[key] = config
-	m.cluster.trace.addEvent("config: chosen %v, ID %d", config, uint64(config.BucketID))
-	if previous := m.newest[config.BucketID]; previous.GetVersion() < config.Version {
-		m.newest[config.BucketID] = config
+	m.cluster.trace.addEvent("config: chosen %v, ID %d", config, uint64(config.PartitionID))
+	if previous := m.newest[config.PartitionID]; previous.GetVersion() < config.Version {
+		m.newest[config.PartitionID] = config
 		m.counters[describeTransition(previous, config)]++
 		onConfig := m.onConfig
 		go func() {
-			if m.checkQuorums(config.BucketID); onConfig != nil {
+			if m.checkQuorums(config.PartitionID); onConfig != nil {
 				onConfig(config)
 			}
 		}()
@@ -168,7 +168,7 @@ func describeTransition(previous, next *routing.Config) string {
 		return "bucket status changed to " + next.Status.String()
 	case previous.IsMoving() && !next.IsMoving() && next.Move.AbortReason != "":
 		return "move aborted"
-	case previous.IsMoving() && !next.IsMoving() && next.BucketID == routing.SystemBucketID:
+	case previous.IsMoving() && !next.IsMoving() && next.PartitionID == routing.SystemBucketID:
 		return "move of the system bucket committed"
 	case previous.IsMoving() && !next.IsMoving():
 		return "move committed"

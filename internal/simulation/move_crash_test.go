@@ -17,10 +17,10 @@ import (
 // Versions count from the config before the move: 1 is pending, 2 is joint and 3 is committed.
 func (s *scenario) describeMoveStep(m *message) string {
 	fence, name := m.getFence(), getMethodType(m.request.Method).name
-	if replicate, isReplicate := m.decodeRequest().(*wire.ReplicateRequest); isReplicate && replicate.Entry.Key == "config/"+s.bucketID.String() {
-		name, fence = "RecordConfig", wire.Fence{BucketID: s.bucketID, ConfigVersion: replicate.Entry.Version.Timestamp}
+	if replicate, isReplicate := m.decodeRequest().(*wire.ReplicateRequest); isReplicate && replicate.Entry.Key == "config/"+s.partitionID.String() {
+		name, fence = "RecordConfig", wire.Fence{PartitionID: s.partitionID, ConfigVersion: replicate.Entry.Version.Timestamp}
 	}
-	if fence.BucketID != s.bucketID {
+	if fence.PartitionID != s.partitionID {
 		return ""
 	}
 	if m.isAccept() {
@@ -61,7 +61,7 @@ func (s *scenario) moveWithData(onStep func(step string)) (keys []string) {
 	}()
 	// An operator repeats a command that has failed.
 	s.waitForCheck(func() error {
-		_, err := s.proposeConfig("e", s.bucketID, func(current *routing.Config, now int64) (*routing.Config, error) {
+		_, err := s.proposeConfig("e", s.partitionID, func(current *routing.Config, now int64) (*routing.Config, error) {
 			if current.FindSource("d") != nil {
 				return nil, nil
 			}
@@ -71,7 +71,7 @@ func (s *scenario) moveWithData(onStep func(step string)) (keys []string) {
 	})
 	keys = append(keys, <-background...)
 	s.waitForSources("bcd")
-	s.waitForCondition("a is drained", func() bool { return s.getMachine("a").getNode() != nil && !s.getMachine("a").hasData(s.bucketID) })
+	s.waitForCondition("a is drained", func() bool { return s.getMachine("a").getNode() != nil && !s.getMachine("a").hasData(s.partitionID) })
 	return keys
 }
 

@@ -16,7 +16,7 @@ import (
 
 // delayMessages delays the main bucket's messages that match, until the next removal of all faults.
 func (s *scenario) delayMessages(getDelay func(*message) time.Duration, filters ...filter) {
-	s.network.dropMessages(matchAll(filters...), matchBucket(s.bucketID), func(m *message) bool {
+	s.network.dropMessages(matchAll(filters...), matchBucket(s.partitionID), func(m *message) bool {
 		time.Sleep(getDelay(m))
 		return false
 	})

@@ -112,11 +112,11 @@ func TestEvidenceDoesNotSurviveAbort(t *testing.T) {
 		s.beginMove("a", "d")
 		s.waitForCapture(evidence)
 		isolation := s.isolateMachines("d")
-		_, err := s.abortMove("e", s.bucketID)
+		_, err := s.abortMove("e", s.partitionID)
 		require.NoError(s.t, err)
 		written := s.putOn("a", "b")
 		s.beginMove("a", "d")
-		_, err = s.proposeConfig("e", s.bucketID, func(current *routing.Config, now int64) (*routing.Config, error) { return current.EnterJoint(now), nil })
+		_, err = s.proposeConfig("e", s.partitionID, func(current *routing.Config, now int64) (*routing.Config, error) { return current.EnterJoint(now), nil })
 		require.NoError(s.t, err)
 		evidence.releaseMessages()
 		isolation.releaseMessages()
@@ -219,7 +219,7 @@ func TestSourceBehindClientDoesNotServe(t *testing.T) {
 		s.beginMove("a", "d")
 		s.waitForCondition("the config is joint", func() bool { return s.getConfig().IsJoint() })
 		time.AfterFunc(500*time.Millisecond, delayed.releaseMessages)
-		request := &wire.PutRequest{Target: wire.Target{BucketID: s.bucketID, ConfigVersion: s.getConfig().Version}, Token: token, Entry: entry}
+		request := &wire.PutRequest{Target: wire.Target{PartitionID: s.partitionID, ConfigVersion: s.getConfig().Version}, Token: token, Entry: entry}
 		response, err := wire.Call(s.t.Context(), &endpoint{network: s.network, name: "caller", principal: rpc.Principal{IsPeer: true}}, "a",
 			rpc.Request{Method: wire.MethodPut, Header: wire.Encode(request), Body: put.content.body, Timeout: time.Second})
 		require.NoError(s.t, err)

@@ -54,7 +54,7 @@ func (o *operator) moveRandomSource(r random, config *routing.Config) {
 	}
 	via, from, to := pickValue(r, o.names...), pickValue(r, config.Sources...).Address, pickValue(r, spares...)
 	delay := pickValue(r, 0, r.drawHeavyTailed(2*time.Second))
-	_, err := o.startMove(via, config.BucketID, from, to, delay)
+	_, err := o.startMove(via, config.PartitionID, from, to, delay)
 	o.trace.addEvent("operator: move of %s from %s to %s in %v through %s: %v", config.Name, from, to, delay, via, err)
 	if err == nil && delay > 0 {
 		o.monitor.countEvent("move scheduled")
@@ -77,7 +77,7 @@ func (o *operator) moveAndAbort(r random) {
 	o.moveRandomSource(r, config)
 	time.Sleep(r.drawHeavyTailed(200 * time.Millisecond))
 	via := pickValue(r, o.names...)
-	_, err := o.abortMove(via, config.BucketID)
+	_, err := o.abortMove(via, config.PartitionID)
 	o.trace.addEvent("operator: abort of the move of %s through %s: %v", config.Name, via, err)
 }
 
@@ -92,7 +92,7 @@ func (o *operator) recreateBucket(r random) {
 	_ = o.client.writeObject(write{bucket: scratchBucket, key: objectKeys[0]}) // After a failure, the bucket is not empty.
 	o.wakeClient()
 	via := pickValue(r, o.names...)
-	err := o.deleteBucket(via, o.monitor.getNewestConfig(scratchBucket).BucketID)
+	err := o.deleteBucket(via, o.monitor.getNewestConfig(scratchBucket).PartitionID)
 	o.trace.addEvent("operator: deletion of %s through %s: %v", scratchBucket, via, err)
 	if wire.GetCode(err) == wire.CodeNotEmpty {
 		return

@@ -76,7 +76,7 @@ func TestCursorRestartsAfterRollback(t *testing.T) {
 		s.addFillerRows("a", "b", "c")
 		snapshot := b.takeSnapshot()
 		s.putOn("b")
-		secondPage := s.network.rejectMessages(matchRequests(wire.MethodFeed), matchSender("c"), matchBucket(s.bucketID),
+		secondPage := s.network.rejectMessages(matchRequests(wire.MethodFeed), matchSender("c"), matchBucket(s.partitionID),
 			func(m *message) bool { return m.decodeRequest().(*wire.FeedRequest).Cursor.Sequence > 3000 })
 		require.Error(s.t, s.syncCopy("c", "b"))
 		secondPage.releaseMessages()
@@ -158,7 +158,7 @@ func TestTwoLostDisksBlockBucket(t *testing.T) {
 
 func (s *scenario) forceRecovery(survivor string, destinations ...string) error {
 	_, err := s.runConfigCommand("e", func(ctx context.Context, running *node.Node) (*routing.Config, error) {
-		return running.Reconfigurer.ForceRecover(ctx, s.bucketID, s.getMachine(survivor).getDestination(), s.listDestinations(destinations))
+		return running.Reconfigurer.ForceRecover(ctx, s.partitionID, s.getMachine(survivor).getDestination(), s.listDestinations(destinations))
 	})
 	return err
 }
@@ -237,7 +237,7 @@ func TestRecoveryQuorumConsultsDirectory(t *testing.T) {
 		s.beginMove("a", "d")
 		s.waitForSources("bcd")
 		written, committed := s.putOn("b", "d"), s.getConfig()
-		s.waitForCondition("a is drained", func() bool { return !s.getMachine("a").hasData(s.bucketID) })
+		s.waitForCondition("a is drained", func() bool { return !s.getMachine("a").hasData(s.partitionID) })
 
 		s.blockDirectoryFeed("a", "b", "c")
 		s.getMachine("d").crashProcess()

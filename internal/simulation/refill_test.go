@@ -27,7 +27,7 @@ func (s *scenario) addTombstones(prefix string, count int, names ...string) {
 // countFeedRows counts the rows of the main bucket's feed that source sends, until the next removal of all faults.
 func (s *scenario) countFeedRows(source string) *atomic.Int64 {
 	rowCount := new(atomic.Int64)
-	s.network.dropMessages(matchSender(source), matchBucket(s.bucketID), func(m *message) bool {
+	s.network.dropMessages(matchSender(source), matchBucket(s.partitionID), func(m *message) bool {
 		var page wire.FeedReply
 		if m.response != nil && m.request.Method == wire.MethodFeed {
 			if _, err := wire.DecodeResponse(*m.response, &page); err == nil {
@@ -58,7 +58,7 @@ func TestPeersDoNotCompareTheRowsOfAFilledCopy(t *testing.T) {
 				time.Sleep(observationTime)
 				sentCount, fill := s.countFeedRows(filled), s.blockSyncs(filled, "a", "b", "c")
 				startFill(s)
-				end := s.network.rejectMessages(matchRequests(wire.MethodConfigPaxos), matchBucket(s.bucketID))
+				end := s.network.rejectMessages(matchRequests(wire.MethodConfigPaxos), matchBucket(s.partitionID))
 				fill.releaseMessages()
 				s.waitForCapture(end)
 				s.addTombstones("only", 1, filled)
@@ -80,7 +80,7 @@ func TestFeedOmitsOnlyRowsThatThePullerHasSynced(t *testing.T) {
 		"older cursor": func(*scenario) {},
 		"cursor of a page that is not the end": func(s *scenario) {
 			s.addFillerRows("b")
-			s.network.rejectMessages(matchRequests(wire.MethodFeed), matchSender("c"), matchReceiver("b"), matchBucket(s.bucketID),
+			s.network.rejectMessages(matchRequests(wire.MethodFeed), matchSender("c"), matchReceiver("b"), matchBucket(s.partitionID),
 				func(m *message) bool { return m.decodeRequest().(*wire.FeedRequest).Cursor.Sequence > 3000 })
 			require.NoError(s.t, s.syncCopy("a", "b"))
 			// The overwrite moves one of the rows that a has imported behind the filler rows.

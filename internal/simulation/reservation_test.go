@@ -14,7 +14,7 @@ import (
 // R5: node a, whose clock is ahead, issues a token that an S3 client abandons.
 func TestReservationOutlivesCrashesRebootsAndMoves(t *testing.T) {
 	moveSource := func(s *scenario, from, to string) {
-		_, err := s.startMove("c", s.bucketID, from, to, 0)
+		_, err := s.startMove("c", s.partitionID, from, to, 0)
 		require.NoError(s.t, err)
 		s.waitForReplacement(routing.NodeID(from))
 		time.Sleep(time.Second) // Every source installs the result.

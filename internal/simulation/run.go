@@ -82,9 +82,9 @@ func (r *run) advanceHealing() error {
 		// A wrong clock has scheduled this move for hours from now.
 		if scheduled := config.Move; config.IsMoving() && !config.IsJoint() && scheduled.ScheduledAt > scheduled.RequestedAt &&
 			time.Until(time.Unix(0, scheduled.ScheduledAt)) > 2*time.Second {
-			_, _ = r.abortMove(r.names[0], config.BucketID) // After a failure, the next call tries again.
+			_, _ = r.abortMove(r.names[0], config.PartitionID) // After a failure, the next call tries again.
 		}
-		if config.BucketID == routing.SystemBucketID && r.isSystemBucketBlocked(config) {
+		if config.PartitionID == routing.SystemBucketID && r.isSystemBucketBlocked(config) {
 			for _, host := range r.machines {
 				r.diskBound.confirmIntactDisk(host)
 			}
@@ -99,10 +99,10 @@ func (r *run) isSystemBucketBlocked(config *routing.Config) bool {
 	var acceptors, lost routing.Set
 	for index := range config.GetOldSet().All() {
 		running := r.getMachine(config.Sources[index].Address).getNode()
-		if running == nil || running.Replicas.GetReplica(config.BucketID) == nil {
+		if running == nil || running.Replicas.GetReplica(config.PartitionID) == nil {
 			return false
 		}
-		standing := running.Replicas.GetReplica(config.BucketID).GetStanding() // Under the installed config, as the node itself reports.
+		standing := running.Replicas.GetReplica(config.PartitionID).GetStanding() // Under the installed config, as the node itself reports.
 		if config.IsAcceptor(index, standing) {
 			acceptors |= routing.NewSet(index)
 		}

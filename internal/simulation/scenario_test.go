@@ -35,8 +35,8 @@ var systemNames = []string{"f", "g", "h"}
 // the script's own assertions, every invariant and promise is checked.
 type scenario struct {
 	*cluster
-	t        *testing.T
-	bucketID routing.BucketID
+	t           *testing.T
+	partitionID routing.PartitionID
 }
 
 func runScenario(t *testing.T, script func(*scenario)) {
@@ -52,7 +52,7 @@ func startScenario(t *testing.T, setCluster func(*cluster)) *scenario {
 	require.NoError(t, s.createSystemBucket(systemNames))
 	config, err := s.createBucket("e", mainBucket, []string{"a", "b", "c"})
 	require.NoError(t, err)
-	s.bucketID = config.BucketID
+	s.partitionID = config.PartitionID
 	s.waitForCheck(s.checkSettled)
 	s.network.dropMessages(matchRequests(wire.MethodAnnounce))
 	return s
@@ -90,11 +90,11 @@ func (s *scenario) healCluster() {
 // getConfig returns the newest config of the main bucket.
 func (s *scenario) getConfig() *routing.Config {
 	s.observeMachines()
-	return s.monitor.getNewestByID(s.bucketID)
+	return s.monitor.getNewestByID(s.partitionID)
 }
 
 func (s *scenario) getReplica(name string) *replica.Replica {
-	return s.getMachine(name).getNode().Replicas.GetReplica(s.bucketID)
+	return s.getMachine(name).getNode().Replicas.GetReplica(s.partitionID)
 }
 
 func (s *scenario) startMachines(names ...string) {
@@ -118,7 +118,7 @@ func (s *scenario) isolateMachines(names ...string) *interceptor {
 
 // blockSyncs rejects the requests by which puller copies the main bucket from sources.
 func (s *scenario) blockSyncs(puller string, sources ...string) *interceptor {
-	return s.network.rejectMessages(matchRequests(wire.MethodFeed, wire.MethodVerify), matchSender(puller), matchReceiver(sources...), matchBucket(s.bucketID))
+	return s.network.rejectMessages(matchRequests(wire.MethodFeed, wire.MethodVerify), matchSender(puller), matchReceiver(sources...), matchBucket(s.partitionID))
 }
 
 func (s *scenario) blockDirectoryWrites() *interceptor {
@@ -160,7 +160,7 @@ func (s *scenario) newPut(key string) write {
 // writeOn lets the write reach only holders, the first of which coordinates it. With one holder its outcome is unknown.
 func (s *scenario) writeOn(w write, holders ...string) *content {
 	s.t.Helper()
-	block := s.network.dropMessages(matchRequests(wire.MethodReplicate), matchBucket(s.bucketID), func(m *message) bool { return !slices.Contains(holders, m.to) })
+	block := s.network.dropMessages(matchRequests(wire.MethodReplicate), matchBucket(s.partitionID), func(m *message) bool { return !slices.Contains(holders, m.to) })
 	defer block.releaseMessages()
 	if err := s.newClientVia(200*time.Millisecond, holders[0]).writeObject(w); len(holders) == 1 {
 		require.Equal(s.t, wire.CodeOutcomeUnknown, wire.GetCode(err), "write to one copy: %v", err)
@@ -205,7 +205,7 @@ func (s *scenario) requireHolder(name string, expected *content) {
 
 func (s *scenario) beginMove(from, to string) *routing.Config {
 	s.t.Helper()
-	config, err := s.startMove("e", s.bucketID, from, to, 0)
+	config, err := s.startMove("e", s.partitionID, from, to, 0)
 	require.NoError(s.t, err)
 	return config
 }
@@ -226,7 +226,7 @@ func formatSources(config *routing.Config) string {
 
 // proposeLabel proposes a config that differs from its predecessor only by label.
 func (s *scenario) proposeLabel(via, label string) (*routing.Config, error) {
-	return s.proposeConfig(via, s.bucketID, func(current *routing.Config, _ int64) (*routing.Config, error) {
+	return s.proposeConfig(via, s.partitionID, func(current *routing.Config, _ int64) (*routing.Config, error) {
 		successor := current.CreateSuccessor()
 		successor.Settings.CORS = label
 		return successor, nil

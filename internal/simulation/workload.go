@@ -40,7 +40,7 @@ func newWorkload(r *run) *workload {
 // findStaleConfig returns the oldest config of newest's bucket that is at most lag versions behind.
 func (w *workload) findStaleConfig(newest *routing.Config, lag uint64) *routing.Config {
 	for version := newest.Version - min(lag, newest.Version); version < newest.Version; version++ {
-		if stale := w.monitor.getConfig(newest.Name, version); stale != nil && stale.BucketID == newest.BucketID {
+		if stale := w.monitor.getConfig(newest.Name, version); stale != nil && stale.PartitionID == newest.PartitionID {
 			return stale
 		}
 	}

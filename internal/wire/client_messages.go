@@ -14,10 +14,10 @@ import (
 const MaxListLimit = 10_000
 
 // Target names the bucket of a client's request and the config version by which the client routed it. A client
-// without a config may send a GetRequest, TokenRequest or ListRequest with BucketID 0 and the bucket's name as the body.
+// without a config may send a GetRequest, TokenRequest or ListRequest with PartitionID 0 and the bucket's name as the body.
 // ConfigVersion is then a hash of the name, by which admission control tells buckets apart.
 type Target struct {
-	BucketID      routing.BucketID
+	PartitionID   routing.PartitionID
 	ConfigVersion uint64
 	MayForward    bool // A node that is not a source should serve the request on the client's behalf.
 }
@@ -25,14 +25,14 @@ type Target struct {
 // GetTarget returns the Target of the request that embeds t.
 func (t *Target) GetTarget() *Target { return t }
 
-// LookupRequest asks any node for a bucket's config, by BucketID or, if that is 0, by Name. The answer is Status.Config.
+// LookupRequest asks any node for a bucket's config, by PartitionID or, if that is 0, by Name. The answer is Status.Config.
 type LookupRequest struct {
-	Name     string
-	BucketID routing.BucketID
+	Name        string
+	PartitionID routing.PartitionID
 	// KnownVersion is the version that the client has found unusable, or 0. If the node's copy of the directory has
 	// nothing newer, it reads the directory.
 	KnownVersion uint64
-	RoutingKey   string // Selects the partition of the bucket. With BucketID, that bucket is the one of this partition.
+	RoutingKey   string // Selects the partition of the bucket. With PartitionID, that bucket is the one of this partition.
 }
 
 // GetRequest reads a key (R4). The response body is Range of an inline body; other bodies are read by GetChunkRequest.
@@ -148,7 +148,7 @@ type ListReply struct {
 
 // InspectRequest asks one node about its own copy of a bucket, without a quorum. Limit 0 requests no rows.
 type InspectRequest struct {
-	BucketID          routing.BucketID
+	PartitionID       routing.PartitionID
 	Prefix            string
 	StartAfter        string
 	Limit             int

@@ -160,9 +160,9 @@ func (z *GetChunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Target.BucketID.MarshalMsg(o)
+	o, err = z.Target.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Target", "BucketID")
+		err = msgp.WrapError(err, "Target", "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Target.ConfigVersion)
@@ -197,9 +197,9 @@ func (z *GetChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		for zb0002 > 0 {
-			bts, err = z.Target.BucketID.UnmarshalMsg(bts)
+			bts, err = z.Target.PartitionID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Target", "BucketID")
+				err = msgp.WrapError(err, "Target", "PartitionID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -270,7 +270,7 @@ func (z *GetChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GetChunkRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Chunk.Msgsize() + z.Range.Msgsize() + msgp.StringPrefixSize + len(z.Key)
+	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Chunk.Msgsize() + z.Range.Msgsize() + msgp.StringPrefixSize + len(z.Key)
 	return
 }
 
@@ -338,9 +338,9 @@ func (z *GetRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Target.BucketID.MarshalMsg(o)
+	o, err = z.Target.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Target", "BucketID")
+		err = msgp.WrapError(err, "Target", "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Target.ConfigVersion)
@@ -371,9 +371,9 @@ func (z *GetRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		for zb0002 > 0 {
-			bts, err = z.Target.BucketID.UnmarshalMsg(bts)
+			bts, err = z.Target.PartitionID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Target", "BucketID")
+				err = msgp.WrapError(err, "Target", "PartitionID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -444,7 +444,7 @@ func (z *GetRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GetRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Key) + z.Range.Msgsize() + msgp.BoolSize
+	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Key) + z.Range.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -613,9 +613,9 @@ func (z *InspectRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
 	o = append(o, 0x95)
-	o, err = z.BucketID.MarshalMsg(o)
+	o, err = z.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "BucketID")
+		err = msgp.WrapError(err, "PartitionID")
 		return
 	}
 	o = msgp.AppendString(o, z.Prefix)
@@ -634,9 +634,9 @@ func (z *InspectRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.BucketID.UnmarshalMsg(bts)
+		bts, err = z.PartitionID.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "BucketID")
+			err = msgp.WrapError(err, "PartitionID")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -688,7 +688,7 @@ func (z *InspectRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InspectRequest) Msgsize() (s int) {
-	s = 1 + z.BucketID.Msgsize() + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.StartAfter) + msgp.IntSize + msgp.BoolSize
+	s = 1 + z.PartitionID.Msgsize() + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.StartAfter) + msgp.IntSize + msgp.BoolSize
 	return
 }
 
@@ -891,9 +891,9 @@ func (z *ListRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Target.BucketID.MarshalMsg(o)
+	o, err = z.Target.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Target", "BucketID")
+		err = msgp.WrapError(err, "Target", "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Target.ConfigVersion)
@@ -922,9 +922,9 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		for zb0002 > 0 {
-			bts, err = z.Target.BucketID.UnmarshalMsg(bts)
+			bts, err = z.Target.PartitionID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Target", "BucketID")
+				err = msgp.WrapError(err, "Target", "PartitionID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -1011,7 +1011,7 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + msgp.StringPrefixSize + len(z.StartAfter) + msgp.IntSize + msgp.StringPrefixSize + len(z.From)
+	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + msgp.StringPrefixSize + len(z.StartAfter) + msgp.IntSize + msgp.StringPrefixSize + len(z.From)
 	return
 }
 
@@ -1021,9 +1021,9 @@ func (z *LookupRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 4
 	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Name)
-	o, err = z.BucketID.MarshalMsg(o)
+	o, err = z.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "BucketID")
+		err = msgp.WrapError(err, "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.KnownVersion)
@@ -1048,9 +1048,9 @@ func (z *LookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.BucketID.UnmarshalMsg(bts)
+		bts, err = z.PartitionID.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "BucketID")
+			err = msgp.WrapError(err, "PartitionID")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1086,7 +1086,7 @@ func (z *LookupRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LookupRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.BucketID.Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.RoutingKey)
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.PartitionID.Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.RoutingKey)
 	return
 }
 
@@ -1181,9 +1181,9 @@ func (z *PutChunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Target.BucketID.MarshalMsg(o)
+	o, err = z.Target.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Target", "BucketID")
+		err = msgp.WrapError(err, "Target", "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Target.ConfigVersion)
@@ -1214,9 +1214,9 @@ func (z *PutChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		for zb0002 > 0 {
-			bts, err = z.Target.BucketID.UnmarshalMsg(bts)
+			bts, err = z.Target.PartitionID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Target", "BucketID")
+				err = msgp.WrapError(err, "Target", "PartitionID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -1287,7 +1287,7 @@ func (z *PutChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PutChunkRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Chunk.Msgsize() + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Key)
+	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Chunk.Msgsize() + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Key)
 	return
 }
 
@@ -1298,9 +1298,9 @@ func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Target.BucketID.MarshalMsg(o)
+	o, err = z.Target.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Target", "BucketID")
+		err = msgp.WrapError(err, "Target", "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Target.ConfigVersion)
@@ -1334,9 +1334,9 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		for zb0002 > 0 {
-			bts, err = z.Target.BucketID.UnmarshalMsg(bts)
+			bts, err = z.Target.PartitionID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Target", "BucketID")
+				err = msgp.WrapError(err, "Target", "PartitionID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -1399,7 +1399,7 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PutRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Token.Msgsize() + z.Entry.Msgsize()
+	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Token.Msgsize() + z.Entry.Msgsize()
 	return
 }
 
@@ -1492,9 +1492,9 @@ func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.BucketID.MarshalMsg(o)
+	o, err = z.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "BucketID")
+		err = msgp.WrapError(err, "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.ConfigVersion)
@@ -1511,9 +1511,9 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.BucketID.UnmarshalMsg(bts)
+		bts, err = z.PartitionID.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "BucketID")
+			err = msgp.WrapError(err, "PartitionID")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1549,7 +1549,7 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Target) Msgsize() (s int) {
-	s = 1 + z.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -1635,9 +1635,9 @@ func (z *TokenRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Target.BucketID.MarshalMsg(o)
+	o, err = z.Target.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Target", "BucketID")
+		err = msgp.WrapError(err, "Target", "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Target.ConfigVersion)
@@ -1674,9 +1674,9 @@ func (z *TokenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		for zb0002 > 0 {
-			bts, err = z.Target.BucketID.UnmarshalMsg(bts)
+			bts, err = z.Target.PartitionID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Target", "BucketID")
+				err = msgp.WrapError(err, "Target", "PartitionID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -1763,6 +1763,6 @@ func (z *TokenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TokenRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + z.Condition.Msgsize() + msgp.BoolSize + z.Write.Msgsize()
+	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + z.Condition.Msgsize() + msgp.BoolSize + z.Write.Msgsize()
 	return
 }

@@ -63,7 +63,7 @@ func FuzzDecode(f *testing.F) {
 // FuzzDecodeResponse checks that a client never accepts an invalid config, and that PeekTarget agrees with the decoder.
 func FuzzDecodeResponse(f *testing.F) {
 	f.Add(EncodeResponse(&Reply{Message: &GetReply{}, Status: Status{Hints: &Hints{}}}, nil).Header)
-	f.Add(Encode(&GetRequest{Target: Target{BucketID: 1 << 63, ConfigVersion: 1 << 63}, Key: "key"}))
+	f.Add(Encode(&GetRequest{Target: Target{PartitionID: 1 << 63, ConfigVersion: 1 << 63}, Key: "key"}))
 	f.Fuzz(func(t *testing.T, header []byte) {
 		status, err := DecodeResponse(rpc.Response{Header: header}, new(GetReply))
 		require.Equal(t, status.Code, GetCode(err))

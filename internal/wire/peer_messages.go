@@ -20,17 +20,17 @@ import (
 // CodeRedirect with its config, and one that has not installed this version answers CodeUnknownBucket. Fence is also
 // the whole request of MethodProbe and MethodSync.
 type Fence struct {
-	BucketID      routing.BucketID
+	PartitionID   routing.PartitionID
 	ConfigVersion uint64
-	ChildID       routing.BucketID // Not 0 if the request is made under the view of that config's split (R14).
+	ChildID       routing.PartitionID // Not 0 if the request is made under the view of that config's split (R14).
 }
 
 // NewFence returns the Fence of config, which may be a view.
 func NewFence(config *routing.Config) Fence {
 	if config.IsView() {
-		return Fence{config.Parent.BucketID, config.Version, config.BucketID}
+		return Fence{config.Parent.PartitionID, config.Version, config.PartitionID}
 	}
-	return Fence{BucketID: config.BucketID, ConfigVersion: config.Version}
+	return Fence{PartitionID: config.PartitionID, ConfigVersion: config.Version}
 }
 
 // GetFence returns the Fence of the request that embeds f.
@@ -176,8 +176,8 @@ type ConfigPaxosReply struct {
 
 // ExchangeConfigRequest offers a chosen config, and asks for a newer one. It is not fenced.
 type ExchangeConfigRequest struct {
-	BucketID routing.BucketID
-	Config   *routing.Config // Nil if the sender knows none.
+	PartitionID routing.PartitionID
+	Config      *routing.Config // Nil if the sender knows none.
 }
 
 // ExchangeConfigReply is sent after the offered config is durable, if it concerns the node.
@@ -237,6 +237,6 @@ type AnnounceRequest struct {
 
 // AnnounceReply lists the buckets whose config versions differ.
 type AnnounceReply struct {
-	Behind []routing.BucketID
+	Behind []routing.PartitionID
 	Newer  []*routing.Config
 }

@@ -63,7 +63,7 @@ func (z *AnnounceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Behind) >= int(zb0002) {
 			z.Behind = (z.Behind)[:zb0002]
 		} else {
-			z.Behind = make([]routing.BucketID, zb0002)
+			z.Behind = make([]routing.PartitionID, zb0002)
 		}
 		for za0001 := range z.Behind {
 			bts, err = z.Behind[za0001].UnmarshalMsg(bts)
@@ -244,9 +244,9 @@ func (z *Announcement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x95)
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Fence.BucketID.MarshalMsg(o)
+	o, err = z.Fence.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
+		err = msgp.WrapError(err, "Fence", "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
@@ -289,9 +289,9 @@ func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		for zb0002 > 0 {
-			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			bts, err = z.Fence.PartitionID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Fence", "BucketID")
+				err = msgp.WrapError(err, "Fence", "PartitionID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -393,7 +393,7 @@ func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Announcement) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize()
+	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize()
 	if z.Config == nil {
 		s += msgp.NilSize
 	} else {
@@ -537,9 +537,9 @@ func (z *ConfigPaxosRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Fence.BucketID.MarshalMsg(o)
+	o, err = z.Fence.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
+		err = msgp.WrapError(err, "Fence", "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
@@ -581,9 +581,9 @@ func (z *ConfigPaxosRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		for zb0002 > 0 {
-			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			bts, err = z.Fence.PartitionID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Fence", "BucketID")
+				err = msgp.WrapError(err, "Fence", "PartitionID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -657,7 +657,7 @@ func (z *ConfigPaxosRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ConfigPaxosRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + z.Ballot.Msgsize()
+	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + z.Ballot.Msgsize()
 	if z.Value == nil {
 		s += msgp.NilSize
 	} else {
@@ -818,9 +818,9 @@ func (z *ExchangeConfigRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o, err = z.BucketID.MarshalMsg(o)
+	o, err = z.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "BucketID")
+		err = msgp.WrapError(err, "PartitionID")
 		return
 	}
 	if z.Config == nil {
@@ -844,9 +844,9 @@ func (z *ExchangeConfigRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.BucketID.UnmarshalMsg(bts)
+		bts, err = z.PartitionID.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "BucketID")
+			err = msgp.WrapError(err, "PartitionID")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -885,7 +885,7 @@ func (z *ExchangeConfigRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExchangeConfigRequest) Msgsize() (s int) {
-	s = 1 + z.BucketID.Msgsize()
+	s = 1 + z.PartitionID.Msgsize()
 	if z.Config == nil {
 		s += msgp.NilSize
 	} else {
@@ -1050,9 +1050,9 @@ func (z *FeedRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Fence.BucketID.MarshalMsg(o)
+	o, err = z.Fence.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
+		err = msgp.WrapError(err, "Fence", "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
@@ -1097,9 +1097,9 @@ func (z *FeedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		for zb0002 > 0 {
-			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			bts, err = z.Fence.PartitionID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Fence", "BucketID")
+				err = msgp.WrapError(err, "Fence", "PartitionID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -1199,7 +1199,7 @@ func (z *FeedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FeedRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + z.Cursor.Msgsize() + msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + z.Cursor.Msgsize() + msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Synced {
 		s += z.Synced[za0002].Msgsize()
 	}
@@ -1290,9 +1290,9 @@ func (z *Fence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.BucketID.MarshalMsg(o)
+	o, err = z.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "BucketID")
+		err = msgp.WrapError(err, "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.ConfigVersion)
@@ -1313,9 +1313,9 @@ func (z *Fence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.BucketID.UnmarshalMsg(bts)
+		bts, err = z.PartitionID.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "BucketID")
+			err = msgp.WrapError(err, "PartitionID")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1351,7 +1351,7 @@ func (z *Fence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fence) Msgsize() (s int) {
-	s = 1 + z.BucketID.Msgsize() + msgp.Uint64Size + z.ChildID.Msgsize()
+	s = 1 + z.PartitionID.Msgsize() + msgp.Uint64Size + z.ChildID.Msgsize()
 	return
 }
 
@@ -1461,9 +1461,9 @@ func (z *FetchChunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Fence.BucketID.MarshalMsg(o)
+	o, err = z.Fence.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
+		err = msgp.WrapError(err, "Fence", "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
@@ -1496,9 +1496,9 @@ func (z *FetchChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		for zb0002 > 0 {
-			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			bts, err = z.Fence.PartitionID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Fence", "BucketID")
+				err = msgp.WrapError(err, "Fence", "PartitionID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -1553,7 +1553,7 @@ func (z *FetchChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchChunkRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + z.Chunk.Msgsize()
+	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + z.Chunk.Msgsize()
 	return
 }
 
@@ -1724,9 +1724,9 @@ func (z *FetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Fence.BucketID.MarshalMsg(o)
+	o, err = z.Fence.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
+		err = msgp.WrapError(err, "Fence", "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
@@ -1758,9 +1758,9 @@ func (z *FetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		for zb0002 > 0 {
-			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			bts, err = z.Fence.PartitionID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Fence", "BucketID")
+				err = msgp.WrapError(err, "Fence", "PartitionID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -1832,7 +1832,7 @@ func (z *FetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Keys {
 		s += msgp.StringPrefixSize + len(z.Keys[za0001])
 	}
@@ -2039,9 +2039,9 @@ func (z *InstancePaxosRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x95)
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Fence.BucketID.MarshalMsg(o)
+	o, err = z.Fence.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
+		err = msgp.WrapError(err, "Fence", "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
@@ -2089,9 +2089,9 @@ func (z *InstancePaxosRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		for zb0002 > 0 {
-			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			bts, err = z.Fence.PartitionID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Fence", "BucketID")
+				err = msgp.WrapError(err, "Fence", "PartitionID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -2181,7 +2181,7 @@ func (z *InstancePaxosRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InstancePaxosRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Key) + z.Base.Msgsize() + z.Ballot.Msgsize()
+	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Key) + z.Base.Msgsize() + z.Ballot.Msgsize()
 	if z.Value == nil {
 		s += msgp.NilSize
 	} else {
@@ -2197,9 +2197,9 @@ func (z *ReplicateChunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Fence.BucketID.MarshalMsg(o)
+	o, err = z.Fence.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
+		err = msgp.WrapError(err, "Fence", "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
@@ -2233,9 +2233,9 @@ func (z *ReplicateChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		for zb0002 > 0 {
-			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			bts, err = z.Fence.PartitionID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Fence", "BucketID")
+				err = msgp.WrapError(err, "Fence", "PartitionID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -2298,7 +2298,7 @@ func (z *ReplicateChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReplicateChunkRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + z.Chunk.Msgsize() + msgp.Uint32Size
+	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + z.Chunk.Msgsize() + msgp.Uint32Size
 	return
 }
 
@@ -2309,9 +2309,9 @@ func (z *ReplicateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Fence.BucketID.MarshalMsg(o)
+	o, err = z.Fence.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
+		err = msgp.WrapError(err, "Fence", "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
@@ -2345,9 +2345,9 @@ func (z *ReplicateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		for zb0002 > 0 {
-			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			bts, err = z.Fence.PartitionID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Fence", "BucketID")
+				err = msgp.WrapError(err, "Fence", "PartitionID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -2410,7 +2410,7 @@ func (z *ReplicateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReplicateRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + z.Entry.Msgsize() + msgp.BoolSize
+	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + z.Entry.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -2548,9 +2548,9 @@ func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x97)
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Fence.BucketID.MarshalMsg(o)
+	o, err = z.Fence.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
+		err = msgp.WrapError(err, "Fence", "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
@@ -2584,9 +2584,9 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		for zb0002 > 0 {
-			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			bts, err = z.Fence.PartitionID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Fence", "BucketID")
+				err = msgp.WrapError(err, "Fence", "PartitionID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -2681,7 +2681,7 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + msgp.StringPrefixSize + len(z.StartAfter) + msgp.IntSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.From)
+	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + msgp.StringPrefixSize + len(z.StartAfter) + msgp.IntSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.From)
 	return
 }
 
@@ -2823,9 +2823,9 @@ func (z *VersionQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
-	o, err = z.Fence.BucketID.MarshalMsg(o)
+	o, err = z.Fence.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Fence", "BucketID")
+		err = msgp.WrapError(err, "Fence", "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
@@ -2860,9 +2860,9 @@ func (z *VersionQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		for zb0002 > 0 {
-			bts, err = z.Fence.BucketID.UnmarshalMsg(bts)
+			bts, err = z.Fence.PartitionID.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Fence", "BucketID")
+				err = msgp.WrapError(err, "Fence", "PartitionID")
 				return
 			}
 			if zb0002--; zb0002 == 0 {
@@ -2933,7 +2933,7 @@ func (z *VersionQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VersionQuery) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.BucketID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + z.Write.Msgsize()
+	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + z.Write.Msgsize()
 	return
 }
 

@@ -11,18 +11,18 @@ import (
 //msgp:limit arrays:1024
 
 const (
-	// NamePartitionCount is the number of partitions into which bucket names are hashed.
-	NamePartitionCount = 64
+	// NameShardCount is the number of shards into which bucket names are hashed.
+	NameShardCount = 64
 	// MaxPrefetchCount bounds the configs in a PrefetchReply.
 	MaxPrefetchCount = 1024
 )
 
-// GetNamePartition returns the partition of a bucket name.
-func GetNamePartition(name string) uint8 { return uint8(xxh3.HashString(name) % NamePartitionCount) }
+// GetNameShard returns the shard of a bucket name.
+func GetNameShard(name string) uint8 { return uint8(xxh3.HashString(name) % NameShardCount) }
 
-// PrefetchRequest asks any node for the configs of one partition of the bucket names.
+// PrefetchRequest asks any node for the configs of one shard of the bucket names.
 type PrefetchRequest struct {
-	Partition uint8
+	Shard uint8
 }
 
 // PrefetchReply holds configs from the node's copy of the directory, of buckets that the access key grants a right to.

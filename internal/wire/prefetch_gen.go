@@ -88,7 +88,7 @@ func (z PrefetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
 	o = append(o, 0x91)
-	o = msgp.AppendUint8(o, z.Partition)
+	o = msgp.AppendUint8(o, z.Shard)
 	return
 }
 
@@ -101,9 +101,9 @@ func (z *PrefetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		z.Partition, bts, err = msgp.ReadUint8Bytes(bts)
+		z.Shard, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Partition")
+			err = msgp.WrapError(err, "Shard")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

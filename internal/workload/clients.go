@@ -128,7 +128,7 @@ func (r *run) recordAttempt(attempt dispatch.Attempt) {
 	}
 	isWrite := attempt.Method == wire.MethodToken || attempt.Method == wire.MethodPut
 	if isWrite && r.loadStart.Load() != nil && (target.isMovePlanned || len(target.configs.listConfigs()) > 1) {
-		record := history.Attempt{BucketID: attempt.BucketID, Address: attempt.Address, Start: r.convertTime(attempt.StartedAt),
+		record := history.Attempt{PartitionID: attempt.PartitionID, Address: attempt.Address, Start: r.convertTime(attempt.StartedAt),
 			End: r.getTime(), NamedVersion: attempt.ConfigVersion, ReplyVersion: status.Config.GetVersion(), MayForward: attempt.IsForwarded,
 			IsStored: attempt.Method == wire.MethodPut && status.Code == wire.CodeOK, IsRedirected: status.Code == wire.CodeRedirect}
 		r.recorder.addRecord(func(batch *history.History) { batch.Attempts = append(batch.Attempts, record) })

@@ -29,7 +29,7 @@ const (
 func (r *run) inspectCopy(ctx context.Context, target *bucket, address string) (*wire.InspectReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()
-	return r.inspectRows(ctx, target, address, wire.InspectRequest{BucketID: target.configs.getNewest().BucketID})
+	return r.inspectRows(ctx, target, address, wire.InspectRequest{PartitionID: target.configs.getNewest().PartitionID})
 }
 
 func (r *run) inspectRows(ctx context.Context, target *bucket, address string, request wire.InspectRequest) (*wire.InspectReply, error) {
@@ -49,7 +49,7 @@ func (r *run) inspectRows(ctx context.Context, target *bucket, address string, r
 func (r *run) isNodeDown(ctx context.Context, address string) bool {
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()
-	_, err := dispatch.Inspect(ctx, r.pool, address, wire.InspectRequest{BucketID: routing.SystemBucketID})
+	_, err := dispatch.Inspect(ctx, r.pool, address, wire.InspectRequest{PartitionID: routing.SystemBucketID})
 	return ctx.Err() != nil || wire.GetCode(err) == wire.CodeUnavailable
 }
 

@@ -128,7 +128,7 @@ func (r *run) compareCopies(ctx context.Context, target *bucket, config *routing
 	for index := range config.GetNewSet().All() {
 		source := &config.Sources[index]
 		listings.Go(func() {
-			listing, err := history.ReadCopyListing(config.BucketID, func(request wire.InspectRequest) (*wire.InspectReply, error) {
+			listing, err := history.ReadCopyListing(config.PartitionID, func(request wire.InspectRequest) (*wire.InspectReply, error) {
 				return r.inspectRows(ctx, target, source.Address, request)
 			})
 			if err != nil {

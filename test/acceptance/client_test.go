@@ -53,7 +53,7 @@ func (c *testCluster) recordAttempt(attempt dispatch.Attempt) {
 	}
 	start, end := int64(attempt.StartedAt.Sub(c.start)), c.getTime()
 	c.record(func(h *history.History) {
-		h.Attempts = append(h.Attempts, history.Attempt{BucketID: attempt.BucketID, Address: attempt.Address, Start: start, End: end,
+		h.Attempts = append(h.Attempts, history.Attempt{PartitionID: attempt.PartitionID, Address: attempt.Address, Start: start, End: end,
 			NamedVersion: attempt.ConfigVersion, ReplyVersion: status.Config.GetVersion(), MayForward: attempt.IsForwarded,
 			IsStored: attempt.Method == wire.MethodPut && status.Code == wire.CodeOK, IsRedirected: status.Code == wire.CodeRedirect})
 		if status.Config != nil {
@@ -197,7 +197,7 @@ func (l *load) stop() error {
 // checkPromises compares the copies, reads back every key that was written, and checks the whole record.
 func (c *testCluster) checkPromises(config *routing.Config) *history.Result {
 	c.t.Helper()
-	c.waitForMatchingCopies(config.BucketID)
+	c.waitForMatchingCopies(config.PartitionID)
 	var keys []string
 	isListed := map[string]bool{}
 	c.record(func(h *history.History) {

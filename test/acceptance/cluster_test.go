@@ -126,9 +126,9 @@ func (c *testCluster) waitForMove(started *adminapi.Config) *adminapi.Move {
 }
 
 // inspectCopy returns what one node reports about a bucket, or nil, and records its config.
-func (c *testCluster) inspectCopy(nodeID routing.NodeID, bucketID routing.BucketID) *wire.InspectReply {
+func (c *testCluster) inspectCopy(nodeID routing.NodeID, partitionID routing.PartitionID) *wire.InspectReply {
 	start, address := c.getTime(), c.getAddress(nodeID)
-	reply, err := dispatch.Inspect(c.ctx, c.pool, address, wire.InspectRequest{BucketID: bucketID})
+	reply, err := dispatch.Inspect(c.ctx, c.pool, address, wire.InspectRequest{PartitionID: partitionID})
 	if err != nil {
 		return nil
 	}
@@ -140,36 +140,36 @@ func (c *testCluster) inspectCopy(nodeID routing.NodeID, bucketID routing.Bucket
 }
 
 // findNewestConfig returns the highest config that any node has installed.
-func (c *testCluster) findNewestConfig(bucketID routing.BucketID) (newest *routing.Config) {
+func (c *testCluster) findNewestConfig(partitionID routing.PartitionID) (newest *routing.Config) {
 	for _, node := range c.GetFile().Nodes {
-		if reply := c.inspectCopy(routing.NodeID(node.ID), bucketID); reply != nil && reply.Config.Version > newest.GetVersion() {
+		if reply := c.inspectCopy(routing.NodeID(node.ID), partitionID); reply != nil && reply.Config.Version > newest.GetVersion() {
 			newest = &reply.Config
 		}
 	}
 	return newest
 }
 
-func (c *testCluster) waitForDiscard(number int, bucketID routing.BucketID) {
+func (c *testCluster) waitForDiscard(number int, partitionID routing.PartitionID) {
 	c.waitUntil("the removed copy is deleted", func() bool {
-		reply := c.inspectCopy(getNodeID(number), bucketID)
+		reply := c.inspectCopy(getNodeID(number), partitionID)
 		return reply != nil && !reply.HasData
 	})
 }
 
 // waitForMatchingCopies returns once the bucket is settled on three voters whose listings match.
-func (c *testCluster) waitForMatchingCopies(bucketID routing.BucketID) {
+func (c *testCluster) waitForMatchingCopies(partitionID routing.PartitionID) {
 	healedAt := c.getTime()
 	c.waitUntil("the copies match", func() bool {
-		config := c.findNewestConfig(bucketID)
+		config := c.findNewestConfig(partitionID)
 		if config == nil || config.IsMoving() {
 			return false
 		}
 		comparison := history.Comparison{Bucket: config.Name, HealedAt: healedAt, Start: c.getTime()}
 		for index, source := range config.Sources {
-			if reply := c.inspectCopy(source.NodeID, bucketID); reply == nil || !config.IsVoter(index, reply.Standing) {
+			if reply := c.inspectCopy(source.NodeID, partitionID); reply == nil || !config.IsVoter(index, reply.Standing) {
 				return false
 			}
-			listing, err := history.ReadCopyListing(bucketID, func(request wire.InspectRequest) (*wire.InspectReply, error) {
+			listing, err := history.ReadCopyListing(partitionID, func(request wire.InspectRequest) (*wire.InspectReply, error) {
 				return dispatch.Inspect(c.ctx, c.pool, source.Address, request)
 			})
 			require.NoError(c.t, err)

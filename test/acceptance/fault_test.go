@@ -22,7 +22,7 @@ func (c *testCluster) expectRefusal(config *routing.Config) {
 	client.AdvanceConfig(config)
 	require.Equal(c.t, history.OutcomeRefused, history.ClassifyError(client.putKey("refused")))
 	require.Error(c.t, client.getKey(formatKey(0), false))
-	reply, err := dispatch.Inspect(c.ctx, c.pool, c.getAddress(getNodeID(3)), wire.InspectRequest{BucketID: config.BucketID, Prefix: "refused", Limit: 1})
+	reply, err := dispatch.Inspect(c.ctx, c.pool, c.getAddress(getNodeID(3)), wire.InspectRequest{PartitionID: config.PartitionID, Prefix: "refused", Limit: 1})
 	require.NoError(c.t, err)
 	require.Empty(c.t, reply.Rows)
 }
@@ -96,7 +96,7 @@ func TestEachSourceLosesItsDiskInTurnUnderLoad(t *testing.T) {
 		c.applyToNodes(c.StartNode, number)
 		c.waitForHealth(adminapi.HealthOK)
 		c.waitUntil("the source votes again", func() bool {
-			reply := c.inspectCopy(getNodeID(number), config.BucketID)
+			reply := c.inspectCopy(getNodeID(number), config.PartitionID)
 			return reply != nil && reply.Config.IsVoter(reply.Config.FindIndex(reply.NodeID), reply.Standing)
 		})
 		load.waitForProgress()
@@ -147,7 +147,7 @@ func TestForceRecoverRebuildsFromOneSurvivor(t *testing.T) {
 	c := startCluster(t)
 	config := c.createBucket("clips")
 	c.fillBucket("clips", 100)
-	c.waitForMatchingCopies(config.BucketID)
+	c.waitForMatchingCopies(config.PartitionID)
 	c.applyToNodes(c.WipeNode, 1, 2)
 	c.expectRefusal(config)
 	c.waitForHealth(adminapi.HealthWaiting)
@@ -162,7 +162,7 @@ func TestDeadSourceIsReplaced(t *testing.T) {
 	config := c.createBucket("clips")
 	load := c.startDefaultLoad("clips")
 	c.applyToNodes(c.KillNode, 1)
-	c.waitUntil("the dead source is replaced", func() bool { return c.findNewestConfig(config.BucketID).FindSource(getNodeID(1)) == nil })
+	c.waitUntil("the dead source is replaced", func() bool { return c.findNewestConfig(config.PartitionID).FindSource(getNodeID(1)) == nil })
 	require.NoError(t, load.stop())
 	c.checkPromises(config)
 }
@@ -181,7 +181,7 @@ func TestDataPathWorksWhileTheSystemBucketIsDown(t *testing.T) {
 	_, err := c.admin.CreateBucket(c.ctx, adminapi.CreateBucketRequest{Name: "clips", NodeIDs: others})
 	require.NoError(t, err)
 	config := c.lookupConfig("clips")
-	c.waitForMatchingCopies(config.BucketID)
+	c.waitForMatchingCopies(config.PartitionID)
 	for _, nodeID := range systemSources {
 		require.NoError(t, c.KillNode(nodeID))
 	}
@@ -193,7 +193,7 @@ func TestDamagedBytesAreRepairedAndNeverServed(t *testing.T) {
 	c := startCluster(t)
 	config := c.createBucket("clips")
 	c.fillBucket("clips", 200)
-	c.waitForMatchingCopies(config.BucketID)
+	c.waitForMatchingCopies(config.PartitionID)
 	c.applyToNodes(c.StopNode, 1)
 	segments, err := filepath.Glob(filepath.Join(c.getDataDirectory(1), "log", "*.log"))
 	require.NoError(t, err)

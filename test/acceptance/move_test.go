@@ -39,10 +39,10 @@ func TestStaleWritersLoseNothingThroughFiveMoves(t *testing.T) {
 	}
 	load := c.startLoad(clients...)
 	for _, move := range [][2]int{{1, 4}, {2, 5}, {4, 1}, {3, 6}, {1, 4}} {
-		beforeLastMove.Store(c.findNewestConfig(first.BucketID))
+		beforeLastMove.Store(c.findNewestConfig(first.PartitionID))
 		require.Zero(t, c.waitForMove(c.startMove("clips", move[0], move[1], time.Time{})).GapCount)
 		load.waitForProgress()
-		c.waitForDiscard(move[0], first.BucketID)
+		c.waitForDiscard(move[0], first.PartitionID)
 	}
 	require.NoError(t, load.stop())
 
@@ -64,20 +64,20 @@ func TestScheduledMoveBackfillsNowAndSwitchesAtItsTime(t *testing.T) {
 	c.fillBucket("clips", 500)
 	c.startMove("clips", 1, 4, time.Now().Add(time.Hour))
 	c.waitUntil("the pending copy is backfilled", func() bool {
-		reply := c.inspectCopy(getNodeID(4), first.BucketID)
+		reply := c.inspectCopy(getNodeID(4), first.PartitionID)
 		return reply != nil && reply.Progress.Phase == "scheduled" && reply.ObjectCount == 500
 	})
-	require.False(t, c.findNewestConfig(first.BucketID).IsJoint())
+	require.False(t, c.findNewestConfig(first.PartitionID).IsJoint())
 
 	openAt := time.Now().Add(2 * time.Second)
 	started := c.startMove("clips", 1, 4, openAt)
 	var schedule *routing.Config
 	c.waitUntil("a copy reports the new schedule", func() bool {
-		schedule = c.findNewestConfig(first.BucketID)
+		schedule = c.findNewestConfig(first.PartitionID)
 		return schedule.Version >= started.Version
 	})
 	require.False(t, c.waitForMove(started).EndedAt.Before(openAt))
-	require.GreaterOrEqual(t, c.findNewestConfig(first.BucketID).FindSource(getNodeID(4)).WriteFrom, openAt.UnixNano())
+	require.GreaterOrEqual(t, c.findNewestConfig(first.PartitionID).FindSource(getNodeID(4)).WriteFrom, openAt.UnixNano())
 
 	// Clients that know only the schedule reach the new source, and never ask the outgoing one or the directory.
 	var addresses sync.Map
@@ -113,7 +113,7 @@ func TestMoveCompletesWhenTheBackfillSourceIsKilledHalfway(t *testing.T) {
 	started := c.startMove("thumbnails", 1, 4, time.Time{})
 	var halfway *wire.InspectReply
 	c.waitUntil("the backfill is halfway", func() bool {
-		halfway = c.inspectCopy(getNodeID(4), first.BucketID)
+		halfway = c.inspectCopy(getNodeID(4), first.PartitionID)
 		return halfway != nil && halfway.ObjectCount >= int64(objectCount/2)
 	})
 	require.NoError(t, c.KillNode(string(halfway.Progress.BackfillSource)))
@@ -131,11 +131,11 @@ func TestVerificationCatchesAnEntryRemovedFromTheNewCopy(t *testing.T) {
 	c := startCluster(t)
 	first := c.createBucket("clips")
 	c.fillBucket("clips", 500)
-	c.waitForMatchingCopies(first.BucketID)
+	c.waitForMatchingCopies(first.PartitionID)
 	c.startMove("clips", 1, 4, time.Now().Add(time.Hour))
 	var pending *wire.InspectReply
 	c.waitUntil("the pending copy is backfilled", func() bool {
-		pending = c.inspectCopy(getNodeID(4), first.BucketID)
+		pending = c.inspectCopy(getNodeID(4), first.PartitionID)
 		return pending != nil && pending.Progress.Phase == "scheduled"
 	})
 	// The third source stays down, so that no feed which the new copy has not read yet can deliver the entry again.
@@ -151,7 +151,7 @@ func TestVerificationCatchesAnEntryRemovedFromTheNewCopy(t *testing.T) {
 	})
 	c.applyToNodes(c.StartNode, 4)
 	require.Positive(t, c.waitForMove(c.startMove("clips", 1, 4, time.Now())).GapCount)
-	require.EqualValues(t, 500, c.inspectCopy(getNodeID(4), first.BucketID).ObjectCount)
+	require.EqualValues(t, 500, c.inspectCopy(getNodeID(4), first.PartitionID).ObjectCount)
 	c.applyToNodes(c.StartNode, unread)
 	c.checkPromises(first)
 }
@@ -163,7 +163,7 @@ func TestRacingMovesNeverForkTheConfig(t *testing.T) {
 	load := c.startDefaultLoad("clips")
 	var committedCount atomic.Int64
 	for range 10 {
-		config := c.findNewestConfig(first.BucketID)
+		config := c.findNewestConfig(first.PartitionID)
 		var spares []routing.NodeID
 		for number := 1; number <= 6; number++ {
 			if config.FindSource(getNodeID(number)) == nil {
@@ -187,7 +187,7 @@ func TestRacingMovesNeverForkTheConfig(t *testing.T) {
 			})
 		}
 		for runningCount.Load() > 0 {
-			c.findNewestConfig(first.BucketID) // Records what each copy has installed.
+			c.findNewestConfig(first.PartitionID) // Records what each copy has installed.
 		}
 		operators.Wait()
 		for _, err := range errs {
@@ -208,8 +208,8 @@ func TestAbortedMoveReturnsToTheOldSet(t *testing.T) {
 	aborted, err := c.admin.AbortMove(c.ctx, "clips")
 	require.NoError(t, err)
 	require.Equal(t, adminapi.MoveAborted, aborted.Move.State)
-	c.waitForDiscard(4, first.BucketID)
-	require.Equal(t, first.Sources, c.findNewestConfig(first.BucketID).Sources)
+	c.waitForDiscard(4, first.PartitionID)
+	require.Equal(t, first.Sources, c.findNewestConfig(first.PartitionID).Sources)
 	require.NoError(t, load.stop())
 	c.checkPromises(first)
 }

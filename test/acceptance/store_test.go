@@ -34,7 +34,7 @@ func (c *testCluster) hasCursor(number int, config *routing.Config, peerNumber i
 	c.openStore(number, func(store *storage.Store) {
 		replicas, err := replica.Open(getNodeID(number), store, slog.Default())
 		require.NoError(c.t, err)
-		hasCursor = replicas.GetReplica(config.BucketID).GetCursor(config.FindSource(getNodeID(peerNumber)).ID).Sequence > 0
+		hasCursor = replicas.GetReplica(config.PartitionID).GetCursor(config.FindSource(getNodeID(peerNumber)).ID).Sequence > 0
 	})
 	return hasCursor
 }

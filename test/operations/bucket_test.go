@@ -30,7 +30,7 @@ func TestBucketLifeCycleAndPaging(t *testing.T) {
 	configs, err := c.admin.ListConfigs(c.ctx, "bucket-02")
 	require.NoError(t, err)
 	require.Len(t, configs, 5)
-	assert.Equal(t, c.showBucket("bucket-024").BucketID, configs[4].BucketID)
+	assert.Equal(t, c.showBucket("bucket-024").PartitionID, configs[4].PartitionID)
 	status := c.waitForHealth(adminapi.HealthOK)
 	assert.Equal(t, []int64{25, 50, 50_000}, []int64{int64(status.BucketCount), status.ObjectCount, status.ByteCount})
 
@@ -44,7 +44,7 @@ func TestBucketLifeCycleAndPaging(t *testing.T) {
 		require.Greater(t, created.Version, previousVersion)
 		shown, err := getClient(index+1).ShowBucket(c.ctx, adminapi.ShowBucketRequest{Name: "scratch"})
 		require.NoError(t, err)
-		require.Equal(t, created.BucketID, shown.BucketID)
+		require.Equal(t, created.PartitionID, shown.PartitionID)
 		require.NoError(t, getClient(index+2).DeleteBucket(c.ctx, "scratch"))
 		previousVersion = created.Version
 	}

@@ -21,7 +21,7 @@ func (c *testCluster) announceCacheNodes(ctx context.Context, lookups *dispatch.
 	if err != nil {
 		return
 	}
-	announcement := &hotcache.DemandRequest{BucketID: config.BucketID, Leadership: hotcache.Leadership{Term: uint64(c.getTime()), NodeID: "test"}, RelayCount: 2}
+	announcement := &hotcache.DemandRequest{PartitionID: config.PartitionID, Leadership: hotcache.Leadership{Term: uint64(c.getTime()), NodeID: "test"}, RelayCount: 2}
 	for _, node := range c.nodes {
 		if config.FindSource(routing.NodeID(node.ID)) == nil {
 			announcement.CacheAddresses = append(announcement.CacheAddresses, node.Address)
@@ -55,7 +55,7 @@ func (c *testCluster) readETag(ctx context.Context, reader *dispatch.Dispatcher,
 func TestPromisesHoldThroughCacheNodesAndRelays(t *testing.T) {
 	c := startClusterOf(t, getTestedBinary(), 8)
 	c.stores = append(c.stores, c.openPhone(), c.openPhone())
-	bucketIDs, l := c.createBuckets(), newLoad(t)
+	partitionIDs, l := c.createBuckets(), newLoad(t)
 	reader := dispatch.New(dispatch.Options{Transport: c.pool, Seeds: c.GetFile().ListAddresses(), OnAttempt: c.countCacheNodeAnswer})
 	for _, bucket := range bucketNames {
 		l.addLoop(200*time.Millisecond, func() { c.announceCacheNodes(l.ctx, reader, bucket) })
@@ -63,6 +63,6 @@ func TestPromisesHoldThroughCacheNodesAndRelays(t *testing.T) {
 	for range 16 {
 		l.addLoop(2*time.Millisecond, func() { c.readETag(l.ctx, reader, hotCounter) })
 	}
-	c.runMixedLoad(l, bucketIDs, c.injectFaultRounds)
+	c.runMixedLoad(l, partitionIDs, c.injectFaultRounds)
 	c.requirePromises(listMixedLoadEvents("read from a cache node")...)
 }

@@ -133,10 +133,10 @@ type configObserver struct {
 }
 
 // watchCopy polls one node's copy of a bucket until ctx ends. A node with a new incarnation may have an old disk.
-func (c *testCluster) watchCopy(ctx context.Context, observer *configObserver, node clusterfile.Node, bucketID routing.BucketID) {
+func (c *testCluster) watchCopy(ctx context.Context, observer *configObserver, node clusterfile.Node, partitionID routing.PartitionID) {
 	previous := new(wire.InspectReply)
 	for clock.Sleep(ctx, 20*time.Millisecond) == nil {
-		reply, err := dispatch.Inspect(ctx, c.pool, node.Address, wire.InspectRequest{BucketID: bucketID})
+		reply, err := dispatch.Inspect(ctx, c.pool, node.Address, wire.InspectRequest{PartitionID: partitionID})
 		if err != nil {
 			continue
 		}

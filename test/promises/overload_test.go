@@ -58,11 +58,11 @@ func TestPromisesHoldUnderOverload(t *testing.T) {
 	c := startCluster(t)
 	c.stores = append(c.stores, c.openPhone())
 	unthrottled := []*dispatch.Dispatcher{c.openUnthrottled(), c.openUnthrottled(), c.openUnthrottled(), c.openUnthrottled()}
-	bucketIDs, l := c.createBuckets(), newLoad(t)
+	partitionIDs, l := c.createBuckets(), newLoad(t)
 	for _, user := range c.stores {
 		l.addLoop(50*time.Millisecond, func() { c.writeObject(user, drawNewName(), drawValue(user), "") })
 	}
-	c.runMixedLoad(l, bucketIDs, func() {
+	c.runMixedLoad(l, partitionIDs, func() {
 		for range *roundCount {
 			time.Sleep(3 * time.Second)
 			burst := newLoad(t)

@@ -51,13 +51,13 @@ func (l *load) stop() {
 	l.workers.Wait()
 }
 
-func (c *testCluster) createBuckets() (bucketIDs []routing.BucketID) {
+func (c *testCluster) createBuckets() (partitionIDs []routing.PartitionID) {
 	for _, name := range bucketNames {
 		config, err := c.admin.CreateBucket(c.t.Context(), adminapi.CreateBucketRequest{Name: name})
 		require.NoError(c.t, err)
-		bucketIDs = append(bucketIDs, config.BucketID)
+		partitionIDs = append(partitionIDs, config.PartitionID)
 	}
-	return bucketIDs
+	return partitionIDs
 }
 
 // requirePromises waits until the copies match, reads every key back, and checks the record.
@@ -90,9 +90,9 @@ func (c *testCluster) requirePromises(expectedEvents ...string) {
 }
 
 // runMixedLoad adds every kind of operation, stale clients and moves to l, and stops l when disturb returns.
-func (c *testCluster) runMixedLoad(l *load, bucketIDs []routing.BucketID, disturb func()) {
+func (c *testCluster) runMixedLoad(l *load, partitionIDs []routing.PartitionID, disturb func()) {
 	observer := &configObserver{configs: map[wire.Fence]*routing.Config{}}
-	bucketIDs = append(bucketIDs, routing.SystemBucketID)
+	partitionIDs = append(partitionIDs, routing.SystemBucketID)
 	for _, user := range c.stores {
 		l.addLoop(30*time.Millisecond, func() { c.runRandomOperation(user) })
 		l.addLoop(30*time.Millisecond, func() { c.runRandomOperation(user) })
@@ -109,8 +109,8 @@ func (c *testCluster) runMixedLoad(l *load, bucketIDs []routing.BucketID, distur
 		l.addLoop(300*time.Millisecond, func() { c.runBucketCycles(l.ctx, drawCycleName()) })
 	}
 	for _, node := range c.nodes {
-		for _, bucketID := range bucketIDs {
-			l.workers.Go(func() { c.watchCopy(l.ctx, observer, node, bucketID) })
+		for _, partitionID := range partitionIDs {
+			l.workers.Go(func() { c.watchCopy(l.ctx, observer, node, partitionID) })
 		}
 	}
 	disturb()

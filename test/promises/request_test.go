@@ -39,14 +39,14 @@ func drawBoundaryEntry(body []byte) (object.Entry, []byte) {
 }
 
 // sendBoundaryRequest sends one well-encoded request with extreme fields, and returns its status and the keys of its reply.
-func sendBoundaryRequest(ctx context.Context, transport rpc.Transport, address string, bucketID routing.BucketID) (status *wire.Status, keys []string) {
+func sendBoundaryRequest(ctx context.Context, transport rpc.Transport, address string, partitionID routing.PartitionID) (status *wire.Status, keys []string) {
 	send := func(method rpc.Method, request wire.Message, body []byte, reply wire.Message) {
 		response, err := wire.Call(ctx, transport, address, rpc.Request{Method: method, Header: wire.Encode(request), Body: body, Timeout: time.Second})
 		if status = wire.NewError(wire.CodeUnavailable, "%v", err); err == nil {
 			status, _ = wire.DecodeResponse(response, reply)
 		}
 	}
-	target := wire.Target{BucketID: bucketID, ConfigVersion: uint64(drawBoundaryNumber()), MayForward: rand.N(2) == 0}
+	target := wire.Target{PartitionID: partitionID, ConfigVersion: uint64(drawBoundaryNumber()), MayForward: rand.N(2) == 0}
 	selected, body := object.Range{Offset: drawBoundaryNumber(), Length: drawBoundaryNumber()}, make([]byte, 10)
 	chunk := object.ChunkID{Index: uint32(drawBoundaryNumber())}
 	switch rand.N(7) {
@@ -67,13 +67,13 @@ func sendBoundaryRequest(ctx context.Context, transport rpc.Transport, address s
 		}
 	case 4:
 		var reply wire.InspectReply
-		send(wire.MethodInspect, &wire.InspectRequest{BucketID: bucketID, Prefix: drawBoundaryText(), StartAfter: drawBoundaryText(),
+		send(wire.MethodInspect, &wire.InspectRequest{PartitionID: partitionID, Prefix: drawBoundaryText(), StartAfter: drawBoundaryText(),
 			Limit: int(drawBoundaryNumber()), IncludeTombstones: true}, nil, &reply)
 		for _, row := range reply.Rows {
 			keys = append(keys, row.Key)
 		}
 	case 5:
-		send(wire.MethodLookup, &wire.LookupRequest{Name: drawBoundaryText(), BucketID: bucketID, KnownVersion: target.ConfigVersion}, nil, nil)
+		send(wire.MethodLookup, &wire.LookupRequest{Name: drawBoundaryText(), PartitionID: partitionID, KnownVersion: target.ConfigVersion}, nil, nil)
 	default:
 		put := &wire.PutRequest{Target: target}
 		put.Entry, body = drawBoundaryEntry(body)
@@ -90,16 +90,16 @@ func sendBoundaryRequest(ctx context.Context, transport rpc.Transport, address s
 // copies from matching.
 func TestBoundaryRequestsAreContained(t *testing.T) {
 	c := startCluster(t)
-	bucketIDs := append(c.createBuckets(), routing.SystemBucketID)
+	partitionIDs := append(c.createBuckets(), routing.SystemBucketID)
 	pool := c.openPoolWithRight(bucketNames[0], adminapi.RightWrite)
 	l := newLoad(t)
 	for range 8 {
 		l.addLoop(1, func() {
-			bucketID := bucketIDs[rand.N(2)*rand.N(len(bucketIDs))]
-			status, keys := sendBoundaryRequest(l.ctx, pool, pickRandom(c.nodes).Address, bucketID)
+			partitionID := partitionIDs[rand.N(2)*rand.N(len(partitionIDs))]
+			status, keys := sendBoundaryRequest(l.ctx, pool, pickRandom(c.nodes).Address, partitionID)
 			c.countEvent("status " + status.Code.String())
-			if bucketID != bucketIDs[0] && (status.Code == wire.CodeOK || status.Config != nil) {
-				c.addViolation("a key without rights on bucket %s received %+v", bucketID, *status)
+			if partitionID != partitionIDs[0] && (status.Code == wire.CodeOK || status.Config != nil) {
+				c.addViolation("a key without rights on bucket %s received %+v", partitionID, *status)
 			}
 			for _, key := range keys {
 				if object.IsHiddenKey(key) {
@@ -115,7 +115,7 @@ func TestBoundaryRequestsAreContained(t *testing.T) {
 
 func TestForwardedPutWithNegativeSizeIsInvalid(t *testing.T) {
 	c := startCluster(t)
-	request := &wire.PutRequest{Target: wire.Target{BucketID: c.createBuckets()[0], MayForward: true}, Entry: object.Entry{Key: "key", Size: math.MinInt64}}
+	request := &wire.PutRequest{Target: wire.Target{PartitionID: c.createBuckets()[0], MayForward: true}, Entry: object.Entry{Key: "key", Size: math.MinInt64}}
 	for range 20 { // The delay that depends on the size is computed only for a second attempt.
 		for _, node := range c.nodes {
 			err := c.sendRequest(c.pool, node.Address, wire.MethodPut, request, nil)

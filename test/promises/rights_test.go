@@ -40,7 +40,7 @@ func TestTokenGrantsNoRightToWrite(t *testing.T) {
 	config, err := c.admin.CreateBucket(t.Context(), adminapi.CreateBucketRequest{Name: bucketNames[0]})
 	require.NoError(t, err)
 	reader, source := c.openPoolWithRight(config.Name, adminapi.RightRead), config.Sources[0].Address
-	put := &wire.PutRequest{Target: wire.Target{BucketID: config.BucketID, ConfigVersion: config.Version, MayForward: true},
+	put := &wire.PutRequest{Target: wire.Target{PartitionID: config.PartitionID, ConfigVersion: config.Version, MayForward: true},
 		Entry: object.Entry{Key: "key", IsTombstone: true}}
 	tokenRequest := &wire.TokenRequest{Target: put.Target, Key: put.Entry.Key, Digest: put.Entry.ComputeDigest()}
 	require.NoError(t, c.sendRequest(c.pool, source, wire.MethodToken, tokenRequest, &put.Token))
@@ -60,9 +60,9 @@ func TestPrefetchRevealsOnlyBucketsOfTheKey(t *testing.T) {
 	}
 	reader := c.openPoolWithRight(bucketNames[0], adminapi.RightRead)
 	var names []string
-	for partition := range uint8(wire.NamePartitionCount) {
+	for partition := range uint8(wire.NameShardCount) {
 		var reply wire.PrefetchReply
-		require.NoError(t, c.sendRequest(reader, node.Address, wire.MethodPrefetch, &wire.PrefetchRequest{Partition: partition}, &reply))
+		require.NoError(t, c.sendRequest(reader, node.Address, wire.MethodPrefetch, &wire.PrefetchRequest{Shard: partition}, &reply))
 		for _, config := range reply.Configs {
 			names = append(names, config.Name)
 		}

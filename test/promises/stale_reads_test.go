@@ -17,7 +17,7 @@ import (
 // readFromNode sends one attempt to address, so that no hedge can hide that node's answer.
 func (c *testCluster) readFromNode(address string, config *routing.Config, key string) (isAnswered bool) {
 	read := operation{objectName: objectName{config.Name, key}, client: address, kind: kindGet, outcome: outcomeOK, start: c.getTime()}
-	request := &wire.GetRequest{Target: wire.Target{BucketID: config.BucketID, ConfigVersion: config.Version, MayForward: true}, Key: key}
+	request := &wire.GetRequest{Target: wire.Target{PartitionID: config.PartitionID, ConfigVersion: config.Version, MayForward: true}, Key: key}
 	response, err := wire.Call(c.t.Context(), c.pool, address, rpc.Request{Method: wire.MethodGet, Header: wire.Encode(request), Timeout: callTimeout})
 	if err != nil {
 		return false

@@ -40,19 +40,19 @@ type Copy struct {
 
 // Config is one version of a bucket's config.
 type Config struct {
-	Name         string           `json:"name"`
-	BucketID     routing.BucketID `json:"bucket_id,string"`
-	Version      uint64           `json:"version"`
-	Status       string           `json:"status"`
-	Sources      []Source         `json:"sources"`
-	CreatedAt    time.Time        `json:"created_at"`
-	IsPublicRead bool             `json:"public_read"`
-	Move         *Move            `json:"move,omitempty"` // The current or most recent move.
+	Name         string              `json:"name"`
+	PartitionID  routing.PartitionID `json:"bucket_id,string"`
+	Version      uint64              `json:"version"`
+	Status       string              `json:"status"`
+	Sources      []Source            `json:"sources"`
+	CreatedAt    time.Time           `json:"created_at"`
+	IsPublicRead bool                `json:"public_read"`
+	Move         *Move               `json:"move,omitempty"` // The current or most recent move.
 }
 
 // NewConfig returns the JSON form of config.
 func NewConfig(config *routing.Config) Config {
-	result := Config{Name: config.Name, BucketID: config.BucketID, Version: config.Version, Status: config.Status.String(),
+	result := Config{Name: config.Name, PartitionID: config.PartitionID, Version: config.Version, Status: config.Status.String(),
 		CreatedAt: DecodeTime(config.Settings.CreatedAt), IsPublicRead: config.Settings.IsPublicRead, Move: NewMove(config)}
 	for _, source := range config.Sources {
 		converted := Source{NodeID: source.NodeID, State: source.State.String(), WriteFrom: DecodeTime(source.WriteFrom),
@@ -113,7 +113,7 @@ type CreateBucketRequest struct {
 type DeleteBucketRequest struct {
 	Name string `json:"name"`
 	// BucketID, unless it is 0, makes a delayed attempt fail with CodeConflict if a later bucket has the name.
-	BucketID routing.BucketID `json:"bucket_id,omitempty,string"`
+	BucketID routing.PartitionID `json:"bucket_id,omitempty,string"`
 }
 
 // ShowBucketRequest asks for one bucket, which may be routing.SystemBucketName.
@@ -179,7 +179,7 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 		if err != nil {
 			return err
 		}
-		isRepeated, err := c.callWithFailover(ctx, OperationDeleteBucket, DeleteBucketRequest{Name: name, BucketID: bucket.BucketID}, nil)
+		isRepeated, err := c.callWithFailover(ctx, OperationDeleteBucket, DeleteBucketRequest{Name: name, BucketID: bucket.PartitionID}, nil)
 		switch code := wire.GetCode(err); {
 		case code == wire.CodeConflict && !isRepeated: // The ID was that of an earlier bucket. The node has now read the name.
 		case code == wire.CodeNoSuchBucket && isRepeated:

@@ -99,7 +99,7 @@ func TestRetriedDeletionIsUnknownIfAnotherBucketHasTheName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		transport := &fakeTransport{serveAdmin: func(address, operation string) (any, error) {
 			if operation != adminapi.OperationDeleteBucket {
-				return adminapi.Config{BucketID: 2}, nil
+				return adminapi.Config{PartitionID: 2}, nil
 			}
 			return nil, &wire.Status{Code: map[string]wire.Code{"a": wire.CodeUnavailable, "b": wire.CodeConflict}[address]}
 		}}
@@ -112,10 +112,10 @@ func TestDeletionOfEarlierBucketIsRepeatedWithCurrentID(t *testing.T) {
 		var shown adminapi.Config
 		transport := &fakeTransport{serveAdmin: func(_, operation string) (any, error) {
 			if operation == adminapi.OperationShowBucket {
-				shown.BucketID++
+				shown.PartitionID++
 				return shown, nil
 			}
-			return nil, &wire.Status{Code: map[routing.BucketID]wire.Code{1: wire.CodeConflict, 2: wire.CodeNotEmpty}[shown.BucketID]}
+			return nil, &wire.Status{Code: map[routing.PartitionID]wire.Code{1: wire.CodeConflict, 2: wire.CodeNotEmpty}[shown.PartitionID]}
 		}}
 		assert.Equal(t, wire.CodeNotEmpty, wire.GetCode(adminapi.NewClient(transport, []string{"a"}).DeleteBucket(t.Context(), "clips")))
 		assert.JSONEq(t, `{"name": "clips", "bucket_id": "2"}`, string(transport.lastBody))

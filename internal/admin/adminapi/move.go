@@ -102,7 +102,7 @@ func (c *Client) WaitForMove(ctx context.Context, started *Config, onProgress fu
 		switch {
 		case err != nil:
 			return false, err
-		case bucket.BucketID != started.BucketID:
+		case bucket.PartitionID != started.PartitionID:
 			return false, wire.NewError(wire.CodeNoSuchBucket, "bucket %s was deleted during the move", started.Name)
 		case bucket.Version < started.Version:
 			return false, nil

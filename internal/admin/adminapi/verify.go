@@ -76,7 +76,7 @@ func (c *Client) VerifyBucket(ctx context.Context, name string, onProgress func(
 	result := &Verification{Name: name, Version: bucket.Version}
 	var suspects []Difference
 	for keyCount := int64(0); ; keyCount++ {
-		c.fillCursors(ctx, bucket.BucketID, cursors)
+		c.fillCursors(ctx, bucket.PartitionID, cursors)
 		key, rows := takeSmallestKey(cursors)
 		if onProgress != nil && (rows == nil || keyCount%verifyPageSize == 0) {
 			onProgress(keyCount, max(keyCount, bucket.ObjectCount))
@@ -86,12 +86,12 @@ func (c *Client) VerifyBucket(ctx context.Context, name string, onProgress func(
 		}
 		if difference := compareRows(key, cursors, rows); difference != nil {
 			if suspects = append(suspects, *difference); len(suspects) == maxDifferenceCount {
-				c.addLastingDifferences(ctx, result, bucket.BucketID, suspects, cursors)
+				c.addLastingDifferences(ctx, result, bucket.PartitionID, suspects, cursors)
 				suspects = nil
 			}
 		}
 	}
-	c.addLastingDifferences(ctx, result, bucket.BucketID, suspects, cursors)
+	c.addLastingDifferences(ctx, result, bucket.PartitionID, suspects, cursors)
 	if ctx.Err() != nil {
 		return nil, wire.NewError(wire.CodeUnavailable, "verify bucket %s: %v", name, ctx.Err())
 	}
@@ -104,26 +104,26 @@ func (c *Client) VerifyBucket(ctx context.Context, name string, onProgress func(
 }
 
 // addLastingDifferences adds to result the suspects that further reads do not settle. Once result is full, it only counts.
-func (c *Client) addLastingDifferences(ctx context.Context, result *Verification, bucketID routing.BucketID, suspects []Difference, cursors []*copyCursor) {
+func (c *Client) addLastingDifferences(ctx context.Context, result *Verification, partitionID routing.PartitionID, suspects []Difference, cursors []*copyCursor) {
 	for attempt := 0; attempt < recheckCount && len(suspects) > 0 && result.DifferenceCount < maxDifferenceCount; attempt++ {
 		if clock.Sleep(ctx, recheckInterval) != nil {
 			break
 		}
-		suspects = slices.DeleteFunc(suspects, func(difference Difference) bool { return c.isSettled(ctx, bucketID, &difference, cursors) })
+		suspects = slices.DeleteFunc(suspects, func(difference Difference) bool { return c.isSettled(ctx, partitionID, &difference, cursors) })
 	}
 	result.DifferenceCount += len(suspects)
 	result.Differences = append(result.Differences, suspects[:min(len(suspects), maxDifferenceCount-len(result.Differences))]...)
 }
 
 // fillCursors reads, in parallel, the next page of each cursor that has no rows left.
-func (c *Client) fillCursors(ctx context.Context, bucketID routing.BucketID, cursors []*copyCursor) {
+func (c *Client) fillCursors(ctx context.Context, partitionID routing.PartitionID, cursors []*copyCursor) {
 	var group sync.WaitGroup
 	for _, cursor := range cursors {
 		if len(cursor.rows) > 0 || cursor.isEnd {
 			continue
 		}
 		group.Go(func() {
-			reply, err := c.listCopy(ctx, cursor.address, wire.InspectRequest{BucketID: bucketID, StartAfter: cursor.startAfter, Limit: verifyPageSize})
+			reply, err := c.listCopy(ctx, cursor.address, wire.InspectRequest{PartitionID: partitionID, StartAfter: cursor.startAfter, Limit: verifyPageSize})
 			if err != nil {
 				cursor.Error, cursor.isEnd = err.Error(), true
 				return
@@ -221,7 +221,7 @@ func describeRow(row *wire.Row) string {
 
 // isSettled reads a differing key from the copies again, in parallel, and reports whether they now agree, or have all
 // reached the newest state of the first read. A key that is overwritten continuously may never agree at one instant.
-func (c *Client) isSettled(ctx context.Context, bucketID routing.BucketID, difference *Difference, cursors []*copyCursor) bool {
+func (c *Client) isSettled(ctx context.Context, partitionID routing.PartitionID, difference *Difference, cursors []*copyCursor) bool {
 	key := difference.Key
 	rows, errs := make([]*wire.Row, len(cursors)), make([]error, len(cursors))
 	var group sync.WaitGroup
@@ -230,7 +230,7 @@ func (c *Client) isSettled(ctx context.Context, bucketID routing.BucketID, diffe
 			continue
 		}
 		group.Go(func() {
-			reply, err := c.listCopy(ctx, cursor.address, wire.InspectRequest{BucketID: bucketID, Prefix: key, Limit: 1})
+			reply, err := c.listCopy(ctx, cursor.address, wire.InspectRequest{PartitionID: partitionID, Prefix: key, Limit: 1})
 			if errs[index] = err; err == nil && len(reply.Rows) > 0 && reply.Rows[0].Key == key {
 				rows[index] = &reply.Rows[0]
 			}

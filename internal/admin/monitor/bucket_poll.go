@@ -28,7 +28,7 @@ func (c *Collector) PollBucket(ctx context.Context, config *routing.Config) (*ro
 			group.Go(func() {
 				node, report := previous.GetNode(source.NodeID), (*Report)(nil)
 				if !node.IsDown() {
-					node, report = c.pollCopy(ctx, &source, config.BucketID)
+					node, report = c.pollCopy(ctx, &source, config.PartitionID)
 				}
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -44,12 +44,12 @@ func (c *Collector) PollBucket(ctx context.Context, config *routing.Config) (*ro
 	}
 }
 
-func (c *Collector) pollCopy(ctx context.Context, source *routing.Source, bucketID routing.BucketID) (*NodeView, *Report) {
+func (c *Collector) pollCopy(ctx context.Context, source *routing.Source, partitionID routing.PartitionID) (*NodeView, *Report) {
 	result, timeout := pollResult{nodeID: source.NodeID, sentAt: time.Now()}, bucketPollTimeout
 	if downSince := c.leadership.GetDownSince(source.NodeID); !downSince.IsZero() {
 		result.sentAt, timeout = downSince, downNodeTimeout
 	}
 	result.response, result.err = wire.Call(ctx, c.transport, c.Addresses.Resolve(source.NodeID, source.Address),
-		newPoll(&ReportRequest{BucketID: bucketID}, timeout))
+		newPoll(&ReportRequest{PartitionID: partitionID}, timeout))
 	return applyResult(&unknownNode, &result)
 }

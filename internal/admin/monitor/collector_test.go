@@ -21,7 +21,7 @@ import (
 
 type fakeNode struct {
 	routing.Destination
-	copies     map[routing.BucketID]monitor.CopyReport
+	copies     map[routing.PartitionID]monitor.CopyReport
 	reporter   *monitor.Reporter
 	leadership *monitor.Leadership
 	collector  *monitor.Collector
@@ -30,7 +30,7 @@ type fakeNode struct {
 
 func (n *fakeNode) ReadNode() monitor.NodeReport             { return monitor.NodeReport{NodeID: n.NodeID} }
 func (n *fakeNode) ReadCopies() iter.Seq[monitor.CopyReport] { return maps.Values(n.copies) }
-func (n *fakeNode) ReadCopy(routing.BucketID) (monitor.CopyReport, *routing.Config) {
+func (n *fakeNode) ReadCopy(routing.PartitionID) (monitor.CopyReport, *routing.Config) {
 	return monitor.CopyReport{}, nil
 }
 
@@ -47,7 +47,7 @@ func newFakeCluster(t *testing.T, nodeCount int) *fakeCluster {
 	var destinations []routing.Destination
 	for index := range nodeCount {
 		name := fmt.Sprintf("node-%04d", index)
-		node := &fakeNode{Destination: routing.Destination{NodeID: routing.NodeID(name), Address: name}, copies: map[routing.BucketID]monitor.CopyReport{}}
+		node := &fakeNode{Destination: routing.Destination{NodeID: routing.NodeID(name), Address: name}, copies: map[routing.PartitionID]monitor.CopyReport{}}
 		node.reporter, node.leadership = monitor.NewReporter(node), monitor.NewLeadership(node.Destination)
 		node.collector = monitor.NewCollector(cluster, node.leadership, func() ([]routing.Destination, *routing.Config) { return destinations, cluster.systemConfig })
 		cluster.nodes, cluster.byAddress[name], destinations = append(cluster.nodes, node), node, append(destinations, node.Destination)
@@ -101,20 +101,20 @@ func TestViewFollowsChangesRemovalsAndRestarts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newFakeCluster(t, 3)
 		poller, node := cluster.nodes[0], cluster.nodes[1]
-		for id := range routing.BucketID(50_000) {
-			node.copies[id+2] = monitor.CopyReport{BucketID: id + 2, HasData: true, ByteCount: 1, WaitReason: strings.Repeat("w", 1000)}
+		for id := range routing.PartitionID(50_000) {
+			node.copies[id+2] = monitor.CopyReport{PartitionID: id + 2, HasData: true, ByteCount: 1, WaitReason: strings.Repeat("w", 1000)}
 		}
 		require.Len(t, poller.pollExactly()[node.NodeID].Copies, 50_000, "a report beyond one frame is paged")
 
 		cluster.responseBytes = 0
-		node.copies[2] = monitor.CopyReport{BucketID: 2, HasData: true, ByteCount: 7}
-		node.copies[3] = monitor.CopyReport{BucketID: 3}
+		node.copies[2] = monitor.CopyReport{PartitionID: 2, HasData: true, ByteCount: 7}
+		node.copies[3] = monitor.CopyReport{PartitionID: 3}
 		copies := poller.pollExactly()[node.NodeID].Copies
 		assert.Equal(t, int64(7), copies[2].ByteCount)
 		assert.Len(t, copies, 49_999)
 		assert.Less(t, cluster.responseBytes, 1000, "unchanged copies were sent again")
 
-		node.copies = map[routing.BucketID]monitor.CopyReport{9: {BucketID: 9, HasData: true}}
+		node.copies = map[routing.PartitionID]monitor.CopyReport{9: {PartitionID: 9, HasData: true}}
 		node.reporter = monitor.NewReporter(node)
 		assert.Len(t, poller.pollExactly()[node.NodeID].Copies, 1)
 	})
@@ -125,11 +125,11 @@ func TestRatesConvergeAndDecayToZero(t *testing.T) {
 		node := newFakeCluster(t, 3).nodes[0]
 		for second := range uint64(200) {
 			time.Sleep(time.Second)
-			node.copies[2] = monitor.CopyReport{BucketID: 2, HasData: true, RequestCount: 100 * second, StaleRequestCount: 30 * second}
+			node.copies[2] = monitor.CopyReport{PartitionID: 2, HasData: true, RequestCount: 100 * second, StaleRequestCount: 30 * second}
 			node.pollExactly()
 		}
 		view := node.collector.GetView()
-		load := view.GetLoad(&routing.Config{BucketID: 2, Sources: []routing.Source{{NodeID: node.NodeID}}})
+		load := view.GetLoad(&routing.Config{PartitionID: 2, Sources: []routing.Source{{NodeID: node.NodeID}}})
 		assert.InDelta(t, 100, load.RequestRate, 1)
 		assert.InDelta(t, 100, view[node.NodeID].Report.RequestRate, 1)
 		assert.InDelta(t, 0.3, load.GetStaleShare(), 0.001)

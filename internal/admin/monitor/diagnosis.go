@@ -69,7 +69,7 @@ func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout 
 
 func (v View) describeNonVoter(config *routing.Config, source *routing.Source) string {
 	node := v.GetNode(source.NodeID)
-	report, hasCopy := node.Copies[config.BucketID]
+	report, hasCopy := node.Copies[config.PartitionID]
 	var description string
 	switch {
 	case node.IsDown():
@@ -94,7 +94,7 @@ func (v View) findRecoveryStep(config *routing.Config, voters routing.Set) (reco
 	members, down := config.GetOldSet(), v.SelectDown(config)
 	var lost, confirmed routing.Set
 	for index := range (members &^ down &^ voters).All() {
-		report, hasCopy := v.GetNode(config.Sources[index].NodeID).Copies[config.BucketID]
+		report, hasCopy := v.GetNode(config.Sources[index].NodeID).Copies[config.PartitionID]
 		if !hasCopy || report.IsLost || config.Sources[index].IsLost {
 			lost |= routing.NewSet(index)
 		} else if report.IsConfirmed {
@@ -107,7 +107,7 @@ func (v View) findRecoveryStep(config *routing.Config, voters routing.Set) (reco
 		return "the new set of the move has no majority, and the old set has one", "reelstore bucket abort-move " + config.Name
 	case voters.HasMajorityOf(members):
 		return "the destinations of the forced recovery do not vote; start them, or force another recovery", "reelstore bucket force-recover " + config.Name
-	case (voters | confirmed).HasMajorityOf(members) || (members&^down).HasRecoveryQuorumOf(members, lost) && (lost == 0 || config.BucketID != routing.SystemBucketID):
+	case (voters | confirmed).HasMajorityOf(members) || (members&^down).HasRecoveryQuorumOf(members, lost) && (lost == 0 || config.PartitionID != routing.SystemBucketID):
 		return "the sources that are up recover by themselves", ""
 	case intact.HasMajorityOf(members) && down&members != 0:
 		unproven := listNodeIDs(config, intact&^voters&^confirmed)[:members.Count()/2+1-((voters|confirmed)&members).Count()]

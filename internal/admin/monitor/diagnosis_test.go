@@ -18,8 +18,8 @@ func createView(states string) monitor.View {
 	view := monitor.View{}
 	for index, state := range states {
 		nodeID := routing.NodeID(rune('a' + index))
-		node := &monitor.NodeView{Report: monitor.NodeReport{NodeID: nodeID}, Copies: map[routing.BucketID]monitor.CopyReport{
-			2: {BucketID: 2, ConfigVersion: 1, HasData: true, IsLost: state == 'l', IsConfirmed: state == 'c'}}}
+		node := &monitor.NodeView{Report: monitor.NodeReport{NodeID: nodeID}, Copies: map[routing.PartitionID]monitor.CopyReport{
+			2: {PartitionID: 2, ConfigVersion: 1, HasData: true, IsLost: state == 'l', IsConfirmed: state == 'c'}}}
 		if state == 'd' {
 			node.DownSince = time.Now()
 		} else if state != 'u' {

@@ -25,7 +25,7 @@ func (v View) GetLag(config *routing.Config, index int) Lag {
 	if node.IsDown() || !config.GetMembers().Contains(index) {
 		return Lag{}
 	}
-	lag := node.Copies[config.BucketID].Lag
+	lag := node.Copies[config.PartitionID].Lag
 	if duration := v.getIsolationDuration(config, index); duration > lag.Duration {
 		lag = Lag{Duration: duration, Cause: "the other sources cannot reach it at " + source.Address}
 	}

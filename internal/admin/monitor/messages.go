@@ -17,8 +17,8 @@ import (
 
 // ReportRequest is the header of wire.MethodReportLoad.
 type ReportRequest struct {
-	// BucketID, unless it is 0, asks for that copy and its config only. The other fields are then ignored.
-	BucketID routing.BucketID
+	// PartitionID, unless it is 0, asks for that copy and its config only. The other fields are then ignored.
+	PartitionID routing.PartitionID
 	// Session and Sequence come from the previous report that the sender applied, or are 0.
 	Session, Sequence uint64
 	IsExact           bool // Also report the copies of which only the counts and rates changed.
@@ -96,7 +96,7 @@ type Traffic struct {
 
 // CopyReport describes one node's copy of one bucket.
 type CopyReport struct {
-	BucketID                        routing.BucketID
+	PartitionID                     routing.PartitionID
 	ConfigVersion                   uint64
 	HasData                         bool
 	IsVoter, IsLost, IsConfirmed    bool

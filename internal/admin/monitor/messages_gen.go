@@ -201,9 +201,9 @@ func (z *CopyReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 17
 	o = append(o, 0xdc, 0x0, 0x11)
-	o, err = z.BucketID.MarshalMsg(o)
+	o, err = z.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "BucketID")
+		err = msgp.WrapError(err, "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.ConfigVersion)
@@ -242,9 +242,9 @@ func (z *CopyReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.BucketID.UnmarshalMsg(bts)
+		bts, err = z.PartitionID.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "BucketID")
+			err = msgp.WrapError(err, "PartitionID")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -426,7 +426,7 @@ func (z *CopyReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyReport) Msgsize() (s int) {
-	s = 3 + z.BucketID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Phase) + msgp.StringPrefixSize + len(z.WaitReason) + z.BackfillSource.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Float32Size + msgp.Float32Size + 1 + msgp.DurationSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Lag.Cause) + msgp.Int64Size
+	s = 3 + z.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Phase) + msgp.StringPrefixSize + len(z.WaitReason) + z.BackfillSource.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Float32Size + msgp.Float32Size + 1 + msgp.DurationSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Lag.Cause) + msgp.Int64Size
 	return
 }
 
@@ -985,9 +985,9 @@ func (z *ReportRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
 	o = append(o, 0x97)
-	o, err = z.BucketID.MarshalMsg(o)
+	o, err = z.PartitionID.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "BucketID")
+		err = msgp.WrapError(err, "PartitionID")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Session)
@@ -1020,9 +1020,9 @@ func (z *ReportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.BucketID.UnmarshalMsg(bts)
+		bts, err = z.PartitionID.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "BucketID")
+			err = msgp.WrapError(err, "PartitionID")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1101,7 +1101,7 @@ func (z *ReportRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReportRequest) Msgsize() (s int) {
-	s = 1 + z.BucketID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.LeaderID.Msgsize() + msgp.StringPrefixSize + len(z.LeaderAddress)
+	s = 1 + z.PartitionID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.LeaderID.Msgsize() + msgp.StringPrefixSize + len(z.LeaderAddress)
 	if z.Advisory == nil {
 		s += msgp.NilSize
 	} else {

@@ -37,7 +37,7 @@ type Local interface {
 	// ReadCopies yields, without rates, a report for every bucket of which the node has ever installed a config.
 	ReadCopies() iter.Seq[CopyReport]
 	// ReadCopy returns one of those reports and its config, which is nil if there is none.
-	ReadCopy(routing.BucketID) (CopyReport, *routing.Config)
+	ReadCopy(routing.PartitionID) (CopyReport, *routing.Config)
 }
 
 // Reporter produces a node's reports. It numbers the changes of copies, and so keeps no state per polling node.
@@ -46,7 +46,7 @@ type Reporter struct {
 	session uint64
 
 	mutex                         sync.Mutex
-	copies                        map[routing.BucketID]*trackedCopy
+	copies                        map[routing.PartitionID]*trackedCopy
 	sequence                      uint64
 	requestRate                   float64
 	laggingCopyCount              int
@@ -63,7 +63,7 @@ type trackedCopy struct {
 
 // NewReporter returns a Reporter for local.
 func NewReporter(local Local) *Reporter {
-	return &Reporter{local: local, session: routing.DrawID[uint64](), copies: map[routing.BucketID]*trackedCopy{}, ratesMeasuredAt: time.Now()}
+	return &Reporter{local: local, session: routing.DrawID[uint64](), copies: map[routing.PartitionID]*trackedCopy{}, ratesMeasuredAt: time.Now()}
 }
 
 // CreateReport answers request.
@@ -71,10 +71,10 @@ func (r *Reporter) CreateReport(request *ReportRequest) *Report {
 	report := &Report{Node: r.local.ReadNode(), Session: r.session}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if request.BucketID != 0 {
+	if request.PartitionID != 0 {
 		var current CopyReport
-		if current, report.Config = r.local.ReadCopy(request.BucketID); report.Config != nil {
-			if tracked := r.copies[request.BucketID]; tracked != nil {
+		if current, report.Config = r.local.ReadCopy(request.PartitionID); report.Config != nil {
+			if tracked := r.copies[request.PartitionID]; tracked != nil {
 				current.RequestRate, current.StaleRequestRate = tracked.requestRate, tracked.staleRequestRate
 			}
 			report.Copies = []CopyReport{current}
@@ -133,10 +133,10 @@ func (r *Reporter) sampleCopies(isExact bool) {
 		if current.Lag.Duration > 0 {
 			r.laggingCopyCount++
 		}
-		tracked := r.copies[current.BucketID]
+		tracked := r.copies[current.PartitionID]
 		if tracked == nil {
 			tracked = new(trackedCopy)
-			r.copies[current.BucketID] = tracked
+			r.copies[current.PartitionID] = tracked
 		}
 		if shouldMeasure {
 			requestCount += current.RequestCount - tracked.requestCount

@@ -43,7 +43,7 @@ func (s *Snapshot) ListCandidates() []*placement.Node {
 			source := &config.Sources[index]
 			if candidate := byID[source.NodeID]; candidate != nil {
 				candidate.AddSource(byteCount)
-				held := s.GetNode(source.NodeID).Copies[config.BucketID]
+				held := s.GetNode(source.NodeID).Copies[config.PartitionID]
 				candidate.SpareBytes += Load{ObjectCount: held.ObjectCount, ByteCount: held.ByteCount}.EstimateDiskBytes() // Already on the disk.
 			}
 		}

@@ -14,11 +14,11 @@ type View map[routing.NodeID]*NodeView
 
 // NodeView is what a collector knows of one node. The reports of a node that is down are its last ones.
 type NodeView struct {
-	Report    NodeReport                      // Zero if the node has never reported.
-	Copies    map[routing.BucketID]CopyReport // Those that hold data.
-	DownSince time.Time                       // Monotonic; zero while the node answers.
-	Error     string                          // Why the node is down.
-	FullSince time.Time                       // Monotonic; zero unless the disk is nearly full.
+	Report    NodeReport                         // Zero if the node has never reported.
+	Copies    map[routing.PartitionID]CopyReport // Those that hold data.
+	DownSince time.Time                          // Monotonic; zero while the node answers.
+	Error     string                             // Why the node is down.
+	FullSince time.Time                          // Monotonic; zero unless the disk is nearly full.
 
 	session, sequence, advisoryDigest uint64
 	isTruncated                       bool
@@ -67,7 +67,7 @@ func (n *NodeView) applyReport(report *Report) *NodeView {
 	}
 	switch {
 	case report.Session != n.session || n.Copies == nil:
-		next.Copies = make(map[routing.BucketID]CopyReport, len(report.Copies))
+		next.Copies = make(map[routing.PartitionID]CopyReport, len(report.Copies))
 	case len(report.Copies) > 0:
 		next.Copies = maps.Clone(n.Copies)
 	default:
@@ -75,9 +75,9 @@ func (n *NodeView) applyReport(report *Report) *NodeView {
 	}
 	for _, changed := range report.Copies {
 		if changed.HasData {
-			next.Copies[changed.BucketID] = changed
+			next.Copies[changed.PartitionID] = changed
 		} else {
-			delete(next.Copies, changed.BucketID)
+			delete(next.Copies, changed.PartitionID)
 		}
 	}
 	return next
@@ -103,7 +103,7 @@ func (v View) GetLoad(config *routing.Config) Load {
 	var load Load
 	for index := range config.Sources {
 		node := v.GetNode(config.Sources[index].NodeID)
-		report := node.Copies[config.BucketID]
+		report := node.Copies[config.PartitionID]
 		load.ObjectCount, load.ByteCount = max(load.ObjectCount, report.ObjectCount), max(load.ByteCount, report.ByteCount)
 		if !node.IsDown() {
 			load.RequestRate += float64(report.RequestRate)
@@ -129,7 +129,7 @@ func (l Load) GetStaleShare() float64 {
 
 // GetIncomingCopy returns the report of the destination of the bucket's most recent move, or a zero report.
 func (v View) GetIncomingCopy(config *routing.Config) CopyReport {
-	return v.GetNode(config.Move.To).Copies[config.BucketID]
+	return v.GetNode(config.Move.To).Copies[config.PartitionID]
 }
 
 // SelectDown returns the sources whose node is down.
@@ -153,7 +153,7 @@ func (v View) SelectVoters(config *routing.Config) routing.Set {
 			standing.Incarnation = node.Report.Incarnation
 		}
 		isVoter := config.IsVoter(index, standing)
-		if report := node.Copies[config.BucketID]; report.ConfigVersion > config.Version {
+		if report := node.Copies[config.PartitionID]; report.ConfigVersion > config.Version {
 			isVoter = report.IsVoter
 		}
 		if isVoter && !node.IsDown() && !node.hasMovedFrom(source) {

@@ -73,9 +73,9 @@ func (p *Placer) UpdateDrain(ctx context.Context, request *adminapi.DrainRequest
 		switch {
 		case !config.IsMoving() || config.Move.From != request.NodeID || isRebuilding(config):
 		case request.ShouldCancel && !snapshot.IsDead(request.NodeID):
-			actions = append(actions, action{bucketID: config.BucketID, nodeID: request.NodeID, plan: PlanAbort(config.Move, "the drain was cancelled", now)})
+			actions = append(actions, action{partitionID: config.PartitionID, nodeID: request.NodeID, plan: PlanAbort(config.Move, "the drain was cancelled", now)})
 		case updated.DrainAt > previous.DrainAt && config.Move.ScheduledAt == previous.DrainAt:
-			actions = append(actions, action{bucketID: config.BucketID, nodeID: request.NodeID, plan: PlanReschedule(config.Move, updated.DrainAt, now)})
+			actions = append(actions, action{partitionID: config.PartitionID, nodeID: request.NodeID, plan: PlanReschedule(config.Move, updated.DrainAt, now)})
 		}
 	}
 	return p.proposeActions(ctx, actions)
@@ -97,7 +97,7 @@ func (p *Placer) StartRebalance(ctx context.Context, switchAt int64) (placement.
 	var actions []action
 	for _, move := range listStartedMoves(snapshot) {
 		if move.started.Move.ScheduledAt > move.started.Move.RequestedAt {
-			actions = append(actions, action{bucketID: move.BucketID, plan: PlanReschedule(move.started.Move, switchAt, snapshot.Now.UnixNano())})
+			actions = append(actions, action{partitionID: move.PartitionID, plan: PlanReschedule(move.started.Move, switchAt, snapshot.Now.UnixNano())})
 		}
 	}
 	return plan, p.proposeActions(ctx, actions)
@@ -114,7 +114,7 @@ func (p *Placer) CancelRebalance(ctx context.Context, now int64) error {
 	}
 	var actions []action
 	for _, move := range listStartedMoves(p.TakeSnapshot()) {
-		actions = append(actions, action{bucketID: move.BucketID, plan: PlanAbort(move.started.Move, "the rebalance was cancelled", now)})
+		actions = append(actions, action{partitionID: move.PartitionID, plan: PlanAbort(move.started.Move, "the rebalance was cancelled", now)})
 	}
 	return p.proposeActions(ctx, actions)
 }

@@ -42,7 +42,7 @@ type Options struct {
 	Limits     Table[adminapi.Limits]
 	Rebalances Table[RebalanceRecord]
 	// Propose is Reconfigurer.Propose.
-	Propose func(context.Context, routing.BucketID, func(*routing.Config) (*routing.Config, error)) (*routing.Config, error)
+	Propose func(context.Context, routing.PartitionID, func(*routing.Config) (*routing.Config, error)) (*routing.Config, error)
 	// TakeSnapshot returns this node's copy of the directory with the last load reports. It does not block, and the
 	// caller owns the slices.
 	TakeSnapshot func() *monitor.Snapshot
@@ -56,8 +56,8 @@ type Placer struct {
 	passLock *semaphore.Weighted
 
 	mutex         sync.Mutex
-	proposed      map[routing.BucketID]*routing.Config // Results of proposals that the directory does not show yet.
-	failures      map[routing.BucketID]failure
+	proposed      map[routing.PartitionID]*routing.Config // Results of proposals that the directory does not show yet.
+	failures      map[routing.PartitionID]failure
 	waitReasons   map[routing.NodeID]string
 	passedAt      time.Time
 	drainTrackers map[routing.NodeID]progressTracker
@@ -72,8 +72,8 @@ type failure struct {
 
 // New returns an idle Placer.
 func New(options Options) *Placer {
-	return &Placer{options: options, passLock: semaphore.NewWeighted(1), proposed: map[routing.BucketID]*routing.Config{},
-		failures: map[routing.BucketID]failure{}, drainTrackers: map[routing.NodeID]progressTracker{}}
+	return &Placer{options: options, passLock: semaphore.NewWeighted(1), proposed: map[routing.PartitionID]*routing.Config{},
+		failures: map[routing.PartitionID]failure{}, drainTrackers: map[routing.NodeID]progressTracker{}}
 }
 
 // TakeSnapshot is Options.TakeSnapshot with the results of this placer's recent proposals.
@@ -84,10 +84,10 @@ func (p *Placer) TakeSnapshot() *monitor.Snapshot {
 	if len(p.proposed) == 0 {
 		return snapshot
 	}
-	stillNewer := map[routing.BucketID]*routing.Config{}
+	stillNewer := map[routing.PartitionID]*routing.Config{}
 	for index, config := range snapshot.Configs {
-		if newer := p.proposed[config.BucketID]; newer.GetVersion() > config.Version {
-			snapshot.Configs[index], stillNewer[config.BucketID] = newer, newer
+		if newer := p.proposed[config.PartitionID]; newer.GetVersion() > config.Version {
+			snapshot.Configs[index], stillNewer[config.PartitionID] = newer, newer
 		}
 	}
 	p.proposed = stillNewer
@@ -104,16 +104,16 @@ func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
 	current := p.adoptRebalance(snapshot)
 
 	p.mutex.Lock()
-	decisions := newPass(snapshot, p.GetLimits().MovesPerNode, func(bucketID routing.BucketID) bool {
-		return time.Since(p.failures[bucketID].failedAt) < retryDelay
+	decisions := newPass(snapshot, p.GetLimits().MovesPerNode, func(partitionID routing.PartitionID) bool {
+		return time.Since(p.failures[partitionID].failedAt) < retryDelay
 	})
 	hasWork = decisions.planEvacuations()
 	if current != nil {
 		decisions.planRebalance(current)
 	}
-	for bucketID, recent := range p.failures {
+	for partitionID, recent := range p.failures {
 		if time.Since(recent.failedAt) > retryDelay+proposalTimeout {
-			delete(p.failures, bucketID)
+			delete(p.failures, partitionID)
 		} else if decisions.waitReasons[recent.nodeID] == "" {
 			decisions.waitReasons[recent.nodeID] = recent.message
 		}
@@ -138,7 +138,7 @@ func (p *Placer) proposeActions(ctx context.Context, actions []action) error {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
 			defer cancel()
-			config, err := p.options.Propose(ctx, current.bucketID, current.plan)
+			config, err := p.options.Propose(ctx, current.partitionID, current.plan)
 			return p.recordOutcome(&current, config, err)
 		})
 	}
@@ -151,13 +151,13 @@ func (p *Placer) recordOutcome(proposal *action, config *routing.Config, err err
 	if wire.GetCode(err) == wire.CodeNoSuchBucket {
 		return nil
 	} else if err != nil {
-		err = fmt.Errorf("bucket with ID %s: %w", proposal.bucketID, err)
-		p.failures[proposal.bucketID] = failure{proposal.nodeID, time.Now(), err.Error()}
+		err = fmt.Errorf("bucket with ID %s: %w", proposal.partitionID, err)
+		p.failures[proposal.partitionID] = failure{proposal.nodeID, time.Now(), err.Error()}
 		return err
 	}
-	delete(p.failures, proposal.bucketID)
+	delete(p.failures, proposal.partitionID)
 	if config.Status != routing.StatusDeleted {
-		p.proposed[config.BucketID] = config
+		p.proposed[config.PartitionID] = config
 	}
 	if move := proposal.planned; move != nil && config.Move.From == move.From && config.Move.To == move.To {
 		move.started = config

@@ -42,15 +42,15 @@ type fixture struct {
 	nodes   memoryTable[directory.NodeRecord]
 	view    monitor.View
 	mutex   sync.Mutex
-	configs map[routing.BucketID]*routing.Config
+	configs map[routing.PartitionID]*routing.Config
 }
 
 func newFixture(t *testing.T, nodeCount, movesPerNode int) *fixture {
-	f := &fixture{T: t, nodes: memoryTable[directory.NodeRecord]{}, view: monitor.View{}, configs: map[routing.BucketID]*routing.Config{}}
+	f := &fixture{T: t, nodes: memoryTable[directory.NodeRecord]{}, view: monitor.View{}, configs: map[routing.PartitionID]*routing.Config{}}
 	for index := range nodeCount {
 		nodeID := routing.NodeID(fmt.Sprint("n", index))
 		f.nodes[string(nodeID)] = &directory.NodeRecord{Destination: routing.Destination{NodeID: nodeID, Zone: fmt.Sprint(index % 3)}}
-		f.view[nodeID] = &monitor.NodeView{Report: monitor.NodeReport{NodeID: nodeID, DiskFreeBytes: 1 << 40}, Copies: map[routing.BucketID]monitor.CopyReport{}}
+		f.view[nodeID] = &monitor.NodeView{Report: monitor.NodeReport{NodeID: nodeID, DiskFreeBytes: 1 << 40}, Copies: map[routing.PartitionID]monitor.CopyReport{}}
 	}
 	f.options = placer.Options{Nodes: f.nodes, Limits: memoryTable[adminapi.Limits]{}, Rebalances: memoryTable[placer.RebalanceRecord]{},
 		Propose: f.proposeConfig, TakeSnapshot: f.takeSnapshot, Logger: slog.New(slog.DiscardHandler)}
@@ -64,15 +64,15 @@ func (f *fixture) setMovesPerNode(count int) {
 	require.NoError(f, err)
 }
 
-func (f *fixture) proposeConfig(_ context.Context, bucketID routing.BucketID, plan func(*routing.Config) (*routing.Config, error)) (*routing.Config, error) {
+func (f *fixture) proposeConfig(_ context.Context, partitionID routing.PartitionID, plan func(*routing.Config) (*routing.Config, error)) (*routing.Config, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	successor, err := plan(f.configs[bucketID])
+	successor, err := plan(f.configs[partitionID])
 	if successor != nil {
 		assert.NoError(f, successor.Validate())
-		f.configs[bucketID] = successor
+		f.configs[partitionID] = successor
 	}
-	return f.configs[bucketID], err
+	return f.configs[partitionID], err
 }
 
 func (f *fixture) takeSnapshot() *monitor.Snapshot {
@@ -84,19 +84,19 @@ func (f *fixture) takeSnapshot() *monitor.Snapshot {
 }
 
 // addBuckets returns the ID of the last of count new buckets of 1,000 bytes.
-func (f *fixture) addBuckets(count int, nodeIDs ...string) (bucketID routing.BucketID) {
+func (f *fixture) addBuckets(count int, nodeIDs ...string) (partitionID routing.PartitionID) {
 	for range count {
-		bucketID = routing.BucketID(len(f.configs) + 2)
+		partitionID = routing.PartitionID(len(f.configs) + 2)
 		var destinations []routing.Destination
 		for _, nodeID := range nodeIDs {
 			destinations = append(destinations, f.nodes[nodeID].Destination)
-			f.view[routing.NodeID(nodeID)].Copies[bucketID] = monitor.CopyReport{BucketID: bucketID, ConfigVersion: 1, HasData: true, ByteCount: 1000}
+			f.view[routing.NodeID(nodeID)].Copies[partitionID] = monitor.CopyReport{PartitionID: partitionID, ConfigVersion: 1, HasData: true, ByteCount: 1000}
 		}
-		config, err := routing.NewConfig(bucketID, "bucket-"+bucketID.String(), 1, destinations, 1)
+		config, err := routing.NewConfig(partitionID, "bucket-"+partitionID.String(), 1, destinations, 1)
 		require.NoError(f, err)
-		f.configs[bucketID] = config
+		f.configs[partitionID] = config
 	}
-	return bucketID
+	return partitionID
 }
 
 // runPass returns the moving buckets after one pass.
@@ -113,8 +113,8 @@ func (f *fixture) listMoving() []*routing.Config {
 func (f *fixture) runToCompletion() (moveCount int) {
 	for moving := f.runPass(); len(moving) > 0; moving = f.runPass() {
 		for _, config := range moving {
-			f.configs[config.BucketID] = config.EnterJoint(time.Now().UnixNano()).CommitMove(config.Move)
-			f.view[config.Move.To].Copies[config.BucketID] = f.view[config.Move.From].Copies[config.BucketID]
+			f.configs[config.PartitionID] = config.EnterJoint(time.Now().UnixNano()).CommitMove(config.Move)
+			f.view[config.Move.To].Copies[config.PartitionID] = f.view[config.Move.From].Copies[config.PartitionID]
 			moveCount++
 		}
 	}
@@ -151,7 +151,7 @@ func TestWorstOffBucketIsRepairedFirst(t *testing.T) {
 	f.view["n0"].DownSince = time.Now().Add(-deadTimeout)
 	moving := f.runPass()
 	require.Len(t, moving, 1)
-	assert.Equal(t, degraded, moving[0].BucketID)
+	assert.Equal(t, degraded, moving[0].PartitionID)
 }
 
 func TestBucketWithoutQuorumIsReportedAndNotMoved(t *testing.T) {
@@ -195,7 +195,7 @@ func TestScheduledDrainBackfillsEverythingAndCanBeRescheduledAndCancelled(t *tes
 	for expectedCount := 2; expectedCount <= 6; expectedCount += 2 {
 		require.Len(t, f.runPass(), expectedCount)
 		for _, config := range f.listMoving() {
-			f.view["n3"].Copies[config.BucketID] = monitor.CopyReport{ConfigVersion: config.Version, Phase: monitor.PhaseScheduled}
+			f.view["n3"].Copies[config.PartitionID] = monitor.CopyReport{ConfigVersion: config.Version, Phase: monitor.PhaseScheduled}
 		}
 	}
 	requireSchedule(at)
@@ -210,13 +210,13 @@ func TestScheduledDrainBackfillsEverythingAndCanBeRescheduledAndCancelled(t *tes
 
 func TestScheduledMoveDoesNotDelayARepair(t *testing.T) {
 	f := newFixture(t, 6, 2)
-	bucketID := f.addBuckets(1, "n0", "n1", "n2")
+	partitionID := f.addBuckets(1, "n0", "n1", "n2")
 	f.updateDrain(adminapi.DrainRequest{NodeID: "n0", At: time.Now().Add(time.Hour)})
 	require.Len(t, f.runPass(), 1)
 	f.view["n1"].DownSince = time.Now().Add(-deadTimeout)
 	require.Empty(t, f.runPass())
 	require.Len(t, f.runPass(), 1)
-	assert.Equal(t, routing.NodeID("n1"), f.configs[bucketID].Move.From)
+	assert.Equal(t, routing.NodeID("n1"), f.configs[partitionID].Move.From)
 }
 
 func TestLimitOfZeroPausesAndSaysSo(t *testing.T) {
@@ -293,7 +293,7 @@ func TestNewPlacerReschedulesAndCancelsOnlyTheMovesOfTheRebalance(t *testing.T) 
 	require.NoError(t, err)
 	for _, config := range moving {
 		if config != manual {
-			assert.Equal(t, postponedAt, f.configs[config.BucketID].Move.ScheduledAt)
+			assert.Equal(t, postponedAt, f.configs[config.PartitionID].Move.ScheduledAt)
 		}
 	}
 
@@ -305,8 +305,8 @@ func TestNewPlacerReschedulesAndCancelsOnlyTheMovesOfTheRebalance(t *testing.T) 
 func TestRebalanceIgnoresTheSizeOfTheSystemBucket(t *testing.T) {
 	f := newFixture(t, 6, 4)
 	f.addBuckets(50, "n0", "n1", "n2")
-	bucketID := f.addBuckets(51, "n3", "n4", "n5")
-	f.configs[bucketID].BucketID = routing.SystemBucketID
+	partitionID := f.addBuckets(51, "n3", "n4", "n5")
+	f.configs[partitionID].PartitionID = routing.SystemBucketID
 	f.view["n3"].Copies[routing.SystemBucketID] = monitor.CopyReport{ByteCount: 40_000}
 	assert.Empty(t, placer.PlanRebalance(f.TakeSnapshot()).Moves)
 }
@@ -329,11 +329,11 @@ func TestDrainUsesAHotNodeOnlyIfItsZoneHasNoOther(t *testing.T) {
 
 func TestLaggingCopyIsReplacedOnlyIfItDoesNotCatchUp(t *testing.T) {
 	f := newFixture(t, 6, 4)
-	bucketID := f.addBuckets(3, "n0", "n1", "n2")
+	partitionID := f.addBuckets(3, "n0", "n1", "n2")
 	setLag := func(lag monitor.Lag) {
-		report := f.view["n0"].Copies[bucketID]
+		report := f.view["n0"].Copies[partitionID]
 		report.Lag = lag
-		f.view["n0"].Copies[bucketID], f.view["n0"].Report.LaggingCopyCount = report, 1
+		f.view["n0"].Copies[partitionID], f.view["n0"].Report.LaggingCopyCount = report, 1
 	}
 	setLag(monitor.Lag{Duration: deadTimeout / 2})
 	require.Empty(t, f.runPass())
@@ -345,7 +345,7 @@ func TestLaggingCopyIsReplacedOnlyIfItDoesNotCatchUp(t *testing.T) {
 	setLag(monitor.Lag{Duration: deadTimeout})
 	require.Len(t, f.runPass(), 2, "the scheduled move is aborted")
 	require.Len(t, f.runPass(), 3)
-	assert.Equal(t, routing.NodeID("n0"), f.configs[bucketID].Move.From)
+	assert.Equal(t, routing.NodeID("n0"), f.configs[partitionID].Move.From)
 }
 
 func TestDrainLeavesTheReserveOfASmallDiskEmpty(t *testing.T) {

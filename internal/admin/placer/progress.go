@@ -126,7 +126,7 @@ func (p *Placer) MeasureRebalance(snapshot *monitor.Snapshot) *adminapi.Rebalanc
 	}
 	configs := indexConfigs(snapshot.Configs)
 	for _, move := range p.rebalance.moves {
-		if config := configs[move.BucketID]; config != nil {
+		if config := configs[move.PartitionID]; config != nil {
 			addRemainingMove(&progress.WorkProgress, snapshot, config, move.started != nil)
 		}
 	}

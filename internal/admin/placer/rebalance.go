@@ -38,13 +38,13 @@ func PlanRebalance(snapshot *monitor.Snapshot) placement.Plan {
 	evacuations := findEvacuations(snapshot)
 	buckets := make([]placement.Bucket, 0, len(snapshot.Configs))
 	for _, config := range snapshot.Configs {
-		if config.BucketID == routing.SystemBucketID {
+		if config.PartitionID == routing.SystemBucketID {
 			continue
 		}
 		load, health := snapshot.GetLoad(config), snapshot.GetHealth(config)
 		// An earlier plan may have needed further moves of a bucket that it is moving, so this plan may queue them again.
 		isMovable := health == adminapi.HealthOK || health == adminapi.HealthMoving && isMovingForRebalance(config)
-		bucket := placement.Bucket{ID: config.BucketID, ByteCount: load.ByteCount, RequestRate: load.RequestRate, IsPinned: !isMovable}
+		bucket := placement.Bucket{ID: config.PartitionID, ByteCount: load.ByteCount, RequestRate: load.RequestRate, IsPinned: !isMovable}
 		for index := range monitor.SelectFinalSources(config).All() {
 			source := &config.Sources[index]
 			_, isEvacuated := evacuations[source.NodeID]
@@ -61,7 +61,7 @@ func PlanRebalance(snapshot *monitor.Snapshot) placement.Plan {
 // IDs are random, so any placer can tell from a config alone whether a rebalance started its move.
 func deriveSourceID(config *routing.Config) routing.SourceID {
 	const minSourceID = 1 << 63 // As in routing.DrawID.
-	return routing.SourceID(xxh3.HashString(fmt.Sprintf("%s %d %s", config.BucketID, config.Move.RequestedAt, config.Move.To)) | minSourceID)
+	return routing.SourceID(xxh3.HashString(fmt.Sprintf("%s %d %s", config.PartitionID, config.Move.RequestedAt, config.Move.To)) | minSourceID)
 }
 
 func isMovingForRebalance(config *routing.Config) bool {
@@ -74,7 +74,7 @@ func listStartedMoves(snapshot *monitor.Snapshot) []*plannedMove {
 	var moves []*plannedMove
 	for _, config := range snapshot.Configs {
 		if isMovingForRebalance(config) {
-			moves = append(moves, &plannedMove{placement.Move{BucketID: config.BucketID, From: config.Move.From, To: config.Move.To}, config})
+			moves = append(moves, &plannedMove{placement.Move{PartitionID: config.PartitionID, From: config.Move.From, To: config.Move.To}, config})
 		}
 	}
 	return moves
@@ -95,21 +95,21 @@ func (p *pass) planRebalance(current *rebalance) {
 	p.countMoves()
 	configs := indexConfigs(p.Configs)
 	current.moves = slices.DeleteFunc(current.moves, func(move *plannedMove) bool {
-		config, destination := configs[move.BucketID], p.byID[move.To]
+		config, destination := configs[move.PartitionID], p.byID[move.To]
 		switch {
 		case config == nil:
 			return true
 		case move.started != nil:
-			p.isTaken[move.BucketID] = true
+			p.isTaken[move.PartitionID] = true
 			return config.Version >= move.started.Version && !isRunning(config, move.started.Move)
 		case destination == nil:
 			return true
-		case p.isTaken[move.BucketID]:
+		case p.isTaken[move.PartitionID]:
 			return false
 		}
-		p.isTaken[move.BucketID] = true // Its later moves wait for this one.
+		p.isTaken[move.PartitionID] = true // Its later moves wait for this one.
 		switch {
-		case len(p.actions) >= maxActionCount || p.isDeferred(move.BucketID):
+		case len(p.actions) >= maxActionCount || p.isDeferred(move.PartitionID):
 		case p.movesPerNode == 0:
 			p.waitReasons[""] = pausedReason
 		case destination.IsBusy || p.isAtLimit(move.From):
@@ -135,10 +135,10 @@ func isMoveValid(config *routing.Config, from routing.NodeID, destination *place
 		placement.CountOthersInZone(config, from, destination.Zone) <= placement.CountOthersInZone(config, from, outgoing.Zone)
 }
 
-func indexConfigs(configs []*routing.Config) map[routing.BucketID]*routing.Config {
-	byID := make(map[routing.BucketID]*routing.Config, len(configs))
+func indexConfigs(configs []*routing.Config) map[routing.PartitionID]*routing.Config {
+	byID := make(map[routing.PartitionID]*routing.Config, len(configs))
 	for _, config := range configs {
-		byID[config.BucketID] = config
+		byID[config.PartitionID] = config
 	}
 	return byID
 }

@@ -21,24 +21,24 @@ const (
 
 // action is one config change that the placer proposes.
 type action struct {
-	bucketID routing.BucketID
-	nodeID   routing.NodeID // The node that the action helps to empty, or "" for a rebalance.
-	plan     func(current *routing.Config) (*routing.Config, error)
-	planned  *plannedMove // Set for a rebalance.
+	partitionID routing.PartitionID
+	nodeID      routing.NodeID // The node that the action helps to empty, or "" for a rebalance.
+	plan        func(current *routing.Config) (*routing.Config, error)
+	planned     *plannedMove // Set for a rebalance.
 }
 
 // pass decides, without I/O, which moves to start next. Dead nodes and stalled copies come first, then drains, then the rebalance.
 type pass struct {
 	*monitor.Snapshot
 	movesPerNode int
-	isDeferred   func(routing.BucketID) bool // The bucket's last proposal failed a moment ago.
+	isDeferred   func(routing.PartitionID) bool // The bucket's last proposal failed a moment ago.
 
 	evacuations        map[routing.NodeID]evacuation
 	candidates         []*placement.Node
 	unloadedCandidates []*placement.Node
 	byID               map[routing.NodeID]*placement.Node
 	moveCounts         map[routing.NodeID]int
-	isTaken            map[routing.BucketID]bool
+	isTaken            map[routing.PartitionID]bool
 
 	actions     []action
 	waitReasons map[routing.NodeID]string // By action.nodeID.
@@ -66,9 +66,9 @@ func findEvacuations(snapshot *monitor.Snapshot) map[routing.NodeID]evacuation {
 	return evacuations
 }
 
-func newPass(snapshot *monitor.Snapshot, movesPerNode int, isDeferred func(routing.BucketID) bool) *pass {
+func newPass(snapshot *monitor.Snapshot, movesPerNode int, isDeferred func(routing.PartitionID) bool) *pass {
 	return &pass{Snapshot: snapshot, movesPerNode: movesPerNode, isDeferred: isDeferred, evacuations: findEvacuations(snapshot),
-		isTaken: map[routing.BucketID]bool{}, waitReasons: map[routing.NodeID]string{}}
+		isTaken: map[routing.PartitionID]bool{}, waitReasons: map[routing.NodeID]string{}}
 }
 
 // countMoves prepares the candidates and the number of moves that occupy each node.
@@ -189,13 +189,13 @@ func (p *pass) findWorstSource(config *routing.Config, shouldCheckStalls bool) (
 
 // inspectBucket reports whether a move off from can start. If not, it records why or adjusts the move that is in the way.
 func (p *pass) inspectBucket(config *routing.Config, from routing.NodeID, reason evacuation) (needed replacement, isReady bool) {
-	p.isTaken[config.BucketID] = true
+	p.isTaken[config.PartitionID] = true
 	switch {
 	case p.GetHealth(config) == adminapi.HealthWaiting:
 		if p.waitReasons[from] == "" {
 			p.waitReasons[from] = fmt.Sprintf("bucket %s waits: %s", config.Name, p.DiagnoseBucket(config, p.Now, p.DeadTimeout).Reason)
 		}
-	case p.isDeferred(config.BucketID):
+	case p.isDeferred(config.PartitionID):
 	case config.IsMoving() && (!isRebuilding(config) || !reason.isRepair()):
 		p.adjustMove(config, from, reason)
 	default:
@@ -204,7 +204,7 @@ func (p *pass) inspectBucket(config *routing.Config, from routing.NodeID, reason
 		if reason.isRepair() {
 			needed.rank[1] = 0
 		}
-		if config.BucketID == routing.SystemBucketID {
+		if config.PartitionID == routing.SystemBucketID {
 			needed.rank[2] = 0
 		}
 		return needed, true
@@ -233,7 +233,7 @@ func (p *pass) adjustMove(config *routing.Config, nodeID routing.NodeID, current
 			config.Name, move.From, move.To, config.Name))
 	}
 	if plan != nil {
-		p.actions = append(p.actions, action{bucketID: config.BucketID, nodeID: nodeID, plan: plan})
+		p.actions = append(p.actions, action{partitionID: config.PartitionID, nodeID: nodeID, plan: plan})
 	}
 }
 
@@ -254,7 +254,7 @@ func (p *pass) startMove(added action, config *routing.Config, from routing.Node
 	destination.AddSource(p.GetLoad(config).EstimateDiskBytes())
 	p.occupyNodes(from, destination.NodeID)
 	now := p.Now.UnixNano()
-	added.bucketID, p.isTaken[config.BucketID] = config.BucketID, true
+	added.partitionID, p.isTaken[config.PartitionID] = config.PartitionID, true
 	added.plan = func(current *routing.Config) (*routing.Config, error) {
 		if !slices.EqualFunc(current.Sources, config.Sources, func(left, right routing.Source) bool { return left.ID == right.ID }) {
 			return nil, nil
