@@ -131,16 +131,3 @@ func selectFetched(config *routing.Config, replies *peer.Replies[wire.FetchReply
 	}
 	return highest, holders
 }
-
-// ReadChunk returns a range of this node's copy of a chunk, or CodeMissingChunk.
-func (c *Coordinator) ReadChunk(_ context.Context, config *routing.Config, request *wire.GetChunkRequest, buffer []byte) ([]byte, error) {
-	local, err := c.Replicas.FindReplica(config.PartitionID)
-	if err != nil {
-		return nil, err
-	}
-	body, err := local.ReadChunkInto(buffer, request.Chunk, request.Range)
-	if err != nil {
-		return nil, wire.NewError(wire.CodeMissingChunk, "%v", err)
-	}
-	return body, nil
-}

@@ -1,0 +1,51 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// chunkHedgeDelay is how long a source that lacks a chunk waits for one peer before it asks the others.
+const chunkHedgeDelay = 10 * fetchHedgeDelay
+
+// ReadChunk returns a range of a chunk, or CodeMissingChunk. If this node lacks the chunk it fetches it, because the client
+// may reach no other source.
+func (c *Coordinator) ReadChunk(ctx context.Context, config *routing.Config, request *wire.GetChunkRequest, buffer []byte) ([]byte, error) {
+	local, err := c.Replicas.FindReplica(config.PartitionID)
+	if err != nil {
+		return nil, err
+	}
+	body, localErr := local.ReadChunkInto(buffer, request.Chunk, request.Range)
+	if localErr == nil {
+		return body, nil
+	}
+	err = runOperation(config, request.ComputeRoutingKey(config.Interval), func(config *routing.Config) (err error) {
+		body, err = c.fetchChunk(ctx, config, request.Chunk)
+		return err
+	})
+	if err != nil {
+		return nil, wire.NewError(wire.CodeMissingChunk, "%v; %v", localErr, err)
+	}
+	return request.Range.Slice(body), nil
+}
+
+// fetchChunk returns the first intact copy of chunk that another member sends.
+func (c *Coordinator) fetchChunk(ctx context.Context, config *routing.Config, chunk object.ChunkID) (body []byte, err error) {
+	others := config.GetMembers() &^ routing.NewSet(config.FindIndex(c.Caller.NodeID))
+	_, err = peer.Gather(ctx, c.Caller, peer.Request{Config: config, Targets: routing.NewSet(c.Caller.SortByLatency(nil, config, others)[0]),
+		Reserves: others, HedgeDelay: chunkHedgeDelay, Method: wire.MethodFetchChunk, Timeout: getTimeout(ctx), IsBulk: true,
+		Message: &wire.FetchChunkRequest{Fence: wire.NewFence(config), Chunk: chunk},
+	}, func(replies *peer.Replies[wire.FetchChunkReply]) bool {
+		for index := range replies.Responders.All() {
+			if object.ComputeChecksum(replies.Bodies[index]) == replies.Messages[index].Checksum {
+				body = replies.Bodies[index]
+			}
+		}
+		return body != nil
+	})
+	return body, err
+}
