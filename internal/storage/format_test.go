@@ -58,6 +58,11 @@ func TestGoldenDirectoryOpens(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, shouldRebuild, store.counters.hasReplayed)
 		require.Len(t, store.GetIdentity().Lineage, 1)
+		for _, name := range identityFileNames {
+			saved, err := store.readIdentityFile(name)
+			require.NoError(t, err)
+			require.Equal(t, FormatVersion, saved.FormatVersion)
+		}
 		require.Equal(t, string(expected), strings.Join(describeStore(t, store), "\n"))
 		expectedEntry, expectedBody := buildGoldenEntry()
 		stored, body, err := store.ReadEntry(testSource, expectedEntry.Key, object.Range{Offset: -1})

@@ -17,8 +17,9 @@ import (
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
 )
 
-// FormatVersion is the version of the data directory that this package reads and writes.
-const FormatVersion = 1
+// FormatVersion is the version of the data directory that this package writes. Version 2 only adds kinds of operation and
+// trailing fields, so a directory of version 1 needs nothing but the new number, which keeps older builds out.
+const FormatVersion = 2
 
 const maxLineageLength = 1024
 
@@ -120,7 +121,9 @@ func (s *Store) loadIdentity() (needsSave bool, err error) {
 	if s.identity.NodeID != s.options.NodeID {
 		return false, fmt.Errorf("the directory belongs to node %q, not to node %q", s.identity.NodeID, s.options.NodeID)
 	}
-	return len(generations) < 2 || generations[0] != generations[1], nil
+	needsSave = len(generations) < 2 || generations[0] != generations[1] || s.identity.FormatVersion != FormatVersion
+	s.identity.FormatVersion = FormatVersion
+	return needsSave, nil
 }
 
 // readIdentityFile returns nil if the file is missing or damaged.
@@ -142,8 +145,8 @@ func (s *Store) readIdentityFile(name string) (*identityFile, error) {
 	}
 	var loaded identityFile
 	err = json.Unmarshal(line, &loaded)
-	if loaded.FormatVersion != FormatVersion {
-		return nil, fmt.Errorf("%s has format version %d; this build supports only version %d", name, loaded.FormatVersion, FormatVersion)
+	if loaded.FormatVersion < 1 || loaded.FormatVersion > FormatVersion {
+		return nil, fmt.Errorf("%s has format version %d; this build supports versions 1 to %d", name, loaded.FormatVersion, FormatVersion)
 	}
 	return &loaded, err
 }
