@@ -19,7 +19,8 @@ recoveries that still fail after 10 s do not count.
 
 **Wrong guess.** The cluster ID first lived only in the system config, which a node that is not a source saves after its first poll.
 `TestClustersThatShareASecretStayApart` failed in one run: a node that held a bucket of one cluster came back as a member of the
-other. The ID is now stored before any config.
+other. The ID is now stored before any config. Such a node then knew its cluster but had no seed in it, so it now also asks the
+sources of its buckets for the system config.
 
 **Measured.** Five processes on loopback, `GOMAXPROCS=2`, 1,000 buckets created by c646be4, on a busy 32-core machine, one run each.
 A closed old address fails at once; a silent one adds the 1.5 s of the check for a duplicate ID.

@@ -28,6 +28,15 @@ func (d *Directory) listNodes() (nodes []routing.Destination) {
 			nodes, seeds = append(nodes, node.Destination), slices.DeleteFunc(seeds, func(seed string) bool { return seed == node.Address })
 		}
 	}
+	if len(nodes) == 0 { // Without a copy of the directory, the node knows at most the sources of its own buckets.
+		for _, config := range d.listKnownConfigs() {
+			for _, source := range config.Sources {
+				if !slices.ContainsFunc(nodes, func(node routing.Destination) bool { return node.NodeID == source.NodeID }) {
+					nodes = append(nodes, routing.Destination{NodeID: source.NodeID, Address: source.Address})
+				}
+			}
+		}
+	}
 	return append(nodes, convertSeeds(seeds...)...)
 }
 

@@ -175,6 +175,17 @@ func TestWaitingBucketDoesNotKeepItsNodeUnready(t *testing.T) {
 	})
 }
 
+func TestWipedNodeWithoutSeedsRejoinsThroughItsPeers(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.seeds = nil
+		s.getMachine("a").wipeDisk()
+		s.startMachines("a")
+		s.putOn("b", "c")
+		s.healCluster()
+		s.waitForCheck(s.getMachine("a").getNode().CheckReadiness)
+	})
+}
+
 func TestStatusReportsConfigsWithOldAddresses(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.newCachedClient()
