@@ -36,11 +36,11 @@ func (c *creationCache) expireChooser() {
 
 // CreateBucket creates a bucket on nodes that it chooses. The caller has checked the right of creator to do so.
 func (s *Service) CreateBucket(ctx context.Context, name string, creator *directory.AccessKey) (*routing.Config, error) {
-	return s.createBucketOnChosenNodes(ctx, name, rand.Uint64(), creator)
+	return s.createBucketOnChosenNodes(ctx, &adminapi.CreateBucketRequest{Name: name, RequestID: rand.Uint64()}, creator)
 }
 
-func (s *Service) createBucketOnChosenNodes(ctx context.Context, name string, requestID uint64, creator *directory.AccessKey) (*routing.Config, error) {
-	if err := routing.ValidateBucketName(name); err != nil {
+func (s *Service) createBucketOnChosenNodes(ctx context.Context, request *adminapi.CreateBucketRequest, creator *directory.AccessKey) (*routing.Config, error) {
+	if err := routing.ValidateBucketName(request.Name); err != nil {
 		return nil, wire.WrapInvalid(err)
 	}
 	destinations, err := s.chooseSources()
@@ -51,10 +51,10 @@ func (s *Service) createBucketOnChosenNodes(ctx context.Context, name string, re
 		}
 		s.creation.expireChooser()
 		if destinations, err = s.chooseSources(); err != nil {
-			return nil, wire.NewError(wire.CodeUnavailable, "create bucket %s: %v", name, err)
+			return nil, wire.NewError(wire.CodeUnavailable, "create bucket %s: %v", request.Name, err)
 		}
 	}
-	return s.options.Directory.CreateBucketOnce(ctx, name, requestID, creator, destinations)
+	return s.options.Directory.CreateBucketOnce(ctx, request.Name, request.RequestID, creator, destinations, request.PartitionBy == adminapi.PartitionByHash)
 }
 
 var errNodeChanged = errors.New("a node changed during the placement")
@@ -94,9 +94,12 @@ func (s *Service) serveCreateBucket(ctx context.Context, principal caller, reque
 	if err := principal.checkRight(request.Name, directory.RightAdmin); err != nil {
 		return reply, err
 	}
+	if !slices.Contains([]adminapi.Partitioning{"", adminapi.PartitionByRange, adminapi.PartitionByHash}, request.PartitionBy) {
+		return reply, wire.NewError(wire.CodeInvalid, "a bucket is partitioned by %s or by %s; got %q", adminapi.PartitionByRange, adminapi.PartitionByHash, request.PartitionBy)
+	}
 	var config *routing.Config
 	if request.RequestID = cmp.Or(request.RequestID, rand.Uint64()); len(request.NodeIDs) == 0 {
-		config, err = s.createBucketOnChosenNodes(ctx, request.Name, request.RequestID, principal.key)
+		config, err = s.createBucketOnChosenNodes(ctx, request, principal.key)
 	} else if err = principal.checkRight(directory.AllBuckets, directory.RightAdmin); err == nil {
 		config, err = s.createBucketOnNodes(ctx, request)
 	}
@@ -121,7 +124,7 @@ func (s *Service) createBucketOnNodes(ctx context.Context, request *adminapi.Cre
 		}
 		destinations = append(destinations, destination)
 	}
-	return s.options.Directory.CreateBucketOnce(ctx, request.Name, request.RequestID, nil, destinations)
+	return s.options.Directory.CreateBucketOnce(ctx, request.Name, request.RequestID, nil, destinations, request.PartitionBy == adminapi.PartitionByHash)
 }
 
 // DeleteBucket deletes an empty bucket (R13). The caller has checked the right to do so.

@@ -3,10 +3,12 @@ package admin
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/admin/monitor"
 	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -19,8 +21,11 @@ func (s *Service) listBuckets(ctx context.Context, principal caller, request *ad
 			return nil, err
 		}
 	}
-	return selectBucketPage(principal, snapshot.Configs, request,
-		func(config *routing.Config) adminapi.BucketSummary { return summarizeBucket(snapshot, config) }), nil
+	buckets := slices.DeleteFunc(groupByBucket(snapshot.Configs), func(partitions []*routing.Config) bool { return !principal.canList(partitions[0]) })
+	return selectPage(buckets, request, func(partitions []*routing.Config) string { return partitions[0].Name },
+		func(partitions []*routing.Config) adminapi.BucketSummary {
+			return summarizeBucket(snapshot, partitions)
+		}), nil
 }
 
 func (s *Service) listConfigs(ctx context.Context, principal caller, request *adminapi.PageRequest) (*adminapi.Page[[]byte], error) {
@@ -29,23 +34,50 @@ func (s *Service) listConfigs(ctx context.Context, principal caller, request *ad
 			return nil, err
 		}
 	}
-	return selectBucketPage(principal, s.options.Directory.ListConfigs(), request,
+	configs := slices.DeleteFunc(s.options.Directory.ListPartitions(), func(config *routing.Config) bool { return !principal.canList(config) })
+	return selectPage(configs, request, func(config *routing.Config) string { return config.Name + object.KeySeparator + config.Interval.Start },
 		func(config *routing.Config) []byte { return wire.Encode(config) }), nil
 }
 
-// selectBucketPage is selectPage over the users' buckets that principal may read.
-func selectBucketPage[Item any](principal caller, configs []*routing.Config, request *adminapi.PageRequest, convert func(*routing.Config) Item) *adminapi.Page[Item] {
-	configs = slices.DeleteFunc(configs, func(config *routing.Config) bool {
-		return config.PartitionID == routing.SystemBucketID || !principal.hasRight(config, directory.RightRead)
-	})
-	return selectPage(configs, request, func(config *routing.Config) string { return config.Name }, convert)
+// canList reports whether config is of a user's bucket that the caller may read.
+func (c caller) canList(config *routing.Config) bool {
+	return config.PartitionID != routing.SystemBucketID && c.hasRight(config, directory.RightRead)
 }
 
-func summarizeBucket(snapshot *monitor.Snapshot, config *routing.Config) adminapi.BucketSummary {
-	summary := adminapi.BucketSummary{Condition: snapshot.DiagnoseBucket(config, snapshot.Now, snapshot.DeadTimeout), Name: config.Name,
-		Version: config.Version, CreatedAt: adminapi.DecodeTime(config.Settings.CreatedAt), NodeIDs: listSourceNodes(config)}
-	if config.IsMoving() {
-		summary.Move = adminapi.NewMove(config)
+// groupByBucket returns the partitions of each bucket whose root is in configs, in key order.
+func groupByBucket(configs []*routing.Config) (buckets [][]*routing.Config) {
+	children := map[routing.PartitionID][]*routing.Config{}
+	for _, config := range configs {
+		if config.IsRoot() {
+			buckets = append(buckets, []*routing.Config{config})
+		} else {
+			children[config.RootID] = append(children[config.RootID], config)
+		}
+	}
+	for index, partitions := range buckets {
+		buckets[index] = append(partitions, children[partitions[0].PartitionID]...)
+		slices.SortFunc(buckets[index], func(left, right *routing.Config) int {
+			return strings.Compare(left.Interval.Start, right.Interval.Start)
+		})
+	}
+	return buckets
+}
+
+func summarizeBucket(snapshot *monitor.Snapshot, partitions []*routing.Config) adminapi.BucketSummary {
+	root := partitions[0]
+	summary := adminapi.BucketSummary{Name: root.Name, Version: root.Version, CreatedAt: adminapi.DecodeTime(root.Settings.CreatedAt), PartitionCount: len(partitions)}
+	for _, config := range partitions {
+		summary.AddPartition(config.Interval, new(snapshot.DiagnoseBucket(config, snapshot.Now, snapshot.DeadTimeout)))
+		if summary.NodeIDs = append(summary.NodeIDs, listSourceNodes(config)...); config.IsMoving() && summary.Move == nil {
+			summary.Move = adminapi.NewMove(config)
+		}
+		if config.IsSplitting() {
+			summary.SplittingCount++
+		}
+	}
+	if len(partitions) > 1 {
+		slices.Sort(summary.NodeIDs)
+		summary.NodeIDs = slices.Compact(summary.NodeIDs)
 	}
 	return summary
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,9 +18,10 @@ import (
 )
 
 const (
-	historyTimeout       = 5 * time.Second
-	historyConcurrency   = 16
-	deletionCheckTimeout = 500 * time.Millisecond
+	historyTimeout     = 5 * time.Second
+	historyConcurrency = 16
+	// maxShownPartitionCount keeps a page of partitions with keys of the maximum length within rpc.MaxFrameSize.
+	maxShownPartitionCount = 250
 )
 
 func listSourceNodes(config *routing.Config) []routing.NodeID {
@@ -30,60 +32,51 @@ func listSourceNodes(config *routing.Config) []routing.NodeID {
 	return nodeIDs
 }
 
-func (s *Service) showBucket(ctx context.Context, principal caller, request *adminapi.ShowBucketRequest) (*adminapi.Bucket, error) {
+func (s *Service) showBucket(ctx context.Context, principal caller, request *adminapi.ShowBucketRequest) (*adminapi.Page[adminapi.Partition], error) {
 	if err := principal.checkRight(request.Name, directory.RightRead); err != nil {
 		return nil, err
 	}
 	if request.HistoryLimit < 0 || request.HistoryLimit > adminapi.MaxPageSize {
 		return nil, wire.NewError(wire.CodeInvalid, "history limit %d is outside 0 to %d", request.HistoryLimit, adminapi.MaxPageSize)
 	}
-	config, view, err := s.pollBucket(ctx, request.Name)
+	limit := min(max(adminapi.MaxPageSize/(request.HistoryLimit+1), 1), maxShownPartitionCount)
+	if request.PartitionLimit > 0 {
+		limit = min(limit, request.PartitionLimit)
+	}
+	polled, err := s.pollPartitions(ctx, request.Name, request.StartAt, limit)
 	if err == nil {
-		err = principal.checkResolvedRight(config, directory.RightRead)
+		err = principal.checkResolvedRight(polled[0].config, directory.RightRead)
 	}
 	if err != nil {
 		return nil, err
 	}
-	bucket := &adminapi.Bucket{Config: adminapi.NewConfig(config), Condition: view.DiagnoseBucket(config, s.options.Clock(), s.options.DeadTimeout)}
-	for index := range bucket.Sources {
-		bucket.Sources[index].Copy = newCopy(view.GetNode(bucket.Sources[index].NodeID), config.PartitionID)
-		bucket.Sources[index].Copy.Lag = view.DescribeLag(config, index)
+	page := &adminapi.Page[adminapi.Partition]{Items: make([]adminapi.Partition, len(polled))}
+	var group sync.WaitGroup
+	for index := range polled {
+		group.Go(func() {
+			page.Items[index] = s.describePartition(ctx, polled[index].config, polled[index].view, request.HistoryLimit)
+		})
 	}
-	if request.HistoryLimit > 0 && bucket.Health == adminapi.HealthWaiting {
-		bucket.HistoryError = "the history is stored in the bucket, which refuses requests"
-	} else if request.HistoryLimit > 0 {
-		history, err := s.readHistory(ctx, config, request.HistoryLimit)
-		if err != nil {
-			bucket.HistoryError = err.Error()
-		}
-		bucket.History, bucket.Moves = convertHistory(history)
-	}
-	return bucket, nil
+	group.Wait()
+	return page, nil
 }
 
-// pollBucket returns the newest config that the sources of the bucket called name know, and their reports.
-func (s *Service) pollBucket(ctx context.Context, name string) (*routing.Config, monitor.View, error) {
-	for {
-		known, err := s.options.Directory.LookupName(ctx, name)
-		if err != nil {
-			return nil, nil, err
-		}
-		config, view := s.collector.PollBucket(ctx, known)
-		if s.options.Directory.AdvanceConfig(config); config.Status == routing.StatusDeleted {
-			continue
-		}
-		if view.GetHealth(config) != adminapi.HealthWaiting || !s.isDeletionRecorded(ctx, config.PartitionID) {
-			return config, view, nil
-		}
+func (s *Service) describePartition(ctx context.Context, config *routing.Config, view monitor.View, historyLimit int) adminapi.Partition {
+	partition := adminapi.Partition{Config: adminapi.NewConfig(config), Condition: view.DiagnoseBucket(config, s.options.Clock(), s.options.DeadTimeout)}
+	for index := range partition.Sources {
+		partition.Sources[index].Copy = newCopy(view.GetNode(partition.Sources[index].NodeID), config.PartitionID)
+		partition.Sources[index].Copy.Lag = view.DescribeLag(config, index)
 	}
-}
-
-// isDeletionRecorded is false if the system bucket does not answer, because an operator needs the report most in an outage.
-func (s *Service) isDeletionRecorded(ctx context.Context, partitionID routing.PartitionID) bool {
-	ctx, cancel := context.WithTimeout(ctx, deletionCheckTimeout)
-	defer cancel()
-	config, err := s.options.Directory.ReadConfig(ctx, partitionID)
-	return err == nil && config.Status == routing.StatusDeleted
+	if historyLimit > 0 && partition.Health == adminapi.HealthWaiting {
+		partition.HistoryError = "the history is stored in the partition, which refuses requests"
+	} else if historyLimit > 0 {
+		history, err := s.readHistory(ctx, config, historyLimit)
+		if err != nil {
+			partition.HistoryError = err.Error()
+		}
+		partition.History, partition.Moves = convertHistory(history)
+	}
+	return partition
 }
 
 func newCopy(node *monitor.NodeView, partitionID routing.PartitionID) *adminapi.Copy {

@@ -18,10 +18,11 @@ func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.
 	if err != nil {
 		return nil, err
 	}
-	config, view, err := s.pollBucket(ctx, request.Name)
+	root, err := s.pollRoot(ctx, request.Name)
 	if err != nil {
 		return nil, err
 	}
+	config, view := root.config, root.view
 	survivor, err := chooseSurvivor(config, view, request.Survivor)
 	if err != nil {
 		return nil, err

@@ -60,7 +60,7 @@ func (s *Service) checkDrainIsPossible(nodeID routing.NodeID) error {
 	if remainingCount >= routing.MaxSourceCount {
 		return nil
 	}
-	for _, config := range s.options.Directory.ListConfigs() {
+	for _, config := range s.options.Directory.ListPartitions() {
 		// The system bucket counts wherever it is, because an earlier drain may be about to move it to nodeID.
 		if sourceCount := config.GetNewSet().Count(); sourceCount > remainingCount && (config.FindSource(nodeID) != nil || config.PartitionID == routing.SystemBucketID) {
 			return wire.NewError(wire.CodePreconditionFailed, "bucket %s needs %d nodes, and only %d would remain without %s; add a node first",

@@ -61,6 +61,7 @@ func (s *Service) listOperations() map[string]operation {
 		adminapi.OperationShowBucket:    newOperation(forAnyKey, onAnyNode, s.showBucket),
 		adminapi.OperationDeleteBucket:  newOperation(forAnyKey, onAnyNode, s.serveDeleteBucket),
 		adminapi.OperationMoveBucket:    newOperation(forClusterAdmins, onLeader, s.moveBucket),
+		adminapi.OperationSplitBucket:   newOperation(forClusterAdmins, onLeader, s.splitBucket),
 		adminapi.OperationAbortMove:     newOperation(forClusterAdmins, onAnyNode, s.abortMove),
 		adminapi.OperationForceRecover:  newOperation(forClusterAdmins, onLeader, s.forceRecover),
 		adminapi.OperationCreateKey:     newOperation(forClusterAdmins, onAnyNode, s.createKey),

@@ -112,7 +112,7 @@ func (s *Service) listPolledNodes() ([]routing.Destination, *routing.Config) {
 }
 
 func (s *Service) takeSnapshot() *monitor.Snapshot {
-	return &monitor.Snapshot{View: s.collector.GetView(), Nodes: s.options.Directory.Nodes.List(), Configs: s.options.Directory.ListConfigs(),
+	return &monitor.Snapshot{View: s.collector.GetView(), Nodes: s.options.Directory.Nodes.List(), Configs: s.options.Directory.ListPartitions(),
 		SystemConfig: s.options.Directory.GetSystemConfig(), Now: s.options.Clock(), DeadTimeout: s.options.DeadTimeout}
 }
 

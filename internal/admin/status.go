@@ -14,9 +14,6 @@ import (
 
 const defaultStatusBucketLimit = 100
 
-// healthOrder lists the health values from worst to best.
-var healthOrder = []adminapi.Health{adminapi.HealthWaiting, adminapi.HealthDegraded, adminapi.HealthMoving, adminapi.HealthOK}
-
 func (s *Service) getStatus(ctx context.Context, _ caller, request *adminapi.StatusRequest) (*adminapi.Status, error) {
 	snapshot, isDirectoryAvailable, err := s.pollCluster(ctx)
 	if err != nil {
@@ -40,30 +37,42 @@ func (s *Service) getStatus(ctx context.Context, _ caller, request *adminapi.Sta
 // summarizeBuckets sets the health, the totals and the limit worst buckets of status.
 func summarizeBuckets(status *adminapi.Status, snapshot *monitor.Snapshot, limit int) {
 	var total monitor.Load
-	byHealth := map[adminapi.Health][]*routing.Config{}
-	for _, config := range snapshot.Configs {
-		if health := snapshot.GetHealth(config); health != adminapi.HealthOK {
-			byHealth[health] = append(byHealth[health], config)
+	byHealth := map[adminapi.Health][][]*routing.Config{}
+	for _, partitions := range groupByBucket(snapshot.Configs) {
+		worst := adminapi.HealthOK
+		for _, config := range partitions {
+			if health := snapshot.GetHealth(config); health.IsWorseThan(worst) {
+				worst = health
+			}
+			if config.IsSplitting() {
+				status.SplittingCount++
+			}
+			if config.PartitionID != routing.SystemBucketID {
+				load := snapshot.GetLoad(config)
+				status.PartitionCount++
+				status.ObjectCount += load.ObjectCount
+				status.ByteCount += load.ByteCount
+				total.RequestRate += load.RequestRate
+				total.StaleRequestRate += load.StaleRequestRate
+			}
 		}
-		if config.IsMoving() {
+		if worst != adminapi.HealthOK {
+			byHealth[worst] = append(byHealth[worst], partitions)
+		}
+		if slices.ContainsFunc(partitions, (*routing.Config).IsMoving) {
 			status.MovingCount++
 		}
-		if config.PartitionID != routing.SystemBucketID {
-			load := snapshot.GetLoad(config)
+		if partitions[0].PartitionID != routing.SystemBucketID {
 			status.BucketCount++
-			status.ObjectCount += load.ObjectCount
-			status.ByteCount += load.ByteCount
-			total.RequestRate += load.RequestRate
-			total.StaleRequestRate += load.StaleRequestRate
 		}
 	}
 	status.StaleShare, status.Buckets = total.GetStaleShare(), []adminapi.BucketSummary{}
 	status.WaitingCount, status.DegradedCount = len(byHealth[adminapi.HealthWaiting]), len(byHealth[adminapi.HealthDegraded])
-	for _, health := range healthOrder {
-		configs := byHealth[health]
-		slices.SortFunc(configs, func(left, right *routing.Config) int { return cmp.Compare(getSortKey(left), getSortKey(right)) })
-		for _, config := range configs[:min(len(configs), limit-len(status.Buckets))] {
-			status.Buckets = append(status.Buckets, summarizeBucket(snapshot, config))
+	for _, health := range adminapi.HealthOrder {
+		buckets := byHealth[health]
+		slices.SortFunc(buckets, func(left, right []*routing.Config) int { return cmp.Compare(getSortKey(left[0]), getSortKey(right[0])) })
+		for _, partitions := range buckets[:min(len(buckets), limit-len(status.Buckets))] {
+			status.Buckets = append(status.Buckets, summarizeBucket(snapshot, partitions))
 		}
 	}
 	if status.Health = adminapi.HealthOK; len(status.Buckets) > 0 {

@@ -21,6 +21,7 @@ func newBucketCommand() *cobra.Command {
 		newBucketShowCommand(),
 		newAdminCommand("delete NAME", "Delete an empty bucket", deleteBucket),
 		newBucketMoveCommand(),
+		newBucketSplitCommand(),
 		newAdminCommand("abort-move NAME", "Return a moving bucket to its old sources", abortMove),
 		newAdminCommand("verify NAME", "List every copy separately, and fail unless they match", verifyBucket),
 		newForceRecoverCommand())
@@ -28,8 +29,9 @@ func newBucketCommand() *cobra.Command {
 
 func newBucketCreateCommand() *cobra.Command {
 	var nodeIDs []string
+	var partitionBy string
 	cmd := newAdminCommand("create NAME", "Create a bucket", func(cmd *cobra.Command, admin *adminapi.Client, arguments []string) error {
-		request := adminapi.CreateBucketRequest{Name: arguments[0]}
+		request := adminapi.CreateBucketRequest{Name: arguments[0], PartitionBy: adminapi.Partitioning(partitionBy)}
 		for _, nodeID := range nodeIDs {
 			request.NodeIDs = append(request.NodeIDs, routing.NodeID(nodeID))
 		}
@@ -40,6 +42,7 @@ func newBucketCreateCommand() *cobra.Command {
 		return printMessage(cmd, config, "created bucket %s: %s", config.Name, describeSources(config.Sources))
 	})
 	cmd.Flags().StringSliceVar(&nodeIDs, "nodes", nil, "the three `NODE_ID`s that hold the copies (default: the cluster chooses)")
+	cmd.Flags().StringVar(&partitionBy, "partition-by", string(adminapi.PartitionByRange), "`SCHEME` by which the bucket splits: range (of keys) or hash (of each key)")
 	return cmd
 }
 

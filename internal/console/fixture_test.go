@@ -80,7 +80,8 @@ func (c *fakeCluster) ShowBucket(_ context.Context, request adminapi.ShowBucketR
 	if request.Name != "clips" {
 		return nil, wire.NewError(wire.CodeNoSuchBucket, "%s", request.Name)
 	}
-	bucket := &adminapi.Bucket{Config: adminapi.Config{Name: "clips", Version: 1, Status: "open", CreatedAt: time.Now().Add(-time.Hour)}}
+	bucket := new(adminapi.Bucket)
+	bucket.Config = adminapi.Config{Name: "clips", Version: 1, Status: "open", CreatedAt: time.Now().Add(-time.Hour)}
 	bucket.Health = adminapi.HealthOK
 	for _, nodeID := range []routing.NodeID{"node-1", "node-2", "node-3"} {
 		source := adminapi.Source{NodeID: nodeID, State: "active", WriteFrom: bucket.CreatedAt, Copy: &adminapi.Copy{WaitReason: markupText}}

@@ -214,13 +214,13 @@ func (d *Directory) ConfirmOpen(ctx context.Context, known *routing.Config) (new
 
 // CreateBucket is CreateBucketOnce for a request that is never repeated.
 func (d *Directory) CreateBucket(ctx context.Context, name string, destinations []routing.Destination) (*routing.Config, error) {
-	return d.CreateBucketOnce(ctx, name, rand.Uint64(), nil, destinations)
+	return d.CreateBucketOnce(ctx, name, rand.Uint64(), nil, destinations, false)
 }
 
 // CreateBucketOnce decides the creation by a conditional write of the name (R13), and offers the first config to the
 // sources. A repetition of requestID creates nothing, and returns the config of the bucket that the request has
 // created, which may have been deleted since. creator is nil for a holder of the cluster secret.
-func (d *Directory) CreateBucketOnce(ctx context.Context, name string, requestID uint64, creator *AccessKey, destinations []routing.Destination) (*routing.Config, error) {
+func (d *Directory) CreateBucketOnce(ctx context.Context, name string, requestID uint64, creator *AccessKey, destinations []routing.Destination, isHashed bool) (*routing.Config, error) {
 	if err := routing.ValidateBucketName(name); err != nil {
 		return nil, wire.WrapInvalid(err)
 	}
@@ -240,6 +240,7 @@ func (d *Directory) CreateBucketOnce(ctx context.Context, name string, requestID
 		if err != nil {
 			return nil, wire.WrapInvalid(err)
 		}
+		config.Interval.IsHashed = isHashed
 		if config.Settings.Generation = selectGeneration(previous); creator != nil && !creator.HasRight(config, RightAdmin) {
 			config.Settings.CreatorKeyID = creator.ID
 		}

@@ -38,29 +38,38 @@ type Copy struct {
 	StaleRequestCount uint64         `json:"stale_request_count"`
 }
 
-// Config is one version of a bucket's config.
+// Config is one version of the config of one partition.
 type Config struct {
 	Name         string              `json:"name"`
-	PartitionID  routing.PartitionID `json:"bucket_id,string"`
+	BucketID     routing.PartitionID `json:"bucket_id,string"`
+	PartitionID  routing.PartitionID `json:"id,string"`
+	PartitionBy  Partitioning        `json:"partition_by"`
+	Start        string              `json:"start"` // The lowest routing key.
+	End          string              `json:"end"`   // Exclusive, or "" if there is no bound.
 	Version      uint64              `json:"version"`
 	Status       string              `json:"status"`
 	Sources      []Source            `json:"sources"`
 	CreatedAt    time.Time           `json:"created_at"`
 	IsPublicRead bool                `json:"public_read"`
-	Move         *Move               `json:"move,omitempty"` // The current or most recent move.
+	Move         *Move               `json:"move,omitempty"`  // The current or most recent move.
+	Split        *Split              `json:"split,omitempty"` // The current or most recent split.
 }
 
 // NewConfig returns the JSON form of config.
 func NewConfig(config *routing.Config) Config {
-	result := Config{Name: config.Name, PartitionID: config.PartitionID, Version: config.Version, Status: config.Status.String(),
-		CreatedAt: DecodeTime(config.Settings.CreatedAt), IsPublicRead: config.Settings.IsPublicRead, Move: NewMove(config)}
-	for _, source := range config.Sources {
+	return Config{Name: config.Name, BucketID: config.GetBucketID(), PartitionID: config.PartitionID, PartitionBy: GetPartitioning(config),
+		Start: config.Interval.Start, End: config.Interval.End, Version: config.Version, Status: config.Status.String(), Sources: newSources(config.Sources),
+		CreatedAt: DecodeTime(config.Settings.CreatedAt), IsPublicRead: config.Settings.IsPublicRead, Move: NewMove(config), Split: NewSplit(config)}
+}
+
+func newSources(sources []routing.Source) (result []Source) {
+	for _, source := range sources {
 		converted := Source{NodeID: source.NodeID, State: source.State.String(), WriteFrom: DecodeTime(source.WriteFrom),
 			Address: source.Address, Zone: source.Zone, IsRecovering: source.IsRecovering, IsLost: source.IsLost}
 		if source.WriteUntil != 0 {
 			converted.WriteUntil = new(DecodeTime(source.WriteUntil))
 		}
-		result.Sources = append(result.Sources, converted)
+		result = append(result, converted)
 	}
 	return result
 }
@@ -80,20 +89,19 @@ type Condition struct {
 // BucketSummary is one row of a bucket listing.
 type BucketSummary struct {
 	Condition
-	Name      string           `json:"name"`
-	Version   uint64           `json:"version"`
-	CreatedAt time.Time        `json:"created_at"`
-	NodeIDs   []routing.NodeID `json:"node_ids"`
-	Move      *Move            `json:"move,omitempty"` // Set while a move is in progress.
+	Name           string           `json:"name"`
+	Version        uint64           `json:"version"` // Of the first partition.
+	CreatedAt      time.Time        `json:"created_at"`
+	NodeIDs        []routing.NodeID `json:"node_ids"`       // Of all partitions.
+	Move           *Move            `json:"move,omitempty"` // Of the first partition with a move in progress.
+	PartitionCount int              `json:"partition_count"`
+	SplittingCount int              `json:"splitting_count"` // Partitions with a split in progress.
 }
 
-// Bucket is a bucket's newest config with the state of each copy.
+// Bucket describes the partitions of a bucket. Its own fields are those of the first one, except that Condition covers all.
 type Bucket struct {
-	Config
-	Condition
-	History      []Config `json:"history,omitempty"`       // The newest configs, in ascending order of version.
-	Moves        []Move   `json:"moves,omitempty"`         // The moves in History, oldest first.
-	HistoryError string   `json:"history_error,omitempty"` // Why the history could not be read.
+	Partition
+	Partitions []Partition `json:"partitions"` // In key order.
 }
 
 // BucketRequest names a bucket.
@@ -105,6 +113,8 @@ type BucketRequest struct {
 type CreateBucketRequest struct {
 	Name    string           `json:"name"`
 	NodeIDs []routing.NodeID `json:"node_ids,omitempty"` // Three nodes, or none to let the cluster choose.
+	// PartitionBy is PartitionByRange if it is "".
+	PartitionBy Partitioning `json:"partition_by,omitempty"`
 	// RequestID makes all attempts of one call create at most one bucket. Client.CreateBucket draws it.
 	RequestID uint64 `json:"request_id,omitempty,string"`
 }
@@ -120,6 +130,9 @@ type DeleteBucketRequest struct {
 type ShowBucketRequest struct {
 	Name         string `json:"name"`
 	HistoryLimit int    `json:"history_limit,omitempty"` // Configs to return in History: 0 to MaxPageSize.
+	// StartAt is a routing key of the first partition to return.
+	StartAt        string `json:"start_at,omitempty"`
+	PartitionLimit int    `json:"partition_limit,omitempty"` // 0 means all partitions.
 }
 
 // CreateBucket returns the bucket's first config. It fails with CodeAlreadyExists if the name is taken.
@@ -145,8 +158,9 @@ func (c *Client) ListBuckets(ctx context.Context) ([]BucketSummary, error) {
 	return listAllPages[BucketSummary](ctx, c, OperationListBuckets, "")
 }
 
-// ListConfigs returns the recorded configs of those buckets of ListBuckets whose names start with prefix. Any node
-// answers from its copy of the directory, which it refreshes once, so many clients may call it at the same time.
+// ListConfigs returns the recorded configs of all partitions of those buckets of ListBuckets whose names start with
+// prefix, ordered by name and key. Any node answers from its copy of the directory, which it refreshes once,
+// so many clients may call it at the same time.
 func (c *Client) ListConfigs(ctx context.Context, prefix string) ([]*routing.Config, error) {
 	encoded, err := listAllPages[[]byte](ctx, c, OperationListConfigs, prefix)
 	if err != nil {
@@ -167,19 +181,36 @@ func (c *Client) ListBucketPage(ctx context.Context, request PageRequest) (*Page
 	return callOperation[Page[BucketSummary]](ctx, c, OperationListBuckets, request)
 }
 
-// ShowBucket asks each source of the bucket for its state. It also works while the bucket has no quorum.
+// ShowBucket asks each source of each partition for its state. It also works while partitions have no quorum.
 func (c *Client) ShowBucket(ctx context.Context, request ShowBucketRequest) (*Bucket, error) {
-	return callOperation[Bucket](ctx, c, OperationShowBucket, request)
+	var partitions []Partition
+	for page := request; ; {
+		reply, err := callOperation[Page[Partition]](ctx, c, OperationShowBucket, page)
+		switch {
+		case err != nil:
+			return nil, err
+		case len(reply.Items) == 0:
+			return nil, wire.NewError(wire.CodeInternal, "the reply to %s for bucket %s has no partition", OperationShowBucket, request.Name)
+		case len(partitions) > 0 && partitions[0].BucketID != reply.Items[0].BucketID: // The bucket was re-created.
+			partitions, page = nil, request
+			continue
+		}
+		partitions = append(partitions, reply.Items...)
+		if page.StartAt = partitions[len(partitions)-1].End; page.StartAt == "" || len(partitions) == request.PartitionLimit {
+			return newBucket(partitions), nil
+		}
+		page.PartitionLimit = max(request.PartitionLimit-len(partitions), 0)
+	}
 }
 
 // DeleteBucket deletes an empty bucket (R13). It fails with CodeNotEmpty if the bucket holds an object.
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	for range maxRefusalCount {
-		bucket, err := c.ShowBucket(ctx, ShowBucketRequest{Name: name})
+		bucket, err := c.ShowBucket(ctx, ShowBucketRequest{Name: name, PartitionLimit: 1})
 		if err != nil {
 			return err
 		}
-		isRepeated, err := c.callWithFailover(ctx, OperationDeleteBucket, DeleteBucketRequest{Name: name, BucketID: bucket.PartitionID}, nil)
+		isRepeated, err := c.callWithFailover(ctx, OperationDeleteBucket, DeleteBucketRequest{Name: name, BucketID: bucket.BucketID}, nil)
 		switch code := wire.GetCode(err); {
 		case code == wire.CodeConflict && !isRepeated: // The ID was that of an earlier bucket. The node has now read the name.
 		case code == wire.CodeNoSuchBucket && isRepeated:

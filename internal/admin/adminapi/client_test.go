@@ -60,6 +60,10 @@ func (f *fakeTransport) serveInspect(address string, header []byte) rpc.Response
 	return wire.EncodeResponse(&wire.Reply{Message: reply}, err)
 }
 
+func newShowReply(config adminapi.Config) adminapi.Page[adminapi.Partition] {
+	return adminapi.Page[adminapi.Partition]{Items: []adminapi.Partition{{Config: config}}}
+}
+
 func TestClientSkipsSilentNodesWithoutTheOperationTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		transport := &fakeTransport{serveAdmin: func(address, _ string) (any, error) {
@@ -85,7 +89,7 @@ func TestRetriedDeletionSucceedsOnlyIfAnEarlierAttemptMayHaveRun(t *testing.T) {
 		} {
 			transport := &fakeTransport{serveAdmin: func(address, operation string) (any, error) {
 				if operation == adminapi.OperationShowBucket {
-					return adminapi.Bucket{}, nil
+					return newShowReply(adminapi.Config{}), nil
 				}
 				return nil, &wire.Status{Code: map[string]wire.Code{"a": firstCode, "b": wire.CodeNoSuchBucket}[address]}
 			}}
@@ -99,7 +103,7 @@ func TestRetriedDeletionIsUnknownIfAnotherBucketHasTheName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		transport := &fakeTransport{serveAdmin: func(address, operation string) (any, error) {
 			if operation != adminapi.OperationDeleteBucket {
-				return adminapi.Config{PartitionID: 2}, nil
+				return newShowReply(adminapi.Config{BucketID: 2}), nil
 			}
 			return nil, &wire.Status{Code: map[string]wire.Code{"a": wire.CodeUnavailable, "b": wire.CodeConflict}[address]}
 		}}
@@ -112,10 +116,10 @@ func TestDeletionOfEarlierBucketIsRepeatedWithCurrentID(t *testing.T) {
 		var shown adminapi.Config
 		transport := &fakeTransport{serveAdmin: func(_, operation string) (any, error) {
 			if operation == adminapi.OperationShowBucket {
-				shown.PartitionID++
-				return shown, nil
+				shown.BucketID++
+				return newShowReply(shown), nil
 			}
-			return nil, &wire.Status{Code: map[routing.PartitionID]wire.Code{1: wire.CodeConflict, 2: wire.CodeNotEmpty}[shown.PartitionID]}
+			return nil, &wire.Status{Code: map[routing.PartitionID]wire.Code{1: wire.CodeConflict, 2: wire.CodeNotEmpty}[shown.BucketID]}
 		}}
 		assert.Equal(t, wire.CodeNotEmpty, wire.GetCode(adminapi.NewClient(transport, []string{"a"}).DeleteBucket(t.Context(), "clips")))
 		assert.JSONEq(t, `{"name": "clips", "bucket_id": "2"}`, string(transport.lastBody))
@@ -131,8 +135,8 @@ func TestVerifyBucketFindsEachKindOfDifference(t *testing.T) {
 	verify := func(t *testing.T, listThirdCopy func() []wire.Row) *adminapi.Verification {
 		transport := &fakeTransport{
 			serveAdmin: func(string, string) (any, error) {
-				return adminapi.Config{Sources: []adminapi.Source{{NodeID: "a", Address: "a", State: "leaving"}, {NodeID: "b", Address: "b", State: "active"},
-					{NodeID: "c", Address: "c", State: "active"}, {NodeID: "d", Address: "refused", State: "joining"}}}, nil
+				return newShowReply(adminapi.Config{Sources: []adminapi.Source{{NodeID: "a", Address: "a", State: "leaving"}, {NodeID: "b", Address: "b", State: "active"},
+					{NodeID: "c", Address: "c", State: "active"}, {NodeID: "d", Address: "refused", State: "joining"}}}), nil
 			},
 			listRows: func(address string) []wire.Row {
 				if address == "c" {
@@ -179,7 +183,7 @@ func TestVerifyMatchesKeysThatAreOverwrittenContinuously(t *testing.T) {
 			start := time.Now()
 			transport := &fakeTransport{
 				serveAdmin: func(string, string) (any, error) {
-					return adminapi.Config{Sources: []adminapi.Source{{NodeID: "a", Address: "a", State: "active"}, {NodeID: "c", Address: "c", State: "active"}}}, nil
+					return newShowReply(adminapi.Config{Sources: []adminapi.Source{{NodeID: "a", Address: "a", State: "active"}, {NodeID: "c", Address: "c", State: "active"}}}), nil
 				},
 				listRows: func(address string) []wire.Row {
 					timestamp := uint64(time.Since(start)) + 2

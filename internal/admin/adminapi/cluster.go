@@ -63,6 +63,9 @@ type Status struct {
 	DegradedCount int `json:"degraded_count"`
 	WaitingCount  int `json:"waiting_count"`
 
+	PartitionCount int `json:"partition_count"` // Without the system bucket.
+	SplittingCount int `json:"splitting_count"` // Partitions with a split in progress.
+
 	ObjectCount int64   `json:"object_count"` // Each object counts once.
 	ByteCount   int64   `json:"byte_count"`
 	RequestRate float64 `json:"request_rate"` // Client requests per second.

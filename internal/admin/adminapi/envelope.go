@@ -44,6 +44,7 @@ const (
 	OperationShowBucket    = "bucket.show"
 	OperationDeleteBucket  = "bucket.delete"
 	OperationMoveBucket    = "bucket.move"
+	OperationSplitBucket   = "bucket.split"
 	OperationAbortMove     = "bucket.abort-move"
 	OperationForceRecover  = "bucket.force-recover"
 	OperationCreateKey     = "key.create"

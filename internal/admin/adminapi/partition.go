@@ -1,0 +1,71 @@
+package adminapi
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+// Partitioning names what the intervals of a bucket's partitions range over.
+type Partitioning string
+
+// Partitionings.
+const (
+	PartitionByRange Partitioning = "range" // The keys.
+	PartitionByHash  Partitioning = "hash"  // The keys' hashes, as 16 hexadecimal digits.
+)
+
+// GetPartitioning returns the partitioning of the bucket of config.
+func GetPartitioning(config *routing.Config) Partitioning {
+	if config.Interval.IsHashed {
+		return PartitionByHash
+	}
+	return PartitionByRange
+}
+
+// Partition is a partition's newest config with the state of each copy.
+type Partition struct {
+	Config
+	Condition
+	History      []Config `json:"history,omitempty"`       // The newest configs, in ascending order of version.
+	Moves        []Move   `json:"moves,omitempty"`         // The moves in History, oldest first.
+	HistoryError string   `json:"history_error,omitempty"` // Why the history could not be read.
+}
+
+// GetInterval returns the partition's routing keys.
+func (c *Config) GetInterval() routing.Interval {
+	return routing.Interval{Start: c.Start, End: c.End, IsHashed: c.PartitionBy == PartitionByHash}
+}
+
+func newBucket(partitions []Partition) *Bucket {
+	bucket := &Bucket{Partition: partitions[0], Partitions: partitions}
+	bucket.Condition = Condition{}
+	for index := range partitions {
+		bucket.AddPartition(partitions[index].GetInterval(), &partitions[index].Condition)
+	}
+	return bucket
+}
+
+// HealthOrder lists the health values from worst to best.
+var HealthOrder = []Health{HealthWaiting, HealthDegraded, HealthMoving, HealthOK}
+
+// IsWorseThan reports whether h precedes other in HealthOrder.
+func (h Health) IsWorseThan(other Health) bool {
+	return slices.Index(HealthOrder, h) < slices.Index(HealthOrder, other)
+}
+
+// AddPartition adds the counts of a partition to those of its bucket, which start from zero. The other fields are those
+// of the first partition with the worst health.
+func (c *Condition) AddPartition(interval routing.Interval, added *Condition) {
+	if c.Health == "" || added.Health.IsWorseThan(c.Health) {
+		if c.Health, c.Reason, c.Command, c.MoveShare = added.Health, added.Reason, added.Command, added.MoveShare; c.Reason != "" && !interval.IsWhole() {
+			c.Reason = fmt.Sprintf("partition %s: %s", interval, c.Reason)
+		}
+	}
+	c.ObjectCount += added.ObjectCount
+	c.ByteCount += added.ByteCount
+	if c.RequestRate += added.RequestRate; c.RequestRate > 0 {
+		c.StaleShare += (added.StaleShare - c.StaleShare) * (added.RequestRate / c.RequestRate)
+	}
+}
