@@ -24,6 +24,9 @@ type WriteOptions struct {
 	ShouldReserve bool
 	// BeforeStore runs after each token has been obtained. An error cancels the write, and is returned as it is.
 	BeforeStore func() error
+	// BlobSourceKey names another key of the bucket whose blobs the entry shares. If a split separates the two keys, the
+	// write has no effect and fails with CodeMissingChunk (R15).
+	BlobSourceKey string
 }
 
 // WriteResult describes an acknowledged write.
@@ -73,6 +76,9 @@ func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *obje
 		ShouldReserve: options.ShouldReserve, Write: wire.GetWriteKind(entry)})
 	c.bucketName, c.deadline, c.decodeReply = bucket, deadline, createDecoder(&token)
 	_, err = d.executeCall(ctx, c)
+	if err == nil && options.BlobSourceKey != "" && !entry.IsInline() { // The token's reply has brought the newest config.
+		err = d.checkSamePartition(bucket, options.BlobSourceKey, entry.Key)
+	}
 	if err == nil && options.BeforeStore != nil {
 		err = options.BeforeStore()
 	}
@@ -80,6 +86,19 @@ func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *obje
 		return wire.Token{}, nil, err
 	}
 	return token, c.servedBy, nil
+}
+
+// checkSamePartition fails if the cached config of key excludes sourceKey, or is splitting between the two. It only avoids
+// an unknown outcome: a source never stores an entry whose chunks it lacks.
+func (d *Dispatcher) checkSamePartition(bucket, sourceKey, key string) error {
+	if found := d.findKeyRoute(bucket, key); found != nil {
+		config, keySpace := found.config, found.partition.bucket.getKeySpace()
+		source, destination := keySpace.ComputeRoutingKey(sourceKey), keySpace.ComputeRoutingKey(key)
+		if config.Interval.Contains(source) && (!config.IsSplitting() || (source < config.Split.Point) == (destination < config.Split.Point)) {
+			return nil
+		}
+	}
+	return wire.NewError(wire.CodeMissingChunk, "keys %q and %q of bucket %q are in different partitions", sourceKey, key, bucket)
 }
 
 func (d *Dispatcher) putEntry(ctx context.Context, bucket string, token wire.Token, entry *object.Entry, inline []byte, issuer *server, deadline time.Time) (WriteResult, error) {

@@ -95,6 +95,9 @@ func (s *Service) assembleEntry(ctx context.Context, upload *Upload, references 
 	for index, reference := range references {
 		numbers[index] = reference.Number
 	}
+	if err := s.migrateParts(ctx, upload.Name); err != nil {
+		return nil, err
+	}
 	parts, err := s.readParts(ctx, upload.Name, numbers)
 	if err != nil {
 		return nil, err
@@ -143,7 +146,7 @@ func (s *Service) finishDecision(ctx context.Context, upload *Upload) (*Upload, 
 		// The parts may go only once no call can reopen the upload. After a failure, the Sweeper finishes both steps.
 		completed := &Upload{Name: upload.Name, record: upload.createCompletedRecord()}
 		if replaced, _ := s.replaceRecord(ctx, upload, completed.record); replaced != nil {
-			_ = s.deleteParts(ctx, upload.Bucket, upload.ID)
+			_ = s.deleteParts(ctx, upload.Name)
 		}
 		return completed, nil
 	}

@@ -77,7 +77,7 @@ func runWithCluster(t *testing.T, test func(f *fixture)) {
 }
 
 func (f *fixture) addPart(upload *Upload, number int, content string) (PartReference, error) {
-	extent, err := f.node.Dispatcher.UploadBlob(f.Context(), testBucket, "key", strings.NewReader(content))
+	extent, err := f.node.Dispatcher.UploadBlob(f.Context(), testBucket, upload.Key, strings.NewReader(content))
 	require.NoError(f, err)
 	reference := PartReference{Number: number, MD5: md5.Sum([]byte(content))}
 	return reference, f.AddPart(f.Context(), upload, Part{Number: number, Extent: extent, MD5: reference.MD5}, dispatch.WriteOptions{})
@@ -117,16 +117,20 @@ func (f *fixture) countEntries(prefix string) int {
 	return len(page.Items)
 }
 
-// createSweeper returns a function that sweeps with the clock advanced by an offset.
-func (f *fixture) createSweeper(dispatcher Dispatcher, store LocalStore) func(offset time.Duration) {
+// createSweeper returns a function that sweeps once to start the timers, and again after advancing the clock by a duration.
+func (f *fixture) createSweeper(dispatcher Dispatcher, store LocalStore) func(duration time.Duration) {
 	var now time.Time
 	startedAt := time.Now()
-	sweeper := NewSweeper(SweeperOptions{NodeID: "n1", Dispatcher: dispatcher, Store: store, ListConfigs: f.node.Directory.ListConfigs,
+	sweeper := NewSweeper(SweeperOptions{NodeID: "n1", Dispatcher: dispatcher, Store: store, ListPartitions: f.node.Directory.ListPartitions,
 		Clock: func() time.Time { return now }, GetUptime: func() time.Duration { return now.Sub(startedAt) }})
-	return func(offset time.Duration) {
+	var offset time.Duration
+	return func(duration time.Duration) {
 		time.Sleep(time.Second) // The local copy receives the latest writes.
-		now = time.Now().Add(offset)
-		sweeper.Sweep(f.Context())
+		for _, step := range []time.Duration{0, duration} {
+			offset += step
+			now = time.Now().Add(offset)
+			sweeper.Sweep(f.Context())
+		}
 	}
 }
 

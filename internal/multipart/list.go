@@ -13,9 +13,8 @@ import (
 // afterAllSuffixes sorts after any upload ID and any UTF-8 text.
 const afterAllSuffixes = "\xff"
 
-func (s *Service) listPartNumbers(ctx context.Context, bucket, id string, afterNumber, limit int) (numbers []int, isTruncated bool, err error) {
-	prefix := getPartPrefix(id)
-	page, err := s.Dispatcher.List(ctx, bucket, dispatch.ListOptions{Prefix: prefix, StartAfter: getPartKey(id, afterNumber), Limit: limit})
+func (s *Service) listPartNumbers(ctx context.Context, bucket, prefix string, afterNumber, limit int) (numbers []int, isTruncated bool, err error) {
+	page, err := s.Dispatcher.List(ctx, bucket, dispatch.ListOptions{Prefix: prefix, StartAfter: formatPartKey(prefix, afterNumber), Limit: limit})
 	if err != nil {
 		return nil, false, err
 	}
@@ -32,7 +31,10 @@ func (s *Service) ListParts(ctx context.Context, upload *Upload, afterNumber, li
 	if limit == 0 {
 		return nil, false, nil
 	}
-	numbers, isTruncated, err := s.listPartNumbers(ctx, upload.Bucket, upload.ID, min(afterNumber, MaxPartNumber), limit)
+	if err := s.migrateParts(ctx, upload.Name); err != nil {
+		return nil, false, err
+	}
+	numbers, isTruncated, err := s.listPartNumbers(ctx, upload.Bucket, upload.getPartPrefix(), min(afterNumber, MaxPartNumber), limit)
 	if err == nil {
 		parts, err = s.readParts(ctx, upload.Name, numbers)
 	}
@@ -72,7 +74,7 @@ func (s *Service) ListUploads(ctx context.Context, bucket string, options ListOp
 		}
 		for _, item := range page.Items {
 			scan.StartAfter = item.Key
-			name, isValid := parseRecordKey(bucket, item.Key)
+			name, isValid := parseHiddenKey(bucket, item.Key)
 			if !isValid || state(item.PartCount) != stateOpen || !strings.HasPrefix(name.Key, options.Prefix) {
 				continue
 			}

@@ -34,21 +34,25 @@ const (
 	tokenAttribute        = ":token"
 	eTagAttribute         = ":etag"
 	createdCountAttribute = ":created-count" // How many of the object's attributes date from Create.
-	idLength              = 32
-	recordSeparator       = "\x00"
+)
+
+const (
+	legacyIDLength = 32
+	// idSuffix distinguishes an upload ID from one of disk format 1, whose parts may need migrateParts.
+	idSuffix = "02"
 )
 
 // createID returns an upload ID that sorts by, and reveals, its creation time.
 func createID(now time.Time) string {
-	return fmt.Sprintf("%016x%016x", uint64(max(now.UnixNano(), 0)), rand.Uint64())
+	return fmt.Sprintf("%016x%016x", uint64(max(now.UnixNano(), 0)), rand.Uint64()) + idSuffix
 }
 
 // parseID returns the creation time in id.
 func parseID(id string) (createdAt time.Time, isValid bool) {
-	if _, err := hex.DecodeString(id); err != nil || len(id) != idLength {
+	if _, err := hex.DecodeString(id); err != nil || len(id) != legacyIDLength && len(id) != legacyIDLength+len(idSuffix) {
 		return time.Time{}, false
 	}
-	nanoseconds, err := strconv.ParseInt(id[:idLength/2], 16, 64)
+	nanoseconds, err := strconv.ParseInt(id[:legacyIDLength/2], 16, 64)
 	return time.Unix(0, nanoseconds), err == nil
 }
 
@@ -63,21 +67,25 @@ func (n Name) GetCreationTime() time.Time {
 	return createdAt
 }
 
-func (n Name) getRecordKey() string { return object.UploadPrefix + n.Key + recordSeparator + n.ID }
+// The hidden keys of an upload embed its object's key, so they are in the partition of the object (R15).
+func (n Name) getRecordKey() string { return object.UploadPrefix + n.Key + object.KeySeparator + n.ID }
 
-func parseRecordKey(bucket, recordKey string) (name Name, isValid bool) {
-	rest := strings.TrimPrefix(recordKey, object.UploadPrefix)
-	keyLength := len(rest) - idLength - len(recordSeparator)
-	if keyLength <= 0 {
-		return Name{}, false
-	}
-	return Name{Bucket: bucket, Key: rest[:keyLength], ID: rest[len(rest)-idLength:]}, true
+func (n Name) getPartPrefix() string {
+	return object.PartPrefix + n.Key + object.KeySeparator + n.ID + "/"
 }
 
-func getPartPrefix(id string) string { return object.PartPrefix + id + "/" }
+func formatPartKey(partPrefix string, number int) string {
+	return fmt.Sprintf("%s%05d", partPrefix, number)
+}
 
-func getPartKey(id string, number int) string {
-	return fmt.Sprintf("%s%05d", getPartPrefix(id), number)
+// parseHiddenKey returns the upload to which the key of a record or of a part belongs.
+func parseHiddenKey(bucket, hiddenKey string) (name Name, isValid bool) {
+	key, isRouted := object.GetObjectKey(hiddenKey)
+	if !isRouted {
+		return Name{}, false
+	}
+	id, _, _ := strings.Cut(hiddenKey[object.NamespaceLength+len(key)+len(object.KeySeparator):], "/")
+	return Name{Bucket: bucket, Key: key, ID: id}, true
 }
 
 // Upload is one version of an upload's record.
@@ -90,7 +98,11 @@ func (u *Upload) getState() state { return state(u.record.PartCount) }
 
 // GetAttributes returns the attributes of the future object.
 func (u *Upload) GetAttributes() []object.Attribute {
-	return slices.DeleteFunc(slices.Clone(u.record.Attributes), func(attribute object.Attribute) bool {
+	return removeReservedAttributes(u.record.Attributes)
+}
+
+func removeReservedAttributes(attributes []object.Attribute) []object.Attribute {
+	return slices.DeleteFunc(slices.Clone(attributes), func(attribute object.Attribute) bool {
 		return strings.HasPrefix(attribute.Name, reservedPrefix)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"golang.org/x/sync/errgroup"
 
@@ -39,6 +40,8 @@ var (
 // Dispatcher is the part of *dispatch.Dispatcher that uploads use. It needs the peer principal, since keys are hidden.
 type Dispatcher interface {
 	Get(ctx context.Context, bucket, key string, options dispatch.GetOptions) (*dispatch.Object, error)
+	OpenBody(ctx context.Context, found *dispatch.Object, selected object.Range) io.ReadCloser
+	UploadBlob(ctx context.Context, bucket, key string, body io.Reader) (object.Extent, error)
 	List(ctx context.Context, bucket string, options dispatch.ListOptions) (*wire.ListReply, error)
 	Write(ctx context.Context, bucket string, entry *object.Entry, inline []byte, options dispatch.WriteOptions) (dispatch.WriteResult, error)
 	CreateToken(ctx context.Context, bucket string, entry *object.Entry, options dispatch.WriteOptions) (wire.Token, error)
@@ -55,7 +58,7 @@ type Service struct {
 // Part is one uploaded part.
 type Part struct {
 	Number     int
-	Extent     object.Extent // A blob in the upload's bucket, such as the result of Dispatcher.UploadBlob.
+	Extent     object.Extent // A blob that was uploaded for the upload's key, such as the result of Dispatcher.UploadBlob.
 	MD5        [16]byte
 	Attributes []object.Attribute
 	ModifiedAt int64 // Ignored by AddPart.
@@ -105,7 +108,7 @@ func (s *Service) AddPart(ctx context.Context, upload *Upload, part Part, option
 	if part.Number < 1 || part.Number > MaxPartNumber {
 		return fmt.Errorf("%w: number %d is outside 1 to %d", ErrInvalidPart, part.Number, MaxPartNumber)
 	}
-	entry := &object.Entry{Key: getPartKey(upload.ID, part.Number), Size: part.Extent.Size, MD5: part.MD5,
+	entry := &object.Entry{Key: formatPartKey(upload.getPartPrefix(), part.Number), Size: part.Extent.Size, MD5: part.MD5,
 		Extents: []object.Extent{part.Extent}, Attributes: part.Attributes}
 	if _, err := s.Dispatcher.Write(ctx, upload.Bucket, entry, nil, options); err != nil {
 		return err
@@ -122,10 +125,11 @@ func (s *Service) AddPart(ctx context.Context, upload *Upload, part Part, option
 func (s *Service) readParts(ctx context.Context, name Name, numbers []int) ([]Part, error) {
 	parts := make([]Part, len(numbers))
 	return parts, runForEachPart(ctx, numbers, func(ctx context.Context, index int) error {
-		found, err := s.Dispatcher.Get(ctx, name.Bucket, getPartKey(name.ID, numbers[index]), dispatch.GetOptions{IsHeadOnly: true})
+		found, err := s.Dispatcher.Get(ctx, name.Bucket, formatPartKey(name.getPartPrefix(), numbers[index]), dispatch.GetOptions{IsHeadOnly: true})
 		if err == nil && len(found.Entry.Extents) == 1 {
 			entry := &found.Entry
-			parts[index] = Part{Number: numbers[index], Extent: entry.Extents[0], MD5: entry.MD5, Attributes: entry.Attributes, ModifiedAt: entry.ModifiedAt}
+			parts[index] = Part{Number: numbers[index], Extent: entry.Extents[0], MD5: entry.MD5,
+				Attributes: removeReservedAttributes(entry.Attributes), ModifiedAt: getPartTime(entry)}
 		}
 		if wire.GetCode(err) == wire.CodeNotFound {
 			return nil
@@ -155,13 +159,22 @@ func (s *Service) deleteEntry(ctx context.Context, bucket, key string) error {
 }
 
 // deleteParts releases the parts of an upload that has ended. A completed object keeps its blobs pinned.
-func (s *Service) deleteParts(ctx context.Context, bucket, id string) error {
-	numbers, _, err := s.listPartNumbers(ctx, bucket, id, 0, MaxPartNumber)
+func (s *Service) deleteParts(ctx context.Context, name Name) error {
+	if name.isLegacy() {
+		if err := s.deletePartEntries(ctx, name.Bucket, getLegacyPartPrefix(name.ID)); err != nil {
+			return err
+		}
+	}
+	return s.deletePartEntries(ctx, name.Bucket, name.getPartPrefix())
+}
+
+func (s *Service) deletePartEntries(ctx context.Context, bucket, prefix string) error {
+	numbers, _, err := s.listPartNumbers(ctx, bucket, prefix, 0, MaxPartNumber)
 	if err != nil {
 		return err
 	}
 	return runForEachPart(ctx, numbers, func(ctx context.Context, index int) error {
-		return s.deleteEntry(ctx, bucket, getPartKey(id, numbers[index]))
+		return s.deleteEntry(ctx, bucket, formatPartKey(prefix, numbers[index]))
 	})
 }
 
@@ -184,7 +197,7 @@ func (s *Service) replaceRecord(ctx context.Context, upload *Upload, record obje
 func (s *Service) discardUpload(ctx context.Context, upload *Upload) (isDiscarded bool, err error) {
 	replaced, err := s.replaceRecord(ctx, upload, upload.createTombstone())
 	if replaced != nil {
-		_ = s.deleteParts(ctx, upload.Bucket, upload.ID) // After a failure, the Sweeper deletes them.
+		_ = s.deleteParts(ctx, upload.Name) // After a failure, the Sweeper deletes them.
 	}
 	return replaced != nil, err
 }

@@ -175,7 +175,6 @@ func TestSweeperExpiresUploadsAndSkipsIdleBuckets(t *testing.T) {
 
 		sweep := f.createSweeper(f.Dispatcher, f.node.Store)
 		sweep(DefaultExpiry / 2)
-		sweep(DefaultExpiry / 2)
 		require.Equal(f, [2]int{1, 1}, [2]int{f.countEntries(object.UploadPrefix), f.countEntries(object.PartPrefix)})
 		sweep(DefaultExpiry)
 		require.Zero(f, f.countEntries(object.UploadPrefix)+f.countEntries(object.PartPrefix))
@@ -202,7 +201,7 @@ func TestInterruptedAbortFreesItsChunksWithinTenMinutes(t *testing.T) {
 		require.Error(f, f.createCrashingService(1).Abort(f.Context(), aborted.Name))
 		ctx, cancel := context.WithTimeout(f.Context(), 10*time.Minute)
 		defer cancel()
-		NewSweeper(SweeperOptions{NodeID: "n1", Dispatcher: f.Dispatcher, Store: recordHidingStore{f.node.Store}, ListConfigs: f.node.Directory.ListConfigs}).Run(ctx)
+		NewSweeper(SweeperOptions{NodeID: "n1", Dispatcher: f.Dispatcher, Store: recordHidingStore{f.node.Store}, ListPartitions: f.node.Directory.ListPartitions}).Run(ctx)
 		require.Equal(f, 1, f.countEntries(object.PartPrefix))
 		require.Zero(f, f.node.Store.SumUnreferencedBytes())
 		_, err := f.Complete(f.Context(), open.Name, parts, CompleteOptions{})
@@ -216,7 +215,7 @@ func TestWallClockJumpDoesNotExpireAnUpload(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(f *fixture) {
 				var uptime time.Duration
-				sweeper := NewSweeper(SweeperOptions{NodeID: "n1", Dispatcher: f.Dispatcher, Store: f.node.Store, ListConfigs: f.node.Directory.ListConfigs,
+				sweeper := NewSweeper(SweeperOptions{NodeID: "n1", Dispatcher: f.Dispatcher, Store: f.node.Store, ListPartitions: f.node.Directory.ListPartitions,
 					Clock: func() time.Time { return time.Now().Add(10 * DefaultExpiry) }, GetUptime: func() time.Duration { return uptime }})
 				if retention == DefaultExpiry {
 					sweeper.Sweep(f.Context())

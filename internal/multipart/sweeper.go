@@ -6,11 +6,9 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"strings"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
-	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
@@ -21,7 +19,9 @@ import (
 const DefaultExpiry = 7 * 24 * time.Hour
 
 const (
-	defaultSweepInterval = 2 * time.Minute // With object.BlobLifetime, leftover parts are freed within 10 minutes.
+	maxSweepInterval = 2 * time.Minute // With object.BlobLifetime, leftover parts are freed within 10 minutes.
+	// firstSweepDelay is short, so that legacy parts usually migrate before a split makes that a copy of their bytes.
+	firstSweepDelay = 5 * time.Second
 	// completedRetention is how long a retry of a successful Complete succeeds too.
 	completedRetention = time.Hour
 	// decisionGrace is how long the Sweeper leaves a decided upload to the call that decided it.
@@ -39,19 +39,18 @@ type LocalStore interface {
 
 // SweeperOptions configure a Sweeper.
 type SweeperOptions struct {
-	NodeID      routing.NodeID
-	Dispatcher  Dispatcher
-	Store       LocalStore
-	ListConfigs func() []*routing.Config
-	Clock       clock.Clock
-	GetUptime   func() time.Duration // Monotonic; the default is the time since NewSweeper.
-	Logger      *slog.Logger
-	Expiry      time.Duration // The age at which an open upload is aborted.
-	Interval    time.Duration // Between sweeps; the default is 2 minutes.
+	NodeID         routing.NodeID
+	Dispatcher     Dispatcher
+	Store          LocalStore
+	ListPartitions func() []*routing.Config
+	Clock          clock.Clock
+	GetUptime      func() time.Duration // Monotonic; the default is the time since NewSweeper.
+	Logger         *slog.Logger
+	Expiry         time.Duration // The age at which an open upload is aborted.
 }
 
-// Sweeper aborts abandoned uploads, finishes decided ones, and deletes leftover records and parts, in the buckets of
-// which its node is a source. It finds work in the local index, so a bucket without due work causes no message, and an
+// Sweeper aborts abandoned uploads, finishes decided ones, and deletes leftover records and parts, in the partitions of
+// which its node is a source. It finds work in the local index, so a partition without due work causes no message, and an
 // unchanged one no disk read. The local copy is only a hint: every change is a quorum operation.
 type Sweeper struct {
 	options SweeperOptions
@@ -61,15 +60,20 @@ type Sweeper struct {
 
 // sweptSource records that a source at feed position head has no work before the uptime dueAt, or none if that is 0.
 type sweptSource struct {
-	head  uint64
-	dueAt time.Duration
-	// expiries holds, by upload ID, the uptime before which an upload does not expire, whatever the wall clock says.
-	expiries map[string]time.Duration
+	head   uint64
+	dueAt  time.Duration
+	timers map[timerKey]time.Duration // The uptime at which each timer ends, whatever the wall clock says.
+}
+
+// timerKey names the expiry of an upload or, with a version, the time for which that version of its record is left alone.
+type timerKey struct {
+	id      string
+	version object.Version
 }
 
 // NewSweeper returns a Sweeper, which does nothing until Run or Sweep is called.
 func NewSweeper(options SweeperOptions) *Sweeper {
-	options.Expiry, options.Interval = cmp.Or(options.Expiry, DefaultExpiry), cmp.Or(options.Interval, defaultSweepInterval)
+	options.Expiry = cmp.Or(options.Expiry, DefaultExpiry)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.Clock == nil {
 		options.Clock = time.Now
@@ -82,7 +86,8 @@ func NewSweeper(options SweeperOptions) *Sweeper {
 
 // Run sweeps until ctx ends.
 func (s *Sweeper) Run(ctx context.Context) {
-	for clock.Sleep(ctx, clock.AddJitter(s.options.Interval)) == nil {
+	interval := min(s.options.Expiry/4, maxSweepInterval)
+	for delay := min(firstSweepDelay, interval); clock.Sleep(ctx, clock.AddJitter(delay)) == nil; delay = interval {
 		s.Sweep(ctx)
 	}
 }
@@ -90,7 +95,7 @@ func (s *Sweeper) Run(ctx context.Context) {
 // Sweep does the work that is due. It must not run concurrently with itself or Run.
 func (s *Sweeper) Sweep(ctx context.Context) {
 	swept := make(map[routing.SourceID]sweptSource, len(s.swept))
-	for _, config := range s.options.ListConfigs() {
+	for _, config := range s.options.ListPartitions() {
 		source := config.FindSource(s.options.NodeID)
 		if source == nil || !source.ServesClients() || config.Status != routing.StatusOpen ||
 			config.PartitionID == routing.SystemBucketID || ctx.Err() != nil {
@@ -102,108 +107,110 @@ func (s *Sweeper) Sweep(ctx context.Context) {
 			swept[source.ID] = last
 			continue
 		}
-		sweep := bucketSweep{Sweeper: s, bucket: config.Name, source: source.ID, now: s.options.Clock(), uptime: uptime, isFirst: !isKnown,
-			completedIDs: map[string]bool{}, previousExpiries: last.expiries, expiries: map[string]time.Duration{}}
-		if err := sweep.sweepBucket(ctx); err == nil {
-			swept[source.ID] = sweptSource{head: head, dueAt: sweep.dueAt, expiries: sweep.expiries}
+		sweep := partitionSweep{Sweeper: s, config: config, source: source.ID, now: s.options.Clock(), uptime: uptime, isFirst: !isKnown,
+			previousTimers: last.timers, timers: map[timerKey]time.Duration{}}
+		if err := sweep.sweepPartition(ctx); err == nil {
+			swept[source.ID] = sweptSource{head: head, dueAt: sweep.dueAt, timers: sweep.timers}
 		} else if ctx.Err() == nil {
-			if maps.Copy(sweep.expiries, last.expiries); isKnown {
-				swept[source.ID] = sweptSource{expiries: sweep.expiries}
+			if maps.Copy(sweep.timers, last.timers); isKnown {
+				swept[source.ID] = sweptSource{timers: sweep.timers}
 			}
-			s.options.Logger.Warn("multipart cleanup failed and will be retried", "bucket", config.Name, "error", err)
+			s.options.Logger.Warn("multipart cleanup failed and will be retried", "bucket", config.Name, "interval", config.Interval.String(), "error", err)
 		}
 	}
 	s.swept = swept
 }
 
-// bucketSweep is one pass over one bucket.
-type bucketSweep struct {
+// partitionSweep is one pass over one partition.
+type partitionSweep struct {
 	*Sweeper
-	bucket                     string
-	source                     routing.SourceID
-	now                        time.Time
-	uptime                     time.Duration
-	isFirst                    bool                     // No sweep of the source has ended before.
-	dueAt                      time.Duration            // The uptime of the earliest work that is not yet due, or 0.
-	previousExpiries, expiries map[string]time.Duration // See sweptSource.
-	completedIDs               map[string]bool          // Of uploads with parts: whether the upload was seen completed.
+	config                 *routing.Config
+	source                 routing.SourceID
+	now                    time.Time
+	uptime                 time.Duration
+	isFirst                bool                       // No sweep of the source has ended before.
+	dueAt                  time.Duration              // The uptime of the earliest work that is not yet due, or 0.
+	previousTimers, timers map[timerKey]time.Duration // See sweptSource.
 }
 
-// isDue reports whether dueAt has come, and otherwise notes it for the next sweep.
-func (b *bucketSweep) isDue(dueAt time.Time) bool {
-	delay := min(dueAt.Sub(b.now), b.options.Expiry)
-	if delay > 0 && (b.dueAt == 0 || b.uptime+delay < b.dueAt) {
-		b.dueAt = b.uptime + delay
+// isDue reports whether no delay remains, and otherwise notes its end for the next sweep.
+func (p *partitionSweep) isDue(delay time.Duration) bool {
+	if dueAt := p.uptime + min(delay, p.options.Expiry); delay > 0 && (p.dueAt == 0 || dueAt < p.dueAt) {
+		p.dueAt = dueAt
 	}
 	return delay <= 0
 }
 
-// getExpiryTime returns when an upload expires on this node's wall clock. A clock that is ahead does not shorten the time
-// that the upload has left, because that is also measured in uptime from its first sighting.
-func (b *bucketSweep) getExpiryTime(id string) time.Time {
-	createdAt, _ := parseID(id)
-	expiry := b.options.Expiry
-	expiresAt, isKnown := b.previousExpiries[id]
-	remaining := createdAt.Add(expiry).Sub(b.now)
-	if !isKnown {
-		if expiresAt = b.uptime + expiry; b.isFirst {
-			expiresAt = b.uptime + min(max(remaining, expiry/minRetentionDivisor), expiry)
-		}
-	}
-	b.expiries[id] = expiresAt
-	return b.now.Add(max(remaining, expiresAt-b.uptime))
+// advanceTimer returns the time that a timer has left. Its first call starts the timer with duration.
+func (p *partitionSweep) advanceTimer(key timerKey, duration time.Duration) time.Duration {
+	p.timers[key] = cmp.Or(p.previousTimers[key], p.uptime+duration)
+	return p.timers[key] - p.uptime
 }
 
-func (b *bucketSweep) sweepBucket(ctx context.Context) error {
-	var ids []string
-	orphanIDs := map[string]bool{} // Of uploads with parts and without a record.
-	err := b.scanRows(storage.ScanOptions{Prefix: object.PartPrefix, Delimiter: "/"}, func(row *wire.Row) (string, error) {
-		id, _, _ := strings.Cut(row.Key[len(object.PartPrefix):], "/")
-		ids, b.completedIDs[id], orphanIDs[id] = append(ids, id), false, true
-		return getPartPrefix(id) + afterAllSuffixes, nil
-	})
-	if err == nil {
-		err = b.scanRows(storage.ScanOptions{Prefix: object.UploadPrefix}, func(row *wire.Row) (string, error) {
-			name, _ := parseRecordKey(b.bucket, row.Key)
-			delete(orphanIDs, name.ID)
-			return row.Key, b.sweepRecord(ctx, row)
-		})
+// computeExpiryDelay returns the time until an upload expires. A wall clock that is ahead does not shorten it, because it
+// is also measured in uptime from the upload's first sighting.
+func (p *partitionSweep) computeExpiryDelay(name Name) time.Duration {
+	expiry := p.options.Expiry
+	remaining, retention := name.GetCreationTime().Add(expiry).Sub(p.now), expiry
+	if p.isFirst {
+		retention = min(max(remaining, expiry/minRetentionDivisor), expiry)
 	}
-	if err == nil {
-		err = b.confirmOrphans(ctx, orphanIDs)
+	return max(remaining, p.advanceTimer(timerKey{id: name.ID}, retention))
+}
+
+// computeRecordDelay returns the time until a version of an upload's record needs work.
+func (p *partitionSweep) computeRecordDelay(name Name, current state, version object.Version) time.Duration {
+	if current == stateCompleted {
+		return p.advanceTimer(timerKey{name.ID, version}, completedRetention)
 	}
-	for _, id := range ids {
-		if err == nil && (b.completedIDs[id] || orphanIDs[id] || b.isDue(b.getExpiryTime(id))) {
-			err = b.service.deleteParts(ctx, b.bucket, id)
+	expiryDelay := p.computeExpiryDelay(name) // This timer continues while the upload is decided.
+	if current == stateDecided {
+		return p.advanceTimer(timerKey{name.ID, version}, decisionGrace)
+	}
+	return expiryDelay
+}
+
+func (p *partitionSweep) sweepPartition(ctx context.Context) error {
+	unfinished := map[Name]bool{} // The uploads that are open or decided in this copy.
+	recordsErr := p.scanRows(storage.ScanOptions{Prefix: object.UploadPrefix}, func(row *wire.Row) (string, error) {
+		name, isValid := parseHiddenKey(p.config.Name, row.Key)
+		if !isValid {
+			return row.Key, nil
 		}
+		unfinished[name] = state(row.PartCount) != stateCompleted
+		return row.Key, p.sweepRecord(ctx, name, row)
+	})
+	if recordsErr != nil {
+		return recordsErr
+	}
+	var previous Name
+	partsErr := p.scanRows(storage.ScanOptions{Prefix: object.PartPrefix}, func(row *wire.Row) (_ string, err error) {
+		name, isValid := parseHiddenKey(p.config.Name, row.Key)
+		if isValid && name != previous && !unfinished[name] {
+			err = p.sweepParts(ctx, name)
+		}
+		previous = name
+		return max(row.Key, formatPartKey(name.getPartPrefix(), MaxPartNumber)), err
+	})
+	return errors.Join(partsErr, p.sweepLegacyParts(ctx))
+}
+
+// sweepParts deletes the parts of an upload if a quorum confirms that it has ended, since its record may not have reached
+// this copy. A record is acknowledged before the first part is written.
+func (p *partitionSweep) sweepParts(ctx context.Context, name Name) error {
+	upload, err := p.service.readUpload(ctx, name)
+	if errors.Is(err, ErrNoSuchUpload) || err == nil && upload.getState() == stateCompleted {
+		return p.service.deleteParts(ctx, name)
 	}
 	return err
 }
 
-// confirmOrphans removes from ids the uploads whose records a quorum lists, since a record may not have reached this copy.
-// A record is acknowledged before its first part is written, so the remaining uploads have ended.
-func (b *bucketSweep) confirmOrphans(ctx context.Context, ids map[string]bool) error {
-	options := dispatch.ListOptions{Prefix: object.UploadPrefix}
-	for isTruncated := true; isTruncated && len(ids) > 0; {
-		page, err := b.options.Dispatcher.List(ctx, b.bucket, options)
-		if err != nil {
-			return err
-		}
-		for _, item := range page.Items {
-			name, _ := parseRecordKey(b.bucket, item.Key)
-			delete(ids, name.ID)
-			options.StartAfter = item.Key
-		}
-		isTruncated = page.IsTruncated
-	}
-	return nil
-}
-
-// scanRows visits rows of the local copy. visit returns the key after which the scan may resume.
-func (b *bucketSweep) scanRows(options storage.ScanOptions, visit func(*wire.Row) (resumeAfter string, err error)) error {
-	options.Limit = scanPageSize
+// scanRows visits the rows of the local copy that are in the partition's interval. visit returns the key after which the
+// scan may resume.
+func (p *partitionSweep) scanRows(options storage.ScanOptions, visit func(*wire.Row) (resumeAfter string, err error)) error {
+	options.Limit, options.Interval = scanPageSize, p.config.Interval
 	for {
-		rows, isTruncated, err := b.options.Store.Scan(b.source, options)
+		rows, isTruncated, err := p.options.Store.Scan(p.source, options)
 		for index := 0; index < len(rows) && err == nil; index++ {
 			options.StartAfter, err = visit(&rows[index])
 		}
@@ -213,38 +220,24 @@ func (b *bucketSweep) scanRows(options storage.ScanOptions, visit func(*wire.Row
 	}
 }
 
-func (b *bucketSweep) getDueTime(name Name, current state, modifiedAt int64) time.Time {
-	switch current {
-	case stateDecided:
-		return time.Unix(0, modifiedAt).Add(decisionGrace)
-	case stateCompleted:
-		return time.Unix(0, modifiedAt).Add(completedRetention)
-	}
-	return b.getExpiryTime(name.ID)
-}
-
-func (b *bucketSweep) sweepRecord(ctx context.Context, row *wire.Row) error {
-	name, isValid := parseRecordKey(b.bucket, row.Key)
-	if _, hasParts := b.completedIDs[name.ID]; hasParts && state(row.PartCount) == stateCompleted {
-		b.completedIDs[name.ID] = true
-	}
-	if !isValid || !b.isDue(b.getDueTime(name, state(row.PartCount), row.ModifiedAt)) {
+func (p *partitionSweep) sweepRecord(ctx context.Context, name Name, row *wire.Row) error {
+	if !p.isDue(p.computeRecordDelay(name, state(row.PartCount), row.Version)) {
 		return nil
 	}
-	upload, err := b.service.readUpload(ctx, name)
+	upload, err := p.service.readUpload(ctx, name)
 	switch {
 	case errors.Is(err, ErrNoSuchUpload):
 		return nil
-	case err != nil || !b.isDue(b.getDueTime(name, upload.getState(), upload.record.ModifiedAt)):
+	case err != nil || !p.isDue(p.computeRecordDelay(name, upload.getState(), upload.record.Version)):
 	case upload.getState() == stateDecided:
-		_, err = b.service.finishDecision(ctx, upload)
-		if err != nil && b.isDue(b.getExpiryTime(name.ID)) && b.isDue(time.Unix(0, upload.record.ModifiedAt).Add(b.options.Expiry)) {
-			_, err = b.service.discardUpload(ctx, upload)
+		_, err = p.service.finishDecision(ctx, upload)
+		if err != nil && p.isDue(max(p.computeExpiryDelay(name), time.Unix(0, upload.record.ModifiedAt).Add(p.options.Expiry).Sub(p.now))) {
+			_, err = p.service.discardUpload(ctx, upload)
 		} else if wire.GetCode(err) == wire.CodeOutcomeUnknown {
-			b.dueAt, err = b.uptime+1, nil // One undecidable upload must not block the others.
+			p.dueAt, err = p.uptime+1, nil // One undecidable upload must not block the others.
 		}
 	default:
-		_, err = b.service.discardUpload(ctx, upload)
+		_, err = p.service.discardUpload(ctx, upload)
 	}
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"time"
 
 	"github.com/reelhouse/reelstore/internal/multipart"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -24,12 +23,12 @@ func (s *server) startS3(listener net.Listener, tlsConfig *tls.Config) {
 	s.serveListener(listener, func(listener net.Listener) error { return gateway.Serve(listener.(*net.TCPListener)) })
 }
 
-// sweepUploads expires the abandoned multipart uploads of this node's buckets. Any gateway may have created them,
+// sweepUploads expires the abandoned multipart uploads of this node's partitions. Any gateway may have created them,
 // so it runs also on a node without S3.
 func (s *server) sweepUploads(ctx context.Context) {
 	sweeper := multipart.NewSweeper(multipart.SweeperOptions{
-		NodeID: routing.NodeID(s.config.NodeID), Dispatcher: s.node.Dispatcher, Store: s.node.Store, ListConfigs: s.node.Directory.ListConfigs,
-		Logger: s.logger, Expiry: s.config.MultipartExpiry, Interval: min(s.config.MultipartExpiry/4, 5*time.Minute),
+		NodeID: routing.NodeID(s.config.NodeID), Dispatcher: s.node.Dispatcher, Store: s.node.Store, ListPartitions: s.node.Directory.ListPartitions,
+		Logger: s.logger, Expiry: s.config.MultipartExpiry,
 	})
 	sweeper.Run(ctx)
 }
