@@ -35,11 +35,7 @@ func checkConfigs(reports []ConfigReport, allowance int64, result *Result) *conf
 		report := &reports[position]
 		config := &report.Config
 		verdict.CheckedCount++
-		if first := index.configs[configKey{config.PartitionID, config.Version}]; first == nil {
-			index.configs[configKey{config.PartitionID, config.Version}] = config
-		} else if !first.IsEqual(config) {
-			verdict.addViolation("one version has two configs: %s and %s", first, config)
-		}
+		index.addConfig(config.GetChosen(), verdict)
 		if report.NodeID == "" {
 			continue
 		}
@@ -54,7 +50,20 @@ func checkConfigs(reports []ConfigReport, allowance int64, result *Result) *conf
 			index.advances[key] = append(index.advances[key], report)
 		}
 	}
+	checkOwners(index.configs, verdict)
 	return index
+}
+
+// addConfig adds a chosen config and the child that it carries.
+func (c *configIndex) addConfig(config *routing.Config, verdict *Verdict) {
+	if first := c.configs[configKey{config.PartitionID, config.Version}]; first == nil {
+		c.configs[configKey{config.PartitionID, config.Version}] = config
+	} else if !first.IsEqual(config) {
+		verdict.addViolation("one version has two configs: %s and %s", first, config)
+	}
+	if child := config.GetCarriedChild(); child != nil {
+		c.addConfig(child, verdict)
+	}
 }
 
 // findReport returns the copy's last advance that had certainly ended before instant, or nil.
@@ -67,11 +76,18 @@ func (c *configIndex) findReport(key copyKey, instant int64) *ConfigReport {
 	return advances[count-1]
 }
 
-// isOutgoing reports whether the config is known, and has no source on address that stays.
-func (c *configIndex) isOutgoing(partitionID routing.PartitionID, version uint64, address string) bool {
-	config := c.configs[configKey{partitionID, version}]
-	return config != nil && !slices.ContainsFunc(config.Sources, func(source routing.Source) bool {
-		return source.Address == address && source.State != routing.StateLeaving
+// hasLostKey reports whether the attempt's partition is known not to cover its key in version. It never will again.
+func (c *configIndex) hasLostKey(attempt *Attempt, version uint64) bool {
+	config := c.configs[configKey{attempt.PartitionID, version}]
+	return config != nil && attempt.Key != "" && !config.Interval.ContainsKey(attempt.Key)
+}
+
+// isOutgoing reports whether that version of the attempt's partition is known, and has lost the key or has no source on
+// the attempt's address that stays.
+func (c *configIndex) isOutgoing(attempt *Attempt, version uint64) bool {
+	config := c.configs[configKey{attempt.PartitionID, version}]
+	return c.hasLostKey(attempt, version) || config != nil && !slices.ContainsFunc(config.Sources, func(source routing.Source) bool {
+		return source.Address == attempt.Address && source.State != routing.StateLeaving
 	})
 }
 
@@ -80,8 +96,8 @@ func (c *configIndex) isOutgoing(partitionID routing.PartitionID, version uint64
 func (c *configIndex) checkAttempt(attempt *Attempt, result *Result) {
 	verdict := &result.Verdicts[PromiseStaleClients]
 	isLateStaleWrite := attempt.IsRedirected && attempt.ReplyVersion > attempt.NamedVersion &&
-		c.isOutgoing(attempt.PartitionID, attempt.ReplyVersion, attempt.Address) &&
-		!c.isOutgoing(attempt.PartitionID, attempt.NamedVersion, attempt.Address)
+		(cmp.Or(attempt.ReplyPartitionID, attempt.PartitionID) != attempt.PartitionID || c.isOutgoing(attempt, attempt.ReplyVersion)) &&
+		!c.isOutgoing(attempt, attempt.NamedVersion)
 	if isLateStaleWrite {
 		result.LateStaleWriteCount++
 		verdict.CheckedCount++
@@ -90,8 +106,8 @@ func (c *configIndex) checkAttempt(attempt *Attempt, result *Result) {
 	if report := c.findReport(copyKey{attempt.PartitionID, attempt.Address}, attempt.Start); report != nil {
 		lowestVersion = max(lowestVersion, report.Config.Version)
 	}
-	for version := lowestVersion; version <= max(lowestVersion, attempt.ReplyVersion); version++ {
-		if !c.isOutgoing(attempt.PartitionID, version, attempt.Address) {
+	for version := lowestVersion; version <= max(lowestVersion, attempt.ReplyVersion) && !c.hasLostKey(attempt, version); version++ {
+		if !c.isOutgoing(attempt, version) {
 			return
 		}
 	}

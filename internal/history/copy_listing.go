@@ -25,7 +25,7 @@ func ReadCopyListing(
 	for {
 		reply, err := inspect(request)
 		if err != nil {
-			return listing, fmt.Errorf("list copy of bucket %s after key %q: %w", partitionID, request.StartAfter, err)
+			return listing, fmt.Errorf("list copy of partition %s after key %q: %w", partitionID, request.StartAfter, err)
 		}
 		listing.NodeID = reply.NodeID
 		for _, row := range reply.Rows {

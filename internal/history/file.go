@@ -18,7 +18,7 @@ import (
 // which adds a checksum. An empty block ends the file, so that a truncated file is never checked as a complete one.
 const (
 	fileMagic     = "reelstore-history\n"
-	formatVersion = 1
+	formatVersion = 2
 	maxBlockSize  = 256 << 20
 )
 

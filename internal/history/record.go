@@ -120,20 +120,24 @@ type ListedKey struct {
 }
 
 // Attempt is one answered request of a write (wire.MethodToken or wire.MethodPut). Recording only those that named a
-// stale config or a config of a moving bucket is enough.
+// stale config, or a config of a partition that moves or splits, is enough.
 type Attempt struct {
-	PartitionID  routing.PartitionID
+	PartitionID  routing.PartitionID // The partition in the request.
+	Key          string              // If "", a copy that a split has taken the key from does not count as outgoing.
 	Address      string
 	Start        int64
 	End          int64
 	NamedVersion uint64 // The config version in the request.
 	ReplyVersion uint64 // The version of the config attached to the reply, or 0. Record that config as a ConfigReport.
-	IsStored     bool   // The node acknowledged a wire.MethodPut.
-	IsRedirected bool   // The node answered wire.CodeRedirect.
-	MayForward   bool   // The request allowed a node that is not a source to act as the client's proxy.
+	// ReplyPartitionID is the partition of that config. 0 means PartitionID.
+	ReplyPartitionID routing.PartitionID
+	IsStored         bool // The node acknowledged a wire.MethodPut.
+	IsRedirected     bool // The node answered wire.CodeRedirect.
+	MayForward       bool // The request allowed a node that is not a source to act as the client's proxy.
 }
 
 // ConfigReport is a config that wire.MethodInspect returned, or that a client was handed, in which case NodeID is "".
+// A child source of a split reports a view.
 type ConfigReport struct {
 	NodeID      routing.NodeID
 	Address     string
@@ -143,12 +147,13 @@ type ConfigReport struct {
 	Config      routing.Config
 }
 
-// Comparison holds the listings of all live copies of a bucket, taken while no client writes to it.
+// Comparison holds the listings of all live copies of a partition, taken while no client writes to it.
 type Comparison struct {
-	Bucket   string
-	HealedAt int64 // When the last fault healed or the last write ended, whichever is later.
-	Start    int64
-	Copies   []CopyListing
+	Bucket      string
+	PartitionID routing.PartitionID
+	HealedAt    int64 // When the last fault healed or the last write ended, whichever is later.
+	Start       int64
+	Copies      []CopyListing
 }
 
 // CopyListing summarizes the live keys of one copy. See ReadCopyListing.
@@ -158,9 +163,10 @@ type CopyListing struct {
 	Fingerprint uint64
 }
 
-// Outage is an interval throughout which fewer than two copies of a bucket were reachable.
+// Outage is an interval throughout which fewer than two copies of the keys in Keys were reachable.
 type Outage struct {
 	Bucket string
+	Keys   routing.Interval // The zero value is the whole bucket.
 	Start  int64
 	End    int64
 }

@@ -14,18 +14,24 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.PartitionID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "PartitionID")
 		return
 	}
+	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendString(o, z.Address)
 	o = msgp.AppendInt64(o, z.Start)
 	o = msgp.AppendInt64(o, z.End)
 	o = msgp.AppendUint64(o, z.NamedVersion)
 	o = msgp.AppendUint64(o, z.ReplyVersion)
+	o, err = z.ReplyPartitionID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ReplyPartitionID")
+		return
+	}
 	o = msgp.AppendBool(o, z.IsStored)
 	o = msgp.AppendBool(o, z.IsRedirected)
 	o = msgp.AppendBool(o, z.MayForward)
@@ -40,13 +46,18 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	bts, err = z.PartitionID.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "PartitionID")
+		return
+	}
+	z.Key, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Key")
 		return
 	}
 	z.Address, bts, err = msgp.ReadStringBytes(bts)
@@ -74,6 +85,11 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ReplyVersion")
 		return
 	}
+	bts, err = z.ReplyPartitionID.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ReplyPartitionID")
+		return
+	}
 	z.IsStored, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "IsStored")
@@ -95,16 +111,21 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Attempt) Msgsize() (s int) {
-	s = 1 + z.PartitionID.Msgsize() + msgp.StringPrefixSize + len(z.Address) + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.PartitionID.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.StringPrefixSize + len(z.Address) + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + z.ReplyPartitionID.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Comparison) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.Bucket)
+	o, err = z.PartitionID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "PartitionID")
+		return
+	}
 	o = msgp.AppendInt64(o, z.HealedAt)
 	o = msgp.AppendInt64(o, z.Start)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
@@ -130,13 +151,18 @@ func (z *Comparison) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Bucket, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Bucket")
+		return
+	}
+	bts, err = z.PartitionID.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "PartitionID")
 		return
 	}
 	z.HealedAt, bts, err = msgp.ReadInt64Bytes(bts)
@@ -197,7 +223,7 @@ func (z *Comparison) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Comparison) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Bucket) + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.StringPrefixSize + len(z.Bucket) + z.PartitionID.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Copies {
 		s += 1 + z.Copies[za0001].NodeID.Msgsize() + msgp.Int64Size + msgp.Uint64Size
 	}
@@ -409,11 +435,11 @@ func (z *History) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Outages)))
 	for za0006 := range z.Outages {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Outages[za0006].Bucket)
-		o = msgp.AppendInt64(o, z.Outages[za0006].Start)
-		o = msgp.AppendInt64(o, z.Outages[za0006].End)
+		o, err = z.Outages[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Outages", za0006)
+			return
+		}
 	}
 	return
 }
@@ -556,29 +582,9 @@ func (z *History) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Outages = make([]Outage, zb0007)
 	}
 	for za0006 := range z.Outages {
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Outages[za0006].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Outages", za0006)
-			return
-		}
-		if zb0008 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0008}
-			return
-		}
-		z.Outages[za0006].Bucket, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Outages", za0006, "Bucket")
-			return
-		}
-		z.Outages[za0006].Start, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Outages", za0006, "Start")
-			return
-		}
-		z.Outages[za0006].End, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Outages", za0006, "End")
 			return
 		}
 	}
@@ -610,7 +616,7 @@ func (z *History) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0006 := range z.Outages {
-		s += 1 + msgp.StringPrefixSize + len(z.Outages[za0006].Bucket) + msgp.Int64Size + msgp.Int64Size
+		s += z.Outages[za0006].Msgsize()
 	}
 	return
 }
@@ -956,11 +962,16 @@ func (z *Operation) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Outage) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Outage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Bucket)
+	o, err = z.Keys.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
 	o = msgp.AppendInt64(o, z.Start)
 	o = msgp.AppendInt64(o, z.End)
 	return
@@ -974,13 +985,18 @@ func (z *Outage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.Bucket, bts, err = msgp.ReadStringBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Bucket")
+		return
+	}
+	bts, err = z.Keys.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
 		return
 	}
 	z.Start, bts, err = msgp.ReadInt64Bytes(bts)
@@ -998,8 +1014,8 @@ func (z *Outage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Outage) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Bucket) + msgp.Int64Size + msgp.Int64Size
+func (z *Outage) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Bucket) + z.Keys.Msgsize() + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -146,7 +146,7 @@ func (r *register) checkRefusals(bucket *bucketHistory, result *Result) {
 		}
 		outageEnd := beginning // The latest end of an outage during which the write began.
 		for _, outage := range bucket.outages {
-			if write.kind != KindGet && outage.Start < write.start {
+			if write.kind != KindGet && outage.Start < write.start && outage.Keys.ContainsKey(r.key) {
 				outageEnd = max(outageEnd, outage.End)
 			}
 		}

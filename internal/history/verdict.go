@@ -25,7 +25,7 @@ var promiseDescriptions = [promiseCount]struct{ statement, evidence string }{
 	{"Reads and listings reflect acknowledged writes", "operations checked"},
 	{"No outgoing copy accepts a stale client's write", "write requests at outgoing copies"},
 	{"Config versions never fall and never disagree", "config reports checked"},
-	{"Copies match after healing; one copy accepts no write", "buckets compared"},
+	{"Copies match after healing; one copy accepts no write", "partitions compared"},
 }
 
 // maxExampleCount bounds Verdict.Examples.
@@ -60,13 +60,13 @@ func (v *Verdict) addExamples(examples ...string) {
 type Result struct {
 	Verdicts [promiseCount]Verdict `json:"verdicts"`
 	// LateStaleWriteCount counts write requests that named an old config and reached a copy that was already leaving or
-	// removed, which it becomes only after its replacement has been backfilled.
+	// removed, or had lost the key to a split. Either happens only after its replacement has been backfilled.
 	LateStaleWriteCount int64 `json:"late_stale_write_count"`
 	// ForeignKeyCount counts keys that were checked without their writes (see Operation.IsForeign).
 	ForeignKeyCount int64 `json:"foreign_key_count"`
-	// OutageWriteCount counts writes that began during an Outage of their bucket. Promise 5 is not fully tested without one.
+	// OutageWriteCount counts writes that began during an Outage of their key. Promise 5 is not fully tested without one.
 	OutageWriteCount int64 `json:"outage_write_count"`
-	// ConvergenceTime is the longest time from healing to the start of a bucket's first matching comparison.
+	// ConvergenceTime is the longest time from healing to the start of a partition's first matching comparison.
 	ConvergenceTime time.Duration `json:"convergence_time_ns"`
 	ClockError      time.Duration `json:"clock_error_ns"`
 }
