@@ -159,6 +159,19 @@ func (c *cluster) abortMove(via string, partitionID routing.PartitionID) (*routi
 	})
 }
 
+// startSplit starts to move the routing keys from point on to a child with sources on childNames.
+func (c *cluster) startSplit(via string, partitionID routing.PartitionID, point string, childNames []string) (*routing.Config, error) {
+	return c.proposeConfig(via, partitionID, func(current *routing.Config, now int64) (*routing.Config, error) {
+		return current.StartSplit(point, c.listDestinations(childNames), now)
+	})
+}
+
+func (c *cluster) abortSplit(via string, partitionID routing.PartitionID) (*routing.Config, error) {
+	return c.proposeConfig(via, partitionID, func(current *routing.Config, now int64) (*routing.Config, error) {
+		return current.AbortSplit("aborted by the operator", now)
+	})
+}
+
 func (c *cluster) deleteBucket(via string, partitionID routing.PartitionID) error {
 	return c.runCommand(via, func(ctx context.Context, running *node.Node) error {
 		return running.Reconfigurer.DeleteBucket(ctx, partitionID)

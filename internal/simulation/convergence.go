@@ -26,32 +26,49 @@ func (c *cluster) observeMachines() {
 	}
 }
 
-// checkSettled returns an error unless every node is running, and every bucket is settled and has equal copies.
+// checkSettled returns an error unless every node is running, and every partition is settled and has equal copies of its keys only.
 func (c *cluster) checkSettled() error {
 	if err := c.checkRunning(); err != nil {
 		return err
 	}
 	c.observeMachines()
 	configs := c.monitor.listNewestConfigs()
-	for _, check := range []func(*routing.Config) error{c.checkConfigSettled, c.checkCopiesMatch, c.checkDiscarded} {
+	for _, check := range []func(*routing.Config) error{c.checkConfigSettled, c.checkPartitionsAdjoin, c.checkCopiesMatch, c.checkTrimmed} {
 		for _, config := range configs {
 			if err := check(config); err != nil {
 				return fmt.Errorf("%v: %w%s", config, err, c.describeProgress(config))
 			}
 		}
 	}
-	return nil
+	return c.checkDiscarded()
 }
 
 // checkConfigSettled returns an error unless config calls for no further change, and all its sources vote under it.
 func (c *cluster) checkConfigSettled(config *routing.Config) error {
-	if config.IsMoving() || config.Status == routing.StatusSealed {
-		return fmt.Errorf("the move or deletion of bucket %s has not ended", config.Name)
+	if config.IsMoving() || config.Status == routing.StatusSealed || config.GetSplitStep() != routing.SplitNone && config.Status != routing.StatusDeleted {
+		return fmt.Errorf("the move, split or deletion of bucket %s has not ended", config.Name)
+	}
+	if root := c.monitor.getNewestByID(config.GetBucketID()); config.StateVersion != root.StateVersion {
+		return fmt.Errorf("the partition has state version %d and its root has %d", config.StateVersion, root.StateVersion)
 	}
 	for _, source := range config.Sources {
 		if err := c.getMachine(string(source.NodeID)).checkVoter(config); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkPartitionsAdjoin returns an error unless the bucket's next partition starts where config ends.
+func (c *cluster) checkPartitionsAdjoin(config *routing.Config) error {
+	nextStart := ""
+	for _, other := range c.monitor.listPartitions(config.GetBucketID()) {
+		if nextStart == "" && other.Interval.Start > config.Interval.Start {
+			nextStart = other.Interval.Start
+		}
+	}
+	if nextStart != config.Interval.End {
+		return fmt.Errorf("the next partition starts at %q", nextStart)
 	}
 	return nil
 }
@@ -93,11 +110,41 @@ func (c *cluster) checkCopiesMatch(config *routing.Config) error {
 	return nil
 }
 
-// checkDiscarded returns an error while a node that config does not list keeps data of the bucket (R10).
-func (c *cluster) checkDiscarded(config *routing.Config) error {
+// checkTrimmed returns an error while a source of config keeps a row, hidden or not, of another partition (R14, R15).
+func (c *cluster) checkTrimmed(config *routing.Config) error {
+	if config.Interval.IsWhole() {
+		return nil
+	}
+	for _, source := range config.Sources {
+		running := c.getMachine(string(source.NodeID)).getNode()
+		if running == nil {
+			return errNodeStopped
+		}
+		rows, _, err := running.Store.Scan(source.ID, storage.ScanOptions{IncludeTombstones: true, IncludeHidden: true})
+		if err != nil {
+			return err
+		}
+		for _, row := range rows {
+			if !config.Interval.ContainsKey(row.Key) {
+				return fmt.Errorf("node %s holds key %q of another partition", source.NodeID, row.Key)
+			}
+		}
+	}
+	return nil
+}
+
+// checkDiscarded returns an error while a node keeps data of a partition that does not list it (R10), or of an aborted child (R14).
+func (c *cluster) checkDiscarded() error {
 	for _, host := range c.machines {
-		if config.FindSource(host.getNodeID()) == nil && host.hasData(config.PartitionID) {
-			return fmt.Errorf("node %s has not discarded its copy", host.name)
+		running := host.getNode()
+		if running == nil {
+			return errNodeStopped
+		}
+		for _, local := range running.Replicas.ListReplicas() {
+			installed := local.GetConfig()
+			if newest := c.monitor.getNewestByID(installed.PartitionID); local.HasData() && (newest == nil || newest.FindSource(host.getNodeID()) == nil) {
+				return fmt.Errorf("node %s has not discarded its copy of %v%s", host.name, installed, c.describeProgress(installed))
+			}
 		}
 	}
 	return nil
@@ -113,6 +160,9 @@ func (m *machine) hasData(partitionID routing.PartitionID) bool {
 }
 
 func (c *cluster) describeProgress(config *routing.Config) (description string) {
+	if view := config.GetChildView(); view != nil {
+		description = c.describeProgress(view)
+	}
 	for _, host := range c.machines {
 		if running := host.getNode(); running != nil {
 			if local := running.Replicas.GetReplica(config.PartitionID); local != nil && local.HasData() {

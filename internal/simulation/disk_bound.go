@@ -75,6 +75,11 @@ func (b *diskBound) findDamagedMachine() *machine {
 // hasRecovered reports whether the damaged votes under config, or is drained of its bucket in the sense of R10.
 func (b *diskBound) hasRecovered(config *routing.Config) bool {
 	running := b.damaged.getNode()
+	if view := config.GetChildView(); view != nil { // The child's first config may yet name an incarnation from before the loss.
+		if source := view.FindSource(b.damaged.getNodeID()); source != nil && source.Incarnation != b.damaged.getDestination().Incarnation {
+			return false
+		}
+	}
 	if config.FindSource(b.damaged.getNodeID()) != nil || running == nil {
 		return b.damaged.checkVoter(config) == nil
 	}

@@ -2,9 +2,12 @@ package simulation
 
 import (
 	"maps"
+	"slices"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/node"
 	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
 )
@@ -28,18 +31,19 @@ func isLacking(store *storage.Store, sourceID routing.SourceID, key string, vers
 // confirmVersion records that a client's write or read, which began at start, has returned version under a config of
 // name. That version or a higher one must be durable on two copies now, and in every quorum from now on.
 func (m *monitor) confirmVersion(name string, configVersion uint64, key string, version object.Version, start time.Time) {
-	config := m.getConfig(name, configVersion)
-	if config == nil {
-		m.reportViolation("%s/%s was served under config version %d, which no node has installed", name, key, configVersion)
+	configs := m.findServingConfigs(name, configVersion, key, start)
+	if len(configs) == 0 {
+		m.reportViolation("%s/%s was served under config version %d, which no node has installed for that key in a live bucket", name, key, configVersion)
+	}
+	if len(configs) != 1 {
 		return
 	}
+	bucketID := configs[0].GetBucketID()
 	m.mutex.Lock()
-	if m.confirmed[config.PartitionID] == nil {
-		m.confirmed[config.PartitionID] = map[string]object.Version{}
-	}
-	isNew := m.confirmed[config.PartitionID][key].IsBelow(version)
+	confirmed := m.buckets[bucketID].confirmed
+	isNew := confirmed[key].IsBelow(version)
 	if isNew {
-		m.confirmed[config.PartitionID][key] = version
+		confirmed[key] = version
 	}
 	m.mutex.Unlock()
 	if !isNew {
@@ -47,50 +51,53 @@ func (m *monitor) confirmVersion(name string, configVersion uint64, key string, 
 	}
 	holderCount := 0
 	for _, host := range m.cluster.machines {
-		isHolder := false
-		if running := host.getNode(); running != nil {
-			local := running.Replicas.GetReplica(config.PartitionID)
-			isHolder = local != nil && !isLacking(running.Store, local.GetSourceID(), key, version)
-		}
-		if isHolder || host.stoppedAt.Load() >= start.UnixNano() { // A process that has stopped since may have held it.
+		if host.isHolder(bucketID, key, version) || host.stoppedAt.Load() >= start.UnixNano() { // A process that has stopped since may have held it.
 			holderCount++
 		}
 	}
-	if holderCount < 2 && m.getNewestByID(config.PartitionID).Status != routing.StatusDeleted {
+	if holderCount < 2 && m.getNewestByID(bucketID).Status != routing.StatusDeleted {
 		m.reportViolation("%s/%s was acknowledged at version %v, which is durable on %d copies", name, key, version, holderCount)
 	}
-	m.checkQuorumsHold(config.PartitionID, map[string]object.Version{key: version})
+	m.checkQuorumsHold(bucketID, key, version)
 }
 
-func (m *monitor) getNewestByID(partitionID routing.PartitionID) *routing.Config {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.newest[partitionID]
+// isHolder reports whether the running node may have version of key in any partition of a bucket.
+func (m *machine) isHolder(bucketID routing.PartitionID, key string, version object.Version) bool {
+	running := m.getNode()
+	return running != nil && slices.ContainsFunc(running.Replicas.ListReplicas(), func(local *replica.Replica) bool {
+		return local.GetConfig().GetBucketID() == bucketID && !isLacking(running.Store, local.GetSourceID(), key, version)
+	})
 }
 
-// checkQuorums applies checkQuorumsHold to every confirmed version of a bucket.
-func (m *monitor) checkQuorums(partitionID routing.PartitionID) {
+// checkQuorums applies checkQuorumsHold to every confirmed version in the interval of config.
+func (m *monitor) checkQuorums(config *routing.Config) {
 	m.mutex.Lock()
-	confirmed := maps.Clone(m.confirmed[partitionID])
+	confirmed := maps.Clone(m.buckets[config.GetBucketID()].confirmed)
 	m.mutex.Unlock()
-	m.checkQuorumsHold(partitionID, confirmed)
+	for key, version := range confirmed {
+		if config.Interval.ContainsKey(key) {
+			m.checkQuorumsHold(config.GetBucketID(), key, version)
+		}
+	}
 }
 
 // checkQuorumsHold reports a violation if the running voters that lack a confirmed version form a quorum of the newest
-// config. That finds a lost write even if no client reads from that quorum.
-func (m *monitor) checkQuorumsHold(partitionID routing.PartitionID, confirmed map[string]object.Version) {
-	config := m.getNewestByID(partitionID)
-	for key, version := range confirmed {
-		var lacking routing.Set
-		for index, source := range config.Sources {
-			if running := m.cluster.getMachine(string(source.NodeID)).getNode(); running != nil && running.Replicas.IsVoter(config) {
-				if isLacking(running.Store, source.ID, key, version) {
-					lacking |= routing.NewSet(index)
-				}
-			}
-		}
-		if config.HasQuorum(lacking) && m.getNewestByID(partitionID) == config {
-			m.reportViolation("a quorum of %v (source indexes %b) lacks the acknowledged version %v of key %q", config, lacking, version, key)
-		}
+// config that covers key. That finds a lost write even if no client reads from that quorum.
+func (m *monitor) checkQuorumsHold(bucketID routing.PartitionID, key string, version object.Version) {
+	owner := m.findOwner(bucketID, key)
+	config := owner.SelectQuorums(owner.Interval.ComputeRoutingKey(key))
+	lacking := m.cluster.selectVoters(config, func(running *node.Node, source *routing.Source) bool {
+		return isLacking(running.Store, source.ID, key, version)
+	})
+	if config.HasQuorum(lacking) && m.findOwner(bucketID, key) == owner {
+		m.reportViolation("a quorum of %v (source indexes %b) lacks the acknowledged version %v of key %q", config, lacking, version, key)
 	}
+}
+
+// selectVoters returns the running voters of config that satisfy predicate.
+func (c *cluster) selectVoters(config *routing.Config, predicate func(*node.Node, *routing.Source) bool) routing.Set {
+	return config.SelectSources(func(source *routing.Source) bool {
+		running := c.getMachine(string(source.NodeID)).getNode()
+		return running != nil && running.Replicas.IsVoter(config) && predicate(running, source)
+	})
 }

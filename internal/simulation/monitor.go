@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/history"
-	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
@@ -22,17 +21,24 @@ type monitor struct {
 	violations []string
 	counters   map[string]int
 	history    history.History
+	buckets    map[routing.PartitionID]*bucketRecord // By bucket ID.
 	configs    map[configKey]*routing.Config
 	newest     map[routing.PartitionID]*routing.Config
 	installed  map[copyKey]installedConfig
-	// confirmed holds the highest version of each key that a client has written or read.
-	confirmed map[routing.PartitionID]map[string]object.Version
 }
 
-// configKey has a name rather than a bucket ID, because a re-created name continues its version numbers (R13).
+// configKey has a name rather than an ID for a root, because a re-created name continues its version numbers (R13).
 type configKey struct {
 	name    string
+	childID routing.PartitionID // 0 for a root.
 	version uint64
+}
+
+func newConfigKey(config *routing.Config) configKey {
+	if config.IsRoot() {
+		return configKey{config.Name, 0, config.Version}
+	}
+	return configKey{config.Name, config.PartitionID, config.Version}
 }
 
 type copyKey struct {
@@ -49,7 +55,7 @@ type installedConfig struct {
 func newMonitor(c *cluster) *monitor {
 	return &monitor{cluster: c, counters: map[string]int{}, configs: map[configKey]*routing.Config{},
 		newest: map[routing.PartitionID]*routing.Config{}, installed: map[copyKey]installedConfig{},
-		confirmed: map[routing.PartitionID]map[string]object.Version{}}
+		buckets: map[routing.PartitionID]*bucketRecord{}}
 }
 
 func (m *monitor) reportViolation(format string, arguments ...any) {
@@ -99,8 +105,11 @@ func (m *monitor) observeProcess(host *machine, running *process) {
 		if previous := m.installed[key]; previous != current && host.process.Load() == running {
 			m.checkVersionOrder(host, previous, current)
 			m.installed[key] = current
+			m.recordConfig(current.config.GetChosen())
+			if current.config.IsView() { // The node's replica of the parent reports the chosen config.
+				continue
+			}
 			m.cluster.trace.addEvent("config: %s has installed %v", host.name, current.config)
-			m.recordConfig(current.config)
 			now := time.Now().UnixNano()
 			m.history.ConfigReports = append(m.history.ConfigReports, history.ConfigReport{NodeID: host.getNodeID(), Address: running.endpoint.address,
 				Incarnation: current.incarnation, Start: now, End: now, Config: *current.config})
@@ -138,21 +147,27 @@ func (m *monitor) observeConfig(config *routing.Config) {
 }
 
 func (m *monitor) recordConfig(config *routing.Config) {
-	key := configKey{config.Name, config.Version}
+	key := newConfigKey(config)
 	if first := m.configs[key]; first != nil {
 		if !first.IsEqual(config) {
 			m.reportLocked("one version has two configs: %v and %v", first, config)
 		}
 		return
 	}
+	if child := config.GetCarriedChild(); child != nil {
+		m.recordConfig(child)
+	}
 	m.configs[key] = config
-	m.cluster.trace.addEvent("config: chosen %v, ID %d", config, uint64(config.PartitionID))
+	m.cluster.trace.addEvent("config: chosen %v, ID %d, state version %d", config, uint64(config.PartitionID), config.StateVersion)
+	m.addToBucket(config)
 	if previous := m.newest[config.PartitionID]; previous.GetVersion() < config.Version {
 		m.newest[config.PartitionID] = config
-		m.counters[describeTransition(previous, config)]++
+		for _, name := range append(describeSplitEvents(previous, config), describeTransition(previous, config)) {
+			m.counters[name]++
+		}
 		onConfig := m.onConfig
 		go func() {
-			if m.checkQuorums(config.PartitionID); onConfig != nil {
+			if m.checkQuorums(config); onConfig != nil {
 				onConfig(config)
 			}
 		}()
@@ -160,10 +175,13 @@ func (m *monitor) recordConfig(config *routing.Config) {
 }
 
 func describeTransition(previous, next *routing.Config) string {
-	isRecovering := func(source *routing.Source) bool { return source.IsRecovering }
 	switch {
-	case previous == nil:
+	case previous == nil && next.IsRoot():
 		return "bucket created"
+	case previous == nil:
+		return "child created"
+	case previous.Status != next.Status && !next.IsRoot():
+		return "child status changed to " + next.Status.String()
 	case previous.Status != next.Status:
 		return "bucket status changed to " + next.Status.String()
 	case previous.IsMoving() && !next.IsMoving() && next.Move.AbortReason != "":
@@ -178,24 +196,23 @@ func describeTransition(previous, next *routing.Config) string {
 	return "other config chosen"
 }
 
-// getConfig returns the config of that name and version, or nil if none has been seen.
-func (m *monitor) getConfig(name string, version uint64) *routing.Config {
+func (m *monitor) getNewestByID(partitionID routing.PartitionID) *routing.Config {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.configs[configKey{name, version}]
+	return m.newest[partitionID]
 }
 
-// listNewestConfigs returns the newest config of each bucket ID, deleted ones included, in ascending version order.
+// listNewestConfigs returns the newest config of each partition, deleted ones included, in ascending version order.
 func (m *monitor) listNewestConfigs() []*routing.Config {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return slices.SortedFunc(maps.Values(m.newest), func(first, second *routing.Config) int { return int(first.Version) - int(second.Version) })
 }
 
-// getNewestConfig returns the newest config with that name, or nil.
+// getNewestConfig returns the newest config of a root with that name, or nil.
 func (m *monitor) getNewestConfig(name string) (newest *routing.Config) {
 	for _, config := range m.listNewestConfigs() {
-		if config.Name == name {
+		if config.Name == name && config.IsRoot() {
 			newest = config
 		}
 	}

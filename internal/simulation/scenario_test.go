@@ -45,7 +45,11 @@ func runScenario(t *testing.T, script func(*scenario)) {
 
 // startScenario passes the cluster to setCluster, whose owner closes it.
 func startScenario(t *testing.T, setCluster func(*cluster)) *scenario {
-	s := &scenario{t: t, cluster: newCluster(1, 8, node.Timing{DiscardGrace: time.Second})}
+	return startSizedScenario(t, setCluster, 8)
+}
+
+func startSizedScenario(t *testing.T, setCluster func(*cluster), machineCount int) *scenario {
+	s := &scenario{t: t, cluster: newCluster(1, machineCount, node.Timing{DiscardGrace: time.Second})}
 	setCluster(s.cluster)
 	s.removeFaults()
 	s.waitForCheck(s.checkRunning)

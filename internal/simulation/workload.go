@@ -31,20 +31,10 @@ func newWorkload(r *run) *workload {
 	options := dispatch.Options{Timeout: pickValue(w.random, 300*time.Millisecond, time.Second, dispatch.DefaultTimeout),
 		Clock: func() time.Time { return time.Now().Add(clockOffset) }}
 	if lag := pickValue[uint64](w.random, 0, 0, 1, 3, 100); lag > 0 {
-		options.PinConfig = func(newest *routing.Config) *routing.Config { return w.findStaleConfig(newest, lag) }
+		options.PinConfig = func(newest *routing.Config) *routing.Config { return w.monitor.findStaleConfig(newest, lag) }
 	}
 	w.client, w.gateway = r.newClient(options, false), r.newClient(options, true)
 	return w
-}
-
-// findStaleConfig returns the oldest config of newest's bucket that is at most lag versions behind.
-func (w *workload) findStaleConfig(newest *routing.Config, lag uint64) *routing.Config {
-	for version := newest.Version - min(lag, newest.Version); version < newest.Version; version++ {
-		if stale := w.monitor.getConfig(newest.Name, version); stale != nil && stale.PartitionID == newest.PartitionID {
-			return stale
-		}
-	}
-	return newest
 }
 
 // runOperations pauses between operations, and sometimes ends a pause early because a config has been chosen: most
