@@ -300,4 +300,4 @@ Both were found by reading.
 |---|---|
 | `1bccb0d` counts a stall from the earliest request that waits through it | Stricter. Earlier runs may have reported stalls too short. |
 | `43cef15` raises the dead timeout of the new `TestMoveAndRepairFinishUnderOverload` from 3 s to 10 s, after it had failed on shared CPUs with three live nodes replaced | **Looser** on how long an overloaded node may miss its reports; the checks of data are unchanged. With 3 s it passed 3 of 3 runs on four exclusive cores. **The 3 s were restored afterwards.** |
-| With fewer than four processors, the same test's 1,600 load clients keep silent connections | **Looser there:** an independent review found that it also suppresses redials to silent servers, so larger machines run the test unchanged. Neither form catches unmarked priority dials. On two cores shared with `test/acceptance`, 1 of 8 runs had failed because the refusals stopped: the test process was saturated by its own handshakes and retries. Beside one or two busy loops, 5 of 13 runs failed so before the change, and 0 of 8 after. Beside three or four, 2 of 7 still fail, when an operator's request times out. Also pacing the dials passed 16 of 16, but lightens the workload and was rejected. |
+| With fewer than four processors, the same test's 1,600 load clients keep silent connections | **Looser there:** an independent review found that it also suppresses redials to silent servers, so larger machines run the test unchanged. Neither form catches unmarked priority dials. On two cores shared with `test/acceptance`, 1 of 8 runs had failed because the refusals stopped: the test process was saturated by its own handshakes and retries. Beside one or two busy loops, 5 of 13 runs failed so before the change, and 0 of 8 after. Beside three or four, 2 of 7 still fail, when an operator's request times out. Also pacing the dials passed 16 of 16, but lightens the workload and was rejected. The exception has since been [removed](move-under-load.md#the-overload-test-on-two-cores). |
