@@ -20,6 +20,12 @@ type localState struct {
 	store              *storage.Store
 	listUnreachedPeers func() map[routing.NodeID]time.Duration
 	getTraffic         atomic.Pointer[func() adminapi.Traffic]
+	measureDemand      func() monitor.Demand
+}
+
+// SetDemandSource makes the node's load reports carry the result of measureDemand. It must precede Register.
+func (s *Service) SetDemandSource(measureDemand func() monitor.Demand) {
+	s.local.measureDemand = measureDemand
 }
 
 func (l *localState) ReadNode() monitor.NodeReport {
@@ -31,6 +37,9 @@ func (l *localState) ReadNode() monitor.NodeReport {
 		if duration >= monitor.LagThreshold {
 			report.UnreachedPeers = append(report.UnreachedPeers, monitor.UnreachedPeer{NodeID: nodeID, Duration: duration.Truncate(time.Second)})
 		}
+	}
+	if l.measureDemand != nil {
+		report.Demand = l.measureDemand()
 	}
 	if getTraffic := l.getTraffic.Load(); getTraffic != nil {
 		report.Traffic = monitor.Traffic((*getTraffic)())

@@ -19,6 +19,9 @@ type Options struct {
 	Serve func(*rpc.Call)
 	// TryServe is offered every call before Serve. It may be nil.
 	TryServe wire.NonBlockingHandler
+	// OnRefusal receives the method and the start of the header of each refused call that is not a retry. It must not
+	// block, and may be nil.
+	OnRefusal func(method rpc.Method, header []byte)
 	// IsDisabled runs every request at once on a goroutine of its own, with no limit on memory. It gains nothing, and
 	// exists to reproduce the collapse under overload that journal/admission-policy.md describes.
 	IsDisabled bool
@@ -28,6 +31,7 @@ type Options struct {
 type Controller struct {
 	serve          func(*rpc.Call)
 	tryServe       wire.NonBlockingHandler
+	onRefusal      func(rpc.Method, []byte)
 	requeue        func(*rpc.Call) // Bound once, so that a call allocates nothing for it.
 	isDisabled     bool
 	processorCount int
@@ -63,6 +67,7 @@ func NewController(options Options) *Controller {
 	c := &Controller{
 		tryServe:       options.TryServe,
 		serve:          options.Serve,
+		onRefusal:      options.OnRefusal,
 		isDisabled:     options.IsDisabled,
 		processorCount: processorCount,
 		hashSeed:       maphash.MakeSeed(),
@@ -119,7 +124,17 @@ func (c *Controller) FilterCall(preview *rpc.Preview) rpc.Verdict {
 	if detector := c.queues[ClassNew].detector; class == ClassNew && inputWait >= max(lateInputWait, detector.targetDelay) {
 		detector.lateInputCount++
 	}
-	return c.filterRequest(preview, &arrival{class, key, preview.ReceivedAt, preview.Timeout, preview.IsRetry, inputWait, 0})
+	verdict := c.filterRequest(preview, &arrival{class, key, preview.ReceivedAt, preview.Timeout, preview.IsRetry, inputWait, 0})
+	if verdict.Refusal != nil && !verdict.IsAdmitted {
+		c.reportRefusal(preview.Method, preview.HeaderPrefix, preview.IsRetry)
+	}
+	return verdict
+}
+
+func (c *Controller) reportRefusal(method rpc.Method, header []byte, isRetry bool) {
+	if c.onRefusal != nil && !isRetry {
+		c.onRefusal(method, header)
+	}
 }
 
 // HandleCall implements rpc.Handler.

@@ -148,6 +148,7 @@ func (c *Controller) refuseTask(t *task) {
 	if t.call == nil {
 		t.decision <- false
 	} else {
+		c.reportRefusal(t.call.Method, t.call.Header, t.call.IsRetry)
 		t.call.Respond(rpc.Response{Header: c.refusals.chooseRefusal(0).header})
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/health"
 	"github.com/reelhouse/reelstore/internal/hotcache"
+	"github.com/reelhouse/reelstore/internal/keysample"
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
@@ -29,6 +30,8 @@ type Options struct {
 	// Dispatcher forwards requests. New installs the read cache in it, so that the S3 gateway uses the cache too.
 	Dispatcher *dispatch.Dispatcher
 	Admission  interface{ GetLoad() uint8 }
+	// Meter counts each client request once: a read on the node whose cache takes it, and any other on its source. It may be nil.
+	Meter *keysample.Meter
 	// Health holds the node's measurements of its peers.
 	Health *health.Tracker
 	// CacheBytes bounds the bodies that the node keeps for other nodes' buckets. 0 selects hotcache.DefaultCapacity.
@@ -49,6 +52,7 @@ type Frontend struct {
 func New(options Options) *Frontend {
 	f := &Frontend{options: options, refreshLimiter: rate.NewLimiter(refreshRate, refreshBurst)}
 	f.cache = hotcache.NewCache(options.Dispatcher, f.isHot, cmp.Or(options.CacheBytes, hotcache.DefaultCapacity))
+	f.cache.Meter = options.Meter
 	options.Dispatcher.SetReadCache(readCache{f.cache, f})
 	balancerOptions := hotcache.BalancerOptions{NodeID: options.NodeID, Address: options.Dispatcher.GetLocalAddress(), Transport: options.Coordinator.Caller.Transport,
 		Logger: options.Logger, GetConfig: options.Directory.GetConfig, ListNodes: f.listUsableNodes, GetQueueLoad: options.Admission.GetLoad}

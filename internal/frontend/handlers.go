@@ -55,6 +55,7 @@ func (f *Frontend) readEntry(ctx context.Context, admitted admittedRequest, requ
 		return &found.Entry, found.Body, nil
 	}
 	entry, body, err := f.options.Coordinator.Read(ctx, admitted.config, request)
+	f.options.Meter.RecordRead(admitted.config, request.Key, len(body))
 	if err == nil {
 		err = checkLiveness(admitted.config, entry)
 	}
@@ -87,6 +88,7 @@ func (f *Frontend) serveGetChunk(ctx context.Context, call *rpc.Call, request *w
 			reused = buffer.Allocate(object.ChunkSize)
 		}
 		body, err = f.options.Coordinator.ReadChunk(ctx, admitted.config, request, reused)
+		f.options.Meter.RecordRead(admitted.config, request.Key, len(body))
 	}
 	f.balancer.RecordRead(admitted.config.PartitionID, len(body))
 	return f.completeReply(admitted, wire.Reply{Message: &wire.ChunkReply{BodyChecksum: object.ComputeChecksum(body)}, Body: body, Buffer: buffer}, err)
@@ -97,6 +99,7 @@ func (f *Frontend) servePutChunk(ctx context.Context, call *rpc.Call, request *w
 		return wire.Reply{}, err
 	}
 	return f.serveOrForward(ctx, call, request, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
+		f.options.Meter.RecordWrite(config, request.Key, len(call.Body))
 		return nil, f.options.Coordinator.WriteChunk(ctx, config, request, call.Body, call.ReleasePayload)
 	})
 }
@@ -132,6 +135,7 @@ func (f *Frontend) servePut(ctx context.Context, call *rpc.Call, request *wire.P
 		}
 	}
 	return f.serveOrForward(ctx, call, request, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
+		f.options.Meter.RecordWrite(config, request.Entry.Key, len(call.Body))
 		return nil, f.options.Coordinator.Write(ctx, config, request, call.Body)
 	})
 }
@@ -141,6 +145,7 @@ func (f *Frontend) serveList(ctx context.Context, call *rpc.Call, request *wire.
 		return wire.Reply{}, err
 	}
 	return f.serveOrForward(ctx, call, request, directory.RightRead, func(config *routing.Config) (wire.Message, error) {
+		f.options.Meter.RecordRead(config, max(request.Prefix, request.StartAfter), 0)
 		return f.options.Coordinator.List(ctx, config, request)
 	})
 }

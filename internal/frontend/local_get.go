@@ -36,6 +36,7 @@ func (c readCache) GetLocal(ctx context.Context, config *routing.Config, key str
 		return nil, nil
 	}
 	local.CountRequest(false)
+	f.options.Meter.RecordRead(config, key, len(get.Body))
 	f.balancer.RecordRead(config.PartitionID, len(get.Body))
 	if err := checkLiveness(config, &get.Reply.Entry); err != nil {
 		return nil, err

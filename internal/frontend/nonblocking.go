@@ -42,6 +42,7 @@ func (g *startedGet) HandleRead(isConfirmed bool) {
 		g.requeue(g.call)
 		return
 	}
+	g.frontend.options.Meter.RecordRead(g.admitted.config, g.Reply.Entry.Key, len(g.Body))
 	reply, err := g.frontend.completeGetReply(g.admitted, &g.Reply, g.Body, checkLiveness(g.admitted.config, &g.Reply.Entry))
 	reply.Buffer = g.buffer
 	sendReply(g.call, g.local, g.admitted, &reply, err)

@@ -11,6 +11,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/keysample"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -46,6 +47,9 @@ type itemKey struct {
 // that is sent after it arrived, and the sources only omit a body that the cache holds. Chunks are immutable and need
 // no confirmation.
 type Cache struct {
+	// Meter counts the reads that do not go to a source by themselves. It is set before first use, and may be nil.
+	Meter *keysample.Meter
+
 	sources Sources
 	isHot   func(*routing.Config) bool
 	items   *otter.Cache[itemKey, *dispatch.Object] // Entries with their whole inline body, and chunks, which have only a Body.
@@ -87,8 +91,10 @@ func (c *Cache) Get(ctx context.Context, config *routing.Config, key string, opt
 			return nil, err
 		}
 		if result := finished.getResult(key); result.Object != nil {
+			c.Meter.RecordRead(config, key, len(result.Object.Body))
 			return selectPart(result.Object, options), nil
 		} else if result.IsNotFound {
+			c.Meter.RecordRead(config, key, 0)
 			return nil, wire.NewError(wire.CodeNotFound, "bucket %s has no key %q", config.Name, key)
 		}
 	}
@@ -157,7 +163,9 @@ func selectPart(whole *dispatch.Object, options dispatch.GetOptions) *dispatch.O
 func (c *Cache) GetChunk(ctx context.Context, config *routing.Config, key string, chunk object.ChunkID, selected object.Range) (dispatch.ChunkData, error) {
 	id := itemKey{partitionID: config.PartitionID, chunk: chunk}
 	if cached, isFound := c.items.GetIfPresent(id); isFound {
-		return dispatch.ChunkData{Bytes: selected.Slice(cached.Body)}, nil
+		body := selected.Slice(cached.Body)
+		c.Meter.RecordRead(config, key, len(body))
+		return dispatch.ChunkData{Bytes: body}, nil
 	}
 	if !c.recordMiss(id) {
 		return c.sources.GetChunkFromSources(ctx, config, key, chunk, selected)

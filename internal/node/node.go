@@ -23,6 +23,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/frontend"
 	"github.com/reelhouse/reelstore/internal/health"
+	"github.com/reelhouse/reelstore/internal/keysample"
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/reconfig"
 	"github.com/reelhouse/reelstore/internal/replica"
@@ -54,7 +55,7 @@ type Options struct {
 	Seeds                     []string
 	Secret                    auth.Secret
 	Store                     storage.Options   // Start sets NodeID, Logger and the callbacks.
-	Admission                 admission.Options // Start sets Serve and TryServe.
+	Admission                 admission.Options // Start sets Serve, TryServe and OnRefusal.
 	Transport                 rpc.Transport     // Authenticates with the peer credential.
 	EventLoop                 *rpc.EventLoop    // That of Transport, or nil.
 	Clock                     clock.Clock       // Default: time.Now.
@@ -80,6 +81,9 @@ type Node struct {
 	loopback *loopback
 	repairer atomic.Pointer[replication.Repairer]
 	failures chan error
+
+	meter     *keysample.Meter
+	busyShare atomic.Uint64 // The bits of a float64: see recordUtilization.
 
 	identity         *wire.Identity
 	isClusterIDSaved atomic.Bool
@@ -142,6 +146,10 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	options, mux := n.options, &wire.Mux{Identity: n.identity}
 	serve := func(call *rpc.Call) { mux.ServeCall(n.ctx, call) }
 	options.Admission.Serve, options.Admission.TryServe = serve, mux.TryServeCall
+	n.meter = keysample.NewMeter(func(rootID routing.PartitionID, routingKey string) *routing.Config {
+		return n.Directory.FindPartition(rootID, routingKey)
+	})
+	options.Admission.OnRefusal = n.recordRefusal
 	n.Admission = admission.NewController(options.Admission)
 	n.loopback = &loopback{Transport: options.Transport, address: options.Address, identity: n.identity, serve: serve,
 		tryServe: mux.TryServeCall, handoff: make(chan *rpc.Call)}
@@ -170,7 +178,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	}
 	n.Dispatcher = dispatch.New(dispatch.Options{Transport: n.loopback, Clock: options.Clock, LocalAddress: options.Address, Lookup: n.Directory.Lookup})
 	clients := frontend.New(frontend.Options{NodeID: options.ID, Logger: options.Logger, Coordinator: quorums, Directory: n.Directory, Replicas: n.Replicas,
-		Dispatcher: n.Dispatcher, Admission: n.Admission, Health: caller.Health, CacheBytes: options.Store.CacheBytes / 4})
+		Dispatcher: n.Dispatcher, Admission: n.Admission, Meter: n.meter, Health: caller.Health, CacheBytes: options.Store.CacheBytes / 4})
 	exchanger := &addressbook.Exchanger{Book: n.addresses, Identity: n.identity, Transport: n.loopback, Seeds: options.Seeds, Logger: options.Logger,
 		ListNodes: n.listNodes, ListPeers: n.listPeers}
 	exchanger.Register(mux)
@@ -184,7 +192,9 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	quorums.Register(mux)
 	n.Directory.Register(mux)
 	clients.Register(mux)
+	n.Admin.SetDemandSource(n.measureDemand)
 	n.Admin.Register(mux)
+	keysample.Server{Meter: n.meter, Replicas: n.Replicas, Store: n.Store}.Register(mux)
 	wire.Register(mux, wire.MethodInspect, n.serveInspect)
 	reportUtilization := func(ctx context.Context) { n.reportUtilization(ctx, clients.GetBalancer()) }
 	return []func(context.Context){n.Directory.Run, exchanger.Run, antiEntropy.Run, clients.ExchangeSlowReports, n.registerSelf, n.Admin.Run, reportUtilization}, nil

@@ -18,6 +18,7 @@ func (n *Node) reportUtilization(ctx context.Context, balancer *hotcache.Balance
 	if n.options.Store.IsSimulation { // Many nodes share the process, so only queueing delay counts.
 		for clock.Sleep(ctx, hotcache.BalanceInterval) == nil {
 			balancer.FinishInterval(hotcache.BalanceInterval, 0)
+			n.recordUtilization(cpuusage.Sample{})
 		}
 		return
 	}
@@ -25,6 +26,7 @@ func (n *Node) reportUtilization(ctx context.Context, balancer *hotcache.Balance
 	for sampler := cpuusage.NewSampler(n.options.EventLoop.GetSpinTime); clock.Sleep(ctx, hotcache.BalanceInterval) == nil; {
 		sample := sampler.TakeSample()
 		balancer.FinishInterval(sample.Duration, sample.Total)
+		n.recordUtilization(sample)
 		total, process = (total+sample.Total)/2, (process+sample.Process)/2
 		n.Admission.SetUtilization(sample.Machine)
 		n.Store.SetUtilization(total)

@@ -22,7 +22,8 @@ type Node struct {
 	routing.Destination
 	SourceCount int
 	ByteCount   int64
-	SpareBytes  int64 // What the node may still receive; see ComputeSpareBytes. Negative if it may receive nothing.
+	Load        float64 // In small reads per second, if every source gets an equal share of its partition's.
+	SpareBytes  int64   // What the node may still receive; see ComputeSpareBytes. Negative if it may receive nothing.
 	// CapacityBytes is the space that the node's store can use, the part that it occupies included. It is 0 if unknown.
 	CapacityBytes int64
 	IsDown        bool // The node does not answer, but is expected to return.

@@ -39,6 +39,7 @@ const (
 	MethodReportSlow        // Tells a node that it is much slower than the sender's other peers. Its header is the sender's ID.
 	MethodReplicateRenewal
 	MethodLimitWrites
+	MethodSampleKeys // Its header is a keysample.Request.
 )
 
 // Methods for peers that run in the background.

@@ -12,7 +12,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple ReportRequest Advisory Outage DiskSpace UnreachedPeer Lag Report NodeReport Traffic CopyReport
+//msgp:vartuple ReportRequest Advisory Outage DiskSpace UnreachedPeer Lag Report NodeReport Traffic CopyReport Demand PartitionLoad
 //msgp:limit arrays:16384
 
 // ReportRequest is the header of wire.MethodReportLoad.
@@ -73,6 +73,20 @@ type NodeReport struct {
 	UnreachedPeers                               []UnreachedPeer
 	UnreferencedBytes                            int64
 	Address                                      string
+	Demand                                       Demand
+}
+
+// Demand is what clients ask of a node. Loads are those of keysample.Meter.
+type Demand struct {
+	Partitions  []PartitionLoad // The busiest.
+	OtherLoad   float32
+	Utilization float32 // Of the node's processors, from 0 to 1. It is 1 while the node refuses requests.
+}
+
+// PartitionLoad is the load of the requests for one partition that arrive at a node, which need not be a source.
+type PartitionLoad struct {
+	PartitionID routing.PartitionID
+	Load        float32
 }
 
 // UnreachedPeer is a peer that has answered no announcement for at least LagThreshold.

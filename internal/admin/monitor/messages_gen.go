@@ -431,6 +431,125 @@ func (z *CopyReport) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Demand) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Partitions)))
+	for za0001 := range z.Partitions {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Partitions[za0001].PartitionID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Partitions", za0001, "PartitionID")
+			return
+		}
+		o = msgp.AppendFloat32(o, z.Partitions[za0001].Load)
+	}
+	o = msgp.AppendFloat32(o, z.OtherLoad)
+	o = msgp.AppendFloat32(o, z.Utilization)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Demand) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Partitions")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Partitions) >= int(zb0002) {
+			z.Partitions = (z.Partitions)[:zb0002]
+		} else {
+			z.Partitions = make([]PartitionLoad, zb0002)
+		}
+		for za0001 := range z.Partitions {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Partitions", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Partitions[za0001].PartitionID.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Partitions", za0001, "PartitionID")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Partitions[za0001].Load, bts, err = msgp.ReadFloat32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Partitions", za0001, "Load")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OtherLoad, bts, err = msgp.ReadFloat32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OtherLoad")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Utilization, bts, err = msgp.ReadFloat32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Utilization")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Demand) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Partitions {
+		s += 1 + z.Partitions[za0001].PartitionID.Msgsize() + msgp.Float32Size
+	}
+	s += msgp.Float32Size + msgp.Float32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DiskSpace) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -552,8 +671,8 @@ func (z Lag) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.NodeID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "NodeID")
@@ -589,6 +708,11 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.UnreferencedBytes)
 	o = msgp.AppendString(o, z.Address)
+	o, err = z.Demand.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Demand")
+		return
+	}
 	return
 }
 
@@ -748,6 +872,14 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Demand.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Demand")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -766,7 +898,7 @@ func (z *NodeReport) Msgsize() (s int) {
 	for za0001 := range z.UnreachedPeers {
 		s += 1 + z.UnreachedPeers[za0001].NodeID.Msgsize() + msgp.DurationSize
 	}
-	s += msgp.Int64Size + msgp.StringPrefixSize + len(z.Address)
+	s += msgp.Int64Size + msgp.StringPrefixSize + len(z.Address) + z.Demand.Msgsize()
 	return
 }
 
@@ -824,6 +956,63 @@ func (z *Outage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outage) Msgsize() (s int) {
 	s = 1 + z.NodeID.Msgsize() + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PartitionLoad) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.PartitionID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "PartitionID")
+		return
+	}
+	o = msgp.AppendFloat32(o, z.Load)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PartitionLoad) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.PartitionID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PartitionID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Load, bts, err = msgp.ReadFloat32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Load")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PartitionLoad) Msgsize() (s int) {
+	s = 1 + z.PartitionID.Msgsize() + msgp.Float32Size
 	return
 }
 
