@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -15,8 +16,8 @@ const (
 	downNodeTimeout = 100 * time.Millisecond
 )
 
-// PollBucket asks the sources of config about their copies, and follows any newer config that they reveal. It returns
-// the newest config and a view of that bucket alone. It needs no quorum.
+// PollBucket asks the sources of config and of its split about their copies, and follows any newer config that they
+// reveal. It returns the newest config and a view of that partition alone. It needs no quorum.
 func (c *Collector) PollBucket(ctx context.Context, config *routing.Config) (*routing.Config, View) {
 	view := View{}
 	for {
@@ -24,15 +25,19 @@ func (c *Collector) PollBucket(ctx context.Context, config *routing.Config) (*ro
 		var group sync.WaitGroup
 		newest, previous := config, view
 		view = View{}
-		for _, source := range config.Sources {
+		for _, source := range cmp.Or(config.GetChildView(), config).Sources {
+			partitionID := config.PartitionID
+			if config.FindSource(source.NodeID) == nil {
+				partitionID = config.Split.ChildID
+			}
 			group.Go(func() {
 				node, report := previous.GetNode(source.NodeID), (*Report)(nil)
 				if !node.IsDown() {
-					node, report = c.pollCopy(ctx, &source, config.PartitionID)
+					node, report = c.pollCopy(ctx, &source, partitionID)
 				}
 				mutex.Lock()
 				defer mutex.Unlock()
-				if view[source.NodeID] = node; report != nil && report.Config.GetVersion() > newest.Version {
+				if view[source.NodeID] = node; report != nil && partitionID == config.PartitionID && report.Config.GetVersion() > newest.Version {
 					newest = report.Config
 				}
 			})

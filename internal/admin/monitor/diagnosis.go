@@ -12,11 +12,11 @@ import (
 // GetHealth returns the health of a bucket.
 func (v View) GetHealth(config *routing.Config) adminapi.Health {
 	switch voters := v.SelectVoters(config); {
-	case !config.HasQuorum(voters) || config.Status == routing.StatusSealed:
+	case !config.HasQuorum(voters) || config.Status == routing.StatusSealed || v.isSplitBlocked(config):
 		return adminapi.HealthWaiting
 	case voters != config.GetMembers() || v.SelectLagging(config) != 0:
 		return adminapi.HealthDegraded
-	case config.IsMoving():
+	case config.IsMoving() || config.IsSplitting():
 		return adminapi.HealthMoving
 	}
 	return adminapi.HealthOK
@@ -60,6 +60,12 @@ func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout 
 		reasons = append(reasons, v.describeMove(config, &incoming, now))
 		condition.MoveShare = min(float64(incoming.ObjectCount+1)/float64(load.ObjectCount+1), float64(incoming.ByteCount+1)/float64(load.ByteCount+1))
 		if condition.Command == "" && v.GetNode(config.Move.To).IsDown() && config.GetOldSet().Count() >= routing.CopyCount {
+			condition.Command = "reelstore bucket abort-move " + config.Name
+		}
+	}
+	if child := config.GetChildView(); child != nil {
+		reasons = append(reasons, v.describeSplit(config))
+		if config.HasQuorum(voters) && (v.isSplitBlocked(config) || v.SelectDown(child) != 0) {
 			condition.Command = "reelstore bucket abort-move " + config.Name
 		}
 	}
@@ -135,6 +141,29 @@ func (v View) describeMove(config *routing.Config, incoming *CopyReport, now tim
 		description += " (" + incoming.WaitReason + ")"
 	}
 	return description
+}
+
+// isSplitBlocked reports whether the keys that a joint split transfers lack a quorum.
+func (v View) isSplitBlocked(config *routing.Config) bool {
+	if config.GetSplitStep() != routing.SplitJoint {
+		return false
+	}
+	child := config.GetChildView()
+	return !child.HasQuorum(v.SelectVoters(config) | v.SelectVoters(child)&^config.GetAllSources())
+}
+
+func (v View) describeSplit(config *routing.Config) string {
+	var descriptions []string
+	for _, source := range config.Split.Sources {
+		node, description := v.GetNode(source.NodeID), string(source.NodeID)
+		if report := node.Copies[config.Split.ChildID]; node.IsDown() {
+			description += " (down)"
+		} else if report.WaitReason != "" {
+			description += " (" + report.WaitReason + ")"
+		}
+		descriptions = append(descriptions, description)
+	}
+	return fmt.Sprintf("splitting at %q to %s", config.Split.Point, strings.Join(descriptions, ", "))
 }
 
 func listNodeIDs(config *routing.Config, set routing.Set) []string {

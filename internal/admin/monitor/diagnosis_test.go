@@ -35,6 +35,8 @@ func TestDiagnoseNamesTheCommandThatEndsTheWait(t *testing.T) {
 	require.NoError(t, err)
 	pending, err := settled.StartMove("a", routing.Destination{NodeID: "d"}, 0, 1)
 	require.NoError(t, err)
+	splitting, err := settled.StartSplit("m", []routing.Destination{{NodeID: "d"}, {NodeID: "e"}, {NodeID: "f"}}, 1)
+	require.NoError(t, err)
 	for _, expected := range []struct {
 		config          *routing.Config
 		states          string
@@ -56,6 +58,11 @@ func TestDiagnoseNamesTheCommandThatEndsTheWait(t *testing.T) {
 		{pending, "uuuu", adminapi.HealthMoving, "moving from a to d", ""},
 		{pending, "uuud", adminapi.HealthMoving, "d, which is down", "reelstore bucket abort-move clips"},
 		{pending.EnterJoint(1), "uudd", adminapi.HealthWaiting, "new set", "reelstore bucket abort-move clips"},
+		{splitting, "uuuuuu", adminapi.HealthMoving, `splitting at "m" to d, e, f`, ""},
+		{splitting, "uuuudd", adminapi.HealthMoving, "e (down)", "reelstore bucket abort-move clips"},
+		{splitting.EnterJointSplit(), "uuuuud", adminapi.HealthMoving, "f (down)", "reelstore bucket abort-move clips"},
+		{splitting.EnterJointSplit(), "uuuudd", adminapi.HealthWaiting, "e (down)", "reelstore bucket abort-move clips"},
+		{splitting.EnterJointSplit(), "udduuu", adminapi.HealthWaiting, "start b or c", "reelstore bucket force-recover clips"},
 		{settled.ChangeStatus(routing.StatusSealed), "uuu", adminapi.HealthWaiting, "sealed", "reelstore bucket delete clips"},
 	} {
 		actual := createView(expected.states).DiagnoseBucket(expected.config, time.Now(), time.Minute)
