@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -67,6 +68,11 @@ func (s *Service) describePartition(ctx context.Context, config *routing.Config,
 		partition.Sources[index].Copy = newCopy(view.GetNode(partition.Sources[index].NodeID), config.PartitionID)
 		partition.Sources[index].Copy.Lag = view.DescribeLag(config, index)
 	}
+	if config.IsSplitting() {
+		for index, source := range partition.Split.Sources {
+			partition.Split.Sources[index].Copy = newCopy(view.GetNode(source.NodeID), config.Split.ChildID)
+		}
+	}
 	if historyLimit > 0 && partition.Health == adminapi.HealthWaiting {
 		partition.HistoryError = "the history is stored in the partition, which refuses requests"
 	} else if historyLimit > 0 {
@@ -74,7 +80,7 @@ func (s *Service) describePartition(ctx context.Context, config *routing.Config,
 		if err != nil {
 			partition.HistoryError = err.Error()
 		}
-		partition.History, partition.Moves = convertHistory(history)
+		partition.History, partition.Moves, partition.Splits = convertHistory(history)
 	}
 	return partition
 }
@@ -95,7 +101,7 @@ func newCopy(node *monitor.NodeView, partitionID routing.PartitionID) *adminapi.
 		RequestCount: report.RequestCount, StaleRequestCount: report.StaleRequestCount}
 }
 
-// readHistory returns up to limit configs, of which current is the last, from the bucket's hidden entries.
+// readHistory returns up to limit configs, of which current is the last, from the partition's hidden entries.
 func (s *Service) readHistory(ctx context.Context, current *routing.Config, limit int) ([]*routing.Config, error) {
 	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
 	defer cancel()
@@ -109,7 +115,7 @@ func (s *Service) readHistory(ctx context.Context, current *routing.Config, limi
 	group.SetLimit(historyConcurrency)
 	for index, key := range keys {
 		group.Go(func() error {
-			stored, err := s.options.Dispatcher.Get(ctx, current.Name, key, dispatch.GetOptions{})
+			stored, err := s.options.Dispatcher.GetFromSources(ctx, current, key, dispatch.GetOptions{})
 			if err == nil {
 				history[index] = new(routing.Config)
 				_, err = history[index].UnmarshalMsg(stored.Body)
@@ -128,7 +134,7 @@ func (s *Service) listHistoryKeys(ctx context.Context, current *routing.Config) 
 	s.options.Dispatcher.AdvanceConfig(current)
 	var keys []string
 	currentKey := fmt.Sprintf("%s%016x", object.HistoryPrefix, current.Version)
-	for options := (dispatch.ListOptions{Prefix: object.HistoryPrefix, Limit: wire.MaxListLimit}); ; {
+	for options := (dispatch.ListOptions{Prefix: object.HistoryPrefix, Limit: wire.MaxListLimit, Partition: current}); ; {
 		page, err := s.options.Dispatcher.List(ctx, current.Name, options)
 		if err != nil {
 			return nil, fmt.Errorf("list the config history: %w", err)
@@ -144,18 +150,17 @@ func (s *Service) listHistoryKeys(ctx context.Context, current *routing.Config) 
 	}
 }
 
-// convertHistory returns the JSON form of history, and the last record of each move in it.
-func convertHistory(history []*routing.Config) (configs []adminapi.Config, moves []adminapi.Move) {
+// convertHistory returns the JSON form of history, and the last record of each move and each split in it.
+func convertHistory(history []*routing.Config) (configs []adminapi.Config, moves []adminapi.Move, splits []adminapi.Split) {
 	for _, config := range history {
 		converted := adminapi.NewConfig(config)
 		configs = append(configs, converted)
-		if converted.Move == nil {
-			continue
+		if move := converted.Move; move != nil {
+			moves = append(slices.DeleteFunc(moves, func(earlier adminapi.Move) bool { return move.IsSameMove(&earlier) }), *move)
 		}
-		if len(moves) > 0 && moves[len(moves)-1].IsSameMove(converted.Move) {
-			moves = moves[:len(moves)-1]
+		if split := converted.Split; split != nil {
+			splits = append(slices.DeleteFunc(splits, func(earlier adminapi.Split) bool { return earlier.ChildID == split.ChildID }), *split)
 		}
-		moves = append(moves, *converted.Move)
 	}
-	return configs, moves
+	return configs, moves, splits
 }

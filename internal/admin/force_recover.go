@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/admin/monitor"
+	"github.com/reelhouse/reelstore/internal/directory"
 	"github.com/reelhouse/reelstore/internal/placement"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -18,50 +22,122 @@ func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.
 	if err != nil {
 		return nil, err
 	}
-	root, err := s.pollRoot(ctx, request.Name)
+	partitions, err := s.pollPartitions(ctx, request.Name, "", math.MaxInt)
 	if err != nil {
 		return nil, err
 	}
-	config, view := root.config, root.view
-	survivor, err := chooseSurvivor(config, view, request.Survivor)
-	if err != nil {
+	partitions = slices.DeleteFunc(partitions, func(partition polledPartition) bool {
+		return partition.config.HasQuorum(partition.view.SelectVoters(partition.config))
+	})
+	if err := checkRecoveryRequest(request, partitions, snapshot); err != nil {
 		return nil, err
 	}
-	report := view.GetNode(survivor.NodeID).Copies[config.PartitionID]
-	reply := &adminapi.ForceRecoverReply{Survivor: survivor.NodeID, ObjectCount: report.ObjectCount, ByteCount: report.ByteCount,
-		Abandoned: slices.DeleteFunc(listSourceNodes(config), func(nodeID routing.NodeID) bool { return nodeID == survivor.NodeID })}
-	destinations, err := chooseRebuildDestinations(snapshot, config, survivor, view.GetLoad(config).EstimateDiskBytes())
-	if err != nil {
-		return nil, err
+	recoveries, candidates := make([]recovery, len(partitions)), snapshot.ListLiveCandidates()
+	var group errgroup.Group
+	group.SetLimit(partitionConcurrency)
+	for index, partition := range partitions {
+		planned := &recoveries[index]
+		if planned.err = planned.plan(partition, request, candidates); planned.err == nil && request.IsConfirmed {
+			group.Go(func() error {
+				planned.forced, planned.err = s.options.Reconfigurer.ForceRecover(ctx, partition.config.PartitionID, planned.survivor, planned.destinations, request.Destroyed...)
+				return nil
+			})
+		}
 	}
-	for _, destination := range destinations {
-		reply.Destinations = append(reply.Destinations, destination.NodeID)
+	_ = group.Wait() // Each recovery holds its own error.
+	return summarizeRecoveries(recoveries)
+}
+
+// checkRecoveryRequest returns an error if request cannot apply to partitions, which are those without a quorum.
+func checkRecoveryRequest(request *adminapi.ForceRecoverRequest, partitions []polledPartition, snapshot *monitor.Snapshot) error {
+	if len(partitions) == 0 {
+		return wire.NewError(wire.CodePreconditionFailed, "bucket %s has a quorum and needs no forced recovery", request.Name)
 	}
-	reply.Warning = fmt.Sprintf("Bucket %s is rebuilt from the %d objects on %s alone. Every acknowledged upload or delete that had not reached %s is lost, "+
+	if request.Survivor != "" && !slices.ContainsFunc(partitions, func(partition polledPartition) bool { return partition.config.FindSource(request.Survivor) != nil }) {
+		return newNoSurvivorError(partitions[0].config, request.Survivor)
+	}
+	for _, nodeID := range request.Destroyed {
+		if !slices.ContainsFunc(snapshot.Nodes, func(record *directory.NodeRecord) bool { return record.NodeID == nodeID }) {
+			return wire.NewError(wire.CodeNotFound, "node %q is not in the cluster", nodeID)
+		}
+	}
+	return nil
+}
+
+// recovery is the forced recovery of one partition.
+type recovery struct {
+	statement    adminapi.Recovery
+	survivor     routing.Destination
+	destinations []routing.Destination
+	forced       *routing.Config // nil until it has started.
+	err          error
+}
+
+// plan chooses the survivor and the destinations, and counts the new sources in candidates.
+func (r *recovery) plan(partition polledPartition, request *adminapi.ForceRecoverRequest, candidates []*placement.Node) (err error) {
+	config, view, statement := partition.config, partition.view, &r.statement
+	statement.Start, statement.End = config.Interval.Start, config.Interval.End
+	if r.survivor, err = chooseSurvivor(config, view, request.Survivor); err != nil {
+		return err
+	}
+	if r.destinations, err = chooseRebuildDestinations(candidates, config, r.survivor, view.GetLoad(config).EstimateDiskBytes()); err != nil {
+		return err
+	}
+	survivorID := r.survivor.NodeID
+	report := view.GetNode(survivorID).Copies[config.PartitionID]
+	statement.Survivor, statement.ObjectCount, statement.ByteCount = survivorID, report.ObjectCount, report.ByteCount
+	statement.Abandoned = slices.DeleteFunc(listSourceNodes(config), func(nodeID routing.NodeID) bool { return nodeID == survivorID })
+	for _, destination := range r.destinations {
+		statement.Destinations = append(statement.Destinations, destination.NodeID)
+	}
+	statement.Warning = fmt.Sprintf("The %s is rebuilt from the %d objects on %s alone. Every acknowledged upload or delete that had not reached %s is lost, "+
 		"so objects may be missing, out of date or back after their deletion. The copies on %v are abandoned. "+
 		"Those nodes that are down must not start again with their present data: erase their data directories first.",
-		config.Name, report.ObjectCount, survivor.NodeID, survivor.NodeID, reply.Abandoned)
+		adminapi.DescribePartition(config.Name, config.Interval), report.ObjectCount, survivorID, survivorID, statement.Abandoned)
 	if report.IsLost {
-		reply.Warning += fmt.Sprintf(" The disk of %s was itself erased, restored or damaged, so it may lack data of any age.", survivor.NodeID)
+		statement.Warning += fmt.Sprintf(" The disk of %s was itself erased, restored or damaged, so it may lack data of any age.", survivorID)
 	}
-	if lag := view.DescribeLag(config, config.FindIndex(survivor.NodeID)); lag != "" {
-		reply.Warning += fmt.Sprintf(" The copy on %s %s.", survivor.NodeID, lag)
+	if lag := view.DescribeLag(config, config.FindIndex(survivorID)); lag != "" {
+		statement.Warning += fmt.Sprintf(" The copy on %s %s.", survivorID, lag)
 	}
-	if !request.IsConfirmed {
-		return reply, nil
+	if config.IsSplitting() {
+		statement.Warning += fmt.Sprintf(" It was splitting at %q, so each of %v must answer or be named with --destroyed.",
+			config.Split.Point, listSourceNodes(&routing.Config{Sources: config.Split.Sources}))
 	}
-	forced, err := s.options.Reconfigurer.ForceRecover(ctx, config.PartitionID, survivor, destinations)
-	if err != nil {
-		return nil, err
+	return nil
+}
+
+// summarizeRecoveries returns the first error if every recovery has failed.
+func summarizeRecoveries(recoveries []recovery) (*adminapi.ForceRecoverReply, error) {
+	first := slices.IndexFunc(recoveries, func(current recovery) bool { return current.err == nil })
+	if first < 0 {
+		return nil, recoveries[0].err
 	}
-	reply.IsStarted, reply.Config = true, new(adminapi.NewConfig(forced))
+	var forced []*routing.Config
+	reply := new(adminapi.ForceRecoverReply)
+	for _, current := range recoveries {
+		if current.err != nil {
+			current.statement.Error = current.err.Error()
+		} else if current.forced != nil {
+			current.statement.IsStarted, forced = true, append(forced, current.forced)
+		}
+		reply.Partitions = append(reply.Partitions, current.statement)
+	}
+	if reply.Recovery = reply.Partitions[first]; len(forced) > 0 {
+		reply.Config = adminapi.NewChange(forced)
+	}
 	return reply, nil
 }
 
-// chooseSurvivor returns requested or, if that is "", the reachable copy that looks most complete.
+func newNoSurvivorError(config *routing.Config, requested routing.NodeID) error {
+	return wire.NewError(wire.CodePreconditionFailed, "%s holds no reachable copy of %s, whose sources are on %v",
+		cmp.Or(string(requested), "the cluster"), adminapi.DescribePartition(config.Name, config.Interval), listSourceNodes(config))
+}
+
+// chooseSurvivor returns requested or, if that is no source, the reachable copy that looks most complete.
 func chooseSurvivor(config *routing.Config, view monitor.View, requested routing.NodeID) (routing.Destination, error) {
-	if config.HasQuorum(view.SelectVoters(config)) {
-		return routing.Destination{}, wire.NewError(wire.CodePreconditionFailed, "bucket %s has a quorum and needs no forced recovery", config.Name)
+	if config.FindSource(requested) == nil {
+		requested = ""
 	}
 	var best *routing.Source
 	var bestRank []int64
@@ -83,16 +159,14 @@ func chooseSurvivor(config *routing.Config, view monitor.View, requested routing
 		}
 	}
 	if best == nil {
-		return routing.Destination{}, wire.NewError(wire.CodePreconditionFailed, "%s holds no reachable copy of bucket %s, whose sources are on %v",
-			cmp.Or(string(requested), "the cluster"), config.Name, listSourceNodes(config))
+		return routing.Destination{}, newNoSurvivorError(config, requested)
 	}
 	return routing.Destination{NodeID: best.NodeID, Incarnation: view.GetNode(best.NodeID).Report.Incarnation, Address: best.Address, Zone: best.Zone}, nil
 }
 
 // chooseRebuildDestinations returns the nodes that bring the bucket from survivor back to its number of sources, or to
 // routing.CopyCount if too few nodes are left for a system bucket of five.
-func chooseRebuildDestinations(snapshot *monitor.Snapshot, config *routing.Config, survivor routing.Destination, byteCount int64) ([]routing.Destination, error) {
-	candidates := snapshot.ListLiveCandidates()
+func chooseRebuildDestinations(candidates []*placement.Node, config *routing.Config, survivor routing.Destination, byteCount int64) ([]routing.Destination, error) {
 	rebuilt := &routing.Config{Name: config.Name, Sources: []routing.Source{{NodeID: survivor.NodeID, Zone: survivor.Zone}}}
 	var destinations []routing.Destination
 	for len(rebuilt.Sources) < config.GetNewSet().Count() {
@@ -102,6 +176,7 @@ func chooseRebuildDestinations(snapshot *monitor.Snapshot, config *routing.Confi
 		} else if err != nil {
 			return nil, wire.NewError(wire.CodePreconditionFailed, "%v; start more nodes first", err)
 		}
+		node.AddSource(byteCount)
 		rebuilt.Sources, destinations = append(rebuilt.Sources, routing.Source{NodeID: node.NodeID, Zone: node.Zone}), append(destinations, node.Destination)
 	}
 	return destinations, nil

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -20,42 +21,107 @@ import (
 // movePollTimeout bounds the wait for load reports before a destination is chosen, since a silent node delays a poll.
 const movePollTimeout = 500 * time.Millisecond
 
-func (s *Service) moveBucket(ctx context.Context, _ caller, request *adminapi.MoveRequest) (reply adminapi.Config, err error) {
+func (s *Service) moveBucket(ctx context.Context, _ caller, request *adminapi.MoveRequest) (*adminapi.MoveReply, error) {
 	if request.From == "" || request.From == request.To {
-		return reply, wire.NewError(wire.CodeInvalid, "a move needs a node to move from, and a different one to move to; got %q and %q", request.From, request.To)
+		return nil, wire.NewError(wire.CodeInvalid, "a move needs a node to move from, and a different one to move to; got %q and %q", request.From, request.To)
 	}
 	switchAt, err := encodeSchedule(request.At)
 	if err != nil {
-		return reply, err
+		return nil, err
 	}
-	config, err := s.proposeByName(ctx, request.Name, func(current *routing.Config) (*routing.Config, error) {
-		now, move := s.options.Clock().UnixNano(), current.Move
-		isRepetition := move.From == request.From && (request.To == "" || request.To == move.To)
-		switch {
-		case current.IsMoving() && isRepetition:
-			return placer.PlanReschedule(move, switchAt, now)(current)
-		case current.IsMoving():
-			return nil, wire.NewError(wire.CodeConflict, "bucket %s is already moving from %s to %s; wait for that move, or run reelstore bucket abort-move %s",
-				current.Name, move.From, move.To, current.Name)
-		case current.FindSource(request.From) == nil && isRepetition:
-			return nil, nil
-		case current.FindSource(request.From) == nil:
-			return nil, wire.NewError(wire.CodePreconditionFailed, "bucket %s has no source on node %q; its sources are on %v", current.Name, request.From, listSourceNodes(current))
-		}
-		destination, err := s.chooseMoveDestination(ctx, current, request)
-		if err != nil {
-			return nil, err
-		}
-		successor, err := current.StartMove(request.From, destination, switchAt, now)
-		if err != nil {
-			return nil, wire.NewError(wire.CodePreconditionFailed, "%v", err)
-		}
-		return successor, nil
-	})
+	pollNodes := sync.OnceFunc(func() { s.pollBeforePlacement(ctx) })
+	configs, err := s.proposeToPartitions(ctx, request.Name, func(partitions []polledPartition) ([]*routing.Config, error) { return selectMoved(partitions, request) },
+		func(current *routing.Config) (*routing.Config, error) {
+			now := s.options.Clock().UnixNano()
+			switch err := checkMove(current, request); {
+			case err != nil || current.IsSplitting() || current.FindSource(request.From) == nil:
+				return nil, err
+			case current.IsMoving():
+				return placer.PlanReschedule(current.Move, switchAt, now)(current)
+			}
+			destination, err := s.chooseMoveDestination(ctx, current, request, pollNodes)
+			if err != nil {
+				return nil, err
+			}
+			successor, err := current.StartMove(request.From, destination, switchAt, now)
+			if err != nil {
+				return nil, wire.NewError(wire.CodePreconditionFailed, "%v", err)
+			}
+			return successor, nil
+		})
 	if err != nil {
-		return reply, err
+		return nil, err
 	}
-	return adminapi.NewConfig(config), nil
+	var started []*routing.Config
+	reply := new(adminapi.MoveReply)
+	for _, config := range configs {
+		switch child := config.GetCarriedChild(); {
+		case config.IsSplitting() && holdsCopy(config, request.From):
+			reply.Splitting = append(reply.Splitting, config.Interval)
+		case isRepeatedMove(config, request):
+			started = append(started, config)
+		case child != nil: // The split has committed since the partition was selected.
+			reply.Splitting = append(reply.Splitting, child.Interval)
+		}
+	}
+	reply.Change = *adminapi.NewChange(started)
+	return reply, nil
+}
+
+// isRepeatedMove reports whether request describes the current or most recent move of config.
+func isRepeatedMove(config *routing.Config, request *adminapi.MoveRequest) bool {
+	return config.Move.From == request.From && (request.To == "" || request.To == config.Move.To)
+}
+
+// holdsCopy reports whether the node is a source of config, or of the partition that its split creates.
+func holdsCopy(config *routing.Config, nodeID routing.NodeID) bool {
+	return cmp.Or(config.GetChildView(), config).FindSource(nodeID) != nil
+}
+
+func isSelected(config *routing.Config, request *adminapi.MoveRequest) bool {
+	return len(request.Intervals) == 0 || slices.ContainsFunc(request.Intervals, func(interval routing.Interval) bool { return interval.Contains(config.Interval.Start) })
+}
+
+// checkMove returns an error if request cannot apply to the partition of config.
+func checkMove(config *routing.Config, request *adminapi.MoveRequest) error {
+	subject := adminapi.DescribePartition(config.Name, config.Interval)
+	switch isHeld := holdsCopy(config, request.From); {
+	case isRepeatedMove(config, request) && (config.IsMoving() || !isHeld):
+	case !isHeld && !config.Interval.IsWhole(): // Its copy has left since the partition was selected.
+	case config.IsMoving():
+		return wire.NewError(wire.CodeConflict, "%s is already moving from %s to %s; wait for that move, or run reelstore bucket abort-move %s",
+			subject, config.Move.From, config.Move.To, config.Name)
+	case !isHeld:
+		return wire.NewError(wire.CodePreconditionFailed, "%s has no source on node %q; its sources are on %v", subject, request.From, listSourceNodes(config))
+	case config.FindSource(request.To) != nil && !config.IsSplitting():
+		return wire.NewError(wire.CodePreconditionFailed, "%s already has a source on node %s", subject, request.To)
+	}
+	return nil
+}
+
+// selectMoved returns the partitions with a copy on request.From or, if there is none, those that the request has moved
+// before. It fails if the request cannot apply to one of them, so that it then changes none.
+func selectMoved(partitions []polledPartition, request *adminapi.MoveRequest) ([]*routing.Config, error) {
+	var held, moved []*routing.Config
+	for _, partition := range partitions {
+		switch config := partition.config; {
+		case !isSelected(config, request):
+		case holdsCopy(config, request.From):
+			if err := checkMove(config, request); err != nil {
+				return nil, err
+			}
+			held = append(held, config)
+		case isRepeatedMove(config, request):
+			moved = append(moved, config)
+		}
+	}
+	switch {
+	case len(held) > 0 || len(request.Intervals) > 0:
+		return held, nil
+	case len(moved) == 0:
+		return nil, wire.NewError(wire.CodePreconditionFailed, "no partition of bucket %s has a source on node %q", request.Name, request.From)
+	}
+	return moved, nil
 }
 
 // encodeSchedule returns the Unix nanoseconds of an operator's time, or 0 for the zero time.
@@ -66,19 +132,23 @@ func encodeSchedule(at time.Time) (int64, error) {
 	return adminapi.EncodeTime(at), nil
 }
 
-func (s *Service) chooseMoveDestination(ctx context.Context, config *routing.Config, request *adminapi.MoveRequest) (routing.Destination, error) {
-	if request.To != "" {
-		destination, err := s.findDestination(ctx, request.To)
-		if err == nil && config.FindSource(request.To) == nil {
-			err = s.reserveSpace(ctx, config, destination)
-		}
-		return destination, err
+func (s *Service) chooseMoveDestination(ctx context.Context, config *routing.Config, request *adminapi.MoveRequest, pollNodes func()) (routing.Destination, error) {
+	if request.To == "" {
+		pollNodes()
+		return s.chooseReplacement(config, request.From)
 	}
-	pollContext, cancel := context.WithTimeout(ctx, movePollTimeout)
+	destination, err := s.findDestination(ctx, request.To)
+	if err == nil {
+		err = s.reserveSpace(ctx, config, destination)
+	}
+	return destination, err
+}
+
+func (s *Service) pollBeforePlacement(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, movePollTimeout)
 	defer cancel()
-	s.refreshDirectory(pollContext)
-	s.collector.PollNodes(pollContext, false)
-	return s.chooseReplacement(config, request.From)
+	s.refreshDirectory(ctx)
+	s.collector.PollNodes(ctx, false)
 }
 
 // candidateCache lets the moves that a large cluster starts together share one scan of all configs, and count each
@@ -162,21 +232,4 @@ func (s *Service) findDestination(ctx context.Context, nodeID routing.NodeID) (r
 		return routing.Destination{}, wire.NewError(wire.CodePreconditionFailed, "node %s is draining or removed, and takes no sources", nodeID)
 	}
 	return record.Destination, nil
-}
-
-func (s *Service) abortMove(ctx context.Context, _ caller, request *adminapi.BucketRequest) (reply adminapi.Config, err error) {
-	config, err := s.proposeByName(ctx, request.Name, func(current *routing.Config) (*routing.Config, error) {
-		if !current.IsMoving() && current.Move.AbortReason != "" {
-			return current.CreateSuccessor(), nil // Fences the proposal of an abandoned move.
-		}
-		successor, err := current.AbortMove("an operator requested it", s.options.Clock().UnixNano())
-		if err != nil {
-			return nil, wire.NewError(wire.CodePreconditionFailed, "%v", err)
-		}
-		return successor, nil
-	})
-	if err != nil {
-		return reply, err
-	}
-	return adminapi.NewConfig(config), nil
 }

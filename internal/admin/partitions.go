@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -106,4 +107,39 @@ func (s *Service) pollKnownPartitions(ctx context.Context, root polledPartition,
 		polled[result.config.PartitionID] = result
 	}
 	return polled
+}
+
+// proposeToPartitions is proposeByName for the partitions that selectPartitions returns, in parallel. A bucket with one
+// partition is always selected. A failure in one partition does not stop the others.
+func (s *Service) proposeToPartitions(ctx context.Context, name string, selectPartitions func([]polledPartition) ([]*routing.Config, error),
+	plan func(*routing.Config) (*routing.Config, error),
+) ([]*routing.Config, error) {
+	if known := s.options.Directory.GetConfigByName(name); known == nil || known.Interval.IsWhole() {
+		root, err := s.proposeByName(ctx, name, func(current *routing.Config) (*routing.Config, error) {
+			if !current.Interval.IsWhole() {
+				return nil, nil
+			}
+			return plan(current)
+		})
+		if err != nil || root.Interval.IsWhole() {
+			return []*routing.Config{root}, err
+		}
+	}
+	partitions, err := s.pollPartitions(ctx, name, "", math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	configs, err := selectPartitions(partitions)
+	if err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	group.SetLimit(partitionConcurrency)
+	for index, config := range configs {
+		group.Go(func() (err error) {
+			configs[index], err = s.options.Reconfigurer.Propose(ctx, config.PartitionID, plan)
+			return err
+		})
+	}
+	return configs, group.Wait()
 }

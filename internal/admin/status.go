@@ -113,6 +113,13 @@ func summarizeNodes(snapshot *monitor.Snapshot) []adminapi.Node {
 	for _, config := range snapshot.Configs {
 		recovering := config.GetMembers() &^ snapshot.SelectVoters(config) &^ snapshot.SelectDown(config)
 		lagging := snapshot.SelectLagging(config)
+		if child := config.GetChildView(); child != nil {
+			for _, source := range child.Sources {
+				if node := byID[source.NodeID]; node != nil {
+					node.MoveCount++
+				}
+			}
+		}
 		for index := range config.Sources {
 			node := byID[config.Sources[index].NodeID]
 			if node == nil {

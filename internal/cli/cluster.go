@@ -45,6 +45,7 @@ func printStatus(w io.Writer, status *adminapi.Status) {
 	fmt.Fprintf(w, "health:\t%s\nnodes:\t%d of %d up\n", status.Health, upCount, len(status.Nodes))
 	fmt.Fprintf(w, "buckets:\t%d, plus %s (%d moving, %d degraded, %d waiting)\n",
 		status.BucketCount, routing.SystemBucketName, status.MovingCount, status.DegradedCount, status.WaitingCount)
+	fmt.Fprintf(w, "partitions:\t%d (%d splitting)\n", status.PartitionCount, status.SplittingCount)
 	fmt.Fprintf(w, "content:\t%s, %s\n", formatCount(status.ObjectCount, "object"), formatBytes(status.ByteCount))
 	fmt.Fprintf(w, "requests:\t%.0f/s, %s naming an old config\n", status.RequestRate, formatPercent(status.StaleShare))
 	if !status.IsDirectoryAvailable {
@@ -75,7 +76,7 @@ func printStatus(w io.Writer, status *adminapi.Status) {
 		fmt.Fprintln(w, "\nBUCKET\tNODES\tHEALTH")
 	}
 	for _, bucket := range status.Buckets {
-		fmt.Fprintf(w, "%s\t%s\t%s\n", bucket.Name, joinNames(bucket.NodeIDs), describeCondition(&bucket.Condition))
+		fmt.Fprintf(w, "%s\t%s\t%s\n", bucket.Name, describeNodes(bucket.NodeIDs), describeCondition(&bucket.Condition))
 	}
 }
 

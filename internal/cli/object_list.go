@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -21,60 +20,45 @@ import (
 // listPageSize keeps a page of the longest keys within one frame.
 const listPageSize = 2000
 
-// pageReader returns the page of a listing that follows startAfter.
-type pageReader func(startAfter string) (*wire.ListReply, error)
-
 func newListCommand() *cobra.Command {
 	var delimiter, sourceNodeID string
 	var isLong bool
 	cmd := newObjectCommand("ls BUCKET[/PREFIX]", "List the keys that start with a prefix", func(cmd *cobra.Command, session *objectSession, _ []string) error {
-		readPage := func(startAfter string) (*wire.ListReply, error) {
-			return session.List(cmd.Context(), session.bucket,
-				dispatch.ListOptions{Prefix: session.key, Delimiter: delimiter, StartAfter: startAfter, Limit: listPageSize})
-		}
-		if cmd.Flags().Changed("source") {
-			var err error
-			if readPage, err = openCopy(cmd.Context(), session, routing.NodeID(sourceNodeID)); err != nil {
-				return err
-			}
-		}
 		printer := listPrinter{output: bufio.NewWriter(cmd.OutOrStdout()), isJSON: isJSON(cmd), isLong: isLong}
-		return errors.Join(printer.printPages(readPage), printer.output.Flush())
+		var err error
+		if cmd.Flags().Changed("source") {
+			err = session.admin.ListCopies(cmd.Context(), session.bucket, routing.NodeID(sourceNodeID), session.key, printer.printItem)
+		} else {
+			err = listObjects(cmd.Context(), session, delimiter, printer.printItem)
+		}
+		if err == nil {
+			printer.printEnd()
+		}
+		return errors.Join(err, printer.output.Flush())
 	})
 	cmd.Flags().StringVar(&delimiter, "delimiter", "", "group the keys that have this `text` after the prefix, as / does for directories")
-	cmd.Flags().StringVar(&sourceNodeID, "source", "", "list only the copy on this `NODE_ID`, without a quorum")
+	cmd.Flags().StringVar(&sourceNodeID, "source", "", "list only the copies on this `NODE_ID`, without a quorum")
 	cmd.Flags().BoolVarP(&isLong, "long", "l", false, "also print the time, the size and the ETag")
 	cmd.MarkFlagsMutuallyExclusive("delimiter", "source")
 	return cmd
 }
 
-// openCopy returns a reader of the copy on nodeID, which must be a source in the bucket's newest config.
-func openCopy(ctx context.Context, session *objectSession, nodeID routing.NodeID) (pageReader, error) {
-	bucket, err := session.admin.ShowBucket(ctx, adminapi.ShowBucketRequest{Name: session.bucket})
-	if err != nil {
-		return nil, err
-	}
-	index := slices.IndexFunc(bucket.Sources, func(source adminapi.Source) bool { return source.NodeID == nodeID })
-	if index < 0 {
-		return nil, fmt.Errorf("node %q is not a source of the bucket, whose sources are %s", nodeID, describeSources(bucket.Sources))
-	}
-	return func(startAfter string) (*wire.ListReply, error) {
-		ctx, cancel := context.WithTimeout(ctx, session.timeout)
-		defer cancel()
-		reply, err := dispatch.Inspect(ctx, session.transport, bucket.Sources[index].Address,
-			wire.InspectRequest{PartitionID: bucket.PartitionID, Prefix: session.key, StartAfter: startAfter, Limit: listPageSize})
+func listObjects(ctx context.Context, session *objectSession, delimiter string, visit func(*wire.ListItem) error) error {
+	for options := (dispatch.ListOptions{Prefix: session.key, Delimiter: delimiter, Limit: listPageSize}); ; {
+		page, err := session.List(ctx, session.bucket, options)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if !reply.HasData {
-			return nil, fmt.Errorf("node %s has discarded its copy", nodeID)
+		for _, item := range page.Items {
+			if err := visit(&item); err != nil {
+				return err
+			}
+			options.StartAfter = item.Key
 		}
-		page := &wire.ListReply{IsTruncated: reply.IsTruncated}
-		for _, row := range reply.Rows {
-			page.Items = append(page.Items, row.ListItem)
+		if !page.IsTruncated {
+			return nil
 		}
-		return page, nil
-	}, nil
+	}
 }
 
 // listPrinter writes a listing as it arrives, so that memory does not grow with the bucket. If the listing fails, the
@@ -85,27 +69,13 @@ type listPrinter struct {
 	itemCount      int
 }
 
-func (p *listPrinter) printPages(readPage pageReader) error {
-	for startAfter, isTruncated := "", true; isTruncated; {
-		page, err := readPage(startAfter)
-		if err != nil {
-			return err
-		}
-		for _, item := range page.Items {
-			if err := p.printItem(&item); err != nil {
-				return err
-			}
-			startAfter = item.Key
-		}
-		isTruncated = page.IsTruncated
-	}
+func (p *listPrinter) printEnd() {
 	switch {
 	case p.isJSON && p.itemCount == 0:
 		fmt.Fprintln(p.output, "[]")
 	case p.isJSON:
 		fmt.Fprintln(p.output, "\n]")
 	}
-	return nil
 }
 
 func (p *listPrinter) printItem(item *wire.ListItem) (err error) {

@@ -30,8 +30,8 @@ type Admin interface {
 	GetStatus(context.Context, adminapi.StatusRequest) (*adminapi.Status, error)
 	ListBucketPage(context.Context, adminapi.PageRequest) (*adminapi.Page[adminapi.BucketSummary], error)
 	ShowBucket(context.Context, adminapi.ShowBucketRequest) (*adminapi.Bucket, error)
-	MoveBucket(context.Context, adminapi.MoveRequest) (*adminapi.Config, error)
-	AbortMove(ctx context.Context, name string) (*adminapi.Config, error)
+	MoveBucket(context.Context, adminapi.MoveRequest) (*adminapi.Change, error)
+	AbortMove(ctx context.Context, name string) (*adminapi.Change, error)
 	DrainNode(context.Context, adminapi.DrainRequest) (*adminapi.DrainProgress, error)
 }
 
@@ -71,7 +71,7 @@ func New(options Options) *Console {
 	})
 	registerAction(c, mux, "move", admin.MoveBucket)
 	registerAction(c, mux, "drain", admin.DrainNode)
-	registerAction(c, mux, "abort-move", func(ctx context.Context, request adminapi.BucketRequest) (*adminapi.Config, error) {
+	registerAction(c, mux, "abort-move", func(ctx context.Context, request adminapi.BucketRequest) (*adminapi.Change, error) {
 		return admin.AbortMove(ctx, request.Name)
 	})
 	c.handler = http.NewCrossOriginProtection().Handler(mux)

@@ -91,24 +91,24 @@ func (c *fakeCluster) ShowBucket(_ context.Context, request adminapi.ShowBucketR
 		bucket.Sources = append(bucket.Sources, source)
 	}
 	if c.move != nil {
-		bucket.Move = &adminapi.Move{From: c.move.From, To: c.move.To, State: adminapi.MoveRunning}
+		bucket.Move = &adminapi.Move{From: c.move.From, To: c.move.To, Transfer: adminapi.Transfer{State: adminapi.MoveRunning}}
 		bucket.Sources = append(bucket.Sources, adminapi.Source{NodeID: c.move.To, State: "pending", WriteFrom: c.move.At})
 	}
 	return bucket, nil
 }
 
-func (c *fakeCluster) MoveBucket(_ context.Context, request adminapi.MoveRequest) (*adminapi.Config, error) {
+func (c *fakeCluster) MoveBucket(_ context.Context, request adminapi.MoveRequest) (*adminapi.Change, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.requests, c.move = append(c.requests, request), &request
-	return new(adminapi.Config), nil
+	return new(adminapi.Change), nil
 }
 
-func (c *fakeCluster) AbortMove(_ context.Context, name string) (*adminapi.Config, error) {
+func (c *fakeCluster) AbortMove(_ context.Context, name string) (*adminapi.Change, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.requests, c.move = append(c.requests, adminapi.BucketRequest{Name: name}), nil
-	return new(adminapi.Config), nil
+	return new(adminapi.Change), nil
 }
 
 func (c *fakeCluster) DrainNode(_ context.Context, request adminapi.DrainRequest) (*adminapi.DrainProgress, error) {

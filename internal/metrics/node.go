@@ -65,7 +65,7 @@ func sampleReplicas(s samples, replicas []*replica.Replica) {
 		}
 		objectCount += float64(local.GetSummary().ObjectCount)
 	}
-	s.addGauges("copies", "Copies of buckets on this node.", "role", roleCounts)
+	s.addGauges("copies", "Copies of partitions on this node.", "role", roleCounts)
 	s.addGauges("copy_tasks", "Copies with background work, such as backfill or recovery.", "phase", phaseCounts)
 	s.addGauge("objects", "Live objects in this node's copies.", objectCount)
 	s.addCounter("stale_requests_total", "Requests that named an old config.", staleCount)

@@ -113,13 +113,13 @@ func (c *testCluster) lookupConfig(name string) *routing.Config {
 	return config
 }
 
-func (c *testCluster) startMove(name string, from, to int, at time.Time) *adminapi.Config {
+func (c *testCluster) startMove(name string, from, to int, at time.Time) *adminapi.Change {
 	started, err := c.admin.MoveBucket(c.ctx, adminapi.MoveRequest{Name: name, From: getNodeID(from), To: getNodeID(to), At: at})
 	require.NoError(c.t, err)
 	return started
 }
 
-func (c *testCluster) waitForMove(started *adminapi.Config) *adminapi.Move {
+func (c *testCluster) waitForMove(started *adminapi.Change) *adminapi.Move {
 	move, err := c.admin.WaitForMove(c.ctx, started, nil)
 	require.NoError(c.t, err)
 	return move

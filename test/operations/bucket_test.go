@@ -54,7 +54,7 @@ func TestMovesCanBeRepeatedRescheduledAndAborted(t *testing.T) {
 	c := startCluster(t, 6)
 	c.createBuckets(1, 200, "node-1", "node-2", "node-3")
 	const name = "bucket-000"
-	move := func(request adminapi.MoveRequest) *adminapi.Config {
+	move := func(request adminapi.MoveRequest) *adminapi.Change {
 		request.Name = name
 		config, err := c.admin.MoveBucket(c.ctx, request)
 		require.NoError(t, err)

@@ -222,16 +222,22 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	return wire.NewError(wire.CodeUnavailable, "bucket %s was re-created during each of %d attempts to delete it", name, maxRefusalCount)
 }
 
-// ForceRecoverRequest rebuilds a bucket that has no quorum from one copy.
+// ForceRecoverRequest rebuilds each partition of a bucket that has no quorum from one copy.
 type ForceRecoverRequest struct {
-	Name     string         `json:"name"`
-	Survivor routing.NodeID `json:"survivor,omitempty"` // "" selects the reachable copy that looks most complete.
+	Name string `json:"name"`
+	// Survivor is kept in each partition of which it is a source. Elsewhere, or if it is "", the reachable copy that looks
+	// most complete is.
+	Survivor routing.NodeID `json:"survivor,omitempty"`
+	// Destroyed names nodes that never return. Each other node that was receiving a split must answer.
+	Destroyed []routing.NodeID `json:"destroyed,omitempty"`
 	// IsConfirmed accepts the loss. Without it the operation changes nothing and only states what may be lost.
 	IsConfirmed bool `json:"confirmed,omitempty"`
 }
 
-// ForceRecoverReply states what a forced recovery keeps and what it may lose.
-type ForceRecoverReply struct {
+// Recovery states what the forced recovery of one partition keeps and what it may lose.
+type Recovery struct {
+	Start        string           `json:"start"`
+	End          string           `json:"end"`
 	IsStarted    bool             `json:"started"`
 	Survivor     routing.NodeID   `json:"survivor"`
 	ObjectCount  int64            `json:"object_count"` // On the survivor.
@@ -239,10 +245,17 @@ type ForceRecoverReply struct {
 	Abandoned    []routing.NodeID `json:"abandoned"`
 	Destinations []routing.NodeID `json:"destinations"`
 	Warning      string           `json:"warning"`
-	Config       *Config          `json:"config,omitempty"` // The forced config, if IsStarted. Pass it to WaitForMove.
+	Error        string           `json:"error,omitempty"` // Why the partition cannot be recovered.
 }
 
-// ForceRecover fails with CodePreconditionFailed if the bucket has a quorum.
+// ForceRecoverReply describes each partition without a quorum. Its own fields are those of the first that can be recovered.
+type ForceRecoverReply struct {
+	Recovery
+	Partitions []Recovery `json:"partitions"`
+	Config     *Change    `json:"config,omitempty"` // The forced configs, if IsStarted. Pass it to WaitForMove.
+}
+
+// ForceRecover fails with CodePreconditionFailed if every partition has a quorum, or if none of the others can be recovered.
 func (c *Client) ForceRecover(ctx context.Context, request ForceRecoverRequest) (*ForceRecoverReply, error) {
 	return callOperation[ForceRecoverReply](ctx, c, OperationForceRecover, request)
 }

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-// MoveState is the outcome of a move.
+const movePollInterval = 200 * time.Millisecond
+
+// MoveState is the outcome of a move or a split.
 type MoveState string
 
 // Move states.
@@ -19,37 +22,45 @@ const (
 	MoveAborted   MoveState = "aborted"
 )
 
-// Move is the record of one move.
-type Move struct {
-	From          routing.NodeID `json:"from"`
-	To            routing.NodeID `json:"to"`
-	State         MoveState      `json:"state"`
-	RequestedAt   time.Time      `json:"requested_at"`
-	ScheduledAt   time.Time      `json:"scheduled_at,omitzero"`
-	EndedAt       time.Time      `json:"ended_at,omitzero"`
-	AbortReason   string         `json:"abort_reason,omitempty"`
-	VerifiedCount uint64         `json:"verified_count"` // Entries compared with each verified source, summed (R9).
-	GapCount      uint64         `json:"gap_count"`      // Entries that verification found and the feed had missed.
-	Fingerprint   string         `json:"fingerprint,omitempty"`
+// Transfer is what the records of a move and of a split have in common.
+type Transfer struct {
+	State         MoveState `json:"state"`
+	RequestedAt   time.Time `json:"requested_at"`
+	ScheduledAt   time.Time `json:"scheduled_at,omitzero"`
+	EndedAt       time.Time `json:"ended_at,omitzero"`
+	AbortReason   string    `json:"abort_reason,omitempty"`
+	VerifiedCount uint64    `json:"verified_count"` // Entries compared with each verified source, summed (R9).
+	GapCount      uint64    `json:"gap_count"`      // Entries that verification found and the feed had missed.
+	Fingerprint   string    `json:"fingerprint,omitempty"`
 }
 
-// NewMove returns the current or most recent move of config, or nil if the bucket has never moved.
+func newTransfer(record *routing.MoveRecord, isRunning bool) Transfer {
+	transfer := Transfer{RequestedAt: DecodeTime(record.RequestedAt), EndedAt: DecodeTime(record.EndedAt), ScheduledAt: DecodeTime(record.ScheduledAt),
+		AbortReason: record.AbortReason, VerifiedCount: record.VerifiedCount, GapCount: record.GapCount}
+	switch {
+	case isRunning:
+		transfer.State = MoveRunning
+	case record.AbortReason != "":
+		transfer.State = MoveAborted
+	default:
+		transfer.State, transfer.Fingerprint = MoveCommitted, fmt.Sprintf("%016x", record.Fingerprint)
+	}
+	return transfer
+}
+
+// Move is the record of one move.
+type Move struct {
+	From routing.NodeID `json:"from"`
+	To   routing.NodeID `json:"to"`
+	Transfer
+}
+
+// NewMove returns the current or most recent move of config, or nil if the partition has never moved.
 func NewMove(config *routing.Config) *Move {
-	record := &config.Move
-	if record.From == "" {
+	if config.Move.From == "" {
 		return nil
 	}
-	move := &Move{From: record.From, To: record.To, RequestedAt: DecodeTime(record.RequestedAt), EndedAt: DecodeTime(record.EndedAt),
-		ScheduledAt: DecodeTime(record.ScheduledAt), AbortReason: record.AbortReason, VerifiedCount: record.VerifiedCount, GapCount: record.GapCount}
-	switch {
-	case config.IsMoving():
-		move.State = MoveRunning
-	case record.AbortReason != "":
-		move.State = MoveAborted
-	default:
-		move.State, move.Fingerprint = MoveCommitted, fmt.Sprintf("%016x", record.Fingerprint)
-	}
-	return move
+	return &Move{From: config.Move.From, To: config.Move.To, Transfer: newTransfer(&config.Move, config.IsMoving())}
 }
 
 // IsSameMove reports whether both records describe one move, possibly at different stages. other may be nil.
@@ -57,52 +68,104 @@ func (m *Move) IsSameMove(other *Move) bool {
 	return other != nil && m.From == other.From && m.RequestedAt.Equal(other.RequestedAt)
 }
 
-// MoveRequest replaces the source on From. Repeating it changes nothing, except that another At reschedules the move.
+// MoveRequest replaces the source on From in each partition that has one.
+// Repeating it changes nothing, except that another At reschedules the move.
 type MoveRequest struct {
 	Name string         `json:"name"`
 	From routing.NodeID `json:"from"`
 	To   routing.NodeID `json:"to,omitempty"` // "" lets the cluster choose.
 	At   time.Time      `json:"at,omitzero"`  // When the windows switch. Backfill starts at once.
+	// Intervals, unless it is empty, restricts the request to the partitions that start in one of them.
+	Intervals []routing.Interval `json:"intervals,omitempty"`
+	// OnWait, unless it is nil, receives the reason while Client.MoveBucket waits for a split.
+	OnWait func(reason string) `json:"-"`
 }
 
-// MoveBucket starts a move and returns the config whose Move describes it. That move has already committed if the
-// request is a repetition. It fails with CodeConflict while a different move of the bucket is in progress.
-func (c *Client) MoveBucket(ctx context.Context, request MoveRequest) (*Config, error) {
-	return c.changeMove(ctx, OperationMoveBucket, request)
+// MoveReply answers a MoveRequest.
+type MoveReply struct {
+	Change
+	Splitting []routing.Interval `json:"splitting,omitempty"` // The partitions whose move must wait for a split.
 }
 
-// AbortMove returns the bucket to its old set, and returns the resulting config. It does nothing if the last move was
-// aborted, and otherwise fails with CodePreconditionFailed if no move is in progress.
-func (c *Client) AbortMove(ctx context.Context, name string) (*Config, error) {
-	return c.changeMove(ctx, OperationAbortMove, BucketRequest{Name: name})
+// MoveBucket starts the moves and returns the configs whose Move describes them. They have already committed if the
+// request is a repetition. It waits for the partitions that are splitting, after it has started the other moves. It
+// fails with CodeConflict while a different move of such a partition is in progress.
+func (c *Client) MoveBucket(ctx context.Context, request MoveRequest) (*Change, error) {
+	started := new(Change)
+	for {
+		reply, err := changeMove[MoveReply](ctx, c, OperationMoveBucket, request)
+		if err != nil {
+			return nil, err
+		}
+		if started.addPartitions(reply.Partitions...); len(reply.Splitting) == 0 {
+			break
+		}
+		if request.Intervals = reply.Splitting; request.OnWait != nil {
+			request.OnWait(DescribePartition(request.Name, reply.Splitting[0]) + " is splitting")
+		}
+		if err := clock.Sleep(ctx, movePollInterval); err != nil {
+			return nil, wire.NewError(wire.CodeOutcomeUnknown, "stopped waiting for a split of bucket %s; %d moves have started: %v", request.Name, len(started.Partitions), err)
+		}
+	}
+	if len(started.Partitions) == 0 {
+		return nil, wire.NewError(wire.CodePreconditionFailed, "no partition of bucket %s has a source on node %q any more", request.Name, request.From)
+	}
+	return started, nil
+}
+
+// AbortMove returns each partition that is moving or splitting to its old set, cancels the requested splits, and returns
+// the configs whose last move or split is aborted. It fails with CodePreconditionFailed if there is nothing of the kind.
+func (c *Client) AbortMove(ctx context.Context, name string) (*Change, error) {
+	return changeMove[Change](ctx, c, OperationAbortMove, BucketRequest{Name: name})
 }
 
 // changeMove fails with CodeOutcomeUnknown if no attempt got a final answer and one may still take effect.
-func (c *Client) changeMove(ctx context.Context, operation string, request any) (*Config, error) {
-	config := new(Config)
-	isRepeated, err := c.callWithFailover(ctx, operation, request, config)
+func changeMove[Reply any](ctx context.Context, client *Client, operation string, request any) (*Reply, error) {
+	reply := new(Reply)
+	isRepeated, err := client.callWithFailover(ctx, operation, request, reply)
 	if err != nil {
 		return nil, classifyBucketChange(isRepeated && isRetryable(wire.GetCode(err)), err)
 	}
-	return config, nil
+	return reply, nil
 }
 
-// WaitForMove blocks until the move in started, a result of MoveBucket, has ended, and returns its record. For an
-// aborted move it also returns CodeConflict. onProgress may be nil.
-func (c *Client) WaitForMove(ctx context.Context, started *Config, onProgress func(*Bucket)) (*Move, error) {
+// WaitForMove blocks until the moves in started have ended, and returns the record of the first. If one was aborted, it
+// returns that record and CodeConflict. It updates the records in started.Partitions. onProgress, which may be nil,
+// receives the partition that it waits for and the number of those before it.
+func (c *Client) WaitForMove(ctx context.Context, started *Change, onProgress func(partition *Partition, endedCount int)) (*Move, error) {
+	for index := range started.Partitions {
+		move, err := c.waitForPartition(ctx, &started.Partitions[index], func(partition *Partition) {
+			if onProgress != nil {
+				onProgress(partition, index)
+			}
+		})
+		if err != nil {
+			return move, err
+		}
+		started.Partitions[index].Move = move
+	}
+	for _, config := range started.Partitions {
+		if move := config.Move; move.State == MoveAborted {
+			return move, wire.NewError(wire.CodeConflict, "the move of %s from %s to %s was aborted: %s", config.Describe(), move.From, move.To, move.AbortReason)
+		}
+	}
+	return started.Partitions[0].Move, nil
+}
+
+func (c *Client) waitForPartition(ctx context.Context, started *Config, onProgress func(*Partition)) (*Move, error) {
 	move := started.Move
 	if move == nil {
-		return nil, wire.NewError(wire.CodeInvalid, "version %d of bucket %s records no move", started.Version, started.Name)
+		return nil, wire.NewError(wire.CodeInvalid, "version %d of %s records no move", started.Version, started.Describe())
 	}
-	err := pollUntil(ctx, "the move of bucket "+started.Name, 200*time.Millisecond, func() (bool, error) {
+	err := pollUntil(ctx, "the move of "+started.Describe(), movePollInterval, func() (bool, error) {
 		if move.State != MoveRunning {
 			return true, nil
 		}
-		bucket, err := c.ShowBucket(ctx, ShowBucketRequest{Name: started.Name})
+		bucket, err := c.ShowBucket(ctx, ShowBucketRequest{Name: started.Name, StartAt: started.Start, PartitionLimit: 1})
 		switch {
 		case err != nil:
 			return false, err
-		case bucket.PartitionID != started.PartitionID:
+		case bucket.BucketID != started.BucketID:
 			return false, wire.NewError(wire.CodeNoSuchBucket, "bucket %s was deleted during the move", started.Name)
 		case bucket.Version < started.Version:
 			return false, nil
@@ -113,21 +176,16 @@ func (c *Client) WaitForMove(ctx context.Context, started *Config, onProgress fu
 				return false, err
 			}
 		}
-		if onProgress != nil {
-			onProgress(bucket)
-		}
+		onProgress(&bucket.Partition)
 		return move.State != MoveRunning, nil
 	})
-	if err == nil && move.State == MoveAborted {
-		err = wire.NewError(wire.CodeConflict, "the move of bucket %s from %s to %s was aborted: %s", started.Name, move.From, move.To, move.AbortReason)
-	}
 	return move, err
 }
 
 // findSupersededMove reads the outcome of move from the history, after a later move has replaced its record.
 func (c *Client) findSupersededMove(ctx context.Context, started *Config, move *Move, version uint64) (*Move, error) {
 	limit := int(min(version-started.Version+16, MaxPageSize))
-	bucket, err := c.ShowBucket(ctx, ShowBucketRequest{Name: started.Name, HistoryLimit: limit})
+	bucket, err := c.ShowBucket(ctx, ShowBucketRequest{Name: started.Name, StartAt: started.Start, PartitionLimit: 1, HistoryLimit: limit})
 	if err != nil || bucket.HistoryError != "" {
 		return move, err
 	}
@@ -136,6 +194,6 @@ func (c *Client) findSupersededMove(ctx context.Context, started *Config, move *
 			return &record, nil
 		}
 	}
-	return move, wire.NewError(wire.CodeConflict, "a later config of bucket %s replaced the move from %s to %s, and the history has no record of its end",
-		started.Name, move.From, move.To)
+	return move, wire.NewError(wire.CodeConflict, "a later config of %s replaced the move from %s to %s, and the history has no record of its end",
+		started.Describe(), move.From, move.To)
 }

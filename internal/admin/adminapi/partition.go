@@ -30,7 +30,40 @@ type Partition struct {
 	Condition
 	History      []Config `json:"history,omitempty"`       // The newest configs, in ascending order of version.
 	Moves        []Move   `json:"moves,omitempty"`         // The moves in History, oldest first.
+	Splits       []Split  `json:"splits,omitempty"`        // The splits in History, oldest first.
 	HistoryError string   `json:"history_error,omitempty"` // Why the history could not be read.
+}
+
+// Change holds the configs that a command has produced. Its own fields are those of the first one.
+type Change struct {
+	Config
+	Partitions []Config `json:"partitions"`
+}
+
+// NewChange returns the JSON form of configs.
+func NewChange(configs []*routing.Config) *Change {
+	change := new(Change)
+	for _, config := range configs {
+		change.addPartitions(NewConfig(config))
+	}
+	return change
+}
+
+func (c *Change) addPartitions(configs ...Config) {
+	if c.Partitions = append(c.Partitions, configs...); len(c.Partitions) > 0 {
+		c.Config = c.Partitions[0]
+	}
+}
+
+// Describe names the partition in a message.
+func (c *Config) Describe() string { return DescribePartition(c.Name, c.GetInterval()) }
+
+// DescribePartition names a partition in a message. That of an unsplit bucket is the bucket.
+func DescribePartition(name string, interval routing.Interval) string {
+	if interval.IsWhole() {
+		return "bucket " + name
+	}
+	return fmt.Sprintf("partition %s of bucket %s", interval, name)
 }
 
 // GetInterval returns the partition's routing keys.

@@ -9,15 +9,10 @@ import (
 
 // Split is the record of one split.
 type Split struct {
-	Point         string              `json:"point"` // The lowest routing key of the new partition.
-	ChildID       routing.PartitionID `json:"child_id,string"`
-	State         MoveState           `json:"state"`
-	Sources       []Source            `json:"sources,omitempty"` // Of the new partition, while the split runs.
-	RequestedAt   time.Time           `json:"requested_at"`
-	EndedAt       time.Time           `json:"ended_at,omitzero"`
-	AbortReason   string              `json:"abort_reason,omitempty"`
-	VerifiedCount uint64              `json:"verified_count"`
-	GapCount      uint64              `json:"gap_count"`
+	Point   string              `json:"point"` // The lowest routing key of the new partition.
+	ChildID routing.PartitionID `json:"child_id,string"`
+	Sources []Source            `json:"sources,omitempty"` // Of the new partition, while the split runs.
+	Transfer
 }
 
 // NewSplit returns the current or most recent split of config, or nil if the partition has never started one.
@@ -25,13 +20,9 @@ func NewSplit(config *routing.Config) *Split {
 	if config.Split == nil {
 		return nil
 	}
-	record := &config.Split.Record
-	split := &Split{Point: config.Split.Point, ChildID: config.Split.ChildID, State: MoveCommitted, RequestedAt: DecodeTime(record.RequestedAt),
-		EndedAt: DecodeTime(record.EndedAt), AbortReason: record.AbortReason, VerifiedCount: record.VerifiedCount, GapCount: record.GapCount}
+	split := &Split{Point: config.Split.Point, ChildID: config.Split.ChildID, Transfer: newTransfer(&config.Split.Record, config.IsSplitting())}
 	if view := config.GetChildView(); view != nil {
-		split.State, split.Sources = MoveRunning, newSources(view.Sources[len(config.Sources):])
-	} else if record.AbortReason != "" {
-		split.State = MoveAborted
+		split.Sources = newSources(view.Sources[len(config.Sources):])
 	}
 	return split
 }

@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,15 +9,15 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/routing"
-	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 const (
-	verifyPageSize = 2000 // Rows with keys of the maximum length fit rpc.MaxFrameSize.
-	inspectTimeout = 5 * time.Second
+	verifyConcurrency = 8 // Partitions.
 	// maxDifferenceCount bounds the differences that are reported, and those that wait to be read again.
 	maxDifferenceCount = 1000
 	// A write that is in flight reaches the copies at different times, so a difference is read again before it counts.
@@ -27,14 +28,15 @@ const (
 // Verification is the result of comparing the listings of a bucket's copies.
 type Verification struct {
 	Name            string         `json:"name"`
-	Version         uint64         `json:"version"`
+	Version         uint64         `json:"version"` // Of the first partition.
+	PartitionCount  int            `json:"partition_count"`
 	IsMatch         bool           `json:"match"` // Every copy was listed, and no key differs.
 	Copies          []VerifiedCopy `json:"copies"`
 	DifferenceCount int            `json:"difference_count"`
 	Differences     []Difference   `json:"differences,omitempty"` // The first 1,000.
 }
 
-// VerifiedCopy is the listing of one copy.
+// VerifiedCopy sums the listings of one node's copies.
 type VerifiedCopy struct {
 	NodeID      routing.NodeID `json:"node_id"`
 	ObjectCount int64          `json:"object_count"`
@@ -50,16 +52,7 @@ type Difference struct {
 	rows []*wire.Row // By cursor; nil where the key was absent.
 }
 
-// copyCursor iterates over the live keys of one copy.
-type copyCursor struct {
-	VerifiedCopy
-	address    string
-	rows       []wire.Row
-	startAfter string
-	isEnd      bool
-}
-
-// VerifyBucket lists each source of the bucket's old set separately and compares keys, versions, sizes and checksums.
+// VerifyBucket lists each source of each partition's old set separately and compares keys, versions, sizes and checksums.
 // The incoming source of a running move is left out. onProgress, which may be nil, receives the number of keys compared
 // and an estimate of the total.
 func (c *Client) VerifyBucket(ctx context.Context, name string, onProgress func(keyCount, totalCount int64)) (*Verification, error) {
@@ -67,40 +60,114 @@ func (c *Client) VerifyBucket(ctx context.Context, name string, onProgress func(
 	if err != nil {
 		return nil, err
 	}
-	var cursors []*copyCursor
-	for _, source := range bucket.Sources {
-		if source.State == routing.StateActive.String() || source.State == routing.StateLeaving.String() {
-			cursors = append(cursors, &copyCursor{VerifiedCopy: VerifiedCopy{NodeID: source.NodeID}, address: source.Address})
-		}
-	}
-	result := &Verification{Name: name, Version: bucket.Version}
-	var suspects []Difference
-	for keyCount := int64(0); ; keyCount++ {
-		c.fillCursors(ctx, bucket.PartitionID, cursors)
-		key, rows := takeSmallestKey(cursors)
-		if onProgress != nil && (rows == nil || keyCount%verifyPageSize == 0) {
+	var mutex sync.Mutex
+	var keyCount int64
+	addProgress := func(addedCount int64) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if keyCount += addedCount; onProgress != nil {
 			onProgress(keyCount, max(keyCount, bucket.ObjectCount))
 		}
+	}
+	results := make([]Verification, len(bucket.Partitions))
+	var group errgroup.Group
+	group.SetLimit(verifyConcurrency)
+	for index := range results {
+		group.Go(func() error {
+			return c.verifyInterval(ctx, &results[index], &bucket.Partitions[index].Config, addProgress)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if ctx.Err() != nil {
+		return nil, wire.NewError(wire.CodeUnavailable, "verify bucket %s: %v", name, ctx.Err())
+	}
+	total := &Verification{Name: name, Version: bucket.Version}
+	for index := range results {
+		total.addResult(&results[index])
+	}
+	total.IsMatch = total.DifferenceCount == 0 && !slices.ContainsFunc(total.Copies, func(listed VerifiedCopy) bool { return listed.Error != "" })
+	return total, nil
+}
+
+func (v *Verification) addResult(added *Verification) {
+	v.PartitionCount += added.PartitionCount
+	v.addDifferences(added.DifferenceCount, added.Differences)
+	for _, listed := range added.Copies {
+		index := slices.IndexFunc(v.Copies, func(sum VerifiedCopy) bool { return sum.NodeID == listed.NodeID })
+		if index < 0 {
+			v.Copies = append(v.Copies, listed)
+			continue
+		}
+		sum := &v.Copies[index]
+		sum.ObjectCount, sum.ByteCount, sum.Error = sum.ObjectCount+listed.ObjectCount, sum.ByteCount+listed.ByteCount, cmp.Or(sum.Error, listed.Error)
+	}
+}
+
+func (v *Verification) addDifferences(count int, differences []Difference) {
+	v.DifferenceCount += count
+	v.Differences = append(v.Differences, differences[:min(len(differences), maxDifferenceCount-len(v.Differences))]...)
+}
+
+// verifyInterval verifies partition or, if that splits meanwhile, the partitions that then hold its keys.
+func (c *Client) verifyInterval(ctx context.Context, total *Verification, partition *Config, addProgress func(int64)) error {
+	for end := partition.End; ; {
+		from := partition.Start
+		if result := c.verifyPartition(ctx, partition, addProgress); result != nil {
+			total.addResult(result)
+			if from = partition.End; from == end || from == "" {
+				return nil
+			}
+		}
+		bucket, err := c.ShowBucket(ctx, ShowBucketRequest{Name: partition.Name, StartAt: from, PartitionLimit: 1})
+		if err != nil {
+			return err
+		}
+		if bucket.BucketID != partition.BucketID {
+			return wire.NewError(wire.CodeNoSuchBucket, "bucket %s was deleted during the verification", partition.Name)
+		}
+		partition = &bucket.Config
+	}
+}
+
+// verifyPartition returns nil if the partition has split since its config was read.
+func (c *Client) verifyPartition(ctx context.Context, partition *Config, addProgress func(int64)) *Verification {
+	var cursors []*copyCursor
+	for _, source := range partition.Sources {
+		if source.State == routing.StateActive.String() || source.State == routing.StateLeaving.String() {
+			cursors = append(cursors, newCopyCursor(partition, &source, ""))
+		}
+	}
+	result := &Verification{PartitionCount: 1}
+	var suspects []Difference
+	keyCount := int64(0)
+	for {
+		_ = c.fillCursors(ctx, cursors) // The cursors record their errors.
+		if slices.ContainsFunc(cursors, func(cursor *copyCursor) bool { return cursor.hasSplit }) {
+			addProgress(keyCount%copyPageSize - keyCount)
+			return nil
+		}
+		key, rows := takeSmallestKey(cursors)
 		if rows == nil {
 			break
 		}
+		if keyCount++; keyCount%copyPageSize == 0 {
+			addProgress(copyPageSize)
+		}
 		if difference := compareRows(key, cursors, rows); difference != nil {
 			if suspects = append(suspects, *difference); len(suspects) == maxDifferenceCount {
-				c.addLastingDifferences(ctx, result, bucket.PartitionID, suspects, cursors)
+				c.addLastingDifferences(ctx, result, partition.PartitionID, suspects, cursors)
 				suspects = nil
 			}
 		}
 	}
-	c.addLastingDifferences(ctx, result, bucket.PartitionID, suspects, cursors)
-	if ctx.Err() != nil {
-		return nil, wire.NewError(wire.CodeUnavailable, "verify bucket %s: %v", name, ctx.Err())
-	}
-	result.IsMatch = result.DifferenceCount == 0
+	addProgress(keyCount % copyPageSize)
+	c.addLastingDifferences(ctx, result, partition.PartitionID, suspects, cursors)
 	for _, cursor := range cursors {
 		result.Copies = append(result.Copies, cursor.VerifiedCopy)
-		result.IsMatch = result.IsMatch && cursor.Error == ""
 	}
-	return result, nil
+	return result
 }
 
 // addLastingDifferences adds to result the suspects that further reads do not settle. Once result is full, it only counts.
@@ -111,76 +178,7 @@ func (c *Client) addLastingDifferences(ctx context.Context, result *Verification
 		}
 		suspects = slices.DeleteFunc(suspects, func(difference Difference) bool { return c.isSettled(ctx, partitionID, &difference, cursors) })
 	}
-	result.DifferenceCount += len(suspects)
-	result.Differences = append(result.Differences, suspects[:min(len(suspects), maxDifferenceCount-len(result.Differences))]...)
-}
-
-// fillCursors reads, in parallel, the next page of each cursor that has no rows left.
-func (c *Client) fillCursors(ctx context.Context, partitionID routing.PartitionID, cursors []*copyCursor) {
-	var group sync.WaitGroup
-	for _, cursor := range cursors {
-		if len(cursor.rows) > 0 || cursor.isEnd {
-			continue
-		}
-		group.Go(func() {
-			reply, err := c.listCopy(ctx, cursor.address, wire.InspectRequest{PartitionID: partitionID, StartAfter: cursor.startAfter, Limit: verifyPageSize})
-			if err != nil {
-				cursor.Error, cursor.isEnd = err.Error(), true
-				return
-			}
-			if cursor.rows, cursor.isEnd = reply.Rows, !reply.IsTruncated; len(reply.Rows) > 0 {
-				cursor.startAfter = reply.Rows[len(reply.Rows)-1].Key
-			}
-		})
-	}
-	group.Wait()
-}
-
-// listCopy reads one page of one copy, and retries while the node is overloaded.
-func (c *Client) listCopy(ctx context.Context, address string, request wire.InspectRequest) (*wire.InspectReply, error) {
-	for attempt := 0; ; attempt++ {
-		reply := new(wire.InspectReply)
-		response, err := wire.Call(ctx, c.transport, address,
-			rpc.Request{Method: wire.MethodInspect, Header: wire.Encode(&request), Timeout: inspectTimeout, IsBulk: request.Limit > 1})
-		if err != nil {
-			return nil, err
-		}
-		_, err = wire.DecodeResponse(response, reply)
-		switch {
-		case wire.GetCode(err) == wire.CodeOverloaded && attempt < maxRefusalCount:
-			_ = clock.Sleep(ctx, clock.ComputeBackoff(attempt, 50*time.Millisecond, time.Second)) // The next call fails if ctx has ended.
-		case err != nil:
-			return nil, err
-		case !reply.HasData:
-			return nil, fmt.Errorf("node %s has discarded its copy", reply.NodeID)
-		case reply.IsTruncated && len(reply.Rows) == 0:
-			return nil, fmt.Errorf("node %s returned a truncated page without rows", reply.NodeID)
-		default:
-			return reply, nil
-		}
-	}
-}
-
-// takeSmallestKey removes the smallest key from the cursors and returns each cursor's row for it, or nil where it has
-// none. rows is nil after the last key.
-func takeSmallestKey(cursors []*copyCursor) (key string, rows []*wire.Row) {
-	for _, cursor := range cursors {
-		if len(cursor.rows) > 0 && (key == "" || cursor.rows[0].Key < key) {
-			key = cursor.rows[0].Key
-		}
-	}
-	if key == "" {
-		return "", nil
-	}
-	rows = make([]*wire.Row, len(cursors))
-	for index, cursor := range cursors {
-		if len(cursor.rows) > 0 && cursor.rows[0].Key == key {
-			rows[index], cursor.rows = &cursor.rows[0], cursor.rows[1:]
-			cursor.ObjectCount++
-			cursor.ByteCount += rows[index].Size
-		}
-	}
-	return key, rows
+	result.addDifferences(len(suspects), suspects)
 }
 
 // compareRows returns nil if the copies that could be listed hold the same undamaged entry for key, or none.
