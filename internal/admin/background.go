@@ -26,6 +26,7 @@ func (s *Service) Run(ctx context.Context) {
 	s.runLeader(ctx)
 	s.commands.close()
 	group.Wait()
+	s.placer.WaitForSearches()
 }
 
 func (s *Service) applyBandwidthLimit(ctx context.Context) {

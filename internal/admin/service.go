@@ -15,6 +15,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/directory"
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/keysample"
 	"github.com/reelhouse/reelstore/internal/reconfig"
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -76,6 +77,7 @@ func NewService(options Options) *Service {
 	s.placer = placer.New(placer.Options{Nodes: options.Directory.Nodes, Propose: options.Reconfigurer.Propose,
 		Limits:       directory.NewTable[adminapi.Limits](options.Directory, "limits"),
 		Rebalances:   directory.NewTable[placer.RebalanceRecord](options.Directory, "rebalance"),
+		Sampler:      keysample.Client{Transport: options.Transport, Addresses: options.Addresses},
 		TakeSnapshot: s.takeSnapshot, Logger: options.Logger})
 	s.operations, s.commands = s.listOperations(), newCommandRunner()
 	return s

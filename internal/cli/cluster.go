@@ -9,7 +9,6 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/routing"
-	"github.com/reelhouse/reelstore/internal/server"
 )
 
 // maxNodeRowCount is the size of the largest cluster whose healthy nodes `cluster status` lists.
@@ -133,33 +132,4 @@ func printPlan(w io.Writer, plan *adminapi.RebalancePlan, request *adminapi.Reba
 	for _, note := range plan.Notes {
 		fmt.Fprintf(w, "note:\t%s\n", escapeText(note))
 	}
-}
-
-func newLimitsCommand() *cobra.Command {
-	var movesPerNode int
-	var bandwidth server.ByteSize
-	cmd := newAdminCommand("limits", "Show or change the per-node limits on moves, also while they run", func(cmd *cobra.Command, admin *adminapi.Client, _ []string) error {
-		var request adminapi.LimitsRequest
-		if cmd.Flags().Changed("moves-per-node") {
-			request.MovesPerNode = &movesPerNode
-		}
-		if cmd.Flags().Changed("bandwidth") {
-			request.BytesPerSecond = (*int64)(&bandwidth)
-		}
-		limits, err := admin.UpdateLimits(cmd.Context(), request)
-		if err != nil {
-			return err
-		}
-		return printResult(cmd, limits, func(w io.Writer) {
-			bandwidthText := "unlimited"
-			if limits.BytesPerSecond > 0 {
-				bandwidthText = formatBytes(limits.BytesPerSecond) + "/s"
-			}
-			fmt.Fprintf(w, "moves per node:\t%d\nbandwidth per node:\t%s\n", limits.MovesPerNode, bandwidthText)
-		})
-	})
-	cmd.Flags().IntVar(&movesPerNode, "moves-per-node", 0, "`count` of concurrent automatic moves per node; 0 pauses them")
-	cmd.Flags().Var(&bandwidth, "bandwidth", "backfill bytes per second into each node, such as 100MiB; 0 for no limit")
-	cmd.Flags().Lookup("bandwidth").DefValue = "" // An omitted flag changes nothing, so help shows no default.
-	return cmd
 }

@@ -21,6 +21,7 @@ const minRequestSampleCount = 100
 type Point struct {
 	RoutingKey string
 	ChildShare float64 // The part of the samples' weight from RoutingKey on.
+	IsRising   bool    // The keys of the sampled writes rise with time.
 }
 
 // SumWeights returns the total weight of samples.
@@ -42,7 +43,7 @@ func ChoosePoints(interval routing.Interval, samples []Sample, partCount int) []
 		lowerWeight += samples[index-1].Weight
 		if lower, upper := samples[index-1].RoutingKey, samples[index].RoutingKey; lower != upper {
 			if key := computeSeparator(interval, lower, upper); interval.ValidateSplitPoint(key) == nil {
-				candidates = append(candidates, Point{key, 1 - lowerWeight/total})
+				candidates = append(candidates, Point{RoutingKey: key, ChildShare: 1 - lowerWeight/total})
 			}
 		}
 	}
@@ -87,11 +88,31 @@ func ChooseRequestPoint(interval routing.Interval, samples []Sample) (point Poin
 	if len(points) == 0 {
 		return point, false
 	}
-	point.RoutingKey = points[0].RoutingKey
+	point.RoutingKey, point.IsRising = points[0].RoutingKey, areKeysRising(SelectWrites(samples[newerCount:]), SelectWrites(samples[:newerCount]))
 	for _, sample := range samples[:newerCount] {
 		if sample.RoutingKey >= point.RoutingKey {
 			point.ChildShare += sample.Weight / newerWeight
 		}
 	}
 	return point, min(point.ChildShare, 1-point.ChildShare) >= minSideShare
+}
+
+// SelectWrites returns the samples of writes.
+func SelectWrites(samples []Sample) []Sample {
+	return slices.DeleteFunc(slices.Clone(samples), func(sample Sample) bool { return !sample.IsWrite })
+}
+
+// areKeysRising reports whether most of newer are above nearly all of older.
+func areKeysRising(older, newer []Sample) bool {
+	if len(older) == 0 {
+		return false
+	}
+	slices.SortFunc(older, func(left, right Sample) int { return cmp.Compare(left.RoutingKey, right.RoutingKey) })
+	highKey, higherCount := older[len(older)*9/10].RoutingKey, 0
+	for _, sample := range newer {
+		if sample.RoutingKey > highKey {
+			higherCount++
+		}
+	}
+	return 2*higherCount > len(newer)
 }

@@ -25,11 +25,10 @@ type Child struct {
 	SiblingCounts map[routing.NodeID]int
 }
 
-// ChooseChildSources returns routing.CopyCount of nodes that hold no source of parent and have room for child, and
-// accounts for the new sources in nodes. Like ChooseReplacement, it uses as many zones as possible, and returns ErrBusy
-// rather than give up a zone. It prefers empty disks, few sources of the same bucket and, the more load the child brings,
-// nodes with little load.
-func ChooseChildSources(nodes []*Node, parent *routing.Config, child Child) ([]routing.Destination, error) {
+// FindChildNodes returns routing.CopyCount of nodes that hold no source of parent and have room for child. Like
+// ChooseReplacement, it uses as many zones as possible, and returns ErrBusy rather than give up a zone. It prefers empty
+// disks, few sources of the same bucket and, the more load the child brings, nodes with little load.
+func FindChildNodes(nodes []*Node, parent *routing.Config, child Child) ([]*Node, error) {
 	computeCost := child.createCostFunction(nodes)
 	var chosen []*Node
 	for len(chosen) < routing.CopyCount {
@@ -51,6 +50,15 @@ func ChooseChildSources(nodes []*Node, parent *routing.Config, child Child) ([]r
 			return nil, fmt.Errorf("%w, such as %s", ErrBusy, best.NodeID)
 		}
 		chosen = append(chosen, best)
+	}
+	return chosen, nil
+}
+
+// ChooseChildSources is FindChildNodes, and accounts for the new sources in nodes.
+func ChooseChildSources(nodes []*Node, parent *routing.Config, child Child) ([]routing.Destination, error) {
+	chosen, err := FindChildNodes(nodes, parent, child)
+	if err != nil {
+		return nil, err
 	}
 	destinations := make([]routing.Destination, len(chosen))
 	for index, node := range chosen {

@@ -83,16 +83,29 @@ func (c *Client) GetStatus(ctx context.Context, request StatusRequest) (*Status,
 	return callOperation[Status](ctx, c, OperationGetStatus, request)
 }
 
-// Limits bound the background moves of every node.
+// Limits bound the background moves of every node, and control the placer's own splits and moves.
 type Limits struct {
-	MovesPerNode   int   `json:"moves_per_node"`   // Concurrent moves that the placer gives a node. 0 pauses the placer.
+	MovesPerNode   int   `json:"moves_per_node"`   // Concurrent moves and splits that the placer gives a node. 0 pauses the placer.
 	BytesPerSecond int64 `json:"bytes_per_second"` // Backfill bandwidth into each node. 0 means no limit.
+
+	AreSplitsDisabled    bool `json:"splits_disabled"`
+	AreLoadMovesDisabled bool `json:"load_moves_disabled"`
+	// A partition splits above any of these. 0 selects the default, which depends on the disks and on the nodes' loads.
+	SplitBytes   int64 `json:"split_bytes"`
+	SplitObjects int64 `json:"split_objects"`
+	SplitLoad    int64 `json:"split_load"` // In small reads per second. A write counts as five.
 }
 
 // LimitsRequest changes the limits that are not nil.
 type LimitsRequest struct {
 	MovesPerNode   *int   `json:"moves_per_node,omitempty"`
 	BytesPerSecond *int64 `json:"bytes_per_second,omitempty"`
+
+	AreSplitsDisabled    *bool  `json:"splits_disabled,omitempty"`
+	AreLoadMovesDisabled *bool  `json:"load_moves_disabled,omitempty"`
+	SplitBytes           *int64 `json:"split_bytes,omitempty"`
+	SplitObjects         *int64 `json:"split_objects,omitempty"`
+	SplitLoad            *int64 `json:"split_load,omitempty"`
 }
 
 // UpdateLimits changes the limits, also for running moves, and returns them. An empty request only reads them.

@@ -18,7 +18,7 @@ const (
 	minRateInterval = 500 * time.Millisecond
 	// countInterval is how often background polls receive the copies of which only the counts and rates changed.
 	countInterval = 15 * time.Second
-	// A copy that has grown by both of these is reported at once, because its size decides which disks can take it.
+	// A copy that has grown or shrunk by both of these is reported at once, because its size decides where it fits and when it splits.
 	minReportedGrowthBytes = 1 << 20
 	reportedGrowthDivisor  = 20
 	// Reading a copy takes about 2 µs, so these intervals per copy keep background polls below 0.5% of a core while no
@@ -147,8 +147,9 @@ func (r *Reporter) sampleCopies(isExact bool) {
 		current.RequestRate, current.StaleRequestRate = tracked.requestRate, tracked.staleRequestRate
 		current.WaitReason = current.WaitReason[:min(len(current.WaitReason), maxWaitReasonLength)]
 		current.Lag.Cause = current.Lag.Cause[:min(len(current.Lag.Cause), maxWaitReasonLength-len(current.WaitReason))]
-		hasGrown := current.ByteCount-tracked.published.ByteCount > max(minReportedGrowthBytes, tracked.published.ByteCount/reportedGrowthDivisor)
-		if current != tracked.published && (shouldSendCounts || hasGrown || current.Phase != "" || omitCounts(current) != omitCounts(tracked.published)) {
+		size, publishedSize := current.estimateDiskBytes(), tracked.published.estimateDiskBytes()
+		isResized := max(size-publishedSize, publishedSize-size) > max(minReportedGrowthBytes, publishedSize/reportedGrowthDivisor)
+		if current != tracked.published && (shouldSendCounts || isResized || current.Phase != "" || omitCounts(current) != omitCounts(tracked.published)) {
 			r.sequence++
 			tracked.published, tracked.sequence = current, r.sequence
 		}
@@ -160,6 +161,10 @@ func (r *Reporter) sampleCopies(isExact bool) {
 	if shouldSendCounts {
 		r.countsSentAt = now
 	}
+}
+
+func (c *CopyReport) estimateDiskBytes() int64 {
+	return Load{ObjectCount: c.ObjectCount, ByteCount: c.ByteCount}.EstimateDiskBytes()
 }
 
 func omitCounts(report CopyReport) CopyReport {

@@ -46,7 +46,7 @@ func (s *Snapshot) ListCandidates() []*placement.Node {
 				candidate.AddSource(byteCount)
 				candidate.Load += copyLoad
 				held := s.GetNode(nodeID).Copies[partitionID]
-				candidate.SpareBytes += min(Load{ObjectCount: held.ObjectCount, ByteCount: held.ByteCount}.EstimateDiskBytes(), byteCount) // Already on the disk.
+				candidate.SpareBytes += min(held.estimateDiskBytes(), byteCount) // Already on the disk.
 			}
 		}
 		if config.IsSplitting() { // The child is presumed to take half. The parent keeps its bytes until the split has settled.

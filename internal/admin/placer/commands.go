@@ -25,11 +25,17 @@ func (p *Placer) UpdateLimits(ctx context.Context, request *adminapi.LimitsReque
 		if limits = (adminapi.Limits{MovesPerNode: DefaultMovesPerNode}); current != nil {
 			limits = *current
 		}
-		if request.MovesPerNode != nil {
-			limits.MovesPerNode = *request.MovesPerNode
-		}
-		if request.BytesPerSecond != nil {
-			limits.BytesPerSecond = *request.BytesPerSecond
+		applyValue(&limits.MovesPerNode, request.MovesPerNode)
+		applyValue(&limits.BytesPerSecond, request.BytesPerSecond)
+		applyValue(&limits.AreSplitsDisabled, request.AreSplitsDisabled)
+		applyValue(&limits.AreLoadMovesDisabled, request.AreLoadMovesDisabled)
+		applyValue(&limits.SplitBytes, request.SplitBytes)
+		applyValue(&limits.SplitObjects, request.SplitObjects)
+		applyValue(&limits.SplitLoad, request.SplitLoad)
+		if limits.SplitBytes != 0 && limits.SplitBytes < minPartitionBytes || limits.SplitObjects != 0 && limits.SplitObjects < minPartitionObjects ||
+			limits.SplitLoad != 0 && limits.SplitLoad < placement.MinLoad {
+			return nil, wire.NewError(wire.CodeInvalid, "a limit for splits must be 0 for the default, or at least %d bytes, %d objects or a load of %d; got %d, %d and %d",
+				minPartitionBytes, minPartitionObjects, placement.MinLoad, limits.SplitBytes, limits.SplitObjects, limits.SplitLoad)
 		}
 		if limits.MovesPerNode < 0 || limits.BytesPerSecond < 0 {
 			return nil, wire.NewError(wire.CodeInvalid, "limits must not be negative; got %d moves per node and %d bytes per second",
@@ -38,6 +44,12 @@ func (p *Placer) UpdateLimits(ctx context.Context, request *adminapi.LimitsReque
 		return new(limits), nil
 	})
 	return &limits, err
+}
+
+func applyValue[Value any](field, requested *Value) {
+	if requested != nil {
+		*field = *requested
+	}
 }
 
 // UpdateDrain records request in the directory. It then aborts the node's running moves if the request cancels the

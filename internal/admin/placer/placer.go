@@ -1,5 +1,6 @@
-// Package placer moves sources off dead and draining nodes, replaces stalled copies, and executes rebalances. It only
-// proposes moves, which the sources of each bucket then finish, so two placers at once are harmless.
+// Package placer moves sources off dead and draining nodes, replaces stalled copies, executes rebalances, splits large
+// partitions and relieves overloaded nodes. It only proposes moves and splits, which the sources of each partition then
+// finish, so two placers at once are harmless.
 package placer
 
 import (
@@ -46,6 +47,7 @@ type Options struct {
 	// TakeSnapshot returns this node's copy of the directory with the last load reports. It does not block, and the
 	// caller owns the slices.
 	TakeSnapshot func() *monitor.Snapshot
+	Sampler      Sampler
 	Logger       *slog.Logger
 }
 
@@ -53,7 +55,8 @@ type Options struct {
 type Placer struct {
 	options Options
 	// passLock orders passes and cancellations, so that no move starts after its drain or rebalance was cancelled.
-	passLock *semaphore.Weighted
+	passLock    *semaphore.Weighted
+	searchGroup sync.WaitGroup
 
 	mutex         sync.Mutex
 	proposed      map[routing.PartitionID]*routing.Config // Results of proposals that the directory does not show yet.
@@ -62,6 +65,9 @@ type Placer struct {
 	passedAt      time.Time
 	drainTrackers map[routing.NodeID]progressTracker
 	rebalance     *rebalance
+
+	memory             policyMemory
+	runningSearchCount int
 }
 
 type failure struct {
@@ -73,7 +79,8 @@ type failure struct {
 // New returns an idle Placer.
 func New(options Options) *Placer {
 	return &Placer{options: options, passLock: semaphore.NewWeighted(1), proposed: map[routing.PartitionID]*routing.Config{},
-		failures: map[routing.PartitionID]failure{}, drainTrackers: map[routing.NodeID]progressTracker{}}
+		failures: map[routing.PartitionID]failure{}, drainTrackers: map[routing.NodeID]progressTracker{},
+		memory: policyMemory{searches: map[searchKey]*pointSearch{}}}
 }
 
 // TakeSnapshot is Options.TakeSnapshot with the results of this placer's recent proposals.
@@ -94,7 +101,7 @@ func (p *Placer) TakeSnapshot() *monitor.Snapshot {
 	return snapshot
 }
 
-// RunPass starts the moves that are due and fit the limits. It reports whether work remains.
+// RunPass starts the moves and splits that are due and fit the limits. It reports whether work remains.
 func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
 	if p.passLock.Acquire(ctx, 1) != nil {
 		return false
@@ -104,13 +111,19 @@ func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
 	current := p.adoptRebalance(snapshot)
 
 	p.mutex.Lock()
-	decisions := newPass(snapshot, p.GetLimits().MovesPerNode, func(partitionID routing.PartitionID) bool {
+	decisions := newPass(snapshot, p.GetLimits(), &p.memory, func(partitionID routing.PartitionID) bool {
 		return time.Since(p.failures[partitionID].failedAt) < retryDelay
 	})
 	hasWork = decisions.planEvacuations()
 	if current != nil {
 		decisions.planRebalance(current)
 	}
+	if p.memory.dropExpiredSearches(time.Now()); time.Since(p.passedAt) > maxPassInterval { // Another node has led since.
+		p.memory.overloadedSince = nil
+	}
+	decisions.planLoad(current == nil)
+	decisions.planSizeSplits()
+	p.startSearches(ctx, snapshot, decisions.queries)
 	for partitionID, recent := range p.failures {
 		if time.Since(recent.failedAt) > retryDelay+proposalTimeout {
 			delete(p.failures, partitionID)
@@ -127,7 +140,7 @@ func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
 	if current != nil && len(current.moves) == 0 {
 		p.finishRebalance(ctx, current.record)
 	}
-	return hasWork || current != nil
+	return hasWork || current != nil || decisions.hasPolicyWork
 }
 
 // proposeActions proposes the actions concurrently and returns the first error.
@@ -156,6 +169,9 @@ func (p *Placer) recordOutcome(proposal *action, config *routing.Config, err err
 		return err
 	}
 	delete(p.failures, proposal.partitionID)
+	if proposal.reason != "" {
+		p.options.Logger.Info("placer proposed a change", "config", config.String(), "reason", proposal.reason)
+	}
 	if config.Status != routing.StatusDeleted {
 		p.proposed[config.PartitionID] = config
 	}

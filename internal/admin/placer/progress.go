@@ -71,6 +71,13 @@ func (p *Placer) MeasureDrains(snapshot *monitor.Snapshot, records []*directory.
 				addRemainingMove(&drain.WorkProgress, snapshot, config, config.IsMoving() && config.Move.From == drain.NodeID)
 			}
 		}
+		if config.IsSplitting() { // The child's source remains until the split is aborted, or has committed and a move has replaced it.
+			for index := range config.Split.Sources {
+				if drain := byID[config.Split.Sources[index].NodeID]; drain != nil {
+					drain.RemainingCount++
+				}
+			}
+		}
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -110,7 +110,7 @@ func (p *pass) planRebalance(current *rebalance) {
 		p.isTaken[move.PartitionID] = true // Its later moves wait for this one.
 		switch {
 		case len(p.actions) >= maxActionCount || p.isDeferred(move.PartitionID):
-		case p.movesPerNode == 0:
+		case p.limits.MovesPerNode == 0:
 			p.waitReasons[""] = pausedReason
 		case destination.IsBusy || p.isAtLimit(move.From):
 		case destination.IsDown:

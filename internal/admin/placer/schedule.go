@@ -24,14 +24,18 @@ type action struct {
 	partitionID routing.PartitionID
 	nodeID      routing.NodeID // The node that the action helps to empty, or "" for a rebalance.
 	plan        func(current *routing.Config) (*routing.Config, error)
+	reason      string       // Logged, if neither a fault nor an operator requires the action.
 	planned     *plannedMove // Set for a rebalance.
 }
 
-// pass decides, without I/O, which moves to start next. Dead nodes and stalled copies come first, then drains, then the rebalance.
+// pass decides, without I/O, which moves and splits to start next. Dead nodes and stalled copies come first, then drains,
+// the rebalance, overloaded nodes and large partitions.
 type pass struct {
 	*monitor.Snapshot
-	movesPerNode int
-	isDeferred   func(routing.PartitionID) bool // The bucket's last proposal failed a moment ago.
+	limits     adminapi.Limits
+	sizeLimit  sizeLimit
+	memory     *policyMemory
+	isDeferred func(routing.PartitionID) bool // The bucket's last proposal failed a moment ago.
 
 	evacuations        map[routing.NodeID]evacuation
 	candidates         []*placement.Node
@@ -39,9 +43,14 @@ type pass struct {
 	byID               map[routing.NodeID]*placement.Node
 	moveCounts         map[routing.NodeID]int
 	isTaken            map[routing.PartitionID]bool
+	isSplitPlanned     map[routing.PartitionID]bool
+	loads              map[routing.PartitionID]float64
+	siblingCounts      map[routing.PartitionID]map[routing.NodeID]int // By bucket.
 
-	actions     []action
-	waitReasons map[routing.NodeID]string // By action.nodeID.
+	actions       []action
+	queries       []pointQuery
+	hasPolicyWork bool                      // A split or a move by load is under way or likely.
+	waitReasons   map[routing.NodeID]string // By action.nodeID.
 }
 
 // evacuation is the reason why a source, or all sources of a node, must be replaced.
@@ -66,24 +75,29 @@ func findEvacuations(snapshot *monitor.Snapshot) map[routing.NodeID]evacuation {
 	return evacuations
 }
 
-func newPass(snapshot *monitor.Snapshot, movesPerNode int, isDeferred func(routing.PartitionID) bool) *pass {
-	return &pass{Snapshot: snapshot, movesPerNode: movesPerNode, isDeferred: isDeferred, evacuations: findEvacuations(snapshot),
-		isTaken: map[routing.PartitionID]bool{}, waitReasons: map[routing.NodeID]string{}}
+func newPass(snapshot *monitor.Snapshot, limits adminapi.Limits, memory *policyMemory, isDeferred func(routing.PartitionID) bool) *pass {
+	return &pass{Snapshot: snapshot, limits: limits, sizeLimit: computeSizeLimit(snapshot.View, limits), memory: memory, isDeferred: isDeferred, evacuations: findEvacuations(snapshot),
+		isTaken: map[routing.PartitionID]bool{}, waitReasons: map[routing.NodeID]string{},
+		isSplitPlanned: map[routing.PartitionID]bool{}, siblingCounts: map[routing.PartitionID]map[routing.NodeID]int{}}
 }
 
-// countMoves prepares the candidates and the number of moves that occupy each node.
+// countMoves prepares the candidates and the number of moves and splits that occupy each node.
 func (p *pass) countMoves() {
 	if p.moveCounts != nil {
 		return
 	}
 	p.candidates, p.byID, p.moveCounts = p.ListCandidates(), map[routing.NodeID]*placement.Node{}, map[routing.NodeID]int{}
-	p.unloadedCandidates = p.listUnloadedCandidates()
+	p.unloadedCandidates, p.loads = p.listUnloadedCandidates(), p.SumPartitionLoads()
 	for _, candidate := range p.candidates {
-		p.byID[candidate.NodeID], candidate.IsBusy = candidate, p.movesPerNode == 0
+		p.byID[candidate.NodeID], candidate.IsBusy = candidate, p.limits.MovesPerNode == 0
 	}
 	for _, config := range p.Configs {
 		if config.IsMoving() && p.isTransferring(config) {
 			p.occupyNodes(config.Move.From, config.Move.To)
+		} else if config.IsSplitting() && config.HasQuorum(p.SelectVoters(config)) {
+			for _, source := range slices.Concat(config.Sources, config.Split.Sources) {
+				p.occupyNodes(source.NodeID)
+			}
 		}
 	}
 }
@@ -99,7 +113,7 @@ func (p *pass) occupyNodes(nodeIDs ...routing.NodeID) {
 	for _, nodeID := range nodeIDs {
 		p.moveCounts[nodeID]++
 		if candidate := p.byID[nodeID]; candidate != nil {
-			candidate.IsBusy = p.moveCounts[nodeID] >= p.movesPerNode
+			candidate.IsBusy = p.moveCounts[nodeID] >= p.limits.MovesPerNode
 		}
 	}
 }
@@ -107,7 +121,7 @@ func (p *pass) occupyNodes(nodeIDs ...routing.NodeID) {
 // isAtLimit reports whether a node may give up no further source now. The limit does not apply to a node that is down,
 // because the other sources do its work.
 func (p *pass) isAtLimit(nodeID routing.NodeID) bool {
-	return p.moveCounts[nodeID] >= p.movesPerNode && !p.GetNode(nodeID).IsDown()
+	return p.moveCounts[nodeID] >= p.limits.MovesPerNode && !p.GetNode(nodeID).IsDown()
 }
 
 // replacement is a source that must move.
@@ -127,6 +141,9 @@ func (p *pass) planEvacuations() (hasWork bool) {
 	}
 	var replacements []replacement
 	for _, config := range p.Configs {
+		if config.IsSplitting() {
+			p.planSplitAbort(config)
+		}
 		if source, reason := p.findWorstSource(config, shouldCheckStalls); source != nil {
 			_, isEvacuated := p.evacuations[source.NodeID]
 			hasWork = hasWork || isEvacuated
@@ -149,7 +166,7 @@ func (p *pass) planEvacuations() (hasWork bool) {
 		if len(p.actions) >= maxActionCount || failedSearchCount >= maxFailedSearchCount {
 			break
 		}
-		if p.movesPerNode == 0 {
+		if p.limits.MovesPerNode == 0 {
 			p.waitReasons[needed.from] = pausedReason
 		} else if !p.isAtLimit(needed.from) && !p.startReplacement(needed) {
 			failedSearchCount++
@@ -196,6 +213,8 @@ func (p *pass) inspectBucket(config *routing.Config, from routing.NodeID, reason
 			p.waitReasons[from] = fmt.Sprintf("bucket %s waits: %s", config.Name, p.DiagnoseBucket(config, p.Now, p.DeadTimeout).Reason)
 		}
 	case p.isDeferred(config.PartitionID):
+	case config.IsSplitting():
+		p.waitReasons[from] = cmp.Or(p.waitReasons[from], fmt.Sprintf("bucket %s moves after its split at %q", config.Name, config.Split.Point))
 	case config.IsMoving() && (!isRebuilding(config) || !reason.isRepair()):
 		p.adjustMove(config, from, reason)
 	default:
@@ -252,11 +271,15 @@ func (p *pass) startReplacement(needed replacement) bool {
 // startMove adds an action that starts a move unless the bucket's sources have changed since config.
 func (p *pass) startMove(added action, config *routing.Config, from routing.NodeID, destination *placement.Node, switchAt int64) {
 	destination.AddSource(p.GetLoad(config).EstimateDiskBytes())
+	copyLoad := p.loads[config.PartitionID] / routing.CopyCount
+	if destination.Load += copyLoad; p.byID[from] != nil {
+		p.byID[from].Load -= copyLoad
+	}
 	p.occupyNodes(from, destination.NodeID)
 	now := p.Now.UnixNano()
 	added.partitionID, p.isTaken[config.PartitionID] = config.PartitionID, true
 	added.plan = func(current *routing.Config) (*routing.Config, error) {
-		if !slices.EqualFunc(current.Sources, config.Sources, func(left, right routing.Source) bool { return left.ID == right.ID }) {
+		if !hasSameSources(current, config) || current.IsSplitting() {
 			return nil, nil
 		}
 		if isRebuilding(current) {
@@ -269,4 +292,8 @@ func (p *pass) startMove(added action, config *routing.Config, from routing.Node
 		return successor, err
 	}
 	p.actions = append(p.actions, added)
+}
+
+func hasSameSources(first, second *routing.Config) bool {
+	return slices.EqualFunc(first.Sources, second.Sources, func(left, right routing.Source) bool { return left.ID == right.ID })
 }
