@@ -25,12 +25,15 @@ type client struct {
 
 // newClient completes options with a transport and seeds. Only a peer, such as the S3 gateway, may use hidden keys.
 func (c *cluster) newClient(options dispatch.Options, isPeer bool) *client {
+	if isPeer {
+		return c.newClientAs(options, rpc.Principal{IsPeer: true})
+	}
+	return c.newClientAs(options, rpc.Principal{AccessKey: accessKeyID})
+}
+
+func (c *cluster) newClientAs(options dispatch.Options, principal rpc.Principal) *client {
 	created := &client{id: c.clientCount.Add(1), cluster: c}
 	created.name = fmt.Sprintf("client%d", created.id)
-	principal := rpc.Principal{IsPeer: true}
-	if !isPeer {
-		principal = rpc.Principal{AccessKey: accessKeyID}
-	}
 	options.Transport = &endpoint{network: c.network, name: created.name, principal: principal}
 	options.Seeds, options.OnAttempt = c.names, created.recordAttempt
 	created.dispatcher = dispatch.New(options)
@@ -175,6 +178,30 @@ func (c *client) uploadContent(ctx context.Context, w write) (entry object.Entry
 }
 
 func (c *client) listObjects(bucket string, options dispatch.ListOptions) ([]history.ListedKey, error) {
+	listing, err := c.listPage(bucket, options)
+	if err != nil {
+		return nil, err
+	}
+	return listing.Items, nil
+}
+
+// listPages lists up to pageCount pages, each after the last item of the one before.
+func (c *client) listPages(bucket string, options dispatch.ListOptions, pageCount int) error {
+	for range pageCount {
+		listing, err := c.listPage(bucket, options)
+		if err != nil || !listing.IsTruncated {
+			return err
+		}
+		if len(listing.Items) == 0 || listing.Items[0].Key == options.StartAfter || len(listing.Items) > options.Limit && options.Limit > 0 {
+			c.cluster.monitor.reportViolation("the truncated listing %+v with limit %d is empty, too long or repeats an item", listing, options.Limit)
+			return nil
+		}
+		options.StartAfter = listing.Items[len(listing.Items)-1].Key
+	}
+	return nil
+}
+
+func (c *client) listPage(bucket string, options dispatch.ListOptions) (*history.Listing, error) {
 	listing := history.Listing{Client: c.id, Bucket: bucket, Prefix: options.Prefix, Delimiter: options.Delimiter,
 		StartAfter: options.StartAfter, Start: time.Now().UnixNano()}
 	page, err := c.dispatcher.List(context.Background(), bucket, options)
@@ -192,5 +219,8 @@ func (c *client) listObjects(bucket string, options dispatch.ListOptions) ([]his
 	c.cluster.trace.addEvent("client: listing by %s: %+v", c.name, listing)
 	c.cluster.monitor.countEvent("listing succeeded")
 	c.cluster.monitor.updateHistory(func(recorded *history.History) { recorded.Listings = append(recorded.Listings, listing) })
-	return listing.Items, nil
+	if root := c.cluster.monitor.getNewestConfig(bucket); !root.Interval.IsWhole() {
+		c.cluster.monitor.countEvent("listing of a split bucket succeeded")
+	}
+	return &listing, nil
 }

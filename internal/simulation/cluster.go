@@ -22,6 +22,8 @@ import (
 
 const (
 	accessKeyID = "simulation"
+	// guestKeyID has no rights, so it may read public buckets only.
+	guestKeyID = "guest"
 	// commandTimeout bounds one command of an operator.
 	commandTimeout = 5 * time.Second
 	// progressTimeout is the time in which a healed cluster must settle. It is the bound of the fifth promise.
@@ -44,6 +46,8 @@ type cluster struct {
 	machinesByName map[string]*machine
 	processes      sync.WaitGroup
 	isClosed       atomic.Bool
+	// areBucketsHashed applies to the buckets that are created from then on.
+	areBucketsHashed bool
 
 	clientCount atomic.Uint32
 }
@@ -88,9 +92,7 @@ func (c *cluster) createSystemBucket(systemNames []string) error {
 		if err := first.Directory.CreateSystemBucket(ctx, c.listDestinations(systemNames)); err != nil {
 			return err
 		}
-		return first.Directory.AccessKeys.Update(ctx, accessKeyID, func(*directory.AccessKey) (*directory.AccessKey, error) {
-			return &directory.AccessKey{ID: accessKeyID, Rights: map[string]directory.Right{directory.AllBuckets: directory.RightAdmin}}, nil
-		})
+		return storeAccessKey(ctx, first, &directory.AccessKey{ID: accessKeyID, Rights: map[string]directory.Right{directory.AllBuckets: directory.RightAdmin}})
 	})
 	for _, name := range c.names {
 		if err == nil {
@@ -100,6 +102,10 @@ func (c *cluster) createSystemBucket(systemNames []string) error {
 		}
 	}
 	return err
+}
+
+func storeAccessKey(ctx context.Context, running *node.Node, key *directory.AccessKey) error {
+	return running.Directory.AccessKeys.Update(ctx, key.ID, func(*directory.AccessKey) (*directory.AccessKey, error) { return key, nil })
 }
 
 // runCommand calls command on the node of one machine. The result is an error if the process crashes meanwhile.
@@ -133,7 +139,7 @@ func (c *cluster) runConfigCommand(name string, command func(context.Context, *n
 // createBucket creates bucket with sources on sourceNames, through the node on via.
 func (c *cluster) createBucket(via, bucket string, sourceNames []string) (*routing.Config, error) {
 	return c.runConfigCommand(via, func(ctx context.Context, running *node.Node) (*routing.Config, error) {
-		return running.Directory.CreateBucket(ctx, bucket, c.listDestinations(sourceNames))
+		return running.Directory.CreateBucketOnce(ctx, bucket, routing.DrawID[uint64](), nil, c.listDestinations(sourceNames), c.areBucketsHashed)
 	})
 }
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -26,6 +27,9 @@ type faultInjector struct {
 
 func newFaultInjector(r *run) *faultInjector {
 	f := &faultInjector{run: r, random: r.random.deriveStream(), snapshots: map[*machine][]*vfs.MemFS{}}
+	for _, host := range f.machines {
+		f.snapshots[host] = []*vfs.MemFS{host.takeSnapshot()}
+	}
 	switch category := r.profile.category; {
 	case r.profile.isBoundExceeded:
 		f.faults = append(drawActions(f.random, .5, f.crashProcess, f.rebootMachine, f.cutLink, f.partitionNetwork, f.blockWrites), f.wipeAnyDisk)
@@ -41,7 +45,7 @@ func newFaultInjector(r *run) *faultInjector {
 	return f
 }
 
-// injectFaults injects a fault at intervals, and sometimes right after a config is chosen, until deadline.
+// injectFaults injects a fault at intervals until deadline.
 func (f *faultInjector) injectFaults(deadline time.Time) {
 	f.network.faults.Store(&f.profile.links)
 	if f.profile.isAntiEntropyBlocked {
@@ -50,22 +54,20 @@ func (f *faultInjector) injectFaults(deadline time.Time) {
 	if f.profile.isDirectoryWriteFaulty {
 		f.network.dropMessages(matchRequests(wire.MethodReplicate), matchBucket(routing.SystemBucketID), func(*message) bool { return f.network.random.drawEvent(.8) })
 	}
-	for _, host := range f.machines {
-		f.snapshots[host] = []*vfs.MemFS{host.takeSnapshot()}
-	}
-	f.monitor.setConfigCallback(func(config *routing.Config) {
-		f.wakeClient()
-		if f.random.drawEvent(f.profile.configFaultRate) {
-			time.Sleep(f.random.drawHeavyTailed(50 * time.Millisecond))
-			f.injectFault(config)
-		}
-	})
 	for sleepUntil(deadline, f.random.drawUniform(f.profile.faultInterval*4/3)) {
-		f.injectFault(f.monitor.getNewestConfig(pickValue(f.random, mainBucket, mainBucket, routing.SystemBucketName)))
+		f.injectFault(f.pickPartition(f.random, pickValue(f.random, mainBucket, mainBucket, routing.SystemBucketName)))
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.isStopped = true
+}
+
+// injectFaultAfter sometimes injects a fault right after config has been chosen.
+func (f *faultInjector) injectFaultAfter(config *routing.Config) {
+	if f.random.drawEvent(f.profile.configFaultRate) {
+		time.Sleep(f.random.drawHeavyTailed(50 * time.Millisecond))
+		f.injectFault(config)
+	}
 }
 
 func (f *faultInjector) injectFault(config *routing.Config) {
@@ -80,10 +82,14 @@ func (f *faultInjector) injectFault(config *routing.Config) {
 	pickValue(f.random, f.faults...)(f.pickMachine(config))
 }
 
-// pickMachine prefers the sources of config.
+// pickMachine prefers the sources of config and of its child.
 func (f *faultInjector) pickMachine(config *routing.Config) *machine {
-	if len(config.Sources) > 0 && f.random.drawEvent(.8) {
-		return f.getMachine(pickValue(f.random, config.Sources...).Address)
+	sources := cmp.Or(config.GetChildView(), config).Sources
+	if child := config.GetCarriedChild(); child != nil {
+		sources = slices.Concat(sources, child.Sources)
+	}
+	if len(sources) > 0 && f.random.drawEvent(.8) {
+		return f.getMachine(pickValue(f.random, sources...).Address)
 	}
 	return pickValue(f.random, f.machines...)
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
@@ -16,21 +17,33 @@ type operator struct {
 	random   random
 	client   *client
 	commands []func(random)
+	// chosenConfigs passes a config to issueCommands, which then issues one of partitionCommands on that partition.
+	chosenConfigs     chan *routing.Config
+	partitionCommands []func(random, *routing.Config)
+	settingsCount     atomic.Int64
 	// recreationLock keeps one deletion and creation from ending the protection of another's creation.
 	recreationLock chan struct{}
 }
 
 func newOperator(r *run) *operator {
-	o := &operator{run: r, random: r.random.deriveStream(), client: r.newClient(dispatch.Options{}, false), recreationLock: make(chan struct{}, 1)}
+	o := &operator{run: r, random: r.random.deriveStream(), client: r.newClient(dispatch.Options{}, false), recreationLock: make(chan struct{}, 1),
+		chosenConfigs: make(chan *routing.Config, 1)}
 	o.commands = drawActions(o.random, .6, o.moveBucket, o.moveBucket, o.moveBucket, o.raceMoves, o.moveAndAbort, o.recreateBucket, o.confirmRandomDisk)
 	if r.profile.category != categoryMixed {
 		o.commands = append(o.commands, o.moveBucket, o.moveBucket)
+	}
+	if r.profile.hasSplits {
+		o.addSplitCommands()
 	}
 	return o
 }
 
 func (o *operator) issueCommands(deadline time.Time) {
 	var commands sync.WaitGroup
+	if o.profile.hasSplits {
+		stream := o.random.deriveStream()
+		commands.Go(func() { o.issuePartitionCommands(stream, deadline) })
+	}
 	for sleepUntil(deadline, o.random.drawUniform(o.profile.commandInterval*4/3)) {
 		command, stream := pickValue(o.random, o.commands...), o.random.deriveStream()
 		commands.Go(func() { command(stream) })
@@ -42,13 +55,18 @@ func (o *operator) pickBucket(r random) *routing.Config {
 	if r.drawEvent(o.profile.systemMoveRate) {
 		return o.monitor.getNewestConfig(routing.SystemBucketName)
 	}
-	return o.monitor.getNewestConfig(pickValue(r, mainBucket, mainBucket, mainBucket, scratchBucket))
+	return o.pickPartition(r, pickValue(r, mainBucket, mainBucket, mainBucket, scratchBucket))
 }
 
 func (o *operator) moveBucket(r random) { o.moveRandomSource(r, o.pickBucket(r)) }
 
+// selectSpares removes the sources of config from names.
+func selectSpares(names []string, config *routing.Config) []string {
+	return slices.DeleteFunc(names, func(name string) bool { return config.FindSource(routing.NodeID(name)) != nil })
+}
+
 func (o *operator) moveRandomSource(r random, config *routing.Config) {
-	spares := slices.DeleteFunc(slices.Clone(o.names), func(name string) bool { return config.FindSource(routing.NodeID(name)) != nil })
+	spares := selectSpares(slices.Clone(o.names), config)
 	if len(spares) == 0 || len(config.Sources) == 0 {
 		return
 	}
@@ -89,7 +107,9 @@ func (o *operator) recreateBucket(r random) {
 	default:
 		return
 	}
-	_ = o.client.writeObject(write{bucket: scratchBucket, key: objectKeys[0]}) // After a failure, the bucket is not empty.
+	for _, key := range o.profile.scratchKeys {
+		_ = o.client.writeObject(write{bucket: scratchBucket, key: key}) // After a failure, the bucket is not empty.
+	}
 	o.wakeClient()
 	via := pickValue(r, o.names...)
 	err := o.deleteBucket(via, o.monitor.getNewestConfig(scratchBucket).PartitionID)

@@ -15,6 +15,12 @@ type bucketRecord struct {
 	deletedAt time.Time         // Zero until the root is deleted.
 	// confirmed holds the highest version of each key that a client has written or read.
 	confirmed map[string]object.Version
+	states    []stateConfirmation
+}
+
+// isLive reports whether the bucket is called name, and was not known to be deleted before instant.
+func (b *bucketRecord) isLive(name string, instant time.Time) bool {
+	return b.configs[0].Name == name && (b.deletedAt.IsZero() || !b.deletedAt.Before(instant))
 }
 
 // addToBucket checks a new config against all others of its bucket.
@@ -65,7 +71,7 @@ func (m *monitor) findServingConfigs(name string, configVersion uint64, key stri
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, bucket := range m.buckets {
-		if bucket.configs[0].Name != name || !bucket.deletedAt.IsZero() && bucket.deletedAt.Before(start) {
+		if !bucket.isLive(name, start) {
 			continue
 		}
 		var nearest *routing.Config
@@ -129,6 +135,7 @@ func describeSplitEvents(previous, next *routing.Config) (names []string) {
 	addName(isSameStep && next.SelectSources(isRecovering) != 0, "recovery"+during)
 	addName(isSameStep && next.IsMoving(), "move"+during)
 	addName(!next.IsRoot() && previous.IsMoving() && !next.IsMoving() && next.Move.AbortReason == "", "move of a child committed")
+	addName(next.IsRoot() && !next.Interval.IsWhole() && previous.Status != next.Status, "status of a split bucket changed to "+next.Status.String())
 	addName(!next.IsRoot() && previous.Settings != next.Settings, "settings adopted by a child")
 	return names
 }

@@ -39,6 +39,13 @@ type profile struct {
 	commandInterval time.Duration
 	systemMoveRate  float64
 
+	// The remaining commands split buckets and change their settings only if hasSplits is set.
+	hasSplits, isHashed bool
+	maxPartitionCount   int     // Of each bucket.
+	configCommandRate   float64 // Probability of a command on a partition right after one of its configs is chosen.
+	scratchRate         float64 // Probability that an operation is on the scratch bucket.
+	scratchKeys         []string
+
 	clientCount, keyCount int
 	clientInterval        time.Duration
 	// Probabilities of a write among operations, and of each kind among writes.
@@ -48,7 +55,7 @@ type profile struct {
 
 func drawProfile(r random) profile {
 	p := profile{
-		machineCount: pickValue(r, 4, 5, 6, 6), systemSourceCount: 3,
+		machineCount: pickValue(r, 4, 5, 6, 6), systemSourceCount: 3, scratchRate: .15, scratchKeys: objectKeys[:1],
 		timing: node.Timing{DiscardGrace: pickValue(r, time.Millisecond, time.Second), AbortTimeout: pickValue(r, time.Second, 5*time.Second),
 			DeadTimeout: pickValue(r, 5*time.Second, node.DefaultDeadTimeout)},
 		duration: pickValue(r, 4*time.Second, 8*time.Second, 12*time.Second),
@@ -99,6 +106,21 @@ func (p *profile) applyCategory(r random) {
 		p.duration, p.commandInterval, p.clientInterval, p.clientCount = 2*time.Second, 150*time.Millisecond, 200*time.Millisecond, 5
 		p.keyCount, p.newKeyRate, p.conditionalRate, p.deleteRate = 1, 0, .9, pickValue(r, .1, .4)
 		p.links.methodLossRates[wire.MethodReplicate], p.links.methodDelayRates[wire.MethodInstancePaxos] = .3, pickValue(r, 0, .2)
+	}
+}
+
+// addSplits turns the profile into one whose buckets split. It keeps the faults, and makes room for a child's sources.
+func (p *profile) addSplits(r random) {
+	p.hasSplits, p.isHashed, p.maxPartitionCount = true, r.drawEvent(.3), pickValue(r, 2, 3, 5)
+	p.machineCount, p.systemSourceCount = pickValue(r, 7, 7, 7, 8), pickValue(r, 3, 5)
+	p.duration, p.commandInterval = min(p.duration, 4*time.Second), pickValue(r, 200*time.Millisecond, 500*time.Millisecond)
+	p.configCommandRate, p.systemMoveRate = pickValue(r, 0, .1, .3), p.systemMoveRate/3
+	p.multipartRate, p.largeRate, p.chunkedRate = pickValue(r, 0, .15, .3), p.largeRate/3, pickValue(r, 0, .3)
+	p.scratchRate, p.scratchKeys = pickValue(r, .05, .15, .4), []string{"p/x", "r/s/t"}
+	if p.keyCount = len(objectKeys); p.category == categoryConditional {
+		p.keyCount = 2
+	} else if r.drawEvent(.3) {
+		p.writeRate = .5 // For more reads and listings.
 	}
 }
 

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,7 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/directory"
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/node"
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
@@ -27,9 +30,21 @@ type run struct {
 	newKeyCount atomic.Int64
 }
 
-func newRun(seed uint64) *run {
-	profile := drawProfile(newRandom(seed).deriveStream())
+// runOptions select the kinds of run.
+type runOptions struct {
+	isBoundExceeded bool
+	splitRate       float64 // The share of the seeds whose buckets split.
+}
+
+func newRun(seed uint64, options runOptions) *run {
+	streams := newRandom(seed)
+	profile := drawProfile(streams.deriveStream())
+	if stream := streams.deriveStream(); stream.Float64() < options.splitRate {
+		profile.addSplits(stream)
+	}
+	profile.isBoundExceeded = options.isBoundExceeded
 	c := newCluster(^seed, profile.machineCount, profile.timing)
+	c.areBucketsHashed = profile.isHashed
 	c.trace.addEvent("profile: %+v", profile)
 	return &run{cluster: c, profile: profile, diskBound: &diskBound{cluster: c}, wakeups: make(chan struct{})}
 }
@@ -45,12 +60,26 @@ func (r *run) simulateSeed() error {
 			return fmt.Errorf("create bucket %s: %w", bucket, err)
 		}
 	}
+	if r.profile.hasSplits {
+		err := r.runCommand(r.names[0], func(ctx context.Context, running *node.Node) error {
+			return storeAccessKey(ctx, running, &directory.AccessKey{ID: guestKeyID})
+		})
+		if err != nil {
+			return fmt.Errorf("create access key %s: %w", guestKeyID, err)
+		}
+	}
 	var actors []func(deadline time.Time)
 	for range r.profile.clientCount {
 		actors = append(actors, newWorkload(r).runOperations)
 	}
-	actors = append(actors, newOperator(r).issueCommands)
+	commander := newOperator(r)
+	actors = append(actors, commander.issueCommands)
 	injector, deadline := newFaultInjector(r), time.Now().Add(r.profile.duration)
+	r.monitor.setConfigCallback(func(config *routing.Config) {
+		r.wakeClient()
+		commander.reportConfig(config)
+		injector.injectFaultAfter(config)
+	})
 	var running sync.WaitGroup
 	for _, actor := range actors {
 		running.Go(func() { actor(deadline) })
@@ -69,7 +98,18 @@ func (r *run) simulateSeed() error {
 	if err := waitUntil(progressTimeout-time.Since(healedAt), r.advanceHealing); err != nil {
 		return fmt.Errorf("the cluster has not settled: %w", err)
 	}
+	r.countOutcome()
 	return r.checkAvailability()
+}
+
+// countOutcome counts the run as one with splits, and as one in which a split has committed.
+func (r *run) countOutcome() {
+	if r.profile.hasSplits {
+		r.monitor.countEvent("run with splits")
+	}
+	if slices.ContainsFunc(r.monitor.listNewestConfigs(), func(config *routing.Config) bool { return !config.IsRoot() }) {
+		r.monitor.countEvent("run with a committed split")
+	}
 }
 
 // advanceHealing issues the two commands that the documented limits call for, and checks whether the cluster has settled.
@@ -123,7 +163,7 @@ func (r *run) checkAvailability() error {
 	for index := range r.newKeyCount.Load() {
 		mainKeys = append(mainKeys, formatNewKey(index+1))
 	}
-	for bucket, keys := range map[string][]string{mainBucket: mainKeys, scratchBucket: objectKeys[:1]} {
+	for bucket, keys := range map[string][]string{mainBucket: mainKeys, scratchBucket: r.profile.scratchKeys} {
 		failures = append(failures, waitUntil(maxMessageDelay, func() error {
 			if r.monitor.getNewestConfig(bucket).Status == routing.StatusDeleted {
 				if _, err := r.createBucket(r.names[0], bucket, r.names[:routing.CopyCount]); err != nil {
@@ -143,7 +183,7 @@ func (c *client) checkServes(bucket string, keys []string) error {
 			return fmt.Errorf("read %s/%s back: %w", bucket, key, err)
 		}
 	}
-	if _, err := c.listObjects(bucket, dispatch.ListOptions{}); err != nil {
+	if err := c.listPages(bucket, dispatch.ListOptions{}, 1); err != nil {
 		return fmt.Errorf("list bucket %s: %w", bucket, err)
 	}
 	const key = "written-after-healing"
@@ -159,6 +199,15 @@ func (r *run) wakeClient() {
 	case r.wakeups <- struct{}{}:
 	default:
 	}
+}
+
+// pickPartition returns the newest config of a random partition of the last bucket called name.
+func (r *run) pickPartition(stream random, name string) *routing.Config {
+	partitions := r.monitor.listPartitions(r.monitor.getNewestConfig(name).PartitionID)
+	if len(partitions) == 1 {
+		return partitions[0]
+	}
+	return pickValue(stream, partitions...)
 }
 
 // drawNames returns count distinct machines.

@@ -22,6 +22,7 @@ var (
 	seedRange         = flag.String("seeds", os.Getenv("SIMULATION_SEEDS"), "`FIRST-LAST` or one seed, for TestSeedRange (default $SIMULATION_SEEDS)")
 	seedShard         = flag.String("shard", os.Getenv("SIMULATION_SHARD"), "`INDEX/COUNT`: run the seeds with seed % COUNT == INDEX (default $SIMULATION_SHARD)")
 	shouldExceedBound = flag.Bool("exceed-bound", false, "let TestSeedRange wipe any number of disks, and check safety only")
+	splitRate         = flag.Float64("split-rate", .5, "the `share` of the seeds of TestSeedRange whose buckets split")
 	traceDirectory    = flag.String("traces", os.Getenv("SIMULATION_TRACES"), "`directory` for the traces of failed runs (default $SIMULATION_TRACES, or the temporary one)")
 )
 
@@ -59,13 +60,12 @@ func saveTrace(t *testing.T, c *cluster) {
 }
 
 // runSeeds runs each seed as a subtest, and returns how often each event has happened in all of them.
-func runSeeds(t *testing.T, seeds []uint64, isBoundExceeded bool) map[string]int {
+func runSeeds(t *testing.T, seeds []uint64, options runOptions) map[string]int {
 	totals := map[string]int{}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			simulated := runInBubble(t, func(t *testing.T, setCluster func(*cluster)) {
-				seeded := newRun(seed)
-				seeded.profile.isBoundExceeded = isBoundExceeded
+				seeded := newRun(seed, options)
 				setCluster(seeded.cluster)
 				if err := seeded.simulateSeed(); err != nil {
 					t.Errorf("no progress: %v", err)
@@ -115,7 +115,7 @@ func TestShardsPartitionTheSeedRange(t *testing.T) {
 func TestFixedSeeds(t *testing.T) {
 	seeds, err := parseSeeds("1-60", "")
 	require.NoError(t, err)
-	totals := runSeeds(t, seeds, false)
+	totals := runSeeds(t, seeds, runOptions{})
 	for _, name := range []string{"put succeeded", "put had an unknown outcome", "put was refused", "delete succeeded", "get succeeded",
 		"conditional put succeeded", "conditional put failed its condition", "chunked put succeeded", "listing succeeded",
 		"multipart upload completed", "multipart upload aborted", "move committed", "move scheduled", "move aborted", "moves raced",
@@ -130,13 +130,13 @@ func TestFixedSeeds(t *testing.T) {
 func TestWipesBeyondFaultBoundBlockButAreSafe(t *testing.T) {
 	seeds, err := parseSeeds("1-20", "")
 	require.NoError(t, err)
-	require.Positive(t, runSeeds(t, seeds, true)["cluster blocked"])
+	require.Positive(t, runSeeds(t, seeds, runOptions{isBoundExceeded: true})["cluster blocked"])
 }
 
 // TestSeedsThatHaveFailed keeps each seed that has found a bug. A seed fixes the faults but not the goroutine schedule, so
 // the bugs have scripted tests too; journal/fault-simulation.md names them.
 func TestSeedsThatHaveFailed(t *testing.T) {
-	runSeeds(t, []uint64{334, 387, 707, 716, 807, 4227, 9105, 12563, 18416, 47506, 72425, 95189, 116566}, false)
+	runSeeds(t, []uint64{334, 387, 707, 716, 807, 4227, 9105, 12563, 18416, 47506, 72425, 95189, 116566}, runOptions{})
 }
 
 // TestSeedRange is the long search. See docs/guarantees.md.
@@ -148,7 +148,7 @@ func TestSeedRange(t *testing.T) {
 	require.NoError(t, err)
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	start := time.Now()
-	totals := runSeeds(t, seeds, *shouldExceedBound)
+	totals := runSeeds(t, seeds, runOptions{isBoundExceeded: *shouldExceedBound, splitRate: *splitRate})
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		fmt.Printf("count %9d %s\n", totals[name], name)
 	}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/md5"
 	"errors"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,6 +27,7 @@ type upload struct {
 	mutex                  sync.Mutex
 	operation              *history.Operation // Nil until Complete is called.
 	isCompleted, isAborted bool
+	hasAbortStarted        bool
 }
 
 func (c *client) newUploadService() *multipart.Service {
@@ -52,6 +55,19 @@ func (c *client) startUpload(bucket, key string, size int) (*upload, error) {
 	return u, nil
 }
 
+// checkListed reports a violation if a listing of the uploads or of the parts omits this upload, which must be open.
+func (u *upload) checkListed() {
+	ctx, service, monitor := context.Background(), u.client.newUploadService(), u.client.cluster.monitor
+	names, _, err := service.ListUploads(ctx, u.name.Bucket, multipart.ListOptions{Limit: wire.MaxListLimit})
+	if err == nil && (!slices.Contains(names, u.name) || !slices.IsSortedFunc(names, func(first, second multipart.Name) int { return strings.Compare(first.Key, second.Key) })) {
+		monitor.reportViolation("the listing %v of uploads omits %v or is out of order", names, u.name)
+	}
+	parts, _, err := service.ListParts(ctx, &multipart.Upload{Name: u.name}, 0, len(u.references))
+	if err == nil && len(parts) != len(u.references) {
+		monitor.reportViolation("upload %v lists %d parts, expected %d", u.name, len(parts), len(u.references))
+	}
+}
+
 // completeUpload calls Complete through gateway.
 func (u *upload) completeUpload(gateway *client) error {
 	u.mutex.Lock()
@@ -63,6 +79,11 @@ func (u *upload) completeUpload(gateway *client) error {
 	u.client.cluster.trace.addEvent("client: Complete of value %x by %s: %v", u.write.content.value, gateway.name, err)
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	// Only an Abort, or a later write that hides the outcome of a conditional Complete, takes the parts of an upload.
+	isMissing := errors.Is(err, multipart.ErrInvalidPart) || errors.Is(err, multipart.ErrNoSuchUpload)
+	if isMissing && u.name.Bucket == mainBucket && !u.hasAbortStarted && u.write.condition == history.Unconditional {
+		u.client.cluster.monitor.reportViolation("the upload of value %x has lost its record or a part: %v", u.write.content.value, err)
+	}
 	if err == nil && !u.isCompleted {
 		u.isCompleted = true
 		u.client.endOperation(*u.operation, nil)
@@ -73,6 +94,9 @@ func (u *upload) completeUpload(gateway *client) error {
 
 // abortUpload calls Abort through gateway.
 func (u *upload) abortUpload(gateway *client) error {
+	u.mutex.Lock()
+	u.hasAbortStarted = true
+	u.mutex.Unlock()
 	err := gateway.newUploadService().Abort(context.Background(), u.name)
 	u.client.cluster.trace.addEvent("client: Abort of value %x by %s: %v", u.write.content.value, gateway.name, err)
 	u.mutex.Lock()

@@ -9,6 +9,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/history"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
 )
 
 // objectKeys share prefixes, so that listings with a delimiter depend on several keys.
@@ -22,6 +23,7 @@ type workload struct {
 	random   random
 	client   *client
 	gateway  *client // For multipart uploads.
+	guest    *client // Has no rights. Nil unless settings change.
 	lastSeen map[string]*content
 }
 
@@ -34,28 +36,34 @@ func newWorkload(r *run) *workload {
 		options.PinConfig = func(newest *routing.Config) *routing.Config { return w.monitor.findStaleConfig(newest, lag) }
 	}
 	w.client, w.gateway = r.newClient(options, false), r.newClient(options, true)
+	if r.profile.hasSplits {
+		w.guest = r.newClientAs(options, rpc.Principal{AccessKey: guestKeyID})
+	}
 	return w
 }
 
-// runOperations pauses between operations, and sometimes ends a pause early because a config has been chosen: most
-// configs of a move last only milliseconds.
 func (w *workload) runOperations(deadline time.Time) {
 	for time.Now().Before(deadline) {
 		w.runOperation()
-		timer := time.NewTimer(min(w.random.drawHeavyTailed(w.profile.clientInterval), time.Until(deadline)))
-		select {
-		case <-timer.C:
-		case <-w.wakeups:
-			timer.Stop()
-		}
+		w.pauseClient(min(w.random.drawHeavyTailed(w.profile.clientInterval), time.Until(deadline)))
+	}
+}
+
+// pauseClient sometimes returns early because a config has been chosen: most configs of a move last only milliseconds.
+func (w *workload) pauseClient(duration time.Duration) {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-w.wakeups:
 	}
 }
 
 func (w *workload) runOperation() {
 	r, p := w.random, &w.profile
 	bucket, key, deleteRate := mainBucket, objectKeys[r.IntN(p.keyCount)], p.deleteRate
-	if r.drawEvent(.15) {
-		bucket, key, deleteRate = scratchBucket, objectKeys[0], .5
+	if r.drawEvent(p.scratchRate) {
+		bucket, key, deleteRate = scratchBucket, pickValue(r, p.scratchKeys...), .5
 	} else if r.drawEvent(p.newKeyRate) {
 		key = formatNewKey(w.newKeyCount.Add(1))
 	}
@@ -68,12 +76,31 @@ func (w *workload) runOperation() {
 		if w.client.writeObject(drawn) == nil {
 			w.lastSeen[bucket+"/"+key] = drawn.content
 		}
+	case p.hasSplits && r.drawEvent(.15):
+		w.readAsGuest(bucket, key)
+	case p.hasSplits && r.drawEvent(.3):
+		_ = w.client.listPages(bucket, dispatch.ListOptions{Prefix: pickValue(r, "", "", "", "n/", "p", "p/", "r/"), Delimiter: pickValue(r, "", "/"),
+			StartAfter: pickValue(r, "", "", key, pickValue(r, splitPoints...)), Limit: pickValue(r, 0, 1, 2, 5)}, 4)
 	case r.drawEvent(.25):
 		_, _ = w.client.listObjects(bucket, dispatch.ListOptions{Prefix: pickValue(r, "", "", "p/"), Delimiter: pickValue(r, "", "/"),
 			StartAfter: pickValue(r, "", "", key), Limit: pickValue(r, 0, 0, 1, 2)})
 	default:
 		w.lastSeen[bucket+"/"+key], _ = w.client.getObject(bucket, key, pickValue(r, dispatch.GetOptions{}, dispatch.GetOptions{},
 			dispatch.GetOptions{IsHeadOnly: true}, dispatch.GetOptions{Range: object.Range{Offset: r.Int64N(minBodySize), Length: r.Int64N(1000)}}))
+	}
+}
+
+// readAsGuest reads or lists without rights, which only a public bucket may allow.
+func (w *workload) readAsGuest(bucket, key string) {
+	start := time.Now()
+	var err error
+	if w.random.drawEvent(.7) {
+		_, err = w.guest.getObject(bucket, key, dispatch.GetOptions{IsHeadOnly: true})
+	} else {
+		_, err = w.guest.listObjects(bucket, dispatch.ListOptions{Prefix: key[:1]})
+	}
+	if err == nil {
+		w.monitor.checkPublicRead(bucket, start)
 	}
 }
 
@@ -103,9 +130,19 @@ func (w *workload) drawWrite(bucket, key string, deleteRate float64) write {
 // runUpload races Complete against Abort or a second Complete, and sometimes repeats Complete after a delete.
 func (w *workload) runUpload(bucket, key string) {
 	r := w.random
+	owner := w.monitor.findOwner(w.monitor.getNewestConfig(bucket).PartitionID, key)
 	started, err := w.gateway.startUpload(bucket, key, r.IntN(1000))
 	if err != nil {
 		return
+	}
+	if w.profile.hasSplits {
+		time.Sleep(r.drawHeavyTailed(time.Second))
+		if w.monitor.findOwner(owner.GetBucketID(), key).PartitionID != owner.PartitionID {
+			w.monitor.countEvent("multipart upload passed to a child")
+		}
+		if bucket == mainBucket && r.drawEvent(.5) { // A deletion ends the uploads of the scratch bucket.
+			started.checkListed()
+		}
 	}
 	if r.drawEvent(w.profile.conditionalRate) {
 		started.write.condition = pickValue(r, history.IfAbsent, history.IfPresent)
