@@ -10,6 +10,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/history"
 	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -45,14 +46,16 @@ func (c *client) recordAttempt(attempt dispatch.Attempt) {
 	if status == nil {
 		return
 	}
+	var replyPartitionID routing.PartitionID
 	if status.Config != nil {
+		replyPartitionID = status.Config.PartitionID
 		monitor.observeConfig(status.Config)
 	}
 	// A recovering source may redirect without a config, which the history's checker cannot tell from a violation.
 	isStored, isRedirected := attempt.Method == wire.MethodPut && status.Code == wire.CodeOK, status.Code == wire.CodeRedirect && status.Config != nil
 	if isStored || isRedirected && (attempt.Method == wire.MethodPut || attempt.Method == wire.MethodToken) {
 		monitor.updateHistory(func(recorded *history.History) {
-			recorded.Attempts = append(recorded.Attempts, history.Attempt{PartitionID: attempt.PartitionID, Address: attempt.Address,
+			recorded.Attempts = append(recorded.Attempts, history.Attempt{PartitionID: attempt.PartitionID, Address: attempt.Address, Key: attempt.Key, ReplyPartitionID: replyPartitionID,
 				Start: attempt.StartedAt.UnixNano(), End: time.Now().UnixNano(), NamedVersion: attempt.ConfigVersion,
 				ReplyVersion: status.Config.GetVersion(), IsStored: isStored, IsRedirected: isRedirected, MayForward: attempt.IsForwarded})
 		})

@@ -1,18 +1,21 @@
 package simulation
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
-// diskBound enforces the fault bound: at most one disk has lost data and not yet recovered. A disk with bit rot never
-// counts as recovered, because the damage may stay unnoticed.
+// diskBound enforces the fault bound: at most one disk has lost data and not yet recovered. With isPerPartition there may
+// be a second, if no partition has ever listed both. A disk with bit rot never counts as recovered, because the damage may
+// stay unnoticed.
 type diskBound struct {
-	cluster *cluster
+	cluster        *cluster
+	isPerPartition bool
 
 	mutex   sync.Mutex
-	damaged *machine // The machine whose disk has lost data last, or nil.
+	damaged []*machine // Whose disks have lost data, and may not have recovered.
 	// isCreationPending is set while a bucket may yet be created with the incarnations that its creator has read. A
 	// source whose node has lost that incarnation starts as lost, and two of those would exceed the bound.
 	isCreationPending bool
@@ -22,19 +25,43 @@ type diskBound struct {
 func (b *diskBound) permitLoss(host *machine, injectLoss func()) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if damaged := b.findDamagedMachine(); damaged != nil && damaged != host || b.isCreationPending || b.isOtherSourceLost(host) {
+	others := slices.DeleteFunc(slices.Clone(b.listDamagedMachines()), func(damaged *machine) bool { return damaged == host })
+	if len(others) > 1 || len(others) == 1 && b.isDependent(others[0], host) || b.isCreationPending || b.isOtherSourceLost(host) {
 		return false
 	}
-	b.damaged = host
+	if len(others) > 0 {
+		b.cluster.monitor.countEvent("fault: disks of two partitions damaged at once")
+	}
+	b.damaged = append(others, host)
 	injectLoss()
 	return true
+}
+
+// isDependent reports whether a loss on host would count against the same bound as that on damaged.
+func (b *diskBound) isDependent(damaged, host *machine) bool {
+	if !b.isPerPartition || damaged.hasBitRot.Load() {
+		return true
+	}
+	partitionIDs := b.cluster.monitor.listPartitionsOf(host.getNodeID())
+	return slices.ContainsFunc(b.cluster.monitor.listPartitionsOf(damaged.getNodeID()), func(id routing.PartitionID) bool { return slices.Contains(partitionIDs, id) })
+}
+
+// selectDestinations removes the damaged machines from names while there are two, so that no partition comes to list both.
+func (b *diskBound) selectDestinations(names []string) []string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.damaged) < 2 || len(b.listDamagedMachines()) < 2 {
+		return names
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(b.damaged, b.cluster.getMachine(name)) })
 }
 
 // isOtherSourceLost reports whether a source that is not on host has yet to recover from a loss. A bucket that was
 // created with an incarnation from before the last loss has one, although that machine had recovered by then.
 func (b *diskBound) isOtherSourceLost(host *machine) bool {
+	partitionIDs := b.cluster.monitor.listPartitionsOf(host.getNodeID())
 	for _, config := range b.cluster.monitor.listNewestConfigs() {
-		if config.SelectSources(func(source *routing.Source) bool { return source.IsLost && source.NodeID != host.getNodeID() }) != 0 {
+		if (!b.isPerPartition || slices.Contains(partitionIDs, config.PartitionID)) && config.SelectSources(func(source *routing.Source) bool { return source.IsLost && source.NodeID != host.getNodeID() }) != 0 {
 			return true
 		}
 	}
@@ -50,7 +77,7 @@ func (b *diskBound) setCreationPending(isPending bool) {
 // confirmIntactDisk confirms the disk of host, as an operator would, unless that assertion may be false.
 func (b *diskBound) confirmIntactDisk(host *machine) {
 	b.mutex.Lock()
-	running, isIntact := host.getNode(), b.findDamagedMachine() != host
+	running, isIntact := host.getNode(), !slices.Contains(b.listDamagedMachines(), host)
 	b.mutex.Unlock()
 	if running != nil && isIntact && running.Replicas.ConfirmDisk() == nil {
 		b.cluster.trace.addEvent("operator: has confirmed the disk of %s", host.name)
@@ -58,30 +85,25 @@ func (b *diskBound) confirmIntactDisk(host *machine) {
 	}
 }
 
-func (b *diskBound) findDamagedMachine() *machine {
-	if b.damaged == nil || b.damaged.hasBitRot.Load() {
-		return b.damaged
-	}
+func (b *diskBound) listDamagedMachines() []*machine {
 	b.cluster.observeMachines()
-	for _, config := range b.cluster.monitor.listNewestConfigs() {
-		if !b.hasRecovered(config) {
-			return b.damaged
-		}
-	}
-	b.damaged = nil
-	return nil
+	configs := b.cluster.monitor.listNewestConfigs()
+	b.damaged = slices.DeleteFunc(b.damaged, func(damaged *machine) bool {
+		return !damaged.hasBitRot.Load() && !slices.ContainsFunc(configs, func(config *routing.Config) bool { return !b.hasRecovered(damaged, config) })
+	})
+	return b.damaged
 }
 
-// hasRecovered reports whether the damaged votes under config, or is drained of its bucket in the sense of R10.
-func (b *diskBound) hasRecovered(config *routing.Config) bool {
-	running := b.damaged.getNode()
+// hasRecovered reports whether damaged votes under config, or is drained of its bucket in the sense of R10.
+func (b *diskBound) hasRecovered(damaged *machine, config *routing.Config) bool {
+	running := damaged.getNode()
 	if view := config.GetChildView(); view != nil { // The child's first config may yet name an incarnation from before the loss.
-		if source := view.FindSource(b.damaged.getNodeID()); source != nil && source.Incarnation != b.damaged.getDestination().Incarnation {
+		if source := view.FindSource(damaged.getNodeID()); source != nil && source.Incarnation != damaged.getDestination().Incarnation {
 			return false
 		}
 	}
-	if config.FindSource(b.damaged.getNodeID()) != nil || running == nil {
-		return b.damaged.checkVoter(config) == nil
+	if config.FindSource(damaged.getNodeID()) != nil || running == nil {
+		return damaged.checkVoter(config) == nil
 	}
 	installed := config.SelectSources(func(source *routing.Source) bool {
 		return b.cluster.getMachine(string(source.NodeID)).checkVoter(config) == nil

@@ -60,17 +60,19 @@ func (o *operator) pickBucket(r random) *routing.Config {
 
 func (o *operator) moveBucket(r random) { o.moveRandomSource(r, o.pickBucket(r)) }
 
-// selectSpares removes the sources of config from names.
-func selectSpares(names []string, config *routing.Config) []string {
-	return slices.DeleteFunc(names, func(name string) bool { return config.FindSource(routing.NodeID(name)) != nil })
+// drawDestinations returns the machines that may receive a new source, in random order. config may be nil.
+func (o *operator) drawDestinations(r random, config *routing.Config) []string {
+	return slices.DeleteFunc(o.diskBound.selectDestinations(o.drawNames(r, len(o.names))), func(name string) bool {
+		return config != nil && config.FindSource(routing.NodeID(name)) != nil
+	})
 }
 
 func (o *operator) moveRandomSource(r random, config *routing.Config) {
-	spares := selectSpares(slices.Clone(o.names), config)
+	spares := o.drawDestinations(r, config)
 	if len(spares) == 0 || len(config.Sources) == 0 {
 		return
 	}
-	via, from, to := pickValue(r, o.names...), pickValue(r, config.Sources...).Address, pickValue(r, spares...)
+	via, from, to := pickValue(r, o.names...), pickValue(r, config.Sources...).Address, spares[0]
 	delay := pickValue(r, 0, r.drawHeavyTailed(2*time.Second))
 	_, err := o.startMove(via, config.PartitionID, from, to, delay)
 	o.trace.addEvent("operator: move of %s from %s to %s in %v through %s: %v", config.Name, from, to, delay, via, err)
@@ -119,7 +121,7 @@ func (o *operator) recreateBucket(r random) {
 	}
 	o.diskBound.setCreationPending(true)
 	via = pickValue(r, o.names...)
-	_, err = o.createBucket(via, scratchBucket, o.drawNames(r, routing.CopyCount))
+	_, err = o.createBucket(via, scratchBucket, o.drawDestinations(r, nil)[:routing.CopyCount])
 	o.trace.addEvent("operator: creation of %s through %s: %v", scratchBucket, via, err)
 	if err == nil {
 		o.diskBound.setCreationPending(false)

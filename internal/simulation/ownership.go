@@ -112,6 +112,20 @@ func (m *monitor) listPartitions(bucketID routing.PartitionID) []*routing.Config
 	return configs
 }
 
+// listPartitionsOf returns the partitions that have ever listed a node. A child counts from the start of its split.
+func (m *monitor) listPartitionsOf(nodeID routing.NodeID) (partitionIDs []routing.PartitionID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, config := range m.configs {
+		if config.FindIndex(nodeID) >= 0 {
+			partitionIDs = append(partitionIDs, config.PartitionID)
+		} else if view := config.GetChildView(); view != nil && view.FindIndex(nodeID) >= 0 {
+			partitionIDs = append(partitionIDs, view.PartitionID)
+		}
+	}
+	return partitionIDs
+}
+
 // describeSplitEvents names the step of a split that next takes, and what else has happened during one.
 func describeSplitEvents(previous, next *routing.Config) (names []string) {
 	if previous == nil {

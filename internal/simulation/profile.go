@@ -17,6 +17,7 @@ const (
 	categoryMoves       category = "moves"
 	categoryRecovery    category = "recovery"
 	categoryConditional category = "conditional writes"
+	categorySplits      category = "splits"
 )
 
 // profile holds the parameters of one seed. Each seed disables a random subset of the faults and commands, because a
@@ -88,12 +89,7 @@ func (p *profile) applyCategory(r random) {
 	if p.category = pickValue(r, categoryMixed, categoryMixed, categoryMixed, categoryMoves, categoryMoves, categoryRecovery, categoryRecovery, categoryConditional); p.category == categoryMixed {
 		return
 	}
-	// Most writes rest on exactly two copies, and syncs often fall back to another source.
-	p.links = linkFaults{delayRate: pickValue(r, 0, .01), duplicateRate: p.links.duplicateRate, resetRate: 1,
-		methodLossRates: map[rpc.Method]float64{wire.MethodReplicate: .15, wire.MethodReplicateChunk: .15, wire.MethodFeed: pickValue(r, 0, .25),
-			wire.MethodExchangeConfig: pickValue(r, 0, .4), wire.MethodInstancePaxos: .15, wire.MethodConfigPaxos: pickValue(r, 0, .1)},
-		methodDelayRates: map[rpc.Method]float64{wire.MethodReplicate: pickValue(r, 0, .2), wire.MethodPut: pickValue(r, 0, .1),
-			wire.MethodBackfill: pickValue(r, 0, .2), wire.MethodConfigPaxos: pickValue(r, 0, .2)}}
+	p.links = drawFocusedLinkFaults(r, p.links)
 	p.duration, p.faultInterval, p.maxFaultDuration = 4*time.Second, 300*time.Millisecond, pickValue(r, 200*time.Millisecond, time.Second)
 	p.isAntiEntropyBlocked, p.isDirectoryWriteFaulty, p.largeRate, p.clientInterval = true, r.drawEvent(.05), 0, time.Second
 	p.writeRate, p.newKeyRate, p.systemMoveRate = .8, .6, pickValue(r, 0, 0, .3)
@@ -109,12 +105,28 @@ func (p *profile) applyCategory(r random) {
 	}
 }
 
-// addSplits turns the profile into one whose buckets split. It keeps the faults, and makes room for a child's sources.
+// drawFocusedLinkFaults lets most writes rest on exactly two copies, and syncs often fall back to another source.
+func drawFocusedLinkFaults(r random, mixed linkFaults) linkFaults {
+	return linkFaults{delayRate: pickValue(r, 0, .01), duplicateRate: mixed.duplicateRate, resetRate: 1,
+		methodLossRates: map[rpc.Method]float64{wire.MethodReplicate: .15, wire.MethodReplicateChunk: .15, wire.MethodFeed: pickValue(r, 0, .25),
+			wire.MethodExchangeConfig: pickValue(r, 0, .4), wire.MethodInstancePaxos: .15, wire.MethodConfigPaxos: pickValue(r, 0, .1)},
+		methodDelayRates: map[rpc.Method]float64{wire.MethodReplicate: pickValue(r, 0, .2), wire.MethodPut: pickValue(r, 0, .1),
+			wire.MethodBackfill: pickValue(r, 0, .2), wire.MethodConfigPaxos: pickValue(r, 0, .2)}}
+}
+
+// addSplits turns the profile into one whose buckets split. It adds machines for the sources of a child.
 func (p *profile) addSplits(r random) {
 	p.hasSplits, p.isHashed, p.maxPartitionCount = true, r.drawEvent(.3), pickValue(r, 2, 3, 5)
 	p.machineCount, p.systemSourceCount = pickValue(r, 7, 7, 7, 8), pickValue(r, 3, 5)
 	p.duration, p.commandInterval = min(p.duration, 4*time.Second), pickValue(r, 200*time.Millisecond, 500*time.Millisecond)
 	p.configCommandRate, p.systemMoveRate = pickValue(r, 0, .1, .3), p.systemMoveRate/3
+	if p.category != categoryConditional && r.drawEvent(.5) {
+		// A split needs all three sources of its child, so few complete unless faults are short and follow the steps.
+		p.category, p.links, p.duration, p.commandInterval = categorySplits, drawFocusedLinkFaults(r, p.links), 2*time.Second, 150*time.Millisecond
+		p.faultInterval, p.maxFaultDuration, p.configFaultRate = time.Second, pickValue(r, 50*time.Millisecond, 300*time.Millisecond), pickValue(r, 0, .1, .2)
+		p.links.methodLossRates[wire.MethodFeed], p.links.methodDelayRates[wire.MethodBackfill], p.links.methodDelayRates[wire.MethodConfigPaxos] = 0, 0, 0
+		p.isDirectoryWriteFaulty, p.clientInterval, p.maxPartitionCount = false, 500*time.Millisecond, pickValue(r, 3, 5)
+	}
 	p.multipartRate, p.largeRate, p.chunkedRate = pickValue(r, 0, .15, .3), p.largeRate/3, pickValue(r, 0, .3)
 	p.scratchRate, p.scratchKeys = pickValue(r, .05, .15, .4), []string{"p/x", "r/s/t"}
 	if p.keyCount = len(objectKeys); p.category == categoryConditional {

@@ -46,7 +46,7 @@ func newRun(seed uint64, options runOptions) *run {
 	c := newCluster(^seed, profile.machineCount, profile.timing)
 	c.areBucketsHashed = profile.isHashed
 	c.trace.addEvent("profile: %+v", profile)
-	return &run{cluster: c, profile: profile, diskBound: &diskBound{cluster: c}, wakeups: make(chan struct{})}
+	return &run{cluster: c, profile: profile, diskBound: &diskBound{cluster: c, isPerPartition: profile.hasSplits}, wakeups: make(chan struct{})}
 }
 
 // simulateSeed returns an error if the cluster fails to start, or to make progress after healing. Violations of safety are

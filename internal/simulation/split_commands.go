@@ -16,8 +16,11 @@ var splitPoints = []string{"n/2", "n/3", "n/5", "o", "p", "p/", "p/x", "p/xx", "
 
 func (o *operator) addSplitCommands() {
 	splitBucket := func(r random) { o.splitPartition(r, o.pickBucket(r)) }
+	if o.profile.category == categorySplits { // A move excludes a split.
+		o.commands = []func(random){o.moveBucket}
+	}
 	o.commands = append(o.commands, splitBucket, splitBucket, splitBucket)
-	o.commands = append(o.commands, drawActions(o.random, .5, splitBucket, o.raceSplits, o.splitAndAbort, o.splitAndRecreate,
+	o.commands = append(o.commands, drawActions(o.random, .5, splitBucket, o.raceSplits, o.splitAndAbort, o.splitAndRecreate, o.splitAndRecreate,
 		func(r random) { o.changeSettings(r, o.pickBucket(r)) })...)
 	o.partitionCommands = drawActions(o.random, .6, o.splitPartition, o.splitChild, o.abortRandomSplit, o.moveRandomSource, o.moveChild,
 		o.changeSettings, o.deleteScratchBucket)
@@ -69,7 +72,7 @@ func drawSplitPoint(r random, interval routing.Interval) string {
 }
 
 func (o *operator) splitPartition(r random, config *routing.Config) {
-	point, spares := drawSplitPoint(r, config.Interval), selectSpares(o.drawNames(r, len(o.names)), config)
+	point, spares := drawSplitPoint(r, config.Interval), o.drawDestinations(r, config)
 	partitions := o.monitor.listPartitions(config.GetBucketID())
 	if config.PartitionID == routing.SystemBucketID || point == "" || len(spares) < routing.CopyCount || len(partitions) >= o.profile.maxPartitionCount {
 		return
