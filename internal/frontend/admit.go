@@ -80,7 +80,8 @@ func (f *Frontend) getNewestConfig(admitted admittedRequest) *routing.Config {
 func (f *Frontend) runRead(ctx context.Context, principal rpc.Principal, admitted *admittedRequest, read func() error) error {
 	for {
 		err, before := read(), admitted.config
-		if admitted.config = f.getNewestConfig(*admitted); admitted.config.Version == before.Version || f.hasKnownRight(principal, admitted.config, directory.RightRead) {
+		admitted.config = f.getNewestConfig(*admitted) // It may be of another partition, with the same version number.
+		if wire.NewFence(admitted.config) == wire.NewFence(before) || f.hasKnownRight(principal, admitted.config, directory.RightRead) {
 			return err
 		}
 		if err := f.authorizeBucket(ctx, principal, admitted.config, directory.RightRead); err != nil {

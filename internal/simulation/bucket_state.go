@@ -64,12 +64,18 @@ func (m *monitor) recordSettings(label string) (olderConfigs []*routing.Config, 
 	return nil, false
 }
 
-// checkServedState checks the config under which a request that began at start was served (R17).
-func (m *monitor) checkServedState(config *routing.Config, start time.Time) {
+// checkServedState checks the config under which a read that began at start was served (R17). The reply to a write
+// names the config that admitted it, which may be older than the one that stored it.
+func (m *monitor) checkServedState(name string, configVersion uint64, key string, start time.Time) {
+	configs := m.findServingConfigs(name, configVersion, key, start)
+	if len(configs) != 1 {
+		return
+	}
+	config := configs[0]
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if confirmed := m.buckets[config.GetBucketID()].getConfirmedState(start); config.StateVersion < confirmed {
-		m.reportLocked("a request was served under %v with state version %d, after %d was acknowledged", config, config.StateVersion, confirmed)
+		m.reportLocked("a read was served under %v with state version %d, after %d was acknowledged", config, config.StateVersion, confirmed)
 	}
 }
 

@@ -95,6 +95,7 @@ func (c *client) getObject(bucket, key string, options dispatch.GetOptions) (*co
 	}
 	c.endOperation(operation, nil)
 	c.cluster.monitor.confirmVersion(bucket, found.ConfigVersion, key, found.Entry.Version, time.Unix(0, operation.Start))
+	c.cluster.monitor.checkServedState(bucket, found.ConfigVersion, key, time.Unix(0, operation.Start))
 	if expected == nil || options.IsHeadOnly {
 		return expected, nil
 	}

@@ -39,11 +39,8 @@ func (m *monitor) confirmVersion(name string, configVersion uint64, key string, 
 		return
 	}
 	bucketID := configs[0].GetBucketID()
-	if served := configs[0]; served.Interval.ContainsKey(key) {
-		m.checkServedState(served, start)
-		if served.GetSplitStep() != routing.SplitNone && served.Interval.ComputeRoutingKey(key) >= served.Split.Point {
-			m.countEvent("key of the child served during a " + served.GetSplitStep().String() + " split")
-		}
+	if served := configs[0]; served.IsSplitting() && served.GetChildView().Interval.ContainsKey(key) {
+		m.countEvent("key of the child served during a " + served.GetSplitStep().String() + " split")
 	}
 	m.mutex.Lock()
 	confirmed := m.buckets[bucketID].confirmed

@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,7 +33,11 @@ const hangTimeout = 3 * time.Minute
 // runInBubble runs simulate on the simulated clock, closes the cluster that it passes to setCluster, and checks the
 // promises. It saves the trace if the test has failed.
 func runInBubble(t *testing.T, simulate func(t *testing.T, setCluster func(*cluster))) (simulated *cluster) {
+	var started atomic.Pointer[cluster]
 	watchdog := time.AfterFunc(hangTimeout, func() {
+		if hung := started.Load(); hung != nil {
+			saveTrace(t, hung)
+		}
 		debug.SetTraceback("all")
 		panic(fmt.Sprintf("%s has not ended after %v", t.Name(), hangTimeout))
 	})
@@ -47,7 +52,10 @@ func runInBubble(t *testing.T, simulate func(t *testing.T, setCluster func(*clus
 	}()
 	synctest.Test(t, func(t *testing.T) {
 		defer func() { simulated.close() }()
-		simulate(t, func(c *cluster) { simulated = c })
+		simulate(t, func(c *cluster) {
+			simulated = c
+			started.Store(c)
+		})
 	})
 	return simulated
 }
@@ -127,16 +135,32 @@ func TestFixedSeeds(t *testing.T) {
 	}
 }
 
+// TestFixedSeedsWithSplits requires the events that most of these seeds reach. A long search counts the rare ones.
+func TestFixedSeedsWithSplits(t *testing.T) {
+	seeds, err := parseSeeds("1-60", "")
+	require.NoError(t, err)
+	totals := runSeeds(t, seeds, runOptions{splitRate: 1})
+	for _, name := range []string{"split pending", "split joint", "split committed", "split settled", "split aborted while pending",
+		"split aborted while joint", "split of a child committed", "split of a bounded interval committed", "split of a hashed bucket committed",
+		"splits overlapped in one bucket", "key of the child served during a joint split", "recovery during a pending split",
+		"move of a child committed", "listing of a split bucket succeeded", "multipart upload passed to a child",
+		"settings of a split bucket acknowledged", "status of a split bucket changed to deleted", "bucket created again", "fault: wipe", "fault: restore"} {
+		require.Positive(t, totals[name], "count of %q", name)
+	}
+}
+
 func TestWipesBeyondFaultBoundBlockButAreSafe(t *testing.T) {
 	seeds, err := parseSeeds("1-20", "")
 	require.NoError(t, err)
 	require.Positive(t, runSeeds(t, seeds, runOptions{isBoundExceeded: true})["cluster blocked"])
+	require.Positive(t, runSeeds(t, seeds, runOptions{isBoundExceeded: true, splitRate: 1})["split pending"])
 }
 
 // TestSeedsThatHaveFailed keeps each seed that has found a bug. A seed fixes the faults but not the goroutine schedule, so
 // the bugs have scripted tests too; journal/fault-simulation.md names them.
 func TestSeedsThatHaveFailed(t *testing.T) {
 	runSeeds(t, []uint64{334, 387, 707, 716, 807, 4227, 9105, 12563, 18416, 47506, 72425, 95189, 116566}, runOptions{})
+	runSeeds(t, []uint64{785}, runOptions{splitRate: 1})
 }
 
 // TestSeedRange is the long search. See docs/guarantees.md.
