@@ -47,6 +47,12 @@ func (d *Dispatcher) GetState(ctx context.Context, name string) (*routing.Config
 	return root.partition.bucket.state.Load(), nil
 }
 
+// GetNewestState is GetState without a lookup, for a caller that has a config with the bucket's name.
+func (d *Dispatcher) GetNewestState(known *routing.Config) *routing.Config {
+	d.AdvanceConfig(known)
+	return d.findBucket(known.Name).state.Load()
+}
+
 // resolveRoute returns the newest known route of request in the live bucket called name.
 func (d *Dispatcher) resolveRoute(ctx context.Context, name string, request wire.RoutedRequest, deadline time.Time) (*route, error) {
 	for previous := (wire.LookupRequest{}); ; {

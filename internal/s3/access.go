@@ -56,6 +56,7 @@ func (r *request) authorizeClient(bucket string, right directory.Right) (*routin
 func (r *request) fetchConfig(known *routing.Config) *routing.Config {
 	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
 	defer cancel()
+	r.server.options.Dispatcher.AdvanceConfig(known)
 	_, _ = r.server.options.Dispatcher.Get(ctx, known.Name, probeKey, dispatch.GetOptions{IsHeadOnly: true})
 	if newest, err := r.server.options.Dispatcher.GetState(ctx, known.Name); err == nil {
 		return newest

@@ -36,7 +36,7 @@ func (r *request) checkObjectACL(acl string) error {
 }
 
 func (r *request) checkObjectVisibility(isPublic bool) error {
-	if isPublic != r.config.Settings.IsPublicRead {
+	if isPublic != r.config.Settings.IsPublicRead && isPublic != r.fetchConfig(r.config).Settings.IsPublicRead {
 		return s3error.New(s3error.NotImplemented, "an object's ACL cannot differ from that of bucket %q", r.bucket)
 	}
 	return nil

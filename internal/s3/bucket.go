@@ -33,7 +33,6 @@ func (r *request) refreshConfig() (err error) {
 	if r.config, err = r.authorizeClient(r.bucket, adminRight); err != nil {
 		return err
 	}
-	r.server.options.Dispatcher.AdvanceConfig(r.config)
 	if r.config = r.fetchConfig(r.config); !r.hasRight(r.config, adminRight) {
 		return r.createAccessError(r.bucket)
 	}
@@ -118,14 +117,13 @@ func (r *request) checkBucketConfiguration() error {
 	return nil
 }
 
-// createBucket succeeds on an existing bucket, as S3 does in us-east-1, but never changes that bucket's ACL.
+// createBucket succeeds on an existing bucket and resets its ACL, as S3 does in us-east-1.
 func (r *request) createBucket() error {
-	errExists := s3error.New(s3error.BucketAlreadyOwnedByYou, "bucket %q already exists", r.bucket)
 	if !r.hasRightOnName(r.bucket, adminRight) {
-		// Tools such as rclone create the bucket before each upload, and go on after errExists.
+		// Tools such as rclone create the bucket before each upload, and go on after BucketAlreadyOwnedByYou.
 		if r.hasRightOnName(r.bucket, writeRight) {
 			if _, err := r.authorizeClient(r.bucket, writeRight); err == nil {
-				return errExists
+				return s3error.New(s3error.BucketAlreadyOwnedByYou, "bucket %q already exists", r.bucket)
 			}
 		}
 		return r.createAccessError(r.bucket)
@@ -139,18 +137,17 @@ func (r *request) createBucket() error {
 	}
 	r.config, err = r.server.options.Admin.CreateBucket(r.beginCommand(), r.bucket, r.accessKey)
 	if wire.GetCode(err) == wire.CodeAlreadyExists {
-		if err = r.refreshConfig(); err == nil && r.Headers.Has(aclHeader) && isPublic != r.config.Settings.IsPublicRead {
-			err = errExists
-		}
-	} else if err == nil && isPublic {
-		createdID := r.config.PartitionID
+		err = r.refreshConfig()
+	}
+	if err == nil && isPublic != r.config.Settings.IsPublicRead {
+		bucketID := r.config.GetBucketID()
 		r.ctx = requester.WithAuthorizer(r.ctx, func(resolved *routing.Config) error {
-			if resolved.GetBucketID() != createdID {
+			if resolved.GetBucketID() != bucketID {
 				return s3error.New(s3error.NoSuchBucket, "bucket %q was deleted before its ACL was set", resolved.Name)
 			}
 			return nil
 		})
-		err = r.setPublicRead(true)
+		err = r.setPublicRead(isPublic)
 	}
 	if err == nil {
 		r.setHeader("Location", "/"+r.bucket)

@@ -26,7 +26,7 @@ type parsedCORS struct {
 
 // findRule returns nil unless the bucket has a rule that allows the request.
 func (c *corsCache) findRule(config *routing.Config, origin, method, headers string) *cors.Rule {
-	slot := &c[uint64(config.PartitionID)%uint64(len(c))]
+	slot := &c[uint64(config.GetBucketID())%uint64(len(c))]
 	parsed := slot.Load()
 	if parsed == nil || parsed.document != config.Settings.CORS {
 		parsed = &parsedCORS{document: config.Settings.CORS}
@@ -50,6 +50,9 @@ func (r *request) findCORSRule() (rule *cors.Rule, method string) {
 
 // addCORSHeaders applies to every response about a bucket, so that a script can read errors too.
 func (r *request) addCORSHeaders() {
+	if r.Headers.Has("origin") { // This node's copy of the directory may be older than the config that has served the request.
+		r.config = r.server.options.Dispatcher.GetNewestState(r.config)
+	}
 	if r.config.Settings.CORS == "" {
 		return
 	}
@@ -81,6 +84,7 @@ func (r *request) servePreflight() error {
 	if r.Headers.Get("origin") == "" || r.Headers.Get("access-control-request-method") == "" {
 		return s3error.New(s3error.BadRequest, "a preflight request needs Origin and Access-Control-Request-Method")
 	}
+	r.config = r.fetchConfig(r.config)
 	if rule, _ := r.findCORSRule(); rule == nil {
 		return s3error.New(s3error.AccessForbidden, "no CORS rule of bucket %q allows this origin, method and headers", r.bucket)
 	}

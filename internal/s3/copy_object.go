@@ -13,6 +13,8 @@ import (
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/s3/payload"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
+	"github.com/reelhouse/reelstore/internal/s3/transfer"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // parseCopySource parses "[/]bucket/key[?versionId=null]", which is form-encoded: as in Amazon S3, "+" is a space.
@@ -111,7 +113,8 @@ func (r *request) copyObject() error {
 	return r.writeCopyResult("CopyObjectResult", &entry, getStoredChecksum(entry.Attributes))
 }
 
-// writeCopy shares the source's blobs if the bucket is the same and no new checksum is requested.
+// writeCopy keeps the source's ETag, parts and checksums if the bucket is the same and no new checksum is requested. It then
+// shares the source's blobs, unless they are in another partition (R15).
 func (r *request) writeCopy(source *dispatch.Object, attributes []object.Attribute, algorithm *payload.Algorithm, condition writeCondition) (entry object.Entry, err error) {
 	original := &source.Entry
 	if source.Bucket == r.bucket && algorithm == nil {
@@ -120,8 +123,12 @@ func (r *request) writeCopy(source *dispatch.Object, attributes []object.Attribu
 				attributes = append(attributes, attribute)
 			}
 		}
-		return r.writeObject(object.Entry{Size: original.Size, Checksum: original.Checksum, MD5: original.MD5, PartCount: original.PartCount,
-			Extents: original.Extents, Attributes: attributes}, source.Body, condition)
+		copied := object.Entry{Size: original.Size, Checksum: original.Checksum, MD5: original.MD5, PartCount: original.PartCount,
+			Extents: original.Extents, Attributes: attributes}
+		if entry, err = r.writeObject(copied, source.Body, condition, original.Key); wire.GetCode(err) == wire.CodeMissingChunk {
+			return r.writeWithCopiedBlobs(copied, source, condition)
+		}
+		return entry, err
 	}
 	algorithm = cmp.Or(algorithm, getStoredChecksum(original.Attributes).Algorithm)
 	err = r.streamCopySource(source, object.Range{}, algorithm, func(body *payload.Reader) (err error) {
@@ -129,6 +136,44 @@ func (r *request) writeCopy(source *dispatch.Object, attributes []object.Attribu
 		return err
 	})
 	return entry, err
+}
+
+// writeWithCopiedBlobs writes entry with a new blob in place of each blob of source.
+func (r *request) writeWithCopiedBlobs(entry object.Entry, source *dispatch.Object, condition writeCondition) (object.Entry, error) {
+	entry.Extents = slices.Clone(entry.Extents)
+	var start int64
+	for index := range entry.Extents {
+		extent := &entry.Extents[index]
+		if extent.Size == 0 {
+			continue
+		}
+		copied, err := r.copyBlob(source, start, extent.Size)
+		if err != nil {
+			return object.Entry{}, err
+		}
+		*extent, start = copied, start+extent.Size
+		// The other blobs may take longer than object.BlobLifetime.
+		defer r.server.options.Dispatcher.StartRenewals(r.ctx, r.bucket, r.key, copied.Blob)(nil)
+	}
+	return r.writeObject(entry, nil, condition, "")
+}
+
+// copyBlob stores size bytes of source, from start on, as a blob of the request's key.
+func (r *request) copyBlob(source *dispatch.Object, start, size int64) (object.Extent, error) {
+	if err := r.checkClientConnected(); err != nil {
+		return object.Extent{}, err
+	}
+	download, err := r.server.transfers.OpenDownload(r.ctx, source, start, start+size)
+	if err != nil {
+		return object.Extent{}, err
+	}
+	defer download.Close()
+	r.releaseAdmission()
+	upload, err := r.server.transfers.Upload(r.ctx, r.bucket, r.key, download, transfer.UploadOptions{MaxSize: size})
+	if err != nil {
+		return object.Extent{}, err
+	}
+	return upload.Entry.Extents[0], nil
 }
 
 func (r *request) writeCopyResult(root string, entry *object.Entry, checksum payload.Checksum) error {

@@ -19,7 +19,7 @@ const (
 
 // deleteKey succeeds on an absent key unless the condition has If-Match, as in S3. It is safe for concurrent use.
 func (r *request) deleteKey(key string, condition writeCondition) (configVersion uint64, err error) {
-	result, err := r.writeEntry(&object.Entry{Key: key, IsTombstone: true}, nil, condition)
+	result, err := r.writeEntry(&object.Entry{Key: key, IsTombstone: true}, nil, condition, "")
 	if wire.GetCode(err) == wire.CodeNotFound && !condition.hasIfMatch {
 		return 0, nil
 	}

@@ -10,9 +10,9 @@ import (
 const maxPutSize = 5 << 30
 
 // writeObject stores entry under the request's key, and sets its ModifiedAt.
-func (r *request) writeObject(entry object.Entry, inline []byte, condition writeCondition) (object.Entry, error) {
+func (r *request) writeObject(entry object.Entry, inline []byte, condition writeCondition, blobSourceKey string) (object.Entry, error) {
 	entry.Key = r.key
-	result, err := r.writeEntry(&entry, inline, condition)
+	result, err := r.writeEntry(&entry, inline, condition, blobSourceKey)
 	r.observeConfigVersion(result.ConfigVersion)
 	written := entry
 	written.ModifiedAt = result.ModifiedAt
@@ -27,7 +27,7 @@ func (r *request) storeObject(body *payload.Reader, attributes []object.Attribut
 	}
 	defer upload.Release()
 	upload.Entry.Attributes = appendChecksum(attributes, body.GetChecksum())
-	return r.writeObject(upload.Entry, upload.Inline, condition)
+	return r.writeObject(upload.Entry, upload.Inline, condition, "")
 }
 
 // checkBodyFramed refuses a request without a body, which would otherwise replace an object by an empty one.

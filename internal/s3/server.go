@@ -58,6 +58,7 @@ type Dispatcher interface {
 	transfer.ChunkStore
 	AdvanceConfig(config *routing.Config)
 	GetState(ctx context.Context, bucket string) (*routing.Config, error)
+	GetNewestState(known *routing.Config) *routing.Config
 }
 
 // Directory is the part of *directory.Directory that the gateway uses.

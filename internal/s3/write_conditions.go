@@ -91,11 +91,13 @@ func (r *request) writeConditionally(key string, condition writeCondition, write
 	return s3error.New(s3error.ConditionalRequestConflict, "key %q changed during each of %d attempts", key, maxConditionAttempts)
 }
 
-func (r *request) writeEntry(entry *object.Entry, inline []byte, condition writeCondition) (result dispatch.WriteResult, err error) {
+// writeEntry writes entry. blobSourceKey is "" unless entry shares the blobs of that key; see dispatch.WriteOptions.
+func (r *request) writeEntry(entry *object.Entry, inline []byte, condition writeCondition, blobSourceKey string) (result dispatch.WriteResult, err error) {
 	err = r.writeConditionally(entry.Key, condition, func(options dispatch.WriteOptions, violation error) (err error) {
 		if violation != nil {
 			return violation
 		}
+		options.BlobSourceKey = blobSourceKey
 		result, err = r.server.options.Dispatcher.Write(r.ctx, r.bucket, entry, inline, options)
 		return err
 	})

@@ -97,6 +97,13 @@ func checkObjects(t *testing.T, client *s3.Client, bucket string) {
 	require.Equal(t, "NoSuchKey", getErrorCode(err))
 }
 
+// decodeKey returns a key of a listing with encoding-type=url, or "" if encoded is nil.
+func decodeKey(t *testing.T, encoded *string) string {
+	key, err := url.QueryUnescape(aws.ToString(encoded))
+	require.NoError(t, err)
+	return key
+}
+
 func listKeys(t *testing.T, client *s3.Client, input s3.ListObjectsV2Input) (keys []string) {
 	input.EncodingType = types.EncodingTypeUrl
 	for pages := s3.NewListObjectsV2Paginator(client, &input); pages.HasMorePages(); {
@@ -106,9 +113,7 @@ func listKeys(t *testing.T, client *s3.Client, input s3.ListObjectsV2Input) (key
 			page.Contents = append(page.Contents, types.Object{Key: prefix.Prefix})
 		}
 		for _, item := range page.Contents {
-			key, err := url.QueryUnescape(*item.Key)
-			require.NoError(t, err)
-			keys = append(keys, key)
+			keys = append(keys, decodeKey(t, item.Key))
 		}
 	}
 	return keys

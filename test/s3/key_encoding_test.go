@@ -6,8 +6,12 @@ import (
 	"mime/multipart"
 	"net/http"
 	"net/url"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/minio/minio-go/v7"
@@ -95,4 +99,28 @@ func TestFormKeyIsLiteralAndFileNameHasNoDirectory(t *testing.T) {
 		requireObject(t, client, s3.GetObjectInput{Bucket: &bucket, Key: new("a+b%20/c d+e.mp4")}, []byte(fileName))
 		require.Equal(t, gateway.S3Endpoint+"/"+bucket+"/a%2Bb%2520/c%20d%2Be.mp4", response.Header.Get("Location"))
 	}
+}
+
+func TestPlusInPathIsSpace(t *testing.T) {
+	client, bucket := newSDKClient(), createAmbiguousObjects(t)
+	_, body := sendRequest(t, http.MethodGet, strings.Replace(presignGet(t, bucket, "a b"), "a%20b", "a+b", 1), "")
+	require.Equal(t, "a b", body)
+	_, err := client.PutBucketAcl(t.Context(), &s3.PutBucketAclInput{Bucket: &bucket, ACL: types.BucketCannedACLPublicRead})
+	require.NoError(t, err)
+	for _, key := range ambiguousKeys {
+		_, body = sendRequest(t, http.MethodGet, gateway.S3Endpoint+"/"+bucket+"/"+url.QueryEscape(key), "")
+		require.Equal(t, key, body)
+	}
+}
+
+// A client that signs an unescaped "+" may mean either key. Amazon S3 refuses that signature.
+func TestSignatureOfUnescapedPlusIsRefused(t *testing.T) {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, gateway.S3Endpoint+"/"+createBucket(t)+"/a+b?X-Amz-Expires=60", nil)
+	require.NoError(t, err)
+	file := cluster.GetFile()
+	target, _, err := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }).PresignHTTP(t.Context(),
+		aws.Credentials{AccessKeyID: file.AccessKey, SecretAccessKey: file.SecretKey}, request, "UNSIGNED-PAYLOAD", "s3", region, time.Now())
+	require.NoError(t, err)
+	_, body := sendRequest(t, http.MethodPut, target, "data")
+	require.Contains(t, body, "SignatureDoesNotMatch")
 }

@@ -180,6 +180,17 @@ func TestPublicReadAndCORS(t *testing.T) {
 	}
 }
 
+func TestCreatingExistingBucketResetsItsACL(t *testing.T) {
+	client, bucket := newSDKClient(), createBucket(t)
+	putObject(t, client, bucket, "key", []byte("data"))
+	for _, acl := range []types.BucketCannedACL{"public-read", "", "public-read", "private"} {
+		_, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &bucket, ACL: acl})
+		require.NoError(t, err)
+		_, body := sendRequest(t, http.MethodGet, gateway.S3Endpoint+"/"+bucket+"/key", "")
+		require.Equal(t, acl == "public-read", body == "data", "ACL %q: %s", acl, body)
+	}
+}
+
 func TestVirtualHostAddressing(t *testing.T) {
 	bucket, key := createBucket(t), "a/b"
 	client := newSDKClient(func(options *s3.Options) {

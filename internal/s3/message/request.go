@@ -43,7 +43,7 @@ func (f Fields) Has(name string) bool {
 type Request struct {
 	Method  string
 	RawPath string // As sent.
-	Path    string // Percent-decoded, and otherwise not normalized.
+	Path    string // Form-decoded, so "+" is a space as in Amazon S3, and otherwise not normalized.
 	Query   Fields // Percent-decoded.
 	// Headers have lower-case names, each once: the values of a repeated header are joined by commas.
 	Headers Fields
@@ -113,7 +113,7 @@ func (r *Request) parseTarget(target string) (err error) {
 	}
 	rawPath, rawQuery, _ := strings.Cut(target, "?")
 	r.RawPath = rawPath
-	if r.Path, err = url.PathUnescape(rawPath); err != nil {
+	if r.Path, err = url.QueryUnescape(rawPath); err != nil {
 		return s3error.New(s3error.InvalidURI, "path: %v", err)
 	}
 	for parameter := range strings.SplitSeq(rawQuery, "&") {

@@ -10,9 +10,9 @@ import (
 
 func TestParse(t *testing.T) {
 	var request Request
-	require.NoError(t, request.Parse("GET", []byte("http://host/b/..//a+b%20c?uploads&prefix=x+y%2B"),
+	require.NoError(t, request.Parse("GET", []byte("http://host/b/..//a+b%20c%2B?uploads&prefix=x+y%2B"),
 		[]byte("Host: h\r\nX-Amz-Meta-A:  One \r\nx-amz-meta-a: two\r\nEmpty:\r\n\r\n")))
-	require.Equal(t, "/b/..//a+b c", request.Path)
+	require.Equal(t, "/b/..//a b c+", request.Path)
 	require.Equal(t, Fields{{"uploads", ""}, {"prefix", "x y+"}}, request.Query)
 	require.Equal(t, Fields{{"host", "h"}, {"x-amz-meta-a", "One,two"}, {"empty", ""}}, request.Headers)
 

@@ -93,8 +93,10 @@ func TestVerify(t *testing.T) {
 
 func TestVerifyAcceptsPathReencodedByProxy(t *testing.T) {
 	target, headers := serializeRequest(createSignedRequests(t, time.Now())["version 4 query"])
-	_, err := verifyRequest(new(Verifier), strings.Replace(target, "%2B%C3%A9", "+%c3%a9", 1), headers, testSecret, time.Now())
+	_, err := verifyRequest(new(Verifier), strings.Replace(target, "%2B%C3%A9", "%2b%c3%a9", 1), headers, testSecret, time.Now())
 	require.NoError(t, err)
+	_, err = verifyRequest(new(Verifier), strings.Replace(target, "%2B%C3%A9", "+%C3%A9", 1), headers, testSecret, time.Now())
+	require.Equal(t, s3error.SignatureDoesNotMatch, s3error.GetCode(err), "the path names another key")
 }
 
 func TestV2URLLifetimeIsLimited(t *testing.T) {

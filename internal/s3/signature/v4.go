@@ -109,9 +109,9 @@ func (c *Claim) checkHeadersSigned(headers message.Fields) error {
 }
 
 // matchesV4Request also tries the canonical encoding of the path, because a proxy or browser may have changed the one
-// that was signed.
+// that was signed. A "+" is a space, and must be signed as one: a client that signs it unescaped may mean a plus sign.
 func (c *Claim) matchesV4Request(request *message.Request) bool {
-	if c.matchesV4Path(request, request.RawPath) {
+	if !strings.Contains(request.RawPath, "+") && c.matchesV4Path(request, request.RawPath) {
 		return true
 	}
 	canonicalPath := message.EscapePath(request.Path)
