@@ -278,7 +278,9 @@ func TestProgramsRenameFilesDuringSplits(t *testing.T) {
 				runProgram(t, program, formatArguments("copy", directory, "s3://"+b.name+"/original")...)
 				var splits sync.WaitGroup
 				defer splits.Wait()
-				splits.Go(func() { b.splitAt("renamed/clip.mp4", "original/clip.mp4", "original/thumbnails/2", "renamed/thumbnails/15.jpg") })
+				splits.Go(func() {
+					b.splitAt("renamed/clip.mp4", "original/clip.mp4", "original/thumbnails/2", "renamed/thumbnails/15.jpg")
+				})
 				runProgram(t, program, formatArguments("move", "s3://"+b.name+"/original", "s3://"+b.name+"/renamed")...)
 				require.Len(t, listKeys(t, b.client, s3.ListObjectsV2Input{Bucket: &b.name}), len(files))
 				for path, expected := range files {
