@@ -45,16 +45,18 @@ func (d *directTransport) Send(address string, request rpc.Request, done func(rp
 		}})
 }
 
-// fixture is a cluster of three nodes with one bucket.
+// fixture is a cluster of six nodes with one bucket, which starts on the first three.
 type fixture struct {
 	*testing.T
 	*Service
-	node *node.Node
+	node              *node.Node
+	childNode         *node.Node
+	childDestinations []routing.Destination
 }
 
 func runWithCluster(t *testing.T, test func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		transport, secret, addresses := new(directTransport), auth.GenerateSecret(), []string{"n1", "n2", "n3"}
+		transport, secret, addresses := new(directTransport), auth.GenerateSecret(), []string{"n1", "n2", "n3", "n4", "n5", "n6"}
 		var nodes []*node.Node
 		var destinations []routing.Destination
 		for _, address := range addresses {
@@ -68,12 +70,25 @@ func runWithCluster(t *testing.T, test func(f *fixture)) {
 			destinations = append(destinations, routing.Destination{NodeID: routing.NodeID(address), Address: address, Zone: address,
 				Incarnation: started.Replicas.GetIncarnation()})
 		}
-		require.NoError(t, nodes[0].Directory.CreateSystemBucket(t.Context(), destinations))
+		require.NoError(t, nodes[0].Directory.CreateSystemBucket(t.Context(), destinations[:3]))
 		time.Sleep(3 * time.Second)
-		_, err := nodes[0].Directory.CreateBucket(t.Context(), testBucket, destinations)
+		_, err := nodes[0].Directory.CreateBucket(t.Context(), testBucket, destinations[:3])
 		require.NoError(t, err)
-		test(&fixture{T: t, Service: &Service{Dispatcher: nodes[0].Dispatcher, Clock: time.Now}, node: nodes[0]})
+		test(&fixture{T: t, Service: &Service{Dispatcher: nodes[0].Dispatcher, Clock: time.Now}, node: nodes[0],
+			childNode: nodes[3], childDestinations: destinations[3:]})
 	})
+}
+
+// splitBucket moves the keys from point on to the last three nodes, and waits until the split has settled.
+func (f *fixture) splitBucket(point string) {
+	root, err := f.node.Dispatcher.GetConfig(f.Context(), testBucket)
+	require.NoError(f, err)
+	_, err = f.node.Reconfigurer.Propose(f.Context(), root.PartitionID, func(current *routing.Config) (*routing.Config, error) {
+		return current.StartSplit(point, f.childDestinations, time.Now().UnixNano())
+	})
+	require.NoError(f, err)
+	time.Sleep(2 * time.Second)
+	require.Equal(f, point, f.node.Directory.GetConfig(root.PartitionID).Interval.End)
 }
 
 func (f *fixture) addPart(upload *Upload, number int, content string) (PartReference, error) {

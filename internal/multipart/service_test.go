@@ -234,6 +234,39 @@ func TestWallClockJumpDoesNotExpireAnUpload(t *testing.T) {
 	}
 }
 
+func TestFastWallClockDoesNotEndRetriesOfComplete(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		var uptime time.Duration
+		sweeper := NewSweeper(SweeperOptions{NodeID: "n1", Dispatcher: f.Dispatcher, Store: f.node.Store, ListPartitions: f.node.Directory.ListPartitions,
+			Clock: func() time.Time { return time.Now().Add(10 * DefaultExpiry) }, GetUptime: func() time.Duration { return uptime }})
+		upload, parts := f.createUpload("key", "a")
+		for _, uptime = range []time.Duration{0, completedRetention - time.Minute, completedRetention} {
+			_, err := f.Complete(f.Context(), upload.Name, parts, CompleteOptions{})
+			require.NoError(f, err, "at uptime %v", uptime)
+			time.Sleep(time.Second)
+			sweeper.Sweep(f.Context())
+		}
+		require.Zero(f, f.countEntries(object.UploadPrefix))
+	})
+}
+
+func TestChildSweepsTheUploadsThatItHasTaken(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		open, parts := f.createUpload("x/open", "a")
+		aborted, _ := f.createUpload("x/aborted", "b")
+		require.Error(f, f.createCrashingService(1).Abort(f.Context(), aborted.Name))
+		f.splitBucket("m")
+		f.createSweeper(nil, f.node.Store)(2 * DefaultExpiry) // Without a dispatcher, any message would panic.
+		child := f.childNode
+		NewSweeper(SweeperOptions{NodeID: "n4", Dispatcher: child.Dispatcher, Store: child.Store, ListPartitions: child.Directory.ListPartitions}).Sweep(f.Context())
+		require.Equal(f, 1, f.countEntries(open.getPartPrefix()))
+		require.Zero(f, f.countEntries(aborted.getPartPrefix()))
+		_, err := f.Complete(f.Context(), open.Name, parts, CompleteOptions{})
+		require.NoError(f, err)
+		require.Equal(f, "a", f.readObject(open.Key))
+	})
+}
+
 func TestListUploadsPagesThroughKeysAndPrefixes(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		for _, key := range []string{"a", "a", "a!", "b/1", "b/2", "c"} {

@@ -22,8 +22,10 @@ const (
 )
 
 // startGatewayScenario starts a scenario on the real clock, because an S3 gateway needs sockets.
-func startGatewayScenario(t *testing.T) *scenario {
-	return startScenario(t, func(started *cluster) {
+func startGatewayScenario(t *testing.T) *scenario { return startSizedGatewayScenario(t, 8) }
+
+func startSizedGatewayScenario(t *testing.T, machineCount int) *scenario {
+	return startSizedScenario(t, func(started *cluster) {
 		t.Cleanup(func() {
 			started.isClosed.Store(true)
 			for _, host := range started.machines {
@@ -31,7 +33,7 @@ func startGatewayScenario(t *testing.T) *scenario {
 			}
 			started.processes.Wait()
 		})
-	})
+	}, machineCount)
 }
 
 // gateway is the S3 endpoint of one simulated node.

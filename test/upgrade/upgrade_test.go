@@ -38,6 +38,23 @@ func TestClusterOfEarlierReleaseOpens(t *testing.T) {
 	}
 }
 
+// The split starts as early as it can, so it races with the migration of the upload's parts.
+func TestOpenUploadOfEarlierReleaseFollowsSplit(t *testing.T) {
+	w := newWorkspace(t, binaryPath)
+	written := w.extractFixture("testdata/c646be4.tar.gz", restart{})
+	cluster := w.startCluster(new(snapshot))
+	_, err := cluster.AddNode(t.Context()) // A split needs six nodes.
+	require.NoError(t, err)
+	w.runCommand("bucket", "abort-move", movingBucket)
+	w.runCommand("bucket", "split", movingBucket, "--key", openUploadKey)
+
+	c, expected := openS3(t, cluster.File.Nodes[0], w.loadClusterFile(adminFile)), written.Snapshot.Buckets[movingBucket]
+	require.Equal(t, expected.Objects, c.readObjects(movingBucket))
+	require.Equal(t, expected.Uploads, c.readUploads(movingBucket))
+	c.completeUpload(movingBucket, openUploadKey, expected.Uploads[openUploadKey])
+	w.waitForMatchingCopies(movingBucket)
+}
+
 func checkUpgrade(t *testing.T, archivePath string, mode restart) {
 	w := newWorkspace(t, binaryPath)
 	written := w.extractFixture(archivePath, mode)
