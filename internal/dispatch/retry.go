@@ -186,6 +186,10 @@ func (o *operation) endRound(ctx context.Context, now time.Time) *wire.Status {
 	if len(o.outstanding) == 0 && o.lastFailure != nil && o.isRetryFutile() {
 		return o.lastFailure
 	}
+	if o.call.method == wire.MethodPut && o.hasFailedWith(wire.CodeMissingChunk) && o.isRetryFutile() {
+		o.scheduleAttempt(o.call.deadline, false) // With a hedge always outstanding, the refusal would end as an unknown outcome.
+		return nil
+	}
 	mayConfigBeStale := len(o.outstanding) == 0 || now.Sub(o.firstAttemptAt) > silenceBeforeRefresh && !o.isAwaitingLiveNode(now)
 	if o.route != nil && mayConfigBeStale && !o.hasFailedWith(wire.CodeOverloaded) {
 		o.startRefresh(ctx)

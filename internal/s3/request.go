@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
@@ -182,7 +183,7 @@ func (r *request) finishResponse(err error, startedAt time.Time) {
 	}
 	r.setHeaderBytes("x-amz-request-id", r.id[:])
 	if r.config != nil {
-		r.setHeaderBytes(ConfigVersionHeader, strconv.AppendUint(r.scratch[:0], max(r.configVersion, r.config.Version), 10))
+		r.setHeaderBytes(ConfigVersionHeader, strconv.AppendUint(r.scratch[:0], cmp.Or(r.configVersion, r.config.Version), 10))
 		r.addCORSHeaders()
 	}
 	if r.server.countExcessConnections() > 0 {

@@ -86,8 +86,9 @@ func TestCopyCrossesSplitThatGatewayHasNotSeen(t *testing.T) {
 				_, err = live.Write(t.Context(), mainBucket, &entry, nil, dispatch.WriteOptions{})
 				require.NoError(t, err)
 				stale.assertStatus(http.StatusOK, owner, http.MethodGet, bucketPath)
-				s.blockDirectoryFeed("d")
+				feed := s.blockDirectoryFeed("d")
 				prepare(s)
+				feed.stopCapturing() // The lookup of the child needs the directory.
 
 				target := bucketPath + "/" + keys[1]
 				stale.assertStatus(http.StatusOK, owner, http.MethodPut, target, "X-Amz-Copy-Source", bucketPath+"/"+keys[0])

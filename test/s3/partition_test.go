@@ -221,6 +221,17 @@ func TestCopyAcrossPartitionsKeepsETagPartsAndChecksum(t *testing.T) {
 	})
 }
 
+func TestResponseNamesConfigVersionOfItsPartition(t *testing.T) {
+	b := &partitionedBucket{t: t, name: createBucket(t)}
+	b.splitAt("m", "c", "b")
+	shown, err := adminClient.ShowBucket(t.Context(), adminapi.ShowBucketRequest{Name: b.name})
+	require.NoError(t, err)
+	expected := shown.Partitions[len(shown.Partitions)-1].Version
+	require.Less(t, expected, shown.Version)
+	response, _ := sendRequest(t, http.MethodPut, presignPut(t, b.name, "z"), "data")
+	require.Equal(t, fmt.Sprint(expected), response.Header.Get("X-Reelstore-Config-Version"))
+}
+
 func TestAWSSDKDuringSplits(t *testing.T) {
 	for name, test := range map[string]struct {
 		check       func(*testing.T, *s3.Client, string)
