@@ -1,9 +1,9 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"sync/atomic"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -12,14 +12,19 @@ import (
 
 const operatorAbortReason = "an operator requested it"
 
-// abortMove aborts the moves and the splits of all partitions of a bucket.
+// abortMove cancels the requested splits of a bucket, and aborts the moves and the splits of all its partitions.
 func (s *Service) abortMove(ctx context.Context, _ caller, request *adminapi.BucketRequest) (*adminapi.Change, error) {
-	var hasAborted atomic.Bool
+	isCancelled, cancelErr := s.cancelSplits(ctx, request.Name)
+	isAbortable := func(config *routing.Config) bool { return isCancelled || isTransferring(config) || isAborted(config) }
+	idleErr := wire.NewError(wire.CodePreconditionFailed, "bucket %s is not moving or splitting", request.Name)
 	configs, err := s.proposeToPartitions(ctx, request.Name, func(partitions []polledPartition) (selected []*routing.Config, _ error) {
 		for _, partition := range partitions {
 			if config := partition.config; isTransferring(config) || config.HasQuorum(partition.view.SelectVoters(config)) {
 				selected = append(selected, config)
 			}
+		}
+		if !slices.ContainsFunc(selected, isAbortable) {
+			return nil, idleErr
 		}
 		return selected, nil
 	}, func(current *routing.Config) (successor *routing.Config, err error) {
@@ -28,23 +33,24 @@ func (s *Service) abortMove(ctx context.Context, _ caller, request *adminapi.Buc
 			successor, err = current.AbortMove(operatorAbortReason, now)
 		case current.IsSplitting():
 			successor, err = current.AbortSplit(operatorAbortReason, now)
+		case current.Interval.IsWhole() && !isAbortable(current):
+			return nil, idleErr
 		default:
-			return current.CreateSuccessor(), nil // Fences the proposal of an abandoned command.
+			return current.CreateSuccessor(), nil // Fences the proposal of an abandoned command, or of a cancelled split.
 		}
 		if err != nil {
 			return nil, wire.NewError(wire.CodePreconditionFailed, "%v", err)
 		}
 		return successor, nil
 	})
-	if err != nil {
+	if err := cmp.Or(err, cancelErr); err != nil {
 		return nil, err
 	}
-	if aborted := slices.DeleteFunc(slices.Clone(configs), func(config *routing.Config) bool { return !isAborted(config) }); len(aborted) > 0 {
-		return adminapi.NewChange(aborted), nil
-	} else if hasAborted.Load() {
-		return adminapi.NewChange(configs[:min(len(configs), 1)]), nil
+	aborted := adminapi.NewChange(slices.DeleteFunc(configs, func(config *routing.Config) bool { return !isAborted(config) }))
+	if aborted.Name = request.Name; len(aborted.Partitions) == 0 && !isCancelled {
+		return nil, idleErr
 	}
-	return nil, wire.NewError(wire.CodePreconditionFailed, "bucket %s is not moving or splitting", request.Name)
+	return aborted, nil
 }
 
 func isTransferring(config *routing.Config) bool { return config.IsMoving() || config.IsSplitting() }

@@ -62,6 +62,7 @@ func (s *Service) listOperations() map[string]operation {
 		adminapi.OperationDeleteBucket:  newOperation(forAnyKey, onAnyNode, s.serveDeleteBucket),
 		adminapi.OperationMoveBucket:    newOperation(forClusterAdmins, onLeader, s.moveBucket),
 		adminapi.OperationSplitBucket:   newOperation(forClusterAdmins, onLeader, s.splitBucket),
+		adminapi.OperationGetSplit:      newOperation(forClusterAdmins, onLeader, s.getSplitProgress),
 		adminapi.OperationAbortMove:     newOperation(forClusterAdmins, onAnyNode, s.abortMove),
 		adminapi.OperationForceRecover:  newOperation(forClusterAdmins, onLeader, s.forceRecover),
 		adminapi.OperationCreateKey:     newOperation(forClusterAdmins, onAnyNode, s.createKey),

@@ -57,6 +57,7 @@ type Service struct {
 	leadership     *monitor.Leadership
 	collector      *monitor.Collector
 	placer         *placer.Placer
+	splits         directory.Table[placer.SplitRecord]
 	creation       creationCache
 	moveCandidates candidateCache
 	nodeCount      atomic.Int64 // At the last poll interval.
@@ -74,7 +75,9 @@ func NewService(options Options) *Service {
 	s.reporter = monitor.NewReporter(s.local)
 	s.collector = monitor.NewCollector(options.Transport, s.leadership, s.listPolledNodes)
 	s.collector.Addresses = options.Addresses
+	s.splits = directory.NewTable[placer.SplitRecord](options.Directory, "splits")
 	s.placer = placer.New(placer.Options{Nodes: options.Directory.Nodes, Propose: options.Reconfigurer.Propose,
+		Splits: s.splits, RefreshDirectory: s.refreshDirectory,
 		Limits:       directory.NewTable[adminapi.Limits](options.Directory, "limits"),
 		Rebalances:   directory.NewTable[placer.RebalanceRecord](options.Directory, "rebalance"),
 		Sampler:      keysample.Client{Transport: options.Transport, Addresses: options.Addresses},

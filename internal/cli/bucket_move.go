@@ -102,6 +102,9 @@ func abortMove(cmd *cobra.Command, admin *adminapi.Client, arguments []string) e
 		return err
 	}
 	return printResult(cmd, aborted, func(w io.Writer) {
+		if len(aborted.Partitions) == 0 {
+			fmt.Fprintf(w, "cancelled the requested splits of bucket %s\n", aborted.Name)
+		}
 		for _, config := range aborted.Partitions {
 			work := "move"
 			if config.Move == nil || config.Split != nil && config.Split.RequestedAt.After(config.Move.RequestedAt) {

@@ -140,11 +140,20 @@ func TestOperatorWorksInBrowser(t *testing.T) {
 	b.clickElement("#move-progress button")
 	b.waitForElement("#move-form")
 
+	b.typeText("key", markupText)
+	b.clickElement("#split-form button")
+	b.clickElement("#partitions a")
+	require.Contains(t, b.getText("#split-progress"), `from "z" on`)
+	require.Equal(t, 2, b.countElements("#partitions tbody tr"))
+	require.Zero(t, b.countElements("#injected"))
+	b.saveScreenshot("partitions")
+
 	require.Equal(t, []any{
 		adminapi.DrainRequest{NodeID: "node-777"},
 		adminapi.DrainRequest{NodeID: "node-777", ShouldCancel: true},
 		adminapi.MoveRequest{Name: "clips", From: "node-2", To: "node-9", At: switchTime.UTC()},
 		adminapi.BucketRequest{Name: "clips"},
+		adminapi.SplitRequest{Name: "clips", Key: markupText},
 	}, cluster.listRequests())
 
 	evaluateScript[string](b, "location.hash = %q", "#/bucket/"+url.PathEscape(markupText))

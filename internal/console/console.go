@@ -31,6 +31,7 @@ type Admin interface {
 	ListBucketPage(context.Context, adminapi.PageRequest) (*adminapi.Page[adminapi.BucketSummary], error)
 	ShowBucket(context.Context, adminapi.ShowBucketRequest) (*adminapi.Bucket, error)
 	MoveBucket(context.Context, adminapi.MoveRequest) (*adminapi.Change, error)
+	StartSplit(context.Context, adminapi.SplitRequest) (*adminapi.SplitProgress, error)
 	AbortMove(ctx context.Context, name string) (*adminapi.Change, error)
 	DrainNode(context.Context, adminapi.DrainRequest) (*adminapi.DrainProgress, error)
 }
@@ -67,8 +68,13 @@ func New(options Options) *Console {
 		return admin.ListBucketPage(r.Context(), adminapi.PageRequest{StartAfter: r.FormValue("start_after"), Limit: bucketPageSize})
 	})
 	registerQuery(c, mux, "bucket", func(r *http.Request) (any, error) {
-		return admin.ShowBucket(r.Context(), adminapi.ShowBucketRequest{Name: r.FormValue("name"), HistoryLimit: historyLimit})
+		return admin.ShowBucket(r.Context(), adminapi.ShowBucketRequest{Name: r.FormValue("name"), StartAt: r.FormValue("start_at"),
+			PartitionLimit: 1, HistoryLimit: historyLimit})
 	})
+	registerQuery(c, mux, "partitions", func(r *http.Request) (any, error) {
+		return admin.ShowBucket(r.Context(), adminapi.ShowBucketRequest{Name: r.FormValue("name")})
+	})
+	registerAction(c, mux, "split", admin.StartSplit)
 	registerAction(c, mux, "move", admin.MoveBucket)
 	registerAction(c, mux, "drain", admin.DrainNode)
 	registerAction(c, mux, "abort-move", func(ctx context.Context, request adminapi.BucketRequest) (*adminapi.Change, error) {

@@ -28,6 +28,7 @@ type fakeCluster struct {
 
 	mutex    sync.Mutex
 	requests []any
+	splitKey string
 	move     *adminapi.MoveRequest
 	drains   []adminapi.DrainProgress
 }
@@ -94,7 +95,24 @@ func (c *fakeCluster) ShowBucket(_ context.Context, request adminapi.ShowBucketR
 		bucket.Move = &adminapi.Move{From: c.move.From, To: c.move.To, Transfer: adminapi.Transfer{State: adminapi.MoveRunning}}
 		bucket.Sources = append(bucket.Sources, adminapi.Source{NodeID: c.move.To, State: "pending", WriteFrom: c.move.At})
 	}
+	bucket.Partitions = []adminapi.Partition{bucket.Partition}
+	if c.splitKey != "" {
+		child := bucket.Partition
+		child.PartitionID, child.Start, bucket.Partitions[0].End = 2, c.splitKey, c.splitKey
+		child.Split = &adminapi.Split{Point: "z", Sources: child.Sources, Transfer: adminapi.Transfer{State: adminapi.MoveRunning}}
+		if bucket.Partitions = append(bucket.Partitions, child); request.StartAt >= c.splitKey {
+			bucket.Partitions = bucket.Partitions[1:]
+		}
+		bucket.Partition = bucket.Partitions[0]
+	}
 	return bucket, nil
+}
+
+func (c *fakeCluster) StartSplit(_ context.Context, request adminapi.SplitRequest) (*adminapi.SplitProgress, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.requests, c.splitKey = append(c.requests, request), request.Key
+	return new(adminapi.SplitProgress), nil
 }
 
 func (c *fakeCluster) MoveBucket(_ context.Context, request adminapi.MoveRequest) (*adminapi.Change, error) {

@@ -147,7 +147,7 @@ func (c *Client) sendAttempt(ctx context.Context, address string, shouldPing boo
 // GetTimeout returns the timeout of one attempt of operation.
 func GetTimeout(operation string) time.Duration {
 	switch operation {
-	case OperationInitialize, OperationRebalance, OperationDrainNode, OperationForceRecover:
+	case OperationInitialize, OperationRebalance, OperationDrainNode, OperationSplitBucket, OperationForceRecover:
 		return longOperationTimeout
 	}
 	return defaultTimeout

@@ -45,6 +45,7 @@ const (
 	OperationDeleteBucket  = "bucket.delete"
 	OperationMoveBucket    = "bucket.move"
 	OperationSplitBucket   = "bucket.split"
+	OperationGetSplit      = "bucket.split-progress"
 	OperationAbortMove     = "bucket.abort-move"
 	OperationForceRecover  = "bucket.force-recover"
 	OperationCreateKey     = "key.create"

@@ -42,7 +42,7 @@ type Change struct {
 
 // NewChange returns the JSON form of configs.
 func NewChange(configs []*routing.Config) *Change {
-	change := new(Change)
+	change := &Change{Partitions: []Config{}}
 	for _, config := range configs {
 		change.addPartitions(NewConfig(config))
 	}

@@ -42,6 +42,9 @@ type Options struct {
 	Nodes      Table[directory.NodeRecord]
 	Limits     Table[adminapi.Limits]
 	Rebalances Table[RebalanceRecord]
+	Splits     SplitTable
+	// RefreshDirectory brings the tables up to date, and reports whether the system bucket has answered.
+	RefreshDirectory func(context.Context) bool
 	// Propose is Reconfigurer.Propose.
 	Propose func(context.Context, routing.PartitionID, func(*routing.Config) (*routing.Config, error)) (*routing.Config, error)
 	// TakeSnapshot returns this node's copy of the directory with the last load reports. It does not block, and the
@@ -58,13 +61,14 @@ type Placer struct {
 	passLock    *semaphore.Weighted
 	searchGroup sync.WaitGroup
 
-	mutex         sync.Mutex
-	proposed      map[routing.PartitionID]*routing.Config // Results of proposals that the directory does not show yet.
-	failures      map[routing.PartitionID]failure
-	waitReasons   map[routing.NodeID]string
-	passedAt      time.Time
-	drainTrackers map[routing.NodeID]progressTracker
-	rebalance     *rebalance
+	mutex            sync.Mutex
+	proposed         map[routing.PartitionID]*routing.Config // Results of proposals that the directory does not show yet.
+	failures         map[routing.PartitionID]failure
+	waitReasons      map[routing.NodeID]string
+	splitWaitReasons map[routing.PartitionID]string // By bucket.
+	passedAt         time.Time
+	drainTrackers    map[routing.NodeID]progressTracker
+	rebalance        *rebalance
 
 	memory             policyMemory
 	runningSearchCount int
@@ -107,7 +111,7 @@ func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
 		return false
 	}
 	defer p.passLock.Release(1)
-	snapshot := p.TakeSnapshot()
+	snapshot, splitRecords := p.takeSnapshotWithSplits(ctx)
 	current := p.adoptRebalance(snapshot)
 
 	p.mutex.Lock()
@@ -115,6 +119,10 @@ func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
 		return time.Since(p.failures[partitionID].failedAt) < retryDelay
 	})
 	hasWork = decisions.planEvacuations()
+	p.splitWaitReasons = map[routing.PartitionID]string{}
+	for _, record := range splitRecords {
+		p.splitWaitReasons[record.BucketID], hasWork = decisions.planRequestedSplits(record), true
+	}
 	if current != nil {
 		decisions.planRebalance(current)
 	}
@@ -140,6 +148,7 @@ func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
 	if current != nil && len(current.moves) == 0 {
 		p.finishRebalance(ctx, current.record)
 	}
+	p.finishSplitRecords(ctx, splitRecords, snapshot)
 	return hasWork || current != nil || decisions.hasPolicyWork
 }
 

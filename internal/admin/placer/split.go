@@ -132,14 +132,11 @@ func (p *pass) startSplit(query pointQuery, point string, child placement.Child)
 	if err != nil {
 		return
 	}
+	p.occupySplitNodes(config, destinations)
 	for index := range config.Sources {
-		p.occupyNodes(config.Sources[index].NodeID)
 		if node := p.byID[config.Sources[index].NodeID]; node != nil {
 			node.Load -= child.Load / routing.CopyCount
 		}
-	}
-	for _, destination := range destinations {
-		p.occupyNodes(destination.NodeID)
 	}
 	load := p.GetLoad(config)
 	reason := fmt.Sprintf("split at %q: the partition has %d objects of %d bytes", point, load.ObjectCount, load.ByteCount)

@@ -32,11 +32,17 @@ function renderLoginPage() {
     h("button", { class: "primary" }, "Log in"));
 }
 
+async function loadBucketPage(name, startAt) {
+  const partition = await callAPI(`bucket?${new URLSearchParams({ name, start_at: startAt })}`);
+  const isWhole = !partition.start && !partition.end;
+  return renderBucketPage(isWhole ? partition : await callAPI(`partitions?${new URLSearchParams({ name })}`), partition.partitions[0]);
+}
+
 async function loadPage() {
   if (!sessionStorage.getItem("token")) return renderLoginPage();
-  const [, route, subject = ""] = location.hash.split("/").map(decodeURIComponent);
+  const [, route, subject = "", startAt = ""] = location.hash.split("/").map(decodeURIComponent);
   if (route === "buckets") return renderBucketListPage(await callAPI(`buckets?start_after=${encodeURIComponent(subject)}`));
-  if (route === "bucket") return renderBucketPage(await callAPI(`bucket?name=${encodeURIComponent(subject)}`));
+  if (route === "bucket") return loadBucketPage(subject, startAt);
   const status = await callAPI("status");
   recordTraffic(status);
   return route === "node" ? renderNodePage(status, subject) : renderClusterPage(status);
@@ -74,7 +80,9 @@ const actions = {
     location.hash = `#/bucket/${encodeURIComponent(name)}`;
   },
   startMove: (name, { from, to, at }) => callAPI("move", { name, from, to, at: parseSchedule(at) }),
-  abortMove: (name) => confirm(`Abort the move of ${name}?`) && callAPI("abort-move", { name }),
+  startSplit: (name, { key, parts }) =>
+    confirm(`Split ${name}? Partitions do not merge again.`) && callAPI("split", { name, key, parts: Number(parts) }),
+  abortMove: (name) => confirm(`Abort all moves and splits of ${name}?`) && callAPI("abort-move", { name }),
   startDrain: (nodeID, { at }) => confirm(`Move every copy off ${nodeID}?`) && callAPI("drain", { node_id: nodeID, at: parseSchedule(at) }),
   cancelDrain: (nodeID) => confirm(`Cancel the drain of ${nodeID}?`) && callAPI("drain", { node_id: nodeID, cancel: true }),
 };

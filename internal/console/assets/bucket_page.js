@@ -1,20 +1,39 @@
-// The list of buckets, and one bucket with its write windows.
+// The list of buckets, and one bucket with its partitions and the write windows of one of them.
 
 import { createElement as h } from "./dom.js";
 import { renderTimeline } from "./timeline.js";
 import * as ui from "./widgets.js";
 
+/** Above this count, a row gives the number of nodes in place of their names. */
+const MAX_LISTED_NODE_COUNT = 10;
+
+const formatNodes = (nodeIDs) => (nodeIDs.length > MAX_LISTED_NODE_COUNT ? `${nodeIDs.length} nodes` : nodeIDs.join(", "));
+const formatInterval = ({ start, end }) => `[${JSON.stringify(start)}, ${end ? JSON.stringify(end) : "end"})`;
+
 export function renderBucketListPage(page) {
   const rows = (page.items ?? []).map((bucket) => [ui.renderBucketLink(bucket.name), ui.renderBadge(bucket.health), bucket.version,
-    ui.formatCount(bucket.object_count), ui.formatBytes(bucket.byte_count), ui.formatCount(bucket.request_rate), bucket.node_ids.join(", ")]);
+    ui.formatCount(bucket.object_count), ui.formatBytes(bucket.byte_count), ui.formatCount(bucket.request_rate),
+    ui.formatCount(bucket.partition_count), formatNodes(bucket.node_ids)]);
   return ui.renderPanel("buckets", "Buckets",
     h("form", { "data-action": "openBucket" }, ui.renderField("Name", h("input", { name: "name", required: "" })), h("button", {}, "Open")),
-    ui.renderTable(["Bucket", "Health", "Version", "Objects", "Size", "Requests/s", "Nodes"], rows, "There are no buckets."),
+    ui.renderTable(["Bucket", "Health", "Version", "Objects", "Size", "Requests/s", "Partitions", "Nodes"], rows, "There are no buckets."),
     page.next_start_after && h("p", {}, h("a", { href: `#/buckets/${encodeURIComponent(page.next_start_after)}` }, "Next page")));
 }
 
-function renderCopies(bucket) {
-  const rows = bucket.sources.map((source) => [
+function renderPartitions(bucket, selected) {
+  const rows = bucket.partitions.map((partition) => [
+    partition.id === selected.id ? h("strong", {}, formatInterval(partition))
+      : h("a", { href: `#/bucket/${encodeURIComponent(bucket.name)}/${encodeURIComponent(partition.start)}` }, formatInterval(partition)),
+    ui.renderBadge(partition.split?.state === "running" && partition.health === "moving" ? "splitting" : partition.health), partition.version,
+    ui.formatCount(partition.object_count), ui.formatBytes(partition.byte_count), ui.formatCount(partition.request_rate),
+    partition.sources.map((source) => source.node_id).join(", "),
+  ]);
+  return ui.renderPanel("partitions", "Partitions",
+    h("div", { class: "scrolling" }, ui.renderTable(["Keys", "Health", "Version", "Objects", "Size", "Requests/s", "Nodes"], rows)));
+}
+
+function renderCopies(sources) {
+  const rows = sources.map((source) => [
     ui.renderNodeLink(source.node_id), source.zone,
     [ui.renderBadge(source.state), source.recovering && ui.renderBadge("recovering"), source.lost && ui.renderBadge("lost"),
       source.copy?.lag && ui.renderBadge("lagging")],
@@ -22,42 +41,65 @@ function renderCopies(bucket) {
       source.copy.config_version, ui.formatCount(source.copy.object_count), ui.formatBytes(source.copy.byte_count),
       [source.copy.phase, source.copy.wait_reason, source.copy.lag].filter(Boolean).join(": ")]),
   ]);
-  return ui.renderPanel("copies", "Copies", ui.renderTable(["Node", "Zone", "State", "Config", "Objects", "Size", "Activity"], rows));
+  return ui.renderTable(["Node", "Zone", "State", "Config", "Objects", "Size", "Activity"], rows);
 }
 
-function renderMoveControls(bucket) {
-  if (bucket.move?.state === "running") {
-    return h("p", { id: "move-progress" }, `From ${bucket.move.from} to ${bucket.move.to} `,
-      ui.renderProgress(bucket.move_progress ?? 0), " ", ui.renderAbortButton(bucket.name));
+function renderMoveControls(partition, isSplit) {
+  if (partition.move?.state === "running") {
+    return h("p", { id: "move-progress" }, `From ${partition.move.from} to ${partition.move.to} `,
+      ui.renderProgress(partition.move_progress ?? 0), " ", ui.renderAbortButton(partition.name));
   }
-  return h("form", { id: "move-form", "data-action": "startMove", "data-subject": bucket.name },
-    ui.renderField("From", h("select", { name: "from" }, bucket.sources.map((source) => h("option", {}, source.node_id)))),
+  if (partition.split?.state === "running") return h("p", { class: "muted" }, "A move can start once the split has ended.");
+  return h("form", { id: "move-form", "data-action": "startMove", "data-subject": partition.name },
+    ui.renderField(isSplit ? "From (all its copies of the bucket)" : "From",
+      h("select", { name: "from" }, partition.sources.map((source) => h("option", {}, source.node_id)))),
     ui.renderField("To (empty: automatic)", h("input", { name: "to" })),
     ui.renderScheduleField(),
     h("button", { class: "primary" }, "Start move"));
 }
 
-function renderMoveHistory(bucket) {
-  const rows = (bucket.moves ?? []).filter((move) => move.state !== "running").reverse().map((move) => [
-    ui.formatTime(move.requested_at), move.from, move.to, ui.renderBadge(move.state),
-    ui.formatDuration((Date.parse(move.ended_at) - Date.parse(move.requested_at)) / 1000),
-    move.abort_reason ?? `${ui.formatCount(move.verified_count)} entries verified, ${ui.formatCount(move.gap_count)} gaps`,
-  ]);
-  return ui.renderPanel("history", "Earlier moves",
-    ui.renderTable(["Requested", "From", "To", "Outcome", "Duration", ""], rows, bucket.history_error ?? "None."));
+function renderSplitControls(partition) {
+  if (partition.split?.state === "running") {
+    return [h("p", { id: "split-progress" }, `The keys from ${JSON.stringify(partition.split.point)} on go to a new partition `, ui.renderAbortButton(partition.name)),
+      renderCopies(partition.split.sources)];
+  }
+  return h("form", { id: "split-form", "data-action": "startSplit", "data-subject": partition.name },
+    ui.renderField(partition.partition_by === "hash" ? "At hash" : "At key", h("input", { name: "key" })),
+    ui.renderField("Or into this many partitions", h("input", { name: "parts", type: "number", min: 1 })),
+    h("button", { class: "primary" }, "Start split"));
 }
 
-export function renderBucketPage(bucket) {
+function renderHistory(partition) {
+  const transfers = [
+    ...(partition.moves ?? []).map((move) => ({ ...move, description: `${move.from} to ${move.to}` })),
+    ...(partition.splits ?? []).map((split) => ({ ...split, description: `split at ${JSON.stringify(split.point)}` })),
+  ].filter((transfer) => transfer.state !== "running").sort((left, right) => Date.parse(right.requested_at) - Date.parse(left.requested_at));
+  const rows = transfers.map((transfer) => [
+    ui.formatTime(transfer.requested_at), transfer.description, ui.renderBadge(transfer.state),
+    ui.formatDuration((Date.parse(transfer.ended_at) - Date.parse(transfer.requested_at)) / 1000),
+    transfer.abort_reason ?? `${ui.formatCount(transfer.verified_count)} entries verified, ${ui.formatCount(transfer.gap_count)} gaps`,
+  ]);
+  return ui.renderPanel("history", "Earlier moves and splits",
+    ui.renderTable(["Requested", "What", "Outcome", "Duration", ""], rows, partition.history_error ?? "None."));
+}
+
+/** Renders the totals of bucket, and the details of the selected one of its partitions. */
+export function renderBucketPage(bucket, partition) {
+  const isSplit = bucket.partitions.length > 1;
   return [
     h("h1", {}, bucket.name, " ", ui.renderBadge(bucket.health)),
     h("p", { class: "muted" }, ui.renderReason(bucket)),
     h("div", { class: "row figures" },
-      ui.renderFigure("Config version", bucket.version, bucket.status),
+      isSplit ? ui.renderFigure("Partitions", ui.formatCount(bucket.partitions.length), `by ${bucket.partition_by}, ${bucket.status}`)
+        : ui.renderFigure("Config version", bucket.version, bucket.status),
       ui.renderFigure("Objects", ui.formatCount(bucket.object_count), ui.formatBytes(bucket.byte_count)),
       ui.renderFigure("Requests per second", ui.formatCount(bucket.request_rate), `${ui.formatPercent(bucket.stale_share)} name an old config`)),
-    ui.renderPanel("windows", "Write windows", renderTimeline(bucket, Date.now())),
-    ui.renderPanel("move", "Move", renderMoveControls(bucket)),
-    renderCopies(bucket),
-    renderMoveHistory(bucket),
+    isSplit && [renderPartitions(bucket, partition),
+      h("h2", { id: "selected-partition" }, `Partition ${formatInterval(partition)} `, h("span", { class: "muted" }, ui.renderReason(partition)))],
+    ui.renderPanel("windows", "Write windows", renderTimeline(partition, Date.now())),
+    ui.renderPanel("move", "Move", renderMoveControls(partition, isSplit)),
+    ui.renderPanel("split", "Split", renderSplitControls(partition)),
+    ui.renderPanel("copies", "Copies", renderCopies(partition.sources)),
+    renderHistory(partition),
   ];
 }

@@ -47,13 +47,13 @@ function renderMoves(status) {
       [h("span", { class: "nowrap" }, "Drain of ", ui.renderNodeLink(drain.node_id)),
         drain.done ? "drained" : ui.renderWork(drain), ui.renderCancelButton(drain.node_id)]),
     ...(status.rebalance ? [["Rebalance", ui.renderWork(status.rebalance), ""]] : []),
-    ...(status.buckets ?? []).filter((bucket) => bucket.move).map((bucket) => [
+    ...(status.buckets ?? []).filter((bucket) => bucket.move || bucket.splitting_count).map((bucket) => [
       ui.renderBucketLink(bucket.name),
-      [ui.renderProgress(bucket.move_progress ?? 0), h("span", { class: "muted" }, " · ", bucket.reason)],
+      [bucket.move && [ui.renderProgress(bucket.move_progress ?? 0), " · "], h("span", { class: "muted" }, bucket.reason)],
       ui.renderAbortButton(bucket.name),
     ]),
   ];
-  return ui.renderPanel("moves", `Moves in progress (${ui.formatCount(status.moving_count)})`,
+  return ui.renderPanel("moves", `Moves (${ui.formatCount(status.moving_count)}) and splits (${ui.formatCount(status.splitting_count)}) in progress`,
     ui.renderTable(["What", "Progress", ""], rows, "Nothing is moving."));
 }
 
@@ -70,7 +70,8 @@ export function renderClusterPage(status) {
     h("div", { id: "summary", class: "row figures" },
       ui.renderFigure("Health", ui.renderBadge(status.health), status.directory_available ? `as ${status.observed_by} sees it` : "the directory is unavailable"),
       ui.renderFigure("Nodes up", `${ui.formatCount(upCount)} of ${ui.formatCount(status.nodes.length)}`, `${status.drains?.length ?? 0} draining`),
-      ui.renderFigure("Buckets", ui.formatCount(status.bucket_count), `${ui.formatCount(status.degraded_count)} degraded, ${ui.formatCount(status.waiting_count)} waiting`),
+      ui.renderFigure("Buckets", ui.formatCount(status.bucket_count),
+        `${ui.formatCount(status.partition_count)} partitions; ${ui.formatCount(status.degraded_count)} degraded, ${ui.formatCount(status.waiting_count)} waiting`),
       ui.renderFigure("Objects", ui.formatCount(status.object_count), ui.formatBytes(status.byte_count)),
       ui.renderFigure("Stale requests", ui.formatPercent(status.stale_share), "name an old config")),
     renderTraffic(),

@@ -61,5 +61,5 @@ export function renderWork(work) {
 /** Renders why a bucket waits or is degraded, and the command that ends the wait. */
 export const renderReason = (condition) => [condition.reason, condition.command && [" ", h("code", {}, condition.command)]];
 
-export const renderAbortButton = (name) => h("button", { "data-action": "abortMove", "data-subject": name }, "Abort move");
+export const renderAbortButton = (name) => h("button", { "data-action": "abortMove", "data-subject": name }, "Abort");
 export const renderCancelButton = (nodeID) => h("button", { "data-action": "cancelDrain", "data-subject": nodeID }, "Cancel drain");

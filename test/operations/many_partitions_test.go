@@ -1,0 +1,69 @@
+package operations
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+var partitionCount = flag.Int("partitions", 32, "partitions of the bucket in TestStaleClientsOfManyPartitions")
+var objectCount = flag.Int("partition-objects", 640, "objects in each bucket of TestStaleClientsOfManyPartitions")
+
+// The test also logs the figures in docs/operations.md.
+func TestStaleClientsOfManyPartitions(t *testing.T) {
+	c := startCluster(t, 6)
+	c.objectSize = 100
+	const whole, split = "bucket-000", "bucket-001"
+	c.createBuckets(2, *objectCount)
+	first, err := c.dispatcher.GetConfig(c.ctx, split)
+	require.NoError(t, err)
+	startedAt := time.Now()
+	require.NoError(t, getError(c.admin.SplitBucket(c.ctx, adminapi.SplitRequest{Name: split, PartitionCount: *partitionCount}, nil)))
+	t.Logf("split into %d partitions: %v", *partitionCount, time.Since(startedAt))
+
+	pool, histogram := c.openPool(c.File.AccessKey, c.File.SecretKey), map[int32]int{}
+	for index := 0; index < *objectCount; index += *objectCount / 200 {
+		var redirectCount atomic.Int32
+		stale := dispatch.New(dispatch.Options{Transport: pool, Seeds: c.File.ListAddresses(), Clock: time.Now, Timeout: 10 * time.Second,
+			OnAttempt: func(attempt dispatch.Attempt) {
+				if attempt.Status != nil && attempt.Status.Code == wire.CodeRedirect {
+					redirectCount.Add(1)
+				}
+			}})
+		stale.AdvanceConfig(first)
+		require.NoError(t, getError(stale.Get(c.ctx, split, fmt.Sprint("object-", index), dispatch.GetOptions{})))
+		histogram[redirectCount.Load()]++
+		require.LessOrEqual(t, redirectCount.Load(), int32(2))
+	}
+	t.Logf("stale clients by their number of redirects: %v", histogram)
+
+	for _, limit := range []int{100, 1000} {
+		durations := map[string][]time.Duration{}
+		for range 51 {
+			for _, name := range []string{whole, split} {
+				startedAt := time.Now()
+				page, err := c.dispatcher.List(c.ctx, name, dispatch.ListOptions{Limit: limit})
+				durations[name] = append(durations[name], time.Since(startedAt))
+				require.NoError(t, err)
+				require.Len(t, page.Items, min(limit, *objectCount))
+			}
+		}
+		slices.Sort(durations[whole])
+		slices.Sort(durations[split])
+		t.Logf("median of the first page of %d keys: %v unsplit, %v split", limit, durations[whole][25], durations[split][25])
+	}
+	startedAt = time.Now()
+	bucket, err := c.admin.ShowBucket(c.ctx, adminapi.ShowBucketRequest{Name: split})
+	require.NoError(t, err)
+	require.Len(t, bucket.Partitions, *partitionCount)
+	t.Logf("bucket show: %v", time.Since(startedAt))
+}
