@@ -27,6 +27,8 @@ var (
 	traceDirectory    = flag.String("traces", os.Getenv("SIMULATION_TRACES"), "`directory` for the traces of failed runs (default $SIMULATION_TRACES, or the temporary one)")
 )
 
+const searchMemoryLimit = 1 << 30
+
 // hangTimeout is in real time. It ends a run whose simulated clock has stopped, because a goroutine spins or waits for a mutex.
 const hangTimeout = 3 * time.Minute
 
@@ -170,7 +172,9 @@ func TestSeedRange(t *testing.T) {
 	}
 	seeds, err := parseSeeds(*seedRange, *seedShard)
 	require.NoError(t, err)
+	// About a third of the heap survives each collection, so at this percentage it grows exponentially without a limit.
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(searchMemoryLimit))
 	start := time.Now()
 	totals := runSeeds(t, seeds, runOptions{isBoundExceeded: *shouldExceedBound, splitRate: *splitRate})
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
