@@ -11,6 +11,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/wire"
 	"github.com/reelhouse/reelstore/internal/workload/driver"
@@ -70,7 +71,7 @@ func (d *seaweedDriver) sendRequest(method, bucket, path string, body []byte, si
 	request.Header.SetMethod(method)
 	request.SetRequestURI("http://" + d.client.Addr + "/" + path)
 	request.SetBodyRaw(body)
-	d.options.OnRequest(bucket)
+	d.options.OnRequest(bucket, "")
 	if err := d.client.DoTimeout(request, response, d.options.Timeout); err != nil || response.StatusCode()/100 != 2 {
 		return wire.NewError(wire.CodeOutcomeUnknown, "%s at %s: HTTP %d, error %v", method, d.client.Addr, response.StatusCode(), err)
 	}
@@ -106,7 +107,7 @@ func (*seaweedDriver) List(context.Context, string, string, string, int) (*wire.
 }
 
 // CreateBucket does nothing: the volume API has no buckets.
-func (*seaweedDriver) CreateBucket(context.Context, string, []string) error { return nil }
+func (*seaweedDriver) CreateBucket(context.Context, adminapi.CreateBucketRequest) error { return nil }
 
 func (*seaweedDriver) IsRetryable(err error) bool {
 	return wire.GetCode(err) == wire.CodeUnavailable || wire.GetCode(err) == wire.CodeOutcomeUnknown

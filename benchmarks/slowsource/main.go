@@ -91,7 +91,7 @@ func createClients(file *clusterfile.File, sourceIDs []string) (groups clientGro
 		}
 		if node.ID != sourceIDs[0] {
 			client, err := driver.NewHTTP("s3", driver.HTTPOptions{Endpoints: []string{node.S3Endpoint}, AccessKey: file.AccessKey,
-				SecretKey: file.SecretKey, Region: "us-east-1", MaxConnections: 64, Timeout: dispatch.DefaultTimeout, OnRequest: func(string) {}})
+				SecretKey: file.SecretKey, Region: "us-east-1", MaxConnections: 64, Timeout: dispatch.DefaultTimeout, OnRequest: func(_, _ string) {}})
 			if err != nil {
 				return groups, err
 			}

@@ -10,7 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 	"github.com/reelhouse/reelstore/internal/workload/driver"
 )
@@ -35,7 +37,11 @@ func createBody(key string, size int) []byte {
 }
 
 func (b testBucket) preloadObjects(client driver.Driver, sourceIDs []string) error {
-	if err := client.CreateBucket(context.Background(), string(b), sourceIDs); err != nil {
+	request := adminapi.CreateBucketRequest{Name: string(b)}
+	for _, nodeID := range sourceIDs {
+		request.NodeIDs = append(request.NodeIDs, routing.NodeID(nodeID))
+	}
+	if err := client.CreateBucket(context.Background(), request); err != nil {
 		return err
 	}
 	return errors.Join(b.uploadObjects(client, "small", smallCount, smallSize, 64), b.uploadObjects(client, "large", largeCount, largeSize, 2))

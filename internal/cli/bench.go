@@ -26,6 +26,8 @@ type benchFlags struct {
 	duration, warmup         time.Duration
 	isFlat, hasNoEvents      bool
 	nodeCount, processCount  int
+	partitionCount           int
+	partitioning, uploadKeys string
 }
 
 func newBenchCommand() *cobra.Command {
@@ -44,6 +46,9 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&bench.hasNoEvents, "no-events", false, "omit the file's events")
 	flags.BoolVar(&bench.isFlat, "flat", false, "make the buckets of a group, and their keys, equally popular")
 	flags.Float64Var(&bench.sizeFactor, "size-factor", 1, "multiply the object sizes by this factor")
+	flags.IntVar(&bench.partitionCount, "partitions", 0, "initial partitions of the first group of buckets, instead of the file's")
+	flags.StringVar(&bench.partitioning, "partitioning", "", "partitioning of all buckets, instead of the file's: range or hash")
+	flags.StringVar(&bench.uploadKeys, "upload-keys", "", "order of the keys of all uploads, instead of the file's: sequential, random or time")
 	flags.IntVar(&bench.nodeCount, "nodes", 0, "size of the cluster that bench starts, instead of the file's")
 	flags.StringVar(&bench.protocol, "protocol", "", "protocol of all clients, instead of the file's: native or s3")
 	flags.StringSliceVar(&options.Target.Endpoints, "s3-endpoint", nil, "`URL`s of an S3 server; credentials come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
@@ -88,6 +93,7 @@ func (b *benchFlags) applyOverrides(cmd *cobra.Command, parsed *spec.Workload) e
 	if parsed.ScaleSizes(b.sizeFactor); b.isFlat {
 		parsed.FlattenPopularity()
 	}
+	parsed.SetPartitions(b.partitionCount, b.partitioning, b.uploadKeys)
 	if b.hasNoEvents {
 		parsed.Events = nil
 	}

@@ -17,16 +17,17 @@ const maxPreciseSecondCount = 10_000
 type analysis struct {
 	workload *spec.Workload
 	load     *report.Load
-	// Of the bucket that is being added:
+	// Of the partition that is being added:
 	exposures []exposure
 	outages   []interval
+	splits    []interval
 }
 
 func (r *run) analyzeLoad(load *report.Load) {
 	load.Duration, load.Errors = r.workload.Duration.Duration, map[string]int64{}
 	load.RateSteps, load.NodeCount = r.workload.RateSteps, len(r.nodes)
 	load.MinSuccessRate, load.MaxSendLag = r.workload.MinSuccessRate, r.workload.MaxSendLag.Duration
-	load.AllocateSeconds(len(r.catalog.hottest.requestCounts))
+	load.AllocateSeconds(len(r.catalog.hottest.getRoot().requestCounts))
 	for _, group := range r.workload.Clients {
 		load.ClientGroups = append(load.ClientGroups, report.ClientGroup{Name: group.Name})
 	}
@@ -34,11 +35,13 @@ func (r *run) analyzeLoad(load *report.Load) {
 		load.Errors[cause] = failures.count
 		r.logf("Example of a failure: %s", failures.example)
 	}
-	exposures := make([][]exposure, len(r.catalog.buckets))
+	samples, byteCount := r.recorder.takeSamples(r.catalog.buckets)
+	partitions := listPartitions(r.catalog.buckets)
+	exposures := make([][]exposure, len(partitions))
 	for _, event := range r.events {
 		load.Events = append(load.Events, report.Event{Name: event.Name, Detail: event.Detail, Start: math.MaxInt64})
 	}
-	for index, target := range r.catalog.buckets {
+	for index, target := range partitions {
 		exposures[index] = r.listExposures(target)
 		for _, exposed := range exposures[index] {
 			event := &load.Events[exposed.eventIndex]
@@ -52,23 +55,40 @@ func (r *run) analyzeLoad(load *report.Load) {
 			event.Start = min(event.Start, r.events[index].At.Duration)
 		}
 	}
-	var samples [][]sample
-	samples, load.ByteCount = r.recorder.takeSamples(len(r.catalog.buckets))
-	for index, target := range r.catalog.buckets {
+	load.ByteCount = byteCount
+	for index, target := range partitions {
 		current := analysis{workload: r.workload, load: load, exposures: exposures[index], outages: r.findOutages(target, exposures[index])}
-		current.addBucket(target, samples[index])
-		samples[index] = nil
+		for _, split := range target.Splits {
+			current.splits = append(current.splits, r.convertInterval(split.Start, split.End+int64(affectedTail)))
+		}
+		current.addPartition(target, samples[target])
+		delete(samples, target)
 	}
 	if len(load.Seconds)*r.Shard.Count > maxPreciseSecondCount {
 		load.CompactSeconds()
 	}
 	load.BehindShardCount = int(convertBool(load.IsGeneratorBehind()))
 	if r.Shard.Index == 0 {
-		load.Moves = r.listMoveReports()
+		load.Moves, load.Partitions = r.listMoveReports(), r.countPartitions()
 	}
 }
 
-func (a *analysis) addBucket(target *bucket, samples []sample) {
+func (r *run) countPartitions() (counts report.PartitionCounts) {
+	for _, current := range r.catalog.buckets {
+		partitions := current.listPartitions()
+		if counts.BucketCount, counts.EndCount = counts.BucketCount+1, counts.EndCount+len(partitions); len(partitions) > counts.MaxBucketCount {
+			counts.MaxBucket, counts.MaxBucketCount = current.shortName, len(partitions)
+		}
+		for _, counted := range partitions {
+			if versions := r.listLoadConfigs(counted); len(versions) == 0 || versions[0].Interval.Start == counted.start {
+				counts.StartCount++
+			}
+		}
+	}
+	return counts
+}
+
+func (a *analysis) addPartition(target *partition, samples []sample) {
 	slices.SortFunc(samples, func(x, y sample) int { return cmp.Compare(x.getEnd(), y.getEnd()) })
 	operationCounts := make([]int64, len(target.requestCounts))
 	var readStalls, writeStalls stallTracker
@@ -130,7 +150,10 @@ func (a *analysis) appendTables(tables []*report.Traffic, span interval, clientG
 	} else {
 		tables = append(tables, &a.load.Excused)
 	}
-	isAffected := false
+	isAffected := slices.ContainsFunc(a.splits, span.overlaps)
+	if isAffected {
+		tables = append(tables, &a.load.Splitting)
+	}
 	for _, exposed := range a.exposures {
 		if !span.overlaps(interval{exposed.start, exposed.end + affectedTail}) {
 			continue

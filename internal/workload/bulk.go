@@ -135,9 +135,10 @@ func (t *bulkTransfer) processSegments(ctx context.Context, segments []segment) 
 	})
 }
 
-// pipelineSegment sends the requests to one source. After a failure other than overload, they are routed as usual.
+// pipelineSegment sends the requests to one source. After a failure other than overload, or a split, they are routed as usual.
 func (t *bulkTransfer) pipelineSegment(ctx context.Context, current segment) error {
-	config := current.bucket.configs.getNewest()
+	root := current.bucket.getRoot()
+	config := root.configs.getNewest()
 	sources := slices.Collect(config.GetNewSet().All())
 	direct := t.run.createBulkClient(config.Sources[sources[rand.N(len(sources))]].Address)
 	defer direct.Close()
@@ -145,7 +146,7 @@ func (t *bulkTransfer) pipelineSegment(ctx context.Context, current segment) err
 	sender.Store(direct)
 	return runParallel(ctx, min(t.depth, current.length), current.iterateObjects(), func(ctx context.Context, _ int, name objectName) error {
 		return t.processObject(ctx, name, func(lastErr error) *client {
-			if lastErr != nil && wire.GetCode(lastErr) != wire.CodeOverloaded {
+			if newest := root.configs.getNewest(); !newest.Interval.IsWhole() || newest.IsSplitting() || lastErr != nil && wire.GetCode(lastErr) != wire.CodeOverloaded {
 				sender.Store(t.clients[0])
 			}
 			return sender.Load()

@@ -4,9 +4,9 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 
-	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/workload/spec"
 )
 
@@ -18,14 +18,12 @@ type bucket struct {
 	group     *bucketGroup
 	weight    float64 // Fraction of all requests.
 	owners    ownerRange
-	configs   configLog
-	moves     []*adminapi.Move // Those that began during the run. Set after the load.
-	// isMovePlanned is set before the load starts.
-	isMovePlanned bool
+	partitionSet
+	// isChangePlanned is set if an event moves or splits the bucket.
+	isChangePlanned atomic.Bool
+	objectCounts    sync.Map // The results of estimateObjectCount, by interval.
 	// The keys that this process most recently created, and most recently wrote in any way.
 	lastUpload, lastWrite atomic.Pointer[string]
-	// requestCounts counts the requests on the wire in each second of the measured load.
-	requestCounts []atomic.Int32
 }
 
 type bucketGroup struct {
@@ -61,6 +59,7 @@ func newCatalog(workload *spec.Workload, runID string, shardCount int) *catalog 
 			added := &bucket{index: len(c.buckets), shortName: group.GetBucketName(rank), group: group,
 				weight: group.Share / totalShare * math.Pow(float64(rank+1), -group.BucketSkew) / weightSum}
 			added.name = runID + "-" + added.shortName
+			added.addRoot(int(math.Ceil(workload.Duration.Seconds())))
 			c.buckets, c.byName[added.name], weights = append(c.buckets, added), added, append(weights, added.weight)
 			if c.hottest == nil || added.weight > c.hottest.weight {
 				c.hottest = added
@@ -85,8 +84,12 @@ func (c *catalog) findBucket(reference string) *bucket {
 // getKey returns the key of the preloaded object at rank. Ranks are permuted, so that popular keys are not neighbours.
 func (b *bucket) getKey(rank int) string {
 	const prime = 2_654_435_761 // Above any object count, so the product is a permutation.
+	return b.formatKey(uint64(rank+1) * prime % uint64(max(b.group.ObjectCount, 1)))
+}
+
+// formatKey returns the preloaded key with that number. The keys sort as their numbers do.
+func (b *bucket) formatKey(number uint64) string {
 	const padding = 1_000_000_000
-	number := uint64(rank+1) * prime % uint64(max(b.group.ObjectCount, 1))
 	var digits [20]byte
 	return b.group.keyPrefix + string(strconv.AppendUint(digits[:0], padding+number, 10)[1:]) + b.group.keySuffix
 }

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -14,7 +13,7 @@ type chooser struct {
 	random       *rand.Rand
 	mix          weightedChoice
 	eventBuckets map[*spec.Event]*bucket // Of the events that direct requests to one bucket.
-	keyPrefix    string                  // Of new keys; unique to this chooser.
+	senderID     uint64                  // Makes the keys of its uploads unique.
 	uploads      []objectName
 	// In a run of several shards, the buckets in which this one owns preloaded keys, and their popularity.
 	ownedBuckets    []*bucket
@@ -30,7 +29,7 @@ type objectName struct {
 func (r *run) newChooser(index int) *chooser {
 	c := &chooser{run: r, random: rand.New(rand.NewPCG(^r.workload.Seed, uint64(r.Shard.Index)<<32|uint64(index))),
 		mix: newWeightedChoice(r.workload.Mix.ListWeights()), eventBuckets: map[*spec.Event]*bucket{},
-		keyPrefix: fmt.Sprintf("%s%012x-", spec.UploadPrefix, rand.Uint64()>>16)}
+		senderID: rand.Uint64() >> 16}
 	for index := range r.workload.Events {
 		if event := &r.workload.Events[index]; event.IsDirected() {
 			c.eventBuckets[event] = r.catalog.findBucket(event.Bucket)
@@ -123,6 +122,6 @@ func (c *chooser) selectOwnedRank(call *request, rank int) {
 }
 
 func (c *chooser) selectNewKey(call *request) {
-	call.key = fmt.Sprintf("%s%08x", c.keyPrefix, len(c.uploads))
+	call.key = formatUploadKey(call.bucket.group.UploadKeys, c.senderID, len(c.uploads))
 	c.uploads = append(c.uploads, objectName{call.bucket, call.key})
 }

@@ -78,7 +78,7 @@ func (r *run) createClient(id int, group *spec.ClientGroup, versionsBehind int) 
 		created.Driver, err = driver.NewHTTP(group.Protocol, driver.HTTPOptions{Endpoints: r.Target.Endpoints, FirstEndpoint: id,
 			AccessKey: r.Target.AccessKey, SecretKey: r.Target.SecretKey, Region: r.Target.Region,
 			MaxConnections: group.MaxConnections, Timeout: group.AttemptTimeout.Duration,
-			OnRequest: func(bucketName string) { r.countRequest(r.catalog.byName[bucketName], time.Now()) }})
+			OnRequest: func(bucketName, key string) { r.countRequest(r.catalog.byName[bucketName], key, time.Now()) }})
 		return created, err
 	}
 	poolOptions, isImmediate := r.poolOptions, group.Retry != spec.RetryBackoff
@@ -90,7 +90,8 @@ func (r *run) createClient(id int, group *spec.ClientGroup, versionsBehind int) 
 	}
 	if versionsBehind > 0 {
 		options.PinConfig = func(own *routing.Config) *routing.Config {
-			return r.catalog.byName[own.Name].configs.findStaleConfig(own, uint64(versionsBehind))
+			configs := &r.catalog.byName[own.Name].findPartition(own.Interval.Start).configs
+			return configs.findStaleConfig(own, uint64(versionsBehind), r.convertOffset(0))
 		}
 	}
 	created.Driver = driver.NewNative(poolOptions, options)
@@ -105,20 +106,20 @@ func closeClients(groups ...[]*client) {
 	}
 }
 
-func (r *run) countRequest(target *bucket, sentAt time.Time) {
+func (r *run) countRequest(target *bucket, key string, sentAt time.Time) {
 	if start := r.loadStart.Load(); start != nil && target != nil && !sentAt.Before(*start) {
-		if second := int(sentAt.Sub(*start) / time.Second); second < len(target.requestCounts) {
-			target.requestCounts[second].Add(1)
+		if counts, second := target.findKeyPartition(key).requestCounts, int(sentAt.Sub(*start)/time.Second); second < len(counts) {
+			counts[second].Add(1)
 		}
 	}
 }
 
 // recordAttempt keeps the evidence for promises 3 and 4: every config handed to a client, and each answered write
-// request to a bucket whose config changes.
+// request that is redirected or whose config changes.
 func (r *run) recordAttempt(attempt dispatch.Attempt) {
 	target, status := r.catalog.byName[attempt.Bucket], attempt.Status
 	if !errors.Is(attempt.Err, rpc.ErrNotSent) {
-		r.countRequest(target, attempt.StartedAt)
+		r.countRequest(target, attempt.Key, attempt.StartedAt)
 	}
 	if status == nil || target == nil {
 		return
@@ -127,18 +128,27 @@ func (r *run) recordAttempt(attempt dispatch.Attempt) {
 		r.recordConfig(target, status.Config)
 	}
 	isWrite := attempt.Method == wire.MethodToken || attempt.Method == wire.MethodPut
-	if isWrite && r.loadStart.Load() != nil && (target.isMovePlanned || len(target.configs.listConfigs()) > 1) {
-		record := history.Attempt{PartitionID: attempt.PartitionID, Address: attempt.Address, Start: r.convertTime(attempt.StartedAt),
+	if isWrite && r.loadStart.Load() != nil && (target.isChangePlanned.Load() || status.Code == wire.CodeRedirect ||
+		len(r.listLoadConfigs(target.findKeyPartition(attempt.Key))) > 1) {
+		record := history.Attempt{PartitionID: attempt.PartitionID, Key: attempt.Key, Address: attempt.Address, Start: r.convertTime(attempt.StartedAt),
 			End: r.getTime(), NamedVersion: attempt.ConfigVersion, ReplyVersion: status.Config.GetVersion(), MayForward: attempt.IsForwarded,
 			IsStored: attempt.Method == wire.MethodPut && status.Code == wire.CodeOK, IsRedirected: status.Code == wire.CodeRedirect}
+		if status.Config != nil {
+			record.ReplyPartitionID = status.Config.GetChosen().PartitionID
+		}
 		r.recorder.addRecord(func(batch *history.History) { batch.Attempts = append(batch.Attempts, record) })
 	}
 }
 
 func (r *run) recordConfig(target *bucket, config *routing.Config) {
-	if now := r.getTime(); target.configs.addConfig(config, now) {
+	if now := r.getTime(); target.addConfig(config.GetChosen(), now) {
 		r.recorder.addConfigReport(&history.ConfigReport{Start: now, End: now, Config: *config})
 	}
+}
+
+// listLoadConfigs returns the configs of target from the one that was in force at the start of the measured load on.
+func (r *run) listLoadConfigs(target *partition) []seenConfig {
+	return target.configs.listConfigsSince(r.convertOffset(0))
 }
 
 // checkDescriptorLimit fails if this shard's clients would need more sockets than the process may open.

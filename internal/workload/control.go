@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -48,7 +49,9 @@ func (r *run) openControlBucket(ctx context.Context) error {
 	if r.Shard.Index > 0 || isInjector {
 		return nil
 	}
-	if err := retryUntilTimeout(ctx, func() error { return r.control.store.CreateBucket(ctx, r.control.name, nil) }); err != nil {
+	if err := retryUntilTimeout(ctx, func() error {
+		return r.control.store.CreateBucket(ctx, adminapi.CreateBucketRequest{Name: r.control.name})
+	}); err != nil {
 		return fmt.Errorf("create bucket %s: %w", r.control.name, err)
 	}
 	return nil

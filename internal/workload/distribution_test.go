@@ -43,15 +43,17 @@ func TestSizesHaveTheDeclaredMean(t *testing.T) {
 }
 
 func TestStaleClientsStayBehind(t *testing.T) {
-	var log configLog
+	target := new(bucket)
+	target.addRoot(1)
+	log := &target.getRoot().configs
 	for _, version := range []uint64{1, 4, 2, 3} {
-		require.True(t, log.addConfig(&routing.Config{Version: version}, 0))
+		require.True(t, target.addConfig(&routing.Config{Version: version}, 0))
 	}
-	require.False(t, log.addConfig(&routing.Config{Version: 2}, 0))
-	require.True(t, log.addConfig(&routing.Config{Version: 2, Name: "fork"}, 0), "a fork must reach the history")
-	require.EqualValues(t, 3, log.findStaleConfig(&routing.Config{Version: 4}, 1).Version)
-	require.EqualValues(t, 2, log.findStaleConfig(&routing.Config{Version: 2}, 1).Version)
-	require.EqualValues(t, 1, log.findStaleConfig(&routing.Config{Version: 4}, 1000).Version)
+	require.False(t, target.addConfig(&routing.Config{Version: 2}, 0))
+	require.True(t, target.addConfig(&routing.Config{Version: 2, Name: "fork"}, 0), "a fork must reach the history")
+	require.EqualValues(t, 3, log.findStaleConfig(&routing.Config{Version: 4}, 1, 0).Version)
+	require.EqualValues(t, 2, log.findStaleConfig(&routing.Config{Version: 2}, 1, 0).Version)
+	require.EqualValues(t, 1, log.findStaleConfig(&routing.Config{Version: 4}, 1000, 0).Version)
 }
 
 func TestAnalysisAttributesLatencyAndStalls(t *testing.T) {
@@ -66,8 +68,8 @@ func TestAnalysisAttributesLatencyAndStalls(t *testing.T) {
 		createSample(4900, 10, statusFailed), createSample(5100, 1, statusSucceeded), createSample(8000, 1500, statusFailed)}
 	affected := analysis{workload: workload, load: load, exposures: []exposure{{interval{2 * time.Second, 3 * time.Second}, 0}},
 		outages: []interval{{7 * time.Second, 9 * time.Second}}}
-	affected.addBucket(createCountedBucket(10), samples)
-	(&analysis{workload: workload, load: load}).addBucket(createCountedBucket(10), []sample{createSample(0, 1, statusSucceeded), createSample(2500, 1, statusSucceeded)})
+	affected.addPartition(createCountedPartition(10), samples)
+	(&analysis{workload: workload, load: load}).addPartition(createCountedPartition(10), []sample{createSample(0, 1, statusSucceeded), createSample(2500, 1, statusSucceeded)})
 
 	event := &load.Events[0]
 	require.EqualValues(t, 3, event.Affected.GetCount())
@@ -85,8 +87,8 @@ func TestAnalysisAttributesLatencyAndStalls(t *testing.T) {
 	require.Equal(t, []int64{2, 0, 3, 0, 0, 1, 0, 0, 0, 0}, load.CompletionCounts)
 }
 
-func createCountedBucket(secondCount int) *bucket {
-	return &bucket{requestCounts: make([]atomic.Int32, secondCount)}
+func createCountedPartition(secondCount int) *partition {
+	return &partition{requestCounts: make([]atomic.Int32, secondCount)}
 }
 
 func TestRateEventWithABucketLeavesTheRateOfOtherBucketsUnchanged(t *testing.T) {

@@ -60,7 +60,7 @@ func (r *run) performFault(ctx context.Context, event *plannedEvent) error {
 	return err
 }
 
-// waitForHalfway blocks until the pending copy holds half of the bucket. On a local cluster it sets event.node to the
+// waitForHalfway blocks until the pending copy holds half of the partition. On a local cluster it sets event.node to the
 // node from which that copy pulls; elsewhere other processes rely on the planned node.
 func (r *run) waitForHalfway(ctx context.Context, event *plannedEvent) error {
 	move := event.moves[0]
@@ -69,7 +69,7 @@ func (r *run) waitForHalfway(ctx context.Context, event *plannedEvent) error {
 			if r.Target.Local != nil {
 				event.node = source
 			}
-			event.Detail = fmt.Sprintf("%s, with %.0f%% of %s backfilled from %s", event.node, 100*fraction, move.bucket.shortName, source)
+			event.Detail = fmt.Sprintf("%s, with %.0f%% of %s backfilled from %s", event.node, 100*fraction, move, source)
 			if fraction >= 1 {
 				return errors.New("backfill had finished before its source could be interrupted")
 			}
@@ -86,11 +86,11 @@ func (r *run) waitForHalfway(ctx context.Context, event *plannedEvent) error {
 // readBackfillProgress returns the node from which the move's destination pulls, or "", and how much it holds, as a
 // fraction of the preloaded objects.
 func (r *run) readBackfillProgress(ctx context.Context, move *plannedMove) (source string, fraction float64) {
-	reply, err := r.inspectCopy(ctx, move.bucket, findNode(r.nodes, move.to).Address)
+	reply, err := r.inspectCopy(ctx, move.getPartition(), findNode(r.nodes, move.to).Address)
 	if err != nil {
 		return "", 0
 	}
-	return string(reply.Progress.BackfillSource), float64(reply.ObjectCount) / float64(max(move.bucket.group.ObjectCount, 1))
+	return string(reply.Progress.BackfillSource), float64(reply.ObjectCount) / float64(max(move.bucket.estimateObjectCount(reply.Config.Interval), 1))
 }
 
 // awaitExternalFault lets shard 0 confirm that the declared fault happened, since a run without it would prove nothing.
@@ -133,7 +133,7 @@ func (r *run) observeBackfillFault(ctx context.Context, event *plannedEvent) err
 		}
 	}
 	event.DownFrom = r.getTime() + int64(externalFaultSlack)
-	event.Detail += fmt.Sprintf(", with %.0f%% of %s backfilled", 100*fraction, move.bucket.shortName)
+	event.Detail += fmt.Sprintf(", with %.0f%% of %s backfilled", 100*fraction, move)
 	r.logf("Fault: %s %s.", event.Action, event.Detail)
 	for r.isNodeDown(ctx, address) && r.getTime() < loadEnd && ctx.Err() == nil {
 		_ = clock.Sleep(ctx, remotePollInterval) // The loop condition handles a cancellation.

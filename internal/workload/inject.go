@@ -35,7 +35,7 @@ func (r *run) applyNodeAction(action, nodeID string) error {
 
 // injectFaults waits for shard 0's plan, and performs its faults with Options.FaultCommand.
 func (r *run) injectFaults(ctx context.Context) error {
-	start, err := r.receivePlan(ctx)
+	start, err := r.receivePlan(ctx, faultPlanKey, r.StartAt)
 	if err != nil {
 		return err
 	}
@@ -56,10 +56,8 @@ func (r *run) injectFaults(ctx context.Context) error {
 			if err := r.waitForBuckets(ctx, []*bucket{move.bucket}); err != nil {
 				return err
 			}
-			before := move.bucket.configs.getNewest()
-			for _, address := range r.listCopyAddresses(move) {
-				observers.Go(func() { r.watchCopy(ctx, move, address) })
-			}
+			before := move.getPartition().configs.getNewest()
+			r.watchMove(ctx, move, &observers)
 			observers.Go(func() {
 				defer close(move.ended)
 				_ = waitForMoveEnd(ctx, move, before.Version+1) // Shard 0 reports a move that fails.

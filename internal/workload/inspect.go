@@ -12,6 +12,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -26,10 +27,10 @@ const (
 )
 
 // inspectCopy asks one node about its copy of target, and records the config that it reports.
-func (r *run) inspectCopy(ctx context.Context, target *bucket, address string) (*wire.InspectReply, error) {
+func (r *run) inspectCopy(ctx context.Context, target *partition, address string) (*wire.InspectReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()
-	return r.inspectRows(ctx, target, address, wire.InspectRequest{PartitionID: target.configs.getNewest().PartitionID})
+	return r.inspectRows(ctx, target.bucket, address, wire.InspectRequest{PartitionID: target.configs.getNewest().PartitionID})
 }
 
 func (r *run) inspectRows(ctx context.Context, target *bucket, address string, request wire.InspectRequest) (*wire.InspectReply, error) {
@@ -39,7 +40,7 @@ func (r *run) inspectRows(ctx context.Context, target *bucket, address string, r
 		return nil, err
 	}
 	config := reply.Config // A copy, so that the log does not retain the rows.
-	target.configs.addConfig(&config, r.getTime())
+	target.addConfig(config.GetChosen(), r.getTime())
 	r.recorder.addConfigReport(&history.ConfigReport{NodeID: reply.NodeID, Address: address, Incarnation: reply.Standing.Incarnation,
 		Start: start, End: r.getTime(), Config: config})
 	return reply, nil
@@ -53,14 +54,26 @@ func (r *run) isNodeDown(ctx context.Context, address string) bool {
 	return ctx.Err() != nil || wire.GetCode(err) == wire.CodeUnavailable
 }
 
-// refreshConfigs records the newest config of every bucket. One node lists them, a thousand per request.
+// refreshConfigs records the newest config of every partition. One node lists them, a thousand per request.
 func (r *run) refreshConfigs(ctx context.Context) error {
 	if r.Target.Cluster == nil {
 		return nil
 	}
+	if err := r.readConfigs(ctx, r.RunID+"-"); err != nil {
+		return err
+	}
+	return r.waitForBuckets(ctx, r.catalog.buckets)
+}
+
+// refreshBucket records the newest config of every partition of target.
+func (r *run) refreshBucket(ctx context.Context, target *bucket) error {
+	return r.readConfigs(ctx, target.name+object.KeySeparator)
+}
+
+func (r *run) readConfigs(ctx context.Context, prefix string) error {
 	var configs []*routing.Config
 	err := retryUntilTimeout(ctx, func() (err error) {
-		configs, err = r.admin.ListConfigs(ctx, r.RunID+"-")
+		configs, err = r.admin.ListConfigs(ctx, prefix)
 		return err
 	})
 	if err != nil {
@@ -71,7 +84,19 @@ func (r *run) refreshConfigs(ctx context.Context) error {
 			r.recordConfig(target, config)
 		}
 	}
-	return r.waitForBuckets(ctx, r.catalog.buckets)
+	return nil
+}
+
+// completeMap records configs until those of target cover each key once.
+func (r *run) completeMap(ctx context.Context, target *bucket) error {
+	return retryUntilTimeout(ctx, func() error {
+		if target.hasCompleteMap() {
+			return nil
+		} else if err := r.refreshBucket(ctx, target); err != nil || target.hasCompleteMap() {
+			return err
+		}
+		return wire.NewError(wire.CodeUnavailable, "the directory does not name all partitions of bucket %s", target.name)
+	})
 }
 
 // waitForBuckets looks up those of buckets whose config is unknown. A shard that preloads waits for those that other
@@ -82,7 +107,7 @@ func (r *run) waitForBuckets(ctx context.Context, buckets []*bucket) error {
 	}
 	creationDeadline := time.Now().Add(creationTimeout)
 	return runParallel(ctx, max(adminConcurrency/r.Shard.Count, 1), slices.Values(buckets), func(ctx context.Context, _ int, target *bucket) error {
-		for target.configs.getNewest() == nil {
+		for target.getRoot().configs.getNewest() == nil {
 			var config *routing.Config
 			err := retryUntilTimeout(ctx, func() (err error) {
 				if config, err = r.dispatcher.GetConfig(ctx, target.name); wire.GetCode(err) == wire.CodeNoSuchBucket {
@@ -99,19 +124,22 @@ func (r *run) waitForBuckets(ctx context.Context, buckets []*bucket) error {
 				return fmt.Errorf("bucket %s does not exist: run the preload phase of all shards with the same run ID and scale first", target.name)
 			}
 		}
-		return nil
+		return r.completeMap(ctx, target)
 	})
 }
 
-// resolveMoves returns the moves of target. The end of one that a later move has superseded is read from the bucket's
+// resolveMoves returns the moves of target. The end of one that a later move or a split has superseded is read from the
 // config history; if that fails, the move is reported as running.
-func (r *run) resolveMoves(ctx context.Context, target *bucket) []*adminapi.Move {
-	moves := target.configs.listMoves()
+func (r *run) resolveMoves(ctx context.Context, target *partition) []*adminapi.Move {
+	moves := target.configs.listMoves(r.convertOffset(0))
 	for index, move := range moves {
-		if move.State != adminapi.MoveRunning || index == len(moves)-1 {
+		if move.State != adminapi.MoveRunning || move.IsSameMove(adminapi.NewMove(target.configs.getNewest())) {
 			continue
 		}
-		shown, err := r.admin.ShowBucket(ctx, adminapi.ShowBucketRequest{Name: target.name, HistoryLimit: adminapi.MaxPageSize})
+		versions := target.configs.listConfigs()
+		moved := versions[slices.IndexFunc(versions, func(seen seenConfig) bool { return move.IsSameMove(adminapi.NewMove(seen.Config)) })]
+		shown, err := r.admin.ShowBucket(ctx, adminapi.ShowBucketRequest{Name: moved.Name, HistoryLimit: adminapi.MaxPageSize,
+			StartAt: moved.Interval.Start, PartitionLimit: 1})
 		if err != nil {
 			break
 		}

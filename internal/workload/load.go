@@ -124,6 +124,6 @@ func (r *run) recordSample(call *request, startedAt time.Time, byteCount int64, 
 		r.recorder.countError(call.client.group.Protocol+" "+wire.GetCode(err).String(), err)
 	}
 	if measured.intendedAt >= 0 && measured.intendedAt < r.workload.Duration.Duration {
-		r.recorder.addSample(measured, byteCount)
+		r.recorder.addSample(measured, call.key, byteCount)
 	}
 }

@@ -57,9 +57,10 @@ func TestLagCountsAsLatencyAndTowardsTheTimeout(t *testing.T) {
 		call := r.newChooser(0).drawRequest(sender, 0)
 		call.intendedAt = time.Now().Add(-lag)
 		r.measureRequest(&call)
-		samples, _ := r.recorder.takeSamples(1)
-		require.GreaterOrEqual(t, int64(samples[0][0].latencyMicros), lag.Microseconds())
-		require.Equal(t, lag > r.workload.Timeout.Duration, samples[0][0].status == statusNeverSent)
+		samples, _ := r.recorder.takeSamples(r.catalog.buckets)
+		taken := samples[call.bucket.getRoot()][0]
+		require.GreaterOrEqual(t, int64(taken.latencyMicros), lag.Microseconds())
+		require.Equal(t, lag > r.workload.Timeout.Duration, taken.status == statusNeverSent)
 	}
 }
 

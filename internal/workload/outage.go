@@ -1,15 +1,18 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/clusterfile"
 	"github.com/reelhouse/reelstore/internal/history"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -23,7 +26,7 @@ const (
 
 // findOutages returns the intervals in which faults left target without a quorum. It records those in which that is
 // certain, so that the checker can require that writes were refused.
-func (r *run) findOutages(target *bucket, exposures []exposure) []interval {
+func (r *run) findOutages(target *partition, exposures []exposure) []interval {
 	var outages []interval
 	for index, first := range exposures {
 		for _, second := range exposures[:index] {
@@ -37,7 +40,7 @@ func (r *run) findOutages(target *bucket, exposures []exposure) []interval {
 				continue
 			}
 			outages = append(outages, overlap)
-			outage := history.Outage{Bucket: target.name, Start: max(a.DownFrom, b.DownFrom), End: min(a.DownUpTo, b.DownUpTo)}
+			outage := history.Outage{Bucket: target.bucket.name, Keys: target.getKeys(), Start: max(a.DownFrom, b.DownFrom), End: min(a.DownUpTo, b.DownUpTo)}
 			if outage.Start < outage.End && isOutageCertain(target, nodeIDs, outage) {
 				r.recordOutage(outage)
 			}
@@ -56,50 +59,64 @@ func hasQuorumWithout(config *routing.Config, nodeIDs []routing.NodeID) bool {
 
 // findDependenceStart returns the offset from which every quorum of target needed one of nodeIDs, or math.MaxInt64. A
 // pending source is in no quorum, and the two ends of a move replace each other.
-func (r *run) findDependenceStart(target *bucket, nodeIDs []routing.NodeID) time.Duration {
-	for index, seen := range target.configs.listConfigs() {
-		if hasQuorumWithout(seen.Config, nodeIDs) {
+func (r *run) findDependenceStart(target *partition, nodeIDs []routing.NodeID) time.Duration {
+	for index, seen := range r.listLoadConfigs(target) {
+		config := seen.SelectQuorums(target.start)
+		if hasQuorumWithout(config, nodeIDs) {
 			continue
 		} else if index == 0 {
 			return math.MinInt64
 		}
-		return r.convertInterval(max(seen.FindSource(nodeIDs[0]).WriteFrom, seen.FindSource(nodeIDs[1]).WriteFrom), 0).start
+		start := int64(0)
+		for _, nodeID := range nodeIDs {
+			if source := config.FindSource(nodeID); source != nil {
+				start = max(start, source.WriteFrom)
+			}
+		}
+		return r.convertInterval(start, 0).start
 	}
 	return math.MaxInt64
 }
 
 // isOutageCertain reports whether target had no quorum without nodeIDs under a config from before outage, and no later
-// move can have changed that.
-func isOutageCertain(target *bucket, nodeIDs []routing.NodeID, outage history.Outage) bool {
+// move or split can have changed that.
+func isOutageCertain(target *partition, nodeIDs []routing.NodeID, outage history.Outage) bool {
 	var before *routing.Config
 	for _, seen := range target.configs.listConfigs() {
 		if seen.seenAt <= outage.Start {
 			before = seen.Config
 		}
 	}
-	if before == nil || hasQuorumWithout(before, nodeIDs) {
+	if before == nil || hasQuorumWithout(before, nodeIDs) || before.PartitionID != target.configs.getNewest().PartitionID {
 		return false
 	}
-	firstIndex := slices.IndexFunc(target.moves, func(move *adminapi.Move) bool { return move.IsSameMove(adminapi.NewMove(before)) })
+	firstIndex := slices.IndexFunc(target.Moves, func(move *adminapi.Move) bool { return move.IsSameMove(adminapi.NewMove(before)) })
 	if firstIndex < 0 || !before.IsMoving() {
 		firstIndex++
 	}
-	return !slices.ContainsFunc(target.moves[firstIndex:], func(move *adminapi.Move) bool {
+	return !slices.ContainsFunc(target.Moves[firstIndex:], func(move *adminapi.Move) bool {
 		return (slices.Contains(nodeIDs, move.From) || slices.Contains(nodeIDs, move.To)) && move.RequestedAt.UnixNano() < outage.End
 	})
 }
 
-// writeDuringOutage tests the second half of promise 5, which few timelines do. It kills two sources of the hottest
-// bucket, writes to it with a client of each group, restarts the sources, and reads the keys back.
+// writeDuringOutage tests the second half of promise 5, which few timelines do. It kills two sources of a partition
+// of the hottest bucket, writes to it with a client of each group, restarts the sources, and reads the keys back.
 func (r *run) writeDuringOutage(ctx context.Context) error {
 	if err := r.refreshConfigs(ctx); err != nil {
 		return err
 	}
-	target := r.catalog.hottest
-	config := target.configs.getNewest()
-	if config.IsMoving() {
-		return nil // Its sources may change, so the promise stays partly tested.
+	const keyPrefix = spec.UploadPrefix + "outage-"
+	target, keyNumber := r.catalog.hottest, 0
+	stopped := target.findKeyPartition(keyPrefix + "0")
+	for deadline := time.Now().Add(persistenceTimeout); stopped.configs.getNewest().IsMoving() || stopped.configs.getNewest().IsSplitting(); {
+		if time.Now().After(deadline) {
+			return nil // Its sources may change, so the promise stays partly tested.
+		} else if err := cmp.Or(clock.Sleep(ctx, remotePollInterval), r.refreshBucket(ctx, target)); err != nil {
+			return err
+		}
+		stopped = target.findKeyPartition(keyPrefix + "0")
 	}
+	config := stopped.configs.getNewest()
 	survivorIndex := slices.IndexFunc(r.nodes, func(node clusterfile.Node) bool { return node.ID == string(config.Sources[0].NodeID) })
 	var calls []request
 	var names []objectName
@@ -111,21 +128,24 @@ func (r *run) writeDuringOutage(ctx context.Context) error {
 		}
 		defer writer.Close()
 		for range outageWritesPerGroup {
-			key := fmt.Sprintf("%soutage-%d", spec.UploadPrefix, len(calls))
+			key := ""
+			for ; key == "" || !config.Interval.ContainsKey(key); keyNumber++ {
+				key = keyPrefix + "0" + strings.TrimPrefix(strconv.Itoa(keyNumber), "0")
+			}
 			calls, names = append(calls, request{client: writer, bucket: target, key: key, operation: spec.Upload}), append(names, objectName{target, key})
 		}
 	}
 	applyToOthers := func(action string) error {
 		return errors.Join(r.applyNodeAction(action, string(config.Sources[1].NodeID)), r.applyNodeAction(action, string(config.Sources[2].NodeID)))
 	}
-	r.logf("Writing to %s with two of its copies down.", target.shortName)
+	r.logf("Writing to %s with two of its copies down.", stopped)
 	r.performRequests(ctx, calls) // Otherwise a client could fail for lack of a config or a connection.
 	if err := applyToOthers(spec.ActionKill); err != nil {
 		return err
 	}
 	start := r.getTime()
 	r.performRequests(ctx, calls)
-	r.recordOutage(history.Outage{Bucket: target.name, Start: start, End: r.getTime()})
+	outage := history.Outage{Bucket: target.name, Keys: config.Interval, Start: start, End: r.getTime()}
 	if err := applyToOthers(actionStart); err != nil {
 		return err
 	}
@@ -134,7 +154,14 @@ func (r *run) writeDuringOutage(ctx context.Context) error {
 		return err
 	}
 	defer closeClients(transfer.clients)
-	return transfer.processObjects(ctx, slices.Values(names))
+	if err := cmp.Or(transfer.processObjects(ctx, slices.Values(names)), r.refreshBucket(ctx, target)); err != nil {
+		return err
+	}
+	// The cluster may have moved or split the partition just before the kills.
+	if after := stopped.configs.getNewest(); after.Interval == config.Interval && after.Move.RequestedAt == config.Move.RequestedAt {
+		r.recordOutage(outage)
+	}
+	return nil
 }
 
 // performRequests performs calls concurrently. Only the history has their outcomes.

@@ -80,7 +80,7 @@ func TestMoveIsTimedFromItsRequest(t *testing.T) {
 }
 
 func TestOnlyFaultsThatLeaveNoQuorumAreOutages(t *testing.T) {
-	r, target := &run{createdAt: time.Unix(0, 0)}, new(bucket)
+	r, target := &run{createdAt: time.Unix(0, 0)}, new(partition)
 	r.loadStart.Store(&r.createdAt)
 	// The source on a moves to d.
 	for index, states := range [][]routing.State{
@@ -95,9 +95,9 @@ func TestOnlyFaultsThatLeaveNoQuorumAreOutages(t *testing.T) {
 		if index > 0 {
 			config.Move, config.Sources[3].WriteFrom = routing.MoveRecord{From: "a", To: "d", RequestedAt: 10}, int64(10*index)
 		}
-		target.configs.addConfig(config, int64(10*index))
+		target.configs.addConfig(seenConfig{config, int64(10 * index)})
 	}
-	target.moves = target.configs.listMoves()
+	target.Moves = target.configs.listMoves(0)
 	require.Negative(t, r.findDependenceStart(target, []routing.NodeID{"a", "b"}))
 	require.EqualValues(t, 20, r.findDependenceStart(target, []routing.NodeID{"b", "d"}))
 	require.Greater(t, r.findDependenceStart(target, []routing.NodeID{"a", "d"}), time.Hour)

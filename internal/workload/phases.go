@@ -3,11 +3,9 @@ package workload
 import (
 	"context"
 	"fmt"
-	"math"
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
@@ -52,18 +50,19 @@ func (r *run) performPhases(ctx context.Context) (err error) {
 	return err
 }
 
-// planTimeline sets r.events, unless the plan phase has done so.
+// planTimeline sets r.events, unless it fails.
 func (r *run) planTimeline(ctx context.Context) (err error) {
-	if r.events != nil {
-		return nil
-	}
 	var states []adminapi.Node
 	if r.Target.Cluster != nil && r.workload.HasClusterEvents() {
 		if states, err = r.admin.ListNodes(ctx); err != nil {
 			return fmt.Errorf("list the nodes: %w", err)
 		}
 	}
-	r.events, err = planEvents(r.workload, r.catalog, r.nodes, states)
+	planner := newPlanner(r.workload, r.catalog, r.nodes, states)
+	events, err := planner.planEvents(r.workload)
+	if err == nil {
+		r.planner, r.events = planner, events
+	}
 	return err
 }
 
@@ -78,17 +77,9 @@ func (r *run) runLoad(ctx context.Context) (*report.Load, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, target := range r.catalog.buckets {
-		target.requestCounts = make([]atomic.Int32, int(math.Ceil(r.workload.Duration.Seconds())))
-	}
 	start, err := r.agreeOnPlan(ctx)
 	if err != nil {
 		return nil, err
-	}
-	for _, event := range r.events {
-		for _, move := range event.moves {
-			move.bucket.isMovePlanned = true
-		}
 	}
 	now := time.Now()
 	start = now.Add(start.Sub(now)) // This adds a reading of the monotonic clock.
@@ -107,6 +98,10 @@ func (r *run) runLoad(ctx context.Context) (*report.Load, error) {
 	load := new(report.Load)
 	var tasks sync.WaitGroup
 	tasks.Go(func() {
+		if err := r.revisePlan(ctx); err != nil {
+			r.addProblem("plan the events after the warm-up: %v", err)
+		}
+		r.markChangingBuckets()
 		r.runTimeline(ctx, groups)
 		r.publishEnd(ctx)
 	})
@@ -117,6 +112,17 @@ func (r *run) runLoad(ctx context.Context) (*report.Load, error) {
 	stopProgress()
 	tasks.Wait()
 	return load, ctx.Err()
+}
+
+func (r *run) markChangingBuckets() {
+	for _, event := range r.events {
+		if event.Action == spec.ActionSplit {
+			r.catalog.findBucket(event.Bucket).isChangePlanned.Store(true)
+		}
+		for _, move := range event.moves {
+			move.bucket.isChangePlanned.Store(true)
+		}
+	}
 }
 
 // collectGarbageInWarmup postpones the first collection of the measured load, which would show as latency.
@@ -133,7 +139,10 @@ func (r *run) finishLoad(ctx context.Context, load *report.Load) {
 	if err := r.agreeOnOutcome(ctx); err != nil {
 		r.addProblem("%v", err)
 	}
-	hasMoves := slices.ContainsFunc(r.catalog.buckets, func(other *bucket) bool { return other.isMovePlanned || len(other.moves) > 0 })
+	hasDrain := slices.ContainsFunc(r.events, func(event *plannedEvent) bool { return event.Action == spec.ActionDrain })
+	hasMoves := slices.ContainsFunc(listPartitions(r.catalog.buckets), func(other *partition) bool {
+		return other.bucket.isChangePlanned.Load() || hasDrain && len(other.Moves) > 0
+	})
 	r.analyzeLoad(load)
 	load.ExpectsStaleWrites = hasMoves && slices.ContainsFunc(r.workload.Clients, func(group spec.ClientGroup) bool {
 		return group.StaleFraction > 0 && group.Protocol == spec.ProtocolNative

@@ -3,14 +3,15 @@ package workload
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/clusterfile"
+	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/workload/spec"
 )
 
@@ -28,18 +29,25 @@ type eventOutcome struct {
 	Start, End         int64
 	DownFrom, DownUpTo int64 // The part of a fault in which the node was certainly down.
 	Detail             string
-	// RecoveryTimes holds, by bucket index, when the copy on a rebooted or wiped node voted again.
-	RecoveryTimes map[int]int64
+	// RecoveryTimes holds, when each copy on a rebooted or wiped node voted again.
+	RecoveryTimes map[routing.PartitionID]int64
+	SplitKeys     []routing.Interval // Of the partitions that a split divided.
 }
 
+// plannedMove is the move of one copy of one partition.
 type plannedMove struct {
 	bucket   *bucket
+	keys     routing.Interval
 	from, to string
 	at       time.Duration
-	previous *plannedMove  // Of the same bucket.
+	previous *plannedMove  // Of the same partition.
 	ended    chan struct{} // Closed by shard 0.
 	moveOutcome
 }
+
+func (m *plannedMove) getPartition() *partition { return m.bucket.findPartition(m.keys.Start) }
+
+func (m *plannedMove) String() string { return formatPartition(m.bucket, m.keys) }
 
 // moveOutcome is set by the move's goroutine.
 type moveOutcome struct {
@@ -47,37 +55,39 @@ type moveOutcome struct {
 	AcceptedAt           int64 // The routing.MoveRecord.RequestedAt that identifies the move.
 }
 
-// planner resolves the timeline without I/O. Its choices depend only on the seed, the nodes and the configs from
-// before the run, so the plan phase and the run phase make the same ones.
+// planner resolves the timeline without I/O. Its choices depend only on the seed, the nodes and the configs, so the
+// plan phase and the run phase make the same ones unless the cluster splits or moves partitions in between.
 type planner struct {
-	catalog        *catalog
-	nodes          map[string]*clusterfile.Node
-	nodeIDs        []string
-	weights        map[string]float64 // The share of all requests that goes to the buckets of each node.
-	random         *rand.Rand
-	sources        map[*bucket][]string // As they will be after the moves planned so far.
-	lastMoves      map[*bucket]*plannedMove
-	isSpared       map[string]bool // Nodes that fail or drain, which moves avoid.
-	isLeaving      map[string]bool // Nodes whose buckets the cluster moves by itself.
-	isSystemSource map[string]bool
-	faultZone      string
+	mutex            sync.Mutex // Of replanMoves.
+	catalog          *catalog
+	nodes            map[string]*clusterfile.Node
+	nodeIDs          []string
+	weights          map[string]float64 // The share of all requests that goes to the partitions of each node.
+	partitionWeights map[*partition]float64
+	random           *rand.Rand
+	sources          map[*partition][]string // As they will be after the moves planned so far.
+	lastMoves        map[*partition]*plannedMove
+	isSpared         map[string]bool // Nodes that fail or drain, which moves avoid.
+	isLeaving        map[string]bool // Nodes whose buckets the cluster moves by itself.
+	isSystemSource   map[string]bool
+	faultZone        string
 }
 
-func newPlanner(seed uint64, data *catalog, nodes []clusterfile.Node, states []adminapi.Node) *planner {
-	p := &planner{catalog: data, nodes: map[string]*clusterfile.Node{}, weights: map[string]float64{}, random: rand.New(rand.NewPCG(seed, 0)),
-		sources: map[*bucket][]string{}, lastMoves: map[*bucket]*plannedMove{}, isSpared: map[string]bool{"": true},
+func newPlanner(workload *spec.Workload, data *catalog, nodes []clusterfile.Node, states []adminapi.Node) *planner {
+	p := &planner{catalog: data, nodes: map[string]*clusterfile.Node{}, weights: map[string]float64{}, random: rand.New(rand.NewPCG(workload.Seed, 0)),
+		partitionWeights: map[*partition]float64{},
+		sources:          map[*partition][]string{}, lastMoves: map[*partition]*plannedMove{}, isSpared: map[string]bool{"": true},
 		isLeaving: map[string]bool{}, isSystemSource: map[string]bool{}}
 	for index, node := range nodes {
 		p.nodes[node.ID], p.nodeIDs = &nodes[index], append(p.nodeIDs, node.ID)
 	}
 	for _, current := range data.buckets {
-		if config := current.configs.getNewest(); config != nil {
-			for index := range config.GetNewSet().All() {
-				nodeID := string(config.Sources[index].NodeID)
-				p.sources[current] = append(p.sources[current], nodeID)
-				p.weights[nodeID] += current.weight
-			}
-			slices.Sort(p.sources[current])
+		current.estimateWeights(&workload.Mix, p.partitionWeights)
+	}
+	for _, current := range listPartitions(data.buckets) {
+		p.sources[current] = listNewSources(current)
+		for _, nodeID := range p.sources[current] {
+			p.weights[nodeID] += p.partitionWeights[current]
 		}
 	}
 	for _, state := range states {
@@ -90,6 +100,34 @@ func newPlanner(seed uint64, data *catalog, nodes []clusterfile.Node, states []a
 	return p
 }
 
+// listNewSources returns the sorted nodes of target's new set, or nil for another store.
+func listNewSources(target *partition) (nodeIDs []string) {
+	if config := target.configs.getNewest(); config != nil {
+		for index := range config.GetNewSet().All() {
+			nodeIDs = append(nodeIDs, string(config.Sources[index].NodeID))
+		}
+	}
+	slices.Sort(nodeIDs)
+	return nodeIDs
+}
+
+// listBucketNodes returns the sorted nodes that hold any partition of target.
+func (p *planner) listBucketNodes(target *bucket) (nodeIDs []string) {
+	for _, current := range target.listPartitions() {
+		nodeIDs = append(nodeIDs, p.sources[current]...)
+	}
+	slices.Sort(nodeIDs)
+	return slices.Compact(nodeIDs)
+}
+
+// findLargestPartition returns the partition of the event's bucket whose backfill a fault interrupts.
+func (p *planner) findLargestPartition(event *spec.Event) *partition {
+	target := p.catalog.findBucket(event.Bucket)
+	return slices.MaxFunc(target.listPartitions(), func(a, b *partition) int {
+		return cmp.Compare(target.estimateObjectCount(a.getKeys()), target.estimateObjectCount(b.getKeys()))
+	})
+}
+
 // listEvents returns the workload's events in the order of their times, with nothing chosen yet.
 func listEvents(workload *spec.Workload) (events []*plannedEvent) {
 	for index := range workload.Events {
@@ -99,29 +137,30 @@ func listEvents(workload *spec.Workload) (events []*plannedEvent) {
 	return events
 }
 
-func planEvents(workload *spec.Workload, data *catalog, nodes []clusterfile.Node, states []adminapi.Node) ([]*plannedEvent, error) {
-	p, events, crashedSources := newPlanner(workload.Seed, data, nodes, states), listEvents(workload), map[*bucket]string{}
+func (p *planner) planEvents(workload *spec.Workload) ([]*plannedEvent, error) {
+	events, crashedSources := listEvents(workload), map[*partition]string{}
 	for _, event := range events {
 		if event.IsClientEvent() {
 			continue
 		}
-		if len(nodes) == 0 {
+		if len(p.nodes) == 0 {
 			return nil, fmt.Errorf("event %q needs a reelstore cluster", event.Name)
 		}
 		if event.Node == spec.BusiestNode {
-			event.node = p.selectBusiestSource(data.findBucket(event.Bucket), workload)
+			event.node = p.selectBusiestSource(p.catalog.findBucket(event.Bucket), workload)
 		}
 		for _, nodeID := range []string{event.node, event.To} {
 			if !slices.Contains([]string{"", spec.BackfillSource, spec.AnyNode, spec.IdlestNode}, nodeID) && p.findNode(nodeID) == nil {
 				return nil, fmt.Errorf("event %q: the cluster file lists no node %q", event.Name, nodeID)
 			}
 		}
-		if event.Action != spec.ActionMove && event.node != spec.BackfillSource && event.node != spec.AnyNode {
+		if event.Action != spec.ActionMove && event.Action != spec.ActionSplit && event.node != spec.BackfillSource && event.node != spec.AnyNode {
 			p.isSpared[event.node], p.faultZone = true, cmp.Or(p.faultZone, p.findNode(event.node).Zone)
 		}
 	}
 	for _, event := range events {
-		if target := data.findBucket(event.Bucket); event.Node == spec.BackfillSource {
+		if event.Node == spec.BackfillSource {
+			target := p.findLargestPartition(event.Event)
 			// A pending copy pulls from the outgoing one. That one is chosen in the zone of the other faults.
 			event.node = p.selectBest(p.sources[target], func(node *clusterfile.Node) float64 {
 				return 2*convertBool(node.Zone == p.faultZone) + convertBool(!p.isSpared[node.ID])
@@ -145,7 +184,10 @@ func planEvents(workload *spec.Workload, data *catalog, nodes []clusterfile.Node
 	}
 	for _, event := range events {
 		if event.Node == spec.BackfillSource {
-			move := p.lastMoves[data.findBucket(event.Bucket)]
+			move := p.lastMoves[p.findLargestPartition(event.Event)]
+			if move == nil {
+				return nil, fmt.Errorf("event %q: no event moves the largest partition of bucket %s", event.Name, event.Bucket)
+			}
 			for move.previous != nil {
 				move = move.previous
 			}
@@ -184,67 +226,18 @@ func (p *planner) selectBest(candidates []string, computeScore func(*clusterfile
 	return best
 }
 
-// selectBusiestSource returns the source of target that holds the largest share of all requests. It avoids nodes that
-// hold a bucket whose backfill source will fail, so that the two faults hit different nodes.
+// selectBusiestSource returns the source of any partition of target that holds the largest share of all requests. It avoids
+// the nodes of a partition whose backfill source will fail, so that the two faults hit different nodes.
 func (p *planner) selectBusiestSource(target *bucket, workload *spec.Workload) string {
-	return p.selectBest(p.sources[target], func(node *clusterfile.Node) float64 {
-		score := 2.0
-		for _, event := range workload.Events {
-			if event.Node == spec.BackfillSource && slices.Contains(p.sources[p.catalog.findBucket(event.Bucket)], node.ID) {
-				score = 0
-			}
+	var avoided []string
+	for index := range workload.Events {
+		if event := &workload.Events[index]; event.Node == spec.BackfillSource {
+			avoided = append(avoided, p.sources[p.findLargestPartition(event)]...)
 		}
-		return score + p.weights[node.ID]
+	}
+	return p.selectBest(p.listBucketNodes(target), func(node *clusterfile.Node) float64 {
+		return 2*convertBool(!slices.Contains(avoided, node.ID)) + p.weights[node.ID]
 	})
-}
-
-func (p *planner) planMoves(event *plannedEvent, workload *spec.Workload, crashedSources map[*bucket]string) error {
-	targets := []*bucket{p.catalog.findBucket(event.Bucket)}
-	if event.Bucket == "" {
-		targets = slices.DeleteFunc(slices.Clone(p.catalog.buckets), func(candidate *bucket) bool {
-			return slices.ContainsFunc(p.sources[candidate], func(nodeID string) bool { return p.isLeaving[nodeID] })
-		})
-		for _, other := range workload.Events {
-			if other.Action == spec.ActionMove && other.Bucket != "" {
-				named := p.catalog.findBucket(other.Bucket)
-				targets = slices.DeleteFunc(targets, func(candidate *bucket) bool { return candidate == named })
-			}
-		}
-		p.random.Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
-		targets = targets[:min(int(math.Ceil(event.Fraction*float64(len(p.catalog.buckets)))), len(targets))]
-	}
-	for index, target := range targets {
-		sources := p.sources[target]
-		move := &plannedMove{bucket: target, previous: p.lastMoves[target], ended: make(chan struct{}),
-			at: event.At.Duration + event.Duration.Duration*time.Duration(index)/time.Duration(len(targets))}
-		move.from = cmp.Or(event.node, crashedSources[target], p.selectBest(sources, func(node *clusterfile.Node) float64 {
-			// Moving the newest copy again could restore the first config's nodes, and so end the staleness of its clients.
-			isNewest := move.previous != nil && move.previous.to == node.ID
-			return convertBool(!p.isSpared[node.ID]) + convertBool(node.Zone != p.faultZone) + 3*convertBool(!isNewest)
-		}))
-		delete(crashedSources, target)
-		if !slices.Contains(sources, move.from) {
-			return fmt.Errorf("bucket %s has no copy on node %q, only on %v", target.shortName, move.from, sources)
-		}
-		zone := p.findNode(move.from).Zone
-		move.to = p.selectBest(p.nodeIDs, func(node *clusterfile.Node) float64 {
-			if slices.Contains(sources, node.ID) || p.isLeaving[node.ID] {
-				return -1
-			}
-			return 2*convertBool(node.Zone == zone) + convertBool(!p.isSpared[node.ID]) + convertBool(event.To == spec.IdlestNode)*(1-p.weights[node.ID])/2
-		})
-		if event.To == spec.IdlestNode {
-			p.weights[move.to] += target.weight
-		} else if event.To != "" {
-			move.to = event.To
-		}
-		if move.to == "" || slices.Contains(sources, move.to) {
-			return fmt.Errorf("bucket %s, with copies on %v, has no destination", target.shortName, sources)
-		}
-		sources[slices.Index(sources, move.from)] = move.to
-		event.moves, p.lastMoves[target] = append(event.moves, move), move
-	}
-	return nil
 }
 
 // describeEvent returns one line of the plan, from which an operator can inject the faults from outside.
@@ -254,7 +247,9 @@ func describeEvent(event *plannedEvent, nodes []clusterfile.Node) string {
 	case event.Action == spec.ActionMove && len(event.moves) == 1:
 		return fmt.Sprintf("%s %s from %s to %s", line, event.moves[0].bucket.name, event.moves[0].from, event.moves[0].to)
 	case event.Action == spec.ActionMove:
-		return fmt.Sprintf("%s %d buckets", line, len(event.moves))
+		return line + " " + describeMoves(event.moves)
+	case event.Action == spec.ActionSplit:
+		return fmt.Sprintf("%s %s into %d parts", line, event.Bucket, event.PartitionCount)
 	case event.Node == spec.AnyNode:
 		return line + " " + strings.Join(event.drainedNodes, " ")
 	case event.node != "":

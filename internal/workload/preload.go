@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/workload/driver"
 	"github.com/reelhouse/reelstore/internal/workload/spec"
 )
@@ -28,7 +30,11 @@ func (r *run) createBuckets(ctx context.Context, transfer *bulkTransfer) error {
 	}
 	defer r.showProgress("create buckets", int64(len(buckets)))()
 	return runParallel(ctx, concurrency, slices.Values(buckets), func(ctx context.Context, _ int, target *bucket) error {
-		if err := retryUntilTimeout(ctx, func() error { return creator.CreateBucket(ctx, target.name, target.group.NodeIDs) }); err != nil {
+		request := adminapi.CreateBucketRequest{Name: target.name, PartitionBy: adminapi.Partitioning(target.group.Partitioning)}
+		for _, nodeID := range target.group.NodeIDs {
+			request.NodeIDs = append(request.NodeIDs, routing.NodeID(nodeID))
+		}
+		if err := retryUntilTimeout(ctx, func() error { return creator.CreateBucket(ctx, request) }); err != nil {
 			return fmt.Errorf("create bucket %s: %w", target.name, err)
 		}
 		r.progress.doneCount.Add(1)
@@ -47,6 +53,9 @@ func (r *run) preloadObjects(ctx context.Context) error {
 	}
 	owned := r.Shard.selectOwnedBuckets(r.catalog.buckets)
 	if err := r.waitForBuckets(ctx, owned); err != nil {
+		return err
+	}
+	if err := r.createInitialPartitions(ctx, owned); err != nil {
 		return err
 	}
 	start := time.Now()

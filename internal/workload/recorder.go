@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	stripeCount     = 32
-	recordsPerBatch = 2048
-	samplesPerChunk = 4096
+	stripeCount      = 32
+	recordsPerBatch  = 2048
+	samplesPerChunk  = 4096
+	typicalKeyLength = 24
 )
 
 // sample is the timing of one logical operation. It holds no pointers, so the garbage collector does not scan it.
@@ -20,9 +21,16 @@ type sample struct {
 	latencyMicros uint32        // From intendedAt to the end, also for a failure.
 	lagMicros     uint32        // From intendedAt to the actual start.
 	bucketIndex   int32
+	keyEnd        int32 // The offset in sampleChunk.keys at which its key ends.
 	groupIndex    uint16
 	isWrite       bool
 	status        sampleStatus
+}
+
+// sampleChunk holds samples with their keys, because a key's partition is known only after the load.
+type sampleChunk struct {
+	samples []sample
+	keys    []byte
 }
 
 type sampleStatus uint8
@@ -56,7 +64,7 @@ type stripe struct {
 	mutex       sync.Mutex
 	batch       *history.History
 	recordCount int
-	chunks      [][]sample
+	chunks      []sampleChunk
 	byteCount   int64
 	_           [64]byte // Keeps neighbouring stripes off one cache line.
 }
@@ -95,13 +103,16 @@ func (r *recorder) addConfigReport(report *history.ConfigReport) {
 	r.addRecord(func(batch *history.History) { batch.ConfigReports = append(batch.ConfigReports, *report) })
 }
 
-func (r *recorder) addSample(added sample, byteCount int64) {
+func (r *recorder) addSample(added sample, key string, byteCount int64) {
 	chosen := r.lockStripe()
 	defer chosen.mutex.Unlock()
-	if len(chosen.chunks) == 0 || len(chosen.chunks[len(chosen.chunks)-1]) == samplesPerChunk {
-		chosen.chunks = append(chosen.chunks, make([]sample, 0, samplesPerChunk))
+	if len(chosen.chunks) == 0 || len(chosen.chunks[len(chosen.chunks)-1].samples) == samplesPerChunk {
+		chosen.chunks = append(chosen.chunks, sampleChunk{make([]sample, 0, samplesPerChunk), make([]byte, 0, samplesPerChunk*typicalKeyLength)})
 	}
-	chosen.chunks[len(chosen.chunks)-1] = append(chosen.chunks[len(chosen.chunks)-1], added)
+	chunk := &chosen.chunks[len(chosen.chunks)-1]
+	chunk.keys = append(chunk.keys, key...)
+	added.keyEnd = int32(len(chunk.keys))
+	chunk.samples = append(chunk.samples, added)
 	chosen.byteCount += byteCount
 }
 
@@ -114,14 +125,16 @@ func (r *recorder) countError(cause string, err error) {
 	r.errors[cause].count++
 }
 
-// takeSamples returns the samples by bucket index, and their bytes. The load must have ended.
-func (r *recorder) takeSamples(bucketCount int) (samples [][]sample, byteCount int64) {
-	samples = make([][]sample, bucketCount)
+// takeSamples returns the samples by partition, and their bytes. The load must have ended.
+func (r *recorder) takeSamples(buckets []*bucket) (samples map[*partition][]sample, byteCount int64) {
+	samples = map[*partition][]sample{}
 	for index := range r.stripes {
 		current := &r.stripes[index]
 		for _, chunk := range current.chunks {
-			for _, taken := range chunk {
-				samples[taken.bucketIndex] = append(samples[taken.bucketIndex], taken)
+			keys, keyStart := string(chunk.keys), int32(0)
+			for _, taken := range chunk.samples {
+				target := buckets[taken.bucketIndex].findKeyPartition(keys[keyStart:taken.keyEnd])
+				samples[target], keyStart = append(samples[target], taken), taken.keyEnd
 			}
 		}
 		current.chunks, byteCount = nil, byteCount+current.byteCount

@@ -26,18 +26,20 @@ import (
 // run is the state of one process's part of a run.
 type run struct {
 	Options
-	workload   *spec.Workload
-	catalog    *catalog
-	recorder   *recorder
-	events     []*plannedEvent
-	uploads    []objectName
-	createdAt  time.Time
-	loadStart  atomic.Pointer[time.Time] // Of the measured load.
-	warmup     time.Duration             // Shorter than the workload's if the shard was ready late.
-	progress   progress
-	children   childShards
-	watchers   sync.WaitGroup
-	recoveries sync.WaitGroup // Calls of measureRecovery.
+	workload           *spec.Workload
+	catalog            *catalog
+	recorder           *recorder
+	events             []*plannedEvent
+	planner            *planner // Set in the process that plans.
+	uploads            []objectName
+	createdAt          time.Time
+	loadStart          atomic.Pointer[time.Time] // Of the measured load.
+	warmup             time.Duration             // Shorter than the workload's if the shard was ready late.
+	progress           progress
+	children           childShards
+	watchers           sync.WaitGroup
+	requestedMoveCount atomic.Int64
+	recoveries         sync.WaitGroup // Calls of measureRecovery.
 
 	// Unset unless the target is a reelstore cluster. The pool carries everything but the clients' requests.
 	nodes       []clusterfile.Node

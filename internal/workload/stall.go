@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// stallTracker finds the times in which a bucket completed no read, or no write. Its methods must be called in the
+// stallTracker finds the times in which a partition completed no read, or no write. Its methods must be called in the
 // order in which the requests ended.
 type stallTracker struct {
 	lastCompletion time.Duration

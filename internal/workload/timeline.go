@@ -2,7 +2,6 @@ package workload
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,7 +21,7 @@ const (
 	idlePollInterval   = time.Second
 	// remotePollInterval replaces shorter intervals in a run on several machines, where a poll takes capacity from the load.
 	remotePollInterval = 100 * time.Millisecond
-	// idlePollSpacing is the least time between two polls of the buckets whose moves have ended, on average.
+	// idlePollSpacing is the least time between two polls of the partitions whose moves have ended, on average.
 	idlePollSpacing = 100 * time.Millisecond
 	// drainPollIntervalPerNode spaces the requests for a drain's progress, each of which polls all nodes.
 	drainPollIntervalPerNode = 10 * time.Millisecond
@@ -88,6 +87,8 @@ func (r *run) performEvent(ctx context.Context, event *plannedEvent, groups [][]
 	case r.Shard.Index > 0:
 	case event.Action == spec.ActionDrain:
 		return r.performDrain(ctx, event)
+	case event.Action == spec.ActionSplit:
+		return r.performSplit(ctx, event)
 	default:
 		return r.performMoves(ctx, event)
 	}
@@ -126,73 +127,6 @@ func (r *run) waitForDrain(ctx context.Context, nodeID routing.NodeID) error {
 	}
 }
 
-func (r *run) performMoves(ctx context.Context, event *plannedEvent) error {
-	if event.Detail = fmt.Sprintf("%d buckets", len(event.moves)); len(event.moves) == 1 {
-		event.Detail = fmt.Sprintf("%s from %s to %s", event.moves[0].bucket.shortName, event.moves[0].from, event.moves[0].to)
-	}
-	r.logf("Moving %s.", event.Detail)
-	errs := make([]error, len(event.moves))
-	var moves sync.WaitGroup
-	for index, move := range event.moves {
-		moves.Go(func() {
-			defer close(move.ended)
-			if err := r.performMove(ctx, move, event.ScheduleAfter.Duration); err != nil {
-				errs[index] = fmt.Errorf("move %s from %s to %s: %w", move.bucket.shortName, move.from, move.to, err)
-			}
-		})
-	}
-	moves.Wait()
-	r.logf("Event %q has ended.", event.Name)
-	return errors.Join(errs...)
-}
-
-func (r *run) performMove(ctx context.Context, move *plannedMove, scheduleAfter time.Duration) error {
-	if move.previous != nil {
-		<-move.previous.ended
-	}
-	if err := r.sleepUntil(ctx, move.at); err != nil {
-		return err
-	}
-	request := adminapi.MoveRequest{Name: move.bucket.name, From: routing.NodeID(move.from), To: routing.NodeID(move.to)}
-	if scheduleAfter > 0 {
-		request.At = time.Now().Add(scheduleAfter)
-	}
-	for _, address := range r.listCopyAddresses(move) {
-		r.watchers.Go(func() { r.watchCopy(ctx, move, address) })
-	}
-	move.RequestedAt = r.getTime()
-	started, err := r.admin.MoveBucket(ctx, request)
-	if err != nil {
-		return err
-	}
-	move.AcceptedAt = started.Move.RequestedAt.UnixNano()
-	return waitForMoveEnd(ctx, move, started.Version)
-}
-
-func (r *run) listCopyAddresses(move *plannedMove) []string {
-	addresses := []string{findNode(r.nodes, move.to).Address}
-	for _, source := range move.bucket.configs.getNewest().Sources {
-		addresses = append(addresses, source.Address)
-	}
-	return addresses
-}
-
-// waitForMoveEnd returns once watchCopy has seen a config from firstVersion on in which the bucket does not move.
-func waitForMoveEnd(ctx context.Context, move *plannedMove, firstVersion uint64) (err error) {
-	for ; err == nil; err = clock.Sleep(ctx, movingPollInterval) {
-		for _, seen := range move.bucket.configs.listConfigs() {
-			if seen.Version < firstVersion || seen.IsMoving() {
-				continue
-			}
-			if move.EndedAt = seen.seenAt; seen.Move.AbortReason != "" {
-				return fmt.Errorf("aborted: %s", seen.Move.AbortReason)
-			}
-			return nil
-		}
-	}
-	return err
-}
-
 // limitPollRate returns interval, or a longer one if the run has several processes.
 func (r *run) limitPollRate(interval time.Duration) time.Duration {
 	if r.control != nil {
@@ -201,19 +135,15 @@ func (r *run) limitPollRate(interval time.Duration) time.Duration {
 	return interval
 }
 
-// watchCopy records the config of one copy from the move's start until ctx ends, and often while the bucket moves.
-func (r *run) watchCopy(ctx context.Context, move *plannedMove, address string) {
-	maxIdleInterval := time.Duration(0)
-	for _, event := range r.events {
-		maxIdleInterval += time.Duration(len(event.moves)) * idlePollSpacing
-	}
-	_ = r.sleepUntil(ctx, move.at) // The loop condition handles a cancellation.
+// watchCopy records the config of one copy from the offset start until ctx ends, and often until ended is closed.
+func (r *run) watchCopy(ctx context.Context, target *partition, address string, start time.Duration, ended <-chan struct{}) {
+	_ = r.sleepUntil(ctx, start) // The loop condition handles a cancellation.
 	for idleInterval := idlePollInterval; ctx.Err() == nil; {
-		_, _ = r.inspectCopy(ctx, move.bucket, address) // A copy that is down or not created yet reports nothing.
+		_, _ = r.inspectCopy(ctx, target, address) // A copy that is down or not created yet reports nothing.
 		select {
-		case <-move.ended:
+		case <-ended:
 			_ = clock.Sleep(ctx, idleInterval)
-			idleInterval = max(min(2*idleInterval, maxIdleInterval), idlePollInterval)
+			idleInterval = max(min(2*idleInterval, time.Duration(r.requestedMoveCount.Load())*idlePollSpacing), idlePollInterval)
 		default:
 			_ = clock.Sleep(ctx, r.limitPollRate(movingPollInterval))
 		}

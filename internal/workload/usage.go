@@ -101,8 +101,12 @@ func (r *run) measureUsage(ctx context.Context, load *report.Load) {
 			total := r.sampleUsage(ctx, interval, read)
 			mutex.Lock()
 			defer mutex.Unlock()
-			load.AddUsage(&report.ServerUsage{SampledServerCount: int(convertBool(total.memoryBytes > 0)), ServerCoreSeconds: total.coreSeconds,
-				BusiestServer: name, BusiestServerCores: total.coreSeconds / r.workload.Duration.Seconds(), PeakServerCores: total.peakCores,
+			if total.memoryBytes == 0 {
+				return
+			}
+			cores := total.coreSeconds / r.workload.Duration.Seconds()
+			load.AddUsage(&report.ServerUsage{SampledServerCount: 1, ServerCoreSeconds: total.coreSeconds, ServerCores: []float64{cores},
+				BusiestServer: name, BusiestServerCores: cores, PeakServerCores: total.peakCores,
 				LargestServer: name, MaxServerMemoryBytes: total.memoryBytes})
 		})
 	}

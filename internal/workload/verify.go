@@ -79,37 +79,36 @@ func (r *run) addPriorUploads() error {
 	return nil
 }
 
-// compareAllCopies compares the copies of each bucket until they match or the convergence limit has passed.
+// compareAllCopies compares the copies of each partition until they match or the convergence limit has passed.
 func (r *run) compareAllCopies(ctx context.Context, healedAt int64) error {
-	r.logf("Comparing the copies of each bucket.")
-	pending := r.Shard.selectManagedBuckets(r.catalog.buckets)
+	r.logf("Comparing the copies of each partition.")
+	managed := r.Shard.selectManagedBuckets(r.catalog.buckets)
 	if !r.hasPhase(PhaseRun) {
 		if err := r.waitForBuckets(ctx, r.Shard.selectOwnedBuckets(r.catalog.buckets)); err != nil {
 			return err
 		}
 	}
+	pending, isDone := listPartitions(managed), map[*partition]bool{}
 	defer r.showProgress("compare copies", int64(len(pending)))()
 	for len(pending) > 0 {
 		var mutex sync.Mutex
-		var differing []*bucket
-		err := runParallel(ctx, adminConcurrency, slices.Values(pending), func(ctx context.Context, _ int, target *bucket) error {
+		err := runParallel(ctx, adminConcurrency, slices.Values(pending), func(ctx context.Context, _ int, target *partition) error {
 			var comparison history.Comparison
-			// The copies report their configs. If one is newer, the bucket may have other copies.
+			// The copies report their configs. If one is newer, the partition may have other copies.
 			for compared := (*routing.Config)(nil); compared != target.configs.getNewest(); {
 				compared = target.configs.getNewest()
-				comparison = r.compareCopies(ctx, target, compared, healedAt)
+				comparison = r.compareCopies(ctx, target.bucket, compared, healedAt)
 			}
 			r.recorder.addRecord(func(batch *history.History) { batch.Comparisons = append(batch.Comparisons, comparison) })
 			if comparison.IsMatch() || time.Duration(comparison.Start-healedAt) >= history.ConvergenceLimit {
 				r.progress.doneCount.Add(1)
-				return nil
+				mutex.Lock()
+				defer mutex.Unlock()
+				isDone[target] = true
 			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			differing = append(differing, target)
-			return nil
+			return r.completeMap(ctx, target.bucket) // The copies may have reported a split.
 		})
-		if pending = differing; err == nil && len(pending) > 0 {
+		if pending = slices.DeleteFunc(listPartitions(managed), func(target *partition) bool { return isDone[target] }); err == nil && len(pending) > 0 {
 			err = clock.Sleep(ctx, comparisonInterval)
 		}
 		if err != nil {
@@ -122,7 +121,7 @@ func (r *run) compareAllCopies(ctx context.Context, healedAt int64) error {
 // compareCopies lists the copies that stay. Only a copy whose node does not answer at all is left out, and only on a
 // cluster whose faults are injected from outside; any other failure shows as a KeyCount of -1.
 func (r *run) compareCopies(ctx context.Context, target *bucket, config *routing.Config, healedAt int64) history.Comparison {
-	comparison := history.Comparison{Bucket: target.name, HealedAt: healedAt, Start: r.getTime()}
+	comparison := history.Comparison{Bucket: target.name, PartitionID: config.PartitionID, HealedAt: healedAt, Start: r.getTime()}
 	var mutex sync.Mutex
 	var listings sync.WaitGroup
 	for index := range config.GetNewSet().All() {
@@ -154,7 +153,7 @@ func (r *run) waitForDiscards(ctx context.Context) {
 	deadline := time.Now().Add(r.workload.DiscardTimeout.Duration)
 	for index := range r.summary.Load.Moves {
 		move := &r.summary.Load.Moves[index]
-		target, outgoing := r.catalog.findBucket(move.Bucket), findNode(r.nodes, move.From)
+		target, outgoing := r.catalog.findBucket(move.Bucket).findPartition(move.PartitionStart), findNode(r.nodes, move.From)
 		if outgoing == nil || target.configs.getNewest().FindSource(routing.NodeID(move.From)) != nil {
 			continue
 		}
@@ -166,7 +165,7 @@ func (r *run) waitForDiscards(ctx context.Context) {
 			}
 		}
 		if !move.IsDiscarded && r.workload.DiscardTimeout.Duration > 0 {
-			r.addProblem("node %s did not delete its copy of %s within discard_timeout = %s", move.From, move.Bucket, r.workload.DiscardTimeout)
+			r.addProblem("node %s did not delete its copy of %s within discard_timeout = %s", move.From, target, r.workload.DiscardTimeout)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -19,8 +20,8 @@ import (
 // Errors are *wire.Status. A write that may have been stored fails with wire.CodeOutcomeUnknown, and a driver never
 // repeats a write in a way that could store it twice. The caller retries failures for which IsRetryable holds.
 type Driver interface {
-	// CreateBucket succeeds if the bucket exists already. nodeIDs may be empty.
-	CreateBucket(ctx context.Context, bucket string, nodeIDs []string) error
+	// CreateBucket succeeds if the bucket exists already. An HTTP API uses only request.Name.
+	CreateBucket(ctx context.Context, request adminapi.CreateBucketRequest) error
 	// Get writes the selected range of the body to sink, and returns the object's MD5, or zeros if the API has none.
 	Get(ctx context.Context, bucket, key string, selected object.Range, sink io.Writer) (md5 [16]byte, err error)
 	// Put returns the body's MD5 as listings will show it, or zeros.
@@ -40,8 +41,8 @@ type HTTPOptions struct {
 	AccessKey, SecretKey string
 	Region               string
 	MaxConnections       int
-	Timeout              time.Duration       // Of one request.
-	OnRequest            func(bucket string) // Called for each request on the wire.
+	Timeout              time.Duration            // Of one request.
+	OnRequest            func(bucket, key string) // Called for each request on the wire.
 }
 
 var httpConstructors = map[string]func(HTTPOptions) (Driver, error){"s3": newS3}

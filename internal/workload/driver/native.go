@@ -55,11 +55,7 @@ func newNative(pool *rpc.Pool, options dispatch.Options) *native {
 		getAdmin: sync.OnceValue(func() *adminapi.Client { return adminapi.NewClient(pool, seeds) })}
 }
 
-func (n *native) CreateBucket(ctx context.Context, bucket string, nodeIDs []string) error {
-	request := adminapi.CreateBucketRequest{Name: bucket}
-	for _, nodeID := range nodeIDs {
-		request.NodeIDs = append(request.NodeIDs, routing.NodeID(nodeID))
-	}
+func (n *native) CreateBucket(ctx context.Context, request adminapi.CreateBucketRequest) error {
 	if _, err := n.getAdmin().CreateBucket(ctx, request); wire.GetCode(err) != wire.CodeAlreadyExists {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -44,8 +45,8 @@ func newS3(options HTTPOptions) (Driver, error) {
 	return &s3{httpClient: client}, err
 }
 
-func (s *s3) CreateBucket(ctx context.Context, bucket string, _ []string) error {
-	_, err := s.callAPI(ctx, s3Request{method: fasthttp.MethodPut, bucket: bucket}, io.Discard)
+func (s *s3) CreateBucket(ctx context.Context, request adminapi.CreateBucketRequest) error {
+	_, err := s.callAPI(ctx, s3Request{method: fasthttp.MethodPut, bucket: request.Name}, io.Discard)
 	if err != nil && strings.Contains(err.Error(), "BucketAlready") {
 		return nil
 	}
@@ -112,7 +113,7 @@ func (s *s3) callAPI(ctx context.Context, call s3Request, sink io.Writer) ([16]b
 		request.Header.Set(call.headerName, call.headerValue)
 	}
 	s.signRequest(&request.Header, call.method+"\n"+path+"\n"+call.query, target.host)
-	s.options.OnRequest(call.bucket)
+	s.options.OnRequest(call.bucket, call.key)
 	if err := s.sendRequest(ctx, target, request, response); err != nil {
 		return [16]byte{}, err
 	}

@@ -48,8 +48,8 @@ type Event struct {
 	Detail string        `json:"detail"`
 	Start  time.Duration `json:"start_ns"`
 	End    time.Duration `json:"end_ns"`
-	// Affected counts requests to the buckets that the event touches, until 2 s after it. AffectedNative is the part
-	// that used the native protocol. Unaffected counts the requests of the same time to buckets that no event touches.
+	// Affected counts requests to the partitions that the event touches, until 2 s after it. AffectedNative is the part
+	// that used the native protocol. Unaffected counts the requests of the same time to partitions that no event touches.
 	Affected       Traffic `json:"affected"`
 	AffectedNative Traffic `json:"affected_native"`
 	Unaffected     Traffic `json:"unaffected"`
@@ -57,19 +57,20 @@ type Event struct {
 	AffectedWithQuorum Traffic `json:"affected_with_quorum"`
 }
 
-// Move is one move of a bucket.
+// Move is one move of a partition.
 type Move struct {
-	Bucket        string        `json:"bucket"`
-	From          string        `json:"from"`
-	To            string        `json:"to"`
-	State         string        `json:"state"`
-	ObjectCount   int           `json:"preloaded_object_count"`
-	Start         time.Duration `json:"start_ns"`
-	Duration      time.Duration `json:"duration_ns"`
-	IsScheduled   bool          `json:"scheduled"`
-	VerifiedCount uint64        `json:"verified_count"`
-	GapCount      uint64        `json:"gap_count"`
-	IsDiscarded   bool          `json:"discarded"` // The outgoing copy was deleted before the read-back.
+	Bucket         string        `json:"bucket"`
+	PartitionStart string        `json:"partition_start,omitempty"`
+	From           string        `json:"from"`
+	To             string        `json:"to"`
+	State          string        `json:"state"`
+	ObjectCount    int           `json:"preloaded_object_count"`
+	Start          time.Duration `json:"start_ns"`
+	Duration       time.Duration `json:"duration_ns"`
+	IsScheduled    bool          `json:"scheduled"`
+	VerifiedCount  uint64        `json:"verified_count"`
+	GapCount       uint64        `json:"gap_count"`
+	IsDiscarded    bool          `json:"discarded"` // The outgoing copy was deleted before the read-back.
 }
 
 // ClientGroup is the traffic of one group of clients.
@@ -82,14 +83,17 @@ type ClientGroup struct {
 type Load struct {
 	Duration time.Duration `json:"duration_ns"`
 	Total    Traffic       `json:"total"`
-	// Excused is the part of Total that went to buckets with fewer than two voters reachable, and WithQuorum is the rest.
-	WithQuorum   Traffic       `json:"with_quorum"`
-	Excused      Traffic       `json:"excused"`
-	ClientGroups []ClientGroup `json:"client_groups"`
-	Events       []Event       `json:"events"`
-	Moves        []Move        `json:"moves"`
-	Seconds      []Traffic     `json:"seconds"` // By intended send time.
-	// AffectedSeconds is the part of Seconds that went to buckets which an event affected, or which had no quorum.
+	// Excused is the part of Total that went to partitions with fewer than two voters reachable, and WithQuorum is the rest.
+	WithQuorum Traffic `json:"with_quorum"`
+	Excused    Traffic `json:"excused"`
+	// Splitting is the part of Total that went to partitions during a split of any cause, or in the 2 s after.
+	Splitting    Traffic         `json:"splitting"`
+	Partitions   PartitionCounts `json:"partitions"`
+	ClientGroups []ClientGroup   `json:"client_groups"`
+	Events       []Event         `json:"events"`
+	Moves        []Move          `json:"moves"`
+	Seconds      []Traffic       `json:"seconds"` // By intended send time.
+	// AffectedSeconds is the part of Seconds that went to partitions which an event or a split affected.
 	AffectedSeconds  []Traffic        `json:"affected_seconds"`
 	CompletionCounts []int64          `json:"completion_counts"` // Successes by the second in which they ended.
 	Errors           map[string]int64 `json:"errors"`            // Failed operations by cause, the warm-up included.
@@ -107,20 +111,31 @@ type Load struct {
 	ServerUsage
 }
 
+// PartitionCounts describes the partitions of the workload's buckets at the start and the end of the measured load.
+type PartitionCounts struct {
+	BucketCount    int    `json:"bucket_count"`
+	StartCount     int    `json:"start_count"`
+	EndCount       int    `json:"end_count"`
+	MaxBucket      string `json:"max_bucket"` // The bucket with the most partitions at the end.
+	MaxBucketCount int    `json:"max_bucket_count"`
+}
+
 // ServerUsage is what the server processes used during the measured load.
 type ServerUsage struct {
-	SampledServerCount   int     `json:"sampled_server_count"`
-	ServerCoreSeconds    float64 `json:"server_core_seconds"` // 0 if unknown.
-	BusiestServer        string  `json:"busiest_server"`
-	BusiestServerCores   float64 `json:"busiest_server_cores"`
-	PeakServerCores      float64 `json:"peak_server_cores"` // The most that any server used over 10 s.
-	LargestServer        string  `json:"largest_server"`
-	MaxServerMemoryBytes int64   `json:"max_server_memory_bytes"`
+	SampledServerCount   int       `json:"sampled_server_count"`
+	ServerCoreSeconds    float64   `json:"server_core_seconds"` // 0 if unknown.
+	BusiestServer        string    `json:"busiest_server"`
+	BusiestServerCores   float64   `json:"busiest_server_cores"`
+	ServerCores          []float64 `json:"server_cores"`      // The mean of each sampled server, in no particular order.
+	PeakServerCores      float64   `json:"peak_server_cores"` // The most that any server used over 10 s.
+	LargestServer        string    `json:"largest_server"`
+	MaxServerMemoryBytes int64     `json:"max_server_memory_bytes"`
 }
 
 // AddUsage adds the usage of other servers to u.
 func (u *ServerUsage) AddUsage(other *ServerUsage) {
 	u.SampledServerCount += other.SampledServerCount
+	u.ServerCores = append(u.ServerCores, other.ServerCores...)
 	u.ServerCoreSeconds += other.ServerCoreSeconds
 	u.PeakServerCores = max(u.PeakServerCores, other.PeakServerCores)
 	if other.BusiestServerCores > u.BusiestServerCores {
@@ -129,6 +144,15 @@ func (u *ServerUsage) AddUsage(other *ServerUsage) {
 	if other.MaxServerMemoryBytes > u.MaxServerMemoryBytes {
 		u.LargestServer, u.MaxServerMemoryBytes = other.LargestServer, other.MaxServerMemoryBytes
 	}
+}
+
+// ComputeMedianCores returns the median of ServerCores, or 0.
+func (u *ServerUsage) ComputeMedianCores() float64 {
+	if len(u.ServerCores) == 0 {
+		return 0
+	}
+	sorted := slices.Sorted(slices.Values(u.ServerCores))
+	return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2
 }
 
 // IsGeneratorBehind reports whether the generator failed to offer the load on time.
@@ -214,6 +238,7 @@ func (l *Load) mergeShard(other *Load) error {
 	l.Total.Merge(&other.Total)
 	l.WithQuorum.Merge(&other.WithQuorum)
 	l.Excused.Merge(&other.Excused)
+	l.Splitting.Merge(&other.Splitting)
 	l.SendLag.Merge(&other.SendLag)
 	for index := range l.Events {
 		event, addend := &l.Events[index], &other.Events[index]
@@ -241,7 +266,8 @@ func (l *Load) mergeShard(other *Load) error {
 	for cause, count := range other.Errors {
 		l.Errors[cause] += count
 	}
-	// Only shard 0 reports moves.
+	// Only shard 0 reports moves and partitions.
+	l.Partitions = cmp.Or(l.Partitions, other.Partitions)
 	l.Moves = append(l.Moves, other.Moves...)
 	l.BehindShardCount += other.BehindShardCount
 	l.ByteCount += other.ByteCount

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 )
@@ -63,6 +64,13 @@ func (l *Load) printTotals(w io.Writer, isComplete bool) {
 		fmt.Fprintf(w, "Servers: %.0f operations per core-second on %.1f cores; the busiest used %.2f cores (%s), the largest %d MB (%s).\n",
 			successCount/l.ServerCoreSeconds, l.ServerCoreSeconds/seconds, l.BusiestServerCores, l.BusiestServer, l.MaxServerMemoryBytes/1e6, l.LargestServer)
 		fmt.Fprintf(w, "The peak over 10 s of any of the %d sampled servers was %.2f cores.\n", l.SampledServerCount, l.PeakServerCores)
+		if median := l.ComputeMedianCores(); median > 0 {
+			fmt.Fprintf(w, "The busiest server used %.2f times the CPU of the median one.\n", l.BusiestServerCores/median)
+		}
+	}
+	if counts := &l.Partitions; counts.EndCount > counts.BucketCount {
+		fmt.Fprintf(w, "Partitions of the %d buckets: %d at the start and %d at the end, %d of them in %s.\n", counts.BucketCount, counts.StartCount,
+			counts.EndCount, counts.MaxBucketCount, counts.MaxBucket)
 	}
 	fmt.Fprintf(w, "Generator: %.1f cores", l.GeneratorCoreSeconds/seconds)
 	if l.SendLag.GetCount() > 0 {
@@ -87,6 +95,9 @@ func (l *Load) printTraffic(w io.Writer) {
 	if l.Excused.GetCount() > 0 {
 		l.WithQuorum.printRow(w, "\twith a quorum")
 		l.Excused.printRow(w, "\twithout a quorum")
+	}
+	if l.Splitting.GetCount() > 0 {
+		l.Splitting.printRow(w, "\tduring a split")
 	}
 	for index := range l.Events {
 		event := &l.Events[index]
@@ -139,7 +150,7 @@ func (l *Load) printMoves(w io.Writer) {
 		if move.IsDiscarded {
 			result += ", old copy deleted"
 		}
-		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%.1f s\t%s\t%d\t%d\t%s\n", move.Bucket, move.ObjectCount, move.From, move.To,
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%.1f s\t%s\t%d\t%d\t%s\n", strings.TrimSpace(move.Bucket+" "+move.PartitionStart), move.ObjectCount, move.From, move.To,
 			move.Start.Seconds(), formatDuration(move.Duration), move.VerifiedCount, move.GapCount, result)
 	}
 	if len(moves) > maxPrintedMoves {

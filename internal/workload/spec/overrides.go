@@ -1,6 +1,9 @@
 package spec
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // SetDuration changes the duration of the load, and the times of the events in proportion.
 func (w *Workload) SetDuration(duration time.Duration) {
@@ -32,5 +35,15 @@ func (w *Workload) ScaleSizes(factor float64) {
 	for index := range w.Buckets {
 		size := &w.Buckets[index].Size
 		size.Mean = int64(min(float64(size.Mean)*factor, 2*maxMeanSize))
+	}
+}
+
+// SetPartitions replaces the initial partition count of the first group of buckets, and the partitioning and upload keys of
+// all groups. A zero value keeps the file's.
+func (w *Workload) SetPartitions(partitionCount int, partitioning, uploadKeys string) {
+	w.Buckets[0].PartitionCount = cmp.Or(partitionCount, w.Buckets[0].PartitionCount)
+	for index := range w.Buckets {
+		group := &w.Buckets[index]
+		group.Partitioning, group.UploadKeys = cmp.Or(partitioning, group.Partitioning), cmp.Or(uploadKeys, group.UploadKeys)
 	}
 }

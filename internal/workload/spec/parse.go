@@ -28,7 +28,8 @@ func Parse(fileName string, document []byte) (*Workload, error) {
 		return nil, fmt.Errorf("%s:1: the file is encoded as UTF-16; save it as UTF-8", fileName)
 	}
 	document = bytes.TrimPrefix(document, []byte("\xef\xbb\xbf"))
-	workload := &Workload{MinSuccessRate: defaultMinSuccessRate, MaxSendLag: NewDuration(DefaultMaxSendLag)} // 0 is valid for both.
+	workload := &Workload{MinSuccessRate: defaultMinSuccessRate, MaxSendLag: NewDuration(DefaultMaxSendLag), // 0 is valid for both.
+		Cluster: Cluster{HasAutomaticSplits: true}}
 	err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(workload)
 	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
 		line, _ := unknown.Errors[0].Position()
@@ -56,6 +57,7 @@ func (w *Workload) setDefaults() {
 	for index := range w.Buckets {
 		group := &w.Buckets[index]
 		group.Count, group.Share = cmp.Or(group.Count, 1), cmp.Or(group.Share, 1)
+		group.PartitionCount, group.UploadKeys = cmp.Or(group.PartitionCount, 1), cmp.Or(group.UploadKeys, SequentialKeys)
 		group.KeyPattern = cmp.Or(group.KeyPattern, "objects/{n}")
 		group.Size.Distribution, group.Size.Sigma = cmp.Or(group.Size.Distribution, Fixed), cmp.Or(group.Size.Sigma, 0.8)
 	}
@@ -71,6 +73,9 @@ func (w *Workload) setDefaults() {
 	}
 	for index := range w.Events {
 		event := &w.Events[index]
+		if event.Action == ActionSplit {
+			event.PartitionCount = cmp.Or(event.PartitionCount, 2)
+		}
 		event.Name = cmp.Or(event.Name, strings.Join(strings.Fields(event.Action+" "+event.Node+" "+event.Bucket), " "))
 	}
 }

@@ -61,10 +61,11 @@ type Workload struct {
 
 // Cluster describes the cluster that bench starts if it is given none.
 type Cluster struct {
-	NodeCount       int      `toml:"nodes"`
-	CPUs            []int    `toml:"cpus"`
-	IsPlaintext     bool     `toml:"plaintext"`
-	ServerArguments []string `toml:"server_arguments"`
+	NodeCount          int      `toml:"nodes"`
+	CPUs               []int    `toml:"cpus"`
+	HasAutomaticSplits bool     `toml:"automatic_splits"`
+	IsPlaintext        bool     `toml:"plaintext"`
+	ServerArguments    []string `toml:"server_arguments"`
 }
 
 // Mix holds the relative weight of each operation.
@@ -110,7 +111,18 @@ type BucketGroup struct {
 	BucketSkew  float64  `toml:"bucket_skew"` // Zipf exponent over the group's buckets.
 	KeySkew     float64  `toml:"key_skew"`    // Zipf exponent over a bucket's keys.
 	NodeIDs     []string `toml:"nodes"`
+	// PartitionCount partitions are created before the preload.
+	PartitionCount int    `toml:"partitions"`
+	Partitioning   string `toml:"partitioning"` // "" leaves the choice to the cluster.
+	UploadKeys     string `toml:"upload_keys"`
 }
+
+// Values of BucketGroup.UploadKeys.
+const (
+	SequentialKeys  = "sequential" // They ascend within each of the generator's senders.
+	RandomKeys      = "random"
+	TimeOrderedKeys = "time"
+)
 
 // Size is a distribution of object sizes in bytes.
 type Size struct {
@@ -155,22 +167,24 @@ const (
 
 // Event is one entry of the timeline.
 type Event struct {
-	Name          string   `toml:"name"`
-	At            Duration `toml:"at"`
-	Action        string   `toml:"action"`
-	Duration      Duration `toml:"duration"`
-	Bucket        string   `toml:"bucket"`
-	Node          string   `toml:"node"`
-	Count         int      `toml:"count"` // Of the nodes that AnyNode selects.
-	To            string   `toml:"to"`
-	Fraction      float64  `toml:"fraction"`
-	Factor        float64  `toml:"factor"`
-	ScheduleAfter Duration `toml:"schedule_after"`
+	Name           string   `toml:"name"`
+	At             Duration `toml:"at"`
+	Action         string   `toml:"action"`
+	Duration       Duration `toml:"duration"`
+	Bucket         string   `toml:"bucket"`
+	Node           string   `toml:"node"`
+	Count          int      `toml:"count"` // Of the nodes that AnyNode selects.
+	To             string   `toml:"to"`
+	Fraction       float64  `toml:"fraction"`
+	Factor         float64  `toml:"factor"`
+	ScheduleAfter  Duration `toml:"schedule_after"`
+	PartitionCount int      `toml:"partitions"` // The equal parts into which a split divides the bucket's requests.
 }
 
 // Values of Event.Action.
 const (
 	ActionMove      = "move"
+	ActionSplit     = "split"
 	ActionDrain     = "drain"
 	ActionKill      = "kill"
 	ActionPause     = "pause"

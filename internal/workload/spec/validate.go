@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/workload/content"
@@ -17,11 +18,12 @@ const UploadPrefix = "uploads/"
 
 // Limits that keep the generator's own memory bounded.
 const (
-	maxMeanSize = 256 << 20
-	maxCount    = 10_000_000
-	maxRate     = 100_000_000
-	maxSkew     = 4
-	maxDuration = 24 * time.Hour
+	maxMeanSize       = 256 << 20
+	maxCount          = 10_000_000
+	maxPartitionCount = 10_000
+	maxRate           = 100_000_000
+	maxSkew           = 4
+	maxDuration       = 24 * time.Hour
 )
 
 // FieldError is an invalid value of the field at Path, such as "events[2].node".
@@ -112,6 +114,11 @@ func (w *Workload) validateBuckets(v *validator, index int) {
 	requireRange(v, "bucket_skew", group.BucketSkew, 0, maxSkew)
 	requireRange(v, "key_skew", group.KeySkew, 0, maxSkew)
 	v.requireCondition(len(group.NodeIDs) == 0 || len(group.NodeIDs) == routing.CopyCount, "nodes", "expected %d node IDs", routing.CopyCount)
+	requireRange(v, "partitions", group.PartitionCount, 1, maxPartitionCount)
+	if group.Partitioning != "" {
+		v.requireOneOf("partitioning", group.Partitioning, string(adminapi.PartitionByRange), string(adminapi.PartitionByHash))
+	}
+	v.requireOneOf("upload_keys", group.UploadKeys, SequentialKeys, RandomKeys, TimeOrderedKeys)
 }
 
 func (g *ClientGroup) validate(v *validator) {
@@ -130,7 +137,7 @@ func (g *ClientGroup) validate(v *validator) {
 
 func (w *Workload) validateEvent(v *validator, event *Event) {
 	v.requireDurations(map[string]Duration{"at": event.At, "duration": event.Duration, "schedule_after": event.ScheduleAfter})
-	v.requireOneOf("action", event.Action, ActionMove, ActionDrain, ActionKill, ActionPause, ActionRestart, ActionReboot,
+	v.requireOneOf("action", event.Action, ActionMove, ActionSplit, ActionDrain, ActionKill, ActionPause, ActionRestart, ActionReboot,
 		ActionWipe, ActionReconnect, ActionRate, ActionViral)
 	v.requireCondition(event.At.Duration < w.Duration.Duration, "at", "%s is not within the duration of %s", event.At, w.Duration)
 	v.requireCondition(event.Bucket == "" || event.Bucket == HottestBucket ||
@@ -145,7 +152,12 @@ func (w *Workload) validateEvent(v *validator, event *Event) {
 	v.requireCondition(event.To != AnyNode && event.To != BackfillSource, "to", "expected a node ID or %q", IdlestNode)
 	v.requireCondition(event.Node == AnyNode || event.Count == 0, "count", "only a drain of node %q takes a count", AnyNode)
 	v.requireCondition(!event.IsClientEvent() || event.Node == "", "node", "the action %s takes no node", event.Action)
+	v.requireCondition(event.Action == ActionSplit || event.PartitionCount == 0, "partitions", "only a split takes partitions")
 	switch {
+	case event.Action == ActionSplit:
+		v.requireCondition(event.Bucket != "", "bucket", "a split needs a bucket")
+		v.requireCondition(event.Node == "" && event.Fraction == 0 && event.Duration.Duration == 0, "action", "a split takes no node, fraction or duration")
+		requireRange(v, "partitions", event.PartitionCount, 2, maxPartitionCount)
 	case event.Action == ActionMove:
 		v.requireCondition((event.Bucket == "") != (event.Fraction == 0), "bucket", "a move needs either bucket or fraction")
 	case event.Action == ActionRate:
