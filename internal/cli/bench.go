@@ -17,17 +17,17 @@ import (
 )
 
 type benchFlags struct {
-	options                  workload.Options
-	output                   summaryOutput
-	shard, startAt, protocol string
-	rate, scale              float64
-	sizeFactor               float64
-	rateSteps                []float64
-	duration, warmup         time.Duration
-	isFlat, hasNoEvents      bool
-	nodeCount, processCount  int
-	partitionCount           int
-	partitioning, uploadKeys string
+	options                          workload.Options
+	output                           summaryOutput
+	shard, startAt, protocol         string
+	rate, scale                      float64
+	sizeFactor                       float64
+	rateSteps                        []float64
+	duration, warmup                 time.Duration
+	isFlat, hasNoEvents, hasNoSplits bool
+	nodeCount, processCount          int
+	partitionCount                   int
+	partitioning, uploadKeys         string
 }
 
 func newBenchCommand() *cobra.Command {
@@ -46,6 +46,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&bench.hasNoEvents, "no-events", false, "omit the file's events")
 	flags.BoolVar(&bench.isFlat, "flat", false, "make the buckets of a group, and their keys, equally popular")
 	flags.Float64Var(&bench.sizeFactor, "size-factor", 1, "multiply the object sizes by this factor")
+	flags.BoolVar(&bench.hasNoSplits, "no-splits", false, "disable automatic splits in the cluster that bench starts")
 	flags.IntVar(&bench.partitionCount, "partitions", 0, "initial partitions of the first group of buckets, instead of the file's")
 	flags.StringVar(&bench.partitioning, "partitioning", "", "partitioning of all buckets, instead of the file's: range or hash")
 	flags.StringVar(&bench.uploadKeys, "upload-keys", "", "order of the keys of all uploads, instead of the file's: sequential, random or time")
@@ -76,6 +77,9 @@ func (b *benchFlags) runBench(cmd *cobra.Command, arguments []string) error {
 	if err := errors.Join(b.applyOverrides(cmd, parsed), b.parseShard(), b.configureProcesses(), b.parseStartTime(), b.selectTarget(cmd)); err != nil {
 		return err
 	}
+	if b.hasNoSplits && b.options.Target.Cluster != nil && b.options.Shard.Index == 0 { // --processes passes the flag to the other shards.
+		return errors.New("--no-splits applies only to a cluster that bench starts; run reelstore cluster limits --auto-split=false")
+	}
 	return runWorkload(cmd, parsed, b.options, &b.output)
 }
 
@@ -94,6 +98,9 @@ func (b *benchFlags) applyOverrides(cmd *cobra.Command, parsed *spec.Workload) e
 		parsed.FlattenPopularity()
 	}
 	parsed.SetPartitions(b.partitionCount, b.partitioning, b.uploadKeys)
+	if b.hasNoSplits {
+		parsed.Cluster.HasAutomaticSplits = false
+	}
 	if b.hasNoEvents {
 		parsed.Events = nil
 	}

@@ -18,7 +18,7 @@ func newDemoCommand() *cobra.Command {
 			return err
 		}
 		printNote(cmd, "The demo takes about a minute. It offers %.0f operations/s from clients of which 30%% are held stale, "+
-			"moves buckets, silences one server and kills another.", parsed.Rate)
+			"splits and moves buckets, silences one server and kills another.", parsed.Rate)
 		return runWorkload(cmd, parsed, options, &output)
 	})
 	addRunFlags(cmd, &options, &output)

@@ -68,12 +68,12 @@ func (g *moveGroup) startMove(ctx context.Context, move *plannedMove) {
 	})
 }
 
-// replanMoves starts a move of each partition of move's keys from the routing key start on.
-func (g *moveGroup) replanMoves(ctx context.Context, move *plannedMove, start string) error {
-	if err := errors.Join(g.run.refreshBucket(ctx, move.bucket), g.run.completeMap(ctx, move.bucket)); err != nil {
+// replanMoves starts a move of each partition of move's bucket that starts in keys.
+func (g *moveGroup) replanMoves(ctx context.Context, move *plannedMove, keys routing.Interval) error {
+	if err := g.run.completeMap(ctx, move.bucket); err != nil {
 		return err
 	}
-	moves, err := g.run.planner.replanMoves(g.event, move, start)
+	moves, err := g.run.planner.replanMoves(g.event, move, keys)
 	for _, added := range moves {
 		g.startMove(ctx, added)
 	}
@@ -93,14 +93,26 @@ func (g *moveGroup) performMove(ctx context.Context, move *plannedMove) error {
 	if scheduleAfter := g.event.ScheduleAfter.Duration; scheduleAfter > 0 {
 		request.At = time.Now().Add(scheduleAfter)
 	}
+	keys := move.keys // Those for which no other move has been started.
+	moveChildren := func(end string) error {
+		children := routing.Interval{Start: end, End: keys.End}
+		if end == "" || !keys.Contains(end) {
+			return nil
+		}
+		keys.End = end
+		return g.replanMoves(ctx, move, children)
+	}
+	if err := moveChildren(target.getKeys().End); err != nil {
+		return err
+	}
 	r.requestedMoveCount.Add(1)
 	r.watchMove(ctx, move, &r.watchers)
 	for requestedAt := r.getTime(); ; {
 		started, err := r.admin.MoveBucket(ctx, request)
 		if err == nil && started.Move != nil {
 			move.RequestedAt, move.AcceptedAt = requestedAt, started.Move.RequestedAt.UnixNano()
-			if started.End != move.keys.End {
-				err = g.replanMoves(ctx, move, started.End)
+			if started.End != keys.End {
+				err = errors.Join(r.refreshBucket(ctx, move.bucket), moveChildren(started.End))
 			}
 			return errors.Join(err, waitForMoveEnd(ctx, move, started.Version))
 		}
@@ -111,7 +123,7 @@ func (g *moveGroup) performMove(ctx context.Context, move *plannedMove) error {
 		switch config := target.configs.getNewest(); {
 		case config.IsMoving() || config.IsSplitting():
 		case config.FindSource(request.From) == nil || config.FindSource(request.To) != nil:
-			return g.replanMoves(ctx, move, move.keys.Start)
+			return g.replanMoves(ctx, move, keys)
 		case code != wire.CodeConflict:
 			return err
 		}

@@ -134,7 +134,7 @@ func TestRunWithSplitsMovesAndFaults(t *testing.T) {
 	for _, partitioning := range []string{"range", "hash"} {
 		t.Run(partitioning, func(t *testing.T) {
 			workload := parseWorkload(t, splitWorkload+`
-cluster = { nodes = 9 }
+cluster = { nodes = 9, automatic_splits = false }
 buckets = [{ name = "a", objects = 200, size = { mean = 1000 }, partitions = 3, upload_keys = "random" }, { name = "b", objects = 200, size = { mean = 1000 } }]
 events = [
   { at = "0s", action = "split", bucket = "b", partitions = 4 },

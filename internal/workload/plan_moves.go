@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clusterfile"
+	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/workload/spec"
 )
 
@@ -39,14 +40,14 @@ func (p *planner) planMoves(event *plannedEvent, workload *spec.Workload, crashe
 	return nil
 }
 
-// replanMoves returns moves for the partitions of move's keys from the routing key start on, by their newest configs. It is
+// replanMoves returns moves for the partitions of move's bucket that start in keys, by their newest configs. It is
 // safe for concurrent use.
-func (p *planner) replanMoves(event *plannedEvent, move *plannedMove, start string) ([]*plannedMove, error) {
+func (p *planner) replanMoves(event *plannedEvent, move *plannedMove, keys routing.Interval) ([]*plannedMove, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var partitions []*partition
 	for _, current := range move.bucket.listPartitions() {
-		if current.start >= start && move.keys.Contains(current.start) {
+		if keys.Contains(current.start) {
 			partitions, p.sources[current] = append(partitions, current), listNewSources(current)
 			delete(p.lastMoves, current)
 		}

@@ -132,6 +132,11 @@ func (r *run) recordPhases(ctx context.Context, directory string) (err error) {
 	if r.pool != nil {
 		defer r.pool.Close()
 	}
+	if ownsCluster && !r.workload.Cluster.HasAutomaticSplits {
+		if _, err := r.admin.UpdateLimits(ctx, adminapi.LimitsRequest{AreSplitsDisabled: new(true)}); err != nil {
+			return fmt.Errorf("disable automatic splits: %w", err)
+		}
+	}
 	if err = r.openControlBucket(ctx); r.control != nil {
 		defer r.control.store.Close()
 	}
