@@ -46,6 +46,7 @@ type Config struct {
 	IsPlainHTTPAllowed bool
 
 	CacheSize       ByteSize
+	DiskCapacity    ByteSize
 	DiscardGrace    time.Duration
 	AbortTimeout    time.Duration
 	DeadTimeout     time.Duration
@@ -85,6 +86,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 
 	c.CacheSize = 256 << 20
 	flags.Var(&c.CacheSize, "cache-size", "memory for cached objects and index blocks")
+	flags.Var(&c.DiskCapacity, "disk-capacity", "most space that the node uses of a disk that it shares; 0 for the whole disk")
 	flags.DurationVar(&c.DiscardGrace, "discard-grace", node.DefaultDiscardGrace, "how long a copy is kept after its move has committed")
 	flags.DurationVar(&c.AbortTimeout, "abort-timeout", node.DefaultAbortTimeout, "how long a move waits for an unreachable destination")
 	flags.DurationVar(&c.DeadTimeout, "dead-timeout", node.DefaultDeadTimeout, "how long a node is unreachable before its copies are replaced")
@@ -126,6 +128,7 @@ func (c *Config) validateSettings() *settingError {
 		{"s3-max-connections", checkCondition(c.MaxS3Connections > 0, "%d is not positive", c.MaxS3Connections)},
 		{"multipart-expiry", checkCondition(c.MultipartExpiry >= time.Second, "%s is below 1s", c.MultipartExpiry)},
 		{"admin-listen", c.validateHTTPAddress(c.AdminListenAddress)},
+		{"disk-capacity", checkCondition(c.DiskCapacity == 0 || c.DiskCapacity >= 32<<20, "%s is below the minimum of 32 MiB; give a unit, as in 500GiB", &c.DiskCapacity)},
 		{"cache-size", checkCondition(c.CacheSize >= 1<<20, "%s is below the minimum of 1 MiB; give a unit, as in 512MiB", &c.CacheSize)},
 		{"discard-grace", checkCondition(c.DiscardGrace > 0, "%s is not positive", c.DiscardGrace)},
 		{"abort-timeout", checkCondition(c.AbortTimeout > 0, "%s is not positive", c.AbortTimeout)},

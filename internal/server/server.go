@@ -148,7 +148,8 @@ func (s *server) startNode(secret auth.Secret) (err error) {
 	s.node, err = node.Start(node.Options{
 		ID: routing.NodeID(config.NodeID), Address: config.Address, Zone: config.Zone, S3Endpoint: config.getS3Endpoint(),
 		Seeds: config.Seeds, Secret: secret, Transport: s.peerPool, EventLoop: s.eventLoop, Clock: time.Now, Logger: s.logger,
-		Store:     storage.Options{Directory: config.DataDirectory, Mark: mark, CacheBytes: storeCacheBytes, MaxOpenFiles: s.descriptors.storeFileCount},
+		Store: storage.Options{Directory: config.DataDirectory, Mark: mark, CacheBytes: storeCacheBytes,
+			CapacityBytes: int64(config.DiskCapacity), MaxOpenFiles: s.descriptors.storeFileCount},
 		Admission: admission.Options{IsDisabled: config.IsAdmissionDisabled},
 		Timing:    node.Timing{DiscardGrace: config.DiscardGrace, AbortTimeout: config.AbortTimeout, DeadTimeout: config.DeadTimeout},
 	})

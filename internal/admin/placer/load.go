@@ -3,6 +3,7 @@ package placer
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -41,6 +42,7 @@ const (
 type overloadedNode struct {
 	*placement.Node
 	meanLoad    float64
+	utilization float64 // Includes its share of the work that cache nodes do for its partitions.
 	isSustained bool
 	configs     []*routing.Config // Of its busy partitions, the busiest first.
 }
@@ -56,6 +58,9 @@ func (p *pass) planLoad(mayMove bool) {
 	nodes, isFollowUp := p.listOverloadedNodes(), p.Now.Sub(p.memory.relievedAt).Abs() < followUpPeriod
 	p.hasPolicyWork = p.hasPolicyWork || isFollowUp
 	for _, node := range nodes {
+		if p.moveCounts[node.NodeID] > 0 { // This pass has given it a transfer.
+			continue
+		}
 		since := previous[node.NodeID]
 		if since.IsZero() || since.After(p.Now) {
 			since = p.Now
@@ -63,10 +68,12 @@ func (p *pass) planLoad(mayMove bool) {
 		p.memory.overloadedSince[node.NodeID] = since
 		duration := p.Now.Sub(since)
 		node.isSustained = duration >= sustainedDuration || isFollowUp && duration >= shortDuration
-		if node.isSustained || duration >= shortDuration && (p.limits.SplitLoad > 0 || p.getUtilization(node.NodeID) >= saturatedUtilization) {
+		if node.isSustained || duration >= shortDuration && (p.limits.SplitLoad > 0 || node.utilization >= saturatedUtilization) {
 			p.relieveNode(node, mayMove && !p.limits.AreLoadMovesDisabled)
 		}
 	}
+	// A small transfer may end before the next pass, and long before the reports show its effect.
+	maps.DeleteFunc(p.memory.overloadedSince, func(nodeID routing.NodeID, _ time.Time) bool { return p.moveCounts[nodeID] > 0 })
 }
 
 func (p *pass) getUtilization(nodeID routing.NodeID) float64 {
@@ -80,6 +87,25 @@ func (p *pass) hasBusyNode() bool {
 		}
 	}
 	return false
+}
+
+// sumPartitionWork divides the utilization of each busy node among the partitions whose requests it receives.
+func (p *pass) sumPartitionWork() map[routing.PartitionID]float64 {
+	work := map[routing.PartitionID]float64{}
+	for _, node := range p.View {
+		demand := &node.Report.Demand
+		if node.IsDown() || demand.Utilization < busyUtilization {
+			continue
+		}
+		totalLoad := demand.OtherLoad
+		for _, reported := range demand.Partitions {
+			totalLoad += reported.Load
+		}
+		for _, reported := range demand.Partitions {
+			work[reported.PartitionID] += float64(demand.Utilization * reported.Load / max(totalLoad, placement.MinLoad))
+		}
+	}
+	return work
 }
 
 // computeMeanLoads returns the mean load with which the nodes of each zone are compared. As in a rebalance, that is the
@@ -105,7 +131,7 @@ func computeMeanLoads(nodes []*placement.Node) map[string]float64 {
 // listOverloadedNodes returns the overloaded nodes, the worst first. It leaves out those that take part in a transfer,
 // whose utilization is not that of their load.
 func (p *pass) listOverloadedNodes() (overloaded []*overloadedNode) {
-	configs, means := map[routing.NodeID][]*routing.Config{}, computeMeanLoads(p.candidates)
+	configs, means, work := map[routing.NodeID][]*routing.Config{}, computeMeanLoads(p.candidates), p.sumPartitionWork()
 	for _, config := range p.Configs {
 		if p.loads[config.PartitionID] > 0 {
 			for index := range config.Sources {
@@ -121,6 +147,7 @@ func (p *pass) listOverloadedNodes() (overloaded []*overloadedNode) {
 		slices.SortFunc(node.configs, func(left, right *routing.Config) int {
 			return cmp.Or(cmp.Compare(p.loads[right.PartitionID], p.loads[left.PartitionID]), cmp.Compare(left.PartitionID, right.PartitionID))
 		})
+		node.utilization = max(p.getUtilization(node.NodeID), work[node.configs[0].PartitionID]/routing.CopyCount)
 		if p.isOverloaded(node) || p.limits.SplitLoad > 0 && p.loads[node.configs[0].PartitionID] > float64(p.limits.SplitLoad) {
 			overloaded = append(overloaded, node)
 		}
@@ -131,7 +158,7 @@ func (p *pass) listOverloadedNodes() (overloaded []*overloadedNode) {
 
 // isOverloaded counts the splits and moves that this pass has planned.
 func (p *pass) isOverloaded(node *overloadedNode) bool {
-	return p.getUtilization(node.NodeID) >= busyUtilization && node.Load > max(overloadFactor*node.meanLoad, placement.MinLoad)
+	return node.utilization >= busyUtilization && node.Load > max(overloadFactor*node.meanLoad, placement.MinLoad)
 }
 
 // relieveNode splits the node's hot partitions. If it has none it moves copies, and as the last resort splits a warm
@@ -203,7 +230,7 @@ func (p *pass) findLoadDestination(node *overloadedNode, config *routing.Config)
 	maxLoad := max(destinationFactor*node.meanLoad, node.Load-copyLoad) - copyLoad
 	for _, candidate := range p.candidates {
 		if candidate.Load <= maxLoad && (best == nil || candidate.Load < best.Load) && !candidate.IsDown && !candidate.IsBusy &&
-			candidate.SpareBytes >= byteCount && p.getUtilization(candidate.NodeID) <= p.getUtilization(node.NodeID) && isMoveValid(config, node.NodeID, candidate) {
+			candidate.SpareBytes >= byteCount && p.getUtilization(candidate.NodeID) <= node.utilization && isMoveValid(config, node.NodeID, candidate) {
 			best = candidate
 		}
 	}

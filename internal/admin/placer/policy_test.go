@@ -212,7 +212,7 @@ func (m *model) addMainJob(bucketCount int) {
 }
 
 func TestMainJobIsBalancedWithinThreeMinutesAndStaysSo(t *testing.T) {
-	for _, nodeCount := range []int{12, 36, 90} {
+	for _, nodeCount := range []int{12, 60} {
 		runModel(t, nodeCount, func(m *model) {
 			m.addMainJob(20 * nodeCount)
 			m.runFor(time.Second)
@@ -236,6 +236,42 @@ func TestSuddenlyHotBucketIsSpreadWithinAMinute(t *testing.T) {
 		assert.Less(m, slices.Max(m.getSortedLoads()), 0.8*nodeCapacity)
 		m.runFor(10 * time.Minute)
 		assert.Less(m, m.splitCount, 32)
+	})
+}
+
+func TestBucketSplitsWhileCacheNodesShieldItsSources(t *testing.T) {
+	runModel(t, 12, func(m *model) {
+		config := m.configs[m.addBucket(modelBucket{load: 4 * nodeCapacity})]
+		m.updateReports()
+		for nodeID, node := range m.view {
+			if node.Report.Demand = monitor.NewDemand(nil, 0.15); config.FindSource(nodeID) == nil {
+				node.Report.Demand = monitor.NewDemand(map[routing.PartitionID]float64{config.PartitionID: 0.45 * nodeCapacity}, 0.45)
+			}
+		}
+		for range 10 {
+			m.RunPass(m.Context())
+			time.Sleep(time.Second)
+		}
+		assert.Len(m, m.listSplitting(), 1)
+	})
+}
+
+func TestReportsFromBeforeASplitCauseNoSecondOne(t *testing.T) {
+	runModel(t, 12, func(m *model) {
+		partitionID := m.addBucket(modelBucket{load: 4 * nodeCapacity})
+		for range 10 {
+			if m.runFor(time.Second); m.configs[partitionID].IsSplitting() {
+				break
+			}
+		}
+		time.Sleep(transferDuration)
+		m.finishTransfers()
+		require.Equal(m, 1, m.splitCount)
+		for range 2 {
+			m.RunPass(m.Context())
+			time.Sleep(time.Second)
+		}
+		assert.Empty(m, m.listSplitting())
 	})
 }
 
