@@ -47,6 +47,22 @@ func (c *Cluster) WipeNode(nodeID string) error {
 	return os.RemoveAll(c.getDataDirectory(nodeID))
 }
 
+// ChangePorts gives a node that is down new ports for its next start. Its old ports stay reserved.
+func (c *Cluster) ChangePorts(nodeID string) error {
+	return c.updateNode(nodeID, func(n *node) error {
+		if n.process.isRunning() {
+			return fmt.Errorf("%s is running", nodeID)
+		}
+		firstPort, reservation, err := reserveFreePorts()
+		if err != nil {
+			return err
+		}
+		n.firstPort, c.layout.Ports[slices.Index(c.nodes, n)] = firstPort, firstPort
+		c.resources = append(c.resources, reservation)
+		return errors.Join(c.layout.saveFile(c.Directory), c.saveFile())
+	})
+}
+
 // StartNode starts a node that is down, and returns when it listens. WaitForReady tells when it serves.
 func (c *Cluster) StartNode(nodeID string) error {
 	err := c.updateNode(nodeID, func(n *node) error {

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -17,23 +18,28 @@ func TestConcurrentBucketCyclesUnderFaults(t *testing.T) {
 	c.createBuckets()
 	l := newLoad(t)
 	for range concurrentCycleCount {
-		bucket := drawCycleName()
-		l.addLoop(20*time.Millisecond, func() {
-			c.healthWait.RLock()
-			isComplete := c.runBucketCycle(bucket)
-			c.healthWait.RUnlock()
-			if isComplete {
-				c.countEvent("bucket cycle")
-			} else {
-				bucket = drawCycleName()
-				time.Sleep(rand.N(300 * time.Millisecond))
-			}
-		})
+		c.addBucketCycles(l, c.createBucket)
 	}
 	l.addLoop(400*time.Millisecond, func() { c.runRandomMove(l.ctx) })
 	c.injectFaultRounds()
 	l.stop()
 	c.requirePromises("bucket cycle", "deletion before a racing put")
+}
+
+// addBucketCycles adds a loop of bucket cycles, which turns to a new name after an outcome that is not definite.
+func (c *testCluster) addBucketCycles(l *load, createBucket func(context.Context, string) outcome) {
+	bucket := drawCycleName()
+	l.addLoop(20*time.Millisecond, func() {
+		c.healthWait.RLock()
+		isComplete := c.runBucketCycle(bucket, createBucket)
+		c.healthWait.RUnlock()
+		if isComplete {
+			c.countEvent("bucket cycle")
+		} else {
+			bucket = drawCycleName()
+			time.Sleep(rand.N(300 * time.Millisecond))
+		}
+	})
 }
 
 func drawCycleName() string { return fmt.Sprintf("cycle-%x", rand.Uint64()) }

@@ -7,14 +7,18 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
@@ -26,6 +30,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/localcluster"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 const (
@@ -56,6 +61,11 @@ type testCluster struct {
 	peerPool *rpc.Pool
 	admin    *adminapi.Client
 	stores   []store
+	observer configObserver
+	// seeds are the addresses from which new Go clients start.
+	seeds []string
+	// maxMoveDelay bounds the time between two commands of one operator of the mixed load.
+	maxMoveDelay time.Duration
 	// healthWait is locked while a fault waits for healthy buckets.
 	healthWait sync.RWMutex
 }
@@ -68,7 +78,8 @@ func startClusterOf(t *testing.T, binary string, nodeCount int) *testCluster {
 		ServerArguments: []string{"--discard-grace=100ms", "--abort-timeout=2s", "--cache-size=32MiB"},
 		OnExit:          func(nodeID string, reason error) { t.Errorf("%s exited: %v", nodeID, reason) }})
 	require.NoError(t, err)
-	c := &testCluster{Cluster: cluster, recorder: newRecorder(), t: t, binary: binary, nodes: cluster.GetFile().Nodes}
+	c := &testCluster{Cluster: cluster, recorder: newRecorder(), t: t, binary: binary, nodes: cluster.GetFile().Nodes,
+		observer: configObserver{configs: map[wire.Fence]*routing.Config{}}, maxMoveDelay: 200 * time.Millisecond}
 	t.Cleanup(func() {
 		if t.Failed() {
 			c.PrintLogs(t.Logf, 8000)
@@ -81,18 +92,30 @@ func startClusterOf(t *testing.T, binary string, nodeCount int) *testCluster {
 	t.Cleanup(c.pool.Close)
 	c.peerPool = rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewPeerCredentials(c.Secret)})
 	t.Cleanup(c.peerPool.Close)
-	c.admin = adminapi.NewClient(c.pool, cluster.GetFile().ListAddresses())
+	c.openClients(cluster.GetFile().ListAddresses())
+	return c
+}
+
+// getNode returns the node with its current addresses.
+func (c *testCluster) getNode(nodeID string) clusterfile.Node {
+	nodes := c.GetFile().Nodes
+	return nodes[slices.IndexFunc(nodes, func(node clusterfile.Node) bool { return node.ID == nodeID })]
+}
+
+// openClients replaces c.admin and c.stores.
+func (c *testCluster) openClients(seeds []string) {
+	c.seeds, c.admin, c.stores = seeds, adminapi.NewClient(c.pool, seeds), nil
 	for index, node := range c.nodes {
 		c.stores = append(c.stores, c.openS3(node), c.openNative(fmt.Sprint("native-", index), func(options *client.Options) {
 			options.MaxConnections = 2 * (index % 2) // With a full pool, nodes forward for the client.
 		}))
 	}
-	return c
 }
 
 func (c *testCluster) openNative(name string, modify func(*client.Options)) nativeStore {
 	options, err := client.LoadOptions(c.FilePath)
 	require.NoError(c.t, err)
+	options.Addresses = c.seeds
 	modify(&options)
 	opened, err := client.New(options)
 	require.NoError(c.t, err)
@@ -102,7 +125,13 @@ func (c *testCluster) openNative(name string, modify func(*client.Options)) nati
 
 func (c *testCluster) openS3(node clusterfile.Node) s3Store {
 	file := c.GetFile()
-	return s3Store{name: "s3-" + node.ID, Client: s3.New(s3.Options{Region: "us-east-1", BaseEndpoint: &node.S3Endpoint, UsePathStyle: true,
+	// The dialer follows a change of the node's ports, as a DNS name would.
+	httpClient := awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
+		transport.DialContext = func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, strings.TrimPrefix(c.getNode(node.ID).S3Endpoint, "http://"))
+		}
+	})
+	return s3Store{name: "s3-" + node.ID, Client: s3.New(s3.Options{Region: "us-east-1", BaseEndpoint: &node.S3Endpoint, UsePathStyle: true, HTTPClient: httpClient,
 		Retryer: aws.NopRetryer{}, Credentials: credentials.NewStaticCredentialsProvider(file.AccessKey, file.SecretKey, "")})}
 }
 

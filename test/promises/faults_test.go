@@ -2,12 +2,10 @@ package promises
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,10 +13,8 @@ import (
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/clusterfile"
-	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/localcluster"
 	"github.com/reelhouse/reelstore/internal/routing"
-	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 const allNodes = math.MaxInt
@@ -123,48 +119,5 @@ func (c *testCluster) runRandomMove(ctx context.Context) {
 			_ = c.runCommand(ctx, "bucket", "abort-move", name)
 		}
 		return
-	}
-}
-
-// configObserver checks promise 4 on the configs that the copies report.
-type configObserver struct {
-	mutex   sync.Mutex
-	configs map[wire.Fence]*routing.Config
-}
-
-// watchCopy polls one node's copy of a bucket until ctx ends. A node with a new incarnation may have an old disk.
-func (c *testCluster) watchCopy(ctx context.Context, observer *configObserver, node clusterfile.Node, partitionID routing.PartitionID) {
-	previous := new(wire.InspectReply)
-	for clock.Sleep(ctx, 20*time.Millisecond) == nil {
-		reply, err := dispatch.Inspect(ctx, c.pool, node.Address, wire.InspectRequest{PartitionID: partitionID})
-		if err != nil {
-			continue
-		}
-		config := &reply.Config
-		if reply.Standing.Incarnation == previous.Standing.Incarnation && config.Version < previous.Config.Version {
-			c.addViolation("%s went back from %s to %s", node.ID, &previous.Config, config)
-		}
-		previous = reply
-		observer.mutex.Lock()
-		known := observer.configs[wire.NewFence(config)]
-		observer.configs[wire.NewFence(config)] = config
-		observer.mutex.Unlock()
-		switch {
-		case known != nil && !known.IsEqual(config):
-			c.addViolation("%s reports %+v, and another copy reported %+v", node.ID, *config, *known)
-		case config.Move.GapCount > 0:
-			c.addViolation("the verification of %s found %d entries that the feed had not delivered", config, config.Move.GapCount)
-		}
-	}
-}
-
-// countMoves counts the moves whose end some copy has reported.
-func (c *testCluster) countMoves(observer *configObserver) {
-	isCounted := map[routing.MoveRecord]bool{}
-	for _, config := range observer.configs {
-		if move := config.Move; move.EndedAt != 0 && !isCounted[move] {
-			isCounted[move] = true
-			c.countEvent(fmt.Sprint("move ", adminapi.NewMove(config).State))
-		}
 	}
 }

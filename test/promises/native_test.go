@@ -71,12 +71,14 @@ func (s nativeStore) deleteObject(ctx context.Context, name objectName) outcome 
 }
 
 func (s nativeStore) listObjects(ctx context.Context, bucket, prefix, delimiter string) (map[string]string, outcome) {
-	eTags := map[string]string{}
+	eTags, previous := map[string]string{}, ""
 	for item, err := range s.List(ctx, bucket, &client.ListOptions{Prefix: prefix, Delimiter: delimiter}) {
 		if err != nil {
 			return nil, classifyNativeError(err)
+		} else if item.Key <= previous {
+			return nil, outcomeUnordered
 		}
-		eTags[item.Key] = item.ETag
+		eTags[item.Key], previous = item.ETag, item.Key
 	}
 	return eTags, outcomeOK
 }

@@ -15,7 +15,7 @@ type phoneStore struct{ options client.Options }
 func (c *testCluster) openPhone() phoneStore {
 	options, err := client.LoadOptions(c.FilePath)
 	require.NoError(c.t, err)
-	options.MaxConnections = 4
+	options.Addresses, options.MaxConnections = c.seeds, 4
 	return phoneStore{options}
 }
 

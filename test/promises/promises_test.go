@@ -18,7 +18,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/routing"
-	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 var roundCount = flag.Int("rounds", 1, "how often a test injects each fault; a round takes about 20 s")
@@ -91,7 +90,6 @@ func (c *testCluster) requirePromises(expectedEvents ...string) {
 
 // runMixedLoad adds every kind of operation, stale clients and moves to l, and stops l when disturb returns.
 func (c *testCluster) runMixedLoad(l *load, partitionIDs []routing.PartitionID, disturb func()) {
-	observer := &configObserver{configs: map[wire.Fence]*routing.Config{}}
 	partitionIDs = append(partitionIDs, routing.SystemBucketID)
 	for _, user := range c.stores {
 		l.addLoop(30*time.Millisecond, func() { c.runRandomOperation(user) })
@@ -105,17 +103,19 @@ func (c *testCluster) runMixedLoad(l *load, partitionIDs []routing.PartitionID, 
 		l.addLoop(3*time.Second, func() { c.runRandomOperation(stale) })
 	}
 	for range 2 {
-		l.addLoop(200*time.Millisecond, func() { c.runRandomMove(l.ctx) })
+		l.addLoop(c.maxMoveDelay, func() { c.runRandomMove(l.ctx) })
 		l.addLoop(300*time.Millisecond, func() { c.runBucketCycles(l.ctx, drawCycleName()) })
 	}
 	for _, node := range c.nodes {
 		for _, partitionID := range partitionIDs {
-			l.workers.Go(func() { c.watchCopy(l.ctx, observer, node, partitionID) })
+			c.watchCopies(l, node.ID, func() routing.PartitionID { return partitionID })
 		}
+		c.watchCopies(l, node.ID, c.observer.drawChildID)
 	}
 	disturb()
 	l.stop()
-	c.countMoves(observer)
+	c.checkOwners()
+	c.countTransfers()
 }
 
 // listMixedLoadEvents returns the events that a run of runMixedLoad must have had, and others.

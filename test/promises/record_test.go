@@ -2,11 +2,13 @@ package promises
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,6 +23,9 @@ const (
 	outcomeNoBucket     outcome = "no such bucket"
 	outcomeRefused      outcome = "refused"
 	outcomeUnknown      outcome = "unknown"
+	// These outcomes are violations in themselves.
+	outcomeUnordered outcome = "listing out of order"
+	outcomeNoUpload  outcome = "no such upload"
 )
 
 type kind string
@@ -30,6 +35,8 @@ const (
 	kindPut    kind = "put"
 	kindDelete kind = "delete"
 )
+
+const minPartSize = 5 << 20
 
 // absentETag stands for a key without an object.
 const absentETag = "absent"
@@ -46,7 +53,11 @@ type value struct {
 	size        int
 	count       int // The value of a counter.
 	isMultipart bool
+	copySource  *objectName // The object from which an S3 client copies the body, or nil.
 }
+
+// splitParts returns the parts of a multipart upload of body.
+func splitParts(body []byte) [][]byte { return slices.Collect(slices.Chunk(body, minPartSize)) }
 
 func (v *value) generateBody() []byte {
 	var seed [32]byte
@@ -97,13 +108,17 @@ func newRecorder() *recorder {
 
 func (r *recorder) getTime() time.Duration { return time.Since(r.origin) }
 
-// createValue completes template with a seed and the ETag that the store must report.
+// createValue completes template with a seed, unless it has one, and the ETag that the store must report.
 func (r *recorder) createValue(template value) (*value, []byte) {
-	template.seed = rand.Uint64()
+	template.seed = cmp.Or(template.seed, rand.Uint64())
 	body := template.generateBody()
-	digest := md5.Sum(body)
-	if template.eTag = fmt.Sprintf("%x", digest); template.isMultipart {
-		template.eTag = fmt.Sprintf("%x-1", md5.Sum(digest[:]))
+	if template.eTag = fmt.Sprintf("%x", md5.Sum(body)); template.isMultipart {
+		var digests []byte
+		for _, part := range splitParts(body) {
+			digest := md5.Sum(part)
+			digests = append(digests, digest[:]...)
+		}
+		template.eTag = fmt.Sprintf("%x-%d", md5.Sum(digests), len(digests)/md5.Size)
 	}
 	r.values.Store(template.eTag, &template)
 	return &template, body

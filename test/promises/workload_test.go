@@ -34,8 +34,8 @@ func (c *testCluster) readObject(reader store, name objectName) string {
 }
 
 func (c *testCluster) addResult(result operation) {
-	if result.outcome == outcomeNoBucket {
-		c.addViolation("%+v: the bucket exists", result)
+	if result.outcome == outcomeNoBucket || result.outcome == outcomeNoUpload {
+		c.addViolation("%+v: it exists", result)
 		result.outcome = outcomeRefused
 	}
 	c.addOperation(result)
@@ -78,14 +78,12 @@ func (c *testCluster) incrementCounter(writer store, name objectName, next value
 
 // runRandomOperation runs one operation on a key that other clients use at the same time.
 func (c *testCluster) runRandomOperation(user store) {
-	ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
-	defer cancel()
-	generation, choice := int(c.getTime()/generationLength), rand.N(100)
+	generation, choice := c.getGeneration(), rand.N(100)
 	if choice < 10 {
 		generation = rand.N(generation + 1)
 	}
-	bucket, prefix := pickRandom(bucketNames), fmt.Sprintf("%05d/", generation)
-	name := objectName{bucket, fmt.Sprintf("%s%d/%d", prefix, rand.N(4), rand.N(2))}
+	bucket := pickRandom(bucketNames)
+	name := objectName{bucket, drawKey(generation)}
 	switch {
 	case choice < 35:
 		c.readObject(user, name)
@@ -96,28 +94,78 @@ func (c *testCluster) runRandomOperation(user store) {
 			c.writeObject(user, name, drawValue(user), eTag)
 		}
 	case choice < 80:
-		deletion := operation{objectName: name, client: user.getName(), kind: kindDelete, eTag: absentETag, start: c.getTime()}
-		deletion.outcome = user.deleteObject(ctx, name)
-		c.addResult(deletion)
+		c.deleteObject(user, name)
 	case choice < 90:
 		c.incrementCounter(user, objectName{bucket, counterPrefix}, drawValue(user))
 	default:
-		listed := listing{bucket: bucket, prefix: prefix, delimiter: pickRandom([]string{"", "/"}), client: user.getName(), start: c.getTime()}
-		var result outcome
-		if listed.eTags, result = user.listObjects(ctx, bucket, prefix, listed.delimiter); result == outcomeOK {
-			c.addListing(listed)
-		}
+		c.listObjects(user, bucket, formatGeneration(generation), pickRandom([]string{"", "/"}))
 	}
+}
+
+func (c *testCluster) getGeneration() int { return int(c.getTime() / generationLength) }
+
+func formatGeneration(generation int) string { return fmt.Sprintf("%05d/", generation) }
+
+func drawKey(generation int) string {
+	return fmt.Sprintf("%s%d/%d", formatGeneration(generation), rand.N(4), rand.N(2))
+}
+
+func (c *testCluster) deleteObject(user store, name objectName) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
+	defer cancel()
+	deletion := operation{objectName: name, client: user.getName(), kind: kindDelete, eTag: absentETag, start: c.getTime()}
+	deletion.outcome = user.deleteObject(ctx, name)
+	c.addResult(deletion)
+}
+
+// listObjects returns the items, or nil after a failure.
+func (c *testCluster) listObjects(user store, bucket, prefix, delimiter string) map[string]string {
+	ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
+	defer cancel()
+	listed := listing{bucket: bucket, prefix: prefix, delimiter: delimiter, client: user.getName(), start: c.getTime()}
+	var result outcome
+	switch listed.eTags, result = user.listObjects(ctx, bucket, prefix, delimiter); result {
+	case outcomeOK:
+		c.addListing(listed)
+	case outcomeUnordered, outcomeNoBucket:
+		c.addViolation("listing %+v: %s", listed, result)
+	}
+	return listed.eTags
+}
+
+// copyObject writes a new key in any generation, copies it to a key that other clients use, and deletes it.
+func (c *testCluster) copyObject(user s3Store) {
+	bucket, template := pickRandom(bucketNames), drawValue(user)
+	source := objectName{bucket, fmt.Sprintf("%s-source-%x", drawKey(rand.N(c.getGeneration()+1)), rand.Uint32())}
+	if template.seed = rand.Uint64(); rand.N(4) == 0 {
+		template.size = 200<<10 + rand.N(1<<20)
+	}
+	if c.writeObject(user, source, value{seed: template.seed, size: template.size}, "") != outcomeOK {
+		return
+	}
+	template.copySource = &source
+	// After an unknown outcome the source stays, because the copy may not have read it yet.
+	switch result := c.writeObject(user, objectName{bucket, drawKey(c.getGeneration())}, template, ""); result {
+	case outcomeOK:
+		c.countEvent("copy")
+		c.deleteObject(user, source)
+	case outcomeNotFound:
+		c.addViolation("a copy did not find its source %v", source)
+	}
+}
+
+func (c *testCluster) createBucket(ctx context.Context, name string) outcome {
+	return pickRandom(c.stores).createBucket(ctx, name)
 }
 
 // runBucketCycles creates, fills and deletes one name through random clients, until an outcome is not definite.
 func (c *testCluster) runBucketCycles(stop context.Context, bucket string) {
-	for stop.Err() == nil && c.runBucketCycle(bucket) {
+	for stop.Err() == nil && c.runBucketCycle(bucket, c.createBucket) {
 		c.countEvent("bucket cycle")
 	}
 }
 
-func (c *testCluster) runBucketCycle(bucket string) (isComplete bool) {
+func (c *testCluster) runBucketCycle(bucket string, createBucket func(context.Context, string) outcome) (isComplete bool) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
 	defer cancel()
 	name, written := objectName{bucket, "key"}, &value{size: minValueSize}
@@ -135,7 +183,7 @@ func (c *testCluster) runBucketCycle(bucket string) (isComplete bool) {
 	}
 	putObject := func(user store) outcome { return user.putObject(ctx, name, written, written.generateBody(), "") }
 	deleteBucket := func(user store) outcome { return user.deleteBucket(ctx, bucket) }
-	if !checkStep("creation", outcomeOK, func(user store) outcome { return user.createBucket(ctx, bucket) }) ||
+	if !checkStep("creation", outcomeOK, func(store) outcome { return createBucket(ctx, bucket) }) ||
 		!checkStep("read of a new bucket", outcomeNotFound, getObject) {
 		return false
 	}
@@ -147,6 +195,9 @@ func (c *testCluster) runBucketCycle(bucket string) (isComplete bool) {
 	switch put, deletion := putObject(pickRandom(c.stores)), <-deletions; {
 	case put == outcomeOK && deletion == outcomeOK:
 		c.addViolation("bucket %s was deleted with an acknowledged object; a read of it returns %q", bucket, getObject(pickRandom(c.stores)))
+		return false
+	case put == outcomeNoBucket && deletion == outcomePrecondition:
+		c.addViolation("a put did not find bucket %s, whose deletion was refused", bucket)
 		return false
 	case deletion == outcomeOK:
 		c.countEvent("deletion before a racing put")
