@@ -29,7 +29,7 @@ type Options struct {
 	Seeds []string
 	// Clock selects the open windows. The default is time.Now.
 	Clock clock.Clock
-	// Timeout bounds each operation or chunk, retries included.
+	// Timeout bounds each operation or chunk, retries included. It does not run while a chunk is in transit on a slow link.
 	Timeout time.Duration
 	// QueueingAllowance is the queueing delay above which the dispatcher limits its reads and token requests in flight
 	// to a bucket. The default is 200 ms.
@@ -90,6 +90,7 @@ type Dispatcher struct {
 	hedgeDelays          [requestClassCount]hedgeDelay
 	// hotHedgeDelays are for buckets with cache nodes, whose rounds must not delay the hedges of other buckets.
 	hotHedgeDelays [requestClassCount]hedgeDelay
+	links          map[rpc.Method]*linkState
 	rankSeed       maphash.Seed
 	readCache      atomic.Pointer[ReadCache]
 }
@@ -101,7 +102,7 @@ func New(options Options) *Dispatcher {
 	if options.Clock == nil {
 		options.Clock = time.Now
 	}
-	return &Dispatcher{options: options, rankSeed: maphash.MakeSeed()}
+	return &Dispatcher{options: options, links: createLinks(&options), rankSeed: maphash.MakeSeed()}
 }
 
 // computeDeadline returns the time at which an operation that starts now ends.

@@ -43,8 +43,9 @@ type call struct {
 	isForwarded bool
 	// preferred has just answered, so it is less likely to be silent than the other candidates. It may be nil.
 	preferred *server
-	// servedBy and replyBuffer, which may hold the reply's body, are set when the call succeeds.
+	// servedBy, replySize and replyBuffer, which may hold the reply's body, are set when the call succeeds.
 	servedBy    *server
+	replySize   int
 	replyBuffer rpc.BodyBuffer
 }
 
@@ -85,6 +86,7 @@ type operation struct {
 	awaitsForwarder   bool // The last attempt did not go to a source.
 	isHedgePostponed  bool
 	isRefreshing      bool
+	link              *linkUse // nil unless the call transfers a chunk of a client.
 	stopRefresh       context.CancelFunc
 	retryState
 }
@@ -141,7 +143,9 @@ func (d *Dispatcher) runOperation(ctx context.Context, c *call, start *route) (u
 		return 0, failure
 	}
 	o.scheduleAttempt(now, false)
+	o.link = d.beginLinkUse(c, now)
 	configVersion, failure := o.runAttempts(ctx, now)
+	o.link.endUse(ctx, len(c.body)+c.replySize, failure != nil)
 	o.leaveWindow(failure)
 	if o.stopRefresh != nil {
 		o.stopRefresh()
@@ -157,6 +161,9 @@ func (d *Dispatcher) runOperation(ctx context.Context, c *call, start *route) (u
 
 func (o *operation) runAttempts(ctx context.Context, now time.Time) (uint64, *wire.Status) {
 	for ; ; now = time.Now() {
+		if o.link != nil {
+			now = o.observeLink(ctx, now)
+		}
 		if ctx.Err() != nil || !now.Before(o.call.deadline) {
 			return 0, o.describeTimeout(ctx)
 		}
@@ -166,7 +173,11 @@ func (o *operation) runAttempts(ctx context.Context, now time.Time) (uint64, *wi
 				return 0, failure
 			}
 		}
-		if result := o.waitForResult(ctx, min(o.nextAttemptAt.Sub(now), o.call.deadline.Sub(now))); result != nil {
+		timeout := min(o.nextAttemptAt.Sub(now), o.call.deadline.Sub(now))
+		if o.link != nil {
+			timeout = min(timeout, linkSampleInterval)
+		}
+		if result := o.waitForResult(ctx, timeout); result != nil {
 			if configVersion, failure, isFinal := o.handleResult(result, time.Now()); isFinal {
 				return configVersion, failure
 			}
@@ -198,8 +209,8 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	isRetry := o.isRetry(now)
 	o.attemptCount, o.awaitsForwarder = o.attemptCount+1, chosen.isForwarded
 	o.outstanding = append(o.outstanding, chosen.server)
-	request := rpc.Request{Method: c.method, Header: wire.Encode(c.message), Body: c.body, Timeout: c.deadline.Sub(now), IsBulk: c.isBulk,
-		Flow: c.bucketName, IsContinuation: c.method == wire.MethodPut, IsRetry: isRetry, Buffer: c.buffer.Share()}
+	request := rpc.Request{Method: c.method, Header: wire.Encode(c.message), Body: c.body, Timeout: c.deadline.Sub(now) + o.link.getTransitAllowance(),
+		IsBulk: c.isBulk, Flow: c.bucketName, IsContinuation: c.method == wire.MethodPut, IsRetry: isRetry, Buffer: c.buffer.Share()}
 	attempt.StartedAt = chosen.server.endpoint.BeginRequest()
 	// The callback outlives the operation if a hedge wins, so it must not retain the call and its body.
 	dispatcher, results, class, extraDelay := o.dispatcher, o.results, c.class, c.extraHedgeDelay
@@ -273,15 +284,24 @@ func (o *operation) startRefresh(ctx context.Context) {
 	}(o.route, o.stopRefresh)
 }
 
-// handleResult returns isFinal if result ends the operation, and otherwise schedules the next attempt.
-func (o *operation) handleResult(result *attemptResult, now time.Time) (configVersion uint64, failure *wire.Status, isFinal bool) {
+// removeOutstanding records the end of result's refresh or attempt, and returns the index that the attempt had.
+func (o *operation) removeOutstanding(result *attemptResult) (index int) {
 	if result.server == nil {
 		o.isRefreshing = false
+		return 0
+	}
+	index = slices.Index(o.outstanding, result.server)
+	o.outstanding = slices.Delete(o.outstanding, index, index+1)
+	return index
+}
+
+// handleResult returns isFinal if result ends the operation, and otherwise schedules the next attempt.
+func (o *operation) handleResult(result *attemptResult, now time.Time) (configVersion uint64, failure *wire.Status, isFinal bool) {
+	index := o.removeOutstanding(result)
+	if result.server == nil {
 		failure = o.adoptNewestRoute(now)
 		return 0, failure, failure != nil
 	}
-	index := slices.Index(o.outstanding, result.server)
-	o.outstanding = slices.Delete(o.outstanding, index, index+1)
 	status := result.status
 	switch {
 	case status == nil:
@@ -295,7 +315,7 @@ func (o *operation) handleResult(result *attemptResult, now time.Time) (configVe
 	}
 	configVersion = max(result.configVersion, status.Config.GetVersion())
 	if status.Code == wire.CodeOK {
-		o.call.servedBy, o.call.replyBuffer = result.server, result.buffer
+		o.call.servedBy, o.call.replySize, o.call.replyBuffer = result.server, len(result.body), result.buffer
 		for _, overtaken := range o.outstanding[:index] {
 			o.recordOvertaken(overtaken, now)
 		}

@@ -49,6 +49,7 @@ type callerConnection struct {
 	route           route
 	cancelDial      context.CancelFunc
 	isEstablished   atomic.Bool
+	isReceivingBody atomic.Bool     // Maintained on bulk connections only.
 	isGreeted       atomic.Bool     // The server has accepted the connection, and may be delaying its handshake.
 	pausedUntil     atomicTimestamp // The server has announced that it may be silent until then.
 
@@ -175,9 +176,15 @@ func (c *callerConnection) processInput() error {
 		case p.kind == kindRequest:
 			return errors.New("server sent a request, expected a response")
 		}
+		if c.route.isBulk {
+			c.isReceivingBody.Store(p.bodySize > 0)
+		}
 		var response Response
 		if response.Header, response.Body, err = c.frames.readPayload(&p); err != nil {
 			return err
+		}
+		if c.route.isBulk {
+			c.isReceivingBody.Store(false)
 		}
 		response.Buffer = getResponseBuffer(response.Body)
 		if p.kind == kindHeartbeat {

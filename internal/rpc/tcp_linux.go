@@ -25,3 +25,11 @@ func readKernelRoundTrip(raw syscall.RawConn) (roundTrip time.Duration) {
 	})
 	return roundTrip
 }
+
+// countUnacknowledgedBytes returns the output that the kernel holds, whether it has sent it or not.
+func countUnacknowledgedBytes(raw syscall.RawConn) (byteCount int) {
+	_ = raw.Control(func(descriptor uintptr) { // A failure counts as none.
+		byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
+	})
+	return byteCount
+}

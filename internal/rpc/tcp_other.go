@@ -14,4 +14,6 @@ func delayAcknowledgements(syscall.RawConn) {}
 
 func readKernelRoundTrip(syscall.RawConn) time.Duration { return 0 }
 
+func countUnacknowledgedBytes(syscall.RawConn) int { return 0 }
+
 func setDialShare(net.Listener, float64) error { return errors.ErrUnsupported }
