@@ -103,6 +103,8 @@ type Options struct {
 	WaitingMemory int64
 	// SpillDirectory holds the partial chunks of slow uploads, in unlinked files. "" means os.TempDir.
 	SpillDirectory string
+	// GetSpillSpace returns the bytes that SpillDirectory can spare. nil means no limit.
+	GetSpillSpace func() int64
 	// ClientTimeout closes a connection that is idle, or makes no progress with a body, for this long.
 	ClientTimeout time.Duration
 
@@ -141,7 +143,7 @@ func NewServer(options Options) *Server {
 	}
 	s := &Server{
 		options: options, limiter: limiter.New(slotsPerProcessor * runtime.GOMAXPROCS(0)),
-		transfers: transfer.NewManager(transfer.Options{Store: options.Dispatcher, SpillDirectory: options.SpillDirectory,
+		transfers: transfer.NewManager(transfer.Options{Store: options.Dispatcher, SpillDirectory: options.SpillDirectory, GetSpillSpace: options.GetSpillSpace,
 			MemoryBytes: cmp.Or(options.TransferMemory, DefaultTransferMemory), MaxSpillFileCount: int64(options.MaxConnections+1) / 2}),
 		uploads: multipart.Service{Dispatcher: options.Dispatcher, Clock: options.Clock, MinPartSize: multipart.DefaultMinPartSize},
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/multipart"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/s3"
+	"github.com/reelhouse/reelstore/internal/storage"
 )
 
 func (s *server) startS3(listener net.Listener, tlsConfig *tls.Config) {
@@ -17,6 +18,7 @@ func (s *server) startS3(listener net.Listener, tlsConfig *tls.Config) {
 		GetConnectionLimit: s.descriptors.getS3Limit,
 		// The system's temporary directory may be in memory.
 		SpillDirectory: s.config.DataDirectory,
+		GetSpillSpace:  func() int64 { return s.node.Store.GetSpareBytes(storage.ClassBody) },
 		Logger:         s.logger, OnRequest: s.requests.ObserveS3Request,
 	})
 	s.drainS3, s.descriptors.countS3Connections = gateway.Shutdown, gateway.CountConnections

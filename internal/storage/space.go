@@ -150,9 +150,12 @@ func (s *Store) createDiskFullError(class WriteClass) error {
 
 // HasSpace reports whether a write of class should be started. It turns false a seventh above the floor of class, so
 // that the writes that have started still fit. It makes no system call.
-func (s *Store) HasSpace(class WriteClass) bool {
+func (s *Store) HasSpace(class WriteClass) bool { return s.GetSpareBytes(class) >= 0 }
+
+// GetSpareBytes returns how many bytes may be written before HasSpace turns false. It is negative afterwards.
+func (s *Store) GetSpareBytes(class WriteClass) int64 {
 	budget := s.space.budget.Load()
-	return s.getAvailableBytes(budget) >= budget.getFloor(class)*8/7
+	return s.getAvailableBytes(budget) - budget.getFloor(class)*8/7
 }
 
 // IsNearlyFull reports whether only the reserve is available.

@@ -7,6 +7,7 @@ package transfer
 import (
 	"context"
 	"io"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -36,14 +37,18 @@ type Options struct {
 	// SpillDirectory holds unlinked files with at most one chunk each. "" means os.TempDir.
 	SpillDirectory    string
 	MaxSpillFileCount int64
+	// GetSpillSpace returns the bytes that SpillDirectory can spare. nil means no limit.
+	GetSpillSpace func() int64
 }
 
 // Manager accounts for the memory of all transfers of one server.
 type Manager struct {
-	store          ChunkStore
-	spillDirectory string
+	store             ChunkStore
+	spillDirectory    string
+	getSpillSpace     func() int64
+	maxSpillFileCount int64
 
-	spillFiles      *semaphore.Weighted
+	spillFileCount  atomic.Int64
 	receivingMemory *semaphore.Weighted // Chunks that are arriving from clients.
 	sendingMemory   *semaphore.Weighted // Complete chunks. It is never held while waiting for a client.
 	readAheadMemory *semaphore.Weighted
@@ -55,8 +60,7 @@ type Manager struct {
 func NewManager(options Options) *Manager {
 	eighth := options.MemoryBytes / 8
 	return &Manager{
-		store: options.Store, spillDirectory: options.SpillDirectory,
-		spillFiles:      semaphore.NewWeighted(options.MaxSpillFileCount),
+		store: options.Store, spillDirectory: options.SpillDirectory, getSpillSpace: options.GetSpillSpace, maxSpillFileCount: options.MaxSpillFileCount,
 		receivingMemory: semaphore.NewWeighted(2 * eighth),
 		sendingMemory:   semaphore.NewWeighted(max(2*eighth, object.ChunkSize)),
 		readAheadMemory: semaphore.NewWeighted(3 * eighth),

@@ -82,12 +82,13 @@ func createManager(t *testing.T, memoryBytes int64) (*Manager, *memoryStore) {
 	store, directory := new(memoryStore), t.TempDir()
 	manager := NewManager(Options{Store: store, MemoryBytes: memoryBytes, SpillDirectory: directory, MaxSpillFileCount: 100})
 	t.Cleanup(func() {
-		for pool, size := range map[*semaphore.Weighted]int64{manager.spillFiles: 100, manager.receivingMemory: memoryBytes / 4,
+		for pool, size := range map[*semaphore.Weighted]int64{manager.receivingMemory: memoryBytes / 4,
 			manager.sendingMemory: max(memoryBytes/4, object.ChunkSize), manager.readAheadMemory: memoryBytes / 8 * 3, manager.bufferMemory: memoryBytes / 8} {
 			require.True(t, pool.TryAcquire(size))
 		}
 		files, _ := os.ReadDir(directory)
 		require.Empty(t, files)
+		require.Zero(t, manager.spillFileCount.Load())
 		require.Zero(t, store.openReaderCount.Load())
 	})
 	return manager, store
@@ -131,6 +132,43 @@ func TestFailedUploadReturnsItsCause(t *testing.T) {
 		require.ErrorIs(t, err, store.putErr)
 		require.EqualValues(t, 2, store.releaseCount.Load())
 	}
+}
+
+func TestSpillFilesStayWithinTheSpareSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		manager, _ := createManager(t, 0)
+		manager.getSpillSpace = func() int64 { return 3 * object.ChunkSize }
+		var uploads sync.WaitGroup
+		defer uploads.Wait()
+		for range 3 {
+			reader, writer := io.Pipe()
+			defer writer.CloseWithError(io.ErrUnexpectedEOF)
+			uploads.Go(func() {
+				_, err := manager.Upload(t.Context(), "bucket", "key", reader, UploadOptions{MaxSize: 1 << 30})
+				assert.ErrorIs(t, err, io.ErrUnexpectedEOF)
+			})
+		}
+		synctest.Wait()
+		_, err := manager.Upload(t.Context(), "bucket", "key", bytes.NewReader(createData(object.ChunkSize)), UploadOptions{MaxSize: 1 << 30})
+		require.ErrorContains(t, err, "its disk can buffer")
+	})
+}
+
+func TestSlowUploadUsesMemoryOnNearlyFullDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		manager, store := createManager(t, 64<<20)
+		manager.getSpillSpace = func() int64 { return -1 }
+		data := createData(3 * object.ChunkSize)
+		reader, writer := io.Pipe()
+		go func() {
+			time.Sleep(2 * slowChunkDuration)
+			_, err := writer.Write(data)
+			writer.CloseWithError(err)
+		}()
+		upload, err := manager.Upload(t.Context(), "bucket", "key", reader, UploadOptions{MaxSize: 1 << 30})
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(data, store.readUpload(upload)))
+	})
 }
 
 func TestStalledUploadsDoNotBlockOthers(t *testing.T) {

@@ -152,7 +152,8 @@ func (r *receiver) receiveChunk(ctx context.Context) (received chunk, err error)
 	}
 	startedAt := time.Now()
 	size, allocatedSize := int64(0), getAllocatedSize(capacity)
-	if !r.isSlow && r.manager.receivingMemory.TryAcquire(allocatedSize) {
+	prefersDisk := r.isSlow && (r.spillFile != nil || r.manager.canHoldSpillFiles(r.manager.spillFileCount.Load()+1))
+	if !prefersDisk && r.manager.receivingMemory.TryAcquire(allocatedSize) {
 		defer r.manager.receivingMemory.Release(allocatedSize)
 		received.data, received.isLast, err = fillBuffer(r.body, received.allocateData(capacity))
 		size = int64(len(received.data))
@@ -185,11 +186,12 @@ func (r *receiver) receiveChunk(ctx context.Context) (received chunk, err error)
 // spillChunk copies up to capacity bytes of the body to the start of the spill file.
 func (r *receiver) spillChunk(capacity int64) (size int64, isLast bool, err error) {
 	if r.spillFile == nil {
-		if !r.manager.spillFiles.TryAcquire(1) {
-			return 0, false, s3error.New(s3error.SlowDown, "the node is receiving too many uploads")
+		if !r.manager.canHoldSpillFiles(r.manager.spillFileCount.Add(1)) {
+			r.manager.spillFileCount.Add(-1)
+			return 0, false, s3error.New(s3error.SlowDown, "the node is receiving more uploads than its memory and its disk can buffer")
 		}
 		if r.spillFile, err = os.CreateTemp(r.manager.spillDirectory, "reelstore-upload-"); err != nil {
-			r.manager.spillFiles.Release(1)
+			r.manager.spillFileCount.Add(-1)
 			return 0, false, createSpillError(err)
 		}
 		os.Remove(r.spillFile.Name())
@@ -208,6 +210,11 @@ func (r *receiver) spillChunk(capacity int64) (size int64, isLast bool, err erro
 	return size, isLast, nil
 }
 
+// canHoldSpillFiles counts each file as a whole chunk that is yet to be written, because any of them may grow to one.
+func (m *Manager) canHoldSpillFiles(fileCount int64) bool {
+	return fileCount <= m.maxSpillFileCount && (m.getSpillSpace == nil || fileCount*object.ChunkSize <= m.getSpillSpace())
+}
+
 func createSpillError(err error) error {
 	return s3error.New(s3error.ServiceUnavailable, "buffer the upload on disk: %v", err)
 }
@@ -215,7 +222,7 @@ func createSpillError(err error) error {
 func (r *receiver) closeSpillFile() {
 	if r.spillFile != nil {
 		r.spillFile.Close()
-		r.manager.spillFiles.Release(1)
+		r.manager.spillFileCount.Add(-1)
 	}
 }
 
