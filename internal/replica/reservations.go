@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -16,24 +17,15 @@ type reservationTable struct {
 	floor atomic.Uint64
 }
 
-// raiseTimestamp raises slot to timestamp and returns its previous value.
-func raiseTimestamp(slot *atomic.Uint64, timestamp uint64) uint64 {
-	for {
-		if previous := slot.Load(); previous >= timestamp || slot.CompareAndSwap(previous, timestamp) {
-			return previous
-		}
-	}
-}
-
 // reserveTimestamp reserves query.Reserve for the query's key and returns the previous reservation. The slot does not
 // depend on the bucket ID, which a split changes.
 func (t *reservationTable) reserveTimestamp(query *wire.VersionQuery) uint64 {
-	return max(raiseTimestamp(&t.slots[xxh3.HashString(query.Key)%uint64(len(t.slots))], query.Reserve), t.floor.Load())
+	return max(storage.RaiseWord(&t.slots[xxh3.HashString(query.Key)%uint64(len(t.slots))], query.Reserve), t.floor.Load())
 }
 
 // InheritReservation reserves timestamp for every key, together with all that the high-water mark has recorded.
 func (r *Registry) InheritReservation(timestamp uint64) error {
 	highest, err := r.store.RaiseReservation(timestamp)
-	raiseTimestamp(&r.reservations.floor, highest)
+	storage.RaiseWord(&r.reservations.floor, highest)
 	return err
 }

@@ -37,10 +37,11 @@ func (s *Store) RaiseReservation(timestamp uint64) (uint64, error) {
 	return s.options.Mark.RaiseReservation(timestamp), nil
 }
 
-func raiseWord(word *atomic.Uint64, value uint64) uint64 {
+// RaiseWord raises word to value, and returns its previous value.
+func RaiseWord(word *atomic.Uint64, value uint64) uint64 {
 	for {
 		if previous := word.Load(); previous >= value || word.CompareAndSwap(previous, value) {
-			return max(previous, value)
+			return previous
 		}
 	}
 }
@@ -84,7 +85,7 @@ func (m *MemoryMark) Advance(position uint64) {
 
 // RaiseReservation implements Mark.
 func (m *MemoryMark) RaiseReservation(timestamp uint64) uint64 {
-	return raiseWord(&m.reservation, timestamp)
+	return max(RaiseWord(&m.reservation, timestamp), timestamp)
 }
 
 // Clone returns an independent copy. To simulate a crash, clone the mark first and the filesystem second.
@@ -172,7 +173,7 @@ func (m *FileMark) Advance(position uint64) { m.words.position.Store(position) }
 
 // RaiseReservation implements Mark.
 func (m *FileMark) RaiseReservation(timestamp uint64) uint64 {
-	return raiseWord(&m.words.reservation, timestamp)
+	return max(RaiseWord(&m.words.reservation, timestamp), timestamp)
 }
 
 // Close releases the lock and keeps the file. The store must be closed first.
