@@ -70,9 +70,12 @@ func (r *Repairer) fetchLowerEntry(ctx context.Context, config *routing.Config, 
 // an error unless their replies would suffice for this source to recover from a lost disk (R11).
 func (r *Repairer) fetchHighestEntry(ctx context.Context, config *routing.Config, key string) (highest replica.Item, err error) {
 	own := routing.NewSet(config.FindIndex(r.puller.caller.NodeID))
-	_, err = peer.Gather(ctx, r.puller.caller, peer.Request{Config: config, Targets: config.GetMembers() &^ own, Method: wire.MethodBackfill,
-		Message: &wire.FetchRequest{Fence: wire.NewFence(config), Keys: []string{key}},
-	}, func(replies *peer.Replies[wire.FetchReply]) bool {
+	request := peer.Request{Config: config, Targets: config.GetMembers() &^ own, Method: wire.MethodBackfill,
+		Message: &wire.FetchRequest{Fence: wire.NewFence(config), Keys: []string{key}}}
+	for index := range request.Targets.All() {
+		request.Timeout = max(request.Timeout, r.puller.caller.GetTransferTimeout(config.Sources[index].Address))
+	}
+	_, err = peer.Gather(ctx, r.puller.caller, request, func(replies *peer.Replies[wire.FetchReply]) bool {
 		evidence := routing.SyncEvidence{Synced: own, Lost: own}
 		for index := range replies.Responders.All() {
 			if items, err := replica.SplitFetched(replies.Messages[index], replies.Bodies[index]); err == nil && items[0].Entry != nil {

@@ -63,6 +63,21 @@ func TestDamagedPartialWriteDoesNotBlockRecovery(t *testing.T) {
 	}
 }
 
+// The other sources take longer for one entry than the default timeout of a peer's request.
+func TestDamagedPartialWriteIsRolledBackOnSlowDisks(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		written := s.putOn("a", "b", "c")
+		s.corruptBody("a", s.putOn("a").body)
+		s.network.removeFaults()
+		s.network.dropMessages(matchRequests(wire.MethodFeed), matchBucket(s.partitionID))
+		s.delayMessages(func(*message) time.Duration { return 5 * time.Second },
+			func(m *message) bool { return m.response != nil && m.request.Method == wire.MethodBackfill })
+		require.NoError(s.t, s.getMachine("a").getNode().Store.Scrub(s.t.Context()))
+		time.Sleep(time.Minute)
+		s.requireHolder("a", written)
+	})
+}
+
 // a has voted for a write, which is then damaged there, while the copy for b is still in flight. If a gives the write up,
 // b's late vote must not complete a quorum with a's.
 func TestRollbackFencesVoteForDamagedWrite(t *testing.T) {
