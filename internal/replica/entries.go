@@ -138,9 +138,14 @@ func (r *Replica) RollBack(version uint64, damaged *storage.Stored, replacement 
 // ApplyChunk stores a chunk under the fence of version. The store verifies its size and checksum. lifetime is that of
 // the blob on the source of an import, or 0 for a full one.
 func (r *Replica) ApplyChunk(version uint64, chunk object.ChunkID, checksum uint32, body []byte, lifetime time.Duration) error {
+	return r.ApplyChunkOfClass(version, chunk, checksum, body, lifetime, storage.ClassBody)
+}
+
+// ApplyChunkOfClass is ApplyChunk for a chunk that may use the space of class.
+func (r *Replica) ApplyChunkOfClass(version uint64, chunk object.ChunkID, checksum uint32, body []byte, lifetime time.Duration, class storage.WriteClass) error {
 	return r.updateFenced(version, len(body), func(transaction *storage.Transaction, sourceID routing.SourceID) error {
 		transaction.OnCommit(r.markChanged)
-		transaction.AllowClass(r.registry.getImportClass(r.pending.Config, ""))
+		transaction.AllowClass(max(class, r.registry.getImportClass(r.pending.Config, "")))
 		_, err := transaction.ImportChunk(sourceID, chunk, checksum, body, lifetime)
 		return err
 	})

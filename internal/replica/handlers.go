@@ -60,8 +60,9 @@ func (r *Registry) passFence(fence wire.Fence) (*Replica, *routing.Config, error
 	return replica, config, err
 }
 
-// ChunkFetcher runs store, and again after it has fetched from peers the chunks that store reports as missing.
-type ChunkFetcher func(ctx context.Context, replica *Replica, config *routing.Config, store func() error) error
+// ChunkFetcher runs store, and again after it has fetched from peers the chunks that store reports as missing. They may
+// use the space of class.
+type ChunkFetcher func(ctx context.Context, replica *Replica, config *routing.Config, class storage.WriteClass, store func() error) error
 
 // Register adds the handlers that need only this node's own state, and fetchChunks.
 func (r *Registry) Register(mux *wire.Mux, fetchChunks ChunkFetcher) {
@@ -76,7 +77,7 @@ func (r *Registry) Register(mux *wire.Mux, fetchChunks ChunkFetcher) {
 		if err := request.Entry.ValidateSizes(call.Body); err != nil {
 			return nil, nil, wire.WrapInvalid(err)
 		}
-		return new(wire.Vote), nil, fetchChunks(ctx, call.Replica, call.Config, func() error {
+		return new(wire.Vote), nil, fetchChunks(ctx, call.Replica, call.Config, getPushClass(request), func() error {
 			return call.Replica.applyItems(request.ConfigVersion, wire.Cursor{}, []Item{{&request.Entry, call.Body}},
 				func(*routing.Config, string) storage.WriteClass { return getPushClass(request) })
 		})
@@ -94,7 +95,7 @@ func (r *Registry) Register(mux *wire.Mux, fetchChunks ChunkFetcher) {
 				return nil, nil, wire.WrapInvalid(err)
 			}
 		}
-		err = fetchChunks(ctx, call.Replica, call.Config, func() (err error) {
+		err = fetchChunks(ctx, call.Replica, call.Config, storage.ClassBody, func() (err error) {
 			reply, body, err = call.Replica.VoteOnInstance(request, call.Body)
 			return err
 		})

@@ -52,6 +52,15 @@ func (r *Registry) CheckFreeSpace() error {
 	return nil
 }
 
+// CheckChunkSpace returns CodeDiskFull if this node should not fetch chunkCount chunks of class for an entry. Chunks that
+// may use the reserve must all fit, because some of them alone would only spend it. The last may be short.
+func (r *Registry) CheckChunkSpace(class storage.WriteClass, chunkCount int) error {
+	if r.store.IsNearlyFull() && (class == storage.ClassBody || r.store.GetSpareBytes(class) < int64(chunkCount-1)*object.ChunkSize) {
+		return r.createDiskFullError()
+	}
+	return nil
+}
+
 func (r *Registry) createDiskFullError() error {
 	return wire.NewError(wire.CodeDiskFull, "the disk of node %s is nearly full", r.nodeID)
 }

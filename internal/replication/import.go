@@ -296,13 +296,13 @@ func (t transfer) fetchChunk(ctx context.Context, index int, chunk object.ChunkI
 }
 
 // StoreWithChunks is the replica.ChunkFetcher of a source that receives an entry without having all its chunks (R6).
-func (p *Puller) StoreWithChunks(ctx context.Context, local *replica.Replica, config *routing.Config, store func() error) error {
+func (p *Puller) StoreWithChunks(ctx context.Context, local *replica.Replica, config *routing.Config, class storage.WriteClass, store func() error) error {
 	err := store()
 	missing, isMissing := errors.AsType[*storage.MissingChunksError](err)
 	if !isMissing {
 		return err
 	}
-	if err := p.replicas.CheckFreeSpace(); err != nil {
+	if err := p.replicas.CheckChunkSpace(class, len(missing.Chunks)); err != nil {
 		return err
 	}
 	rows := make([]wire.FeedRow, len(missing.Chunks))
@@ -310,7 +310,19 @@ func (p *Puller) StoreWithChunks(ctx context.Context, local *replica.Replica, co
 		rows[index].Chunk = chunk
 	}
 	waitForPushedChunks(ctx, local, rows)
-	return p.newRepair(local, config, wire.MethodFetchChunk).storeWithChunks(ctx, store)
+	repair := p.newRepair(local, config, wire.MethodFetchChunk)
+	repair.sink = classSink{local, class}
+	return repair.storeWithChunks(ctx, store)
+}
+
+// classSink is a replica whose chunks may use the space of class.
+type classSink struct {
+	*replica.Replica
+	class storage.WriteClass
+}
+
+func (s classSink) ApplyChunk(configVersion uint64, chunk object.ChunkID, checksum uint32, body []byte, lifetime time.Duration) error {
+	return s.ApplyChunkOfClass(configVersion, chunk, checksum, body, lifetime, s.class)
 }
 
 // newRepair returns a transfer into local that starts with the fastest other member.

@@ -71,19 +71,23 @@ func TestFullSourcesServeReadsAndDeletes(t *testing.T) {
 }
 
 func TestWriteBackUsesTheReserveOnlyIfTheQuorumNeedsIt(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.fillDisks("c")
-		w := s.newPut(testKey)
-		w.condition = history.IfAbsent
-		require.NoError(t, s.newClientVia(time.Second, "a").writeObject(w))
-		s.requireRead(w.content, "c")
-		time.Sleep(time.Second)
-		require.False(t, s.isLiveOn("c", testKey))
+	for _, isChunked := range []bool{false, true} {
+		t.Run(fmt.Sprint("chunked=", isChunked), func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.fillDisks("c")
+				w := s.newPut(testKey)
+				w.condition, w.isChunked = history.IfAbsent, isChunked
+				require.NoError(t, s.newClientVia(time.Second, "a").writeObject(w))
+				s.requireRead(w.content, "c")
+				time.Sleep(time.Second)
+				require.False(t, s.isLiveOn("c", testKey))
 
-		s.network.dropMessages(matchCrossing("b"))
-		s.requireRead(w.content, "a", "c")
-		s.requireHolder("c", w.content)
-	})
+				s.network.dropMessages(matchCrossing("b"))
+				s.requireRead(w.content, "a", "c")
+				s.requireHolder("c", w.content)
+			})
+		})
+	}
 }
 
 func TestFullSourceImportsTheDeletesThatItMissed(t *testing.T) {
