@@ -14,11 +14,14 @@ import (
 // utilizationSmoothing gives the moving average a time constant of about a second.
 const utilizationSmoothing = 0.2
 
+// saturatedQueueLoad is a mean queueing delay of about 8 ms. It shows saturation whichever resource is short.
+const saturatedQueueLoad = 185
+
 // recordUtilization updates the utilization that the placer sees. Nodes on a loopback address share their machine, so a
 // split relieves only what their own process uses.
 func (n *Node) recordUtilization(sample cpuusage.Sample) {
 	utilization := sample.Total
-	if n.Admission.GetLoad() == math.MaxUint8 {
+	if n.Admission.GetLoad() >= saturatedQueueLoad {
 		utilization = 1
 	} else if isLoopback(n.options.Address) {
 		utilization = sample.Process

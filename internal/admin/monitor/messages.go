@@ -80,7 +80,7 @@ type NodeReport struct {
 type Demand struct {
 	Partitions  []PartitionLoad // The busiest.
 	OtherLoad   float32
-	Utilization float32 // Of the node's processors, from 0 to 1. It is 1 while the node refuses requests.
+	Utilization float32 // Of the node's processors, from 0 to 1. It is 1 while requests queue long or are refused.
 }
 
 // PartitionLoad is the load of the requests for one partition that arrive at a node, which need not be a source.

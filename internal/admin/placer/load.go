@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/admin/monitor"
 	"github.com/reelhouse/reelstore/internal/placement"
 	"github.com/reelhouse/reelstore/internal/routing"
 )
@@ -14,7 +15,9 @@ import (
 // The placer relieves a node that is busy and has clearly more load than the mean. A balanced cluster therefore splits
 // nothing, however busy it is, and neither does an idle one. journal/split-policy.md has the reasons.
 const (
+	// A node is busy from busyUtilization on, and then until it falls below idleUtilization.
 	busyUtilization      = 0.3
+	idleUtilization      = 0.2
 	saturatedUtilization = 0.85
 
 	// These are multiples of the mean load of a node. A move fills no node beyond destinationFactor, which is below
@@ -41,10 +44,22 @@ const (
 // overloadedNode is a node that the placer may relieve.
 type overloadedNode struct {
 	*placement.Node
-	meanLoad    float64
-	utilization float64 // Includes its share of the work that cache nodes do for its partitions.
-	isSustained bool
-	configs     []*routing.Config // Of its busy partitions, the busiest first.
+	meanLoad                float64
+	utilization             float64 // Includes its share of the work that cache nodes do for its partitions.
+	isUtilized, isSustained bool
+	configs                 []*routing.Config // Of its busy partitions, the busiest first.
+}
+
+// planPolicy plans the splits and moves that no fault or operator requires. It visits every partition, so it runs no more
+// often than the reports can change.
+func (p *pass) planPolicy(mayMove bool) {
+	if p.Now.Sub(p.memory.plannedAt).Abs() < monitor.GetPollInterval(len(p.View))/4 {
+		p.hasPolicyWork = p.memory.hasWork
+		return
+	}
+	p.planLoad(mayMove)
+	p.planSizeSplits()
+	p.memory.plannedAt, p.memory.hasWork = p.Now, p.hasPolicyWork
 }
 
 // planLoad splits and moves the partitions of overloaded nodes.
@@ -55,7 +70,7 @@ func (p *pass) planLoad(mayMove bool) {
 		return
 	}
 	p.countMoves()
-	nodes, isFollowUp := p.listOverloadedNodes(), p.Now.Sub(p.memory.relievedAt).Abs() < followUpPeriod
+	nodes, isFollowUp := p.listOverloadedNodes(previous), p.Now.Sub(p.memory.relievedAt).Abs() < followUpPeriod
 	p.hasPolicyWork = p.hasPolicyWork || isFollowUp
 	for _, node := range nodes {
 		if p.moveCounts[node.NodeID] > 0 { // This pass has given it a transfer.
@@ -82,7 +97,7 @@ func (p *pass) getUtilization(nodeID routing.NodeID) float64 {
 
 func (p *pass) hasBusyNode() bool {
 	for nodeID, node := range p.View {
-		if !node.IsDown() && p.getUtilization(nodeID) >= busyUtilization {
+		if !node.IsDown() && p.getUtilization(nodeID) >= idleUtilization {
 			return true
 		}
 	}
@@ -94,7 +109,7 @@ func (p *pass) sumPartitionWork() map[routing.PartitionID]float64 {
 	work := map[routing.PartitionID]float64{}
 	for _, node := range p.View {
 		demand := &node.Report.Demand
-		if node.IsDown() || demand.Utilization < busyUtilization {
+		if node.IsDown() || demand.Utilization < idleUtilization {
 			continue
 		}
 		totalLoad := demand.OtherLoad
@@ -130,7 +145,7 @@ func computeMeanLoads(nodes []*placement.Node) map[string]float64 {
 
 // listOverloadedNodes returns the overloaded nodes, the worst first. It leaves out those that take part in a transfer,
 // whose utilization is not that of their load.
-func (p *pass) listOverloadedNodes() (overloaded []*overloadedNode) {
+func (p *pass) listOverloadedNodes(previous map[routing.NodeID]time.Time) (overloaded []*overloadedNode) {
 	configs, means, work := map[routing.NodeID][]*routing.Config{}, computeMeanLoads(p.candidates), p.sumPartitionWork()
 	for _, config := range p.Configs {
 		if p.loads[config.PartitionID] > 0 {
@@ -148,6 +163,7 @@ func (p *pass) listOverloadedNodes() (overloaded []*overloadedNode) {
 			return cmp.Or(cmp.Compare(p.loads[right.PartitionID], p.loads[left.PartitionID]), cmp.Compare(left.PartitionID, right.PartitionID))
 		})
 		node.utilization = max(p.getUtilization(node.NodeID), work[node.configs[0].PartitionID]/routing.CopyCount)
+		node.isUtilized = node.utilization >= busyUtilization || node.utilization >= idleUtilization && !previous[node.NodeID].IsZero()
 		if p.isOverloaded(node) || p.limits.SplitLoad > 0 && p.loads[node.configs[0].PartitionID] > float64(p.limits.SplitLoad) {
 			overloaded = append(overloaded, node)
 		}
@@ -158,7 +174,7 @@ func (p *pass) listOverloadedNodes() (overloaded []*overloadedNode) {
 
 // isOverloaded counts the splits and moves that this pass has planned.
 func (p *pass) isOverloaded(node *overloadedNode) bool {
-	return node.utilization >= busyUtilization && node.Load > max(overloadFactor*node.meanLoad, placement.MinLoad)
+	return node.isUtilized && node.Load > max(overloadFactor*node.meanLoad, placement.MinLoad)
 }
 
 // relieveNode splits the node's hot partitions. If it has none it moves copies, and as the last resort splits a warm

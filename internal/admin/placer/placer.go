@@ -129,8 +129,7 @@ func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
 	if p.memory.dropExpiredSearches(time.Now()); time.Since(p.passedAt) > maxPassInterval { // Another node has led since.
 		p.memory.overloadedSince = nil
 	}
-	decisions.planLoad(current == nil)
-	decisions.planSizeSplits()
+	decisions.planPolicy(current == nil)
 	p.startSearches(ctx, snapshot, decisions.queries)
 	for partitionID, recent := range p.failures {
 		if time.Since(recent.failedAt) > retryDelay+proposalTimeout {

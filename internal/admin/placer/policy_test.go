@@ -296,6 +296,19 @@ func TestNothingSplitsWithoutGain(t *testing.T) {
 	}
 }
 
+func TestLoadThatFluctuatesAroundTheThresholdSplits(t *testing.T) {
+	runModel(t, 12, func(m *model) {
+		bucket := m.buckets[m.addBucket(modelBucket{})]
+		for range 5 {
+			bucket.load = 0.4 * routing.CopyCount * nodeCapacity
+			m.runFor(4 * time.Second)
+			bucket.load = 0.25 * routing.CopyCount * nodeCapacity
+			m.runFor(time.Second)
+		}
+		assert.Equal(m, 1, m.splitCount)
+	})
+}
+
 func TestShortBurstSplitsNothing(t *testing.T) {
 	runModel(t, 12, func(m *model) {
 		bucket := m.buckets[m.addBucket(modelBucket{})]

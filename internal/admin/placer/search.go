@@ -60,6 +60,8 @@ type policyMemory struct {
 	searches        map[searchKey]*pointSearch
 	overloadedSince map[routing.NodeID]time.Time
 	relievedAt      time.Time // Of the last split or move by load.
+	plannedAt       time.Time
+	hasWork         bool // At plannedAt.
 }
 
 func (m *policyMemory) findSearch(query pointQuery) *pointSearch { return m.searches[query.getKey()] }
