@@ -117,10 +117,19 @@ type write struct {
 	shouldReserve bool
 	condition     history.Condition
 	expected      *content // For history.IfValue.
+	// delay separates the chunks and the token from the put, so that another partition may receive that.
+	delay time.Duration
 }
 
 func (w *write) getOptions() dispatch.WriteOptions {
-	return dispatch.WriteOptions{Condition: w.getCondition(), ShouldReserve: w.shouldReserve}
+	options := dispatch.WriteOptions{Condition: w.getCondition(), ShouldReserve: w.shouldReserve}
+	if w.delay > 0 {
+		options.BeforeStore = func() error {
+			time.Sleep(w.delay)
+			return nil
+		}
+	}
+	return options
 }
 
 func (w *write) getCondition() wire.Condition {

@@ -40,7 +40,8 @@ func newFaultInjector(r *run) *faultInjector {
 		f.faults = append(drawActions(f.random, .6, f.wipeDisk, f.restoreDisk, f.restoreDisk, f.corruptDisk),
 			drawActions(f.random, .5, f.rebootMachine, f.cutAllPower, f.cutLink, f.partitionNetwork, f.blockWrites)...)
 	case category == categorySplits:
-		f.faults = drawActions(f.random, .4, f.cutLink, f.blockWrites, f.partitionNetwork, f.pauseProcess, f.crashProcess, f.rebootMachine, f.wipeDisk, f.restoreDisk)
+		f.faults = drawActions(f.random, .4, f.cutLink, f.blockWrites, f.partitionNetwork, f.pauseProcess, f.crashProcess, f.rebootMachine, f.wipeDisk, f.restoreDisk,
+			f.blockConfigs, f.blockConfigs)
 	default:
 		f.faults = drawActions(f.random, .4, f.cutLink, f.cutLink, f.blockWrites, f.partitionNetwork, f.crashProcess, f.rebootMachine, f.restoreDisk)
 	}
@@ -162,6 +163,14 @@ func (f *faultInjector) blockWrites(host *machine) {
 	f.trace.addEvent("fault: writes to %s are blocked", host.name)
 	f.scheduleUndo("blocked writes", pickValue(f.random, f.network.dropMessages, f.network.holdMessages, f.network.rejectMessages)(matchReceiver(host.name),
 		matchRequests(wire.MethodReplicate, wire.MethodReplicateChunk, wire.MethodInstancePaxos, wire.MethodPut)).releaseMessages)
+}
+
+// blockConfigs keeps pushed configs and the directory's feed from host, so that it misses steps of a split.
+func (f *faultInjector) blockConfigs(host *machine) {
+	f.trace.addEvent("fault: configs to %s are blocked", host.name)
+	isPush := matchAll(matchRequests(wire.MethodExchangeConfig), matchReceiver(host.name))
+	isPull := matchAll(matchRequests(wire.MethodFeed), matchSender(host.name), matchBucket(routing.SystemBucketID))
+	f.scheduleUndo("blocked configs", pickValue(f.random, f.network.holdMessages, f.network.rejectMessages)(func(m *message) bool { return isPush(m) || isPull(m) }).releaseMessages)
 }
 
 func (f *faultInjector) jumpClock(host *machine) {

@@ -108,6 +108,9 @@ func (w *workload) drawWrite(bucket, key string, deleteRate float64) write {
 	r := w.random
 	drawn := write{bucket: bucket, key: key, isChunked: r.drawEvent(w.profile.chunkedRate), shouldReserve: r.drawEvent(.2),
 		expected: w.lastSeen[bucket+"/"+key]}
+	if w.profile.hasSplits && r.drawEvent(.15) {
+		drawn.delay = r.drawHeavyTailed(500 * time.Millisecond)
+	}
 	if !r.drawEvent(deleteRate) {
 		size := r.IntN(pickValue(r, 100, 100, 4000))
 		if r.drawEvent(w.profile.largeRate) {
