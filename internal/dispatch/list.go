@@ -35,8 +35,10 @@ type ListOptions struct {
 func (d *Dispatcher) List(ctx context.Context, bucket string, options ListOptions) (*wire.ListReply, error) {
 	limit := min(cmp.Or(options.Limit, defaultListLimit), wire.MaxListLimit)
 	request := wire.ListRequest{Prefix: options.Prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter, Limit: limit}
-	for items := []wire.ListItem(nil); ; {
-		page, isLast, err := d.listNextItems(ctx, bucket, options.Partition, &request)
+	var readAhead listReadAhead
+	defer readAhead.cancelRequests()
+	for items, pageCount := []wire.ListItem(nil), 1; ; pageCount++ {
+		page, isLast, err := d.listNextItems(ctx, bucket, options.Partition, &request, &readAhead)
 		if err != nil {
 			return nil, err
 		}
@@ -52,15 +54,21 @@ func (d *Dispatcher) List(ctx context.Context, bucket string, options ListOption
 			request.StartAfter = items[len(items)-1].Key
 		}
 		request.Limit = max(limit-len(items), 1) // A full page needs one more item to know whether it is truncated.
+		d.startReadAhead(ctx, bucket, request, &readAhead, estimatePartitionCount(limit-len(items), len(items), pageCount))
 	}
 }
 
 // listNextItems returns items that follow request.StartAfter without a gap. Unless isLast, the caller may repeat request,
 // which this advances to the next partition, after the last of them.
-func (d *Dispatcher) listNextItems(ctx context.Context, name string, partition *routing.Config, request *wire.ListRequest) (page *wire.ListReply, isLast bool, err error) {
+func (d *Dispatcher) listNextItems(ctx context.Context, name string, partition *routing.Config, request *wire.ListRequest,
+	readAhead *listReadAhead,
+) (page *wire.ListReply, isLast bool, err error) {
 	starts := d.listHashedStarts(name, request)
 	if len(starts) <= 1 {
-		if page, err = d.listPartition(ctx, name, partition, *request); err != nil || page.End == "" {
+		if page, err = readAhead.takePage(request); page == nil && err == nil {
+			page, err = d.listPartition(ctx, name, partition, *request)
+		}
+		if err != nil || page.End == "" {
 			return page, true, err
 		}
 		// The answer has brought the config, even if the request named none.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/dispatch"
@@ -21,9 +22,16 @@ var objectCount = flag.Int("partition-objects", 640, "objects in each bucket of 
 // The test also logs the figures in docs/operations.md.
 func TestStaleClientsOfManyPartitions(t *testing.T) {
 	c := startCluster(t, 6)
-	c.objectSize = 100
 	const whole, split = "bucket-000", "bucket-001"
-	c.createBuckets(2, *objectCount)
+	c.createBuckets(2, 0)
+	var uploads errgroup.Group
+	uploads.SetLimit(256)
+	for index := range 2 * *objectCount {
+		uploads.Go(func() error {
+			return putObject(c.ctx, c.dispatcher, formatBucketName(index%2), fmt.Sprint("object-", index/2), []byte("body"))
+		})
+	}
+	require.NoError(t, uploads.Wait())
 	first, err := c.dispatcher.GetConfig(c.ctx, split)
 	require.NoError(t, err)
 	startedAt := time.Now()
@@ -46,9 +54,9 @@ func TestStaleClientsOfManyPartitions(t *testing.T) {
 	}
 	t.Logf("stale clients by their number of redirects: %v", histogram)
 
-	for _, limit := range []int{100, 1000} {
+	for _, limit := range []int{10, 100, 1000} {
 		durations := map[string][]time.Duration{}
-		for range 51 {
+		for range 21 {
 			for _, name := range []string{whole, split} {
 				startedAt := time.Now()
 				page, err := c.dispatcher.List(c.ctx, name, dispatch.ListOptions{Limit: limit})
@@ -59,7 +67,7 @@ func TestStaleClientsOfManyPartitions(t *testing.T) {
 		}
 		slices.Sort(durations[whole])
 		slices.Sort(durations[split])
-		t.Logf("median of the first page of %d keys: %v unsplit, %v split", limit, durations[whole][25], durations[split][25])
+		t.Logf("median of the first page of %d keys: %v unsplit, %v split", limit, durations[whole][10], durations[split][10])
 	}
 	startedAt = time.Now()
 	bucket, err := c.admin.ShowBucket(c.ctx, adminapi.ShowBucketRequest{Name: split})

@@ -84,7 +84,8 @@ func TestSplitBucketBehavesAsAnUnsplitOne(t *testing.T) {
 	}
 	for _, name := range []string{"range", "hash"} {
 		c.splitInto(name, 7)
-		for _, options := range []dispatch.ListOptions{{Limit: 1000}, {Limit: 7}, {Delimiter: "/", Limit: 2}, {Prefix: "d1", Limit: 5},
+		for _, options := range []dispatch.ListOptions{{Limit: 1000}, {Limit: 7}, {Limit: 50}, {Delimiter: "/", Limit: 2}, {Delimiter: "/", Limit: 6}, {Delimiter: "/0", Limit: 20},
+			{Prefix: "d1", Limit: 5},
 			{Prefix: "d2/", Delimiter: "/", Limit: 1}, {StartAfter: "d1/s1", Delimiter: "/", Limit: 3}, {Prefix: "e", Limit: 3}} {
 			assert.Equal(t, c.listPages("whole", options), c.listPages(name, options), "%s %+v", name, options)
 		}
