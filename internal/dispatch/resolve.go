@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -57,22 +58,16 @@ func (d *Dispatcher) GetNewestState(known *routing.Config) *routing.Config {
 func (d *Dispatcher) resolveRoute(ctx context.Context, name string, request wire.RoutedRequest, deadline time.Time) (*route, error) {
 	for previous := (wire.LookupRequest{}); ; {
 		lookup, bucket := wire.LookupRequest{Name: name}, d.findBucket(name)
-		switch {
-		case bucket == nil:
-		case bucket.isDeleted.Load():
+		if bucket != nil && !bucket.isDeleted.Load() {
+			found, err := d.resolveKey(ctx, bucket, request.ComputeRoutingKey(bucket.getKeySpace()), deadline)
+			if wire.GetCode(err) != wire.CodeNoSuchBucket {
+				return found, err
+			}
+			bucket.isDeleted.Store(true)
+		}
+		if bucket != nil {
 			if lookup.KnownVersion = bucket.computeLastVersion(); lookup == previous {
 				return nil, wire.NewError(wire.CodeNoSuchBucket, "bucket %q was deleted", name)
-			}
-		default:
-			lookup.RoutingKey = request.ComputeRoutingKey(bucket.getKeySpace())
-			nearest := bucket.findNearestRoute(lookup.RoutingKey)
-			if nearest != nil && nearest.config.Interval.Contains(lookup.RoutingKey) {
-				return nearest, nil
-			} else if nearest != nil && previous.RoutingKey == lookup.RoutingKey {
-				lookup.KnownVersion = nearest.config.Version // The node that answered has not seen the split.
-			}
-			if lookup == previous {
-				return nil, newUnknownPartitionError(name, lookup.RoutingKey)
 			}
 		}
 		if err := d.lookupConfig(ctx, lookup, deadline); err != nil {
@@ -84,21 +79,25 @@ func (d *Dispatcher) resolveRoute(ctx context.Context, name string, request wire
 
 // resolveBoundRoute is resolveRoute for a call that is bound to the bucket of its config.
 func (d *Dispatcher) resolveBoundRoute(ctx context.Context, c *call) (*route, error) {
-	bucket, routingKey := d.advancePartition(c.config).bucket, c.request.ComputeRoutingKey(c.config.Interval)
-	if found := bucket.findRoute(routingKey); found != nil {
-		return found, nil
-	}
-	if err := d.lookupConfig(ctx, wire.LookupRequest{PartitionID: c.config.GetBucketID(), RoutingKey: routingKey}, c.deadline); err != nil {
-		return nil, err
-	}
-	if found := bucket.findRoute(routingKey); found != nil {
-		return found, nil
-	}
-	return nil, newUnknownPartitionError(c.bucketName, routingKey)
+	return d.resolveKey(ctx, d.advancePartition(c.config).bucket, c.request.ComputeRoutingKey(c.config.Interval), c.deadline)
 }
 
-func newUnknownPartitionError(bucket, routingKey string) error {
-	return wire.NewError(wire.CodeUnavailable, "the directory does not name the partition of %q in bucket %q yet", routingKey, bucket)
+// resolveKey returns the route that covers routingKey. If the key has left for a partition that the directory does not name
+// promptly, it returns the route of the partition before it, whose sources know the child and redirect (R16).
+func (d *Dispatcher) resolveKey(ctx context.Context, bucket *bucketState, routingKey string, deadline time.Time) (*route, error) {
+	nearest := bucket.findNearestRoute(routingKey)
+	if nearest != nil && nearest.config.Interval.Contains(routingKey) {
+		return nearest, nil
+	}
+	if promptly := time.Now().Add(silenceBeforeRefresh); nearest != nil && promptly.Before(deadline) {
+		deadline = promptly
+	}
+	state := bucket.state.Load()
+	err := d.lookupConfig(ctx, wire.LookupRequest{PartitionID: state.GetBucketID(), RoutingKey: routingKey}, deadline)
+	if nearest = bucket.findNearestRoute(routingKey); nearest == nil || wire.GetCode(err) == wire.CodeNoSuchBucket {
+		return nil, cmp.Or(err, error(wire.NewError(wire.CodeUnavailable, "the directory names no partition for %q in bucket %q", routingKey, state.Name)))
+	}
+	return nearest, nil
 }
 
 // refreshRoute asks the directory for a successor of stale that covers routingKey. Keys that its partition may still hold

@@ -256,7 +256,8 @@ func (o *operation) adoptNewestRoute(now time.Time) *wire.Status {
 
 // adoptRoute accepts a route that covers the operation's key. The versions of all such routes form one sequence.
 func (o *operation) adoptRoute(newer *route, now time.Time) {
-	if newer.partition.bucket != o.partition.bucket || newer.config.Version <= o.route.config.Version {
+	current := o.route.config
+	if newer.partition.bucket != o.partition.bucket || newer.config.Version <= current.Version && current.Interval.Contains(o.routingKey) {
 		return
 	}
 	if newer.partition != o.partition {

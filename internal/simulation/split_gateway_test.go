@@ -36,6 +36,16 @@ func TestStaleGatewayFollowsACLOnEveryPartition(t *testing.T) {
 	}
 }
 
+func TestGatewayWithoutDirectoryFindsChildThroughParent(t *testing.T) {
+	s := startSizedGatewayScenario(t, 12)
+	owner, stale := s.createKey(mainBucket, adminapi.RightAdmin), s.startGateway("d")
+	stale.assertStatus(http.StatusOK, owner, http.MethodPut, objectPath)
+	s.hideConfigChanges("d")
+	s.completeSplit(splitPoint, "ijk")
+	stale.assertStatus(http.StatusOK, owner, http.MethodPut, lowerPath) // The answer brings the parent's config without the child.
+	stale.assertStatus(http.StatusOK, owner, http.MethodGet, objectPath)
+}
+
 func TestStaleGatewayFollowsCORSRules(t *testing.T) {
 	const origin = "https://app.example.com"
 	s := startSizedGatewayScenario(t, 12)
@@ -86,9 +96,8 @@ func TestCopyCrossesSplitThatGatewayHasNotSeen(t *testing.T) {
 				_, err = live.Write(t.Context(), mainBucket, &entry, nil, dispatch.WriteOptions{})
 				require.NoError(t, err)
 				stale.assertStatus(http.StatusOK, owner, http.MethodGet, bucketPath)
-				feed := s.blockDirectoryFeed("d")
+				s.blockDirectoryFeed("d")
 				prepare(s)
-				feed.stopCapturing() // The lookup of the child needs the directory.
 
 				target := bucketPath + "/" + keys[1]
 				stale.assertStatus(http.StatusOK, owner, http.MethodPut, target, "X-Amz-Copy-Source", bucketPath+"/"+keys[0])
