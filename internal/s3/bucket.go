@@ -117,13 +117,15 @@ func (r *request) checkBucketConfiguration() error {
 	return nil
 }
 
-// createBucket succeeds on an existing bucket and resets its ACL, as S3 does in us-east-1.
+// createBucket succeeds on an existing bucket, as S3 does in us-east-1. Unlike S3 it never changes that bucket's ACL,
+// because tools that create the bucket before each upload would make a public bucket private.
 func (r *request) createBucket() error {
+	errExists := s3error.New(s3error.BucketAlreadyOwnedByYou, "bucket %q already exists", r.bucket)
 	if !r.hasRightOnName(r.bucket, adminRight) {
-		// Tools such as rclone create the bucket before each upload, and go on after BucketAlreadyOwnedByYou.
+		// Tools such as rclone create the bucket before each upload, and go on after errExists.
 		if r.hasRightOnName(r.bucket, writeRight) {
 			if _, err := r.authorizeClient(r.bucket, writeRight); err == nil {
-				return s3error.New(s3error.BucketAlreadyOwnedByYou, "bucket %q already exists", r.bucket)
+				return errExists
 			}
 		}
 		return r.createAccessError(r.bucket)
@@ -137,9 +139,10 @@ func (r *request) createBucket() error {
 	}
 	r.config, err = r.server.options.Admin.CreateBucket(r.beginCommand(), r.bucket, r.accessKey)
 	if wire.GetCode(err) == wire.CodeAlreadyExists {
-		err = r.refreshConfig()
-	}
-	if err == nil && isPublic != r.config.Settings.IsPublicRead {
+		if err = r.refreshConfig(); err == nil && r.Headers.Has(aclHeader) && isPublic != r.config.Settings.IsPublicRead {
+			err = errExists
+		}
+	} else if err == nil && isPublic {
 		bucketID := r.config.GetBucketID()
 		r.ctx = requester.WithAuthorizer(r.ctx, func(resolved *routing.Config) error {
 			if resolved.GetBucketID() != bucketID {
@@ -147,7 +150,7 @@ func (r *request) createBucket() error {
 			}
 			return nil
 		})
-		err = r.setPublicRead(isPublic)
+		err = r.setPublicRead(true)
 	}
 	if err == nil {
 		r.setHeader("Location", "/"+r.bucket)

@@ -180,14 +180,20 @@ func TestPublicReadAndCORS(t *testing.T) {
 	}
 }
 
-func TestCreatingExistingBucketResetsItsACL(t *testing.T) {
+// rclone creates the bucket before some uploads, which must not make a public bucket private.
+func TestCreatingExistingBucketKeepsItsACL(t *testing.T) {
 	client, bucket := newSDKClient(), createBucket(t)
 	putObject(t, client, bucket, "key", []byte("data"))
-	for _, acl := range []types.BucketCannedACL{"public-read", "", "public-read", "private"} {
-		_, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &bucket, ACL: acl})
-		require.NoError(t, err)
+	_, err := client.PutBucketAcl(t.Context(), &s3.PutBucketAclInput{Bucket: &bucket, ACL: "public-read"})
+	require.NoError(t, err)
+	for _, acl := range []types.BucketCannedACL{"", "public-read", "private"} {
+		if _, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &bucket, ACL: acl}); acl == "private" {
+			require.ErrorContains(t, err, "BucketAlreadyOwnedByYou")
+		} else {
+			require.NoError(t, err)
+		}
 		_, body := sendRequest(t, http.MethodGet, gateway.S3Endpoint+"/"+bucket+"/key", "")
-		require.Equal(t, acl == "public-read", body == "data", "ACL %q: %s", acl, body)
+		require.Equal(t, "data", body, "ACL %q", acl)
 	}
 }
 
