@@ -30,25 +30,24 @@ func (s *Service) moveBucket(ctx context.Context, _ caller, request *adminapi.Mo
 		return nil, err
 	}
 	pollNodes := sync.OnceFunc(func() { s.pollBeforePlacement(ctx) })
-	configs, err := s.proposeToPartitions(ctx, request.Name, func(partitions []polledPartition) ([]*routing.Config, error) { return selectMoved(partitions, request) },
-		func(current *routing.Config) (*routing.Config, error) {
-			now := s.options.Clock().UnixNano()
-			switch err := checkMove(current, request); {
-			case err != nil || current.IsSplitting() || current.FindSource(request.From) == nil:
-				return nil, err
-			case current.IsMoving():
-				return placer.PlanReschedule(current.Move, switchAt, now)(current)
-			}
-			destination, err := s.chooseMoveDestination(ctx, current, request, pollNodes)
-			if err != nil {
-				return nil, err
-			}
-			successor, err := current.StartMove(request.From, destination, switchAt, now)
-			if err != nil {
-				return nil, wire.NewError(wire.CodePreconditionFailed, "%v", err)
-			}
-			return successor, nil
-		})
+	configs, err := s.proposeMoves(ctx, request, func(current *routing.Config) (*routing.Config, error) {
+		now := s.options.Clock().UnixNano()
+		switch err := checkMove(current, request); {
+		case err != nil || current.IsSplitting() || current.FindSource(request.From) == nil:
+			return nil, err
+		case current.IsMoving():
+			return placer.PlanReschedule(current.Move, switchAt, now)(current)
+		}
+		destination, err := s.chooseMoveDestination(ctx, current, request, pollNodes)
+		if err != nil {
+			return nil, err
+		}
+		successor, err := current.StartMove(request.From, destination, switchAt, now)
+		if err != nil {
+			return nil, wire.NewError(wire.CodePreconditionFailed, "%v", err)
+		}
+		return successor, nil
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -66,6 +65,21 @@ func (s *Service) moveBucket(ctx context.Context, _ caller, request *adminapi.Mo
 	}
 	reply.Change = *adminapi.NewChange(started)
 	return reply, nil
+}
+
+// proposeMoves proposes plan to the partitions that request selects, and returns their resulting configs.
+func (s *Service) proposeMoves(ctx context.Context, request *adminapi.MoveRequest, plan func(*routing.Config) (*routing.Config, error)) ([]*routing.Config, error) {
+	if request.PartitionID == 0 {
+		return s.proposeToPartitions(ctx, request.Name, func(partitions []polledPartition) ([]*routing.Config, error) { return selectMoved(partitions, request) }, plan)
+	}
+	known, err := s.options.Directory.Lookup(ctx, wire.LookupRequest{PartitionID: request.PartitionID})
+	if err != nil {
+		return nil, err
+	} else if known.Name != request.Name {
+		return nil, wire.NewError(wire.CodeInvalid, "bucket %s has no partition %s", request.Name, request.PartitionID)
+	}
+	config, err := s.options.Reconfigurer.Propose(ctx, request.PartitionID, plan)
+	return []*routing.Config{config}, err
 }
 
 // isRepeatedMove reports whether request describes the current or most recent move of config.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/clock"
-	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -89,7 +88,7 @@ func (g *moveGroup) performMove(ctx context.Context, move *plannedMove) error {
 		return err
 	}
 	request := adminapi.MoveRequest{Name: move.bucket.name, From: routing.NodeID(move.from), To: routing.NodeID(move.to),
-		Intervals: []routing.Interval{{Start: target.start, End: target.start + object.KeySeparator}}}
+		PartitionID: target.configs.getNewest().PartitionID}
 	if scheduleAfter := g.event.ScheduleAfter.Duration; scheduleAfter > 0 {
 		request.At = time.Now().Add(scheduleAfter)
 	}

@@ -208,4 +208,7 @@ events = [{ at = "1s", action = "move", bucket = "a" }]`)
 	require.Len(t, merged.Load.Moves, 2)
 	require.Equal(t, 100, merged.Load.Moves[1].ObjectCount)
 	require.Positive(t, merged.Load.Events[0].Affected.GetCount())
+
+	_, err = splitter.admin.MoveBucket(t.Context(), adminapi.MoveRequest{Name: "run-a", PartitionID: routing.SystemBucketID, From: "node-1"})
+	require.ErrorContains(t, err, "bucket run-a has no partition")
 }

@@ -77,6 +77,8 @@ type MoveRequest struct {
 	At   time.Time      `json:"at,omitzero"`  // When the windows switch. Backfill starts at once.
 	// Intervals, unless it is empty, restricts the request to the partitions that start in one of them.
 	Intervals []routing.Interval `json:"intervals,omitempty"`
+	// PartitionID, unless it is 0, restricts the request to that partition. It then waits for no poll of the others' sources.
+	PartitionID routing.PartitionID `json:"partition_id,omitempty,string"`
 	// OnWait, unless it is nil, receives the reason while Client.MoveBucket waits for a split.
 	OnWait func(reason string) `json:"-"`
 }
