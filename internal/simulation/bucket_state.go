@@ -64,6 +64,21 @@ func (m *monitor) recordSettings(label string) (olderConfigs []*routing.Config, 
 	return nil, false
 }
 
+// checkSealed checks that every partition of a bucket had the seal that the root's config deleted succeeds (R17). The caller
+// holds the mutex.
+func (m *monitor) checkSealed(bucket *bucketRecord, deleted *routing.Config) {
+	sealed := m.configs[configKey{deleted.Name, 0, deleted.Version - 1}]
+	for _, config := range bucket.configs {
+		hasSeal := func(other *routing.Config) bool {
+			return other.Status == routing.StatusSealed && other.StateVersion == sealed.StateVersion &&
+				other.Interval.Contains(config.Interval.Start)
+		}
+		if sealed != nil && !slices.ContainsFunc(bucket.configs, hasSeal) {
+			m.reportLocked("%v was deleted, but no config that covers %q has its seal", sealed, config.Interval.Start)
+		}
+	}
+}
+
 // checkServedState checks the config under which a read that began at start was served (R17). The reply to a write
 // names the config that admitted it, which may be older than the one that stored it.
 func (m *monitor) checkServedState(name string, configVersion uint64, key string, start time.Time) {

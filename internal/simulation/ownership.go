@@ -36,6 +36,7 @@ func (m *monitor) addToBucket(config *routing.Config) {
 	}
 	if bucket.configs = append(bucket.configs, config); config.IsRoot() && config.Status == routing.StatusDeleted {
 		bucket.deletedAt = time.Now()
+		m.checkSealed(bucket, config)
 	}
 }
 
