@@ -31,7 +31,7 @@ func (f *Frontend) tryServePut(call *rpc.Call, _ func(*rpc.Call)) (isTaken bool)
 	}
 	local, admitted := f.tryAdmitRequest(call.Principal, request.Target, directory.RightWrite)
 	key, byteCount := request.Entry.Key, len(call.Body)
-	return local != nil && f.options.Coordinator.StartWrite(admitted.config, &request, call.Body, call.ReceivedAt.Add(call.Timeout), call.ReleasePayload, func(err error) {
+	return local != nil && f.options.Coordinator.StartWrite(admitted.config, &request, call.Body, wire.ComputeDeadline(call), call.ReleasePayload, func(err error) {
 		f.options.Meter.RecordWrite(admitted.config, key, byteCount)
 		reply, err := f.completeReply(admitted, wire.Reply{}, err)
 		sendReply(call, local, admitted, &reply, err)

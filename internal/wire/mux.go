@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -59,9 +60,24 @@ func (m *Mux) ServeCall(ctx context.Context, call *rpc.Call) {
 	case IsPeerMethod(call.Method) && !call.Principal.IsPeer:
 		err = NewError(CodeDenied, "method %d requires the cluster secret", call.Method)
 	default:
-		ctx := &deadlineContext{parent: ctx, deadline: call.ReceivedAt.Add(call.Timeout)}
+		ctx := &deadlineContext{parent: ctx, deadline: ComputeDeadline(call)}
 		reply, err = handle(ctx, call)
 		ctx.cancel()
 	}
 	call.Respond(EncodeResponse(&reply, err))
+}
+
+// A coordinator leaves one replyMarginDivisor-th of a client's timeout, and at most maxReplyMargin, for the reply.
+const (
+	replyMarginDivisor = 16
+	maxReplyMargin     = 50 * time.Millisecond
+)
+
+// ComputeDeadline returns when the work on call ends. For a client's operation that precedes the client's own deadline,
+// so that the reply, which names the sources that have not answered, still reaches it.
+func ComputeDeadline(call *rpc.Call) time.Time {
+	if IsPeerMethod(call.Method) || call.Method == MethodAdmin {
+		return call.ReceivedAt.Add(call.Timeout)
+	}
+	return call.ReceivedAt.Add(call.Timeout - min(call.Timeout/replyMarginDivisor, maxReplyMargin))
 }
