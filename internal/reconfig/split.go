@@ -38,9 +38,21 @@ func (r *Reconfigurer) selectChildStep(local *replica.Replica, view *routing.Con
 	case source.Incarnation != r.Replicas.GetIncarnation():
 		return "discard", (*task).abortAfterRestart
 	case source.State == routing.StatePending:
-		return "backfill", (*task).backfillChild
+		return "backfill", abortIfDiskFull((*task).backfillChild)
 	}
-	return "sync", (*task).commitSplit
+	return "sync", abortIfDiskFull((*task).commitSplit)
+}
+
+// abortIfDiskFull aborts the split if next fails on a nearly full child source. Waiting for space would exclude every
+// repair of the parent, and in the joint step could refuse the writes to the child's interval.
+func abortIfDiskFull(next step) step {
+	return func(t *task, ctx context.Context) (time.Duration, error) {
+		delay, err := next(t, ctx)
+		if spaceErr := t.Replicas.CheckFreeSpace(); err != nil && spaceErr != nil && peer.GetNewerConfig(t.config, err) == nil {
+			return t.abortSplit(ctx, wire.GetStatus(spaceErr).Message)
+		}
+		return delay, err
+	}
 }
 
 func (t *task) isFirstChildSource() bool { return t.ownIndex == len(t.config.Parent.Sources) }

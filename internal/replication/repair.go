@@ -55,7 +55,7 @@ func (r *Repairer) Close() { r.queue.Close() }
 func (r *Repairer) runRepair(ctx context.Context, damage damageKey) time.Duration {
 	for _, local := range r.puller.replicas.ListReplicas() {
 		config := local.GetConfig()
-		if source := config.FindSource(r.puller.caller.NodeID); source == nil || source.ID != damage.sourceID {
+		if source := config.FindSource(r.puller.caller.NodeID); source == nil || source.ID != damage.sourceID || !local.HasData() {
 			continue
 		}
 		if err := r.repairDamage(ctx, local, config, damage); err != nil {
