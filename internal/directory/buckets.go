@@ -79,6 +79,7 @@ func (d *Directory) advanceConfig(config *routing.Config, recordedVersion uint64
 	}
 	if known.config.GetVersion() < config.Version {
 		known.config = config
+		d.removeOverriddenChildren(config)
 	}
 	known.recordedVersion = max(known.recordedVersion, recordedVersion)
 	if d.configs[config.PartitionID] = known; !config.IsRoot() {

@@ -18,6 +18,10 @@ func (d *Directory) FindPartition(rootID routing.PartitionID, routingKey string)
 func (d *Directory) FindNearestPartition(rootID routing.PartitionID, routingKey string) *routing.Config {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
+	return d.findNearestPartition(rootID, routingKey)
+}
+
+func (d *Directory) findNearestPartition(rootID routing.PartitionID, routingKey string) *routing.Config {
 	config := d.configs[rootID].config
 	if config != nil && config.Status == routing.StatusDeleted {
 		return config
@@ -34,12 +38,20 @@ func (d *Directory) ListPartitions() []*routing.Config {
 	defer d.mutex.RUnlock()
 	configs := make([]*routing.Config, 0, len(d.names))
 	for _, known := range d.configs {
-		// A stale copy may know a root only from before the deletion that has freed its name.
-		if config := known.config; isLive(config) && (!config.IsRoot() || d.names[config.Name].PartitionID == config.PartitionID) {
-			configs = append(configs, config)
+		if isLive(known.config) && d.isCurrent(known.config) {
+			configs = append(configs, known.config)
 		}
 	}
 	return configs
+}
+
+// isCurrent is false for an overridden child, and for a root that a stale copy knows only from before the deletion that has
+// freed its name.
+func (d *Directory) isCurrent(config *routing.Config) bool {
+	if config.IsRoot() {
+		return d.names[config.Name].PartitionID == config.PartitionID
+	}
+	return d.children[config.RootID].Get(config.Interval.Start) == config.PartitionID
 }
 
 // ListBucketPartitions returns root and the newest known configs of the other partitions of its bucket, in key order.
@@ -61,8 +73,16 @@ func (d *Directory) appendPartitions(configs []*routing.Config, root *routing.Co
 // addChild enters the partition of config into the map. Two partitions have one start only after a forced recovery.
 func (d *Directory) addChild(config *routing.Config) {
 	children := d.children[config.RootID]
-	if heldID := children.Get(config.Interval.Start); d.configs[heldID].config.GetVersion() < config.Version {
+	if heldID := children.Get(config.Interval.Start); d.configs[heldID].config.GetVersion() < config.Version &&
+		!d.findNearestPartition(config.RootID, config.Interval.Start).Overrides(config) {
 		d.children[config.RootID] = children.With(config.Interval.Start, config.PartitionID)
+	}
+}
+
+// removeOverriddenChildren takes the partitions that config overrides out of the map.
+func (d *Directory) removeOverriddenChildren(config *routing.Config) {
+	if children, isSplit := d.children[config.GetBucketID()]; isSplit {
+		d.children[config.GetBucketID()] = children.WithoutOverridden(config, func(childID routing.PartitionID) *routing.Config { return d.configs[childID].config })
 	}
 }
 

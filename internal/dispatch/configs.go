@@ -156,14 +156,17 @@ func (d *Dispatcher) advancePartition(config *routing.Config) *partitionState {
 	if config.Status == routing.StatusDeleted {
 		bucket.isDeleted.Store(true)
 	}
-	partitions := bucket.partitions.Load()
+	partitions := bucket.partitions.Load().WithoutOverridden(config, func(known *partitionState) *routing.Config { return known.route.Load().config })
 	partition := partitions.Get(config.Interval.Start)
 	if partition == nil {
 		partition = &partitionState{bucket: bucket}
 		partition.route.Store(d.createRoute(partition, config))
-		bucket.partitions.Store(new(partitions.With(config.Interval.Start, partition)))
+		if nearest := bucket.findNearestRoute(config.Interval.Start); nearest == nil || !nearest.config.Overrides(config) {
+			partitions = partitions.With(config.Interval.Start, partition)
+		}
 	} else if partition.route.Load().config.Version < config.Version {
 		partition.route.Store(d.createRoute(partition, config))
 	}
+	bucket.partitions.Store(&partitions)
 	return partition
 }

@@ -55,6 +55,10 @@ func (r *Registry) installIfNewer(transaction *storage.Transaction, config *rout
 	if replica.pending != nil && replica.pending.Config.Version >= config.Version {
 		return r.checkAgreement(replica.pending.Config, config)
 	}
+	// A child that a forced recovery has overridden may still be known elsewhere. Its sources would vote without data.
+	if replica.pending != nil && replica.pending.Config.IsView() && replica.pending.SourceID == 0 {
+		return nil
+	}
 	if r.isChildSource(config) {
 		if err := r.installIfNewer(transaction, config.GetChildView()); err != nil {
 			return err

@@ -15,10 +15,16 @@ func CompareBuckets(first, second *Config) int {
 	return cmp.Or(cmp.Compare(first.FirstVersion, second.FirstVersion), cmp.Compare(first.Version, second.Version))
 }
 
+// Overrides reports whether c, which may be nil, has taken the keys of other, a later partition of its bucket, under a
+// higher version. Only a forced recovery does that, to a child that none of the child's sources knew.
+func (c *Config) Overrides(other *Config) bool {
+	return c.GetVersion() > other.Version && c.Interval.Start < other.Interval.Start && c.Interval.Contains(other.Interval.Start)
+}
+
 // PartitionMap holds one value for each known partition of one bucket, in key order. It is immutable.
 //
 // Partitions do not merge and keep their start. So of the known ones, only the last that starts at or before a routing
-// key can cover it now, whatever an older config of another one says (R16).
+// key can cover it now, whatever an older config of another one says (R16). The map must hold no overridden partition.
 type PartitionMap[Value any] struct {
 	starts []string
 	values []Value
@@ -48,6 +54,19 @@ func (m PartitionMap[Value]) With(start string, value Value) PartitionMap[Value]
 	}
 	m.values = slices.Clone(m.values)
 	m.values[index] = value
+	return m
+}
+
+// WithoutOverridden returns a map without the partitions that config overrides.
+func (m PartitionMap[Value]) WithoutOverridden(config *Config, getConfig func(Value) *Config) PartitionMap[Value] {
+	index, _ := slices.BinarySearch(m.starts, config.Interval.Start)
+	for index < len(m.starts) && config.Interval.Contains(m.starts[index]) {
+		if config.Overrides(getConfig(m.values[index])) {
+			m = PartitionMap[Value]{slices.Concat(m.starts[:index], m.starts[index+1:]), slices.Concat(m.values[:index], m.values[index+1:])}
+		} else {
+			index++
+		}
+	}
 	return m
 }
 
