@@ -71,11 +71,24 @@ func (t *task) collectCommitEvidence(ctx context.Context, record routing.MoveRec
 
 // gatherSyncs asks the other sources in targets for their evidence at this version.
 func (t *task) gatherSyncs(ctx context.Context, targets routing.Set, isComplete func(*peer.Replies[wire.Vote]) bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go t.cancelIfSuperseded(ctx, cancel)
 	requestedAt := time.Now()
 	_, err := peer.Gather(ctx, t.Caller, peer.Request{Config: t.config, Targets: targets &^ routing.NewSet(t.ownIndex),
 		Method: wire.MethodSync, Message: new(wire.NewFence(t.config)), Timeout: max(minEvidenceTimeout, 2*t.longestEvidenceWait)}, isComplete)
 	t.longestEvidenceWait = max(t.longestEvidenceWait, time.Since(requestedAt))
 	return err
+}
+
+// cancelIfSuperseded calls cancel once a later config is known. A silent source would otherwise delay the step after an
+// abort by the evidence timeout, which doubles with each attempt.
+func (t *task) cancelIfSuperseded(ctx context.Context, cancel context.CancelFunc) {
+	for clock.Sleep(ctx, scheduledSyncInterval) == nil {
+		if t.Directory.GetConfig(t.config.GetChosen().PartitionID).GetVersion() > t.config.Version {
+			cancel()
+		}
+	}
 }
 
 // catchUpForCommit establishes this source's part of R9: it syncs from voters that form a majority of the old set and,

@@ -345,12 +345,14 @@ func TestChildSourceWipedDuringCommitDoesNotVote(t *testing.T) {
 func TestParentAbortsSplitOfUnreachableChildSource(t *testing.T) {
 	runSplitScenario(t, func(s *scenario) {
 		expected := s.putOn("a", "b")
-		s.stopSplitBefore(routing.SplitCommitted)
+		childID, _ := s.stopSplitBefore(routing.SplitCommitted)
 		s.crashMachines("j", "k")
 		_, err := s.startMove("e", s.partitionID, "a", "d", 0)
 		require.ErrorIs(s.t, err, routing.ErrSplitInProgress)
 		time.Sleep(node.DefaultAbortTimeout)
 		s.requireSplitAborted("unreachable")
+		time.Sleep(observationTime)
+		require.False(s.t, s.getMachine("i").hasData(childID), "i still waits for the evidence of j and k")
 		s.requireRead(expected)
 		s.healCluster()
 	})
