@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/node"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -76,11 +78,12 @@ func TestChildCopiesNeitherChunksNorHistoryOfParent(t *testing.T) {
 // R7: the parent's acceptors have chosen a value that no source has stored, and its proposer has given up.
 func TestChosenConditionalWriteFollowsSplit(t *testing.T) {
 	runSplitScenario(t, func(s *scenario) {
-		chosen, block := s.newCreate(), s.network.rejectMessages(matchRequests(wire.MethodReplicate), matchBucket(s.partitionID))
-		require.Equal(s.t, wire.CodeOutcomeUnknown, wire.GetCode(s.newClientVia(time.Second, "a").writeObject(chosen)))
+		chosen, votes := s.newCreate(), s.network.dropMessages(matchReceiver("a"), (*message).isAccept)
+		require.Equal(s.t, wire.CodeOutcomeUnknown, wire.GetCode(s.newClientVia(100*time.Millisecond, "a").writeObject(chosen)))
 		time.Sleep(observationTime)
+		votes.releaseMessages()
+		require.False(s.t, s.isLiveOn("a", testKey))
 		s.completeSplit(splitPoint, childSourceNames)
-		block.releaseMessages()
 		err := s.newClientVia(time.Second).writeObject(s.newCreate())
 		require.Equal(s.t, wire.CodePreconditionFailed, wire.GetCode(err), "%v", err)
 		s.requireRead(chosen.content)
@@ -197,6 +200,31 @@ func TestRestartedWriteFollowsItsKey(t *testing.T) {
 		s.removeFaults()
 		require.NoError(s.t, waitForWrite())
 		s.requireRead(w.content)
+	})
+}
+
+// No source checks the key of a chunk, so only its coordinator keeps it from the parent.
+func TestRestartedOperationStopsAtEndOfInterval(t *testing.T) {
+	runSplitScenario(t, func(s *scenario) {
+		unsplit, body := s.getConfig(), []byte("body")
+		s.completeSplit(splitPoint, childSourceNames)
+		s.healCluster()
+		err := s.runCommand("a", func(ctx context.Context, running *node.Node) error {
+			request := &wire.PutChunkRequest{Key: testKey, Chunk: object.ChunkID{Blob: object.BlobID{1}}, Checksum: object.ComputeChecksum(body)}
+			return running.Reconfigurer.Coordinator.WriteChunk(ctx, unsplit, request, body, func() {})
+		})
+		require.Equal(s.t, wire.CodeRedirect, wire.GetCode(err), "%v", err)
+		require.Zero(s.t, s.sumUnreferencedBytes("a", "b", "c"))
+	})
+}
+
+func TestParentRedirectsStaleClientToChild(t *testing.T) {
+	runSplitScenario(t, func(s *scenario) {
+		unsplit, childID := s.getConfig(), s.completeSplit(splitPoint, childSourceNames)
+		s.healCluster()
+		status := wire.GetStatus(s.readWithKey(accessKeyID, "a", unsplit))
+		require.Equal(s.t, wire.CodeRedirect, status.Code)
+		require.Equal(s.t, childID, status.Config.PartitionID)
 	})
 }
 

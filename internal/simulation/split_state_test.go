@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"time"
 
@@ -123,20 +122,17 @@ func TestPublicReadIsAuthorizedAgainInChild(t *testing.T) {
 		childID, commit := s.holdSplitCommit()
 		joint := s.getConfig()
 		s.hideConfigsFrom("b")
+		s.blockDirectoryFeed("i", "j", "k")
 		s.network.rejectMessages(matchRequests(wire.MethodProbe), matchSender("b"))
 		s.blockSettling()
 		commit.releaseMessages()
 		s.waitForSplitStep(routing.SplitCommitted)
-		public := s.getConfig()
 		require.NoError(s.t, s.propagateState(s.changeRootACL(false)))
 		require.Equal(s.t, childID, s.getOwner(testKey).PartitionID)
-		// b learns only of the public commit, and so meets the private state first in the child.
-		queries := s.network.holdMessages(matchRequests(wire.MethodVersions), matchSender("b"), func(m *message) bool { return !slices.Contains(systemNames, m.to) })
-		waitForRead := startCall(func() error { return s.readWithKey(key.AccessKey, "b", joint) })
-		s.waitForCapture(queries)
-		require.NoError(s.t, s.getMachine("b").getNode().Replicas.Install(public))
-		queries.releaseMessages()
-		require.Equal(s.t, wire.CodeDenied, wire.GetCode(waitForRead()))
+		// Only a and c have the root's private config, so b meets that state first in the child.
+		s.network.dropMessages(matchSender("b"), matchReceiver("a", "c"))
+		require.Equal(s.t, wire.CodeDenied, wire.GetCode(s.readWithKey(key.AccessKey, "b", joint)))
+		require.True(s.t, s.getReplica("b").GetConfig().Settings.IsPublicRead)
 	})
 }
 
@@ -247,7 +243,7 @@ func TestSealedBucketReopensIfChildCannotBeListed(t *testing.T) {
 		time.Sleep(25 * time.Second)
 		require.Equal(s.t, routing.StatusSealed, s.getConfig().Status)
 		s.waitForCondition("the bucket has reopened", func() bool { return s.getConfig().Status == routing.StatusOpen })
-		s.writeOn(s.newPut(lowerKey), "a", "b")
+		s.writeOn(s.newPut(lowerKey), "a", "b", "c")
 		s.healCluster()
 		require.NoError(s.t, s.newClientVia(time.Second).writeObject(s.newPut(testKey)))
 	})

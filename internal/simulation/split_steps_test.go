@@ -344,7 +344,7 @@ func TestChildSourceWipedDuringCommitDoesNotVote(t *testing.T) {
 
 func TestParentAbortsSplitOfUnreachableChildSource(t *testing.T) {
 	runSplitScenario(t, func(s *scenario) {
-		expected := s.putOn("a", "b")
+		expected := s.putOn("a", "b", "c")
 		childID, _ := s.stopSplitBefore(routing.SplitCommitted)
 		s.crashMachines("j", "k")
 		_, err := s.startMove("e", s.partitionID, "a", "d", 0)
@@ -414,11 +414,12 @@ func TestSplitSettlesAfterChildHasMovedOn(t *testing.T) {
 				if slices.Contains(dead, "j") {
 					feed.releaseMessages()
 				} else {
-					// Once a parent source knows a later config, it would settle by the directory's rule at its next attempt.
 					probes.releaseMessages()
 				}
 				s.waitForSplitStep(routing.SplitNone)
-				s.requireRead(expected)
+				actual, err := s.newClientVia(dispatch.DefaultTimeout).getObject(mainBucket, testKey, dispatch.GetOptions{})
+				require.NoError(s.t, err)
+				require.Same(s.t, expected, actual)
 				s.healCluster()
 			})
 		})
