@@ -1,16 +1,22 @@
 package console
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // sendRequest sends a GET if body is "", and a POST otherwise. headers alternates names and values.
@@ -71,6 +77,25 @@ func TestLogoutAndRevocationEndSession(t *testing.T) {
 	requireStatus(t, http.StatusOK, url+"/api/status", "", sessionHeader, secondToken)
 	cluster.isKeyRevoked.Store(true)
 	requireStatus(t, http.StatusUnauthorized, url+"/api/status", "", sessionHeader, secondToken)
+}
+
+func TestFailedKeyLookupIsUnavailableRatherThanDenied(t *testing.T) {
+	var isCutOff atomic.Bool
+	console := New(Options{Admin: new(fakeCluster), Logger: slog.New(slog.DiscardHandler), LookupAdminSecret: func(string) (string, bool, error) {
+		if isCutOff.Load() {
+			return "", false, wire.NewError(wire.CodeUnavailable, "no quorum")
+		}
+		return adminSecretKey, true, nil
+	}})
+	server, guarded := httptest.NewServer(console), httptest.NewServer(console.RequireBasicAuth(http.NotFoundHandler()))
+	defer server.Close()
+	defer guarded.Close()
+	token := createSession(t, server.URL)
+	isCutOff.Store(true)
+	requireStatus(t, http.StatusServiceUnavailable, server.URL+"/api/login", formatLogin(adminAccessKey, adminSecretKey))
+	requireStatus(t, http.StatusServiceUnavailable, server.URL+"/api/status", "", sessionHeader, token)
+	requireStatus(t, http.StatusServiceUnavailable, guarded.URL, "", "Authorization",
+		"Basic "+base64.StdEncoding.EncodeToString([]byte(adminAccessKey+":"+adminSecretKey)))
 }
 
 func TestActionRejectsCrossSiteAndMalformedRequests(t *testing.T) {

@@ -99,8 +99,11 @@ func (c *Console) serveLogout(w http.ResponseWriter, r *http.Request) {
 func (c *Console) requireSession(serve func(w http.ResponseWriter, r *http.Request, accessKey string)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		current, isFound := c.sessions.findSession(r.Header.Get(sessionHeader))
-		if !isFound || c.checkAdmin(current.accessKey, current.secretKey) != nil {
+		if err := c.checkAdmin(current.accessKey, current.secretKey); !isFound || wire.GetCode(err) == wire.CodeDenied {
 			writeReply(w, nil, wire.NewError(wire.CodeDenied, "log in first"))
+			return
+		} else if err != nil {
+			writeReply(w, nil, err)
 			return
 		}
 		serve(w, r, current.accessKey)
