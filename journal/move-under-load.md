@@ -21,6 +21,9 @@ Four nodes and the writers shared four cores. The bucket held 128 MiB when the m
 | New keys of 128 KiB; of 256 KiB | | 33 s; 22 s |
 | Overwrites of 1 KiB | not done after 25 s, on three cores | 14 s |
 
+Under chunked uploads a move took 17 s beside 64 writers of 6.7 MB, and 30 s beside 512 writers of 300 KB. Those are single runs on
+tmpfs, with three shared cores, and began 3 s after the writers. Some uploads failed in both.
+
 The steps were not timed apart. What went wrong on the way:
 
 - A limit set from one period's progress probably caused 2 s with 37 successful writes. It now falls by half at most.

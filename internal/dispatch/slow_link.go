@@ -15,12 +15,11 @@ import (
 // their hedge delay runs while they are in transit. See journal/slow-links.md.
 
 const (
+	// A chunk whose transit falls between two samples has reached 10 MiB/s, and so ends the slow state.
 	linkSampleInterval = 100 * time.Millisecond
 	// A link becomes slow if it completes less than slowLinkRate bytes a second while a chunk waits for lateChunkDelay.
 	lateChunkDelay = 1500 * time.Millisecond
 	slowLinkRate   = 4 << 20
-	// At fastLinkRate, six chunks with two hedges each are not late.
-	fastLinkRate = 12 << 20
 	// maxTransitTime is how long a server waits for the rest of a request, which allows links down to 35 KB/s.
 	maxTransitTime = 30 * time.Second
 	// maxPacedDuration bounds all attempts of a chunk on a slow link.
@@ -67,9 +66,9 @@ func (d *Dispatcher) beginLinkUse(c *call, now time.Time) *linkUse {
 	return &linkUse{linkState: link, startedAt: now, sampledAt: now, startBytes: link.completedBytes.Load()}
 }
 
-// isBelowRate reports whether the link has been slower than bytesPerSecond since startedAt.
-func (u *linkUse) isBelowRate(bytesPerSecond float64, now time.Time) bool {
-	return float64(u.completedBytes.Load()-u.startBytes) < bytesPerSecond*now.Sub(u.startedAt).Seconds()
+// isBelowSlowRate reports whether the link has been slower than slowLinkRate since startedAt.
+func (u *linkUse) isBelowSlowRate(now time.Time) bool {
+	return float64(u.completedBytes.Load()-u.startBytes) < slowLinkRate*now.Sub(u.startedAt).Seconds()
 }
 
 // observeLink adapts the operation's deadline and hedge to its link, and returns the time. It waits for the slot of a slow link.
@@ -77,12 +76,15 @@ func (o *operation) observeLink(ctx context.Context, now time.Time) time.Time {
 	use, isExpired := o.link, !now.Before(o.call.deadline)
 	if elapsed := now.Sub(use.sampledAt); ctx.Err() == nil && (elapsed >= linkSampleInterval || isExpired) {
 		use.sampledAt = now
-		switch {
-		case !use.observer.IsTransferring(use.isUpload):
-		case !use.isPaced:
+		isBusy := use.observer.IsTransferring(use.isUpload)
+		if isBusy {
 			use.busyDuration += elapsed
+		}
+		switch {
+		case !isBusy:
+		case !use.isPaced:
 			age := now.Sub(use.startedAt)
-			if (isExpired || age >= lateChunkDelay) && use.busyDuration > age/2 && use.isBelowRate(slowLinkRate, now) && !use.isSlow.Swap(true) {
+			if (isExpired || age >= lateChunkDelay) && use.busyDuration > age/2 && use.isBelowSlowRate(now) && !use.isSlow.Swap(true) {
 				use.observer.DropBulkConnections()
 			}
 		case len(o.outstanding) > 0 && now.Sub(use.startedAt) < maxPacedDuration:
@@ -128,7 +130,8 @@ func (u *linkUse) getTransitAllowance() time.Duration {
 	return 0
 }
 
-// endUse frees the slot. A link is no longer slow once a chunk was fast, or has failed, as all do in an outage. u may be nil.
+// endUse frees the slot. A link is no longer slow once a chunk's transit was short, however long its server took, or once
+// a chunk has failed, as all do in an outage. u may be nil.
 func (u *linkUse) endUse(ctx context.Context, byteCount int, isFailed bool) {
 	if u == nil {
 		return
@@ -137,7 +140,7 @@ func (u *linkUse) endUse(ctx context.Context, byteCount int, isFailed bool) {
 		u.completedBytes.Add(int64(byteCount))
 	}
 	if u.isPaced {
-		if isFailed && ctx.Err() == nil || byteCount == object.ChunkSize && !u.isBelowRate(fastLinkRate, time.Now()) {
+		if isFailed && ctx.Err() == nil || byteCount == object.ChunkSize && u.busyDuration == 0 {
 			u.isSlow.Store(false)
 		}
 		<-u.slot

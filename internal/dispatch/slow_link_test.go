@@ -110,7 +110,8 @@ func TestTransfersSucceedOnSlowLinks(t *testing.T) {
 }
 
 func TestSlowLinkCarriesOneChunkUntilItIsFast(t *testing.T) {
-	runWithLink(t, 250e3, func(t *testing.T, _ *fakeCluster, link *limitedLink, dispatcher *Dispatcher) {
+	runWithLink(t, 250e3, func(t *testing.T, cluster *fakeCluster, link *limitedLink, dispatcher *Dispatcher) {
+		cluster.script = answerFrom(scriptedAnswer{delay: 300 * time.Millisecond}, "a", "b", "c") // Slow disks are no slow link.
 		measureConcurrency := func(nextRate int) int {
 			_, err := uploadBytes(t.Context(), dispatcher, make([]byte, 8*object.ChunkSize))
 			require.NoError(t, err)
