@@ -157,3 +157,95 @@ All 41 now fail a test.
 
 Use `-count=1` for a test that builds the server itself. Its own binary may not contain the edit, and `go test` then repeats a
 cached pass: the removal from the prefetch first seemed to survive that way.
+
+## Partitions
+
+A model that had written none of the partition code made 62 removals, by the same method. They share one binary, in which an
+environment variable selects the edit. Each ran the scripted tests of splits, and no seeds. **61 fail a test.** Four of those
+passed the first version of the scripts: accepted R7 values, the key's check at admission and at a restart, and the second
+authorization of a public read. Two scripts were added for them, and two corrected.
+
+| rule | removal | a scripted test that fails |
+|---|---|---|
+| R14 | The joint step waits for the first child source only | `TestJointSplitWaitsForEveryChildSource` |
+| R14 | The joint step does not wait for the directory | `TestJointSplitWaitsForDirectory` |
+| R14 | A joint key needs only the parent's majority | `TestJointSplitNeedsMajorityOfEachSet` |
+| R14 | A joint key needs only the child's majority | `TestJointSplitNeedsMajorityOfEachSet` |
+| R14 | Any four of the six sources are a quorum | `TestJointSplitNeedsMajorityOfEachSet` |
+| R14 | The non-blocking paths ignore the joint step | `TestJointSplitNeedsMajorityOfEachSet` |
+| R14 | A batch ignores the joint step | `TestJointSplitNeedsMajorityOfEachSet` |
+| R14 | The commit needs no evidence | `TestSplitCommitNeedsEveryChildSourceUnderJointView` |
+| R14 | The commit needs only a majority of the child | `TestSplitCommitNeedsEveryChildSourceUnderJointView` |
+| R14 | A child source with a new incarnation does not abort | `TestChildSourceWithNewIncarnationAbortsSplit` |
+| R14 | A child source votes under any incarnation | `TestChildSourceWipedDuringCommitDoesNotVote` |
+| R14 | A repeated split reuses the child ID | `TestLateDiscardOfAbortedSplitSparesRepeatedSplit` |
+| R14 | A later parent config is taken for an abort, without the directory | `TestOmittedChildSourceReadsDirectoryBeforeItDiscards` |
+| R14 | A child source trusts its copy of the directory | `TestOmittedChildSourceReadsDirectoryBeforeItDiscards` |
+| R14 | A successor does not carry the child | `TestChildSourcesThatMissCommitKeepTheirData` |
+| R14 | A child source goes on voting under the view | `TestChildConfigEndsVotesUnderView` |
+| R14 | A split settles before the child has installed its config | `TestChildSourcesThatMissCommitKeepTheirData` |
+| R14 | It settles before the directory has the child | `TestSplitSettlesOnlyAfterDirectoryHasBothConfigs` |
+| R14 | It settles before the directory has the parent | `TestSplitSettlesOnlyAfterDirectoryHasBothConfigs` |
+| R14 | A later config in the directory does not settle it | `TestSplitSettlesAfterChildHasMovedOn` |
+| R14 | The parent removes I before the split has settled | `TestChildSourcesThatMissCommitKeepTheirData` |
+| R14 | The parent never removes I | `TestSplitMovesUpperKeysToChild` |
+| R14 | The parent splits again before the split has settled | `TestChildSourcesThatMissCommitKeepTheirData` |
+| R14 | The parent does not abort a split that stalls | `TestParentAbortsSplitOfUnreachableChildSource` |
+| R14 | A full child source does not abort | `TestChildSourceWithFullDiskAbortsSplit` |
+| R15 | Upload records and parts are not routed | `TestUploadInProgressFollowsItsKey` |
+| R15 | Accepted R7 values are not routed | `TestChosenConditionalWriteFollowsSplit` |
+| R15 | The child copies the config history | `TestChildCopiesNeitherChunksNorHistoryOfParent` |
+| R15 | A split does not copy unpinned chunks | `TestUnpinnedChunksFollowSplit` |
+| R15 | A split copies all pinned chunks | `TestChildCopiesNeitherChunksNorHistoryOfParent` |
+| R15 | Renewals do not reach pending child sources | `TestUnpinnedChunksFollowSplit` |
+| R15 | Chunks are written without their key | `TestJointSplitNeedsMajorityOfEachSet` |
+| R15 | Admission does not check the key | `TestParentRedirectsStaleClientToChild` |
+| R15 | The fence does not check the key | `TestLeftoverRowsAreNeitherServedNorCopied` |
+| R15 | A restarted operation does not check the key | `TestRestartedOperationStopsAtEndOfInterval` |
+| R15 | Scans return rows outside the interval | `TestLeftoverRowsAreNeitherServedNorCopied` |
+| R15 | Feeds return rows outside the interval | `TestLeftoverRowsAreNeitherServedNorCopied` |
+| R16 | Caches order buckets by version alone | `TestRecreatedBucketReplacesCachedChild` |
+| R16 | A listing continues after the boundary, not at it | `TestListingCrossesSplitPoint` |
+| R16 | A listing forgets the last item at a boundary | `TestListingCrossesSplitPoint` |
+| R16 | A page does not stop at a joint split point | `TestPageOfJointParentStopsAtSplitPoint` |
+| R16 | A listing ends with its first partition | `TestListingCrossesSplitPoint` |
+| R16 | A forced config does not override a child | `TestForcedRecoveryOverridesChildThatNoSourceInstalled` |
+| R17 | A child adopts any other state | `TestLateChangeToPublicDoesNotReachChild` |
+| R17 | A child does not inherit the state | `TestChangeOfSettingsWaitsForInstallInChild` |
+| R17 | A child does not adopt the state from the directory | `TestChildAdoptsStateFromDirectory` |
+| R17 | A change is acknowledged once it is chosen | `TestChangeOfSettingsWaitsForInstallInChild` |
+| R17 | Only the partitions that the node knows are visited | `TestChangeOfSettingsFindsUnknownPartitions` |
+| R17 | A public read is not authorized again in the child | `TestPublicReadIsAuthorizedAgainInChild` |
+| R17 | A deletion seals without a first listing of the child | `TestDeletionDoesNotSealBucketWithObjectInChild` |
+| R17 | A deletion lists only the root under the seal | `TestDeletionListsEveryPartitionUnderItsSeal` |
+| R17 | A deletion lists a child without sealing it | `TestLateReopeningDoesNotUnsealChild` |
+| R17 | A listing under another `state_version` counts | none; see below |
+| R17 | Listings under an earlier seal count | `TestListingsUnderOldSealDeleteNothing` |
+| R17 | A sealed partition commits a split | `TestSealedPartitionCommitsNoSplit` |
+| R17 | A sealed bucket does not reopen after 30 s | `TestSealedBucketReopensIfChildCannotBeListed` |
+| force | It does not read the directory | `TestForcedRecoveryLeavesCommittedChildItsKeys` |
+| force | It does not ask the child's nodes | `TestForcedRecoveryLeavesCommittedChildItsKeys` |
+| force | It keeps the interval of a child that it finds | `TestForcedRecoveryLeavesCommittedChildItsKeys` |
+| force | It does not record that child | `TestForcedRecoveryLeavesCommittedChildItsKeys` |
+| force | A forced child takes a new state | `TestForcedChildKeepsItsState` |
+| force | A discarded child source installs the child's config | `TestForcedRecoveryOverridesChildThatNoSourceInstalled` |
+
+- **A listing under another `state_version` counts.** No invariant needs this check. The deletion has each child adopt the seal
+  first, so a child's state is never lower. A higher one proves that the root has a successor of the sealed config, so Paxos
+  cannot choose `deleted` there. The check only ends the attempt sooner.
+- **Tests that assert the rule, not a loss.** These are the conditions of the joint step and of settling, the abort after a new
+  incarnation, the commit of a sealed partition, the check at admission, and what a child does not copy. A loss needs further
+  faults, or another rule prevents it: the commit repeats the sync, and an omitted child source reads the directory.
+
+### What the review found
+
+| fault | test |
+|---|---|
+| A forced recovery dropped a split whose commit only a third node or a client knew. These kept routing to the child, and could make its discarded sources vote with empty copies. | `TestForcedRecoveryOverridesChildThatNoSourceInstalled` |
+| A split to a nearly full node never ended, and excluded every move of its parent. | `TestChildSourceWithFullDiskAbortsSplit` |
+| The repair of a damaged entry in a discarded child source retried until a restart. | `TestDiscardOfChildSourceEndsItsRepairs` |
+| After an abort, the first child source waited out its evidence timeout, which doubles, before it discarded. | `TestParentAbortsSplitOfUnreachableChildSource` |
+
+One race is left, and was reasoned about but not run. The child's sources can install a commit that is still in flight after
+`force-recover` has asked them, and before they discard. The forced config then overrides that child, and the writes that the
+child has taken meanwhile are lost. It needs a delay of the commit from before the parent's sources died until the command.
