@@ -93,7 +93,10 @@ func (s *Store) relocateRows(ctx context.Context, candidate segmentUsage) error 
 		err = s.scanOperations(buildTableKey(tableRemoval, candidate.id), relocator.addRow)
 	}
 	if err == nil {
-		err = relocator.commitBatch()
+		relocator.returningBytes = candidate.liveBytes
+		if err = relocator.commitBatch(); err == nil { // The last batch may have been empty.
+			s.space.returningBytes.Store(candidate.liveBytes)
+		}
 	}
 	return err
 }
@@ -155,6 +158,7 @@ func (s *Store) visitIndexedRows(segment seglog.SegmentID, visit func(*operation
 
 // deleteSegments deletes segments that hold no current row.
 func (s *Store) deleteSegments(segments []seglog.SegmentID) error {
+	defer s.space.returningBytes.Store(0)
 	if len(segments) == 0 {
 		return nil
 	}
@@ -199,6 +203,7 @@ type relocator struct {
 	oldestOtherSegment seglog.SegmentID
 	batch              []relocation
 	batchBytes         int64
+	returningBytes     int64 // Set for the last batch.
 }
 
 type relocation struct {
@@ -284,6 +289,7 @@ func (r *relocator) commitBatch() error {
 				t.appendOperation(&moved, item.body, current)
 			}
 		}
+		r.store.space.returningBytes.Store(r.returningBytes)
 		return nil
 	})
 }

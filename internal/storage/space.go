@@ -80,6 +80,8 @@ type spaceState struct {
 	peakBytes int64
 	// A transaction charges its estimated bytes in the log and the index. They are settled once a measurement includes them.
 	chargedBytes, settledBytes atomic.Int64
+	// returningBytes is the live size of a segment whose rows have all been relocated, until that segment is deleted.
+	returningBytes atomic.Int64
 }
 
 func computeReserveBytes(options *Options, totalBytes int64) int64 {
@@ -137,7 +139,16 @@ func (s *Store) chargeSpace(byteCount int64) {
 // checkFloor returns CodeDiskFull unless byteCount more bytes leave the floor of class.
 func (s *Store) checkFloor(class WriteClass, byteCount int64) error {
 	budget := s.space.budget.Load()
-	if s.getAvailableBytes(budget)-byteCount < budget.getFloor(class) {
+	floor := budget.getFloor(class)
+	if class == ClassDelete { // A compaction must not refuse the deletes that it serves.
+		floor = max(floor-s.space.returningBytes.Load(), 2*budget.getFloor(ClassReclaim))
+	}
+	if s.getAvailableBytes(budget)-byteCount < floor {
+		// The budget may count twice what was being written while it was measured.
+		if class == ClassDelete && budget.chargedBytes > budget.settledBytes && s.space.settledBytes.Load() >= budget.chargedBytes {
+			s.measureSpace()
+			return s.checkFloor(class, byteCount)
+		}
 		return s.createDiskFullError(class)
 	}
 	return nil
