@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -32,12 +33,27 @@ type raisedTimeout struct {
 }
 
 // GetTransferTimeout returns the timeout of a page or batch from the node at address: a multiple of what the slowest
-// recent one has taken, answered or not.
+// recent one has taken.
 func (c *Caller) GetTransferTimeout(address string) time.Duration {
 	t := &c.transferTimeouts
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.getTimeout(address)
+}
+
+// recordTransfer counts an unanswered request only if its node then answers a ping. Otherwise an outage would raise the
+// timeout, and a request that it has swallowed would delay the first transfer afterwards by as long again.
+func (t NodeTransport) recordTransfer(listedAddress string, duration time.Duration, err error) {
+	timeouts := &t.caller.transferTimeouts
+	if err == nil {
+		timeouts.recordDuration(listedAddress, duration)
+	} else if errors.Is(err, rpc.ErrTimeout) {
+		t.Send(listedAddress, rpc.Request{Method: wire.MethodPing, Timeout: minTransferTimeout}, func(_ rpc.Response, err error) {
+			if err == nil {
+				timeouts.recordDuration(listedAddress, duration)
+			}
+		})
+	}
 }
 
 func (t *transferTimeouts) getTimeout(address string) time.Duration {

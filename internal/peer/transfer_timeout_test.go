@@ -5,6 +5,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/health"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
 	"github.com/stretchr/testify/require"
 )
 
@@ -21,5 +25,28 @@ func TestTransferTimeoutFollowsTheSlowestRecentRequest(t *testing.T) {
 		require.Equal(t, minTransferTimeout, caller.GetTransferTimeout("other"))
 		time.Sleep(timeoutLifetimeFactor * 3 * batchDuration)
 		require.Equal(t, minTransferTimeout, caller.GetTransferTimeout("slow"))
+	})
+}
+
+// timingOutPeers answers only the pings to the address "slow".
+type timingOutPeers struct{ heldRequests }
+
+func (timingOutPeers) Send(address string, request rpc.Request, done func(rpc.Response, error)) {
+	if address == "slow" && request.Method == wire.MethodPing {
+		done(wire.EncodeResponse(new(wire.Reply), nil), nil)
+		return
+	}
+	time.AfterFunc(request.Timeout, func() { done(rpc.Response{}, rpc.ErrTimeout) })
+}
+
+func TestOutageDoesNotRaiseTransferTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		caller := &Caller{Transport: timingOutPeers{}, Health: new(health.Tracker)}
+		for address, expected := range map[string]time.Duration{"slow": timeoutFactor * minTransferTimeout, "silent": minTransferTimeout} {
+			request := rpc.Request{Method: wire.MethodFeed, Timeout: minTransferTimeout}
+			caller.GetTransport(routing.NodeID(address)).Send(address, request, func(rpc.Response, error) {})
+			time.Sleep(3 * minTransferTimeout)
+			require.Equal(t, expected, caller.GetTransferTimeout(address), address)
+		}
 	})
 }

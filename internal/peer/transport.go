@@ -49,7 +49,7 @@ func (t NodeTransport) Send(listedAddress string, request rpc.Request, done func
 			err = t.checkDelivery(listedAddress, response, err)
 			endpoint.RecordOutcome(err == nil)
 			if isTransfer {
-				c.transferTimeouts.recordDuration(listedAddress, min(time.Since(sentAt), timeout))
+				t.recordTransfer(listedAddress, min(time.Since(sentAt), timeout), err)
 			}
 			done(response, err)
 		})
