@@ -79,7 +79,7 @@ func (r *Registry) checkAgreement(installed, offered *routing.Config) error {
 func (r *Replica) installConfig(transaction *storage.Transaction, config *routing.Config) {
 	next := &state{Config: config}
 	if r.pending != nil {
-		next.SourceID, next.StoredEnd = r.pending.SourceID, r.pending.StoredEnd
+		next.SourceID, next.StoredEnd, next.DamageCount = r.pending.SourceID, r.pending.StoredEnd, r.pending.DamageCount
 	}
 	var pendingID routing.SourceID
 	if source := config.FindSource(r.registry.nodeID); source != nil {
@@ -88,7 +88,7 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 		}
 		if next.SourceID != source.ID {
 			r.dropData(transaction)
-			next.SourceID, next.StoredEnd = source.ID, config.Interval.End
+			next.SourceID, next.StoredEnd, next.DamageCount = source.ID, config.Interval.End, r.registry.identity.DamageCount
 		}
 		if !config.IsView() {
 			r.recordHistory(transaction, source.ID, config)

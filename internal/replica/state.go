@@ -24,6 +24,8 @@ type state struct {
 	Acceptor      paxos.Acceptor   // Of the instance that chooses Config.Version + 1.
 	AcceptedValue *routing.Config
 	StoredEnd     string // The data has no routing key from this one on. It follows the config's end after a split.
+	// DamageCount is the disk's when StoredEnd was established. Later untraced damage may have undone removals of rows.
+	DamageCount uint64
 }
 
 // cursorRecord holds a source's positions in its peers' feeds. It is valid only for the data that it was saved with.

@@ -100,8 +100,8 @@ func (z *cursorRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	if z.Config == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -131,6 +131,7 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.StoredEnd)
+	o = msgp.AppendUint64(o, z.DamageCount)
 	return
 }
 
@@ -205,6 +206,14 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DamageCount, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DamageCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -231,6 +240,6 @@ func (z *state) Msgsize() (s int) {
 	} else {
 		s += z.AcceptedValue.Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.StoredEnd)
+	s += msgp.StringPrefixSize + len(z.StoredEnd) + msgp.Uint64Size
 	return
 }

@@ -11,7 +11,9 @@ const trimBatchRows = 256
 // NeedsTrim reports whether the source may hold keys that a settled split has handed to a child (R14).
 func (r *Replica) NeedsTrim() bool {
 	installed := r.durable.Load()
-	return installed.StoredEnd != installed.Config.Interval.End && installed.Config.GetCarriedChild() == nil
+	end := installed.Config.Interval.End
+	isTrimmed := end == "" || installed.StoredEnd == end && installed.DamageCount == r.registry.identity.DamageCount
+	return !isTrimmed && installed.Config.GetCarriedChild() == nil
 }
 
 // TrimRows removes a batch of the rows past the end of config's interval, with keys after startAfter. It returns the
@@ -49,7 +51,7 @@ func (r *Replica) TrimRows(config *routing.Config, startAfter string) (next stri
 
 func (r *Replica) finishTrim(transaction *storage.Transaction) {
 	trimmed := *r.pending
-	trimmed.StoredEnd = trimmed.Config.Interval.End
+	trimmed.StoredEnd, trimmed.DamageCount = trimmed.Config.Interval.End, r.registry.identity.DamageCount
 	for key := range r.instances {
 		if !trimmed.Config.HoldsKey(key) {
 			r.dropPromises(transaction, key)

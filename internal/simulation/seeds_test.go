@@ -162,7 +162,7 @@ func TestWipesBeyondFaultBoundBlockButAreSafe(t *testing.T) {
 // the bugs have scripted tests too; journal/fault-simulation.md names them.
 func TestSeedsThatHaveFailed(t *testing.T) {
 	runSeeds(t, []uint64{334, 387, 707, 716, 807, 4227, 9105, 12563, 18416, 47506, 72425, 95189, 116566}, runOptions{})
-	runSeeds(t, []uint64{785}, runOptions{splitRate: 1})
+	runSeeds(t, []uint64{785, 35752}, runOptions{splitRate: 1})
 }
 
 // TestSeedRange is the long search. See docs/guarantees.md.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,5 +26,25 @@ func TestForwarderRechecksPublicReadUnderChildWithEqualVersion(t *testing.T) {
 		require.NoError(t, s.setPublicRead(false))
 		require.Equal(t, parent.Version, s.getOwner(testKey).Version)
 		require.Equal(t, wire.CodeDenied, s.callWithKey(key.AccessKey, "l", wire.MethodGet))
+	})
+}
+
+// Bit rot destroys the log frame that has removed the child's keys. The replay restores them, and a later frame says that
+// they are gone.
+func TestParentRemovesChildKeysAgainAfterUntracedDamage(t *testing.T) {
+	runSplitScenario(t, func(s *scenario) {
+		const movedKey = "moved to the child"
+		s.writeOn(s.newPut(movedKey), "a", "b")
+		s.completeSplit(splitPoint, "dij")
+		s.waitForCheck(func() error { return s.checkTrimmed(s.getConfig()) })
+		require.NoError(t, s.setPublicRead(true))
+		s.waitForVoter("a")
+		damaged := s.getMachine("a")
+		damaged.hasBitRot.Store(true)
+		damaged.crashProcess()
+		segments := listFiles(damaged.getFilesystem(), dataDirectory+"/log")
+		_, err := flipBit(damaged.getFilesystem(), segments[len(segments)-1], func(content []byte) int { return bytes.LastIndex(content, []byte(movedKey)) })
+		require.NoError(t, err)
+		s.healCluster()
 	})
 }
