@@ -33,8 +33,10 @@ type bucketHistory struct {
 	name       string
 	registers  map[string]*register
 	sortedKeys []string // Set only if there are listings.
-	listings   []Listing
-	outages    []Outage
+	// firstWriteEnds holds, for each index into sortedKeys, the earliest end of a write of that or a later key.
+	firstWriteEnds []int64
+	listings       []Listing
+	outages        []Outage
 }
 
 // NewChecker returns a Checker without records.
@@ -109,6 +111,9 @@ func (c *Checker) Check() *Result {
 	}
 	result := &Result{ClockError: c.options.ClockError}
 	runTasks(keyTasks, result)
+	for _, bucket := range c.buckets {
+		bucket.indexFirstWrites()
+	}
 	runTasks(listingTasks, result)
 	configs := checkConfigs(c.other.ConfigReports, 2*int64(c.options.ClockError), result)
 	for index := range c.other.Attempts {

@@ -26,6 +26,18 @@ func (r *register) indexWrites() {
 	}
 }
 
+// indexFirstWrites sets firstWriteEnds. The writes of each key must have been indexed.
+func (b *bucketHistory) indexFirstWrites() {
+	b.firstWriteEnds = make([]int64, len(b.sortedKeys))
+	firstEnd := never
+	for index, key := range slices.Backward(b.sortedKeys) {
+		if writes := b.registers[key].writes; len(writes) > 0 {
+			firstEnd = min(firstEnd, writes[0].end)
+		}
+		b.firstWriteEnds[index] = firstEnd
+	}
+}
+
 // isListable reports whether listing may show the key as live with digest, or as absent. That takes a write of that
 // state which no acknowledged write had replaced when the listing began.
 func (r *register) isListable(listing *Listing, isLive bool, digest uint64) bool {
@@ -99,8 +111,10 @@ func (b *bucketHistory) isItemListable(listing *Listing, item ListedKey) bool {
 
 func (b *bucketHistory) findOmittedKey(listing *Listing) string {
 	items := listing.Items
-	for _, key := range b.sortedKeys[sort.SearchStrings(b.sortedKeys, max(listing.Prefix, listing.StartAfter)):] {
-		if !strings.HasPrefix(key, listing.Prefix) {
+	for index := sort.SearchStrings(b.sortedKeys, max(listing.Prefix, listing.StartAfter)); index < len(b.sortedKeys); index++ {
+		// Without the second condition, each listing of the newest time-ordered keys would visit all later uploads.
+		key := b.sortedKeys[index]
+		if !strings.HasPrefix(key, listing.Prefix) || b.firstWriteEnds[index] >= listing.Start {
 			break
 		}
 		itemKey, _ := listing.getItemKey(key)

@@ -22,3 +22,18 @@ func BenchmarkCheckPreload(b *testing.B) {
 		require.EqualValues(b, keyCount, result.Verdicts[PromiseDurability].CheckedCount)
 	}
 }
+
+// BenchmarkCheckTimeOrderedListings checks listings that end at the newest key of their time.
+func BenchmarkCheckTimeOrderedListings(b *testing.B) {
+	var records History
+	for index := range int64(100_000) {
+		key := fmt.Sprintf("uploads/%09d", index)
+		records.Operations = append(records.Operations, Operation{Kind: KindPut, Key: key, Value: 1, Start: 10 * index, End: 10*index + 1})
+		if index%100 == 0 {
+			records.Listings = append(records.Listings, Listing{StartAfter: key, Start: 10*index + 2, End: 10*index + 3})
+		}
+	}
+	for b.Loop() {
+		require.NoError(b, Check(&records, Options{}).GetError())
+	}
+}
