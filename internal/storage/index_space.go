@@ -18,7 +18,7 @@ const (
 
 var errCompactionLacksSpace = errors.New("the disk has too little space for the output of the compaction")
 
-// compactionOutput fails a compaction of the index before it takes the space that the compaction of the log needs.
+// compactionOutput fails a compaction of the index before it takes the space that deletes and the log's compaction need.
 // Pebble then deletes its output.
 type compactionOutput struct {
 	file  io.Writer
@@ -27,7 +27,7 @@ type compactionOutput struct {
 
 func (o compactionOutput) Write(data []byte) (int, error) {
 	s := o.store
-	if s.measureSpace(); s.checkFloor(ClassControl, int64(len(data))) != nil {
+	if s.measureSpace(); s.checkFloor(ClassQuorum, int64(len(data))) != nil {
 		s.importing.lastSpaceFailure.Store(new(time.Now()))
 		s.importing.isCompactionDeferred.Store(true)
 		return 0, errCompactionLacksSpace

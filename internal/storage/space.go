@@ -139,16 +139,13 @@ func (s *Store) chargeSpace(byteCount int64) {
 // checkFloor returns CodeDiskFull unless byteCount more bytes leave the floor of class.
 func (s *Store) checkFloor(class WriteClass, byteCount int64) error {
 	budget := s.space.budget.Load()
-	floor := budget.getFloor(class)
+	floor, availableBytes := budget.getFloor(class), s.getAvailableBytes(budget)
 	if class == ClassDelete { // A compaction must not refuse the deletes that it serves.
 		floor = max(floor-s.space.returningBytes.Load(), 2*budget.getFloor(ClassReclaim))
+		// The budget may count twice what was being written while it was measured, and those writes have passed their own floors.
+		availableBytes = budget.availableBytes - (s.space.chargedBytes.Load() - budget.chargedBytes)
 	}
-	if s.getAvailableBytes(budget)-byteCount < floor {
-		// The budget may count twice what was being written while it was measured.
-		if class == ClassDelete && budget.chargedBytes > budget.settledBytes && s.space.settledBytes.Load() >= budget.chargedBytes {
-			s.measureSpace()
-			return s.checkFloor(class, byteCount)
-		}
+	if availableBytes-byteCount < floor {
 		return s.createDiskFullError(class)
 	}
 	return nil
