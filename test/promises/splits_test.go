@@ -27,6 +27,9 @@ func runOnSplitCluster(t *testing.T, test func(c *testCluster)) {
 		t.Run(fmt.Sprint("round ", round), func(t *testing.T) {
 			c := startClusterOf(t, getTestedBinary(), 7)
 			c.maxMoveDelay = 6 * time.Second // A move of a partition excludes its split.
+			// A split occupies six of the seven nodes, so the default limit would run few at a time.
+			_, err := c.admin.UpdateLimits(t.Context(), adminapi.LimitsRequest{MovesPerNode: new(16)})
+			require.NoError(t, err)
 			test(c)
 		})
 	}
@@ -271,5 +274,22 @@ func TestPromisesHoldWhileBucketsSplitUnderFaults(t *testing.T) {
 			l.addLoop(500*time.Millisecond, func() { c.splitAtRandom(l.ctx) })
 		}
 		c.runSplitLoad(l, c.injectFaults)
+	})
+}
+
+// No operator asks for a split here. The limits are low enough for the placer to split by size and by load.
+func TestPromisesHoldWhileClusterSplitsByItself(t *testing.T) {
+	runOnSplitCluster(t, func(c *testCluster) {
+		_, err := c.admin.UpdateLimits(c.t.Context(), adminapi.LimitsRequest{SplitObjects: new(int64(100)), SplitBytes: new(int64(4 << 20)), SplitLoad: new(int64(200))})
+		require.NoError(c.t, err)
+		c.runSplitLoad(newLoad(c.t), func() {
+			c.injectFaults()
+			c.waitUntil(func(ctx context.Context) error {
+				if configs, err := c.admin.ListConfigs(ctx, "bucket-"); err != nil || len(configs) < 2*len(bucketNames) {
+					return fmt.Errorf("the buckets have %d partitions; error: %w", len(configs), err)
+				}
+				return nil
+			})
+		})
 	})
 }

@@ -23,7 +23,12 @@ func (c *testCluster) startTransfers(bucket string, interval routing.Interval) (
 			name := objectName{bucket, fmt.Sprintf("%s-large-%x", interval.Start, rand.Uint32())}
 			if interval.ContainsKey(name.key) {
 				ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
-				finishers = append(finishers, start(ctx, name), cancel)
+				finishers = append(finishers, start(ctx, name), cancel, func() {
+					// Most are deleted, so that later splits and moves do not copy more and more.
+					if c.readObject(pickRandom(c.stores), name) != "" && rand.N(4) != 0 {
+						c.deleteObject(pickRandom(c.stores), name)
+					}
+				})
 				break
 			}
 		}
