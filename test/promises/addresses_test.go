@@ -67,14 +67,16 @@ func TestPromisesHoldWhenAllAddressesChange(t *testing.T) {
 	runOnSplitCluster(t, func(c *testCluster) {
 		c.openClients([]string{c.startSeedProxy(c.nodes[0].ID), c.startSeedProxy(c.nodes[1].ID)})
 		l := newLoad(c.t)
-		l.addLoop(300*time.Millisecond, func() { c.splitAtRandom(l.ctx) })
+		for _, bucket := range bucketNames {
+			l.addLoop(time.Second, func() { c.splitAtRandom(l.ctx, bucket) })
+		}
 		c.runSplitLoad(l, func() {
 			for _, stopNode := range []func(*testCluster, clusterfile.Node) error{killNode, rebootNode} {
 				time.Sleep(3 * time.Second)
 				c.restartAtNewPorts(c.nodes, stopNode)
 			}
 			c.restartAtNewPorts(c.nodes[:3], killNode)
-			time.Sleep(2 * time.Second)
+			c.waitForSplitBuckets()
 		})
 	})
 }

@@ -18,8 +18,8 @@ import (
 // The second of bucketNames is hashed in the tests of splits.
 var hashedBucket = bucketNames[1]
 
-// splitTimeout bounds the wait for one step of a split, which moves and earlier faults can delay.
-const splitTimeout = 10 * time.Second
+// maxSplitAttemptCount bounds the splits for one fault. A step can end between two polls, and operators abort splits.
+const maxSplitAttemptCount = 20
 
 // runOnSplitCluster runs test once per round. Partitions never merge, so each round has a cluster of its own.
 func runOnSplitCluster(t *testing.T, test func(c *testCluster)) {
@@ -131,10 +131,21 @@ func (c *testCluster) drawSplitPoint(bucket string) string {
 	return key[:len(key)-rand.N(5)]
 }
 
-func (c *testCluster) splitAtRandom(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	bucket := pickRandom(bucketNames)
+// waitForSplitBuckets returns after the load has run on at least two partitions of each bucket.
+func (c *testCluster) waitForSplitBuckets() {
+	for _, name := range bucketNames {
+		c.waitUntil(func(ctx context.Context) error {
+			configs, err := c.admin.ListConfigs(ctx, name)
+			if err == nil && len(configs) < 2 {
+				return fmt.Errorf("bucket %s has not split", name)
+			}
+			return err
+		})
+	}
+	time.Sleep(2 * generationLength)
+}
+
+func (c *testCluster) splitAtRandom(ctx context.Context, bucket string) {
 	_ = c.runCommand(ctx, "bucket", "split", bucket, "--key", c.drawSplitPoint(bucket)) // Faults and aborts may fail it.
 }
 
@@ -180,7 +191,7 @@ func listSplitFaults() (listed []splitFault) {
 
 // waitForSplitStep returns the parent's first config in which the split at point has reached step or has ended, or nil.
 func (c *testCluster) waitForSplitStep(ctx context.Context, parent *adminapi.Partition, point string, step routing.SplitStep) *routing.Config {
-	for clock.Sleep(ctx, 200*time.Microsecond) == nil {
+	for clock.Sleep(ctx, time.Millisecond) == nil {
 		reply := c.inspectCopy(ctx, string(pickRandom(parent.Sources).NodeID), parent.PartitionID)
 		if reply == nil || reply.Config.Split == nil || reply.Config.Split.Point != point {
 			continue
@@ -193,13 +204,12 @@ func (c *testCluster) waitForSplitStep(ctx context.Context, parent *adminapi.Par
 }
 
 // injectSplitFault starts a split with transfers in progress, and injects the fault. It returns false if it missed the step.
-func (c *testCluster) injectSplitFault(l *load, injected splitFault) (isInjected bool) {
+func (c *testCluster) injectSplitFault(l *load, bucket string, injected splitFault) (isInjected bool) {
 	if injected.fault != nil && injected.isDiskLoss {
 		c.waitForRecovery()
 	}
-	ctx, cancel := context.WithTimeout(l.ctx, splitTimeout)
+	ctx, cancel := context.WithTimeout(l.ctx, waitTimeout)
 	defer cancel()
-	bucket := pickRandom(bucketNames)
 	point := c.drawSplitPoint(bucket)
 	parent := c.findPartition(ctx, bucket, point)
 	if parent == nil || parent.Start == point {
@@ -209,8 +219,8 @@ func (c *testCluster) injectSplitFault(l *load, injected splitFault) (isInjected
 	splitEnded := make(chan struct{})
 	watchContext, stopWatching := context.WithCancel(ctx)
 	go func() {
-		if progress, err := c.admin.SplitBucket(ctx, adminapi.SplitRequest{Name: bucket, Key: point}, nil); err != nil { // The fault may abort it.
-			c.t.Logf("at %v: the split of %s at %q failed: %v; %+v", c.getTime(), bucket, point, err, progress)
+		if _, err := c.admin.SplitBucket(ctx, adminapi.SplitRequest{Name: bucket, Key: point}, nil); err != nil { // An operator may abort it.
+			c.t.Logf("at %v: %v", c.getTime(), err)
 		}
 		stopWatching()
 		close(splitEnded)
@@ -220,6 +230,7 @@ func (c *testCluster) injectSplitFault(l *load, injected splitFault) (isInjected
 		c.injectAtStep(ctx, config, injected)
 	}
 	<-splitEnded
+	require.NoError(c.t, ctx.Err(), "the split of %s at %q has not ended", bucket, point)
 	l.workers.Go(finishTransfers)
 	return isInjected
 }
@@ -255,41 +266,28 @@ func TestPromisesHoldWithFaultsAtEachStepOfSplit(t *testing.T) {
 		l, selected := newLoad(c.t), remaining[0]
 		remaining = remaining[1:]
 		c.runSplitLoad(l, func() {
-			for _, injected := range selected {
-				c.waitUntil(func(context.Context) error {
-					if !c.injectSplitFault(l, injected) {
-						return fmt.Errorf("no split was observed at step %s", injected.step)
-					}
-					return nil
-				})
+			for index, injected := range selected {
+				for attempt := 1; !c.injectSplitFault(l, bucketNames[index%len(bucketNames)], injected); attempt++ {
+					require.Less(c.t, attempt, maxSplitAttemptCount, "no split was observed at step %s", injected.step)
+					time.Sleep(100 * time.Millisecond)
+				}
 			}
 		}, "multipart upload across a split", "streamed put across a split", "download across a split", "split in a bucket cycle")
 	})
 }
 
+// The limits are low enough for the placer to split by size and by load. No operator splits the first bucket.
 func TestPromisesHoldWhileBucketsSplitUnderFaults(t *testing.T) {
-	runOnSplitCluster(t, func(c *testCluster) {
-		l := newLoad(c.t)
-		for range 2 {
-			l.addLoop(500*time.Millisecond, func() { c.splitAtRandom(l.ctx) })
-		}
-		c.runSplitLoad(l, c.injectFaults)
-	})
-}
-
-// No operator asks for a split here. The limits are low enough for the placer to split by size and by load.
-func TestPromisesHoldWhileClusterSplitsByItself(t *testing.T) {
 	runOnSplitCluster(t, func(c *testCluster) {
 		_, err := c.admin.UpdateLimits(c.t.Context(), adminapi.LimitsRequest{SplitObjects: new(int64(100)), SplitBytes: new(int64(4 << 20)), SplitLoad: new(int64(200))})
 		require.NoError(c.t, err)
-		c.runSplitLoad(newLoad(c.t), func() {
+		l := newLoad(c.t)
+		for _, bucket := range bucketNames[1:] {
+			l.addLoop(time.Second, func() { c.splitAtRandom(l.ctx, bucket) })
+		}
+		c.runSplitLoad(l, func() {
 			c.injectFaults()
-			c.waitUntil(func(ctx context.Context) error {
-				if configs, err := c.admin.ListConfigs(ctx, "bucket-"); err != nil || len(configs) < 2*len(bucketNames) {
-					return fmt.Errorf("the buckets have %d partitions; error: %w", len(configs), err)
-				}
-				return nil
-			})
+			c.waitForSplitBuckets()
 		})
 	})
 }
