@@ -131,16 +131,17 @@ func (c *testCluster) drawSplitPoint(bucket string) string {
 	return key[:len(key)-rand.N(5)]
 }
 
-// waitForSplitBuckets returns after the load has run on at least two partitions of each bucket.
+// waitForSplitBuckets returns after the load has run on at least two partitions of each bucket. Its timeout includes
+// the minute for which the placer does not repeat an automatic split that was aborted.
 func (c *testCluster) waitForSplitBuckets() {
 	for _, name := range bucketNames {
-		c.waitUntil(func(ctx context.Context) error {
+		require.NoError(c.t, clock.WaitUntil(c.t.Context(), waitTimeout+time.Minute, 100*time.Millisecond, func(ctx context.Context) error {
 			configs, err := c.admin.ListConfigs(ctx, name)
 			if err == nil && len(configs) < 2 {
 				return fmt.Errorf("bucket %s has not split", name)
 			}
 			return err
-		})
+		}))
 	}
 	time.Sleep(2 * generationLength)
 }
@@ -286,8 +287,8 @@ func TestPromisesHoldWhileBucketsSplitUnderFaults(t *testing.T) {
 			l.addLoop(time.Second, func() { c.splitAtRandom(l.ctx, bucket) })
 		}
 		c.runSplitLoad(l, func() {
-			c.injectFaults()
 			c.waitForSplitBuckets()
+			c.injectFaults()
 		})
 	})
 }
