@@ -66,6 +66,8 @@ type testCluster struct {
 	seeds []string
 	// maxMoveDelay bounds the time between two commands of one operator of the mixed load.
 	maxMoveDelay time.Duration
+	// delayUnit scales the time between two operations of one client of the mixed load.
+	delayUnit time.Duration
 	// healthWait is locked while a fault waits for healthy buckets.
 	healthWait sync.RWMutex
 }
@@ -79,7 +81,7 @@ func startClusterOf(t *testing.T, binary string, nodeCount int) *testCluster {
 		OnExit:          func(nodeID string, reason error) { t.Errorf("%s exited: %v", nodeID, reason) }})
 	require.NoError(t, err)
 	c := &testCluster{Cluster: cluster, recorder: newRecorder(), t: t, binary: binary, nodes: cluster.GetFile().Nodes,
-		observer: configObserver{configs: map[wire.Fence]*routing.Config{}}, maxMoveDelay: 200 * time.Millisecond}
+		observer: configObserver{configs: map[wire.Fence]*routing.Config{}}, maxMoveDelay: 200 * time.Millisecond, delayUnit: 10 * time.Millisecond}
 	t.Cleanup(func() {
 		if t.Failed() {
 			c.PrintLogs(t.Logf, 8000)

@@ -92,11 +92,11 @@ func (c *testCluster) requirePromises(expectedEvents ...string) {
 func (c *testCluster) runMixedLoad(l *load, partitionIDs []routing.PartitionID, disturb func()) {
 	partitionIDs = append(partitionIDs, routing.SystemBucketID)
 	for _, user := range c.stores {
-		l.addLoop(30*time.Millisecond, func() { c.runRandomOperation(user) })
-		l.addLoop(30*time.Millisecond, func() { c.runRandomOperation(user) })
-		l.addLoop(20*time.Millisecond, func() { c.readObject(user, hotCounter) })
+		l.addLoop(3*c.delayUnit, func() { c.runRandomOperation(user) })
+		l.addLoop(3*c.delayUnit, func() { c.runRandomOperation(user) })
+		l.addLoop(2*c.delayUnit, func() { c.readObject(user, hotCounter) })
 	}
-	l.addLoop(10*time.Millisecond, func() { c.incrementCounter(c.stores[1], hotCounter, value{size: minValueSize}) })
+	l.addLoop(c.delayUnit, func() { c.incrementCounter(c.stores[1], hotCounter, value{size: minValueSize}) })
 	for index := range 12 {
 		// Between two operations of such a client, its configs fall many versions behind.
 		stale := c.openNative(fmt.Sprint("stale-", index), func(*client.Options) {})

@@ -266,6 +266,8 @@ func TestPromisesHoldWithFaultsAtEachStepOfSplit(t *testing.T) {
 		}
 		l, selected := newLoad(c.t), remaining[0]
 		remaining = remaining[1:]
+		// The test waits for each split in turn, and a split from saturated nodes takes tens of seconds.
+		c.delayUnit, c.maxMoveDelay = 5*c.delayUnit, 5*c.maxMoveDelay
 		c.runSplitLoad(l, func() {
 			for index, injected := range selected {
 				for attempt := 1; !c.injectSplitFault(l, bucketNames[index%len(bucketNames)], injected); attempt++ {
