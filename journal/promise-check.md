@@ -5,8 +5,8 @@ design in view. This check was made by a model that had written none of the code
 against R1 to R13, and recorded real clients with a recorder and a checker of its own (`test/promises`).
 
 ```sh
-go test ./test/promises                  # about 2 minutes
-go test ./test/promises -v -rounds 12 -timeout 30m   # each fault 12 times
+go test ./test/promises -timeout 30m     # about 5 minutes
+go test ./test/promises -v -rounds 12 -timeout 2h   # each fault 12 times
 ```
 
 ## Promises
