@@ -301,3 +301,62 @@ Both were found by reading.
 | `1bccb0d` counts a stall from the earliest request that waits through it | Stricter. Earlier runs may have reported stalls too short. |
 | `43cef15` raises the dead timeout of the new `TestMoveAndRepairFinishUnderOverload` from 3 s to 10 s, after it had failed on shared CPUs with three live nodes replaced | **Looser** on how long an overloaded node may miss its reports; the checks of data are unchanged. With 3 s it passed 3 of 3 runs on four exclusive cores. **The 3 s were restored afterwards.** |
 | With fewer than four processors, the same test's 1,600 load clients keep silent connections | **Looser there:** an independent review found that it also suppresses redials to silent servers, so larger machines run the test unchanged. Neither form catches unmarked priority dials. On two cores shared with `test/acceptance`, 1 of 8 runs had failed because the refusals stopped: the test process was saturated by its own handshakes and retries. Beside one or two busy loops, 5 of 13 runs failed so before the change, and 0 of 8 after. Beside three or four, 2 of 7 still fail, when an operator's request times out. Also pacing the dials passed 16 of 16, but lightens the workload and was rejected. The exception has since been [removed](move-under-load.md#the-overload-test-on-two-cores). |
+
+## Repeat on `9236ed1`, with partitions
+
+A model that had written none of the code extended the recorder. **No run had a violation, and no defect of the product was found.**
+This command runs every test, four at a time:
+
+```sh
+go test -list Test ./test/promises | grep ^Test | xargs -P 4 -I{} go test ./test/promises -v -count 1 -timeout 30m -run '^{}$' -rounds 3
+```
+
+### New promises
+
+| Promise | Stated in | Checked by |
+|---|---|---|
+| All five promises hold through a split, by range or by hash | partitions.md | The same histories, with split points among the keys in use; a kill, pause, reboot and wipe of a parent and of a child source, and an abort, at each step |
+| The same for automatic splits, and for moves of partitions | operations.md | The ten random faults, with limits of 100 objects and 4 MiB |
+| A key has one owner, and the versions that cover it only rise | R14 | All configs that copies report |
+| A listing crosses boundaries in order, without gaps or repeats | R16 | Each listing; pages of three; prefixes and delimiters that span split points |
+| Uploads, downloads and copies survive a split | R15, s3.md | A multipart upload, a streamed put and a download that are open during each split; ListParts and ListMultipartUploads; CopyObject and UploadPartCopy, whose source is then deleted |
+| A parent removes the child's keys, and an aborted child is discarded | R14 | The object count equals the listing; no unlisted node keeps a child's data |
+| Only an empty split bucket is deleted, and its successor is empty | R17 | Bucket cycles that race with a split |
+| An acknowledged ACL holds on every node; an abandoned request does not undo it | guarantees | Anonymous reads between changes; `TestResumedGatewayKeepsSplitBucketPrivate` |
+| A revocation names the nodes that have not confirmed, and then holds on all | guarantees | `TestRevocationWaitsForPausedGateway` |
+| All nodes may restart at new addresses | deployment.md | New ports for all after a kill and after a reboot, then for three; every client must write again |
+
+Not checked here: forced recovery, drains, `--parts`, CORS, DeleteObjects, full disks, clock skew, network partitions, the expiry
+of chunks, and rights that end with their bucket. A fault follows the poll that saw its step, so the step may have just ended.
+
+### Runs
+
+All with `-rounds 3`, several at a time on six cores of a machine with a load average near 100. The last row ran on `8db9d35`.
+
+| Run | Faults | Operations; listings | Splits committed, aborted | Moves committed | Other |
+|---|---|---|---|---|---|
+| Each step of a split | 24, and 3 aborts | 63,982; 3,458 | 25, 6 | 88 | 27 of each open transfer; 620 copies; 223 ACL changes; 497 bucket cycles |
+| Automatic and requested splits | 30 | 128,707; 5,307 | 69, 8 | 89 | 676 copies; 150 ACL changes; 590 bucket cycles |
+| New addresses | 51 changes | 31,987; 1,361 | 20, 2 | 37 | 166 copies; 71 ACL changes |
+| Faults; cache nodes; overload; rolling restart | 72 | 133,624; 3,318 | | 187 | |
+| Bucket cycles; hot key; resumed node | 30, and pauses | 122,834 | | | 1,089 bucket cycles |
+| Paused gateway: ACL, revocation | 7 pauses, 1 reboot | 908 | | | |
+
+The copies matched within 1.6 s. Without faults, 22 of about 10,900 operations in a run with splits had an unknown outcome: conditional
+writes whose base was overwritten. No other object operation on the split buckets failed.
+
+| Mutant | Result |
+|---|---|
+| A listing ends with its first partition | 8 violations. It **passed** an earlier form of the test, which did not require every bucket to split. |
+| A deletion lists only the root under its seal | 4 violations |
+| A change of settings is acknowledged before the children have it | The paused gateway fails. The random anonymous reads of one run **passed**. |
+| A joint split uses the parent's quorums alone | No result: the run was ended before its check. |
+
+### Edits of the new tests
+
+| Edit | Reason |
+|---|---|
+| A put with a revoked key may have an unknown outcome, and its key must stay absent | The test reboots a gateway, which resets such a request. |
+| The wait for a split is 60 s, and fails the test; it was 10 s, and repeated the request | Abandoned requests stay in the directory, and piled up. |
+| The test of the steps has a fifth of the load, and smaller transfers | On saturated nodes a split took up to 40 s. With the full load, three rounds on `097ccc8` had passed. |
+| The faults follow the first automatic split, which may take 2 minutes; that wait was 60 s and came after them | Two runs **failed** in that wait. A reboot had aborted the split, and the placer then waits a minute. Why it had not split 9 and 15 s after that minute was not established. |
