@@ -360,3 +360,9 @@ writes whose base was overwritten. No other object operation on the split bucket
 | The wait for a split is 60 s, and fails the test; it was 10 s, and repeated the request | Abandoned requests stay in the directory, and piled up. |
 | The test of the steps has a fifth of the load, and smaller transfers | On saturated nodes a split took up to 40 s. With the full load, three rounds on `097ccc8` had passed. |
 | The faults follow the first automatic split, which may take 2 minutes; that wait was 60 s and came after them | Two runs **failed** in that wait. A reboot had aborted the split, and the placer then waits a minute. Why it had not split 9 and 15 s after that minute was not established. |
+
+### Later runs
+
+On `db7fd7e`, the five new tests passed one round each. Beside them, on the same eight cores, the test of the steps **failed** with
+`-race -server-cores 4`: one split took 53 s to become joint, and had not ended after 60 s. There was no data race. A lack of CPU is the
+likely cause, and is not proven. The limit is unchanged. One run without those neighbours did not pass either.
