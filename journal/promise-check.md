@@ -304,7 +304,7 @@ Both were found by reading.
 
 ## Repeat on `9236ed1`, with partitions
 
-A model that had written none of the code extended the recorder. **No run had a violation, and no defect of the product was found.**
+A model that had written none of the code extended the recorder. **No run had a violation.** One [slow split](#later-runs) is unexplained.
 This command runs every test, four at a time:
 
 ```sh
@@ -365,4 +365,5 @@ writes whose base was overwritten. No other object operation on the split bucket
 
 On `db7fd7e`, the five new tests passed one round each. Beside them, on the same eight cores, the test of the steps **failed** with
 `-race -server-cores 4`: one split took 53 s to become joint, and had not ended after 60 s. There was no data race. A lack of CPU is the
-likely cause, and is not proven. The limit is unchanged. One run without those neighbours did not pass either.
+likely cause, and is not proven. The limit is unchanged. A second run without those neighbours reached its own limit of 125 s,
+57 s after the eighth of nine faults. **So a stall in the product is not excluded, and this is open.**
