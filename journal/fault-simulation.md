@@ -101,3 +101,75 @@ chunks now. These changes were made together, so their gains are not separated.
 | R9: one old source suffices | none | 72 |
 | R9: no sync under the joint config | 128 | 7 |
 | R9: evidence survives an abort | none | 15 |
+
+## Splits
+
+Half of the seeds split their buckets. A separate stream decides that, so the other half draws the same profiles as before. With the
+existing fault mixes a run committed one split on average, because a split needs all three sources of its child. Half of the
+runs with splits therefore have short faults that follow the steps, and the average is two.
+
+Seeds 1 to 100,000 ran once, on 14 cores of a loaded machine at 0.34 s a seed, while the code still changed:
+
+| Commit | Seeds | With splits | With a committed split | Failed |
+|---|---|---|---|---|
+| f1e910f | 1 to 22,450 | 11,296 | 9,130 | 0 |
+| d95ed63 | 22,451 to 27,300 | 2,433 | 1,966 | 0 |
+| 90cfe80 | 27,301 to 60,350 | 16,505 | 13,391 | 1 (bug 8) |
+| d3f44c7 | 60,351 to 100,000 | 19,822 | 15,995 | 1 (seed 78990, below) |
+
+At 90cfe80, 800 seeds with `-exceed-bound -split-rate 1` passed too. The 100,000 seeds reached:
+
+| Event | Count |
+|---|---|
+| Splits started, joint, committed, settled | 165,025; 114,511; 101,526; 99,052 |
+| Aborted while pending, while joint | 50,511; 12,985 |
+| Committed by a child, in a hashed bucket | 23,516; 29,963 |
+| Configs with a recovering source while pending, joint, committed | 19,516; 3,938; 3,324 |
+| Changes of settings in those steps | 13,250; 4,089; 5,277 |
+| Changes of status in those steps | 18,059; 3,966; 5,746 |
+| Split buckets deleted, reopened | 11,084; 851 |
+| Moves of a child committed | 19,601 |
+| Open uploads that passed to a child | 10,609 |
+| Losses of a disk while one of another partition was damaged | 8,917 |
+
+### Bugs found
+
+7. **A private object was served to a key without rights** (seed 785 with `-split-rate 1`). A forwarder knew only the parent's public
+   config, and had the read served under the child's private one. Both had the same number, so it did not check the right again. It
+   now compares the partition too. `TestForwarderRechecksPublicReadUnderChildWithEqualVersion`.
+8. **A parent kept a child's keys for good** (seed 35752). Bit rot destroyed the log frame that had removed them, the replay restored
+   them, and a later state record said that they were gone. The copies never matched. The record now holds the disk's
+   damage count, and the removal runs again when that has risen. `TestParentRemovesChildKeysAgainAfterUntracedDamage`.
+
+Three failures were defects of the simulation:
+
+- **Seed 78990**, without splits, reached the documented wait of seed 47506. The simulated operator still judged the acceptors under a
+  config that only the lost disk had installed. It now uses each node's own. 60 repetitions did not reach the wait again, before or after
+  the change, so only the trace supports the change.
+- The first check of R17 took the config in the reply to a write for the one that stored it. It is the one that admitted it.
+- A search process grew by about 15 MB a seed, and 14 of them exhausted the machine's memory. About a third of the heap survived each
+  collection, so at `GOGC=400` it grew exponentially. The search now has a memory limit.
+
+### What the seeds catch
+
+Each removal ran on seeds 1 to 200 with `-split-rate 1`, before delayed puts and blocked configs were added. [Rule
+removal](rule-removal.md) has the scripted tests.
+
+| Removal | First failing seed |
+|---|---|
+| R14: a joint key needs only the parent's majority; only the child's; any four sources | 6; 9; 55 |
+| R14: the non-blocking paths ignore the joint step | 32 |
+| R14: the commit needs no evidence | 23 |
+| R14: a child source votes under any incarnation | 66 |
+| R14: the parent never removes the child's keys | 5 |
+| R15: uploads are not routed | 3 |
+| R15: scans, feeds return rows outside the interval | 1; 5 |
+| R16: a listing continues after the boundary; forgets its last item there; ends there | 5; 53; 5 |
+| R17: a child does not inherit the state | 42 |
+| R17: a change is acknowledged once chosen; visits only the known partitions | 122; 8 |
+| R17: a deletion lists only the root under the seal | 141 |
+| R17: a deletion does not seal the child | none; 2 after the monitor began to check the seals |
+| R14: a child source discards without reading the directory; a successor does not carry the child; a child ID is reused; a child source goes on voting under the view | none |
+| R15: accepted R7 values are not routed; unpinned chunks are not copied | none |
+| R16: a page does not stop at a joint split point | none |
+| R17: a public read is not authorized again in the child | none |

@@ -142,8 +142,10 @@ func (r *run) isSystemBucketBlocked(config *routing.Config) bool {
 		if running == nil || running.Replicas.GetReplica(config.PartitionID) == nil {
 			return false
 		}
-		standing := running.Replicas.GetReplica(config.PartitionID).GetStanding() // Under the installed config, as the node itself reports.
-		if config.IsAcceptor(index, standing) {
+		// Under the installed config, as the node itself reports: only the lost disk may have had the newest.
+		local := running.Replicas.GetReplica(config.PartitionID)
+		standing, installed := local.GetStanding(), local.GetConfig()
+		if installed.IsAcceptor(installed.FindIndex(config.Sources[index].NodeID), standing) {
 			acceptors |= routing.NewSet(index)
 		}
 		if standing.IsLost {

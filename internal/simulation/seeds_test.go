@@ -161,7 +161,7 @@ func TestWipesBeyondFaultBoundBlockButAreSafe(t *testing.T) {
 // TestSeedsThatHaveFailed keeps each seed that has found a bug. A seed fixes the faults but not the goroutine schedule, so
 // the bugs have scripted tests too; journal/fault-simulation.md names them.
 func TestSeedsThatHaveFailed(t *testing.T) {
-	runSeeds(t, []uint64{334, 387, 707, 716, 807, 4227, 9105, 12563, 18416, 47506, 72425, 95189, 116566}, runOptions{})
+	runSeeds(t, []uint64{334, 387, 707, 716, 807, 4227, 9105, 12563, 18416, 47506, 72425, 78990, 95189, 116566}, runOptions{})
 	runSeeds(t, []uint64{785, 35752}, runOptions{splitRate: 1})
 }
 
