@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // trimBatchRows bounds the time for which a removal holds the append lock.
@@ -31,7 +32,7 @@ func (r *Replica) TrimRows(config *routing.Config, startAfter string) (next stri
 	err = r.updateFenced(config.Version, bulkUpdateBytes, func(transaction *storage.Transaction, sourceID routing.SourceID) error {
 		transaction.AllowClass(storage.ClassReclaim)
 		for index := range rows {
-			if err := transaction.RemoveEntry(sourceID, rows[index].Key); err != nil {
+			if err := removeMovedRow(transaction, sourceID, &rows[index]); err != nil {
 				return err
 			}
 		}
@@ -47,6 +48,21 @@ func (r *Replica) TrimRows(config *routing.Config, startAfter string) (next stri
 		return rows[len(rows)-1].Key, nil
 	}
 	return "", nil
+}
+
+// removeMovedRow also releases the row's blobs. Downloads go on from the child, and the next split would copy them again.
+func removeMovedRow(transaction *storage.Transaction, sourceID routing.SourceID, row *wire.Row) (err error) {
+	var stored storage.Stored
+	if row.Size > 0 && row.Checksum == 0 { // Only an inline body has a checksum.
+		stored, err = transaction.GetEntry(sourceID, row.Key)
+	}
+	if err == nil {
+		err = transaction.RemoveEntry(sourceID, row.Key)
+	}
+	for _, extent := range stored.Extents {
+		transaction.ReleaseBlob(sourceID, extent.Blob)
+	}
+	return err
 }
 
 func (r *Replica) finishTrim(transaction *storage.Transaction) {

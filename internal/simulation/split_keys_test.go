@@ -62,6 +62,18 @@ func TestUnpinnedChunksFollowSplit(t *testing.T) {
 	})
 }
 
+// The parent's next split would otherwise copy them as unpinned chunks.
+func TestParentFreesChunksOfChildAtOnce(t *testing.T) {
+	runSplitScenario(t, func(s *scenario) {
+		w := s.newLargePut()
+		s.writeOn(w, "a", "b", "c")
+		s.completeSplit(splitPoint, "ijk")
+		s.healCluster()
+		s.waitForCondition("the parent has freed the chunks", func() bool { return s.sumUnreferencedBytes("a", "b", "c") == 0 })
+		s.requireRead(w.content)
+	})
+}
+
 func TestChildCopiesNeitherChunksNorHistoryOfParent(t *testing.T) {
 	runSplitScenario(t, func(s *scenario) {
 		lower := s.newPut(lowerKey)
