@@ -135,7 +135,7 @@ func (c *testCluster) drawSplitPoint(bucket string) string {
 // the minute for which the placer does not repeat an automatic split that was aborted.
 func (c *testCluster) waitForSplitBuckets() {
 	for _, name := range bucketNames {
-		require.NoError(c.t, clock.WaitUntil(c.t.Context(), waitTimeout+time.Minute, 100*time.Millisecond, func(ctx context.Context) error {
+		require.NoError(c.t, clock.WaitUntil(c.t.Context(), waitTimeout, 100*time.Millisecond, func(ctx context.Context) error {
 			configs, err := c.admin.ListConfigs(ctx, name)
 			if err == nil && len(configs) < 2 {
 				return fmt.Errorf("bucket %s has not split", name)
