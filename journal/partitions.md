@@ -27,3 +27,31 @@ that could disagree with the config.
 - **A gateway decides public reads from the latest state that any partition has shown it,** not from one config per page of a listing.
   An acknowledged change is on every partition, and a later state is never less current.
 - **Reserved timestamps survive a split,** because their table is indexed by the key alone.
+- **The parent releases the child's chunks with their rows.** At first they expired after five minutes like any unpinned chunk, and
+  so the parent's next split copied them again. A split still copies the chunks of recently overwritten objects, whatever their keys,
+  because a download of such an object may have five minutes left.
+
+## Real machines
+
+[docs/scale.md](../docs/scale.md#partitions) has the results. Runs that it omits, in uploads per second to one bucket on 24 servers:
+
+| run | result |
+|---|---|
+| 8 partitions, 2,048 clients, 5 s of warm-up | 10,400. The clients' 49,000 handshakes were the suspect. |
+| 8 partitions, 1,024 clients, 12 s of warm-up | 14,300 |
+| 8 partitions, 1,024 clients, 10 s, before a race in the restart script ended the series | about 11,500 (three of four shards reported) |
+| unsplit, 512 clients: `c646be4`; this version | 3,580; 2,890 |
+| unsplit, 256 clients, ascending keys for both: this version; `c646be4`; this version | 2,305; 2,520; 2,400 |
+
+The unsplit bucket was 5 to 19% slower than `c646be4` in every pair on those machines. In all but the last row only this version wrote random
+keys, and each cluster put the bucket on other machines. **The cause is not known.** On one 32-core machine, alternating, with a noisy host:
+
+| operations per server core-second | `c646be4` | this version |
+|---|---|---|
+| uploads only, three servers on three cores, TLS; four runs at `5cb6f65` | 3,665 (3,284 to 4,071) | 3,992 (3,832 to 4,432) |
+| `closed-loop.toml`; four runs at `5cb6f65` | 8,072 (5,211 to 10,417) | 7,865 (7,756 to 8,186) |
+| the same; five runs at `6afdee8` | 9,185 (8,217 to 10,433) | 9,392 (7,778 to 12,479) |
+
+A bucket of 1,000 partitions and 30,000 objects on six nodes of one busy machine, one run: it split in 18 s, and no stale client needed
+more than one redirect. The first page took 1.0 ms within one partition, as unsplit; 6.4 against 1.3 ms across about 4 partitions; and
+15 against 4.0 ms across about 34.
