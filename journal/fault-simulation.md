@@ -117,7 +117,8 @@ Seeds 1 to 100,000 ran once, on 14 cores of a loaded machine at 0.34 s a seed, w
 | 90cfe80 | 27,301 to 60,350 | 16,505 | 13,391 | 1 (bug 8) |
 | d3f44c7 | 60,351 to 100,000 | 19,822 | 15,995 | 1 (seed 78990, below) |
 
-At 90cfe80, 800 seeds with `-exceed-bound -split-rate 1` passed too. The 100,000 seeds reached:
+At 75f5315, seeds 1 to 100,000 ran again on 160 cores, in 212 s, and none failed: 50,057 had splits, and 102,039 splits
+committed. At 90cfe80, 800 seeds with `-exceed-bound -split-rate 1` passed too. The first search reached:
 
 | Event | Count |
 |---|---|
