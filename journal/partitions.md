@@ -44,7 +44,9 @@ that could disagree with the config.
 | unsplit, 256 clients, ascending keys for both: this version; `c646be4`; this version | 2,305; 2,520; 2,400 |
 
 The unsplit bucket was 5 to 19% slower than `c646be4` in every pair on those machines. In all but the last row only this version wrote random
-keys, and each cluster put the bucket on other machines. **The cause is not known.** On one 32-core machine, alternating, with a noisy host:
+keys, and each cluster put the bucket on other machines. With the same keys on the same three servers, the means differ by 3% and the ranges
+overlap (docs/scale.md). In each of those four clusters the first run was the slowest, and the version that had it lost. No profile explains
+the remaining 3%. On one 32-core machine, alternating, with a noisy host:
 
 | operations per server core-second | `c646be4` | this version |
 |---|---|---|
