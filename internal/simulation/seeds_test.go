@@ -30,7 +30,13 @@ var (
 const searchMemoryLimit = 1 << 30
 
 // hangTimeout is in real time. It ends a run whose simulated clock has stopped, because a goroutine spins or waits for a mutex.
-const hangTimeout = 3 * time.Minute
+// The race detector slows a run about tenfold.
+var hangTimeout = func() time.Duration {
+	if info, _ := debug.ReadBuildInfo(); info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return 25 * time.Minute
+	}
+	return 3 * time.Minute
+}()
 
 // runInBubble runs simulate on the simulated clock, closes the cluster that it passes to setCluster, and checks the
 // promises. It saves the trace if the test has failed.
