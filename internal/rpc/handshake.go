@@ -12,7 +12,7 @@ import (
 // The handshake delays the first request by one round trip after TCP's; docs/protocol.md describes its messages.
 const (
 	protocolMagic    = "REEL"
-	protocolVersion  = 2
+	protocolVersion  = 3
 	priorityTagSize  = 16
 	nonceSize        = 16
 	exporterLabel    = "EXPORTER-reelstore-authentication"

@@ -17,9 +17,9 @@ import (
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
 )
 
-// FormatVersion is the version of the data directory that this package writes. Version 2 only adds kinds of operation and
-// trailing fields, so a directory of version 1 needs nothing but the new number, which keeps older builds out.
-const FormatVersion = 2
+// FormatVersion is the version of the data directory that this package writes. Versions 2 and 3 only add kinds of
+// operation and trailing fields, so an earlier directory needs nothing but the new number, which keeps older builds out.
+const FormatVersion = 3
 
 const maxLineageLength = 1024
 

@@ -84,8 +84,8 @@ func TestOpenRefusesForeignDirectories(t *testing.T) {
 	requireRefusal(options, `belongs to node "node-1", not to node "node-2"`)
 	requireRefusal(Options{NodeID: "node-1"}, "Directory")
 
-	require.NoError(t, f.replaceFile("IDENTITY", appendChecksumLine([]byte(`{"FormatVersion":3,"Salt":"new type"}`))))
-	requireRefusal(f.getOptions(), "format version 3")
+	require.NoError(t, f.replaceFile("IDENTITY", appendChecksumLine([]byte(`{"FormatVersion":4,"Salt":"new type"}`))))
+	requireRefusal(f.getOptions(), "format version 4")
 
 	for _, name := range identityFileNames {
 		f.flipFileBit(f.getPath(name), 3)
