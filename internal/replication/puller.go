@@ -195,6 +195,9 @@ func (p *Puller) SyncUntil(ctx context.Context, local *replica.Replica, config *
 		untried &^= routing.NewSet(index)
 		local.UpdateProgress(func(progress *wire.Progress) { progress.BackfillSource = config.Sources[index].NodeID })
 		standing, err := p.syncRegulated(ctx, local, config, index, regulator)
+		if err == nil {
+			err = p.refillDamage(ctx, local, config, index, regulator)
+		}
 		if peer.GetNewerConfig(config, err) != nil {
 			return evidence, err
 		}

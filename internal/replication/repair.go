@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/replica"
@@ -17,6 +19,7 @@ import (
 const (
 	repairConcurrency   = 4
 	repairRetryInterval = 5 * time.Second
+	damagePageRows      = 16384
 )
 
 // Repairer replaces damaged entries and chunks with copies from peers.
@@ -24,9 +27,10 @@ type Repairer struct {
 	puller        *Puller
 	advanceConfig func(context.Context, routing.PartitionID) (*routing.Config, error)
 	queue         *workqueue.Queue[damageKey]
+	scanCursor    []byte // Used only by scanDamage.
 }
 
-// damageKey is a comparable storage.Damage.
+// damageKey is a comparable storage.Damage. The zero value stands for scanDamage.
 type damageKey struct {
 	sourceID routing.SourceID
 	key      string
@@ -37,22 +41,47 @@ type damageKey struct {
 func NewRepairer(puller *Puller, advanceConfig func(context.Context, routing.PartitionID) (*routing.Config, error)) *Repairer {
 	r := &Repairer{puller: puller, advanceConfig: advanceConfig}
 	r.queue = workqueue.New(repairConcurrency, r.runRepair)
+	r.queue.AddAfter(damageKey{}, repairRetryInterval)
 	return r
 }
 
 // AddDamage schedules a repair. It does not block.
-func (r *Repairer) AddDamage(damage storage.Damage) {
+func (r *Repairer) AddDamage(damage storage.Damage) { r.queue.Add(newDamageKey(damage)) }
+
+func newDamageKey(damage storage.Damage) damageKey {
 	key := damageKey{sourceID: damage.Source, key: damage.Key}
 	if damage.Chunk != nil {
 		key.key, key.chunk = "", *damage.Chunk
 	}
-	r.queue.Add(key)
+	return key
+}
+
+// scanDamage schedules the next page of the store's damage, so that no repair depends on a single report: the source
+// may not have been installed at the time.
+func (r *Repairer) scanDamage() time.Duration {
+	page, next, err := r.puller.replicas.ListDamagePage(0, r.scanCursor, damagePageRows)
+	if err != nil {
+		r.puller.logger.Warn("damaged data was not listed", "error", err)
+	}
+	r.scanCursor = next
+	for _, damage := range page {
+		r.queue.AddAfter(newDamageKey(damage), 0)
+	}
+	return repairRetryInterval
 }
 
 // Close stops all repairs.
 func (r *Repairer) Close() { r.queue.Close() }
 
 func (r *Repairer) runRepair(ctx context.Context, damage damageKey) time.Duration {
+	if damage == (damageKey{}) {
+		return r.scanDamage()
+	}
+	if isIntact, err := r.puller.replicas.RereadBody(damage.sourceID, damage.key, damage.chunk); err != nil {
+		r.puller.logger.Warn("a damaged body was not read again", "key", damage.key, "error", err)
+	} else if isIntact {
+		return 0
+	}
 	for _, local := range r.puller.replicas.ListReplicas() {
 		config := local.GetConfig()
 		if source := config.FindSource(r.puller.caller.NodeID); source == nil || source.ID != damage.sourceID || !local.HasData() {
@@ -84,4 +113,43 @@ func (r *Repairer) repairDamage(ctx context.Context, local *replica.Replica, con
 		}
 	}
 	return nil
+}
+
+// refillDamage replaces what local holds damaged by the undamaged copies of the source at index. The feed does not, because
+// a cursor or an equal fingerprint passes such rows. What that source cannot supply is left to the Repairer.
+func (p *Puller) refillDamage(ctx context.Context, local *replica.Replica, config *routing.Config, index int, regulator *regulator) error {
+	t := p.newBackfill(local, config, index, regulator)
+	for cursor, isFirst := []byte(nil), true; isFirst || cursor != nil; isFirst = false {
+		page, next, err := p.replicas.ListDamagePage(local.GetSourceID(), cursor, maxBatchRows)
+		if err != nil {
+			return err
+		}
+		group, groupContext := errgroup.WithContext(ctx)
+		group.SetLimit(chunkConcurrency)
+		for _, damage := range page {
+			group.Go(func() error {
+				err := t.fetchDamaged(groupContext, local, damage)
+				if code := wire.GetCode(err); code == wire.CodeNotFound || code == wire.CodeMissingChunk {
+					return nil
+				}
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		cursor = next
+	}
+	return nil
+}
+
+func (t transfer) fetchDamaged(ctx context.Context, local *replica.Replica, damage storage.Damage) error {
+	if damage.Chunk != nil {
+		return t.fetchChunk(ctx, t.index, *damage.Chunk)
+	}
+	stored, err := local.GetEntry(t.config.Version, damage.Key)
+	if err == nil && stored.IsDamaged && t.config.HoldsKey(damage.Key) {
+		_, err = t.fetchEntries(ctx, t.index, []*wire.FeedRow{{Key: damage.Key, Version: stored.Version}})
+	}
+	return err
 }

@@ -57,14 +57,26 @@ func (s *Store) compactSegments(ctx context.Context, isIdle bool) error {
 		return isEligible && usage.getLiveFraction() < limit
 	})
 	slices.SortStableFunc(candidates, func(a, b segmentUsage) int { return cmp.Compare(a.getLiveFraction(), b.getLiveFraction()) })
+	retained, err := s.listRetainedSegments(candidates)
+	if err != nil {
+		return err
+	}
 	var emptied []seglog.SegmentID
 	for _, candidate := range candidates {
+		if retained[candidate.id] {
+			continue
+		}
 		// The limit falls as space returns. A relocation that cannot finish would only take space.
 		if candidate.getLiveFraction() >= s.getLiveFractionLimit() || candidate.liveBytes > 0 && s.checkFloor(ClassReclaim, candidate.liveBytes) != nil {
 			continue
 		}
 		if err := s.relocateRows(ctx, candidate); err != nil {
 			return errors.Join(fmt.Errorf("compact segment %d: %w", candidate.id, err), s.deleteSegments(emptied))
+		}
+		if retainedNow, err := s.listRetainedSegments([]segmentUsage{candidate}); err != nil {
+			return errors.Join(err, s.deleteSegments(emptied))
+		} else if retainedNow[candidate.id] {
+			continue
 		}
 		if emptied = append(emptied, candidate.id); len(emptied) == segmentsPerIndexFlush || s.IsNearlyFull() {
 			if err := s.deleteSegments(emptied); err != nil {
@@ -163,7 +175,7 @@ func (s *Store) deleteSegments(segments []seglog.SegmentID) error {
 		return nil
 	}
 	err := s.Update(func(t *Transaction) error {
-		t.group.header.DeletedCount += uint32(len(segments))
+		t.putSegmentList(segments)
 		t.group.needsFrame = true
 		for _, segment := range segments {
 			t.group.usageChanges = append(t.group.usageChanges, usageChange{segment: segment, isDeleted: true})

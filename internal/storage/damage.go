@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"bytes"
+
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
 )
@@ -36,10 +38,11 @@ func (o *operation) isSameRow(other *operation) bool {
 	return o.Position == other.Position && o.Sequence == other.Sequence && o.IsDamaged == other.IsDamaged
 }
 
-// appendDamaged appends row without its body. It keeps its version and its feed sequence.
+// appendDamaged appends row without its body. It keeps its version, its feed sequence and the position of the body.
 func (t *Transaction) appendDamaged(row operation, previous *operation) {
 	s, position := t.store, row.Position
-	row.IsDamaged, row.Data = true, nil
+	row.IsDamaged = true
+	row.retainBody()
 	t.appendOperation(&row, nil, previous)
 	t.OnCommit(func() {
 		damage := describeDamage(&row)
@@ -56,17 +59,33 @@ func (t *Transaction) appendDamaged(row operation, previous *operation) {
 const maxListedDamage = 100_000
 
 // ListDamage returns the entries and chunks that await repair, up to 100,000 of them.
-func (s *Store) ListDamage() (damage []Damage, err error) {
-	err = s.scanOperations([]byte{tableDamage}, func(row *operation) error {
-		if s.getSourceState(row.Source).keyspace == row.Keyspace {
-			damage = append(damage, describeDamage(row))
-		}
-		if len(damage) == maxListedDamage {
+func (s *Store) ListDamage() ([]Damage, error) {
+	damage, _, err := s.ListDamagePage(0, nil, maxListedDamage)
+	return damage, err
+}
+
+// ListDamagePage returns up to limit entries and chunks of source that await repair, or of all sources if source is 0.
+// cursor is nil for the first page, and next is nil after the last.
+func (s *Store) ListDamagePage(source routing.SourceID, cursor []byte, limit int) (damage []Damage, next []byte, err error) {
+	prefix := []byte{tableDamage}
+	if source != 0 {
+		prefix = append(prefix, buildTableKey(tableKeyspace, s.getSourceState(source).keyspace)...)
+	}
+	if bytes.Compare(cursor, prefix) < 0 {
+		cursor = prefix
+	}
+	err = s.scanRange(cursor, computePrefixEnd(prefix), func(key, value []byte) error {
+		if len(damage) == limit {
+			next = bytes.Clone(key)
 			return errStopScan
 		}
-		return nil
+		row, err := decodeOperation(value)
+		if err == nil && s.getSourceState(row.Source).keyspace == row.Keyspace {
+			damage = append(damage, describeDamage(row))
+		}
+		return err
 	})
-	return damage, err
+	return damage, next, err
 }
 
 // finishChunkCheck restores, after untraced damage, the rule that an entry is held only with all its chunks.

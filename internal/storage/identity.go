@@ -56,6 +56,8 @@ type identityFile struct {
 	Generation    uint64 // Rises with every write.
 	// NeedsChunkCheck is set from untraced damage until markMissingChunks has finished.
 	NeedsChunkCheck bool
+	// HasSegmentList is false while the log has only counted its deleted segments, as in formats 1 and 2.
+	HasSegmentList bool
 	Identity
 }
 
@@ -116,7 +118,7 @@ func (s *Store) loadIdentity() (needsSave bool, err error) {
 			return false, errors.Join(err, fmt.Errorf("the directory has a log, but %s and %s are missing or damaged; "+
 				"empty it to recover from the peers", identityFileNames[0], identityFileNames[1]))
 		}
-		s.identity = identityFile{FormatVersion: FormatVersion, NodeID: s.options.NodeID, Salt: rand.Uint64()}
+		s.identity = identityFile{FormatVersion: FormatVersion, NodeID: s.options.NodeID, Salt: rand.Uint64(), HasSegmentList: true}
 	}
 	if s.identity.NodeID != s.options.NodeID {
 		return false, fmt.Errorf("the directory belongs to node %q, not to node %q", s.identity.NodeID, s.options.NodeID)

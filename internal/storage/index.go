@@ -102,7 +102,7 @@ func (s *Store) closeIndex() error {
 
 // verifyIndexTable checks the block checksums of the table file called name.
 func (s *Store) verifyIndexTable(name string) error {
-	file, err := s.options.FS.Open(s.options.FS.PathJoin(s.getPath(indexDirectoryName), name))
+	file, err := indexFS{s.options.FS, s}.Open(s.options.FS.PathJoin(s.getPath(indexDirectoryName), name))
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ type operation struct {
 	// Entry is complete for kindEntry. A chunk uses Key (see encodeChunkID), Size and Checksum; a record uses Key.
 	// See also getExpiry.
 	Entry object.Entry
-	// Data is the value of a record, or the result of computeBlockChecksums.
+	// Data is the value of a record, or the result of computeBlockChecksums. See also getRetainedBody.
 	Data []byte
 }
 

@@ -55,6 +55,9 @@ const (
 
 const defaultMemtableBytes = 16 << 20
 
+// minPrewriteBytes divides the size of every segment that ends in pre-written zeros.
+const minPrewriteBytes = 4 << 10
+
 // tuning holds the sizes that differ between production and simulation.
 type tuning struct {
 	memtableBytes      int64
@@ -95,7 +98,7 @@ func (o *Options) applyDefaults() (tuning, error) {
 	o.CacheBytes = cmp.Or(o.CacheBytes, 256<<20)
 	o.MaxOpenFiles = min(max(cmp.Or(o.MaxOpenFiles, DefaultOpenFiles), MinOpenFiles), DefaultOpenFiles)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, computeSegmentBytes(o))
-	sizes.prewriteBytes = min(sizes.prewriteBytes, max(o.SegmentBytes/256, 4<<10)) // It also sizes the reserved space.
+	sizes.prewriteBytes = min(sizes.prewriteBytes, max(o.SegmentBytes/256/minPrewriteBytes, 1)*minPrewriteBytes) // It also sizes the reserved space.
 	o.BlobLifetime = cmp.Or(o.BlobLifetime, object.BlobLifetime)
 	o.ScrubInterval = cmp.Or(o.ScrubInterval, 24*time.Hour)
 	o.ScrubBytesPerSecond = cmp.Or(o.ScrubBytesPerSecond, 16<<20)

@@ -105,14 +105,17 @@ func (s *Store) readBody(row *operation, selected object.Range, buffer []byte) (
 		buffer = make([]byte, length)
 	}
 	buffer = buffer[:length]
-	// Marking a row as damaged discards its body, so a failure must repeat before it counts.
-	for range 2 {
-		err := s.log.ReadAt(buffer, row.Position+seglog.Position(blockStart))
+	var err error
+	for range 2 { // Marking a row as damaged starts a repair, so a failure must repeat before it counts.
+		err = s.log.ReadAt(buffer, row.Position+seglog.Position(blockStart))
 		if err == nil && row.verifyBlocks(buffer, blockStart) {
 			return slices.Clip(buffer[start-blockStart : end-blockStart]), nil
 		} else if err != nil && !seglog.IsDataLoss(err) {
 			return nil, err
 		}
+	}
+	if seglog.IsUnreadable(err) {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return nil, ErrDamaged
 }
@@ -165,5 +168,10 @@ func (s *Store) getDurableRow(key []byte) (*operation, error) {
 
 // ScanRecords visits the durable records whose keys start with prefix, in key order. visit may retain its arguments.
 func (s *Store) ScanRecords(prefix string, visit func(key string, value []byte) error) error {
-	return s.scanOperations(buildRecordKey(prefix), func(row *operation) error { return visit(row.Entry.Key, row.Data) })
+	return s.scanOperations(buildRecordKey(prefix), func(row *operation) error {
+		if row.Entry.Key == segmentListKey {
+			return nil
+		}
+		return visit(row.Entry.Key, row.Data)
+	})
 }

@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
 )
 
@@ -24,20 +26,36 @@ type recovery struct {
 	frameCount int
 	// indexedEnd is the checkpoint of a discarded index, which proves that the log once reached it.
 	indexedEnd seglog.Position
+	// isFullReplay means that the index was empty before the replay.
+	isFullReplay bool
+	// surplus are the segments on disk that compaction has deleted.
+	surplus []seglog.SegmentID
+	// unreadable are the segments in which a read has kept failing.
+	unreadable map[seglog.SegmentID]bool
+	logReads   readRetrier
 }
 
 // recoverState brings the index up to the end of the log, and decides on the incarnation.
-func (s *Store) recoverState() error {
-	startTime := time.Now()
-	r := &recovery{Store: s, mark: s.options.Mark.Load()}
+func (r *recovery) recoverState() error {
+	s, startTime := r.Store, time.Now()
 	if err := r.openDirectory(); err != nil {
 		return err
+	}
+	s.log.RetryRead = r.retryLogRead
+	defer func() { s.log.RetryRead = nil }()
+	if len(r.segments) > 0 {
+		if err := s.log.EvictSegment(slices.Max(r.segments)); err != nil {
+			return fmt.Errorf("sync the newest segment: %w", err)
+		}
 	}
 	err := r.replayIntoExistingIndex()
 	isRebuilt := errors.Is(err, errIndexUnusable) || s.counters.isIndexCorrupt.Load()
 	if isRebuilt {
 		s.options.Logger.Warn("rebuilding the index from the log", "reason", err, "segment_count", len(r.segments))
 		err = r.rebuildIndex()
+	}
+	if err == nil {
+		err = r.skipUnreadableEnd()
 	}
 	if err != nil {
 		return err
@@ -126,12 +144,13 @@ func (r *recovery) replayIntoExistingIndex() error {
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errIndexUnusable, err)
 	}
+	if err := r.checkIndexSequence(); err != nil {
+		return err
+	}
 	value, err := readValue(r.index, []byte{tableCheckpoint})
 	if err != nil {
 		return err
 	} else if value == nil {
-		// Pebble ignores a MANIFEST from its first damaged record on. If no record with a sequence number remains, it
-		// hides the rows of its tables and then reuses their numbers.
 		if levels, err := r.index.SSTables(); err != nil || len(slices.Concat(levels...)) > 0 {
 			return fmt.Errorf("%w: it has tables but no checkpoint", errIndexUnusable)
 		}
@@ -141,11 +160,28 @@ func (r *recovery) replayIntoExistingIndex() error {
 	if salt != r.identity.Salt || len(r.segments) == 0 {
 		return fmt.Errorf("%w: it belongs to another log", errIndexUnusable)
 	}
-	if !r.canResumeAt(start.position) {
-		r.indexedEnd = start.position
+	if r.indexedEnd = start.position; !r.canResumeAt(start.position) {
 		return fmt.Errorf("%w: the log does not continue at its checkpoint %v", errIndexUnusable, start.position)
 	}
 	return r.replayLog(start, bundleCount)
+}
+
+// checkIndexSequence detects a MANIFEST that is damaged after its first record. Pebble ignores it from there on, and
+// starts its sequence numbers again: rows of its tables are then hidden at first, and later override newer ones.
+func (r *recovery) checkIndexSequence() error {
+	levels, err := r.index.SSTables()
+	batch := r.index.NewBatch() // It has no row, and only receives the next sequence number.
+	defer batch.Close()
+	if err = errors.Join(err, batch.LogData(nil, nil), batch.Commit(pebble.NoSync)); err != nil {
+		return err
+	}
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= batch.SeqNum() {
+			return fmt.Errorf("%w: table %v has sequence number %d, but the MANIFEST continues at %d",
+				errIndexUnusable, table.FileNum, table.LargestSeqNum, batch.SeqNum())
+		}
+	}
+	return nil
 }
 
 // canResumeAt reports whether the log reaches position and has no missing segment after it. The index is flushed
@@ -196,7 +232,7 @@ func (r *recovery) loadTables(start checkpoint) error {
 			return fmt.Errorf("%w: it refers to the missing segment %d", errIndexUnusable, parseTableKey(key))
 		}
 		usage.decode(value)
-		return nil
+		return r.checkSegmentLength(usage)
 	})
 	return errors.Join(err, r.scanPrefix([]byte{tableSource}, func(key, value []byte) error {
 		r.publishSource(key, value)

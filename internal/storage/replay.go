@@ -13,6 +13,7 @@ const replayBatchSize = 16384
 
 // replayLog applies the log from start on. Afterwards the open group is at the end of the log.
 func (r *recovery) replayLog(start checkpoint, bundleCount uint32) error {
+	r.isFullReplay = start.sequence == 0 && start.position == r.getLogStart().position
 	if err := r.loadTables(start); err != nil {
 		return err
 	}
@@ -32,17 +33,10 @@ func (r *recovery) replayLog(start checkpoint, bundleCount uint32) error {
 			return err
 		}
 	}
-	if end := &r.appender.getOpenGroup().end; len(r.segments) > 0 {
-		absentCount := uint32(r.segments[len(r.segments)-1]) - uint32(len(r.segments))
-		if absentCount > end.deletedCount {
-			reason := fmt.Sprintf("%d segments are absent, but only %d were deleted", absentCount, end.deletedCount)
-			if err := r.reportUntracedDamage(reason, end.position); err != nil {
-				return err
-			}
-		}
-		end.deletedCount = absentCount
+	if err := r.publishReplayed(); err != nil {
+		return err
 	}
-	return r.publishReplayed()
+	return r.checkSegments()
 }
 
 // replaySegment applies the frames from position to the end of its segment. Every frame that has a successor was
@@ -84,7 +78,7 @@ func (r *recovery) replaySegment(position seglog.Position, isNewest bool) error 
 	return nil
 }
 
-// replayUnconfirmedFrame applies a frame that may never have been synced, if all of it is intact.
+// replayUnconfirmedFrame applies a frame that may never have been synced, unless a part of it is known to be torn.
 func (r *recovery) replayUnconfirmedFrame(frame *seglog.Frame) error {
 	operations, err := decodeOperations(frame.Metadata)
 	for _, o := range operations {
@@ -92,12 +86,15 @@ func (r *recovery) replayUnconfirmedFrame(frame *seglog.Frame) error {
 			_, err = r.readBody(o, object.Range{}, nil)
 		}
 	}
+	if err == nil && !frame.IsDamaged {
+		err = r.log.RewriteFrame(&frame.Header)
+	}
+	if seglog.IsUnreadable(err) && r.unreadable[frame.Position.GetSegment()] {
+		return r.replayFrame(frame) // It may have been acknowledged. skipUnreadableEnd makes the disk lost.
+	}
 	if frame.IsDamaged || errors.Is(err, ErrDamaged) {
 		r.options.Logger.Info("discarding a torn write at the end of the log", "position", frame.Position)
 		return nil
-	}
-	if err == nil {
-		err = r.log.RewriteFrame(&frame.Header)
 	}
 	if err != nil {
 		return fmt.Errorf("recover the frame at %v: %w", frame.Position, err)

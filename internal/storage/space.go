@@ -178,6 +178,9 @@ func (t *Transaction) CheckSpace(class WriteClass, byteCount int64) error {
 }
 
 func (t *Transaction) checkOperationSpace(o, previous *operation) error {
+	if o.Kind == kindRecord && o.Entry.Key == segmentListKey { // It precedes the deletion of a segment.
+		return nil
+	}
 	return t.CheckSpace(classifyOperation(o, previous), o.getLogSize())
 }
 

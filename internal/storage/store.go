@@ -51,6 +51,7 @@ type Store struct {
 	keyFilter    atomic.Pointer[keyFilter]
 	emptyRanges  emptyRangeTable
 	flusher      flushState
+	indexReads   readRetrier
 	unflushed    unflushedIndex
 	space        spaceState
 	ballast      ballast
@@ -97,11 +98,15 @@ func Open(options Options) (*Store, error) {
 		maintenanceSlot:   semaphore.NewWeighted(1),
 	}
 	s.SetUtilization(0)
-	if err := s.recoverState(); err != nil {
+	r := &recovery{Store: s, mark: options.Mark.Load(), unreadable: map[seglog.SegmentID]bool{}}
+	if err := r.recoverState(); err != nil {
 		return nil, fmt.Errorf("open store in %s: %w", options.Directory, errors.Join(err, s.closeFiles()))
 	}
 	s.startPipeline()
-	if err := s.finishChunkCheck(); err != nil {
+	if err = r.finishSegmentCheck(); err == nil {
+		err = s.finishChunkCheck()
+	}
+	if err != nil {
 		s.stopPipeline()
 		return nil, fmt.Errorf("open store in %s: %w", options.Directory, errors.Join(err, s.closeFiles()))
 	}

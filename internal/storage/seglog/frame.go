@@ -43,7 +43,7 @@ type Header struct {
 	BodyLength     uint32
 	MetadataLength uint32
 	Sequence       uint64 // The last feed sequence assigned in or before this frame.
-	DeletedCount   uint32 // Segments deleted by compaction so far. More absent segments than this mean data loss.
+	DeletedCount   uint32 // Segments that were deleted while the log had format 1 or 2.
 	IsLast         bool   // This frame seals its segment.
 
 	metadataChecksum uint32

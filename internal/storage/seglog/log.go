@@ -26,6 +26,8 @@ type Log struct {
 
 	// RetryWrite runs each write, and may run it again after an error. It never receives an fsync of data. It is set before first use.
 	RetryWrite func(write func() error) error
+	// RetryRead, unless nil, receives the error of a read of segment, and may repeat read. It must not change during a read.
+	RetryRead func(segment SegmentID, err error, read func() error) error
 
 	fs        vfs.FS
 	directory string
@@ -78,6 +80,39 @@ func (l *Log) GetFileSize(segment SegmentID) (int64, error) {
 
 // ReadAt fills buffer with the bytes at position.
 func (l *Log) ReadAt(buffer []byte, position Position) error {
+	err := l.readOnce(buffer, position)
+	if err == nil || l.RetryRead == nil {
+		return err
+	}
+	return l.RetryRead(position.GetSegment(), err, func() error { return l.readOnce(buffer, position) })
+}
+
+// IsAnyBlockReadable reports whether one of a few evenly spaced bytes of segment can be read.
+func (l *Log) IsAnyBlockReadable(segment SegmentID) bool {
+	const sampleCount = 16
+	size, err := l.GetFileSize(segment)
+	for index := int64(0); index <= sampleCount && err == nil && size > 0; index++ {
+		if l.readOnce(make([]byte, 1), NewPosition(segment, (size-1)*index/sampleCount)) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// EvictSegment syncs segment and drops it from the page cache, so that reads return what the disk holds. After a failed
+// fsync, Linux keeps the pages as clean, and ext4 never makes their extent readable, even if they are written and synced again.
+func (l *Log) EvictSegment(segment SegmentID) error {
+	file, err := l.fs.OpenReadWrite(l.GetPath(segment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = file.SyncData(); err == nil && file.Fd() != vfs.InvalidFd {
+		err = evictPageCache(file.Fd())
+	}
+	return errors.Join(err, file.Close())
+}
+
+func (l *Log) readOnce(buffer []byte, position Position) error {
 	opened, err := l.acquireHandle(position.GetSegment())
 	if err != nil {
 		return err
@@ -111,10 +146,14 @@ func (l *Log) releaseHandle(opened *handle) {
 	opened.releaseReference()
 }
 
-// IsDataLoss reports whether an error from ReadAt means that the bytes are gone, as opposed to a transient failure.
+// IsDataLoss reports whether an error from ReadAt means that the bytes are gone or unreadable, as opposed to a failure of
+// the process, such as a lack of descriptors.
 func IsDataLoss(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || IsUnreadable(err)
 }
+
+// IsUnreadable reports whether err is that of a bad sector, or of an outage after which the bytes are intact.
+func IsUnreadable(err error) bool { return errors.Is(err, syscall.EIO) }
 
 func (l *Log) acquireHandle(segment SegmentID) (*handle, error) {
 	l.mutex.Lock()

@@ -15,3 +15,7 @@ func readPageCache(descriptor uintptr, buffer []byte, offset int64) bool {
 	count, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
 	return errno == 0 && int(count) == len(buffer)
 }
+
+func evictPageCache(descriptor uintptr) error {
+	return unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED)
+}

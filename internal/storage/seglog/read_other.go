@@ -3,3 +3,5 @@
 package seglog
 
 func readPageCache(uintptr, []byte, int64) bool { return false }
+
+func evictPageCache(uintptr) error { return nil }

@@ -1,0 +1,41 @@
+package storage
+
+import (
+	"os"
+	"testing"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// Pages that a failed fsync has left in the cache must not be read or written again.
+func TestOpenEvictsNewestSegmentFromPageCache(t *testing.T) {
+	options := Options{Directory: t.TempDir(), NodeID: "node-1", SegmentBytes: 8 << 20, ReserveBytes: 1 << 20}
+	var filesystem unix.Statfs_t
+	require.NoError(t, unix.Statfs(options.Directory, &filesystem))
+	if filesystem.Type == unix.TMPFS_MAGIC {
+		t.Skip("tmpfs keeps its files in the page cache")
+	}
+	store, err := Open(options)
+	require.NoError(t, err)
+	body := generateBody(1, 200<<10)
+	for timestamp := range uint64(20) {
+		require.NoError(t, putEntry(store, testSource, buildEntry(string(rune('a'+timestamp)), 1, body), body))
+	}
+	require.NoError(t, store.Close())
+
+	store, err = Open(options)
+	require.NoError(t, err)
+	defer store.Close()
+	file, err := os.Open(store.log.GetPath(1))
+	require.NoError(t, err)
+	defer file.Close()
+	mapping, err := unix.Mmap(int(file.Fd()), 0, os.Getpagesize(), unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(t, err)
+	var residency byte
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapping[0])), uintptr(len(mapping)), uintptr(unsafe.Pointer(&residency)))
+	require.NoError(t, unix.Munmap(mapping))
+	require.Zero(t, errno)
+	require.Zero(t, residency&1, "the first page of the segment is still cached")
+}
