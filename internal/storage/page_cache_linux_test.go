@@ -2,11 +2,17 @@ package storage
 
 import (
 	"os"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"unsafe"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/reelhouse/reelstore/internal/storage/seglog"
 )
 
 // Pages that a failed fsync has left in the cache must not be read or written again.
@@ -38,4 +44,44 @@ func TestOpenEvictsNewestSegmentFromPageCache(t *testing.T) {
 	require.NoError(t, unix.Munmap(mapping))
 	require.Zero(t, errno)
 	require.Zero(t, residency&1, "the first page of the segment is still cached")
+}
+
+func TestFrameOfFailedSyncIsTruncated(t *testing.T) {
+	var isFailing atomic.Bool
+	options := Options{Directory: t.TempDir(), NodeID: "node-1", IsSimulation: true, Mark: new(MemoryMark)}
+	options.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, "0000000001.log") && isFailing.Load() {
+			return unix.ENOSPC
+		}
+		return nil
+	}))
+	store, err := Open(options)
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, putEntry(store, testSource, buildEntry("synced", 1, nil), nil))
+	isFailing.Store(true)
+	require.ErrorIs(t, putEntry(store, testSource, buildEntry("failed", 1, nil), nil), unix.ENOSPC)
+	size, err := store.log.GetFileSize(1)
+	require.NoError(t, err)
+	require.Equal(t, seglog.Position(options.Mark.Load().Position).GetOffset(), size)
+}
+
+func TestUnreadableBlocksAfterTheMarkLoseNothing(t *testing.T) {
+	options := Options{Directory: t.TempDir(), NodeID: "node-1", IsSimulation: true, Mark: new(MemoryMark)}
+	store, err := Open(options)
+	require.NoError(t, err)
+	require.NoError(t, putEntry(store, testSource, buildEntry("synced", 1, nil), nil))
+	require.NoError(t, store.Close())
+	identity, end := store.GetIdentity(), seglog.Position(options.Mark.Load().Position).GetOffset()
+
+	options.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, "0000000001.log") && op.Offset >= end {
+			return unix.EIO
+		}
+		return nil
+	}))
+	store, err = Open(options)
+	require.NoError(t, err)
+	defer store.Close()
+	require.Equal(t, identity, store.GetIdentity())
 }

@@ -41,13 +41,11 @@ func (r *recovery) recoverState() error {
 	if err := r.openDirectory(); err != nil {
 		return err
 	}
+	if err := r.discardFailedWrite(); err != nil {
+		return fmt.Errorf("sync the newest segment: %w", err)
+	}
 	s.log.RetryRead = r.retryLogRead
 	defer func() { s.log.RetryRead = nil }()
-	if len(r.segments) > 0 {
-		if err := s.log.EvictSegment(slices.Max(r.segments)); err != nil {
-			return fmt.Errorf("sync the newest segment: %w", err)
-		}
-	}
 	err := r.replayIntoExistingIndex()
 	isRebuilt := errors.Is(err, errIndexUnusable) || s.counters.isIndexCorrupt.Load()
 	if isRebuilt {
@@ -106,6 +104,27 @@ func (r *recovery) openDirectory() (err error) {
 		return r.setStanding(diskEmpty, 0)
 	} else if needsSave {
 		return r.saveIdentity()
+	}
+	return nil
+}
+
+// discardFailedWrite removes what a failed fsync may have left in the newest segment: cached pages that are not on the
+// disk, and blocks after the mark that cannot be read. Nothing after the mark has been visible.
+func (r *recovery) discardFailedWrite() error {
+	if len(r.segments) == 0 {
+		return nil
+	}
+	newest, marked := slices.Max(r.segments), seglog.Position(r.mark.Position)
+	if err := r.log.EvictSegment(newest); err != nil || r.mark.Incarnation != r.identity.Incarnation || marked.GetSegment() != newest {
+		return err
+	}
+	size, err := r.log.GetFileSize(newest)
+	if err != nil || size <= marked.GetOffset() || marked.GetOffset() > 0 && r.log.ReadAt(make([]byte, 1), marked-1) != nil {
+		return err
+	}
+	if seglog.IsUnreadable(r.log.ReadAt(make([]byte, size-marked.GetOffset()), marked)) {
+		r.options.Logger.Warn("discarding unreadable blocks after the last synced frame", "position", marked)
+		return r.log.TruncateSegment(marked)
 	}
 	return nil
 }

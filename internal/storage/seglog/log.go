@@ -102,12 +102,22 @@ func (l *Log) IsAnyBlockReadable(segment SegmentID) bool {
 // EvictSegment syncs segment and drops it from the page cache, so that reads return what the disk holds. After a failed
 // fsync, Linux keeps the pages as clean, and ext4 never makes their extent readable, even if they are written and synced again.
 func (l *Log) EvictSegment(segment SegmentID) error {
+	return l.controlFile(segment, func(file vfs.File) error { return errors.Join(file.SyncData(), evictPageCache(file.Fd())) })
+}
+
+// TruncateSegment removes the bytes from end on, which must hold no acknowledged frame.
+func (l *Log) TruncateSegment(end Position) error {
+	return l.controlFile(end.GetSegment(), func(file vfs.File) error { return syscall.Ftruncate(int(file.Fd()), end.GetOffset()) })
+}
+
+// controlFile passes the file of segment to control, unless it is in memory and has no descriptor.
+func (l *Log) controlFile(segment SegmentID, control func(vfs.File) error) error {
 	file, err := l.fs.OpenReadWrite(l.GetPath(segment), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if err = file.SyncData(); err == nil && file.Fd() != vfs.InvalidFd {
-		err = evictPageCache(file.Fd())
+	if file.Fd() != vfs.InvalidFd {
+		err = control(file)
 	}
 	return errors.Join(err, file.Close())
 }

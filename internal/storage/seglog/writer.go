@@ -88,7 +88,8 @@ func (w *Writer) appendFrame(header *Header, bodies [][]byte, metadata []byte, i
 		return err
 	}
 	if err := w.log.syncData(w.file); err != nil {
-		return fmt.Errorf("fdatasync: %w", err)
+		// The next process must not find the frame in the page cache, or in blocks that cannot be read.
+		return errors.Join(fmt.Errorf("fdatasync: %w", err), w.log.TruncateSegment(header.Position))
 	}
 	if header.IsLast {
 		return w.Close()
