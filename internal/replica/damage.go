@@ -15,3 +15,20 @@ func (r *Registry) ListDamagePage(sourceID routing.SourceID, cursor []byte, limi
 func (r *Registry) RereadBody(sourceID routing.SourceID, key string, chunk object.ChunkID) (isRepaired bool, err error) {
 	return r.store.RereadBody(sourceID, key, chunk)
 }
+
+// ApplyDamaged stores entry without its body, under the fence of version. It keeps the open instances of the key, from
+// which a conditional write can be rebuilt (R7).
+func (r *Replica) ApplyDamaged(version uint64, entry *object.Entry) error {
+	return r.updateFenced(version, 0, func(transaction *storage.Transaction, sourceID routing.SourceID) error {
+		if err := checkKey(r.pending.Config, entry.Key); err != nil {
+			return err
+		}
+		if key, base, isInstance := ParseInstanceKey(entry.Key); isInstance {
+			if isOpen, err := r.openInstance(transaction, sourceID, key, base); err != nil || !isOpen {
+				return err
+			}
+		}
+		transaction.OnCommit(r.markChanged)
+		return transaction.PutDamagedEntry(sourceID, entry)
+	})
+}

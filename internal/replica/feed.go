@@ -20,6 +20,13 @@ func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
 		return nil, err
 	}
 	reply := new(wire.FeedReply)
+	if err := r.CheckCursors(append(request.Witnessed, request.Cursor)); err != nil {
+		return nil, err
+	}
+	if request.IsCursorExchange {
+		reply.Cursors, reply.IsRestored = r.ListCursors(), r.IsRestored(config)
+		return reply, nil
+	}
 	return reply, r.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) error {
 		if reply.Reserved, err = r.registry.store.RaiseReservation(0); err != nil {
 			return err

@@ -27,6 +27,7 @@ type Registry struct {
 	logger        *slog.Logger
 	identity      storage.Identity
 	isConfirmed   atomic.Bool
+	restoredCount atomic.Int64 // The length of the part of the lineage that precedes the last known restore of the disk.
 	replicas      idmap.Map[routing.PartitionID, Replica]
 	reservations  reservationTable
 	origins       originTable
@@ -60,6 +61,7 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 		{promisePrefix, func(suffix string, _ []byte) error {
 			return byRecordID[suffix[:partitionIDLength]].loadInstance(suffix[partitionIDLength:])
 		}},
+		{restoredKey, func(_ string, value []byte) error { return r.loadRestore(value) }},
 		{confirmedKey, func(_ string, value []byte) error {
 			var confirmed routing.Incarnation
 			_, err := confirmed.UnmarshalMsg(value)

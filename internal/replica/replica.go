@@ -61,12 +61,13 @@ func (r *Replica) GetSummary() storage.Summary { return r.registry.store.GetSumm
 func (r *Replica) GetStanding() routing.Standing { return r.GetVote(r.GetConfig()).Standing }
 
 // GetVote returns this node's standing under config. A source is lost while config says so, and while config names an
-// incarnation that this disk has not had since it was last lost.
+// incarnation that this disk has not had since it was last lost. So is a restored one, except in the system bucket, where a
+// lost source could not take part in R12.
 func (r *Replica) GetVote(config *routing.Config) wire.Vote {
 	registry, source := r.registry, config.FindSource(r.registry.nodeID)
 	return wire.Vote{NodeID: registry.nodeID, Standing: routing.Standing{
 		Incarnation: registry.identity.Incarnation,
-		IsLost:      source != nil && (source.IsLost || !registry.isInLineage(source.Incarnation)),
+		IsLost:      source != nil && (source.IsLost || !registry.isInLineage(source.Incarnation) || r.partitionID != routing.SystemBucketID && r.IsRestored(config)),
 		IsConfirmed: registry.isConfirmed.Load(),
 	}}
 }

@@ -167,8 +167,13 @@ func (t transfer) importEntries(ctx context.Context, rows []*wire.FeedRow) (err 
 			return err
 		}
 	}
-	return wire.NewError(wire.CodeUnavailable, "no reachable source of bucket %s holds key %q undamaged at version %s",
-		t.config.Name, rows[0].Key, rows[0].Version)
+	for _, row := range rows {
+		if isImported, err := t.importDamagedEntry(ctx, row); err != nil || !isImported {
+			return cmp.Or(err, error(wire.NewError(wire.CodeUnavailable, "no reachable source of bucket %s holds key %q undamaged at version %s",
+				t.config.Name, row.Key, row.Version)))
+		}
+	}
+	return nil
 }
 
 // fetchEntries imports the current entries of rows from the source at index. It returns the rows that remain, because

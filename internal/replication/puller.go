@@ -204,6 +204,12 @@ func (p *Puller) SyncUntil(ctx context.Context, local *replica.Replica, config *
 		if errs[index] = err; err == nil {
 			evidence.Add(config, index, standing)
 		}
+		if byVoters := (routing.SyncEvidence{Synced: evidence.Voters, Voters: evidence.Voters}); isSufficient(evidence) && !isSufficient(byVoters) {
+			restored, err := p.findRestoredSources(ctx, local, config, evidence.Synced)
+			if evidence.Lost |= restored; err != nil {
+				return evidence, err
+			}
+		}
 	}
 	return evidence, nil
 }

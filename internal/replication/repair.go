@@ -89,6 +89,9 @@ func (r *Repairer) runRepair(ctx context.Context, damage damageKey) time.Duratio
 		}
 		if err := r.repairDamage(ctx, local, config, damage); err != nil {
 			r.puller.logger.Warn("damaged data is not repaired yet", "bucket", config.Name, "key", damage.key, "error", err)
+			if damage.key == "" {
+				return 0 // scanDamage repeats it, unless the chunk has expired.
+			}
 			return clock.AddJitter(repairRetryInterval)
 		}
 	}

@@ -12,20 +12,22 @@ type blobState struct {
 	pinCount, chunkCount, damagedCount int64
 	expiresAt                          uint64 // On the expiry clock; 0 while the blob is pinned.
 	byteCount                          int64  // Of the chunks. 0 in a row that predates this field.
+	indexSum                           int64  // Of the chunks' indexes. Likewise.
 }
 
 func (b *blobState) encode() []byte {
-	return encodeWords(uint64(b.pinCount), uint64(b.chunkCount), uint64(b.damagedCount), b.expiresAt, uint64(b.byteCount))
+	return encodeWords(uint64(b.pinCount), uint64(b.chunkCount), uint64(b.damagedCount), b.expiresAt, uint64(b.byteCount), uint64(b.indexSum))
 }
 
 func decodeBlobState(value []byte) blobState {
 	return blobState{int64(decodeWord(value, 0)), int64(decodeWord(value, 1)), int64(decodeWord(value, 2)), decodeWord(value, 3),
-		int64(decodeWord(value, 4))}
+		int64(decodeWord(value, 4)), int64(decodeWord(value, 5))}
 }
 
 func (b *blobState) addChunk(chunk *operation, sign int64) {
 	if chunk.exists() && !chunk.isRemoval() {
 		b.byteCount = max(b.byteCount+sign*chunk.Entry.Size, 0)
+		b.indexSum += sign * int64(decodeChunkID(chunk.Entry.Key).Index)
 		if b.chunkCount += sign; chunk.IsDamaged {
 			b.damagedCount += sign
 		}

@@ -29,6 +29,10 @@ func (s *Store) ReadEntries(source routing.SourceID, keys []string, maxBytes int
 	for index, row := range rows {
 		if int64(len(bodies[index])) == row.getBodySize() {
 			entries[index], err = buildStored(row, keys[index], state, s.getDurableValue)
+			if entries[index].IsDamaged && !row.IsDamaged && s.options.OnDamage != nil {
+				// A peer waits for this entry, whose damaged chunk may have no other copy. A chunk does not name its entries.
+				s.options.OnDamage(describeDamage(row))
+			}
 		} else {
 			// The body is damaged, relocated or unreadable. ReadEntry tells these apart.
 			entries[index], bodies[index], err = s.ReadEntry(source, keys[index], object.Range{})

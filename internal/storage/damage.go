@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -111,16 +112,40 @@ func (s *Store) markMissingChunks() error {
 			if err != nil {
 				return err
 			}
-			for id, size := range current.Entry.IterateChunks() {
-				if chunk, err := t.getOperation(buildChunkKey(row.Keyspace, id)); t.recordError(err) && !chunk.exists() {
-					t.group.header.Sequence++
-					t.appendDamaged(operation{
-						Kind: kindChunk, Source: row.Source, Keyspace: row.Keyspace, Sequence: t.group.header.Sequence,
-						Entry: object.Entry{Key: encodeChunkID(id), Size: size},
-					}, absentRow)
-				}
-			}
+			t.appendMissingChunks(row.Source, row.Keyspace, &current.Entry)
 			return nil
 		})
 	})
+}
+
+// appendMissingChunks adds a damaged row for each chunk of entry that keyspace lacks.
+func (t *Transaction) appendMissingChunks(source routing.SourceID, keyspace uint64, entry *object.Entry) {
+	for id, size := range entry.IterateChunks() {
+		if chunk, err := t.getOperation(buildChunkKey(keyspace, id)); t.recordError(err) && !chunk.exists() {
+			t.group.header.Sequence++
+			t.appendDamaged(operation{
+				Kind: kindChunk, Source: source, Keyspace: keyspace, Sequence: t.group.header.Sequence,
+				Entry: object.Entry{Key: encodeChunkID(id), Size: size},
+			}, absentRow)
+		}
+	}
+}
+
+// PutDamagedEntry stores entry without its body, as damaged, if the key holds a lower version.
+func (t *Transaction) PutDamagedEntry(source routing.SourceID, entry *object.Entry) error {
+	keyspace := t.getSourceState(source).keyspace
+	previous, err := t.getEntryRow(entryName{source, keyspace, entry.Key})
+	if err != nil || !previous.Entry.Version.IsBelow(entry.Version) {
+		return err
+	}
+	keyspace = cmp.Or(keyspace, t.group.header.Sequence+1)
+	t.appendMissingChunks(source, keyspace, entry)
+	t.group.header.Sequence++
+	row := operation{Kind: kindEntry, Source: source, Keyspace: keyspace, Sequence: t.group.header.Sequence, Entry: *entry}
+	if entry.IsInline() {
+		t.appendDamaged(row, previous)
+	} else {
+		t.appendOperation(&row, nil, previous)
+	}
+	return t.err
 }

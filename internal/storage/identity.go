@@ -58,6 +58,8 @@ type identityFile struct {
 	NeedsChunkCheck bool
 	// HasSegmentList is false while the log has only counted its deleted segments, as in formats 1 and 2.
 	HasSegmentList bool
+	// EndPositions are the log positions at which the incarnations in Lineage ended. Formats 1 and 2 recorded none.
+	EndPositions map[routing.Incarnation]seglog.Position `json:",omitempty"`
 	Identity
 }
 
@@ -74,8 +76,12 @@ const (
 
 // classifyDisk compares an intact disk, whose log ends at end, with the mark.
 func (f *identityFile) classifyDisk(mark MarkValue, end seglog.Position) diskStanding {
+	markedEnd, isEndKnown := f.EndPositions[mark.Incarnation]
+	isContinued := slices.ContainsFunc(f.Lineage, func(end IncarnationEnd) bool { return end.Incarnation == mark.Incarnation })
 	switch {
 	case mark.NodeIDHash != hashNodeID(f.NodeID):
+		return diskUnproven
+	case isContinued && (!isEndKnown || mark.Position <= uint64(markedEnd)): // The node has run with another mark, or none, since.
 		return diskUnproven
 	case mark.Incarnation != f.Incarnation || mark.Position > uint64(end):
 		return diskContradicted
@@ -83,13 +89,19 @@ func (f *identityFile) classifyDisk(mark MarkValue, end seglog.Position) diskSta
 	return diskProven
 }
 
-// startIncarnation takes a new incarnation. lastSequence is where the previous one ended.
-func (f *identityFile) startIncarnation(standing diskStanding, lastSequence uint64) {
+// startIncarnation takes a new incarnation. end is where the previous one ended.
+func (f *identityFile) startIncarnation(standing diskStanding, end checkpoint) {
 	if standing == diskUnproven {
-		f.Lineage = append(f.Lineage, IncarnationEnd{f.Incarnation, lastSequence})
-		f.Lineage = f.Lineage[max(len(f.Lineage)-maxLineageLength, 0):]
+		if f.EndPositions == nil {
+			f.EndPositions = map[routing.Incarnation]seglog.Position{}
+		}
+		f.EndPositions[f.Incarnation] = end.position
+		if f.Lineage = append(f.Lineage, IncarnationEnd{f.Incarnation, end.sequence}); len(f.Lineage) > maxLineageLength {
+			delete(f.EndPositions, f.Lineage[0].Incarnation)
+			f.Lineage = f.Lineage[1:]
+		}
 	} else {
-		f.Lineage = nil
+		f.Lineage, f.EndPositions = nil, nil
 	}
 	if standing == diskDamaged {
 		f.DamageCount++

@@ -28,7 +28,8 @@ type Options struct {
 	// OnFatal is called once, after a failed write or fsync or on index corruption. No Update succeeds afterwards; the
 	// store must be closed and opened again. It must not block or call Close.
 	OnFatal func(error)
-	// OnDamage is called after an entry or chunk has been marked as damaged. It must not block.
+	// OnDamage is called after an entry or chunk has been marked as damaged, and when ReadEntries meets an entry
+	// that has a damaged chunk. It must not block.
 	OnDamage func(Damage)
 
 	SegmentBytes        int64         // Size at which a segment is sealed. Default: 1/8 of the reserve, from 1 to 64 MiB.

@@ -65,7 +65,7 @@ func (r *recovery) recoverState() error {
 		}
 	}
 	if r.standing == "" {
-		if err := r.setStanding(s.identity.classifyDisk(r.mark, end.position), end.sequence); err != nil {
+		if err := r.setStanding(s.identity.classifyDisk(r.mark, end.position), end); err != nil {
 			return err
 		}
 	}
@@ -101,7 +101,7 @@ func (r *recovery) openDirectory() (err error) {
 		return err
 	}
 	if len(r.segments) == 0 {
-		return r.setStanding(diskEmpty, 0)
+		return r.setStanding(diskEmpty, checkpoint{})
 	} else if needsSave {
 		return r.saveIdentity()
 	}
@@ -146,11 +146,11 @@ func (s *Store) createDirectory(path string) error {
 }
 
 // setStanding records the conclusion about the disk. Unless it is proven, a new incarnation is durable on return.
-func (r *recovery) setStanding(standing diskStanding, lastSequence uint64) error {
+func (r *recovery) setStanding(standing diskStanding, end checkpoint) error {
 	if r.standing = standing; standing == diskProven {
 		return nil
 	}
-	r.identity.startIncarnation(standing, lastSequence)
+	r.identity.startIncarnation(standing, end)
 	return r.saveIdentity()
 }
 

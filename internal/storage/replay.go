@@ -153,5 +153,5 @@ func (r *recovery) reportUntracedDamage(reason string, position seglog.Position)
 	if r.standing == diskDamaged {
 		return nil
 	}
-	return r.setStanding(diskDamaged, 0)
+	return r.setStanding(diskDamaged, checkpoint{})
 }

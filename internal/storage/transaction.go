@@ -119,30 +119,6 @@ func (t *Transaction) putRow(o *operation, body []byte, previous *operation, key
 	return t.err == nil, t.err
 }
 
-func (t *Transaction) checkChunks(keyspace uint64, entry *object.Entry) error {
-	var missing []object.ChunkID
-	for id, size := range entry.IterateChunks() {
-		chunk, err := t.getOperation(buildChunkKey(keyspace, id))
-		switch {
-		case err != nil:
-			return err
-		case !chunk.exists() || chunk.IsDamaged:
-			if missing = append(missing, id); len(missing) == maxMissingChunks {
-				return &MissingChunksError{Chunks: missing}
-			}
-		case chunk.Entry.Size != size:
-			return fmt.Errorf("chunk %v has %d bytes, but entry %q expects %d", id, chunk.Entry.Size, entry.Key, size)
-		}
-	}
-	if len(missing) > 0 {
-		return &MissingChunksError{Chunks: missing}
-	}
-	return nil
-}
-
-// maxMissingChunks limits a MissingChunksError, and with it the time that an entry without chunks holds the lock.
-const maxMissingChunks = 16384
-
 // RemoveEntry forgets key and its feed row, without leaving a tombstone.
 func (t *Transaction) RemoveEntry(source routing.SourceID, key string) error {
 	previous, err := t.getEntryRow(entryName{source, t.getSourceState(source).keyspace, key})

@@ -200,6 +200,9 @@ type FeedRequest struct {
 	Fingerprint [2]uint64
 	// The sender holds all that these sources had at these positions. The page omits rows that were imported from there.
 	Synced []Cursor
+	// IsCursorExchange asks for the source's cursors instead of a page. Witnessed are those of other sources (R11).
+	IsCursorExchange bool
+	Witnessed        []Cursor
 }
 
 // FeedRow names one entry, or one chunk if Key is "".
@@ -217,6 +220,9 @@ type FeedReply struct {
 	Cursor   Cursor // To be stored once every row is applied.
 	IsEnd    bool
 	Reserved uint64 // The highest timestamp that the node has reserved for any key (R5).
+	// These answer a cursor exchange. IsRestored means that a cursor has proved the source's disk to be an earlier copy.
+	Cursors    []Cursor
+	IsRestored bool
 }
 
 // Announcement tells a peer that a shared bucket has changed.

@@ -897,8 +897,8 @@ func (z *ExchangeConfigRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FeedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Vote.NodeID.MarshalMsg(o)
@@ -926,6 +926,15 @@ func (z *FeedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsEnd)
 	o = msgp.AppendUint64(o, z.Reserved)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Cursors)))
+	for za0002 := range z.Cursors {
+		o, err = z.Cursors[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursors", za0002)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsRestored)
 	return
 }
 
@@ -1021,6 +1030,39 @@ func (z *FeedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursors")
+			return
+		}
+		if zb0004 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Cursors) >= int(zb0004) {
+			z.Cursors = (z.Cursors)[:zb0004]
+		} else {
+			z.Cursors = make([]Cursor, zb0004)
+		}
+		for za0002 := range z.Cursors {
+			bts, err = z.Cursors[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursors", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsRestored, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRestored")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1039,15 +1081,19 @@ func (z *FeedReply) Msgsize() (s int) {
 	for za0001 := range z.Rows {
 		s += z.Rows[za0001].Msgsize()
 	}
-	s += z.Cursor.Msgsize() + msgp.BoolSize + msgp.Uint64Size
+	s += z.Cursor.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Cursors {
+		s += z.Cursors[za0002].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *FeedRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Fence.PartitionID.MarshalMsg(o)
@@ -1075,6 +1121,15 @@ func (z *FeedRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Synced[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Synced", za0002)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsCursorExchange)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Witnessed)))
+	for za0003 := range z.Witnessed {
+		o, err = z.Witnessed[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Witnessed", za0003)
 			return
 		}
 	}
@@ -1185,6 +1240,39 @@ func (z *FeedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsCursorExchange, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCursorExchange")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Witnessed")
+			return
+		}
+		if zb0005 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Witnessed) >= int(zb0005) {
+			z.Witnessed = (z.Witnessed)[:zb0005]
+		} else {
+			z.Witnessed = make([]Cursor, zb0005)
+		}
+		for za0003 := range z.Witnessed {
+			bts, err = z.Witnessed[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Witnessed", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1202,6 +1290,10 @@ func (z *FeedRequest) Msgsize() (s int) {
 	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + z.Cursor.Msgsize() + msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Synced {
 		s += z.Synced[za0002].Msgsize()
+	}
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Witnessed {
+		s += z.Witnessed[za0003].Msgsize()
 	}
 	return
 }

@@ -1,0 +1,18 @@
+# One damaged object stalled a feed or a forced recovery
+
+Found by an independent model-run test of the storage engine.
+
+**How it showed.** The entry of an unacknowledged chunked write reached one source, where a chunk was then damaged. The other sources could
+no longer finish a sync from it, so a rolling reboot stopped the bucket. One damaged object on the survivor kept `force-recover` from
+ending.
+
+**Cause.** Only a damaged inline entry was rolled back; a damaged chunk was fetched for ever. A sync failed at any row that no source held
+intact.
+
+**Fix.** A peer's fetch of an entry with a damaged chunk schedules the repair of that entry, which rolls it back if it was never
+acknowledged. A sync copies an entry as damaged if a majority of the old set holds it damaged and every other source has answered without
+it.
+
+**Cost.** None.
+
+**Tests.** `TestEntryOfDamagedSoleChunkIsRolledBack` and `TestDamagedObjectDoesNotStallForcedRecovery`.
