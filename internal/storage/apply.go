@@ -9,6 +9,9 @@ func (t *Transaction) applyOperation(o *operation, encoded []byte, previous *ope
 		t.applyBlobExpiry(o)
 		return
 	}
+	if o.isRemoval() && previous.Position.GetSegment() > o.RemovalSegment {
+		previous = absentRow // The removal was carried forward past a new row of its key.
+	}
 	if previous.exists() {
 		t.addLiveBytes(previous, -1)
 		if o.isRemoval() || previous.Entry.IsTombstone != o.Entry.IsTombstone {

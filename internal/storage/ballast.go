@@ -61,12 +61,19 @@ func (b *ballast) visitSize(visit func(byteCount int64)) {
 	visit(b.totalBytes)
 }
 
-// resizeByOneFile creates or deletes a file if that brings the size closer to targetBytes. It reports whether it did.
-func (b *ballast) resizeByOneFile(targetBytes int64) (isResized bool) {
+// shrinkByOneFile deletes a file if the size is well above targetBytes. It reports whether it did.
+func (b *ballast) shrinkByOneFile(targetBytes int64) (isShrunk bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.totalBytes >= targetBytes+2*b.fileBytes && b.deleteFile()
+}
+
+// growByOneFile creates a file if the size is below targetBytes. It reports whether it did.
+func (b *ballast) growByOneFile(targetBytes int64) (isGrown bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.totalBytes >= targetBytes {
-		return b.totalBytes >= targetBytes+2*b.fileBytes && b.deleteFile()
+		return false
 	}
 	path := b.getPath(len(b.fileSizes))
 	file, err := b.fs.Create(path, vfs.WriteCategoryUnspecified)
@@ -101,11 +108,12 @@ func (b *ballast) releaseFile() (isReleased bool) {
 	return b.deleteFile()
 }
 
-// adjustBallast resizes the ballast to the headroom, as far as the disk allows. It tries even if statfs reports no free
+// adjustBallast resizes the ballast to its budget, as far as the disk allows. It tries even if statfs reports no free
 // space, because that excludes the blocks that a filesystem reserves for root.
 func (s *Store) adjustBallast() {
 	for isResized := true; isResized; {
-		isResized = s.ballast.resizeByOneFile(s.space.budget.Load().headroomBytes)
+		targetBytes := s.space.budget.Load().ballastBytes
+		isResized = s.ballast.shrinkByOneFile(targetBytes) || s.ballast.growByOneFile(targetBytes)
 	}
 	s.measureSpace()
 }

@@ -72,9 +72,11 @@ func TestPinnedBlobExpiresOnlyAfterLastUnpin(t *testing.T) {
 		page, err := f.ReadFeed(testSource, 0, 10)
 		require.NoError(t, err)
 		require.Len(t, page.Rows, 1)
+		require.NoError(t, f.Compact(t.Context()))
+		time.Sleep(2 * confirmationDelay)
 		syncCount := f.GetStatistics().SyncCount
 		time.Sleep(time.Hour)
-		require.Less(t, f.GetStatistics().SyncCount, syncCount+5, "a store without unreferenced blobs writes no ticks")
+		require.Equal(t, syncCount, f.GetStatistics().SyncCount, "a store without unreferenced blobs writes no ticks")
 	})
 }
 

@@ -14,8 +14,8 @@ import (
 )
 
 // Compaction appends the current rows of a segment again, with their feed sequences, and deletes the segment. Only
-// current state is ever appended, so the last operation on a key in log order is always its state, and a rebuild needs
-// no other ordering. A removal is carried forward while an older segment could still hold what it removed.
+// current state is ever appended, so the last operation on a key in log order is its state, and a rebuild needs no other
+// ordering. The exception is a removal that is carried forward; see removal.go.
 
 const (
 	// A segment is compacted once its live fraction is below these limits.
@@ -92,7 +92,7 @@ func (s *Store) relocateRows(ctx context.Context, candidate segmentUsage) error 
 	if err := s.sealSegment(candidate.id); err != nil {
 		return err
 	}
-	relocator := &relocator{store: s, ctx: ctx, segment: candidate.id, oldestOtherSegment: s.usage.findOldestExcept(candidate.id)}
+	relocator := &relocator{store: s, ctx: ctx, segment: candidate.id}
 	err := errMetadataDamaged
 	if !candidate.isDamaged {
 		err = s.visitLoggedOperations(candidate.id, relocator.addIfCurrent)
@@ -209,13 +209,12 @@ func (s *Store) deleteSegments(segments []seglog.SegmentID) error {
 
 // relocator appends the rows of one segment again, in batches.
 type relocator struct {
-	store              *Store
-	ctx                context.Context
-	segment            seglog.SegmentID
-	oldestOtherSegment seglog.SegmentID
-	batch              []relocation
-	batchBytes         int64
-	returningBytes     int64 // Set for the last batch.
+	store          *Store
+	ctx            context.Context
+	segment        seglog.SegmentID
+	batch          []relocation
+	batchBytes     int64
+	returningBytes int64 // Set for the last batch.
 }
 
 type relocation struct {
@@ -293,7 +292,7 @@ func (r *relocator) commitBatch() error {
 			}
 			switch moved := *item.row; {
 			case moved.isRemoval():
-				r.relocateRemoval(t, &moved, current)
+				t.relocateRemoval(&moved, current)
 			case !current.isSameRow(item.row):
 			case item.isDamaged:
 				t.appendDamaged(moved, current)
@@ -304,18 +303,4 @@ func (r *relocator) commitBatch() error {
 		r.store.space.returningBytes.Store(r.returningBytes)
 		return nil
 	})
-}
-
-// relocateRemoval appends removal again if a rebuild still needs it. current is the row that now has its key.
-func (r *relocator) relocateRemoval(t *Transaction, removal, current *operation) {
-	t.setRow(buildRemovalKey(removal), nil)
-	isNeeded := r.oldestOtherSegment <= removal.RemovalSegment
-	if removal.Kind == kindEntry || removal.Kind == kindChunk {
-		// The removal of a keyspace covers its rows. Otherwise this may be the last record of the source's head.
-		state := t.getSourceState(removal.Source)
-		isNeeded = state.keyspace == removal.Keyspace && (isNeeded || state.Head == removal.Sequence)
-	}
-	if isNeeded && !current.exists() {
-		t.appendOperation(removal, nil, absentRow)
-	}
 }

@@ -22,6 +22,7 @@ func (s *Store) startBackground() {
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopBackground = cancel
 	s.sampleSpace()
+	s.grantOverdraft()
 	s.background.Go(func() {
 		for clock.Sleep(ctx, spaceSampleInterval) == nil {
 			s.sampleSpace()
@@ -76,6 +77,9 @@ func (s *Store) reclaimSpace(ctx context.Context, isIdle bool) error {
 	}
 	defer s.maintenanceSlot.Release(1)
 	if err := s.sweepDroppedKeyspaces(ctx); err != nil {
+		return err
+	}
+	if err := s.sweepRemovals(ctx); err != nil {
 		return err
 	}
 	return s.compactSegments(ctx, isIdle)

@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:tuple operation
+//msgp:vartuple operation
 //msgp:replace routing.SourceID with:uint64
 //msgp:replace seglog.Position with:uint64
 //msgp:replace seglog.SegmentID with:uint32
@@ -47,6 +47,9 @@ type operation struct {
 	Entry object.Entry
 	// Data is the value of a record, or the result of computeBlockChecksums. See also getRetainedBody.
 	Data []byte
+	// The earlier operations on the key that this one overrides are in the segments from FirstHolder to LastHolder. Both
+	// are 0 in formats 1 and 2. See setHolders.
+	FirstHolder, LastHolder seglog.SegmentID
 }
 
 func (o *operation) isRemoval() bool { return o.RemovalSegment != 0 }

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *operation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, uint64(z.Source))
 	o = msgp.AppendUint64(o, z.Keyspace)
@@ -26,6 +26,8 @@ func (z *operation) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBytes(o, z.Data)
+	o = msgp.AppendUint32(o, uint32(z.FirstHolder))
+	o = msgp.AppendUint32(o, uint32(z.LastHolder))
 	return
 }
 
@@ -37,70 +39,126 @@ func (z *operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kind")
+				return
+			}
+			z.Kind = operationKind(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Source")
+				return
+			}
+			z.Source = routing.SourceID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Keyspace, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Kind")
+			err = msgp.WrapError(err, "Keyspace")
 			return
 		}
-		z.Kind = operationKind(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Source")
+			err = msgp.WrapError(err, "Sequence")
 			return
 		}
-		z.Source = routing.SourceID(zb0003)
-	}
-	z.Keyspace, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Keyspace")
-		return
-	}
-	z.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sequence")
-		return
-	}
-	{
-		var zb0004 uint64
-		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position")
+				return
+			}
+			z.Position = seglog.Position(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovalSegment")
+				return
+			}
+			z.RemovalSegment = seglog.SegmentID(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsDamaged, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Position")
+			err = msgp.WrapError(err, "IsDamaged")
 			return
 		}
-		z.Position = seglog.Position(zb0004)
-	}
-	{
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Entry.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "RemovalSegment")
+			err = msgp.WrapError(err, "Entry")
 			return
 		}
-		z.RemovalSegment = seglog.SegmentID(zb0005)
-	}
-	z.IsDamaged, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IsDamaged")
-		return
-	}
-	bts, err = z.Entry.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Entry")
-		return
-	}
-	z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
-	if err != nil {
-		err = msgp.WrapError(err, "Data")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+		if err != nil {
+			err = msgp.WrapError(err, "Data")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstHolder")
+				return
+			}
+			z.FirstHolder = seglog.SegmentID(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastHolder")
+				return
+			}
+			z.LastHolder = seglog.SegmentID(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -108,7 +166,7 @@ func (z *operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *operation) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + z.Entry.Msgsize() + msgp.BytesPrefixSize + len(z.Data)
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + z.Entry.Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 

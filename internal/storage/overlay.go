@@ -134,6 +134,7 @@ func (t *Transaction) appendOperation(o *operation, body []byte, previous *opera
 		return
 	}
 	o.Position = g.header.GetBodyEnd()
+	t.setHolders(o, previous)
 	if len(body) > 0 {
 		g.bodies = append(g.bodies, body)
 		g.header.BodyLength += uint32(len(body))

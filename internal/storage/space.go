@@ -57,11 +57,13 @@ func classifyOperation(o, previous *operation) WriteClass {
 // spaceBudget is one measurement of the free space.
 type spaceBudget struct {
 	totalBytes, reserveBytes int64
-	// headroomBytes is the last part of the reserve, in which the store can still free space. It is the size of the ballast.
+	// headroomBytes is the last part of the reserve, in which the store can still free space.
 	headroomBytes int64
 	// availableBytes is the free space and the ballast, less what the index has yet to flush.
 	availableBytes             int64
 	chargedBytes, settledBytes int64 // Those of spaceState at the time.
+	// ballastBytes is the headroom, or less if the capacity has no room for it.
+	ballastBytes int64
 }
 
 // getFloor returns the available bytes that a write of class must leave.
@@ -78,6 +80,8 @@ type spaceState struct {
 	budget atomic.Pointer[spaceBudget]
 	// peakBytes is the most that has been available since Open. A store that starts with less than its headroom divides that.
 	peakBytes int64
+	// overdraftBytes raises the capacity of a store that has started above it, so that it has its headroom to shrink in.
+	overdraftBytes int64
 	// A transaction charges its estimated bytes in the log and the index. They are settled once a measurement includes them.
 	chargedBytes, settledBytes atomic.Int64
 	// returningBytes is the live size of a segment whose rows have all been relocated, until that segment is deleted.
@@ -114,12 +118,37 @@ func (s *Store) measureSpace() {
 		budget.totalBytes, budget.availableBytes = readDiskSpace(&s.options)
 		budget.availableBytes += ballastBytes
 	})
-	budget.availableBytes = min(budget.availableBytes, budget.totalBytes-usedBytes) - unflushedBytes
 	budget.reserveBytes = computeReserveBytes(&s.options, budget.totalBytes)
+	unusedBytes := budget.totalBytes - usedBytes
+	s.space.overdraftBytes = min(s.space.overdraftBytes, max(s.getMaxHeadroom(budget)-unusedBytes, 0))
+	budget.availableBytes = min(budget.availableBytes, unusedBytes+s.space.overdraftBytes) - unflushedBytes
 	s.space.peakBytes = max(s.space.peakBytes, budget.availableBytes)
 	minimumBytes := s.options.SegmentBytes / 8
-	budget.headroomBytes = min(budget.reserveBytes/2, 4*s.options.SegmentBytes, minimumBytes+usedBytes, max(minimumBytes, s.space.peakBytes))
+	budget.headroomBytes = min(s.getMaxHeadroom(budget), minimumBytes+usedBytes, max(minimumBytes, s.space.peakBytes))
+	budget.ballastBytes = budget.headroomBytes
+	if s.options.CapacityBytes > 0 {
+		// The margin covers the writes until the next measurement, and the blocks that the log has reserved.
+		budget.ballastBytes = min(budget.ballastBytes, max(s.options.CapacityBytes-usedBytes-unflushedBytes-budget.headroomBytes/4, 0))
+		for s.ballast.shrinkByOneFile(budget.ballastBytes) {
+		}
+	}
 	s.space.budget.Store(budget)
+}
+
+func (s *Store) getMaxHeadroom(budget *spaceBudget) int64 {
+	return min(budget.reserveBytes/2, 4*s.options.SegmentBytes)
+}
+
+// grantOverdraft lets a store whose capacity has no room for a delete, as after that setting was lowered, free space. The
+// overdraft shrinks with the store, and never makes room for uploads.
+func (s *Store) grantOverdraft() {
+	budget := s.space.budget.Load()
+	if unusedBytes := s.options.CapacityBytes - s.getUsedBytes(); s.options.CapacityBytes > 0 && unusedBytes < s.getMaxHeadroom(budget)/4 {
+		s.space.mutex.Lock()
+		s.space.overdraftBytes = s.getMaxHeadroom(budget) - unusedBytes
+		s.space.mutex.Unlock()
+		s.measureSpace()
+	}
 }
 
 // getAvailableBytes subtracts the charges that budget does not include.

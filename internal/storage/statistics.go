@@ -30,6 +30,7 @@ type Statistics struct {
 }
 
 type counters struct {
+	tableBytes                                         atomic.Uint64 // Written to the tables of the index.
 	syncCount, writtenBytes                            atomic.Uint64
 	syncDuration, syncLatency                          atomic.Int64
 	compactedSegmentCount, scrubbedBytes, damagedCount atomic.Uint64
@@ -46,12 +47,14 @@ func (c *counters) recordSync(duration time.Duration, byteCount int64) {
 	c.syncLatency.Add((int64(duration) - c.syncLatency.Load()) / 8)
 }
 
+func (c *counters) sumWrittenBytes() uint64 { return c.writtenBytes.Load() + c.tableBytes.Load() }
+
 // spaceSample is one measurement of the store's files.
 type spaceSample struct {
 	usedBytes, liveBytes, indexBytes int64
 	segmentCount                     int
 	sublevelCount                    int    // Of level 0 of the index.
-	writtenBytes                     uint64 // counters.writtenBytes at the time.
+	writtenBytes                     uint64 // The result of sumWrittenBytes at the time.
 }
 
 // spaceSampleInterval bounds how late a change of free space by another process is noticed.
@@ -59,10 +62,10 @@ const spaceSampleInterval = time.Second
 
 // sampleSpace measures the store's files and the disk, and adjusts the ballast to them.
 func (s *Store) sampleSpace() {
-	sample := &spaceSample{writtenBytes: s.counters.writtenBytes.Load()}
+	sample := &spaceSample{writtenBytes: s.counters.sumWrittenBytes()}
 	previous := cmp.Or(s.counters.space.Load(), &spaceSample{})
 	sample.indexBytes, sample.sublevelCount = previous.indexBytes, previous.sublevelCount
-	if (previous.indexBytes == 0 || previous.writtenBytes != sample.writtenBytes) && s.beginRead() == nil {
+	if (previous.indexBytes == 0 || previous.writtenBytes != sample.writtenBytes || s.IsNearlyFull()) && s.beginRead() == nil {
 		metrics := s.index.Metrics()
 		sample.indexBytes, sample.sublevelCount = int64(metrics.DiskSpaceUsage()), int(metrics.Levels[0].Sublevels)
 		s.endRead()
@@ -79,13 +82,13 @@ func (s *Store) sampleSpace() {
 	s.flushIfNearlyFull()
 }
 
-// getUsedBytes adds the frames since the last sample to its size. It is 0 during recovery.
+// getUsedBytes adds the frames and tables since the last sample to its size. It is 0 during recovery.
 func (s *Store) getUsedBytes() int64 {
 	sample := s.counters.space.Load()
 	if sample == nil {
 		return 0
 	}
-	return sample.usedBytes + int64(s.counters.writtenBytes.Load()-sample.writtenBytes)
+	return sample.usedBytes + int64(s.counters.sumWrittenBytes()-sample.writtenBytes)
 }
 
 // GetStatistics returns the current statistics. Sizes are up to a second old.

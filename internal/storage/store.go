@@ -73,6 +73,7 @@ type Store struct {
 
 	maintenanceSignal chan struct{}
 	maintenanceSlot   *semaphore.Weighted // Serializes reclaimSpace.
+	removalCursor     []byte              // Of sweepRemovals. Guarded by maintenanceSlot.
 	stopBackground    context.CancelFunc
 	background        sync.WaitGroup
 	pipeline          sync.WaitGroup

@@ -14,6 +14,7 @@ type tableFile struct {
 	vfs.File
 	buffer *bufio.Writer
 	slicer timeSlicer
+	store  *Store
 }
 
 func newTableFile(file vfs.File, s *Store, category vfs.DiskWriteCategory) *tableFile {
@@ -21,12 +22,13 @@ func newTableFile(file vfs.File, s *Store, category vfs.DiskWriteCategory) *tabl
 	if category == compactionCategory {
 		output = compactionOutput{file, s}
 	}
-	return &tableFile{File: file, buffer: bufio.NewWriterSize(output, s.tuning.tableBufferBytes),
+	return &tableFile{File: file, store: s, buffer: bufio.NewWriterSize(output, s.tuning.tableBufferBytes),
 		slicer: timeSlicer{yield: s.tuning.yield, getPause: s.getIndexPause}}
 }
 
 func (f *tableFile) Write(data []byte) (int, error) {
 	f.slicer.yieldIfDue()
+	f.store.counters.tableBytes.Add(uint64(len(data)))
 	return f.buffer.Write(data)
 }
 

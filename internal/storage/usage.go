@@ -105,15 +105,23 @@ func (t *usageTable) listSegments(isSelected func(*segmentUsage) bool) (selected
 	return selected
 }
 
-// findOldestExcept returns the lowest segment other than excluded, counting the one that the next frame goes to.
-func (t *usageTable) findOldestExcept(excluded seglog.SegmentID) seglog.SegmentID {
-	oldest := t.getEnd().GetSegment()
-	t.visitSegments(func(usage *segmentUsage) {
-		if usage.id != excluded {
-			oldest = min(oldest, usage.id)
+// findSegment returns the first segment from first to last that exists or is yet to be published, or last+1.
+func (t *usageTable) findSegment(first, last seglog.SegmentID) seglog.SegmentID {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	found := min(last+1, max(first, t.end.GetSegment()))
+	if int(found-first) > len(t.segments) {
+		for id := range t.segments {
+			if id >= first {
+				found = min(found, id)
+			}
 		}
-	})
-	return oldest
+		return found
+	}
+	for first < found && t.segments[first] == nil {
+		first++
+	}
+	return first
 }
 
 func (t *usageTable) visitSegments(visit func(*segmentUsage)) {
