@@ -72,8 +72,7 @@ func TestPinnedBlobExpiresOnlyAfterLastUnpin(t *testing.T) {
 		page, err := f.ReadFeed(testSource, 0, 10)
 		require.NoError(t, err)
 		require.Len(t, page.Rows, 1)
-		require.NoError(t, f.Compact(t.Context()))
-		time.Sleep(2 * confirmationDelay)
+		time.Sleep(5 * maintenanceDelay) // The compaction of the removed rows.
 		syncCount := f.GetStatistics().SyncCount
 		time.Sleep(time.Hour)
 		require.Equal(t, syncCount, f.GetStatistics().SyncCount, "a store without unreferenced blobs writes no ticks")

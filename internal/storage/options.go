@@ -54,7 +54,13 @@ const (
 	DefaultOpenFiles = 1536
 )
 
-const defaultMemtableBytes = 16 << 20
+// The levels and tables of the index scale with the memtable. On a small disk it is smaller, so that the output of a
+// compaction, up to 24 memtables, fits into the part of the reserve that uploads leave.
+const (
+	defaultMemtableBytes = 16 << 20
+	minMemtableBytes     = 256 << 10
+	memtablesPerReserve  = 64
+)
 
 // minPrewriteBytes divides the size of every segment that ends in pre-written zeros.
 const minPrewriteBytes = 4 << 10
@@ -100,6 +106,8 @@ func (o *Options) applyDefaults() (tuning, error) {
 	o.MaxOpenFiles = min(max(cmp.Or(o.MaxOpenFiles, DefaultOpenFiles), MinOpenFiles), DefaultOpenFiles)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, computeSegmentBytes(o))
 	sizes.prewriteBytes = min(sizes.prewriteBytes, max(o.SegmentBytes/256/minPrewriteBytes, 1)*minPrewriteBytes) // It also sizes the reserved space.
+	totalBytes, _ := readDiskSpace(o)
+	sizes.memtableBytes = min(sizes.memtableBytes, max(computeReserveBytes(o, totalBytes)/memtablesPerReserve, minMemtableBytes))
 	o.BlobLifetime = cmp.Or(o.BlobLifetime, object.BlobLifetime)
 	o.ScrubInterval = cmp.Or(o.ScrubInterval, 24*time.Hour)
 	o.ScrubBytesPerSecond = cmp.Or(o.ScrubBytesPerSecond, 16<<20)
