@@ -26,8 +26,8 @@ import (
 
 // Keys in the system bucket have the form table + ID, where the table ends in the first slash.
 const (
-	nameTable   = "name/"   // The first config of the newest bucket with that name (R13).
-	configTable = "config/" // A bucket's latest recorded config. The entry's timestamp is the config's version.
+	nameTable   = "name/"                 // The first config of the newest bucket with that name (R13).
+	configTable = routing.ConfigKeyPrefix // A bucket's latest recorded config. The entry's timestamp is the config's version.
 	nodeTable   = "node/"
 	keyTable    = "key/"
 )

@@ -76,7 +76,7 @@ func (t transfer) verifyPage(ctx context.Context, remote, stored []wire.Row, cur
 			stored = stored[1:]
 		}
 		if len(stored) > 0 && stored[0].Key == row.Key && !stored[0].Version.IsBelow(row.Version) {
-			if own := &stored[0]; own.Version == row.Version && hashRow(own) != hashRow(row) {
+			if own := &stored[0]; own.Version == row.Version && hashRow(own) != hashRow(row) && !routing.IsConfigKey(config.PartitionID, row.Key) {
 				return fmt.Errorf("key %q has two contents at version %s: checksum %08x here and %08x on node %s",
 					row.Key, row.Version, own.Checksum, row.Checksum, config.Sources[index].NodeID)
 			} else if !own.IsDamaged {

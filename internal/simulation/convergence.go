@@ -102,7 +102,7 @@ func (c *cluster) checkCopiesMatch(config *routing.Config) error {
 			return fmt.Errorf("node %s holds %d keys and node %s holds %d", source.NodeID, len(rows), config.Sources[0].NodeID, len(expected))
 		}
 		for position, row := range rows {
-			if other := expected[position]; row.IsDamaged || row.ListItem != other.ListItem || row.Checksum != other.Checksum {
+			if other := expected[position]; row.IsDamaged || !row.HasSameContent(config.PartitionID, &other) {
 				return fmt.Errorf("node %s holds %+v and node %s holds %+v", source.NodeID, row, config.Sources[0].NodeID, other)
 			}
 		}

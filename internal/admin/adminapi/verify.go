@@ -186,7 +186,7 @@ func compareRows(key string, cursors []*copyCursor, rows []*wire.Row) *Differenc
 	first := slices.IndexFunc(cursors, func(cursor *copyCursor) bool { return cursor.Error == "" })
 	isEqual := true
 	for index, row := range rows {
-		isEqual = isEqual && (cursors[index].Error != "" || isSameRow(row, rows[first]))
+		isEqual = isEqual && (cursors[index].Error != "" || isSameRow(cursors[index].request.PartitionID, row, rows[first]))
 	}
 	if isEqual {
 		return nil
@@ -200,11 +200,11 @@ func compareRows(key string, cursors []*copyCursor, rows []*wire.Row) *Differenc
 	return difference
 }
 
-func isSameRow(left, right *wire.Row) bool {
+func isSameRow(partitionID routing.PartitionID, left, right *wire.Row) bool {
 	if left == nil || right == nil {
 		return left == right
 	}
-	return left.ListItem == right.ListItem && left.Checksum == right.Checksum && !left.IsDamaged && !right.IsDamaged
+	return left.HasSameContent(partitionID, right) && !left.IsDamaged && !right.IsDamaged
 }
 
 func describeRow(row *wire.Row) string {
@@ -249,7 +249,7 @@ func haveAdvanced(previous, current []*wire.Row, cursors []*copyCursor) bool {
 	for index, row := range current {
 		isDeleted := row == nil && previous[index] != nil
 		isNewer := row != nil && !row.IsDamaged && highest.Version.IsBelow(row.Version)
-		if cursors[index].Error == "" && !isDeleted && !isNewer && !isSameRow(row, highest) {
+		if cursors[index].Error == "" && !isDeleted && !isNewer && !isSameRow(cursors[index].request.PartitionID, row, highest) {
 			return false
 		}
 	}
