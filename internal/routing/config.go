@@ -160,6 +160,9 @@ type Config struct {
 	Interval     Interval
 	Split        *Split  // nil if the partition has never started one.
 	Parent       *Config // Set only in a view: see GetChildView.
+	// Epoch is 1 in a new bucket, is inherited by a split's child, and rises with each forced recovery, which may have
+	// lost writes. A bucket of disk format 1 or 2 starts at 0.
+	Epoch uint64
 }
 
 // Standing is what a node reports about itself in each reply to a peer, for one bucket.
@@ -216,7 +219,7 @@ func (c *Config) IsEqual(other *Config) bool {
 		c.JointVersion == other.JointVersion && c.Status == other.Status && c.Settings == other.Settings &&
 		c.Move == other.Move && slices.Equal(c.Sources, other.Sources) && c.RootID == other.RootID &&
 		c.FirstVersion == other.FirstVersion && c.StateVersion == other.StateVersion && c.Interval == other.Interval &&
-		c.Split.isEqual(other.Split) && c.Parent.IsEqual(other.Parent)
+		c.Split.isEqual(other.Split) && c.Parent.IsEqual(other.Parent) && c.Epoch == other.Epoch
 }
 
 // ServesClients reports whether the config lets the source accept client requests.

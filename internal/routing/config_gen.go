@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint64(o, uint64(z.PartitionID))
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Version)
@@ -65,6 +65,7 @@ func (z *Config) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Epoch)
 	return
 }
 
@@ -274,6 +275,14 @@ func (z *Config) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -303,6 +312,7 @@ func (z *Config) Msgsize() (s int) {
 	} else {
 		s += z.Parent.Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

@@ -60,7 +60,7 @@ func (c *Config) GetChildView() *Config {
 // createChild returns the child's config at the version of c.
 func (c *Config) createChild() *Config {
 	return &Config{PartitionID: c.Split.ChildID, RootID: c.GetBucketID(), Name: c.Name, Version: c.Version, FirstVersion: c.FirstVersion,
-		Status: c.Status, Settings: c.Settings, StateVersion: c.StateVersion, Sources: c.Split.Sources,
+		Status: c.Status, Settings: c.Settings, StateVersion: c.StateVersion, Sources: c.Split.Sources, Epoch: c.Epoch,
 		Interval: Interval{Start: c.Split.Point, End: c.Interval.End, IsHashed: c.Interval.IsHashed}}
 }
 
