@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/paxos"
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/replica"
@@ -16,17 +17,25 @@ import (
 // errSuperseded ends a phase after which the proposer reads the key and may try again.
 var errSuperseded = wire.NewError(wire.CodeUnavailable, "a source holds a version above the base")
 
+const (
+	maxRoundBackoff = 200 * time.Millisecond
+	// maxClosedRefusalCount bounds the rounds on a closed instance that fail because a source lacks it. That source may
+	// be about to close it.
+	maxClosedRefusalCount = 4
+)
+
 // conditionalWrite is one attempt to make own the successor of its base (R7).
 type conditionalWrite struct {
 	coordinator *Coordinator
 	own         replica.Item
 	proposer    paxos.Proposer[replica.Item]
+	isRepeated  bool // Another attempt may have offered own.
 	isOffered   bool // own has been sent in an accept phase, so it may be chosen.
 }
 
 // writeConditionally resolves only the instance that the token pins. It returns CodeConflict if another value won.
-func (c *Coordinator) writeConditionally(ctx context.Context, config *routing.Config, own replica.Item) error {
-	write := conditionalWrite{coordinator: c, own: own}
+func (c *Coordinator) writeConditionally(ctx context.Context, config *routing.Config, own replica.Item, isRepeated bool) error {
+	write := conditionalWrite{coordinator: c, own: own, isRepeated: isRepeated}
 	var winnerID uint64
 	err := runOperation(config, config.Interval.ComputeRoutingKey(own.Entry.Key), func(config *routing.Config) (err error) {
 		winnerID, err = write.resolveInstance(ctx, config)
@@ -44,41 +53,72 @@ func (c *Coordinator) writeConditionally(ctx context.Context, config *routing.Co
 // resolveInstance chooses the successor, writes it, and returns its writer's ID.
 func (w *conditionalWrite) resolveInstance(ctx context.Context, config *routing.Config) (uint64, error) {
 	successorVersion := w.own.Entry.Version
+	if successorVersion.GetEpoch() < config.Epoch { // A forced recovery may have lost the instance's acceptors.
+		return 0, wire.NewError(wire.CodeSuperseded, "the token of key %q predates epoch %d", w.own.Entry.Key, config.Epoch)
+	}
 	for attempt := 0; ; attempt++ {
 		start := time.Now()
-		chosen, err := w.proposer.RunRound(config.Version, &w.own, func(ballot paxos.Ballot, value *replica.Item) ([]paxos.Promise[replica.Item], error) {
-			return w.runPhase(ctx, config, ballot, value)
-		})
+		chosen, err := w.runRound(ctx, config, &w.own, false)
 		if err == nil {
 			return chosen.Entry.WriterID, w.coordinator.writeBack(ctx, config, *chosen, 0)
 		}
 		// Leave the other proposer about as long as a round takes. A source that holds a higher version damaged
 		// refuses every round until it is repaired.
 		if errors.Is(err, peer.ErrPreempted) || attempt > 0 && errors.Is(err, errSuperseded) {
-			err = clock.Sleep(ctx, paxos.ComputeBackoff(attempt, time.Since(start), 200*time.Millisecond))
+			err = clock.Sleep(ctx, paxos.ComputeBackoff(attempt, time.Since(start), maxRoundBackoff))
 			if err != nil {
 				return 0, peer.ErrPreempted
 			}
 		} else if !errors.Is(err, errSuperseded) {
 			return 0, err
 		}
-		// The winner is known only while the successor is the current entry.
 		current, _, err := w.coordinator.readKey(ctx, config, &wire.GetRequest{Key: w.own.Entry.Key, IsHeadOnly: true})
 		switch {
 		case err != nil:
 			return 0, err
 		case current.Version == successorVersion:
 			return current.WriterID, nil
+		case successorVersion.IsBelow(current.Version) && (w.isOffered || w.isRepeated):
+			return w.resolveClosedInstance(ctx, config)
 		case successorVersion.IsBelow(current.Version):
-			return 0, wire.NewError(wire.CodeSuperseded, "key %q has been written again since the token", current.Key)
+			return 0, w.createSupersededError()
 		case ctx.Err() != nil:
 			return 0, errSuperseded
 		}
 	}
 }
 
-func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config, ballot paxos.Ballot, value *replica.Item) ([]paxos.Promise[replica.Item], error) {
-	message := &wire.InstancePaxosRequest{Fence: wire.NewFence(config), Key: w.own.Entry.Key, Base: w.own.Entry.Version, Ballot: ballot}
+// resolveClosedInstance returns the ID of the winner of an instance whose successor has been overwritten at a quorum, or
+// 0 if no write has won it. It returns CodeSuperseded if too few sources remember the instance.
+func (w *conditionalWrite) resolveClosedInstance(ctx context.Context, config *routing.Config) (uint64, error) {
+	for attempt, refusalCount := 0, 0; ; attempt++ {
+		start := time.Now()
+		chosen, err := w.runRound(ctx, config, &replica.Item{Entry: new(object.Entry)}, true)
+		if err == nil {
+			return chosen.Entry.WriterID, nil
+		}
+		if errors.Is(err, errSuperseded) {
+			refusalCount++
+		}
+		mayRetry := errors.Is(err, peer.ErrPreempted) || errors.Is(err, errSuperseded) && refusalCount < maxClosedRefusalCount
+		if !mayRetry || clock.Sleep(ctx, paxos.ComputeBackoff(attempt, time.Since(start), maxRoundBackoff)) != nil {
+			return 0, w.createSupersededError()
+		}
+	}
+}
+
+func (w *conditionalWrite) createSupersededError() error {
+	return wire.NewError(wire.CodeSuperseded, "key %q has been written again since the token", w.own.Entry.Key)
+}
+
+func (w *conditionalWrite) runRound(ctx context.Context, config *routing.Config, proposed *replica.Item, isClosed bool) (*replica.Item, error) {
+	return w.proposer.RunRound(config.Version, proposed, func(ballot paxos.Ballot, value *replica.Item) ([]paxos.Promise[replica.Item], error) {
+		return w.runPhase(ctx, config, ballot, value, isClosed)
+	})
+}
+
+func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config, ballot paxos.Ballot, value *replica.Item, isClosed bool) ([]paxos.Promise[replica.Item], error) {
+	message := &wire.InstancePaxosRequest{Fence: wire.NewFence(config), Key: w.own.Entry.Key, Base: w.own.Entry.Version, Ballot: ballot, IsClosed: isClosed}
 	message.Base.CASCount--
 	request := peer.Request{Config: config, Targets: config.GetPossibleVoters(), Method: wire.MethodInstancePaxos, Message: message, Timeout: getTimeout(ctx)}
 	if value != nil {

@@ -23,13 +23,13 @@ type startedToken struct {
 	done        func(*wire.Token)
 }
 
-// StartToken creates the token of an unconditional write. A nil token means that it must start again with CreateToken.
+// StartToken creates the token of a timestamped write. A nil token means that it must start again with CreateToken.
 func (c *Coordinator) StartToken(config *routing.Config, request *wire.TokenRequest, done func(*wire.Token)) (isStarted bool) {
-	if request.Condition.Kind != wire.Unconditional || !c.servesKey(config, request.Key) {
+	if !isTimestamped(request) || !c.servesKey(config, request.Key) {
 		return false
 	}
 	started := &startedToken{coordinator: c, request: request, token: c.createDraftToken(), done: done}
-	started.Round, started.Handler = createTokenRound(config, request, started.token.Version.Timestamp), started
+	started.Round, started.Handler = peer.VersionRound{Config: config, Key: request.Key, Write: request.Write}, started
 	answer, isKnown := c.Replicas.TryAnswerQuery(new(started.Round.GetQuery()))
 	if !isKnown || answer.Code != wire.CodeOK {
 		return false
@@ -39,10 +39,11 @@ func (c *Coordinator) StartToken(config *routing.Config, request *wire.TokenRequ
 }
 
 func (t *startedToken) HandleVersions(versions peer.Versions, isComplete bool) {
-	if !isComplete || raiseTimestamp(&t.token, &versions) && t.request.ShouldReserve {
+	if !isComplete {
 		t.done(nil)
 		return
 	}
+	raiseTimestamp(&t.token, &versions)
 	t.token.MAC = t.coordinator.computeMAC(t.Round.Config.GetBucketID(), t.request.Key, t.request.Digest, &t.token)
 	t.done(&t.token)
 }

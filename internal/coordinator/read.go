@@ -36,8 +36,14 @@ func isLocalCopyConfirmed(round *peer.VersionRound, versions *peer.Versions) boo
 
 // readKey implements R4 under one config version.
 func (c *Coordinator) readKey(ctx context.Context, config *routing.Config, request *wire.GetRequest) (*object.Entry, []byte, error) {
+	return c.readEntry(ctx, config, request, false)
+}
+
+// readEntry is readKey. With acceptsDamage, an entry that a quorum holds damaged is returned with only its key, version
+// and time, so that a blind write can replace it.
+func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, request *wire.GetRequest, acceptsDamage bool) (*object.Entry, []byte, error) {
 	for attempt := 1; ; attempt++ {
-		round := &peer.VersionRound{Config: config, Key: request.Key, IsRead: true}
+		round := &peer.VersionRound{Config: config, Key: request.Key, IsRead: true, AcceptsDamage: acceptsDamage}
 		stored, body, err := c.readLocalCopy(round, request)
 		if err != nil {
 			return nil, nil, err
@@ -48,6 +54,9 @@ func (c *Coordinator) readKey(ctx context.Context, config *routing.Config, reque
 		}
 		if isLocalCopyConfirmed(round, &versions) || versions.Highest.IsZero() && stored.Version.IsZero() {
 			return &stored.Entry, body, nil
+		}
+		if acceptsDamage && versions.Holders == 0 {
+			return &object.Entry{Key: request.Key, Version: versions.Highest, ModifiedAt: versions.ModifiedAt}, nil, nil
 		}
 		item, holders, err := c.fetchHighest(ctx, config, request.Key, versions, attempt)
 		if wire.GetCode(err) == wire.CodeUnavailable && attempt < readAttemptCount && ctx.Err() == nil {
@@ -84,7 +93,7 @@ func (c *Coordinator) readLocalCopy(round *peer.VersionRound, request *wire.GetR
 	if err != nil { // The other voters can still form a quorum.
 		return storage.Stored{}, nil, nil
 	}
-	round.Known.Add(config.FindIndex(c.Caller.NodeID), &wire.VersionAnswer{Version: stored.Version, IsDamaged: stored.IsDamaged})
+	round.Known.Add(config.FindIndex(c.Caller.NodeID), &wire.VersionAnswer{Version: stored.Version, IsDamaged: stored.IsDamaged, ModifiedAt: stored.ModifiedAt})
 	return stored, body, nil
 }
 

@@ -22,16 +22,16 @@ func (c *Coordinator) checkFreeSpace(ctx context.Context, config *routing.Config
 		}
 		return c.Caller.HasReportedSpace(source.NodeID)
 	})
-	if config.PartitionID == routing.SystemBucketID || config.HasQuorum(withSpace) {
+	if kind == wire.WriteNothing || config.PartitionID == routing.SystemBucketID || config.HasQuorum(withSpace) {
 		return nil
 	}
-	_, err := c.queryVersions(ctx, config, &wire.TokenRequest{Key: key, Write: kind}, 0)
+	_, err := c.queryVersions(ctx, config, key, kind)
 	return err
 }
 
 // checkConditionalSpace exempts deletes and changes of multipart uploads, which may use the reserve.
 func (c *Coordinator) checkConditionalSpace(ctx context.Context, config *routing.Config, request *wire.TokenRequest, base *object.Entry) error {
-	if request.Write == wire.WriteNothing || request.Write == wire.WriteTombstone || object.IsHiddenKey(request.Key) && base.IsLive() {
+	if request.Write == wire.WriteTombstone || object.IsHiddenKey(request.Key) && base.IsLive() {
 		return nil
 	}
 	return c.checkFreeSpace(ctx, config, request.Key, request.Write)

@@ -15,8 +15,8 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-// maxAdoptedClockLead bounds how far a timestamp may advance a modification time. Keys share reservations, so one wrong
-// clock would otherwise set the times of all keys.
+// maxAdoptedClockLead bounds how far a timestamp may advance a modification time. A wrong clock would otherwise
+// set the times of all later writes of a key.
 const maxAdoptedClockLead = 15 * time.Minute
 
 // CreateToken fixes the version of a write (R5), or tests its condition and pins the base (R7). It stores nothing new.
@@ -24,16 +24,23 @@ const maxAdoptedClockLead = 15 * time.Minute
 func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (wire.Token, error) {
 	var token wire.Token
 	err := runOperation(config, config.Interval.ComputeRoutingKey(request.Key), func(config *routing.Config) error {
-		if token = c.createDraftToken(); request.Condition.Kind == wire.Unconditional {
+		token = c.createDraftToken()
+		if isTimestamped(request) {
 			return c.pickTimestamp(ctx, config, request, &token)
 		}
-		base, _, err := c.readKey(ctx, config, &wire.GetRequest{Key: request.Key, IsHeadOnly: true})
+		isBlind := request.Condition.Kind == wire.Unconditional
+		base, _, err := c.readEntry(ctx, config, &wire.GetRequest{Key: request.Key, IsHeadOnly: true}, isBlind)
 		if err != nil {
 			return err
 		}
-		token.Version, token.WriterID = base.Version.GetSuccessor(), token.Version.OperationID
+		token.WriterID, token.ReadVersion, token.ReadWriterID = token.Version.OperationID, base.Version, base.WriterID
+		token.Version = base.Version.GetInstanceBase(uint64(config.GetBucketID()), config.Epoch).GetSuccessor()
 		earliest := object.ComputeEarliestModifiedAt(base.ModifiedAt, token.ModifiedAt)
 		token.ModifiedAt = object.EncodeModifiedAt(max(token.ModifiedAt, earliest), base.ModifiedAt)
+		if isBlind {
+			token.WriterID = token.WriterID&^1 | 2 // Even, and not 0.
+			return c.checkFreeSpace(ctx, config, request.Key, request.Write)
+		}
 		if err := CheckCondition(request.Condition, base); err != nil {
 			return err
 		}
@@ -46,44 +53,40 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 	return token, nil
 }
 
+// isTimestamped reports whether R5 orders the write of request, rather than R7.
+func isTimestamped(request *wire.TokenRequest) bool {
+	return request.Condition.Kind == wire.Unconditional && !request.ShouldReserve
+}
+
 // createDraftToken returns a token without a MAC, whose timestamp is that of the clock.
 func (c *Coordinator) createDraftToken() wire.Token {
 	now := c.Clock().UnixNano()
 	return wire.Token{ModifiedAt: now, Version: object.Version{Timestamp: uint64(max(now, 1)), OperationID: rand.Uint64() | 1}}
 }
 
-// raiseTimestamp puts a draft token's timestamp above every version, reservation and modification time of a quorum. The
+// raiseTimestamp puts a draft token's timestamp above every version and modification time of a quorum. The
 // timestamp becomes the modification time, so that overlapping writes have their times in the order of their versions.
-func raiseTimestamp(token *wire.Token, versions *peer.Versions) (isRaised bool) {
-	previous, now := token.Version.Timestamp, token.ModifiedAt
+func raiseTimestamp(token *wire.Token, versions *peer.Versions) {
+	now := token.ModifiedAt
 	earliest := object.ComputeEarliestModifiedAt(versions.ModifiedAt, now)
-	token.Version.Timestamp = max(previous, versions.Highest.Timestamp+1, versions.Reserved+1, uint64(earliest))
+	token.Version.Timestamp = max(token.Version.Timestamp, versions.Highest.Timestamp+1, uint64(earliest))
 	writtenAt := int64(token.Version.Timestamp)
 	if writtenAt > now+int64(maxAdoptedClockLead) {
 		writtenAt = max(now, earliest)
 	}
 	token.ModifiedAt = object.EncodeModifiedAt(writtenAt, versions.ModifiedAt)
-	return token.Version.Timestamp > previous
 }
 
 func (c *Coordinator) pickTimestamp(ctx context.Context, config *routing.Config, request *wire.TokenRequest, token *wire.Token) error {
-	versions, err := c.queryVersions(ctx, config, request, token.Version.Timestamp)
-	if err == nil && raiseTimestamp(token, &versions) && request.ShouldReserve { // The first round reserved too little.
-		_, err = c.queryVersions(ctx, config, request, token.Version.Timestamp)
+	versions, err := c.queryVersions(ctx, config, request.Key, request.Write)
+	if err == nil {
+		raiseTimestamp(token, &versions)
 	}
 	return err
 }
 
-func createTokenRound(config *routing.Config, request *wire.TokenRequest, timestamp uint64) peer.VersionRound {
-	round := peer.VersionRound{Config: config, Key: request.Key, Write: request.Write}
-	if request.ShouldReserve {
-		round.Reserve = timestamp
-	}
-	return round
-}
-
-func (c *Coordinator) queryVersions(ctx context.Context, config *routing.Config, request *wire.TokenRequest, timestamp uint64) (peer.Versions, error) {
-	round := new(createTokenRound(config, request, timestamp))
+func (c *Coordinator) queryVersions(ctx context.Context, config *routing.Config, key string, kind wire.WriteKind) (peer.Versions, error) {
+	round := &peer.VersionRound{Config: config, Key: key, Write: kind}
 	if c.Replicas.IsVoter(config) {
 		// After a failure, CollectVersions asks this node again like any other, and handles the cause.
 		if answer := c.Replicas.AnswerQuery(new(round.GetQuery())); answer.Code == wire.CodeOK {

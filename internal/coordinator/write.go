@@ -24,7 +24,7 @@ func (c *Coordinator) Write(ctx context.Context, config *routing.Config, request
 	case err != nil:
 		return err
 	case request.Token.WriterID != 0:
-		return c.writeConditionally(ctx, config, item)
+		return c.writeConditionally(ctx, config, item, request.IsRepeated)
 	}
 	return c.WriteVersioned(ctx, config, item)
 }

@@ -206,6 +206,9 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 		attempt.PartitionID, attempt.ConfigVersion = served.config.PartitionID, served.config.Version
 		*c.request.GetTarget() = wire.Target{PartitionID: attempt.PartitionID, ConfigVersion: attempt.ConfigVersion, MayForward: chosen.isForwarded}
 	}
+	if put, isPut := c.message.(*wire.PutRequest); isPut && o.attemptCount > 0 {
+		put.IsRepeated = true
+	}
 	isRetry := o.isRetry(now)
 	o.attemptCount, o.awaitsForwarder = o.attemptCount+1, chosen.isForwarded
 	o.outstanding = append(o.outstanding, chosen.server)

@@ -40,42 +40,77 @@ type WriteResult struct {
 // its Key, Size and Checksum set; its Version, ModifiedAt and WriterID are ignored.
 func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Entry, inline []byte, options WriteOptions) (WriteResult, error) {
 	deadline := d.computeDeadline(ctx)
+	var first wire.Token
 	for conflictCount := 0; ; conflictCount++ {
 		token, issuer, err := d.createToken(ctx, bucket, entry, options, deadline)
 		if err != nil {
 			return WriteResult{}, err
 		}
+		if conflictCount == 0 {
+			first = token.Token
+		} else if first.IsOverwritten(&token.Token, false) {
+			return token.createResult(&first), nil
+		}
 		// Only these codes prove that the token can never take effect, so nothing else may lead to a new one. putEntry
 		// returns CodeSuperseded only if none of its attempts can have been executed.
-		result, err := d.putEntry(ctx, bucket, token, entry, inline, issuer, deadline)
-		if code := wire.GetCode(err); code != wire.CodeConflict && code != wire.CodeSuperseded {
+		result, err := d.putEntry(ctx, bucket, &wire.PutRequest{Token: token.Token, Entry: *entry}, inline, issuer, deadline)
+		switch code := wire.GetCode(err); {
+		case code == wire.CodeOutcomeUnknown && object.IsBlindWriter(token.WriterID):
+			if probe, probeErr := d.probeKey(ctx, bucket, entry.Key, deadline); probeErr == nil && token.IsOverwritten(&probe.Token, true) {
+				return probe.createResult(&token.Token), nil
+			}
+			return result, err
+		case code != wire.CodeConflict && code != wire.CodeSuperseded:
 			return result, err
 		}
 		_ = clock.Sleep(ctx, clock.ComputeBackoff(conflictCount, time.Millisecond, 50*time.Millisecond)) // createToken checks ctx.
 	}
 }
 
+// issuedToken is a token with the version of the config under which it was issued.
+type issuedToken struct {
+	wire.Token
+	configVersion uint64
+}
+
+// createResult acknowledges the write of overwritten on the evidence of t.
+func (t *issuedToken) createResult(overwritten *wire.Token) WriteResult {
+	return WriteResult{Version: overwritten.Version, ModifiedAt: overwritten.ModifiedAt, ConfigVersion: t.configVersion}
+}
+
+// ProbeKey returns a blind token that is only good for its description of the key's entry or tombstone.
+func (d *Dispatcher) ProbeKey(ctx context.Context, bucket, key string) (wire.Token, error) {
+	probe, err := d.probeKey(ctx, bucket, key, d.computeDeadline(ctx))
+	return probe.Token, err
+}
+
+func (d *Dispatcher) probeKey(ctx context.Context, bucket, key string, deadline time.Time) (issuedToken, error) {
+	probe, _, err := d.requestToken(ctx, bucket, &wire.TokenRequest{Key: key, ShouldReserve: true, Write: wire.WriteNothing}, deadline)
+	return probe, err
+}
+
 // CreateToken tests the condition and fixes the version of a write of entry. It stores nothing.
 func (d *Dispatcher) CreateToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions) (wire.Token, error) {
 	token, _, err := d.createToken(ctx, bucket, entry, options, d.computeDeadline(ctx))
-	return token, err
+	return token.Token, err
 }
 
 // WriteWithToken stores the entry for which token was created. It may be repeated with the same token at any time.
-// After CodeConflict the token is void.
+// After CodeConflict the token is void. After CodeSuperseded it is void unless another call has used it.
 func (d *Dispatcher) WriteWithToken(ctx context.Context, bucket string, token wire.Token, entry *object.Entry, inline []byte) (WriteResult, error) {
-	result, err := d.putEntry(ctx, bucket, token, entry, inline, nil, d.computeDeadline(ctx))
-	if wire.GetCode(err) == wire.CodeSuperseded {
-		return result, wire.NewError(wire.CodeOutcomeUnknown, "an earlier call with this token may have been stored; last error: %v", err)
-	}
-	return result, err
+	return d.putEntry(ctx, bucket, &wire.PutRequest{Token: token, Entry: *entry, IsRepeated: true}, inline, nil, d.computeDeadline(ctx))
 }
 
-func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions, deadline time.Time) (token wire.Token, issuer *server, err error) {
-	c := createTokenCall(&wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(), Condition: options.Condition,
-		ShouldReserve: options.ShouldReserve, Write: wire.GetWriteKind(entry)})
-	c.bucketName, c.deadline, c.decodeReply = bucket, deadline, createDecoder(&token)
-	_, err = d.executeCall(ctx, c)
+func (d *Dispatcher) requestToken(ctx context.Context, bucket string, request *wire.TokenRequest, deadline time.Time) (token issuedToken, issuer *server, err error) {
+	c := createTokenCall(request)
+	c.bucketName, c.deadline, c.decodeReply = bucket, deadline, createDecoder(&token.Token)
+	token.configVersion, err = d.executeCall(ctx, c)
+	return token, c.servedBy, err
+}
+
+func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions, deadline time.Time) (issuedToken, *server, error) {
+	token, issuer, err := d.requestToken(ctx, bucket, &wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(), Condition: options.Condition,
+		ShouldReserve: options.ShouldReserve, Write: wire.GetWriteKind(entry)}, deadline)
 	if err == nil && options.BlobSourceKey != "" && !entry.IsInline() { // The token's reply has brought the newest config.
 		err = d.checkSamePartition(bucket, options.BlobSourceKey, entry.Key)
 	}
@@ -83,9 +118,9 @@ func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *obje
 		err = options.BeforeStore()
 	}
 	if err != nil {
-		return wire.Token{}, nil, err
+		return issuedToken{}, nil, err
 	}
-	return token, c.servedBy, nil
+	return token, issuer, nil
 }
 
 // checkSamePartition fails if the cached config of key excludes sourceKey, or is splitting between the two. It only avoids
@@ -101,8 +136,8 @@ func (d *Dispatcher) checkSamePartition(bucket, sourceKey, key string) error {
 	return wire.NewError(wire.CodeMissingChunk, "keys %q and %q of bucket %q are in different partitions", sourceKey, key, bucket)
 }
 
-func (d *Dispatcher) putEntry(ctx context.Context, bucket string, token wire.Token, entry *object.Entry, inline []byte, issuer *server, deadline time.Time) (WriteResult, error) {
-	c := createPutCall(&wire.PutRequest{Token: token, Entry: *entry}, inline)
+func (d *Dispatcher) putEntry(ctx context.Context, bucket string, request *wire.PutRequest, inline []byte, issuer *server, deadline time.Time) (WriteResult, error) {
+	c := createPutCall(request, inline)
 	c.bucketName, c.deadline = bucket, deadline
 	if d.options.PinConfig == nil { // The puts of a pinned client must also reach the sources that redirect.
 		c.preferred = issuer
@@ -111,7 +146,7 @@ func (d *Dispatcher) putEntry(ctx context.Context, bucket string, token wire.Tok
 	if err != nil {
 		return WriteResult{}, err
 	}
-	return WriteResult{Version: token.Version, ModifiedAt: token.ModifiedAt, ConfigVersion: configVersion}, nil
+	return WriteResult{Version: request.Token.Version, ModifiedAt: request.Token.ModifiedAt, ConfigVersion: configVersion}, nil
 }
 
 func createTokenCall(request *wire.TokenRequest) *call {

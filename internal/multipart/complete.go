@@ -46,26 +46,33 @@ func (s *Service) Complete(ctx context.Context, name Name, references []PartRefe
 	eTag := object.FormatETag(combinedMD5, uint32(len(references)))
 
 	var upload *Upload // nil if the record must be read.
+	var own ownTokens
+	var isDecided bool // In the last record that this call has seen.
 	var err error
 	for err == nil {
 		switch {
 		case upload == nil:
 			upload, err = s.readUpload(ctx, name)
 		case upload.getState() == stateOpen:
-			upload, err = s.decideUpload(ctx, upload, references, combinedMD5, options)
+			isDecided = false
+			upload, err = s.decideUpload(ctx, upload, references, combinedMD5, options, &own)
 		case upload.getState() == stateDecided:
-			upload, err = s.finishDecision(ctx, upload)
+			isDecided = true
+			upload, err = s.finishDecision(ctx, upload, own)
 		case upload.record.GetAttribute(eTagAttribute) == eTag:
 			return Result{ETag: eTag, Attributes: upload.GetAttributes()}, nil
 		default:
-			err = createNoSuchUploadError(name)
+			return Result{}, createNoSuchUploadError(name)
 		}
+	}
+	if code := wire.GetCode(err); isDecided && code != wire.CodeNoSuchBucket && code != wire.CodeOutcomeUnknown {
+		err = createUnfinishedError(name, err)
 	}
 	return Result{}, err
 }
 
 // decideUpload fixes the parts and the token in the record. It returns the new record, or nil if that has changed.
-func (s *Service) decideUpload(ctx context.Context, upload *Upload, references []PartReference, combinedMD5 [16]byte, options CompleteOptions) (*Upload, error) {
+func (s *Service) decideUpload(ctx context.Context, upload *Upload, references []PartReference, combinedMD5 [16]byte, options CompleteOptions, own *ownTokens) (*Upload, error) {
 	entry, err := s.assembleEntry(ctx, upload, references, options)
 	var token wire.Token
 	if err == nil {
@@ -73,6 +80,7 @@ func (s *Service) decideUpload(ctx context.Context, upload *Upload, references [
 		token, err = s.Dispatcher.CreateToken(ctx, upload.Bucket, entry, options.Write)
 	}
 	if err == nil {
+		*own = append(*own, token)
 		var decided *Upload
 		if decided, err = s.replaceRecord(ctx, upload, upload.createDecidedRecord(entry, token)); err == nil {
 			return decided, nil
@@ -123,60 +131,4 @@ func (s *Service) assembleEntry(ctx context.Context, upload *Upload, references 
 		return nil, wire.NewError(wire.CodeInvalid, "%v", err)
 	}
 	return entry, nil
-}
-
-// finishDecision writes the object of a decided upload. It returns the completed or reopened record, or nil if the record
-// has changed. Every error is CodeOutcomeUnknown or CodeNoSuchBucket, because the decision stands.
-func (s *Service) finishDecision(ctx context.Context, upload *Upload) (*Upload, error) {
-	entry, token, err := upload.getDecision()
-	if err != nil {
-		return nil, err
-	}
-	_, err = s.Dispatcher.WriteWithToken(ctx, upload.Bucket, token, entry, nil)
-	if wire.GetCode(err) == wire.CodeConflict {
-		// Another value was chosen for the token's base (R7), so no attempt with the token has had or will have an effect.
-		var reopened *Upload
-		if reopened, err = s.replaceRecord(ctx, upload, upload.createReopenedRecord()); err == nil {
-			return reopened, nil
-		}
-	} else if err != nil && token.WriterID != 0 {
-		err = s.resolveConditionalWrite(ctx, upload, token, err)
-	}
-	if err == nil {
-		// The parts may go only once no call can reopen the upload. After a failure, the Sweeper finishes both steps.
-		completed := &Upload{Name: upload.Name, record: upload.createCompletedRecord()}
-		if replaced, _ := s.replaceRecord(ctx, upload, completed.record); replaced != nil {
-			_ = s.deleteParts(ctx, upload.Name)
-		}
-		return completed, nil
-	}
-	if wire.GetCode(err) == wire.CodeNoSuchBucket {
-		return nil, err
-	}
-	if current, readErr := s.readUpload(ctx, upload.Name); readErr == nil && current.record.Version != upload.record.Version {
-		return current, nil
-	}
-	return nil, wire.NewError(wire.CodeOutcomeUnknown, "upload %s is decided, but writing its object failed: %v", upload.ID, err)
-}
-
-// resolveConditionalWrite examines the object after a conditional write with an unknown outcome. It returns nil if the
-// write took effect. If a later write hides the outcome for good, it discards the upload: the token can no longer
-// succeed, and a new one could resurrect a deleted object.
-func (s *Service) resolveConditionalWrite(ctx context.Context, upload *Upload, token wire.Token, writeErr error) error {
-	isSuperseded := false
-	found, err := s.Dispatcher.Get(ctx, upload.Bucket, upload.Key, dispatch.GetOptions{IsHeadOnly: true})
-	if err == nil {
-		if found.Entry.Version == token.Version && found.Entry.WriterID == token.WriterID {
-			return nil
-		}
-		isSuperseded = token.Version.IsBelow(found.Entry.Version)
-	} else if wire.GetCode(err) == wire.CodeNotFound {
-		// A read does not reveal a tombstone's version, but a token for its successor does.
-		probe, err := s.Dispatcher.CreateToken(ctx, upload.Bucket, &object.Entry{Key: upload.Key}, dispatch.WriteOptions{Condition: wire.Condition{Kind: wire.IfAbsent}})
-		isSuperseded = err == nil && token.Version.IsBelow(probe.Version)
-	}
-	if isSuperseded {
-		_, _ = s.discardUpload(ctx, upload) // After a failure, the next attempt arrives here again.
-	}
-	return writeErr
 }

@@ -19,7 +19,8 @@ import (
 //
 //	open -> aborted
 //	open -> decided -> completed
-//	        decided -> open       another conditional write won the object's base
+//	        decided -> open       another write won the object's base
+//	        decided -> aborted    a later write has made the decision obsolete, or hides its outcome
 type state uint32
 
 const (
@@ -34,6 +35,7 @@ const (
 	tokenAttribute        = ":token"
 	eTagAttribute         = ":etag"
 	createdCountAttribute = ":created-count" // How many of the object's attributes date from Create.
+	sharedAttribute       = ":shared"        // A call other than the deciding one may have used the token.
 )
 
 const (
@@ -127,6 +129,14 @@ func (u *Upload) getDecision() (entry *object.Entry, token wire.Token, err error
 	}
 	return &object.Entry{Key: u.Key, Size: u.record.Size, MD5: u.record.MD5, PartCount: uint32(len(u.record.Extents)),
 		Extents: u.record.Extents, Attributes: u.GetAttributes()}, token, nil
+}
+
+func (u *Upload) isShared() bool { return u.record.GetAttribute(sharedAttribute) != "" }
+
+func (u *Upload) createSharedRecord() object.Entry {
+	record := u.record
+	record.Attributes = append(slices.Clone(record.Attributes), object.Attribute{Name: sharedAttribute, Value: "true"})
+	return record
 }
 
 func (u *Upload) createReopenedRecord() object.Entry {

@@ -17,6 +17,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -45,6 +46,7 @@ type Dispatcher interface {
 	List(ctx context.Context, bucket string, options dispatch.ListOptions) (*wire.ListReply, error)
 	Write(ctx context.Context, bucket string, entry *object.Entry, inline []byte, options dispatch.WriteOptions) (dispatch.WriteResult, error)
 	CreateToken(ctx context.Context, bucket string, entry *object.Entry, options dispatch.WriteOptions) (wire.Token, error)
+	ProbeKey(ctx context.Context, bucket, key string) (wire.Token, error)
 	WriteWithToken(ctx context.Context, bucket string, token wire.Token, entry *object.Entry, inline []byte) (dispatch.WriteResult, error)
 }
 
@@ -67,8 +69,13 @@ type Part struct {
 // Create starts an upload of an object with the given attributes.
 func (s *Service) Create(ctx context.Context, bucket, key string, attributes []object.Attribute) (Name, error) {
 	name := Name{Bucket: bucket, Key: key, ID: createID(s.Clock())}
-	_, err := s.Dispatcher.Write(ctx, bucket, &object.Entry{Key: name.getRecordKey(), Attributes: attributes}, nil, dispatch.WriteOptions{})
+	_, err := s.Dispatcher.Write(ctx, bucket, &object.Entry{Key: name.getRecordKey(), Attributes: attributes}, nil, createCommandOptions(ctx, wire.Condition{}))
 	return name, err
+}
+
+// createCommandOptions returns the options of a write that is made only while the requester of ctx waits.
+func createCommandOptions(ctx context.Context, condition wire.Condition) dispatch.WriteOptions {
+	return dispatch.WriteOptions{Condition: condition, BeforeStore: func() error { return requester.CheckWaiting(ctx) }}
 }
 
 func createNoSuchUploadError(name Name) error {
@@ -92,8 +99,8 @@ func (s *Service) readUpload(ctx context.Context, name Name) (*Upload, error) {
 func (s *Service) GetUpload(ctx context.Context, name Name) (*Upload, error) {
 	upload, err := s.readUpload(ctx, name)
 	if err == nil && upload.getState() == stateDecided {
-		// A conditional Complete may yet lose and reopen the upload.
-		if upload, err = s.finishDecision(ctx, upload); err == nil && upload == nil {
+		// The Complete may yet lose and reopen the upload.
+		if upload, err = s.finishDecision(ctx, upload, nil); err == nil && upload == nil {
 			return s.GetUpload(ctx, name)
 		}
 	}
@@ -117,6 +124,8 @@ func (s *Service) AddPart(ctx context.Context, upload *Upload, part Part, option
 	_, err := s.GetUpload(ctx, upload.Name)
 	if errors.Is(err, ErrNoSuchUpload) {
 		_ = s.deleteEntry(ctx, upload.Bucket, entry.Key) // After a failure, the Sweeper deletes it.
+	} else if err != nil && wire.GetCode(err) != wire.CodeNoSuchBucket {
+		return wire.NewError(wire.CodeOutcomeUnknown, "part %d is stored, but upload %s may have ended: %v", part.Number, upload.ID, err)
 	}
 	return err
 }
@@ -182,7 +191,7 @@ func (s *Service) deletePartEntries(ctx context.Context, bucket, prefix string) 
 // write came first.
 func (s *Service) replaceRecord(ctx context.Context, upload *Upload, record object.Entry) (*Upload, error) {
 	result, err := s.Dispatcher.Write(ctx, upload.Bucket, &record, nil,
-		dispatch.WriteOptions{Condition: wire.Condition{Kind: wire.IfVersion, Version: upload.record.Version}})
+		createCommandOptions(ctx, wire.Condition{Kind: wire.IfVersion, Version: upload.record.Version}))
 	switch wire.GetCode(err) {
 	case wire.CodeOK:
 		record.Version, record.ModifiedAt = result.Version, result.ModifiedAt

@@ -230,7 +230,7 @@ func (p *partitionSweep) sweepRecord(ctx context.Context, name Name, row *wire.R
 		return nil
 	case err != nil || !p.isDue(p.computeRecordDelay(name, upload.getState(), upload.record.Version)):
 	case upload.getState() == stateDecided:
-		_, err = p.service.finishDecision(ctx, upload)
+		_, err = p.service.finishDecision(ctx, upload, nil)
 		if err != nil && p.isDue(max(p.computeExpiryDelay(name), time.Unix(0, upload.record.ModifiedAt).Add(p.options.Expiry).Sub(p.now))) {
 			_, err = p.service.discardUpload(ctx, upload)
 		} else if wire.GetCode(err) == wire.CodeOutcomeUnknown {

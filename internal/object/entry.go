@@ -40,6 +40,22 @@ func (v Version) GetSuccessor() Version {
 	return v
 }
 
+// epochShift is the position in CASCount of the epoch of the bucket's config.
+const epochShift = 40
+
+// GetEpoch returns the epoch under which R7 chose v, or 0.
+func (v Version) GetEpoch() uint64 { return v.CASCount >> epochShift }
+
+// GetInstanceBase returns the base of the R7 instance that chooses the write after v. Its successor differs from every
+// version of another bucket, and from every version that a forced recovery has lost with an earlier epoch.
+func (v Version) GetInstanceBase(bucketID, epoch uint64) Version {
+	if v.IsZero() && epoch > 0 {
+		v.OperationID = bucketID
+	}
+	v.CASCount = max(v.CASCount, epoch<<epochShift)
+	return v
+}
+
 // String returns a fixed-width form that sorts like Compare.
 func (v Version) String() string {
 	return fmt.Sprintf("%016x.%016x.%016x", v.Timestamp, v.OperationID, v.CASCount)
@@ -82,10 +98,14 @@ type Entry struct {
 	MD5         [16]byte // Of the body, or of the parts' MD5s if PartCount > 0.
 	PartCount   uint32   // 0 unless a multipart upload created the entry.
 	ModifiedAt  int64    // Unix nanoseconds, from the write token.
-	WriterID    uint64   // Operation ID of a conditional write, whose Version carries that of its base.
+	WriterID    uint64   // Identifies a write that R7 chose, whose Version carries the operation ID of its base.
 	Attributes  []Attribute
 	Extents     []Extent
 }
+
+// IsBlindWriter reports whether writerID belongs to a blind write: one that R7 orders although it has no condition.
+// Such an ID is even, and that of a conditional write is odd.
+func IsBlindWriter(writerID uint64) bool { return writerID != 0 && writerID%2 == 0 }
 
 // IsLive reports whether the entry exists and is not a tombstone.
 func (e *Entry) IsLive() bool { return !e.IsTombstone && !e.Version.IsZero() }

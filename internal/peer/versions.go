@@ -28,10 +28,11 @@ const (
 
 // Versions is the result of one round of version queries for a key (R4).
 type Versions struct {
-	Voters   routing.Set
-	Highest  object.Version
-	Holders  routing.Set // The voters that hold Highest undamaged.
-	Reserved uint64      // The highest timestamp that a voter had reserved.
+	Voters  routing.Set
+	Highest object.Version
+	Holders routing.Set // The voters that hold Highest undamaged.
+	// Reporters are the voters that hold the highest of all reported versions, damaged or not.
+	Reporters routing.Set
 	// ModifiedAt is the latest of the voters' entries.
 	ModifiedAt int64
 	full       routing.Set // The voters that lack space for the round's Write.
@@ -43,12 +44,15 @@ type Versions struct {
 // Add records the answer of the voter at index.
 func (v *Versions) Add(index int, answer *wire.VersionAnswer) {
 	v.Voters |= routing.NewSet(index)
-	v.Reserved, v.ModifiedAt = max(v.Reserved, answer.Reserved), max(v.ModifiedAt, answer.ModifiedAt)
+	v.ModifiedAt = max(v.ModifiedAt, answer.ModifiedAt)
 	if answer.LacksSpace {
 		v.full |= routing.NewSet(index)
 	}
 	if v.Highest.IsBelow(answer.Version) {
-		v.Highest = answer.Version
+		v.Highest, v.Reporters = answer.Version, 0
+	}
+	if answer.Version == v.Highest {
+		v.Reporters |= routing.NewSet(index)
 	}
 	if answer.IsDamaged {
 		return
@@ -73,18 +77,19 @@ func (v *Versions) isComplete(config *routing.Config, isRead bool) bool {
 
 // VersionRound describes one round of version queries.
 type VersionRound struct {
-	Config  *routing.Config
-	Key     string
-	Reserve uint64
-	IsRead  bool
-	Write   wire.WriteKind
+	Config *routing.Config
+	Key    string
+	// AcceptsDamage also completes a read whose highest version a quorum holds damaged. Holders is then empty.
+	AcceptsDamage bool
+	IsRead        bool
+	Write         wire.WriteKind
 	// Known holds this node's own answer, if the caller has read it since the client's request arrived.
 	Known Versions
 }
 
 // GetQuery returns the query that each source receives.
 func (r *VersionRound) GetQuery() wire.VersionQuery {
-	return wire.VersionQuery{Fence: wire.NewFence(r.Config), Key: r.Key, Reserve: r.Reserve, Write: r.Write}
+	return wire.VersionQuery{Fence: wire.NewFence(r.Config), Key: r.Key, Write: r.Write}
 }
 
 type versionResult struct {
@@ -123,6 +128,10 @@ func (c *Caller) CollectVersions(ctx context.Context, round *VersionRound) (Vers
 	defer hedge.Stop()
 	var errs [routing.MaxSourceCount]error
 	for !versions.isComplete(config, round.IsRead) {
+		if round.AcceptsDamage && config.HasQuorum(versions.Reporters) {
+			versions.Holders = 0
+			break
+		}
 		if versions.full != 0 && !config.HasQuorum(config.GetMembers()&^versions.full) {
 			return versions, describeFullSources(config, versions.full)
 		}

@@ -21,9 +21,6 @@ func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
 	}
 	reply := new(wire.FeedReply)
 	return reply, r.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) error {
-		if reply.Reserved, err = r.registry.store.RaiseReservation(0); err != nil {
-			return err
-		}
 		reply.Cursor = wire.Cursor{SourceID: sourceID, Incarnation: r.registry.identity.Incarnation}
 		if summary := r.registry.store.GetSummary(sourceID); summary.Fingerprint == request.Fingerprint {
 			reply.Cursor.Sequence, reply.Cursor.Head, reply.IsEnd = summary.Head, summary.Head, true

@@ -90,6 +90,7 @@ func (r *Replica) dropInstances(transaction *storage.Transaction, sourceID routi
 			continue
 		}
 		instanceKey := FormatInstanceKey(entry.Key, base)
+		r.closeInstance(transaction, sourceID, instanceKey)
 		transaction.DeleteRecord(r.getPromiseKey(instanceKey))
 		if err := transaction.RemoveEntry(sourceID, instanceKey); err != nil {
 			return err
@@ -105,6 +106,9 @@ func (r *Replica) dropInstances(transaction *storage.Transaction, sourceID routi
 // if it cannot accept the value yet.
 func (r *Replica) VoteOnInstance(request *wire.InstancePaxosRequest, body []byte) (*wire.InstancePaxosReply, []byte, error) {
 	reply, instanceKey := new(wire.InstancePaxosReply), FormatInstanceKey(request.Key, request.Base)
+	if request.IsClosed {
+		return r.voteOnClosedInstance(request), nil, nil
+	}
 	var acceptError error
 	err := r.updateFenced(request.ConfigVersion, len(body), func(transaction *storage.Transaction, sourceID routing.SourceID) error {
 		if err := checkVoteSpace(transaction, r.pending.Config, request); err != nil {
@@ -156,8 +160,12 @@ func (r *Replica) readAcceptedValue(request *wire.InstancePaxosRequest, reply *w
 		reply.IsSuperseded = request.Base.IsBelow(held.Version)
 		return nil, err
 	}
-	reply.Acceptor.Accepted = paxos.Ballot{ConfigVersion: accepted.Version.Timestamp, Round: accepted.Version.OperationID, Nonce: accepted.Version.CASCount}
+	reply.Acceptor.Accepted = getAcceptedBallot(&accepted.Entry)
 	reply.Value = &accepted.Entry
 	reply.Value.Key, reply.Value.Version = request.Key, request.Base.GetSuccessor()
 	return body, nil
+}
+
+func getAcceptedBallot(accepted *object.Entry) paxos.Ballot {
+	return paxos.Ballot{ConfigVersion: accepted.Version.Timestamp, Round: accepted.Version.OperationID, Nonce: accepted.Version.CASCount}
 }

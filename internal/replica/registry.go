@@ -28,7 +28,7 @@ type Registry struct {
 	identity      storage.Identity
 	isConfirmed   atomic.Bool
 	replicas      idmap.Map[routing.PartitionID, Replica]
-	reservations  reservationTable
+	closed        closedInstanceTable
 	origins       originTable
 	importedSlots *semaphore.Weighted // The budget of all importedSets.
 
@@ -73,7 +73,7 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 			return nil, fmt.Errorf("load records with prefix %s: %w", loader.prefix, err)
 		}
 	}
-	return r, r.InheritReservation(0)
+	return r, nil
 }
 
 // partitionIDLength is the length of routing.PartitionID.String.

@@ -30,11 +30,6 @@ func (r *Registry) answerQuery(query *wire.VersionQuery, mayBlock bool) (answer 
 		if err := checkKey(replica.GetConfig(), query.Key); err != nil {
 			return err
 		}
-		if query.Reserve != 0 { // Inside the fence, so that every feed page of a later config version carries it.
-			if _, err := r.store.RaiseReservation(query.Reserve); err != nil {
-				return err
-			}
-		}
 		if mayBlock {
 			stored, err = r.store.GetEntry(sourceID, query.Key)
 		} else {
@@ -49,8 +44,7 @@ func (r *Registry) answerQuery(query *wire.VersionQuery, mayBlock bool) (answer 
 	case !mayBlock && !isKnown:
 		return answer, false
 	}
-	return wire.VersionAnswer{Version: stored.Version, IsDamaged: stored.IsDamaged, ModifiedAt: stored.ModifiedAt, Reserved: r.reservations.reserveTimestamp(query),
-		LacksSpace: r.lacksSpace(query, &stored)}, true
+	return wire.VersionAnswer{Version: stored.Version, IsDamaged: stored.IsDamaged, ModifiedAt: stored.ModifiedAt, LacksSpace: r.lacksSpace(query, &stored)}, true
 }
 
 func (r *Registry) createVersionsReply(answers []wire.VersionAnswer) wire.VersionsReply {
@@ -65,8 +59,7 @@ func (r *Registry) serveVersions(_ context.Context, _ *rpc.Call, request *wire.V
 	return wire.Reply{Message: &reply}, nil
 }
 
-// tryServeVersions is serveVersions for a batch whose rows are in memory, as a wire.NonBlockingHandler. If it gives up,
-// serveVersions repeats its reservations, which can only raise a timestamp.
+// tryServeVersions is serveVersions for a batch whose rows are in memory, as a wire.NonBlockingHandler.
 func (r *Registry) tryServeVersions(call *rpc.Call, _ func(*rpc.Call)) (isTaken bool) {
 	messages := wire.AcquireVersionMessages()
 	defer messages.Release()

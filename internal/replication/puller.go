@@ -125,8 +125,7 @@ func (t transfer) startPage(ctx context.Context, page *wire.FeedReply, finishPre
 	}
 }
 
-// importPage imports the rows of page. A source whose sync is evidence for a move or a recovery also inherits the peer's
-// reservations (R5).
+// importPage imports the rows of page.
 func (t transfer) importPage(ctx context.Context, page *wire.FeedReply) error {
 	lacking, err := t.importRows(ctx, page.Rows)
 	local, isReplica := t.sink.(*replica.Replica)
@@ -135,9 +134,6 @@ func (t transfer) importPage(ctx context.Context, page *wire.FeedReply) error {
 	}
 	if len(lacking) == 0 && len(page.Rows) > 0 {
 		local.RecordMatchingPage()
-	}
-	if t.config.IsJoint() || !t.replicas.IsVoter(t.config) {
-		return t.replicas.InheritReservation(page.Reserved)
 	}
 	return nil
 }

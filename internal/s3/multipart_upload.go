@@ -1,8 +1,10 @@
 package s3
 
 import (
+	"context"
 	"github.com/reelhouse/reelstore/internal/multipart"
 	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/s3/message"
 	"github.com/reelhouse/reelstore/internal/s3/payload"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
@@ -40,11 +42,16 @@ func (r *request) createUpload() error {
 	} else if checksumType != "" {
 		return s3error.New(s3error.InvalidRequest, "%s requires %s", payload.TypeHeader, payload.AlgorithmHeader)
 	}
-	name, err := r.server.uploads.Create(r.ctx, r.bucket, r.key, attributes)
+	name, err := r.server.uploads.Create(r.createWaitContext(), r.bucket, r.key, attributes)
 	if err != nil {
 		return err
 	}
 	return r.writeDocument(startUploadResult("InitiateMultipartUploadResult", name))
+}
+
+// createWaitContext returns the context for a change of an upload's record, which is made only while the client waits.
+func (r *request) createWaitContext() context.Context {
+	return requester.WithWaitCheck(r.ctx, func(context.Context) error { return r.checkClientConnected() })
 }
 
 func startUploadResult(root string, name multipart.Name) *xmlDocument {
@@ -107,7 +114,7 @@ func (r *request) uploadPart() error {
 }
 
 func (r *request) abortUpload() error {
-	if err := r.server.uploads.Abort(r.ctx, r.getUploadName()); err != nil {
+	if err := r.server.uploads.Abort(r.createWaitContext(), r.getUploadName()); err != nil {
 		return err
 	}
 	return r.writeNoContent()

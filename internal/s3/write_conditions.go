@@ -60,7 +60,7 @@ func parseWriteCondition(headers message.Fields) (writeCondition, error) {
 	}}, nil
 }
 
-// getWriteOptions returns the options that R5 requires of a client whose retries are new operations.
+// getWriteOptions returns the options that R7 requires of a client whose retries are new operations.
 func (r *request) getWriteOptions(condition wire.Condition) dispatch.WriteOptions {
 	return dispatch.WriteOptions{Condition: condition, ShouldReserve: true, BeforeStore: r.checkClientConnected}
 }

@@ -117,18 +117,17 @@ func TestFileMarkIsLockedAndPersistent(t *testing.T) {
 	require.ErrorContains(t, err, fmt.Sprint("has ", len("other"), " bytes"))
 }
 
-func TestFileMarkOfEarlierVersionGainsAReservation(t *testing.T) {
+func TestFileMarkOfEarlierVersionKeepsItsValue(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "node-1")
 	mark, err := OpenFileMark(path)
 	require.NoError(t, err)
 	mark.Reset(MarkValue{1, 2, 3})
 	require.NoError(t, mark.Close())
 	require.NoError(t, os.Truncate(path, 32))
-	for _, step := range []struct{ timestamp, expected uint64 }{{7, 7}, {5, 7}, {9, 9}} {
+	for range 2 {
 		mark, err = OpenFileMark(path)
 		require.NoError(t, err)
 		require.Equal(t, MarkValue{1, 2, 3}, mark.Load())
-		require.Equal(t, step.expected, mark.RaiseReservation(step.timestamp))
 		require.NoError(t, mark.Close())
 	}
 }

@@ -24,26 +24,6 @@ type Mark interface {
 	Reset(MarkValue)
 	// Advance replaces the position. It is called after every fsync.
 	Advance(position uint64)
-	// RaiseReservation raises the highest timestamp that the node has reserved (R5), and returns the result.
-	RaiseReservation(timestamp uint64) uint64
-}
-
-// RaiseReservation is Mark.RaiseReservation, which outlives a crash at the cost of no system call.
-func (s *Store) RaiseReservation(timestamp uint64) (uint64, error) {
-	if err := s.beginRead(); err != nil {
-		return 0, err
-	}
-	defer s.endRead()
-	return s.options.Mark.RaiseReservation(timestamp), nil
-}
-
-// RaiseWord raises word to value, and returns its previous value.
-func RaiseWord(word *atomic.Uint64, value uint64) uint64 {
-	for {
-		if previous := word.Load(); previous >= value || word.CompareAndSwap(previous, value) {
-			return previous
-		}
-	}
 }
 
 // MarkValue is the content of a Mark.
@@ -57,9 +37,8 @@ func hashNodeID(id routing.NodeID) uint64 { return xxh3.HashString(string(id)) |
 
 // MemoryMark is a Mark for simulations and tests. The zero value is no mark, as after a reboot.
 type MemoryMark struct {
-	mutex       sync.Mutex
-	value       MarkValue
-	reservation atomic.Uint64
+	mutex sync.Mutex
+	value MarkValue
 }
 
 // Load implements Mark.
@@ -83,15 +62,9 @@ func (m *MemoryMark) Advance(position uint64) {
 	m.value.Position = position
 }
 
-// RaiseReservation implements Mark.
-func (m *MemoryMark) RaiseReservation(timestamp uint64) uint64 {
-	return max(RaiseWord(&m.reservation, timestamp), timestamp)
-}
-
 // Clone returns an independent copy. To simulate a crash, clone the mark first and the filesystem second.
 func (m *MemoryMark) Clone() *MemoryMark {
 	clone := &MemoryMark{value: m.Load()}
-	clone.reservation.Store(m.reservation.Load())
 	return clone
 }
 
@@ -105,8 +78,8 @@ type FileMark struct {
 type markWords struct {
 	nodeIDHash, incarnation, position atomic.Uint64
 	// bootIDHash invalidates a mark that outlived a reboot because it is not on tmpfs. It may have missed updates.
-	bootIDHash  atomic.Uint64
-	reservation atomic.Uint64 // Absent from the files of earlier versions.
+	bootIDHash atomic.Uint64
+	unused     atomic.Uint64 // Present in the files of disk format 2, and absent from those of format 1.
 }
 
 // OpenFileMark opens or creates the mark at path. It fails if another process has it open.
@@ -139,7 +112,7 @@ func mapMarkFile(file *os.File) ([]byte, error) {
 		return nil, fmt.Errorf("another process holds its lock: %w", err)
 	}
 	info, err := file.Stat()
-	if err == nil && (info.Size() == 0 || info.Size() == int64(unsafe.Offsetof(markWords{}.reservation))) {
+	if err == nil && (info.Size() == 0 || info.Size() == int64(unsafe.Offsetof(markWords{}.unused))) {
 		_, err = file.WriteAt(make([]byte, size-info.Size()), info.Size()) // Unlike Truncate, this reports a full tmpfs instead of a later SIGBUS.
 	} else if err == nil && info.Size() != size {
 		err = fmt.Errorf("file has %d bytes, expected %d", info.Size(), size)
@@ -170,11 +143,6 @@ func (m *FileMark) Reset(value MarkValue) {
 
 // Advance implements Mark.
 func (m *FileMark) Advance(position uint64) { m.words.position.Store(position) }
-
-// RaiseReservation implements Mark.
-func (m *FileMark) RaiseReservation(timestamp uint64) uint64 {
-	return max(RaiseWord(&m.words.reservation, timestamp), timestamp)
-}
 
 // Close releases the lock and keeps the file. The store must be closed first.
 func (m *FileMark) Close() error { return errors.Join(unix.Munmap(m.mapping), m.file.Close()) }

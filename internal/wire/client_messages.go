@@ -95,18 +95,21 @@ type TokenRequest struct {
 	Key       string
 	Digest    uint64 // Entry.ComputeDigest of the entry to be written.
 	Condition Condition
-	// ShouldReserve leaves the token's timestamp in memory at a quorum, so that later tokens go above it. The S3
-	// gateway sets it, because the retry of an S3 request is a new operation.
+	// ShouldReserve makes an unconditional write blind (R7), which reserves its position in the key's order: even if it
+	// is abandoned, it cannot overwrite a later write. The S3 gateway sets it, because an S3 retry is a new operation.
 	ShouldReserve bool
 	Write         WriteKind // The token is refused unless a quorum has space for such a write.
 }
 
 // Token fixes the version of one write. Every retry and hedge of that write reuses it.
 type Token struct {
-	Version    object.Version // For a conditional write, the successor of the base.
-	WriterID   uint64         // Not 0 exactly if the write is conditional.
+	Version    object.Version // For a conditional or blind write, the successor of the base.
+	WriterID   uint64         // Not 0 exactly if the write is conditional or blind.
 	ModifiedAt int64
 	MAC        [16]byte
+	// ReadVersion and ReadWriterID describe the key's entry or tombstone, if WriterID is not 0. MAC does not cover them.
+	ReadVersion  object.Version
+	ReadWriterID uint64
 }
 
 // PutRequest writes Entry, whose inline body is the request body, or a tombstone. The server takes the entry's Version,
@@ -115,6 +118,8 @@ type PutRequest struct {
 	Target
 	Token Token
 	Entry object.Entry
+	// IsRepeated says that another request may have used Token, so that a superseded instance must be resolved (R7).
+	IsRepeated bool
 }
 
 // ListRequest lists the live keys with Prefix that sort after StartAfter. Hidden keys are listed only if Prefix is hidden.

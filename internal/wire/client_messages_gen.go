@@ -1294,8 +1294,8 @@ func (z *PutChunkRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Target.PartitionID.MarshalMsg(o)
@@ -1315,6 +1315,7 @@ func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Entry")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsRepeated)
 	return
 }
 
@@ -1385,6 +1386,14 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsRepeated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRepeated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1399,7 +1408,7 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PutRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Token.Msgsize() + z.Entry.Msgsize()
+	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Token.Msgsize() + z.Entry.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -1556,8 +1565,8 @@ func (z *Target) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -1566,6 +1575,12 @@ func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.WriterID)
 	o = msgp.AppendInt64(o, z.ModifiedAt)
 	o = msgp.AppendBytes(o, (z.MAC)[:])
+	o, err = z.ReadVersion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ReadVersion")
+		return
+	}
+	o = msgp.AppendUint64(o, z.ReadWriterID)
 	return
 }
 
@@ -1610,6 +1625,22 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.ReadVersion.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReadWriterID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadWriterID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1624,7 +1655,7 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Token) Msgsize() (s int) {
-	s = 1 + z.Version.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	s = 1 + z.Version.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + z.ReadVersion.Msgsize() + msgp.Uint64Size
 	return
 }
 

@@ -48,9 +48,8 @@ func (v *Vote) GetVote() *Vote { return v }
 // VersionQuery asks for the version of one key.
 type VersionQuery struct {
 	Fence
-	Key     string
-	Reserve uint64    // A timestamp to leave in memory for the key (R5), or 0.
-	Write   WriteKind // Of the write that will follow.
+	Key   string
+	Write WriteKind // Of the write that will follow.
 }
 
 // VersionsRequest is a batch of queries across keys and buckets.
@@ -64,7 +63,6 @@ type VersionAnswer struct {
 	Config    *routing.Config // Set with CodeRedirect.
 	Version   object.Version
 	IsDamaged bool
-	Reserved  uint64 // The highest timestamp reserved for the key before this query.
 	// ModifiedAt is that of the entry or tombstone.
 	ModifiedAt int64
 	LacksSpace bool // For the query's Write.
@@ -150,12 +148,14 @@ type InstancePaxosRequest struct {
 	Base   object.Version
 	Ballot paxos.Ballot
 	Value  *object.Entry // Nil in the prepare phase. Its inline body is the request body.
+	// IsClosed addresses an instance that a higher version has superseded. Its values have only a WriterID.
+	IsClosed bool
 }
 
 // InstancePaxosReply is the acceptor's state after the phase.
 type InstancePaxosReply struct {
 	Vote
-	IsSuperseded bool // The source holds a version above the base, and refuses.
+	IsSuperseded bool // The source refuses: it holds a version above the base or, with IsClosed, lacks the instance.
 	Acceptor     paxos.Acceptor
 	Value        *object.Entry // Set in the prepare phase only. Its inline body is the response body.
 }
@@ -213,10 +213,9 @@ type FeedRow struct {
 // FeedReply is one page of a feed.
 type FeedReply struct {
 	Vote
-	Rows     []FeedRow
-	Cursor   Cursor // To be stored once every row is applied.
-	IsEnd    bool
-	Reserved uint64 // The highest timestamp that the node has reserved for any key (R5).
+	Rows   []FeedRow
+	Cursor Cursor // To be stored once every row is applied.
+	IsEnd  bool
 }
 
 // Announcement tells a peer that a shared bucket has changed.

@@ -897,8 +897,8 @@ func (z *ExchangeConfigRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FeedReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Vote.NodeID.MarshalMsg(o)
@@ -925,7 +925,6 @@ func (z *FeedReply) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsEnd)
-	o = msgp.AppendUint64(o, z.Reserved)
 	return
 }
 
@@ -1013,14 +1012,6 @@ func (z *FeedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Reserved, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Reserved")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1039,7 +1030,7 @@ func (z *FeedReply) Msgsize() (s int) {
 	for za0001 := range z.Rows {
 		s += z.Rows[za0001].Msgsize()
 	}
-	s += z.Cursor.Msgsize() + msgp.BoolSize + msgp.Uint64Size
+	s += z.Cursor.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -2035,8 +2026,8 @@ func (z *InstancePaxosReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *InstancePaxosRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Fence.PartitionID.MarshalMsg(o)
@@ -2070,6 +2061,7 @@ func (z *InstancePaxosRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsClosed)
 	return
 }
 
@@ -2167,6 +2159,14 @@ func (z *InstancePaxosRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsClosed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsClosed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2187,6 +2187,7 @@ func (z *InstancePaxosRequest) Msgsize() (s int) {
 	} else {
 		s += z.Value.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -2688,8 +2689,8 @@ func (z *ScanRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VersionAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Code.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Code")
@@ -2710,7 +2711,6 @@ func (z *VersionAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsDamaged)
-	o = msgp.AppendUint64(o, z.Reserved)
 	o = msgp.AppendInt64(o, z.ModifiedAt)
 	o = msgp.AppendBool(o, z.LacksSpace)
 	return
@@ -2768,14 +2768,6 @@ func (z *VersionAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Reserved, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Reserved")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		z.ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ModifiedAt")
@@ -2812,15 +2804,15 @@ func (z *VersionAnswer) Msgsize() (s int) {
 	} else {
 		s += z.Config.Msgsize()
 	}
-	s += z.Version.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize
+	s += z.Version.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *VersionQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Fence.PartitionID.MarshalMsg(o)
@@ -2835,7 +2827,6 @@ func (z *VersionQuery) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, z.Key)
-	o = msgp.AppendUint64(o, z.Reserve)
 	o, err = z.Write.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Write")
@@ -2903,14 +2894,6 @@ func (z *VersionQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Reserve, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Reserve")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		bts, err = z.Write.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Write")
@@ -2933,7 +2916,7 @@ func (z *VersionQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VersionQuery) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + z.Write.Msgsize()
+	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Key) + z.Write.Msgsize()
 	return
 }
 
@@ -3050,9 +3033,25 @@ func (z *VersionsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Queries)))
 	for za0001 := range z.Queries {
-		o, err = z.Queries[za0001].MarshalMsg(o)
+		// array header, size 3
+		o = append(o, 0x93)
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Queries[za0001].Fence.PartitionID.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001)
+			err = msgp.WrapError(err, "Queries", za0001, "Fence", "PartitionID")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Queries[za0001].Fence.ConfigVersion)
+		o, err = z.Queries[za0001].Fence.ChildID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Queries", za0001, "Fence", "ChildID")
+			return
+		}
+		o = msgp.AppendString(o, z.Queries[za0001].Key)
+		o, err = z.Queries[za0001].Write.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Queries", za0001, "Write")
 			return
 		}
 	}
@@ -3084,10 +3083,78 @@ func (z *VersionsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Queries = make([]VersionQuery, zb0002)
 		}
 		for za0001 := range z.Queries {
-			bts, err = z.Queries[za0001].UnmarshalMsg(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Queries", za0001)
 				return
+			}
+			for zb0003 > 0 {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Queries", za0001, "Fence")
+					return
+				}
+				for zb0004 > 0 {
+					bts, err = z.Queries[za0001].Fence.PartitionID.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Queries", za0001, "Fence", "PartitionID")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					z.Queries[za0001].Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Queries", za0001, "Fence", "ConfigVersion")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					bts, err = z.Queries[za0001].Fence.ChildID.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Queries", za0001, "Fence", "ChildID")
+						return
+					}
+					if zb0004--; zb0004 == 0 {
+						break
+					}
+					for ; zb0004 > 0; zb0004-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Queries[za0001].Key, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Queries", za0001, "Key")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Queries[za0001].Write.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Queries", za0001, "Write")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -3109,7 +3176,7 @@ func (z *VersionsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *VersionsRequest) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Queries {
-		s += z.Queries[za0001].Msgsize()
+		s += 1 + 1 + z.Queries[za0001].Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Queries[za0001].Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Queries[za0001].Key) + z.Queries[za0001].Write.Msgsize()
 	}
 	return
 }

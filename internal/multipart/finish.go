@@ -1,0 +1,146 @@
+package multipart
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/requester"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	// reopenTimeout is how long another call waits for the deciding one to reopen an upload whose blind write has lost.
+	reopenTimeout      = time.Second
+	reopenPollInterval = 50 * time.Millisecond
+)
+
+// ownTokens are the tokens that one call of Complete has obtained for the object, oldest first.
+type ownTokens []wire.Token
+
+func (o ownTokens) hasToken(token wire.Token) bool { return slices.Contains(o, token) }
+
+// writeOutcome is what has become of the write of a decision.
+type writeOutcome uint8
+
+const (
+	outcomePending     writeOutcome = iota // The write may still take effect.
+	outcomeStored                          // It has taken effect.
+	outcomeOverwritten                     // It may be acknowledged; see wire.Token.IsOverwritten.
+	outcomeVoid                            // No attempt has had or will have an effect.
+	outcomeHidden                          // It can no longer take effect, and nobody can tell whether it did.
+)
+
+func createUnfinishedError(name Name, cause error) error {
+	return wire.NewError(wire.CodeOutcomeUnknown, "upload %s is decided, but writing its object failed: %v", name.ID, cause)
+}
+
+// finishDecision writes the object of a decided upload. It returns the next record, or nil if the record has changed.
+// Every error is CodeOutcomeUnknown or CodeNoSuchBucket, because the decision stands.
+func (s *Service) finishDecision(ctx context.Context, upload *Upload, own ownTokens) (*Upload, error) {
+	next, err := s.advanceDecision(requester.WithWaitCheck(ctx, nil), upload, own)
+	if err == nil || wire.GetCode(err) == wire.CodeNoSuchBucket {
+		return next, err
+	}
+	if current, readErr := s.readUpload(ctx, upload.Name); readErr == nil && current.getState() != stateDecided {
+		return current, nil
+	}
+	return nil, createUnfinishedError(upload.Name, err)
+}
+
+func (s *Service) advanceDecision(ctx context.Context, upload *Upload, own ownTokens) (*Upload, error) {
+	entry, token, err := upload.getDecision()
+	if err != nil {
+		return nil, err
+	}
+	isOwn := own.hasToken(token)
+	if !isOwn && !upload.isShared() {
+		// While the record is unchanged, the deciding call knows of every attempt with the token.
+		if upload, err = s.replaceRecord(ctx, upload, upload.createSharedRecord()); upload == nil {
+			return nil, err
+		}
+	}
+	outcome := outcomeStored
+	if _, err = s.Dispatcher.WriteWithToken(ctx, upload.Bucket, token, entry, nil); err != nil {
+		outcome = s.classifyWrite(ctx, upload, token, own, wire.GetCode(err))
+	}
+	switch outcome {
+	case outcomeStored, outcomeOverwritten:
+		return s.completeRecord(ctx, upload, outcome)
+	case outcomeVoid:
+		if isOwn || !object.IsBlindWriter(token.WriterID) {
+			return s.replaceRecord(ctx, upload, upload.createReopenedRecord())
+		}
+		// A retry of an interrupted Complete must not overwrite the winner, which may be a later write.
+		if s.waitForChange(ctx, upload) {
+			return nil, nil
+		}
+		_, err = s.discardUpload(ctx, upload)
+		return nil, err
+	case outcomeHidden:
+		// A new token could write the object twice, and so resurrect it. After a failure, the next attempt arrives here again.
+		if isDiscarded, discardErr := s.discardUpload(ctx, upload); !isDiscarded && discardErr == nil {
+			return nil, nil
+		}
+	case outcomePending:
+	}
+	return nil, err
+}
+
+// classifyWrite examines the object after the write of token has failed with code.
+func (s *Service) classifyWrite(ctx context.Context, upload *Upload, token wire.Token, own ownTokens, code wire.Code) writeOutcome {
+	if token.WriterID == 0 || code == wire.CodeNoSuchBucket {
+		return outcomePending
+	}
+	isVoid := code == wire.CodeConflict || code == wire.CodeSuperseded && !upload.isShared()
+	probe, err := s.Dispatcher.ProbeKey(ctx, upload.Bucket, upload.Key)
+	if isVoid && own.hasToken(token) {
+		// The first token counts, so that a stream of other writes cannot starve the call.
+		if err == nil && own[0].IsOverwritten(&probe, false) {
+			return outcomeOverwritten
+		}
+		return outcomeVoid
+	}
+	switch {
+	case err == nil && token.IsOverwritten(&probe, true):
+		return outcomeOverwritten
+	case isVoid:
+		return outcomeVoid
+	case err != nil:
+		return outcomePending
+	case probe.ReadVersion == token.Version && probe.ReadWriterID == token.WriterID:
+		return outcomeStored
+	case probe.ReadVersion == token.Version && probe.ReadWriterID != 0:
+		return outcomeVoid
+	case token.Version.IsBelow(probe.ReadVersion) || token.Version.GetEpoch() < probe.Version.GetEpoch():
+		return outcomeHidden
+	}
+	return outcomePending
+}
+
+// completeRecord marks the upload as completed, and then deletes its parts, which may go only once no call can reopen it.
+// After a failure, the Sweeper finishes both steps.
+func (s *Service) completeRecord(ctx context.Context, upload *Upload, outcome writeOutcome) (*Upload, error) {
+	completed := &Upload{Name: upload.Name, record: upload.createCompletedRecord()}
+	replaced, err := s.replaceRecord(ctx, upload, completed.record)
+	if replaced != nil {
+		_ = s.deleteParts(ctx, upload.Name)
+	} else if outcome == outcomeOverwritten {
+		return nil, err // Another call may reopen the upload instead.
+	}
+	return completed, nil
+}
+
+// waitForChange reports whether the record of upload has changed within reopenTimeout.
+func (s *Service) waitForChange(ctx context.Context, upload *Upload) bool {
+	for deadline := time.Now().Add(reopenTimeout); time.Now().Before(deadline) && clock.Sleep(ctx, reopenPollInterval) == nil; {
+		current, err := s.readUpload(ctx, upload.Name)
+		if errors.Is(err, ErrNoSuchUpload) || err == nil && current.record.Version != upload.record.Version {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"sync"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/paxos"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// A version above its base closes an R7 instance. The acceptor then continues in memory, with a writer's ID as its value,
+// so that a proposer can still learn whether it has won. An acceptor that has lost this state refuses for good, which
+// Paxos permits. The feed does not carry the state, so it is valid under one config version only.
+
+const (
+	// closedGenerationBytes bounds each of the two generations of a closedInstanceTable.
+	closedGenerationBytes       = 4 << 20
+	closedInstanceOverheadBytes = 160
+)
+
+type closedInstanceKey struct {
+	partitionID   routing.PartitionID
+	configVersion uint64
+	instanceKey   string
+}
+
+type closedInstance struct {
+	paxos.Acceptor
+	writerID uint64 // Of the accepted value.
+}
+
+// closedInstanceTable holds the instances that a node has closed most recently.
+type closedInstanceTable struct {
+	mutex             sync.Mutex
+	current, previous map[closedInstanceKey]*closedInstance
+	currentBytes      int
+}
+
+func (t *closedInstanceTable) addInstance(key closedInstanceKey, instance *closedInstance) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.current == nil || t.currentBytes >= closedGenerationBytes {
+		t.previous, t.current, t.currentBytes = t.current, map[closedInstanceKey]*closedInstance{}, 0
+	}
+	t.current[key] = instance
+	t.currentBytes += closedInstanceOverheadBytes + len(key.instanceKey)
+}
+
+// closeInstance keeps the state of an instance that transaction is about to remove, unless that state is unreadable.
+func (r *Replica) closeInstance(transaction *storage.Transaction, sourceID routing.SourceID, instanceKey string) {
+	accepted, err := transaction.GetEntry(sourceID, instanceKey)
+	if err != nil || accepted.IsDamaged {
+		return
+	}
+	instance := &closedInstance{Acceptor: paxos.Acceptor{Accepted: getAcceptedBallot(&accepted.Entry)}, writerID: accepted.WriterID}
+	promise, err := transaction.GetRecord(r.getPromiseKey(instanceKey))
+	if err == nil {
+		_, err = instance.Promised.UnmarshalMsg(promise)
+	}
+	if err != nil {
+		return
+	}
+	instance.Vote(instance.Accepted, false) // An import raises the accepted ballot without the promise.
+	key := closedInstanceKey{r.partitionID, r.pending.Config.Version, instanceKey}
+	transaction.OnCommit(func() { r.registry.closed.addInstance(key, instance) })
+}
+
+func (r *Replica) voteOnClosedInstance(request *wire.InstancePaxosRequest) *wire.InstancePaxosReply {
+	table, key := &r.registry.closed, closedInstanceKey{r.partitionID, request.ConfigVersion, FormatInstanceKey(request.Key, request.Base)}
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	instance := table.current[key]
+	if instance == nil {
+		instance = table.previous[key]
+	}
+	if instance == nil {
+		return &wire.InstancePaxosReply{IsSuperseded: true}
+	}
+	if instance.Vote(request.Ballot, request.Value != nil) && request.Value != nil {
+		instance.writerID = request.Value.WriterID
+	}
+	reply := &wire.InstancePaxosReply{Acceptor: instance.Acceptor}
+	if request.Value == nil && instance.Accepted != (paxos.Ballot{}) {
+		reply.Value = &object.Entry{WriterID: instance.writerID}
+	}
+	return reply
+}

@@ -1,0 +1,17 @@
+package wire
+
+import "github.com/reelhouse/reelstore/internal/object"
+
+// IsOverwritten reports whether the blind write of t may be acknowledged without being stored, because later has read a
+// write that ignored its predecessor and took effect after t was issued (R7). The successor of t's own base does not
+// count, since it may be an earlier, abandoned write.
+//
+// A timestamped write that was issued before t may have been abandoned too. It counts only if isOutcomeUnknown says that
+// the write of t cannot be repeated above it.
+func (t *Token) IsOverwritten(later *Token, isOutcomeUnknown bool) bool {
+	if !object.IsBlindWriter(t.WriterID) || !t.Version.IsBelow(later.ReadVersion) {
+		return false
+	}
+	timestamp := later.ReadVersion.Timestamp
+	return object.IsBlindWriter(later.ReadWriterID) || timestamp > t.Version.Timestamp && (isOutcomeUnknown || timestamp > uint64(t.ModifiedAt))
+}
