@@ -71,12 +71,13 @@ func TestOutcomeAndTokenOfAWrite(t *testing.T) {
 	}
 }
 
-func TestRepeatableWriteReportsASupersededBaseAsUnknown(t *testing.T) {
+// Only the caller knows whether an earlier call has used the token, so the result must be neither a success nor a conflict.
+func TestRepeatableWriteReportsASupersededBase(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.script = answerPutsInOrder(refuseWith(wire.CodeSuperseded))
 		entry := DescribeInlineBody(testBody)
 		_, err := cluster.createDispatcher(Options{}).WriteWithToken(t.Context(), testBucket, wire.Token{WriterID: 1}, &entry, testBody)
-		require.Equal(t, wire.CodeOutcomeUnknown, wire.GetCode(err))
+		require.Equal(t, wire.CodeSuperseded, wire.GetCode(err))
 	})
 }
 

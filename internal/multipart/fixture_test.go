@@ -180,6 +180,13 @@ func (d *crashingDispatcher) Get(ctx context.Context, bucket, key string, option
 	return d.Dispatcher.Get(ctx, bucket, key, options)
 }
 
+func (d *crashingDispatcher) ProbeKey(ctx context.Context, bucket, key string) (wire.Token, error) {
+	if d.remainingWriteCount <= 0 {
+		return wire.Token{}, errCrashed
+	}
+	return d.Dispatcher.ProbeKey(ctx, bucket, key)
+}
+
 func (d *crashingDispatcher) Write(ctx context.Context, bucket string, entry *object.Entry, inline []byte, options dispatch.WriteOptions) (dispatch.WriteResult, error) {
 	return d.runWrite(func() (dispatch.WriteResult, error) { return d.Dispatcher.Write(ctx, bucket, entry, inline, options) })
 }

@@ -115,8 +115,10 @@ type write struct {
 	// isChunked stores even a small body as two blobs, which exercises R6 at little cost.
 	isChunked     bool
 	shouldReserve bool
-	condition     history.Condition
-	expected      *content // For history.IfValue.
+	// abandonDelay, unless it is 0, is the time from the client's departure, once it has the token, to the put.
+	abandonDelay time.Duration
+	condition    history.Condition
+	expected     *content // For history.IfValue.
 	// delay separates the chunks and the token from the put, so that another partition may receive that.
 	delay time.Duration
 }
@@ -152,6 +154,9 @@ func (c *client) beginWrite(w write) history.Operation {
 	if w.content != nil {
 		operation.Kind, operation.Value, operation.Digest = history.KindPut, w.content.value, history.ComputeDigest(w.content.md5)
 	}
+	if w.shouldReserve || w.condition != history.Unconditional {
+		c.cluster.monitor.orderedWrites.Store(identifyWrite(&operation), true)
+	}
 	return operation
 }
 
@@ -163,6 +168,9 @@ func (c *client) writeObject(w write) error {
 	}
 	entry.Key = w.key
 	operation := c.beginWrite(w)
+	if w.abandonDelay > 0 {
+		return c.abandonWrite(w, operation, &entry, inline)
+	}
 	result, err := c.dispatcher.Write(ctx, w.bucket, &entry, inline, w.getOptions())
 	if c.endOperation(operation, err); err == nil {
 		c.cluster.monitor.confirmVersion(w.bucket, result.ConfigVersion, w.key, result.Version, time.Unix(0, operation.Start))
@@ -170,6 +178,21 @@ func (c *client) writeObject(w write) error {
 			c.cluster.monitor.countEvent("chunked put succeeded")
 		}
 	}
+	return err
+}
+
+// abandonWrite acts like a gateway that pauses after its last check of the client's connection.
+func (c *client) abandonWrite(w write, operation history.Operation, entry *object.Entry, inline []byte) error {
+	token, err := c.dispatcher.CreateToken(context.Background(), w.bucket, entry, w.getOptions())
+	if err != nil {
+		c.endOperation(operation, err)
+		return err
+	}
+	err = wire.NewError(wire.CodeOutcomeUnknown, "the client has closed its connection")
+	c.endOperation(operation, err)
+	c.cluster.monitor.countEvent("write abandoned")
+	time.Sleep(w.abandonDelay)
+	_, _ = c.dispatcher.WriteWithToken(context.Background(), w.bucket, token, entry, inline) // Nobody learns the result.
 	return err
 }
 

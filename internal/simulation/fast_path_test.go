@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -117,20 +116,6 @@ func TestWriteOnCoordinatorAloneIsNotReportedAsRefused(t *testing.T) {
 		put := s.newPut(testKey)
 		require.Equal(s.t, wire.CodeOutcomeUnknown, wire.GetCode(s.newClientVia(time.Second, "a").writeObject(put)))
 		s.requireHolder("a", put.content)
-	})
-}
-
-// R5: the stored version is ahead of c's clock, so the first round of each token reserves too low a timestamp.
-func TestRaisedTimestampIsReservedAgain(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.getMachine("a").clockOffset.Store(int64(5 * time.Hour))
-		s.putOn("a", "b", "c")
-		gateway, deletion := s.newClientVia(time.Second, "c").dispatcher, &object.Entry{Key: testKey, IsTombstone: true}
-		abandoned, err := gateway.CreateToken(s.t.Context(), mainBucket, deletion, dispatch.WriteOptions{ShouldReserve: true})
-		require.NoError(s.t, err)
-		retried, err := gateway.CreateToken(s.t.Context(), mainBucket, deletion, dispatch.WriteOptions{ShouldReserve: true})
-		require.NoError(s.t, err)
-		require.Greater(s.t, retried.Version.Timestamp, abandoned.Version.Timestamp)
 	})
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/history"
 	"github.com/reelhouse/reelstore/internal/object"
-	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 func (s *scenario) readEntry(key string) *object.Entry {
@@ -86,18 +85,18 @@ func TestSecondWriteInOneSecondHasAmbiguousDate(t *testing.T) {
 	})
 }
 
-// The second write has its token before the first is stored, and follows it only because of the reservation (R5).
+// The second write has its token before the first is stored. It loses that instance, and takes its time from the winner.
 func TestOverlappingWritesHaveTimesInVersionOrder(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.getMachine("a").clockOffset.Store(int64(time.Minute))
-		var tokens []wire.Token
-		for _, coordinator := range []string{"a", "b"} {
-			token, err := s.newClientVia(time.Second, coordinator).dispatcher.CreateToken(context.Background(), mainBucket,
-				&object.Entry{Key: testKey}, dispatch.WriteOptions{ShouldReserve: true})
-			require.NoError(s.t, err)
-			tokens = append(tokens, token)
-		}
-		require.True(s.t, tokens[0].Version.IsBelow(tokens[1].Version))
-		require.LessOrEqual(s.t, tokens[0].ModifiedAt, tokens[1].ModifiedAt)
+		overlapping := s.newBlindPut()
+		overlapping.delay = 200 * time.Millisecond
+		waitForWrite := startCall(func() error { return s.newClientVia(time.Second, "b").writeObject(overlapping) })
+		time.Sleep(100 * time.Millisecond)
+		first := s.writeVia("a", s.newBlindPut())
+		require.NoError(s.t, waitForWrite())
+		second := s.readEntry(testKey)
+		require.True(s.t, first.Version.IsBelow(second.Version))
+		require.Less(s.t, first.ModifiedAt, second.ModifiedAt)
 	})
 }

@@ -51,7 +51,7 @@ func runInBubble(t *testing.T, simulate func(t *testing.T, setCluster func(*clus
 	})
 	defer watchdog.Stop()
 	defer func() {
-		if err := simulated.checkPromises(); err != nil {
+		if err := errors.Join(simulated.checkPromises(), simulated.monitor.checkAbandonedOrder()); err != nil {
 			t.Errorf("safety violation: %v", err)
 		}
 		if t.Failed() {
@@ -134,7 +134,7 @@ func TestFixedSeeds(t *testing.T) {
 	totals := runSeeds(t, seeds, runOptions{})
 	for _, name := range []string{"put succeeded", "put had an unknown outcome", "put was refused", "delete succeeded", "get succeeded",
 		"conditional put succeeded", "conditional put failed its condition", "chunked put succeeded", "listing succeeded",
-		"multipart upload completed", "multipart upload aborted", "move committed", "move scheduled", "move aborted", "moves raced",
+		"write abandoned", "multipart upload completed", "multipart upload aborted", "move committed", "move scheduled", "move aborted", "moves raced",
 		"move of the system bucket committed", "recovery ended", "bucket created again", "disk confirmed",
 		"fault: crash", "fault: reboot", "fault: power cut of all machines", "fault: pause", "fault: full partition",
 		"fault: inbound partition", "fault: outbound partition", "fault: clock jump", "fault: wipe", "fault: restore", "fault: bit rot",

@@ -28,6 +28,8 @@ type upload struct {
 	operation              *history.Operation // Nil until Complete is called.
 	isCompleted, isAborted bool
 	hasAbortStarted        bool
+	wasInterrupted         bool  // A Complete has ended with an unknown outcome.
+	missingError           error // Of a Complete that missed the record or a part although no Abort had started.
 }
 
 func (c *client) newUploadService() *multipart.Service {
@@ -37,7 +39,7 @@ func (c *client) newUploadService() *multipart.Service {
 // startUpload creates an upload of key and adds its parts. The client must be a peer.
 func (c *client) startUpload(bucket, key string, size int) (*upload, error) {
 	ctx, service := context.Background(), c.newUploadService()
-	u := &upload{client: c, write: write{bucket: bucket, key: key, content: c.cluster.contents.createContent(key, size, true)}}
+	u := &upload{client: c, write: write{bucket: bucket, key: key, content: c.cluster.contents.createContent(key, size, true), shouldReserve: true}}
 	var err error
 	if u.name, err = service.Create(ctx, bucket, key, nil); err != nil {
 		return nil, err
@@ -47,7 +49,7 @@ func (c *client) startUpload(bucket, key string, size int) (*upload, error) {
 		if part.Extent, err = c.dispatcher.UploadBlob(ctx, bucket, key, bytes.NewReader(half)); err != nil {
 			return nil, err
 		}
-		if err := service.AddPart(ctx, &multipart.Upload{Name: u.name}, part, dispatch.WriteOptions{}); err != nil {
+		if err := service.AddPart(ctx, &multipart.Upload{Name: u.name}, part, dispatch.WriteOptions{ShouldReserve: true}); err != nil {
 			return nil, err
 		}
 		u.references = append(u.references, multipart.PartReference{Number: part.Number, MD5: part.MD5})
@@ -79,10 +81,9 @@ func (u *upload) completeUpload(gateway *client) error {
 	u.client.cluster.trace.addEvent("client: Complete of value %x by %s: %v", u.write.content.value, gateway.name, err)
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	// Only an Abort, or a later write that hides the outcome of a conditional Complete, takes the parts of an upload.
-	isMissing := errors.Is(err, multipart.ErrInvalidPart) || errors.Is(err, multipart.ErrNoSuchUpload)
-	if isMissing && u.name.Bucket == mainBucket && !u.hasAbortStarted && u.write.condition == history.Unconditional {
-		u.client.cluster.monitor.reportViolation("the upload of value %x has lost its record or a part: %v", u.write.content.value, err)
+	u.wasInterrupted = u.wasInterrupted || wire.GetCode(err) == wire.CodeOutcomeUnknown
+	if (errors.Is(err, multipart.ErrInvalidPart) || errors.Is(err, multipart.ErrNoSuchUpload)) && !u.hasAbortStarted {
+		u.missingError = err
 	}
 	if err == nil && !u.isCompleted {
 		u.isCompleted = true
@@ -110,6 +111,10 @@ func (u *upload) abortUpload(gateway *client) error {
 
 // recordOutcome is called after the last Complete and Abort have returned.
 func (u *upload) recordOutcome() {
+	// Only an Abort, or another write of the key after an interrupted Complete, takes the parts of an upload.
+	if u.missingError != nil && u.name.Bucket == mainBucket && !u.wasInterrupted {
+		u.client.cluster.monitor.reportViolation("the upload of value %x has lost its record or a part: %v", u.write.content.value, u.missingError)
+	}
 	switch {
 	case u.isCompleted && u.isAborted:
 		u.client.cluster.monitor.reportViolation("the upload of value %x was both completed and aborted", u.write.content.value)

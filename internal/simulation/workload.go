@@ -127,6 +127,10 @@ func (w *workload) drawWrite(bucket, key string, deleteRate float64) write {
 	default:
 		drawn.condition = history.IfPresent
 	}
+	// The delay derives from an earlier draw, so that each seed keeps its sequence of operations.
+	if drawn.shouldReserve && drawn.content != nil && drawn.content.md5[0]%3 == 0 {
+		drawn.abandonDelay = time.Duration(1+int(drawn.content.md5[1])) * time.Millisecond
+	}
 	return drawn
 }
 

@@ -175,8 +175,7 @@ func TestOneCopyAcceptsNoWrite(t *testing.T) {
 	var writers sync.WaitGroup
 	for _, writer := range c.stores {
 		writers.Go(func() {
-			_, isNative := writer.(nativeStore)
-			if result := c.writeObject(writer, name, value{size: minValueSize}, ""); result == outcomeOK || isNative && result != outcomeRefused {
+			if result := c.writeObject(writer, name, value{size: minValueSize}, ""); result != outcomeRefused {
 				c.addViolation("a put through %s returned %q with one copy reachable", writer.getName(), result)
 			}
 		})
