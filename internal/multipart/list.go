@@ -10,8 +10,12 @@ import (
 	"github.com/reelhouse/reelstore/internal/object"
 )
 
-// afterAllSuffixes sorts after any upload ID and any UTF-8 text.
-const afterAllSuffixes = "\xff"
+const (
+	// afterAllSuffixes sorts after any upload ID and any UTF-8 text.
+	afterAllSuffixes = "\xff"
+	// afterAllIDs sorts after any upload ID, but before the rest of an escaped key.
+	afterAllIDs = "\xfe"
+)
 
 func (s *Service) listPartNumbers(ctx context.Context, bucket, prefix string, afterNumber, limit int) (numbers []int, isTruncated bool, err error) {
 	page, err := s.Dispatcher.List(ctx, bucket, dispatch.ListOptions{Prefix: prefix, StartAfter: formatPartKey(prefix, afterNumber), Limit: limit})
@@ -55,18 +59,17 @@ type ListOptions struct {
 // ListUploads returns open uploads in the order of their keys and creation times. A Name without an ID is a common prefix.
 func (s *Service) ListUploads(ctx context.Context, bucket string, options ListOptions) (names []Name, isTruncated bool, err error) {
 	// The delimiter is applied here, because it could match within an ID, and only open uploads make a common prefix.
-	scan := dispatch.ListOptions{Prefix: object.UploadPrefix + options.Prefix}
-	if options.AfterKey != "" {
-		after := Name{Key: options.AfterKey, ID: options.AfterID}
-		if after.ID == "" {
-			after.ID = afterAllSuffixes
-		}
-		scan.StartAfter = after.getRecordKey()
+	scanPrefix, _, _ := strings.Cut(options.Prefix, object.KeySeparator) // The keys of older uploads are not escaped.
+	scan := dispatch.ListOptions{Prefix: object.UploadPrefix + scanPrefix}
+	if options.AfterKey != "" && options.AfterID != "" {
+		scan.StartAfter = Name{Key: options.AfterKey, ID: options.AfterID}.getRecordKey()
+	} else if options.AfterKey != "" {
+		scan.StartAfter = object.UploadPrefix + object.EscapeKey(options.AfterKey) + object.KeySeparator + afterAllIDs
 	}
 	lastPrefix := options.findCommonPrefix(options.AfterKey)
 	for options.Limit > 0 {
 		if lastPrefix != "" {
-			scan.StartAfter = max(scan.StartAfter, object.UploadPrefix+lastPrefix+afterAllSuffixes)
+			scan.StartAfter = max(scan.StartAfter, object.UploadPrefix+object.EscapeKey(lastPrefix)+afterAllSuffixes)
 		}
 		page, err := s.Dispatcher.List(ctx, bucket, scan)
 		if err != nil {

@@ -40,8 +40,9 @@ const (
 
 const (
 	legacyIDLength = 32
-	// idSuffix distinguishes an upload ID from one of disk format 1, whose parts may need migrateParts.
-	idSuffix = "02"
+	// idSuffix distinguishes an upload ID from one of disk format 1, whose parts may need migrateParts, and from one of
+	// format 2, whose hidden keys have the object's key unescaped.
+	idSuffix = "03"
 )
 
 // createID returns an upload ID that sorts by, and reveals, its creation time.
@@ -70,11 +71,17 @@ func (n Name) GetCreationTime() time.Time {
 }
 
 // The hidden keys of an upload embed its object's key, so they are in the partition of the object (R15).
-func (n Name) getRecordKey() string { return object.UploadPrefix + n.Key + object.KeySeparator + n.ID }
-
-func (n Name) getPartPrefix() string {
-	return object.PartPrefix + n.Key + object.KeySeparator + n.ID + "/"
+func (n Name) formatHiddenKey(namespace string) string {
+	key := n.Key
+	if !n.isLegacy() && strings.HasSuffix(n.ID, idSuffix) {
+		key = object.EscapeKey(key)
+	}
+	return namespace + key + object.KeySeparator + n.ID
 }
+
+func (n Name) getRecordKey() string { return n.formatHiddenKey(object.UploadPrefix) }
+
+func (n Name) getPartPrefix() string { return n.formatHiddenKey(object.PartPrefix) + "/" }
 
 func formatPartKey(partPrefix string, number int) string {
 	return fmt.Sprintf("%s%05d", partPrefix, number)
@@ -86,7 +93,7 @@ func parseHiddenKey(bucket, hiddenKey string) (name Name, isValid bool) {
 	if !isRouted {
 		return Name{}, false
 	}
-	id, _, _ := strings.Cut(hiddenKey[object.NamespaceLength+len(key)+len(object.KeySeparator):], "/")
+	id, _, _ := strings.Cut(hiddenKey[strings.LastIndex(hiddenKey, object.KeySeparator)+len(object.KeySeparator):], "/")
 	return Name{Bucket: bucket, Key: key, ID: id}, true
 }
 

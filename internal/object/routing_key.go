@@ -9,7 +9,12 @@ const (
 	EncodedVersionLength = 24
 	// KeySeparator follows the object's key in the hidden keys of a multipart upload. It sorts before every other byte.
 	KeySeparator = "\x00"
+	// escapedSeparator stands for a KeySeparator within the object's key. No UTF-8 text and no upload ID has its second byte.
+	escapedSeparator = KeySeparator + "\xff"
 )
+
+// EscapeKey returns the form of an object's key within hidden keys, in which these sort like the objects' keys.
+func EscapeKey(key string) string { return strings.ReplaceAll(key, KeySeparator, escapedSeparator) }
 
 // GetObjectKey returns the key of the object to which a stored key belongs (R15). A hidden key that belongs to no
 // object, such as one of the config history, is not routed: it stays in the partition that has it.
@@ -21,7 +26,7 @@ func GetObjectKey(key string) (objectKey string, isRouted bool) {
 		return GetObjectKey(key[min(len(key), NamespaceLength+EncodedVersionLength):])
 	}
 	if end := strings.LastIndex(key, KeySeparator); end >= NamespaceLength {
-		return key[NamespaceLength:end], true
+		return strings.ReplaceAll(key[NamespaceLength:end], escapedSeparator, KeySeparator), true
 	}
 	return "", false
 }

@@ -168,6 +168,7 @@ func TestOneCopyAcceptsNoWrite(t *testing.T) {
 	c.createBuckets()
 	name := objectName{bucketNames[0], "key"}
 	require.Equal(t, outcomeOK, c.writeObject(c.stores[0], name, value{size: minValueSize}, ""))
+	eTag := c.readObject(c.stores[0], name)
 	shown, err := c.admin.ShowBucket(t.Context(), adminapi.ShowBucketRequest{Name: name.bucket})
 	require.NoError(t, err)
 	require.NoError(t, c.KillNode(string(shown.Sources[0].NodeID)))
@@ -175,7 +176,9 @@ func TestOneCopyAcceptsNoWrite(t *testing.T) {
 	var writers sync.WaitGroup
 	for _, writer := range c.stores {
 		writers.Go(func() {
-			if result := c.writeObject(writer, name, value{size: minValueSize}, ""); result != outcomeRefused {
+			// The paused node's own gateway sends no answer at all. Its put must not be stored either.
+			isSilent := writer.getName() == "s3-"+string(shown.Sources[1].NodeID)
+			if result := c.writeObject(writer, name, value{size: minValueSize}, ""); result != outcomeRefused && (!isSilent || result != outcomeUnknown) {
 				c.addViolation("a put through %s returned %q with one copy reachable", writer.getName(), result)
 			}
 		})
@@ -184,4 +187,5 @@ func TestOneCopyAcceptsNoWrite(t *testing.T) {
 	require.NoError(t, c.ResumeNode(string(shown.Sources[1].NodeID)))
 	require.NoError(t, c.StartNode(string(shown.Sources[0].NodeID)))
 	c.requirePromises("put refused")
+	require.Equal(t, eTag, c.readObject(c.stores[0], name), "a put without a quorum was stored")
 }
