@@ -126,7 +126,6 @@ All 41 now fail a test.
 | R4 | A read joins a batch that has been sent | `TestOverwriteAndDeleteAreVisibleToEveryLaterRead` | |
 | R5 | `StartToken` needs no quorum | `TestWriteWithoutQuorumStoresNothing` | |
 | R5 | It ignores the quorum's versions | `TestWriteThroughSlowClockIsOrderedLast` | |
-| R5 | It does not reserve a raised timestamp | `TestRaisedTimestampIsReservedAgain` | yes |
 | R5 | One vote acknowledges | `TestMoveAbortsIfRebootedDestinationBlocksQuorum` | |
 | R5 | A failed `StartWrite` is reported as refused | `TestWriteOnCoordinatorAloneIsNotReportedAsRefused` | yes |
 | R5 | An asynchronous update completes before its commit | `TestForcedRecoveryRebuildsFromSurvivor` | |
