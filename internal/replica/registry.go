@@ -29,7 +29,7 @@ type Registry struct {
 	isConfirmed   atomic.Bool
 	restoredCount atomic.Int64 // The length of the part of the lineage that precedes the last known restore of the disk.
 	replicas      idmap.Map[routing.PartitionID, Replica]
-	reservations  reservationTable
+	closed        closedInstanceTable
 	origins       originTable
 	importedSlots *semaphore.Weighted // The budget of all importedSets.
 
@@ -75,7 +75,7 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 			return nil, fmt.Errorf("load records with prefix %s: %w", loader.prefix, err)
 		}
 	}
-	return r, r.InheritReservation(0)
+	return r, nil
 }
 
 // partitionIDLength is the length of routing.PartitionID.String.
