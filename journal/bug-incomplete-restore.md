@@ -13,6 +13,7 @@ installed yet, and a sync passed damaged rows, which count in the fingerprint.
 is deleted, because a rebuild could resurrect its rows. The repairer lists the damage every 5 s, in pages, so none is beyond its reach. A
 sync for a recovery or a move ends by fetching the rows that the source holds damaged.
 
-**Cost.** One `stat` for each segment at start-up, and a record of about one byte for each segment at each deletion.
+**Cost.** A disk that contradicts its mark reads its peers' feeds from the start.
+One `stat` for each segment at start-up, and a record of about one byte for each segment at each deletion.
 
 **Tests.** `restore_test.go` in `internal/storage`, and `TestRecoveryDoesNotEndWithRepairableDamage`.

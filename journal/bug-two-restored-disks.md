@@ -9,10 +9,12 @@ was `ok`.
 
 **Fix.** Such a cursor now proves the restore. A source checks the cursor of every feed request, and the members of a recovery quorum
 exchange their cursors before it counts. Two restored sources then count as lost, and the bucket waits for `force-recover`. Two cases
-remain, because no reachable node has evidence in time: no peer has read either feed since the backups, or a machine is restored together
-with its memory and votes before a peer reads its feed.
+remain. If no peer has read either feed since the backups, all disks are in the states that an earlier power cut would have left, so no rule
+can wait for one and not for the other. A machine that is restored together with its mark keeps its incarnation and votes at once. Stopping
+it when a peer shows a sequence beyond its log was tried and dropped: the case still returned 404, presumably because the node first imports
+from that peer, which reuses those sequences.
 
 **Cost.** Three more requests for each source that recovers after a power cut. With two restored disks, every bucket that they share waits,
 even one that has lost nothing.
 
-**Tests.** `TestTwoRestoredDisksBlockBucket`.
+**Tests.** `TestTwoRestoredDisksBlockBucket`. `TestTwoRestoredDisksWithoutWitnessBlockBucket` is an expected failure.

@@ -31,7 +31,8 @@ type Identity struct {
 	Incarnation routing.Incarnation
 	// Lineage lists the earlier incarnations since the disk was last lost, oldest first. A loss clears it.
 	Lineage []IncarnationEnd
-	// DamageCount rises whenever log records were lost to damage that could not be traced to entries.
+	// DamageCount rises whenever log records were lost to damage that could not be traced to entries, or may have
+	// been, because the disk is a restored copy.
 	DamageCount uint64
 }
 
@@ -103,9 +104,9 @@ func (f *identityFile) startIncarnation(standing diskStanding, end checkpoint) {
 	} else {
 		f.Lineage, f.EndPositions = nil, nil
 	}
-	if standing == diskDamaged {
+	if standing == diskDamaged || standing == diskContradicted {
 		f.DamageCount++
-		f.NeedsChunkCheck = true
+		f.NeedsChunkCheck = f.NeedsChunkCheck || standing == diskDamaged
 	}
 	f.Incarnation = routing.DrawID[routing.Incarnation]()
 }

@@ -43,6 +43,7 @@ func (s *Store) openIndex() (err error) {
 		L0StopWritesThreshold:       1 << 20,
 		L0CompactionThreshold:       8,
 		LBaseMaxBytes:               16 * s.tuning.memtableBytes,
+		MaxManifestFileSize:         8 * s.tuning.memtableBytes,
 		FlushDelayDeleteRange:       10 * time.Second,
 		DisableTableStats:           s.options.IsSimulation,
 		EventListener: &pebble.EventListener{
@@ -141,6 +142,15 @@ func (f indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, 
 		return file, err
 	}
 	return newTableFile(file, f.store, category), nil
+}
+
+func (f indexFS) Remove(name string) error {
+	info, statErr := f.Stat(name)
+	err := f.FS.Remove(name)
+	if err == nil && statErr == nil && strings.HasSuffix(name, ".sst") {
+		f.store.counters.tableBytes.Add(-info.Size())
+	}
+	return err
 }
 
 func (f indexFS) OpenDir(name string) (vfs.File, error) {

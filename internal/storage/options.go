@@ -58,7 +58,7 @@ const (
 // compaction, up to 24 memtables, fits into the part of the reserve that uploads leave.
 const (
 	defaultMemtableBytes = 16 << 20
-	minMemtableBytes     = 256 << 10
+	minMemtableBytes     = 128 << 10
 	memtablesPerReserve  = 64
 )
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -89,5 +90,24 @@ func TestBallastStaysWithinTheCapacity(t *testing.T) {
 			require.LessOrEqual(t, disk.totalBytes-disk.getFreeBytes(), int64(limitedDiskBytes))
 			return err
 		})
+	})
+}
+
+// Each delete grows the index until a compaction has merged it with the row that it replaces.
+func TestFullStoreDeletesAllItsSmallObjects(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, func(f *fixture) { f.options.SegmentBytes, f.options.CapacityBytes = 1<<20, 32<<20 }) // 64 memtables fit the reserve.
+		getKey := func(index int) string { return fmt.Sprintf("%x", generateBody(uint64(index), 250)) }
+		body := limitedBody[:1200]
+		objectCount := writeUntilRefused(t, func(index int) error { return putEntry(f.Store, testSource, buildEntry(getKey(index), 1, body), body) })
+		for index, refusalCount := 0, 0; index < objectCount; time.Sleep(5 * time.Millisecond) {
+			if err := putEntry(f.Store, testSource, buildTombstone(getKey(index), 2), nil); err == nil {
+				index, refusalCount = index+1, 0
+			} else {
+				refusalCount++
+				require.Less(t, refusalCount, 3, "delete %d of %d: %v", index, objectCount, err)
+				time.Sleep(indexCompactionRetryDelay)
+			}
+		}
 	})
 }

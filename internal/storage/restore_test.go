@@ -118,3 +118,13 @@ func TestRotInTheManifestOfCompactedIndexUndoesNoWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestRestoredDiskVoidsItsCursors(t *testing.T) {
+	f := newFixture(t)
+	backup := f.fs.CrashClone(vfs.CrashCloneCfg{})
+	f.putObject("key", 1, nil)
+	f.closeStore()
+	f.fs = backup
+	f.openStore()
+	require.EqualValues(t, 1, f.GetIdentity().DamageCount)
+}

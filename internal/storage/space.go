@@ -128,7 +128,7 @@ func (s *Store) measureSpace() {
 	budget.ballastBytes = budget.headroomBytes
 	if s.options.CapacityBytes > 0 {
 		// The margin covers the writes until the next measurement, and the blocks that the log has reserved.
-		budget.ballastBytes = min(budget.ballastBytes, max(s.options.CapacityBytes-usedBytes-unflushedBytes-budget.headroomBytes/4, 0))
+		budget.ballastBytes = min(budget.ballastBytes, max(s.options.CapacityBytes-usedBytes-unflushedBytes-budget.headroomBytes/2, 0))
 		for s.ballast.shrinkByOneFile(budget.ballastBytes) {
 		}
 	}

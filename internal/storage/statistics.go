@@ -30,7 +30,7 @@ type Statistics struct {
 }
 
 type counters struct {
-	tableBytes                                         atomic.Uint64 // Written to the tables of the index.
+	tableBytes                                         atomic.Int64 // Written to the tables of the index, less the deleted ones.
 	syncCount, writtenBytes                            atomic.Uint64
 	syncDuration, syncLatency                          atomic.Int64
 	compactedSegmentCount, scrubbedBytes, damagedCount atomic.Uint64
@@ -47,14 +47,15 @@ func (c *counters) recordSync(duration time.Duration, byteCount int64) {
 	c.syncLatency.Add((int64(duration) - c.syncLatency.Load()) / 8)
 }
 
-func (c *counters) sumWrittenBytes() uint64 { return c.writtenBytes.Load() + c.tableBytes.Load() }
+// sumWrittenBytes follows the growth of the store between samples.
+func (c *counters) sumWrittenBytes() int64 { return int64(c.writtenBytes.Load()) + c.tableBytes.Load() }
 
 // spaceSample is one measurement of the store's files.
 type spaceSample struct {
 	usedBytes, liveBytes, indexBytes int64
 	segmentCount                     int
-	sublevelCount                    int    // Of level 0 of the index.
-	writtenBytes                     uint64 // The result of sumWrittenBytes at the time.
+	sublevelCount                    int   // Of level 0 of the index.
+	writtenBytes                     int64 // The result of sumWrittenBytes at the time.
 }
 
 // spaceSampleInterval bounds how late a change of free space by another process is noticed.
@@ -88,7 +89,7 @@ func (s *Store) getUsedBytes() int64 {
 	if sample == nil {
 		return 0
 	}
-	return sample.usedBytes + int64(s.counters.sumWrittenBytes()-sample.writtenBytes)
+	return sample.usedBytes + s.counters.sumWrittenBytes() - sample.writtenBytes
 }
 
 // GetStatistics returns the current statistics. Sizes are up to a second old.

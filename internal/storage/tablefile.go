@@ -28,7 +28,7 @@ func newTableFile(file vfs.File, s *Store, category vfs.DiskWriteCategory) *tabl
 
 func (f *tableFile) Write(data []byte) (int, error) {
 	f.slicer.yieldIfDue()
-	f.store.counters.tableBytes.Add(uint64(len(data)))
+	f.store.counters.tableBytes.Add(int64(len(data)))
 	return f.buffer.Write(data)
 }
 
