@@ -44,7 +44,7 @@ func (t *startedToken) HandleVersions(versions peer.Versions, isComplete bool) {
 		return
 	}
 	raiseTimestamp(&t.token, &versions)
-	t.token.MAC = t.coordinator.computeMAC(t.Round.Config.GetBucketID(), t.request.Key, t.request.Digest, &t.token)
+	t.token.MAC = t.coordinator.computeMAC(t.Round.Config.GetBucketID(), t.request.Key, t.request.Digest[:], &t.token)
 	t.done(&t.token)
 }
 
@@ -52,7 +52,7 @@ func (t *startedToken) HandleVersions(versions peer.Versions, isComplete bool) {
 // may be called once body is no longer needed.
 func (c *Coordinator) StartWrite(config *routing.Config, request *wire.PutRequest, body []byte, deadline time.Time, releaseBody func(), done func(error)) (isStarted bool) {
 	if request.Token.WriterID != 0 || !request.Entry.IsInline() || len(body) >= bulkBodySize || !c.servesKey(config, request.Entry.Key) ||
-		c.startedWriteBytes.Load() >= maxStartedWriteBytes {
+		c.startedWriteBytes.Load() >= maxStartedWriteBytes || c.isDelayed(request) {
 		return false
 	}
 	item, err := c.prepareWrite(config, request, body)

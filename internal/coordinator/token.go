@@ -49,7 +49,7 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 	if err != nil {
 		return wire.Token{}, err
 	}
-	token.MAC = c.computeMAC(config.GetBucketID(), request.Key, request.Digest, &token)
+	token.MAC = c.computeMAC(config.GetBucketID(), request.Key, request.Digest[:], &token)
 	return token, nil
 }
 
@@ -118,10 +118,24 @@ func CheckCondition(condition wire.Condition, base *object.Entry) error {
 	return nil
 }
 
+// macSuffix ends no object's key, so no message with a SHA-256 digest equals one with a legacy digest.
+const macSuffix = 0xff
+
+// isTokenValid reports whether token was issued for entry and body. The record of a decided multipart upload may hold a
+// token of disk format 1 or 2.
+func (c *Coordinator) isTokenValid(bucketID routing.PartitionID, token *wire.Token, entry *object.Entry, body []byte) bool {
+	hasMAC := func(digest []byte) bool {
+		expected := c.computeMAC(bucketID, entry.Key, digest, token)
+		return hmac.Equal(expected[:], token.MAC[:])
+	}
+	digest := entry.ComputeDigest(body)
+	return hasMAC(digest[:]) || entry.PartCount > 0 && !entry.IsInline() && hasMAC(binary.BigEndian.AppendUint64(nil, entry.ComputeLegacyDigest()))
+}
+
 // computeMAC binds a token to one bucket, key and content, so that a client can neither invent a version nor use one twice.
-func (c *Coordinator) computeMAC(bucketID routing.PartitionID, key string, digest uint64, token *wire.Token) [16]byte {
-	message := make([]byte, 0, 56+len(key))
-	for _, field := range [...]uint64{uint64(bucketID), digest, token.Version.Timestamp, token.Version.OperationID,
+func (c *Coordinator) computeMAC(bucketID routing.PartitionID, key string, digest []byte, token *wire.Token) [16]byte {
+	message := append(binary.BigEndian.AppendUint64(make([]byte, 0, 48+len(digest)+1+len(key)), uint64(bucketID)), digest...)
+	for _, field := range [...]uint64{token.Version.Timestamp, token.Version.OperationID,
 		token.Version.CASCount, token.WriterID, uint64(token.ModifiedAt)} {
 		message = binary.BigEndian.AppendUint64(message, field)
 	}
@@ -131,6 +145,10 @@ func (c *Coordinator) computeMAC(bucketID routing.PartitionID, key string, diges
 	}
 	defer c.macs.Put(mac)
 	mac.Reset()
-	mac.Write(append(message, key...))
+	message = append(message, key...)
+	if len(digest) == sha256.Size {
+		message = append(message, macSuffix)
+	}
+	mac.Write(message)
 	return [16]byte(mac.Sum(nil))
 }

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"crypto/hmac"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/peer"
@@ -25,6 +24,10 @@ func (c *Coordinator) Write(ctx context.Context, config *routing.Config, request
 		return err
 	case request.Token.WriterID != 0:
 		return c.writeConditionally(ctx, config, item, request.IsRepeated)
+	case c.isDelayed(request):
+		if err := c.checkDelayedWrite(ctx, config, request); err != nil {
+			return err
+		}
 	}
 	return c.WriteVersioned(ctx, config, item)
 }
@@ -32,7 +35,7 @@ func (c *Coordinator) Write(ctx context.Context, config *routing.Config, request
 // prepareWrite checks the token and the content, and returns what the sources are to store.
 func (c *Coordinator) prepareWrite(config *routing.Config, request *wire.PutRequest, body []byte) (item replica.Item, err error) {
 	entry, token := request.Entry, &request.Token
-	if expected := c.computeMAC(config.GetBucketID(), entry.Key, entry.ComputeDigest(), token); !hmac.Equal(expected[:], token.MAC[:]) {
+	if !c.isTokenValid(config.GetBucketID(), token, &entry, body) {
 		return item, wire.NewError(wire.CodeInvalid, "the write token was not issued for this bucket, key and content")
 	}
 	if err := entry.ValidateContent(body); err != nil {

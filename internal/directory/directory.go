@@ -161,7 +161,7 @@ func (d *Directory) updateItem(ctx context.Context, key string, update func(curr
 
 func (d *Directory) replaceItem(ctx context.Context, base object.Version, item replica.Item) error {
 	config, entry := d.GetConfig(routing.SystemBucketID), item.Entry
-	token, err := d.options.Coordinator.CreateToken(ctx, config, &wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(),
+	token, err := d.options.Coordinator.CreateToken(ctx, config, &wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(item.Body),
 		Condition: wire.Condition{Kind: wire.IfVersion, Version: base}})
 	if err == nil {
 		err = d.options.Coordinator.Write(ctx, config, &wire.PutRequest{Token: token, Entry: *entry}, item.Body)

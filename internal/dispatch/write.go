@@ -27,6 +27,8 @@ type WriteOptions struct {
 	// BlobSourceKey names another key of the bucket whose blobs the entry shares. If a split separates the two keys, the
 	// write has no effect and fails with CodeMissingChunk (R15).
 	BlobSourceKey string
+	// InlineBody is the body to which CreateToken binds the token. Write ignores it.
+	InlineBody []byte
 }
 
 // WriteResult describes an acknowledged write.
@@ -40,9 +42,10 @@ type WriteResult struct {
 // its Key, Size and Checksum set; its Version, ModifiedAt and WriterID are ignored.
 func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Entry, inline []byte, options WriteOptions) (WriteResult, error) {
 	deadline := d.computeDeadline(ctx)
+	options.InlineBody = inline
 	var first wire.Token
 	for conflictCount := 0; ; conflictCount++ {
-		token, issuer, err := d.createToken(ctx, bucket, entry, options, deadline)
+		token, err := d.createToken(ctx, bucket, entry, options, deadline)
 		if err != nil {
 			return WriteResult{}, err
 		}
@@ -53,7 +56,7 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 		}
 		// Only these codes prove that the token can never take effect, so nothing else may lead to a new one. putEntry
 		// returns CodeSuperseded only if none of its attempts can have been executed.
-		result, err := d.putEntry(ctx, bucket, &wire.PutRequest{Token: token.Token, Entry: *entry}, inline, issuer, deadline)
+		result, err := d.putEntry(ctx, bucket, &wire.PutRequest{Token: token.Token, Entry: *entry}, inline, &token, deadline)
 		switch code := wire.GetCode(err); {
 		case code == wire.CodeOutcomeUnknown && object.IsBlindWriter(token.WriterID):
 			if probe, probeErr := d.probeKey(ctx, bucket, entry.Key, deadline); probeErr == nil && token.IsOverwritten(&probe.Token, true) {
@@ -67,10 +70,12 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 	}
 }
 
-// issuedToken is a token with the version of the config under which it was issued.
+// issuedToken is a token with the circumstances of its issue.
 type issuedToken struct {
 	wire.Token
 	configVersion uint64
+	issuer        *server
+	receivedAt    time.Time
 }
 
 // createResult acknowledges the write of overwritten on the evidence of t.
@@ -85,31 +90,31 @@ func (d *Dispatcher) ProbeKey(ctx context.Context, bucket, key string) (wire.Tok
 }
 
 func (d *Dispatcher) probeKey(ctx context.Context, bucket, key string, deadline time.Time) (issuedToken, error) {
-	probe, _, err := d.requestToken(ctx, bucket, &wire.TokenRequest{Key: key, ShouldReserve: true, Write: wire.WriteNothing}, deadline)
-	return probe, err
+	return d.requestToken(ctx, bucket, &wire.TokenRequest{Key: key, ShouldReserve: true, Write: wire.WriteNothing}, deadline)
 }
 
 // CreateToken tests the condition and fixes the version of a write of entry. It stores nothing.
 func (d *Dispatcher) CreateToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions) (wire.Token, error) {
-	token, _, err := d.createToken(ctx, bucket, entry, options, d.computeDeadline(ctx))
+	token, err := d.createToken(ctx, bucket, entry, options, d.computeDeadline(ctx))
 	return token.Token, err
 }
 
 // WriteWithToken stores the entry for which token was created. It may be repeated with the same token at any time.
 // After CodeConflict the token is void. After CodeSuperseded it is void unless another call has used it.
 func (d *Dispatcher) WriteWithToken(ctx context.Context, bucket string, token wire.Token, entry *object.Entry, inline []byte) (WriteResult, error) {
-	return d.putEntry(ctx, bucket, &wire.PutRequest{Token: token, Entry: *entry, IsRepeated: true}, inline, nil, d.computeDeadline(ctx))
+	return d.putEntry(ctx, bucket, &wire.PutRequest{Token: token, Entry: *entry, IsRepeated: true}, inline, new(issuedToken), d.computeDeadline(ctx))
 }
 
-func (d *Dispatcher) requestToken(ctx context.Context, bucket string, request *wire.TokenRequest, deadline time.Time) (token issuedToken, issuer *server, err error) {
+func (d *Dispatcher) requestToken(ctx context.Context, bucket string, request *wire.TokenRequest, deadline time.Time) (token issuedToken, err error) {
 	c := createTokenCall(request)
 	c.bucketName, c.deadline, c.decodeReply = bucket, deadline, createDecoder(&token.Token)
 	token.configVersion, err = d.executeCall(ctx, c)
-	return token, c.servedBy, err
+	token.issuer, token.receivedAt = c.servedBy, time.Now()
+	return token, err
 }
 
-func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions, deadline time.Time) (issuedToken, *server, error) {
-	token, issuer, err := d.requestToken(ctx, bucket, &wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(), Condition: options.Condition,
+func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions, deadline time.Time) (issuedToken, error) {
+	token, err := d.requestToken(ctx, bucket, &wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(options.InlineBody), Condition: options.Condition,
 		ShouldReserve: options.ShouldReserve, Write: wire.GetWriteKind(entry)}, deadline)
 	if err == nil && options.BlobSourceKey != "" && !entry.IsInline() { // The token's reply has brought the newest config.
 		err = d.checkSamePartition(bucket, options.BlobSourceKey, entry.Key)
@@ -118,9 +123,9 @@ func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *obje
 		err = options.BeforeStore()
 	}
 	if err != nil {
-		return issuedToken{}, nil, err
+		return issuedToken{}, err
 	}
-	return token, issuer, nil
+	return token, nil
 }
 
 // checkSamePartition fails if the cached config of key excludes sourceKey, or is splitting between the two. It only avoids
@@ -136,11 +141,11 @@ func (d *Dispatcher) checkSamePartition(bucket, sourceKey, key string) error {
 	return wire.NewError(wire.CodeMissingChunk, "keys %q and %q of bucket %q are in different partitions", sourceKey, key, bucket)
 }
 
-func (d *Dispatcher) putEntry(ctx context.Context, bucket string, request *wire.PutRequest, inline []byte, issuer *server, deadline time.Time) (WriteResult, error) {
+func (d *Dispatcher) putEntry(ctx context.Context, bucket string, request *wire.PutRequest, inline []byte, issued *issuedToken, deadline time.Time) (WriteResult, error) {
 	c := createPutCall(request, inline)
-	c.bucketName, c.deadline = bucket, deadline
+	c.bucketName, c.deadline, c.tokenReceivedAt = bucket, deadline, issued.receivedAt
 	if d.options.PinConfig == nil { // The puts of a pinned client must also reach the sources that redirect.
-		c.preferred = issuer
+		c.preferred = issued.issuer
 	}
 	configVersion, err := d.executeCall(ctx, c)
 	if err != nil {

@@ -92,7 +92,7 @@ func (s *Service) advanceDecision(ctx context.Context, upload *Upload, own ownTo
 
 // classifyWrite examines the object after the write of token has failed with code.
 func (s *Service) classifyWrite(ctx context.Context, upload *Upload, token wire.Token, own ownTokens, code wire.Code) writeOutcome {
-	if token.WriterID == 0 || code == wire.CodeNoSuchBucket {
+	if code == wire.CodeNoSuchBucket {
 		return outcomePending
 	}
 	isVoid := code == wire.CodeConflict || code == wire.CodeSuperseded && !upload.isShared()
@@ -105,6 +105,11 @@ func (s *Service) classifyWrite(ctx context.Context, upload *Upload, token wire.
 		return outcomeVoid
 	}
 	switch {
+	case token.WriterID == 0:
+		// A timestamped token dates from disk format 1 or 2, so it precedes every blind write.
+		if err == nil && object.IsBlindWriter(probe.ReadWriterID) {
+			return outcomeOverwritten
+		}
 	case err == nil && token.IsOverwritten(&probe, true):
 		return outcomeOverwritten
 	case isVoid:

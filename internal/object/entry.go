@@ -3,6 +3,7 @@ package object
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"hash/crc32"
@@ -147,13 +148,24 @@ func (e *Entry) IterateChunks() iter.Seq2[ChunkID, int64] {
 	}
 }
 
-// ComputeDigest hashes the fields that the writer chooses. A write token is bound to this digest, so that one version
-// never names two contents.
-func (e *Entry) ComputeDigest() uint64 {
+// ComputeDigest hashes the fields that the writer chooses, and the inline body. A write token is bound to this digest, so
+// that one version never names two entries or inline bodies.
+func (e *Entry) ComputeDigest(body []byte) (digest [sha256.Size]byte) {
+	hash := sha256.New()
+	hash.Write(e.encodeContent()) // The encoding delimits itself.
+	hash.Write(body)
+	hash.Sum(digest[:0])
+	return digest
+}
+
+// ComputeLegacyDigest returns the digest to which the tokens of disk formats 1 and 2 are bound.
+func (e *Entry) ComputeLegacyDigest() uint64 { return xxh3.Hash(e.encodeContent()) }
+
+func (e *Entry) encodeContent() []byte {
 	content := *e
 	content.Version, content.ModifiedAt, content.WriterID = Version{}, 0, 0
 	encoded, _ := content.MarshalMsg(nil) // Encoding into memory cannot fail.
-	return xxh3.Hash(encoded)
+	return encoded
 }
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)

@@ -183,7 +183,9 @@ func (c *client) writeObject(w write) error {
 
 // abandonWrite acts like a gateway that pauses after its last check of the client's connection.
 func (c *client) abandonWrite(w write, operation history.Operation, entry *object.Entry, inline []byte) error {
-	token, err := c.dispatcher.CreateToken(context.Background(), w.bucket, entry, w.getOptions())
+	options := w.getOptions()
+	options.InlineBody = inline
+	token, err := c.dispatcher.CreateToken(context.Background(), w.bucket, entry, options)
 	if err != nil {
 		c.endOperation(operation, err)
 		return err

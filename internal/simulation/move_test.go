@@ -212,7 +212,7 @@ func TestSourceBehindClientDoesNotServe(t *testing.T) {
 		put, writer := s.newPut(testKey), s.newClientVia(time.Second, "b")
 		entry := dispatch.DescribeInlineBody(put.content.body)
 		entry.Key = testKey
-		token, err := writer.dispatcher.CreateToken(s.t.Context(), mainBucket, &entry, dispatch.WriteOptions{})
+		token, err := writer.dispatcher.CreateToken(s.t.Context(), mainBucket, &entry, dispatch.WriteOptions{InlineBody: put.content.body})
 		require.NoError(s.t, err)
 		delayed := s.network.holdMessages(matchCrossing("a"), matchSender(s.names...), matchReceiver(s.names...))
 		s.network.holdMessages(matchRequests(wire.MethodSync))

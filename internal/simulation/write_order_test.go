@@ -11,6 +11,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -70,7 +71,8 @@ func TestAbandonedWriteNeverOverwritesLaterWrite(t *testing.T) {
 					entry, inline, err := s.newClientVia(time.Second).uploadContent(s.t.Context(), abandoned)
 					require.NoError(s.t, err)
 					entry.Key = testKey
-					token, err := s.newClientVia(time.Second, "a").dispatcher.CreateToken(s.t.Context(), mainBucket, &entry, abandoned.getOptions())
+					token, err := s.newClientVia(time.Second, "a").dispatcher.CreateToken(s.t.Context(), mainBucket, &entry,
+						dispatch.WriteOptions{ShouldReserve: true, InlineBody: inline})
 					require.NoError(s.t, err)
 					isolation.releaseMessages()
 					s.getMachine("a").clockOffset.Store(0)
@@ -162,6 +164,52 @@ func TestTimedOutNativePutDoesNotOverwriteOverlappingS3Put(t *testing.T) {
 		require.NoError(s.t, s.newClientVia(time.Second, "b").writeObject(later))
 		s.requireRead(later.content)
 	})
+}
+
+// The native put has timed out, and reaches a coordinator after a later S3 write has ended.
+func TestDelayedNativePutDoesNotOverwriteLaterS3Put(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		native := s.newClientVia(200 * time.Millisecond)
+		delayed := s.network.holdMessages(matchRequests(wire.MethodPut), matchSender(native.name))
+		require.Equal(s.t, wire.CodeOutcomeUnknown, wire.GetCode(native.writeObject(s.newPut(testKey))))
+		later := s.newBlindPut()
+		require.NoError(s.t, s.newClientVia(time.Second).writeObject(later))
+		time.Sleep(200 * time.Millisecond)
+		delayed.releaseMessages()
+		time.Sleep(time.Second)
+		s.requireRead(later.content)
+	})
+}
+
+// Every put takes 300 ms to arrive, and S3 writes overtake each. Its client still waits.
+func TestSlowNativePutSucceedsAmongS3Puts(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		native, put := s.newClientVia(dispatch.DefaultTimeout, "a"), s.newPut(testKey)
+		s.delayMessages(func(*message) time.Duration { return 300 * time.Millisecond }, matchRequests(wire.MethodPut), matchSender(native.name))
+		waitForWrite := startCall(func() error { return native.writeObject(put) })
+		for gateway, deadline := s.newClientVia(time.Second), time.Now().Add(dispatch.DefaultTimeout); time.Now().Before(deadline); {
+			time.Sleep(50 * time.Millisecond)
+			require.NoError(s.t, gateway.writeObject(s.newBlindPut()))
+		}
+		require.NoError(s.t, waitForWrite())
+	})
+}
+
+// The native put has reached one source only, which the later S3 write does not hear from.
+func TestPartialNativePutDoesNotOverwriteLaterS3Put(t *testing.T) {
+	var later, actual *content
+	runScenario(t, func(s *scenario) {
+		s.putOn("a")
+		s.isolateMachines("a")
+		put := s.newBlindPut()
+		require.NoError(s.t, s.newClientVia(time.Second, "b").writeObject(put))
+		s.healCluster()
+		var err error
+		later = put.content
+		actual, err = s.readVia()
+		require.NoError(s.t, err)
+	})
+	knownbug.ExpectFailure(t, "A timed-out native put can overwrite a later S3 write", func(t require.TestingT) { require.Same(t, later, actual) })
 }
 
 // Both holders have bit rot in the entry, so that only a write makes the key readable again.

@@ -1294,8 +1294,8 @@ func (z *PutChunkRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Target.PartitionID.MarshalMsg(o)
@@ -1316,6 +1316,8 @@ func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsRepeated)
+	o = msgp.AppendInt64(o, z.TokenAgeNanos)
+	o = msgp.AppendBool(o, z.WasRefused)
 	return
 }
 
@@ -1394,6 +1396,22 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TokenAgeNanos, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TokenAgeNanos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WasRefused, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WasRefused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1408,7 +1426,7 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PutRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Token.Msgsize() + z.Entry.Msgsize() + msgp.BoolSize
+	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Token.Msgsize() + z.Entry.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -1674,7 +1692,7 @@ func (z *TokenRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Target.ConfigVersion)
 	o = msgp.AppendBool(o, z.Target.MayForward)
 	o = msgp.AppendString(o, z.Key)
-	o = msgp.AppendUint64(o, z.Digest)
+	o = msgp.AppendBytes(o, (z.Digest)[:])
 	o, err = z.Condition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Condition")
@@ -1748,7 +1766,7 @@ func (z *TokenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+		bts, err = msgp.ReadExactBytes(bts, (z.Digest)[:])
 		if err != nil {
 			err = msgp.WrapError(err, "Digest")
 			return
@@ -1794,6 +1812,6 @@ func (z *TokenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TokenRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + z.Condition.Msgsize() + msgp.BoolSize + z.Write.Msgsize()
+	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Key) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Condition.Msgsize() + msgp.BoolSize + z.Write.Msgsize()
 	return
 }

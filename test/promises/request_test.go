@@ -77,7 +77,7 @@ func sendBoundaryRequest(ctx context.Context, transport rpc.Transport, address s
 	default:
 		put := &wire.PutRequest{Target: target}
 		put.Entry, body = drawBoundaryEntry(body)
-		send(wire.MethodToken, &wire.TokenRequest{Target: target, Key: put.Entry.Key, Digest: put.Entry.ComputeDigest(),
+		send(wire.MethodToken, &wire.TokenRequest{Target: target, Key: put.Entry.Key, Digest: put.Entry.ComputeDigest(body),
 			Condition: wire.Condition{Kind: wire.ConditionKind(rand.N(6))}}, nil, &put.Token)
 		if status.Code == wire.CodeOK {
 			send(wire.MethodPut, put, body, nil)

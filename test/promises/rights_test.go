@@ -42,7 +42,7 @@ func TestTokenGrantsNoRightToWrite(t *testing.T) {
 	reader, source := c.openPoolWithRight(config.Name, adminapi.RightRead), config.Sources[0].Address
 	put := &wire.PutRequest{Target: wire.Target{PartitionID: config.PartitionID, ConfigVersion: config.Version, MayForward: true},
 		Entry: object.Entry{Key: "key", IsTombstone: true}}
-	tokenRequest := &wire.TokenRequest{Target: put.Target, Key: put.Entry.Key, Digest: put.Entry.ComputeDigest()}
+	tokenRequest := &wire.TokenRequest{Target: put.Target, Key: put.Entry.Key, Digest: put.Entry.ComputeDigest(nil)}
 	require.NoError(t, c.sendRequest(c.pool, source, wire.MethodToken, tokenRequest, &put.Token))
 	require.Equal(t, wire.CodeDenied, wire.GetCode(c.sendRequest(reader, source, wire.MethodPut, put, nil)))
 	require.NoError(t, c.sendRequest(c.pool, source, wire.MethodPut, put, nil))
