@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -22,6 +23,8 @@ const (
 	// maxClosedRefusalCount bounds the rounds on a closed instance that fail because a source lacks it. That source may
 	// be about to close it.
 	maxClosedRefusalCount = 4
+	// closedInstanceTimeout bounds the wait for a silent source, which leaves a blind write time to find itself overwritten.
+	closedInstanceTimeout = time.Second
 )
 
 // conditionalWrite is one attempt to make own the successor of its base (R7).
@@ -91,6 +94,8 @@ func (w *conditionalWrite) resolveInstance(ctx context.Context, config *routing.
 // resolveClosedInstance returns the ID of the winner of an instance whose successor has been overwritten at a quorum, or
 // 0 if no write has won it. It returns CodeSuperseded if too few sources remember the instance.
 func (w *conditionalWrite) resolveClosedInstance(ctx context.Context, config *routing.Config) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, closedInstanceTimeout)
+	defer cancel()
 	for attempt, refusalCount := 0, 0; ; attempt++ {
 		start := time.Now()
 		chosen, err := w.runRound(ctx, config, &replica.Item{Entry: new(object.Entry)}, true)
@@ -125,18 +130,22 @@ func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config,
 		message.Value, request.Body = value.Entry, value.Body
 		w.isOffered = w.isOffered || value.Entry.WriterID == w.own.Entry.WriterID
 	}
-	var granted routing.Set
+	var granted, superseded routing.Set
 	var refusal error
 	replies, err := peer.Gather(ctx, w.coordinator.Caller, request, func(replies *peer.Replies[wire.InstancePaxosReply]) bool {
 		for index := range replies.Voters.All() {
 			switch reply := replies.Messages[index]; {
 			case reply.IsSuperseded:
-				refusal = errSuperseded
+				superseded |= routing.NewSet(index)
 			case reply.Acceptor.Promised != ballot:
 				refusal = peer.ErrPreempted
 			default:
 				granted |= routing.NewSet(index)
 			}
+		}
+		// A source that has never opened the instance lacks it when closed, but the others may form a quorum.
+		if superseded != 0 && (!isClosed || !config.HasQuorum(config.GetMembers()&^superseded)) {
+			refusal = errSuperseded
 		}
 		// After a refusal the proposer does not wait for a source that may be silent.
 		return config.HasQuorum(granted) || refusal != nil && config.HasQuorum(replies.Voters)
@@ -152,6 +161,8 @@ func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config,
 	}
 	if err == nil && !config.HasQuorum(granted) {
 		err = refusal
+	} else if isClosed && superseded != 0 && wire.GetCode(err) == wire.CodeUnavailable {
+		err = cmp.Or(refusal, error(errSuperseded))
 	}
 	return promises, err
 }

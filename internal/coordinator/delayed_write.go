@@ -10,8 +10,8 @@ import (
 
 // A timestamped write sorts above every R7 write on an older base, even a later one. So a put that has been delayed on
 // its way, and whose client may have given up, is refused if such a write has followed it. A client that still waits
-// sends it again, unchecked, so that a stream of S3 writes cannot starve it. Clocks only
-// decide whether that protection applies (R5).
+// sends it again, unchecked, so that a stream of S3 writes cannot starve it. Clocks only decide whether that
+// protection applies (R5).
 
 // maxUncheckedDelay is the delay from which a timestamped put costs a round of version queries.
 const maxUncheckedDelay = 100 * time.Millisecond

@@ -209,8 +209,8 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	}
 	if put, isPut := c.message.(*wire.PutRequest); isPut {
 		put.IsRepeated = put.IsRepeated || o.attemptCount > 0
-		put.WasRefused = put.WasRefused || o.hasSourceAnswered && o.hasFailedWith(wire.CodeUnavailable)
-		if !c.tokenReceivedAt.IsZero() {
+		if !c.tokenReceivedAt.IsZero() { // A forwarder cannot tell whether the client still waits.
+			put.WasRefused = put.WasRefused || o.wasPutRefused
 			put.TokenAgeNanos = int64(now.Sub(c.tokenReceivedAt))
 		}
 	}

@@ -38,7 +38,7 @@ func TestChunkIDNamesOneBody(t *testing.T) {
 	var copies [2][]byte
 	runScenario(t, func(s *scenario) {
 		chunk, names := object.ChunkID{Blob: object.BlobID{1}}, [2]string{"a", "b"}
-		isolation := s.isolateMachines("a")
+		isolation := s.network.dropMessages(matchRequests(wire.MethodReplicateChunk), matchSender("a"), matchReceiver("b", "c"))
 		for index, name := range names {
 			_ = s.newClientVia(200*time.Millisecond, name).dispatcher.PutChunk(s.t.Context(), mainBucket, testKey, chunk,
 				dispatch.ChunkData{Bytes: createCollidingBody(byte(index))})

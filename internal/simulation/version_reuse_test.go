@@ -14,9 +14,9 @@ import (
 var createOptions = dispatch.WriteOptions{Condition: wire.Condition{Kind: wire.IfAbsent}}
 
 // createEmptyObject bypasses the history, which knows of neither re-created buckets nor lost writes.
-func (s *scenario) createEmptyObject() object.Version {
+func (s *scenario) createEmptyObject(coordinators ...string) object.Version {
 	s.t.Helper()
-	result, err := s.newClientVia(time.Second).dispatcher.Write(s.t.Context(), mainBucket, &object.Entry{Key: testKey}, nil, createOptions)
+	result, err := s.newClientVia(time.Second, coordinators...).dispatcher.Write(s.t.Context(), mainBucket, &object.Entry{Key: testKey}, nil, createOptions)
 	require.NoError(s.t, err)
 	return result.Version
 }
@@ -47,7 +47,7 @@ func TestForcedRecoveryDoesNotReuseVersion(t *testing.T) {
 		stale, err := writer.CreateToken(s.t.Context(), mainBucket, entry, createOptions)
 		require.NoError(s.t, err)
 		missed := s.network.dropMessages(matchRequests(wire.MethodInstancePaxos, wire.MethodReplicate), matchBucket(s.partitionID), matchReceiver("c"))
-		lost := s.createEmptyObject()
+		lost := s.createEmptyObject("a")
 		time.Sleep(100 * time.Millisecond)
 		missed.releaseMessages()
 		s.loseTwoDisks(false)
