@@ -127,7 +127,7 @@ func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config,
 	message.Base.CASCount--
 	request := peer.Request{Config: config, Targets: config.GetPossibleVoters(), Method: wire.MethodInstancePaxos, Message: message, Timeout: getTimeout(ctx)}
 	if value != nil {
-		message.Value, request.Body = value.Entry, value.Body
+		message.Value, request.Body, request.IsBulk = value.Entry, value.Body, len(value.Body) >= bulkBodySize
 		w.isOffered = w.isOffered || value.Entry.WriterID == w.own.Entry.WriterID
 	}
 	var granted, superseded routing.Set
