@@ -16,7 +16,10 @@ has lost its instance, the upload is discarded: a retry would otherwise overwrit
 A randomized model of one key rejected the cheaper designs. Rewriting the base above the reservation, or raising the conditional write,
 erases a PUT that is acknowledged in between. A promise per key makes the sources refuse the late write, but the feed imports it.
 
-**Cost.** An S3 write takes three fsync rounds instead of one, and stores an inline body twice. An abandoned accepted value pins its chunks
+The model, extended by closed instances and by the acknowledgement above the first token, found no violation in 3 million schedules.
+
+**Cost.** An S3 write takes three fsync rounds instead of one, and stores an inline body twice. Small S3 uploads fell from 10,300 to 4,030 a second,
+and from 3,420 to 796 on one key ([setup](../docs/performance.md#s3)). 1,024 clients overwrote one key without a failure, with a p99 of 1.2 s. An abandoned accepted value pins its chunks
 until the key's next write. An S3 write is refused while its key's last version is damaged on one holder and the other holder is down.
 
 **Side effect, partly open.** A blind write keeps its base's timestamp, so a native put that timed out earlier sorts above it. The guarantees permit

@@ -13,4 +13,5 @@ the deciding one marks the record before it uses the token. The deciding call ca
 **Cost.** Up to 8 MiB of memory per node, and one more conditional write to finish another call's Complete. The outcome stays unknown
 if two acceptors restart or the config changes in between.
 
-**Tests.** `TestSupersededConditionalWriteHasKnownOutcome`, `TestConditionalCompleteThatLosesRaceKeepsParts`.
+**Tests.** `TestSupersededConditionalWriteHasKnownOutcome`, `TestConditionalCompleteThatLosesRaceKeepsParts`. `TestRacingWritesSucceedWithoutFault` showed that the
+first fix ended a round at the refusal of a source that had never opened the instance; the round now waits for the other two.

@@ -8,7 +8,7 @@ different bodies, and `bucket verify` passed. Two sizes under one chunk ID could
 **Cause.** The token's digest was a 64-bit hash of the entry, which has only a CRC32C and an unverified MD5 of the body. A chunk's ID is drawn by the uploader,
 and a source keeps the first body that it receives.
 
-**Fix, for tokens.** The digest is the SHA-256 of the entry and the inline body, and the coordinator verifies it. That costs one hash of the body in the client and one in the coordinator.
+**Fix, for tokens.** The digest is the SHA-256 of the entry and the inline body, and the coordinator verifies it. That costs one hash of the body in the client and one in the coordinator: native uploads of 6.7 KB ran at 9,900 a second (9,400-10,350) with all of this release's changes to writes, against 10,940 (10,030-10,990).
 Tokens in the records of uploads that were decided before the upgrade stay valid.
 
 **Open, for chunks.** No fix was written; three designs were rejected on paper. Refusing a chunk that differs from the stored one does not help, because each source can receive another body first. A hash of the blob in
