@@ -237,7 +237,7 @@ func (d *Directory) CreateBucketOnce(ctx context.Context, name string, requestID
 				return nil, err
 			}
 		}
-		config, err = routing.NewConfig(bucketID, name, previous.GetVersion()+1, destinations, d.options.Clock().UnixNano())
+		config, err = routing.NewConfig(bucketID, name, routing.SelectFirstVersion(previous, d.GetSystemConfig()), destinations, d.options.Clock().UnixNano())
 		if err != nil {
 			return nil, wire.WrapInvalid(err)
 		}

@@ -49,12 +49,13 @@ type Options struct {
 type Directory struct {
 	Nodes      Table[NodeRecord]
 	AccessKeys Table[AccessKey]
-	// OnStateChange receives each partition that lacks the state of its root (R17). It is set before Run, and must neither
+	// OnStateChange receives each partition that lacks the state of its root (R17), or is superseded. It is set before Run, and must neither
 	// block nor use the Directory.
 	OnStateChange func(routing.PartitionID)
 
-	options Options
-	mirror  *mirror
+	options     Options
+	mirror      *mirror
+	restoration restoration
 
 	mutex    sync.RWMutex
 	configs  map[routing.PartitionID]knownConfig
@@ -90,6 +91,9 @@ func Open(options Options) (*Directory, error) {
 	if err := d.mirror.loadEntries(); err != nil {
 		return nil, fmt.Errorf("load the copy of the directory: %w", err)
 	}
+	if err := d.restoration.loadEpoch(options.Store); err != nil {
+		return nil, fmt.Errorf("load the restored epoch of the directory: %w", err)
+	}
 	for _, local := range options.Replicas.ListReplicas() {
 		d.AdvanceConfig(local.GetConfig())
 	}
@@ -100,6 +104,7 @@ func Open(options Options) (*Directory, error) {
 func (d *Directory) Register(mux *wire.Mux) {
 	wire.Register(mux, wire.MethodExchangeConfig, d.serveExchangeConfig)
 	wire.Register(mux, wire.MethodRelay, d.serveRelay)
+	wire.Register(mux, wire.MethodRestoreDirectory, d.serveRestoration)
 }
 
 // getSystemConfig returns the newest known config of the system bucket.
@@ -134,9 +139,15 @@ func newItem(key string, value []byte) replica.Item {
 // conflict. update receives nil for an absent key, and returns nil to delete it.
 func (d *Directory) updateItem(ctx context.Context, key string, update func(current []byte) ([]byte, error)) error {
 	for attempt := 0; ; attempt++ {
+		epoch := d.GetSystemConfig().GetEpoch()
+		if err := d.waitForRestoration(ctx); err != nil {
+			return err
+		}
 		current, err := d.readItem(ctx, key)
 		if err != nil {
 			return err
+		} else if d.GetSystemConfig().GetEpoch() != epoch {
+			continue
 		}
 		if !current.Entry.IsLive() {
 			current.Body = nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
@@ -49,6 +50,9 @@ func (d *Directory) Run(ctx context.Context) {
 	if err := d.options.Replicas.Install(d.listKnownConfigs()...); err != nil {
 		d.options.Logger.Error("configs from the directory were not installed", "error", err)
 	}
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { d.runRestorations(ctx) })
 	f := &follower{Directory: d, pollCount: rand.N(routing.MaxSourceCount) * pollsPerSource}
 	for startedAt := time.Now(); ; {
 		if err := f.pollFeed(ctx); err != nil {

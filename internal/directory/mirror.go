@@ -213,7 +213,7 @@ func (d *Directory) cacheItem(item replica.Item) (*routing.Config, error) {
 	}
 	if held := d.tables[table][id]; held == nil || held.version.IsBelow(entry.Version) {
 		d.sortedTables.Delete(table)
-		stored := &record{id: id, version: entry.Version}
+		stored := &record{id: id, version: entry.Version, modifiedAt: entry.ModifiedAt, writerID: entry.WriterID}
 		if entry.IsLive() {
 			stored.value = slices.Clone(item.Body)
 		}

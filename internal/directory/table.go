@@ -19,6 +19,9 @@ type record struct {
 	version object.Version
 	value   []byte // Nil if deleted.
 	decoded atomic.Value
+
+	modifiedAt int64
+	writerID   uint64
 }
 
 // Table is a set of JSON records in the directory. The records that it returns are shared and must not be modified.

@@ -3,6 +3,7 @@ package reconfig
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/requester"
@@ -18,7 +19,8 @@ func (r *Reconfigurer) ForceRecover(ctx context.Context, partitionID routing.Par
 ) (*routing.Config, error) {
 	if partitionID != routing.SystemBucketID { // The survivor may have missed a split, which the directory records before it can commit.
 		if _, err := r.Directory.ReadConfig(ctx, partitionID); err != nil {
-			return nil, err
+			return nil, wire.NewError(wire.CodeUnavailable, "only bucket %s records whether this bucket has split, so it must be recovered first; "+
+				"start its nodes if they have their data: %v", routing.SystemBucketName, err)
 		}
 	}
 	config, err := r.FetchConfig(ctx, partitionID)
@@ -34,7 +36,7 @@ func (r *Reconfigurer) ForceRecover(ctx context.Context, partitionID routing.Par
 		return nil, wire.NewError(wire.CodeInvalid, "node %s is not a reachable, backfilled source of bucket %s", survivor.NodeID, config.Name)
 	}
 	survivor.Incarnation = replies.Messages[index].Standing.Incarnation
-	base, err := r.includeCommittedChild(ctx, config, destroyed)
+	base, err := r.includeCommittedChild(ctx, config, survivor.NodeID, destroyed)
 	if err != nil {
 		return nil, err
 	}
@@ -51,17 +53,22 @@ func (r *Reconfigurer) ForceRecover(ctx context.Context, partitionID routing.Par
 		return newer, err
 	}
 	r.Logger.Warn("forced a recovery", "config", forced.String(), "survivor", survivor.NodeID)
-	return forced, r.announceChosen(ctx, config, forced)
+	if err := r.announceChosen(ctx, config, forced); err != nil {
+		return forced, err
+	}
+	r.tryRecordConfig(ctx, forced) // An abandoned source that starts again looks for it there.
+	return forced, nil
 }
 
 // includeCommittedChild returns config, or config without the child's interval if its split has committed unnoticed.
-func (r *Reconfigurer) includeCommittedChild(ctx context.Context, config *routing.Config, destroyed []routing.NodeID) (*routing.Config, error) {
+// In the first case no child source can still install the commit, unless the survivor does so before the forced config.
+func (r *Reconfigurer) includeCommittedChild(ctx context.Context, config *routing.Config, survivorID routing.NodeID, destroyed []routing.NodeID) (*routing.Config, error) {
 	if !config.IsSplitting() {
 		return config, nil
 	}
 	childID := config.Split.ChildID
 	for _, source := range config.Split.Sources {
-		if _, err := r.Caller.ExchangeConfig(ctx, source.NodeID, source.Address, childID, nil); err != nil && !slices.Contains(destroyed, source.NodeID) {
+		if err := r.fenceChild(ctx, &source, config, survivorID); err != nil && !slices.Contains(destroyed, source.NodeID) {
 			return nil, wire.NewError(wire.CodePreconditionFailed, "bucket %s was splitting at %q, and node %s, which may serve those keys now, "+
 				"does not answer; start it, or declare it destroyed: %v", config.Name, config.Split.Point, source.NodeID, err)
 		}
@@ -71,4 +78,10 @@ func (r *Reconfigurer) includeCommittedChild(ctx context.Context, config *routin
 		return config, err
 	}
 	return config.IncludeChild(child), r.Directory.RecordConfig(ctx, child)
+}
+
+// deleteSuperseded deletes a bucket that has lost its name. It would otherwise go on serving the clients that hold its config.
+func (t *task) deleteSuperseded(ctx context.Context) (time.Duration, error) {
+	t.Logger.Warn("deleting a bucket whose name was reused after a forced recovery of the system bucket", "config", t.config.String())
+	return t.proposeSuccessor(ctx, t.config.ChangeStatus(routing.StatusDeleted))
 }

@@ -96,6 +96,7 @@ func New(options Options, mux *wire.Mux) *Reconfigurer {
 		}
 	}
 	replica.RegisterFenced(options.Replicas, mux, wire.MethodSync, r.serveSync)
+	wire.Register(mux, wire.MethodFenceChild, r.serveFenceChild)
 	return r
 }
 
@@ -147,6 +148,8 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 		return phaseRecovery, (*task).recoverSource
 	case source.State == routing.StateActive && !config.IsRoot() && config.LacksState(r.Directory.GetConfig(config.RootID)):
 		return phaseWatch, (*task).adoptState
+	case source.State == routing.StateActive && r.Directory.IsSuperseded(config):
+		return "delete", (*task).deleteSuperseded
 	case config.Status == routing.StatusSealed && config.IsRoot():
 		return "delete", (*task).resumeDeletion
 	case source.State == routing.StatePending:

@@ -30,11 +30,20 @@ func listChildSources(previous, chosen *routing.Config) []routing.Source {
 // selectChildStep is selectStep for a child source that has installed no config of the child.
 func (r *Reconfigurer) selectChildStep(local *replica.Replica, view *routing.Config) (phase string, next step) {
 	parent := r.Replicas.GetReplica(view.Parent.PartitionID)
-	switch source := view.FindSource(r.Caller.NodeID); {
+	switch {
 	case !local.HasData():
 		return "", nil
+	case local.GetSurvivor() != "":
+		return phaseWatch, (*task).resolveFence
 	case parent != nil && parent.GetConfig().Version > view.Version && !parent.GetConfig().HasChild(view.PartitionID):
 		return "discard", (*task).resolveOmittedChild
+	}
+	return r.selectSplitStep(view)
+}
+
+// selectSplitStep returns the step of a child source in a split that is in progress.
+func (r *Reconfigurer) selectSplitStep(view *routing.Config) (phase string, next step) {
+	switch source := view.FindSource(r.Caller.NodeID); {
 	case source.Incarnation != r.Replicas.GetIncarnation():
 		return "discard", (*task).abortAfterRestart
 	case source.State == routing.StatePending:

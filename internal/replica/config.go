@@ -59,6 +59,12 @@ func (r *Registry) installIfNewer(transaction *storage.Transaction, config *rout
 	if replica.pending != nil && replica.pending.Config.IsView() && replica.pending.SourceID == 0 {
 		return nil
 	}
+	if replica.pending != nil && replica.pending.Survivor != "" && !config.IsView() && config.Epoch <= replica.pending.Config.Epoch {
+		return nil
+	}
+	if err := r.checkForcedInterval(replica.pending, config); err != nil {
+		return err
+	}
 	if r.isChildSource(config) {
 		if err := r.installIfNewer(transaction, config.GetChildView()); err != nil {
 			return err
@@ -80,6 +86,9 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 	next := &state{Config: config}
 	if r.pending != nil {
 		next.SourceID, next.StoredEnd, next.DamageCount = r.pending.SourceID, r.pending.StoredEnd, r.pending.DamageCount
+		if config.IsView() {
+			next.Survivor = r.pending.Survivor
+		}
 	}
 	var pendingID routing.SourceID
 	if source := config.FindSource(r.registry.nodeID); source != nil {

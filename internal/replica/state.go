@@ -26,6 +26,9 @@ type state struct {
 	StoredEnd     string // The data has no routing key from this one on. It follows the config's end after a split.
 	// DamageCount is the disk's when StoredEnd was established. Later untraced damage may have undone removals of rows.
 	DamageCount uint64
+	// Survivor is set while a child source refuses the child's configs, because a forced recovery of the parent from that
+	// node may override them (R14).
+	Survivor routing.NodeID
 }
 
 // cursorRecord holds a source's positions in its peers' feeds. It is valid only for the data that it was saved with.

@@ -100,8 +100,8 @@ func (z *cursorRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	if z.Config == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -132,6 +132,11 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.StoredEnd)
 	o = msgp.AppendUint64(o, z.DamageCount)
+	o, err = z.Survivor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Survivor")
+		return
+	}
 	return
 }
 
@@ -214,6 +219,14 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Survivor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Survivor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -240,6 +253,6 @@ func (z *state) Msgsize() (s int) {
 	} else {
 		s += z.AcceptedValue.Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.StoredEnd) + msgp.Uint64Size
+	s += msgp.StringPrefixSize + len(z.StoredEnd) + msgp.Uint64Size + z.Survivor.Msgsize()
 	return
 }

@@ -26,7 +26,7 @@ func (d Destination) createSource(state State, writeFrom int64) Source {
 
 // NewConfig returns the first config of a bucket. version is 1 unless the name was used before (R13).
 func NewConfig(partitionID PartitionID, name string, version uint64, destinations []Destination, now int64) (*Config, error) {
-	config := &Config{PartitionID: partitionID, Name: name, Version: version, FirstVersion: version, Epoch: 1, Settings: Settings{CreatedAt: now}}
+	config := &Config{PartitionID: partitionID, Name: name, Version: version, FirstVersion: version, Epoch: firstEpoch, Settings: Settings{CreatedAt: now}}
 	for _, destination := range destinations {
 		config.Sources = append(config.Sources, destination.createSource(StateActive, now))
 	}
@@ -128,7 +128,7 @@ func (c *Config) ForceRebuild(survivor Destination, destinations []Destination, 
 	}
 	successor := c.CreateSuccessor()
 	successor.Version += forcedVersionGap
-	successor.Epoch++
+	successor.Epoch = max(c.Epoch, firstEpoch) + 1
 	if successor.JointVersion = successor.Version; c.IsRoot() {
 		successor.Status, successor.StateVersion = StatusOpen, successor.Version
 	}

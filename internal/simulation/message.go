@@ -115,6 +115,8 @@ var methodTypes = map[rpc.Method]methodType{
 	wire.MethodBackfill:         describeMethod[wire.FetchRequest, wire.FetchReply]("Backfill"),
 	wire.MethodBackfillChunk:    describeMethod[wire.FetchChunkRequest, wire.FetchChunkReply]("BackfillChunk"),
 	wire.MethodVerify:           describeMethod[wire.ScanRequest, wire.ScanReply]("Verify"),
+	wire.MethodRestoreDirectory: describeMethod[routing.Config, struct{}]("RestoreDirectory"),
+	wire.MethodFenceChild:       describeMethod[wire.FenceChildRequest, wire.ExchangeConfigReply]("FenceChild"),
 	wire.MethodRelay:            describeMethod[struct{}, struct{}]("Relay"),
 	wire.MethodReportLoad:       describeMethod[struct{}, struct{}]("ReportLoad"),
 	wire.MethodAdmin:            describeMethod[struct{}, struct{}]("Admin"),

@@ -39,7 +39,9 @@ const (
 	MethodReportSlow        // Tells a node that it is much slower than the sender's other peers. Its header is the sender's ID.
 	MethodReplicateRenewal
 	MethodLimitWrites
-	MethodSampleKeys // Its header is a keysample.Request.
+	MethodSampleKeys       // Its header is a keysample.Request.
+	MethodRestoreDirectory // Its header is the config of the system bucket.
+	MethodFenceChild
 )
 
 // Methods for peers that run in the background.

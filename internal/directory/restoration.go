@@ -1,0 +1,280 @@
+package directory
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// A forced recovery of the system bucket loses the entries that its survivor lacked, while the nodes' copies keep them.
+// Each node therefore writes those entries back, once per epoch (R13). They sort below every write of the new epoch.
+
+const (
+	// restoredEpochKey is the storage record with the last epoch in which this node has written its entries back.
+	restoredEpochKey = "directory-restored-epoch"
+	// The entry restorationTable + restorationID has as its timestamp the last epoch in which all reachable nodes have.
+	restorationTable = "restoration/"
+	restorationID    = "epoch"
+	// restorationTimeout bounds how long a node that answers, but has not written its entries back, delays directory updates.
+	restorationTimeout  = 30 * time.Second
+	restorationInterval = time.Second
+)
+
+type restoration struct {
+	lock          chan struct{}
+	restoredEpoch atomic.Uint64
+	waitingSince  atomic.Pointer[time.Time] // When an update first had to wait for another node, or nil.
+}
+
+func (r *restoration) loadEpoch(store *storage.Store) error {
+	r.lock = make(chan struct{}, 1)
+	return store.ScanRecords(restoredEpochKey, func(_ string, value []byte) error {
+		r.restoredEpoch.Store(binary.BigEndian.Uint64(value))
+		return nil
+	})
+}
+
+// waitForRestoration returns once every reachable node has written back the entries that a forced recovery has lost, so
+// that an update does not start from the absence of a name or a key that exists.
+func (d *Directory) waitForRestoration(ctx context.Context) error {
+	system := d.GetSystemConfig()
+	if !system.WasForced() {
+		return nil
+	}
+	if err := d.restoreEntries(ctx); err != nil {
+		return err
+	}
+	if stored := NewTable[struct{}](d, restorationTable).getStored(restorationID); stored != nil && stored.version.Timestamp >= system.Epoch {
+		return nil
+	}
+	for askedCount := -1; askedCount != d.countNodes(); { // The restored entries may include further nodes.
+		askedCount = d.countNodes()
+		if err := d.requestRestorations(ctx, system); err != nil {
+			d.restoration.waitingSince.CompareAndSwap(nil, new(time.Now()))
+			if since := d.restoration.waitingSince.Load(); since != nil && time.Since(*since) < restorationTimeout {
+				return err
+			}
+		}
+		if err := d.Refresh(ctx); err != nil {
+			return err
+		}
+	}
+	d.restoration.waitingSince.Store(nil)
+	item := newItem(restorationTable+restorationID, []byte("{}"))
+	item.Entry.Version.Timestamp = system.Epoch
+	if err := d.writeBack(ctx, item); err != nil {
+		return err
+	}
+	return d.applyItems(item)
+}
+
+// requestRestorations returns an error if a node answers that it has not written its entries back, or if ctx ends.
+func (d *Directory) requestRestorations(ctx context.Context, system *routing.Config) error {
+	request := rpc.Request{Method: wire.MethodRestoreDirectory, Header: wire.Encode(system), Timeout: peer.DefaultTimeout}
+	var group errgroup.Group
+	group.SetLimit(discoveryConcurrency)
+	for _, node := range slices.DeleteFunc(d.listNodes(), func(node routing.Destination) bool { return node.NodeID == "" }) {
+		group.Go(func() error {
+			response, err := wire.Call(ctx, d.options.Caller.GetTransport(node.NodeID), node.Address, request)
+			if err != nil {
+				return ctx.Err()
+			}
+			if _, err = wire.DecodeResponse(response, nil); err == nil || wire.GetCode(err) == wire.CodeUnknownBucket { // Another server has the address.
+				return nil
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return wire.NewError(wire.CodeUnavailable, "the nodes are restoring the directory after a forced recovery: %v", err)
+	}
+	return nil
+}
+
+func (d *Directory) serveRestoration(ctx context.Context, _ *rpc.Call, system *routing.Config) (wire.Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, peer.DefaultTimeout/2) // Silence would count as an unreachable node.
+	defer cancel()
+	if err := d.options.Caller.Install(system); err != nil {
+		return wire.Reply{}, err
+	}
+	return wire.Reply{}, d.restoreEntries(ctx)
+}
+
+// runRestorations calls restoreEntries until ctx ends.
+func (d *Directory) runRestorations(ctx context.Context) {
+	for clock.Sleep(ctx, clock.AddJitter(restorationInterval)) == nil {
+		if err := d.restoreEntries(ctx); err != nil {
+			d.options.Logger.Debug("restoration will retry", "error", err)
+		}
+	}
+}
+
+// restoreEntries writes back what this node knows and the system bucket lacks, unless it has done so in this epoch.
+func (d *Directory) restoreEntries(ctx context.Context) error {
+	system := d.GetSystemConfig()
+	if !system.WasForced() || d.restoration.restoredEpoch.Load() >= system.Epoch {
+		return nil
+	}
+	select {
+	case d.restoration.lock <- struct{}{}:
+		defer func() { <-d.restoration.lock }()
+	case <-ctx.Done():
+		return wire.NewError(wire.CodeUnavailable, "node %s is restoring the directory after a forced recovery", d.options.Caller.NodeID)
+	}
+	if d.restoration.restoredEpoch.Load() >= system.Epoch {
+		return nil
+	}
+	versions, err := d.scanVersions(ctx)
+	if err == nil {
+		err = d.Refresh(ctx)
+	}
+	if err == nil {
+		err = d.restoreRecords(ctx, versions)
+	}
+	if err == nil {
+		err = d.restoreBuckets(ctx, versions)
+	}
+	if err != nil {
+		return wire.NewError(wire.CodeUnavailable, "node %s has not restored the directory after a forced recovery: %v", d.options.Caller.NodeID, err)
+	}
+	return d.options.Store.Update(func(transaction *storage.Transaction) error {
+		transaction.PutRecord(restoredEpochKey, binary.BigEndian.AppendUint64(nil, system.Epoch))
+		transaction.OnCommit(func() { d.restoration.restoredEpoch.Store(system.Epoch) })
+		return nil
+	})
+}
+
+// scanVersions returns the version of each intact entry on one active source of the system bucket, by key.
+func (d *Directory) scanVersions(ctx context.Context) (map[string]object.Version, error) {
+	versions := map[string]object.Version{}
+	return versions, peer.RunOnNewest(d.GetSystemConfig(), func(config *routing.Config) error {
+		active := config.SelectStates(routing.StateActive)
+		replies, err := d.options.Caller.Probe(ctx, config, active, func(replies *peer.Replies[wire.Vote]) bool { return replies.Voters != 0 })
+		if err != nil {
+			return err
+		}
+		index := slices.Collect(replies.Voters.All())[0]
+		request := &wire.ScanRequest{Fence: wire.NewFence(config), Limit: loadPageRows, IncludeAll: true}
+		for {
+			page, _, err := peer.Call[wire.ScanReply](ctx, d.options.Caller, index,
+				peer.Request{Config: config, Method: wire.MethodScan, Message: request, Timeout: peer.DefaultTimeout, IsBulk: true})
+			if err != nil {
+				return err
+			}
+			for _, row := range page.Rows {
+				if request.StartAfter = row.Key; !row.IsDamaged {
+					versions[row.Key] = row.Version
+				}
+			}
+			if !page.IsTruncated {
+				return nil
+			}
+		}
+	})
+}
+
+// restoreRecords writes back the records and tombstones of all Tables that are above versions.
+func (d *Directory) restoreRecords(ctx context.Context, versions map[string]object.Version) error {
+	var items []replica.Item
+	d.mutex.RLock()
+	for table, records := range d.tables {
+		for id, stored := range records {
+			if versions[table+id].IsBelow(stored.version) {
+				item := newItem(table+id, stored.value)
+				item.Entry.Version, item.Entry.ModifiedAt, item.Entry.WriterID = stored.version, stored.modifiedAt, stored.writerID
+				items = append(items, item)
+			}
+		}
+	}
+	d.mutex.RUnlock()
+	for _, item := range items {
+		if err := d.writeBack(ctx, item); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Directory) writeBack(ctx context.Context, item replica.Item) error {
+	if err := d.options.Coordinator.WriteVersioned(ctx, d.GetSystemConfig(), item); err != nil {
+		return wire.NewError(wire.CodeUnavailable, "write directory key %s: %v", item.Entry.Key, err)
+	}
+	return nil
+}
+
+// restoreBuckets writes back the names and the configs that are missing from versions.
+func (d *Directory) restoreBuckets(ctx context.Context, versions map[string]object.Version) error {
+	for _, config := range d.listKnownConfigs() {
+		d.mutex.RLock()
+		isCurrent, wasRecorded := d.isCurrent(config), d.configs[config.PartitionID].recordedVersion > 0
+		d.mutex.RUnlock()
+		hasName, recordedVersion := true, versions[configTable+config.PartitionID.String()].Timestamp
+		if config.IsRoot() && config.PartitionID != routing.SystemBucketID && isCurrent {
+			named := d.readCopiedName(config.Name, versions)
+			if hasName = named != nil && named.PartitionID == config.PartitionID; hasName {
+				recordedVersion = max(recordedVersion, named.Version)
+			}
+		}
+		if recordedVersion < config.Version && (isCurrent || wasRecorded) {
+			if err := d.RecordConfig(ctx, config); err != nil {
+				return err
+			}
+		}
+		if !hasName {
+			if err := d.restoreName(ctx, config); err != nil {
+				return err
+			}
+		}
+		if d.IsSuperseded(config) {
+			d.OnStateChange(config.PartitionID)
+		}
+	}
+	return nil
+}
+
+// readCopiedName returns the config in the system bucket's entry of name, or nil if the copy on disk does not hold that entry.
+func (d *Directory) readCopiedName(name string, versions map[string]object.Version) *routing.Config {
+	stored, body, err := d.options.Store.ReadEntry(routing.MirrorSourceID, nameTable+name, object.Range{})
+	if err != nil || stored.Version != versions[nameTable+name] {
+		return nil
+	}
+	if config, err := decodeConfig(body); err == nil {
+		return config
+	}
+	return nil
+}
+
+// restoreName gives root its name again, unless a later bucket has it.
+func (d *Directory) restoreName(ctx context.Context, root *routing.Config) error {
+	current, err := d.readItem(ctx, nameTable+root.Name)
+	if err != nil {
+		return err
+	}
+	if current.Entry.IsLive() {
+		if named, err := decodeConfig(current.Body); err != nil || routing.CompareBuckets(named, root) >= 0 {
+			return err
+		}
+	}
+	return d.replaceItem(ctx, current.Entry.Version, newItem(nameTable+root.Name, wire.Encode(root)))
+}
+
+// IsSuperseded reports whether root is live although a bucket has taken its name after a forced recovery of the system
+// bucket. That happens only if no node that knew root was reachable.
+func (d *Directory) IsSuperseded(root *routing.Config) bool {
+	system, named := d.GetSystemConfig(), d.GetConfigByName(root.Name)
+	return system.WasForced() && root.IsRoot() && isLive(root) && named != nil &&
+		named.FirstVersion/routing.EpochVersionGap > root.Version/routing.EpochVersionGap
+}

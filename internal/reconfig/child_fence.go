@@ -1,0 +1,71 @@
+package reconfig
+
+import (
+	"context"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// fencePollInterval is how often a fenced child source looks for a later config of the parent.
+const fencePollInterval = 250 * time.Millisecond
+
+// fenceChild returns once source is fenced, or once this node has learned the config of the child that source knows (R14).
+func (r *Reconfigurer) fenceChild(ctx context.Context, source *routing.Source, parent *routing.Config, survivorID routing.NodeID) error {
+	response, err := wire.Call(ctx, r.Caller.GetTransport(source.NodeID), source.Address, rpc.Request{Method: wire.MethodFenceChild,
+		Header: wire.Encode(&wire.FenceChildRequest{Parent: *parent, Survivor: survivorID}), Timeout: peer.DefaultTimeout})
+	if err != nil {
+		return err
+	}
+	var reply wire.ExchangeConfigReply
+	if _, err := wire.DecodeResponse(response, &reply); err != nil || reply.Newer == nil {
+		return err
+	}
+	return r.Caller.Install(reply.Newer)
+}
+
+func (r *Reconfigurer) serveFenceChild(_ context.Context, _ *rpc.Call, request *wire.FenceChildRequest) (wire.Reply, error) {
+	parent := &request.Parent
+	if !parent.IsSplitting() || parent.FindSource(request.Survivor) == nil {
+		return wire.Reply{}, wire.NewError(wire.CodeInvalid, "config %s is not splitting, or does not list the survivor %s", parent, request.Survivor)
+	}
+	if err := r.Caller.Install(parent); err != nil { // Creates the child's replica on a node that has missed the split.
+		return wire.Reply{}, err
+	}
+	if local := r.Replicas.GetReplica(parent.Split.ChildID); local != nil {
+		for local.GetConfig().IsView() && local.GetSurvivor() != request.Survivor {
+			if err := local.ReplaceSurvivor(local.GetSurvivor(), request.Survivor); err != nil {
+				return wire.Reply{}, err
+			}
+		}
+		r.Directory.AdvanceConfig(local.GetConfig())
+	}
+	return wire.Reply{Message: &wire.ExchangeConfigReply{Newer: r.Directory.GetConfig(parent.Split.ChildID)}}, nil
+}
+
+// resolveFence runs on a fenced child source. The split continues, because the forced recovery may have been abandoned.
+// Its commit takes effect here only once the survivor has installed it.
+func (t *task) resolveFence(ctx context.Context) (time.Duration, error) {
+	view, survivorID := t.config, t.local.GetSurvivor()
+	parent := t.Directory.GetConfig(view.Parent.PartitionID)
+	if parent.IsSplitting() && parent.HasChild(view.PartitionID) {
+		_, next := t.selectSplitStep(view)
+		_, err := next(t, ctx)
+		return fencePollInterval, err
+	} else if parent.Interval.Contains(view.Interval.Start) {
+		return minRetryDelay, t.local.Discard(view.Version)
+	}
+	// A config of a later epoch is the survivor's decision.
+	if survivor := parent.FindSource(survivorID); survivor != nil && parent.Epoch == view.Epoch {
+		if newer, err := t.Caller.ExchangeConfig(ctx, survivorID, survivor.Address, parent.PartitionID, parent); err != nil || newer != nil {
+			return minRetryDelay, err
+		}
+	}
+	if err := t.local.ReplaceSurvivor(survivorID, ""); err != nil {
+		return 0, err
+	}
+	return minRetryDelay, t.Caller.Install(parent)
+}

@@ -1,0 +1,174 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/node"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const lostBucket = "lost"
+
+// loseDirectoryWrites runs write while h is down, lets every other node copy the result, and then destroys f and g.
+func (s *scenario) loseDirectoryWrites(write func()) {
+	s.t.Helper()
+	s.crashMachines("h")
+	write()
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		if running := s.getMachine(name).getNode(); running != nil {
+			require.NoError(s.t, running.Directory.Refresh(s.t.Context()))
+		}
+	}
+	s.getMachine("f").wipeDisk()
+	s.getMachine("g").wipeDisk()
+	time.Sleep(observationTime) // The messages to h time out.
+	s.startMachines("h", "f", "g")
+}
+
+func (s *scenario) forceSystemRecovery() {
+	s.t.Helper()
+	_, err := s.runConfigCommand("h", func(ctx context.Context, running *node.Node) (*routing.Config, error) {
+		return running.Reconfigurer.ForceRecover(ctx, routing.SystemBucketID, s.getMachine("h").getDestination(), s.listDestinations([]string{"f", "g"}))
+	})
+	require.NoError(s.t, err)
+}
+
+func (s *scenario) waitForEveryDirectory(description string, isTrue func(*directory.Directory) bool) {
+	s.t.Helper()
+	s.waitForCondition(description, func() bool {
+		return !slices.ContainsFunc(s.names, func(name string) bool { return !isTrue(s.getMachine(name).getNode().Directory) })
+	})
+}
+
+func (s *scenario) updateAccessKey(via, id string, key *directory.AccessKey) {
+	s.t.Helper()
+	require.NoError(s.t, s.runCommand(via, func(ctx context.Context, running *node.Node) error {
+		return running.Directory.AccessKeys.Update(ctx, id, func(*directory.AccessKey) (*directory.AccessKey, error) { return key, nil })
+	}))
+}
+
+// R13: the survivor has missed a creation, a config, a new key and a revocation.
+func TestForcedSystemRecoveryRestoresEntriesFromCopies(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.updateAccessKey("h", "revoked", &directory.AccessKey{ID: "revoked"})
+		s.healCluster()
+		var created, labelled *routing.Config
+		s.loseDirectoryWrites(func() {
+			var err error
+			created, err = s.createBucket("e", lostBucket, []string{"a", "b", "c"})
+			require.NoError(t, err)
+			labelled, err = s.proposeLabel("e", "X")
+			require.NoError(t, err)
+			s.updateAccessKey("e", "created", &directory.AccessKey{ID: "created"})
+			s.updateAccessKey("e", "revoked", nil)
+		})
+		s.forceSystemRecovery()
+		_, err := s.createBucket("h", lostBucket, []string{"c", "d", "e"})
+		require.Equal(t, wire.CodeAlreadyExists, wire.GetCode(err), "%v", err)
+		s.waitForEveryDirectory("every copy has the lost entries", func(copied *directory.Directory) bool {
+			_, hasCreated := copied.AccessKeys.Get("created")
+			_, hasRevoked := copied.AccessKeys.Get("revoked")
+			return hasCreated && !hasRevoked && copied.IsRecorded(labelled) && copied.GetConfigByName(lostBucket).IsEqual(created)
+		})
+		s.updateAccessKey("h", "created", nil)
+		s.waitForEveryDirectory("the restored key is revoked", func(copied *directory.Directory) bool {
+			_, isFound := copied.AccessKeys.Get("created")
+			return !isFound
+		})
+		s.healCluster()
+	})
+}
+
+// R13: every node that knows the bucket is down while its name is taken again.
+func TestBucketWhoseNameWasLostYieldsToLaterBucket(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		var lost *routing.Config
+		s.loseDirectoryWrites(func() {
+			s.crashMachines("d", "e")
+			var err error
+			lost, err = s.createBucket("a", lostBucket, []string{"a", "b", "c"})
+			require.NoError(t, err)
+		})
+		s.crashMachines("a", "b", "c")
+		s.startMachines("d", "e")
+		s.forceSystemRecovery()
+		later, err := s.createBucket("h", lostBucket, []string{"d", "e", "h"})
+		require.NoError(t, err)
+		s.startMachines("a", "b", "c")
+		s.waitForEveryDirectory("the name has one bucket", func(copied *directory.Directory) bool {
+			known := copied.GetConfig(lost.PartitionID)
+			return copied.GetConfigByName(lostBucket).PartitionID == later.PartitionID && known != nil && known.Status == routing.StatusDeleted
+		})
+		s.healCluster()
+	})
+}
+
+// startRacingRecovery destroys a and b after they have chosen the commit of a split unnoticed, and holds the forced config
+// on its way to c. It then delivers the commit to the child's sources.
+func (s *scenario) startRacingRecovery() (committed *routing.Config, held *interceptor, waitForCommand func() error) {
+	s.stopSplitBefore(routing.SplitCommitted)
+	committed, err := s.getConfig().CommitSplit(routing.MoveRecord{})
+	require.NoError(s.t, err)
+	s.getMachine("a").wipeDisk()
+	s.getMachine("b").wipeDisk()
+	s.network.rejectMessages(matchReceiver("a", "b"))
+	held = s.network.holdMessages(matchRequests(wire.MethodExchangeConfig), matchReceiver("c"), func(m *message) bool {
+		return m.decodeRequest().(*wire.ExchangeConfigRequest).Config.WasForced()
+	})
+	waitForCommand = startCall(func() error {
+		_, err := s.forceRecoveryVia("e", "c", []string{"d", "e"})
+		return err
+	})
+	s.waitForCapture(held)
+	return committed, held, waitForCommand
+}
+
+func (s *scenario) deliverToChildSources(config *routing.Config) {
+	for _, name := range strings.SplitSeq(childSourceNames, "") {
+		require.NoError(s.t, s.getMachine(name).getNode().Replicas.Install(config))
+	}
+}
+
+// R14: the commit reaches the child's sources after the command has asked them.
+func TestForcedRecoveryFencesChildSources(t *testing.T) {
+	t.Run("the forced config reaches the survivor first", func(t *testing.T) {
+		runSplitScenario(t, func(s *scenario) {
+			expected := s.putOn("a", "c")
+			committed, held, waitForCommand := s.startRacingRecovery()
+			isolation := s.network.rejectMessages(matchSender("i", "j", "k"), matchReceiver("c", "e"))
+			s.deliverToChildSources(committed)
+			time.Sleep(100 * time.Millisecond)
+			for _, name := range strings.SplitSeq(childSourceNames, "") {
+				require.True(t, s.getMachine(name).getNode().Replicas.GetReplica(committed.Split.ChildID).GetConfig().IsView(), "node %s serves the child", name)
+			}
+			held.releaseMessages()
+			require.NoError(t, waitForCommand())
+			isolation.releaseMessages()
+			s.waitForSources("cde")
+			s.waitForCondition("the child is discarded", func() bool { return !s.getMachine("i").hasData(committed.Split.ChildID) })
+			s.requireRead(expected)
+		})
+	})
+	t.Run("the commit reaches the survivor first", func(t *testing.T) {
+		runSplitScenario(t, func(s *scenario) {
+			committed, held, waitForCommand := s.startRacingRecovery()
+			s.deliverToChildSources(committed)
+			written := s.newPut(testKey)
+			require.NoError(t, s.newClientVia(time.Second, "j").writeObject(written))
+			held.releaseMessages()
+			require.Equal(t, wire.CodeConflict, wire.GetCode(waitForCommand()))
+			_, err := s.forceRecoveryVia("e", "c", []string{"d", "e"})
+			require.NoError(t, err)
+			s.healCluster()
+			s.requireRead(written.content)
+		})
+	})
+}
