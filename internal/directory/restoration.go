@@ -268,7 +268,11 @@ func (d *Directory) restoreName(ctx context.Context, root *routing.Config) error
 			return err
 		}
 	}
-	return d.replaceItem(ctx, current.Entry.Version, newItem(nameTable+root.Name, wire.Encode(root)))
+	err = d.replaceItem(ctx, current.Entry.Version, newItem(nameTable+root.Name, wire.Encode(root)))
+	if code := wire.GetCode(err); code == wire.CodeConflict || code == wire.CodeSuperseded || code == wire.CodePreconditionFailed {
+		return d.restoreName(ctx, root) // Another node has written the name.
+	}
+	return err
 }
 
 // IsSuperseded reports whether root is live although a bucket has taken its name after a forced recovery of the system

@@ -159,7 +159,7 @@ func (r *Reconfigurer) runPhase(ctx context.Context, config *routing.Config, bal
 			}
 		}
 		eligible := granted
-		if config.PartitionID == routing.SystemBucketID { // The directory cannot vouch for itself, so none may be lost.
+		if config.PartitionID == routing.SystemBucketID { // The directory cannot vouch for itself, so a quorum without a lost source comes first.
 			eligible &^= replies.Lost
 		}
 		hasMajority, hasRecoveryQuorum = (granted & replies.Acceptors).HasMajorityOf(oldSet), eligible.HasRecoveryQuorumOf(oldSet, replies.Lost)
@@ -170,6 +170,8 @@ func (r *Reconfigurer) runPhase(ctx context.Context, config *routing.Config, bal
 		promises = append(promises, paxos.Promise[routing.Config]{Acceptor: replies.Messages[index].Acceptor, Value: replies.Messages[index].Value})
 	}
 	switch {
+	case err != nil && peer.GetNewerConfig(config, err) == nil && granted.HasRecoveryQuorumOf(oldSet, replies.Lost):
+		return promises, r.checkEveryNode(ctx, config, granted&^replies.Lost)
 	case err != nil || hasMajority:
 		return promises, err
 	case hasRecoveryQuorum:

@@ -58,6 +58,7 @@ type Reconfigurer struct {
 	takeovers    *workqueue.Queue[wire.Fence]
 
 	directoryWait directoryWait
+	resumption    *resumption
 
 	mutex sync.Mutex
 	tasks map[routing.PartitionID]*task
@@ -90,6 +91,7 @@ func New(options Options, mux *wire.Mux) *Reconfigurer {
 	r.steps, r.systemSteps = workqueue.New(stepConcurrency, r.runStep), workqueue.New(1, r.runStep)
 	r.publications = workqueue.New(publicationConcurrency, r.publishConfig)
 	r.takeovers = workqueue.New(publicationConcurrency, r.finishProposal)
+	r.resumption = r.suspendVoters()
 	options.Directory.OnStateChange = func(partitionID routing.PartitionID) {
 		if r.Replicas.GetReplica(partitionID) != nil {
 			r.steps.Add(partitionID)
@@ -102,6 +104,8 @@ func New(options Options, mux *wire.Mux) *Reconfigurer {
 
 // Close stops all background work.
 func (r *Reconfigurer) Close() {
+	r.resumption.checks.Close()
+	r.resumption.systemChecks.Close()
 	r.steps.Close()
 	r.systemSteps.Close()
 	r.takeovers.Close()

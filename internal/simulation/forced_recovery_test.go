@@ -112,7 +112,7 @@ func TestBucketWhoseNameWasLostYieldsToLaterBucket(t *testing.T) {
 }
 
 // startRacingRecovery destroys a and b after they have chosen the commit of a split unnoticed, and holds the forced config
-// on its way to c. It then delivers the commit to the child's sources.
+// on its way to c.
 func (s *scenario) startRacingRecovery() (committed *routing.Config, held *interceptor, waitForCommand func() error) {
 	s.stopSplitBefore(routing.SplitCommitted)
 	committed, err := s.getConfig().CommitSplit(routing.MoveRecord{})
@@ -132,7 +132,7 @@ func (s *scenario) startRacingRecovery() (committed *routing.Config, held *inter
 }
 
 func (s *scenario) deliverToChildSources(config *routing.Config) {
-	for _, name := range strings.SplitSeq(childSourceNames, "") {
+	for name := range strings.SplitSeq(childSourceNames, "") {
 		require.NoError(s.t, s.getMachine(name).getNode().Replicas.Install(config))
 	}
 }
@@ -143,15 +143,12 @@ func TestForcedRecoveryFencesChildSources(t *testing.T) {
 		runSplitScenario(t, func(s *scenario) {
 			expected := s.putOn("a", "c")
 			committed, held, waitForCommand := s.startRacingRecovery()
-			isolation := s.network.rejectMessages(matchSender("i", "j", "k"), matchReceiver("c", "e"))
-			s.deliverToChildSources(committed)
-			time.Sleep(100 * time.Millisecond)
-			for _, name := range strings.SplitSeq(childSourceNames, "") {
+			s.deliverToChildSources(committed.GetCarriedChild())
+			for name := range strings.SplitSeq(childSourceNames, "") {
 				require.True(t, s.getMachine(name).getNode().Replicas.GetReplica(committed.Split.ChildID).GetConfig().IsView(), "node %s serves the child", name)
 			}
 			held.releaseMessages()
 			require.NoError(t, waitForCommand())
-			isolation.releaseMessages()
 			s.waitForSources("cde")
 			s.waitForCondition("the child is discarded", func() bool { return !s.getMachine("i").hasData(committed.Split.ChildID) })
 			s.requireRead(expected)
@@ -171,4 +168,44 @@ func TestForcedRecoveryFencesChildSources(t *testing.T) {
 			s.requireRead(written.content)
 		})
 	})
+}
+
+// R11: a and b are down during the forced recovery, and then start with their data, cut off from all other nodes.
+func TestAbandonedSourcesDoNotServeAfterRestart(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putOn("a", "b", "c")
+		s.crashMachines("a", "b")
+		require.NoError(t, s.forceRecovery("c", "d", "e"))
+		s.waitForSources("cde")
+		written := s.putOn("c", "d", "e")
+		time.Sleep(observationTime) // The pushes to a and b time out.
+		s.isolateMachines("a", "b")
+		s.startMachines("a", "b")
+		time.Sleep(observationTime)
+		s.requireReadRefused("a", "b")
+		require.Error(t, s.newClientVia(time.Second, "a", "b").writeObject(s.newPut(testKey)))
+		s.healCluster()
+		s.requireRead(written)
+	})
+}
+
+func TestRestartedSourcesResume(t *testing.T) {
+	for name, test := range map[string]struct{ stopped, restarted []string }{
+		"by a running peer": {[]string{"c", "f", "g"}, []string{"a"}},
+		"by all peers":      {[]string{"f", "g"}, []string{"a", "b", "c"}},
+		"by the directory":  {[]string{"c", "f"}, []string{"a", "b", "g", "h"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				written := s.putOn("a", "b")
+				s.crashMachines(slices.Concat(test.stopped, test.restarted)...)
+				s.startMachines(test.restarted...)
+				s.waitForCheck(func() error {
+					_, err := s.readVia("a")
+					return err
+				})
+				s.requireRead(written, "a")
+			})
+		})
+	}
 }

@@ -277,15 +277,25 @@ func TestSystemRecoveryQuorumConsultsOtherNodes(t *testing.T) {
 	})
 }
 
-// R12 for the system bucket: no participant may be lost, so with three sources a wipe and a reboot need an operator.
-func TestSystemBucketWithLostDiskWaitsForConfirmation(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.getMachine("f").wipeDisk()
-		s.getMachine("g").cutPower()
-		s.startMachines("f", "g")
-		time.Sleep(observationTime)
-		require.EqualValues(s.t, 1, s.monitor.getNewestConfig(routing.SystemBucketName).Version)
-		require.NoError(s.t, s.confirmDisk("g"))
-		s.healCluster()
-	})
+// R12 for the system bucket: a recovery quorum with a lost source needs an answer from every node, or else an operator.
+func TestSystemBucketWithLostDiskWaitsForEveryNode(t *testing.T) {
+	for name, endWait := range map[string]func(*scenario){
+		"the node returns":      func(s *scenario) { s.startMachines("e") },
+		"the disk is confirmed": func(s *scenario) { require.NoError(s.t, s.confirmDisk("g")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.waitForCondition("e is registered", s.getMachine("e").getNode().IsRegistered)
+				s.crashMachines("e")
+				s.getMachine("f").wipeDisk()
+				s.getMachine("g").cutPower()
+				s.startMachines("f", "g")
+				time.Sleep(observationTime)
+				require.EqualValues(s.t, 1, s.monitor.getNewestConfig(routing.SystemBucketName).Version)
+				endWait(s)
+				s.waitForCheck(func() error { return s.getMachine("f").checkVoter(s.monitor.getNewestConfig(routing.SystemBucketName)) })
+				s.healCluster()
+			})
+		})
+	}
 }

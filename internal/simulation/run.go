@@ -112,7 +112,7 @@ func (r *run) countOutcome() {
 	}
 }
 
-// advanceHealing issues the two commands that the documented limits call for, and checks whether the cluster has settled.
+// advanceHealing aborts the moves that a wrong clock has postponed, and checks whether the cluster has settled.
 func (r *run) advanceHealing() error {
 	err := r.checkSettled()
 	if err == nil {
@@ -124,35 +124,8 @@ func (r *run) advanceHealing() error {
 			time.Until(time.Unix(0, scheduled.ScheduledAt)) > 2*time.Second {
 			_, _ = r.abortMove(r.names[0], config.PartitionID) // After a failure, the next call tries again.
 		}
-		if config.PartitionID == routing.SystemBucketID && r.isSystemBucketBlocked(config) {
-			for _, host := range r.machines {
-				r.diskBound.confirmIntactDisk(host)
-			}
-		}
 	}
 	return err
-}
-
-// isSystemBucketBlocked reports whether a system bucket with three sources has too few acceptors and a lost disk. R12
-// then has no recovery quorum, and only an operator can end the wait.
-func (r *run) isSystemBucketBlocked(config *routing.Config) bool {
-	var acceptors, lost routing.Set
-	for index := range config.GetOldSet().All() {
-		running := r.getMachine(config.Sources[index].Address).getNode()
-		if running == nil || running.Replicas.GetReplica(config.PartitionID) == nil {
-			return false
-		}
-		// Under the installed config, as the node itself reports: only the lost disk may have had the newest.
-		local := running.Replicas.GetReplica(config.PartitionID)
-		standing, installed := local.GetStanding(), local.GetConfig()
-		if installed.IsAcceptor(installed.FindIndex(config.Sources[index].NodeID), standing) {
-			acceptors |= routing.NewSet(index)
-		}
-		if standing.IsLost {
-			lost |= routing.NewSet(index)
-		}
-	}
-	return config.GetOldSet().Count() == routing.CopyCount && lost != 0 && !acceptors.HasMajorityOf(config.GetOldSet())
 }
 
 // checkAvailability reads every key back in full, and then lists and writes, with a new client. Late messages may still

@@ -1,0 +1,81 @@
+package reconfig
+
+import (
+	"context"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/workqueue"
+)
+
+// A forced config is not installed by a majority of its predecessor. Two sources that were down meanwhile would still form
+// a quorum under the old config, so a voter that restarts is suspended until it has looked for a later config (R11).
+
+// resumption checks the configs of the sources that were voters when the node started.
+type resumption struct {
+	*Reconfigurer
+	startedAt            time.Time
+	checks, systemChecks *workqueue.Queue[routing.PartitionID] // The checks of other buckets may wait for the system bucket.
+	suspended            []*replica.Replica
+}
+
+// suspendVoters must precede the node's first request.
+func (r *Reconfigurer) suspendVoters() *resumption {
+	s := &resumption{Reconfigurer: r, startedAt: time.Now()}
+	s.checks, s.systemChecks = workqueue.New(stepConcurrency, s.resumeSource), workqueue.New(1, s.resumeSource)
+	for _, local := range r.Replicas.ListReplicas() {
+		if local.IsVoter() && !local.GetConfig().IsView() {
+			local.SetSuspended(true)
+			s.suspended = append(s.suspended, local)
+		}
+	}
+	return s
+}
+
+// ResumeVoters starts the checks that end the suspension of this node's sources. It does not block.
+func (r *Reconfigurer) ResumeVoters() {
+	for _, local := range r.resumption.suspended {
+		if partitionID := local.GetConfig().PartitionID; partitionID == routing.SystemBucketID {
+			r.resumption.systemChecks.Add(partitionID)
+		} else {
+			r.resumption.checks.Add(partitionID)
+		}
+	}
+	r.resumption.suspended = nil
+}
+
+func (s *resumption) resumeSource(ctx context.Context, partitionID routing.PartitionID) time.Duration {
+	local := s.Replicas.GetReplica(partitionID)
+	config := local.GetConfig()
+	if s.Replicas.IsVoter(config) && !s.confirmWithPeers(ctx, config) && local.GetConfig() == config && s.checkDirectory(ctx, config) != nil {
+		return clock.AddJitter(min(max(time.Since(s.startedAt)/8, minRetryDelay), maxRetryDelay))
+	}
+	if local.GetConfig() != config {
+		return time.Nanosecond
+	}
+	local.SetSuspended(false)
+	return 0
+}
+
+// confirmWithPeers reports whether another source votes under config or has a confirmed disk, or all have installed no later one.
+func (s *resumption) confirmWithPeers(ctx context.Context, config *routing.Config) bool {
+	ctx, cancel := context.WithTimeout(ctx, peerRecoveryTimeout)
+	defer cancel()
+	others := config.GetMembers() &^ routing.NewSet(config.FindIndex(s.Caller.NodeID))
+	replies, err := s.Caller.Probe(ctx, config, others, func(replies *peer.Replies[wire.Vote]) bool { return replies.Voters|replies.Acceptors != 0 })
+	return err == nil || replies.Responders|selectSuspended(config, replies) == others
+}
+
+// selectSuspended returns the voters of config that have refused a probe because they are suspended.
+func selectSuspended(config *routing.Config, replies *peer.Replies[wire.Vote]) (suspended routing.Set) {
+	for index := range replies.Failed.All() {
+		if wire.GetStatus(replies.Errors[index]).Config.GetVersion() == config.Version {
+			suspended |= routing.NewSet(index)
+		}
+	}
+	return suspended
+}
