@@ -221,7 +221,6 @@ func (n *Node) installConfigs(configs ...*routing.Config) error {
 
 // resumeWork schedules the moves, recoveries and repairs that the stored state calls for.
 func (n *Node) resumeWork() error {
-	n.Reconfigurer.ResumeVoters()
 	// Nodes that restart together rarely propose for one bucket at once if each takes its buckets in another order.
 	replicas := n.Replicas.ListReplicas()
 	for _, index := range rand.Perm(len(replicas)) {

@@ -115,6 +115,7 @@ func (r *Reconfigurer) Close() {
 // Observe schedules the work that local's installed config calls for. It does not block.
 func (r *Reconfigurer) Observe(local *replica.Replica) {
 	r.WatchProposal(local)
+	r.resumption.scheduleCheck(local)
 	config := local.GetConfig()
 	if !config.IsView() && !r.Directory.IsRecorded(config) {
 		r.publications.AddAfter(config.PartitionID, clock.AddJitter(publicationDelay))

@@ -20,32 +20,28 @@ type resumption struct {
 	*Reconfigurer
 	startedAt            time.Time
 	checks, systemChecks *workqueue.Queue[routing.PartitionID] // The checks of other buckets may wait for the system bucket.
-	suspended            []*replica.Replica
 }
 
-// suspendVoters must precede the node's first request.
+// suspendVoters must precede the node's first request. Observe starts the checks.
 func (r *Reconfigurer) suspendVoters() *resumption {
 	s := &resumption{Reconfigurer: r, startedAt: time.Now()}
 	s.checks, s.systemChecks = workqueue.New(stepConcurrency, s.resumeSource), workqueue.New(1, s.resumeSource)
 	for _, local := range r.Replicas.ListReplicas() {
 		if local.IsVoter() && !local.GetConfig().IsView() {
 			local.SetSuspended(true)
-			s.suspended = append(s.suspended, local)
 		}
 	}
 	return s
 }
 
-// ResumeVoters starts the checks that end the suspension of this node's sources. It does not block.
-func (r *Reconfigurer) ResumeVoters() {
-	for _, local := range r.resumption.suspended {
-		if partitionID := local.GetConfig().PartitionID; partitionID == routing.SystemBucketID {
-			r.resumption.systemChecks.Add(partitionID)
-		} else {
-			r.resumption.checks.Add(partitionID)
-		}
+func (s *resumption) scheduleCheck(local *replica.Replica) {
+	switch partitionID := local.GetConfig().PartitionID; {
+	case !local.IsSuspended():
+	case partitionID == routing.SystemBucketID:
+		s.systemChecks.Add(partitionID)
+	default:
+		s.checks.Add(partitionID)
 	}
-	r.resumption.suspended = nil
 }
 
 func (s *resumption) resumeSource(ctx context.Context, partitionID routing.PartitionID) time.Duration {

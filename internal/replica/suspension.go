@@ -9,6 +9,9 @@ import (
 // its process until it has checked that no forced recovery has abandoned it (R11).
 func (r *Replica) SetSuspended(isSuspended bool) { r.isSuspended.Store(isSuspended) }
 
+// IsSuspended reports whether the source refuses fenced requests: see SetSuspended.
+func (r *Replica) IsSuspended() bool { return r.isSuspended.Load() }
+
 // newSuspendedError carries config, which shows the caller that the source knows no later one.
 func (r *Replica) newSuspendedError(config *routing.Config) error {
 	status := wire.NewError(wire.CodeUnavailable, "node %s has restarted, and has yet to confirm config version %d of bucket %s with its peers or the directory",

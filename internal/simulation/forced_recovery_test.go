@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -39,6 +40,9 @@ func (s *scenario) forceSystemRecovery() {
 		return running.Reconfigurer.ForceRecover(ctx, routing.SystemBucketID, s.getMachine("h").getDestination(), s.listDestinations([]string{"f", "g"}))
 	})
 	require.NoError(s.t, err)
+	s.waitForCondition("h serves", func() bool {
+		return !s.getMachine("h").getNode().Replicas.GetReplica(routing.SystemBucketID).IsSuspended()
+	})
 }
 
 func (s *scenario) waitForEveryDirectory(description string, isTrue func(*directory.Directory) bool) {
@@ -158,6 +162,10 @@ func TestForcedRecoveryFencesChildSources(t *testing.T) {
 		runSplitScenario(t, func(s *scenario) {
 			committed, held, waitForCommand := s.startRacingRecovery()
 			s.deliverToChildSources(committed)
+			s.waitForCheck(func() error {
+				child := committed.GetCarriedChild()
+				return errors.Join(s.getMachine("i").checkVoter(child), s.getMachine("j").checkVoter(child))
+			})
 			written := s.newPut(testKey)
 			require.NoError(t, s.newClientVia(time.Second, "j").writeObject(written))
 			held.releaseMessages()
