@@ -33,6 +33,9 @@ func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.
 		return nil, err
 	}
 	recoveries, candidates := make([]recovery, len(partitions)), snapshot.ListLiveCandidates()
+	if request.Name == routing.SystemBucketName {
+		candidates = append(candidates, s.listUnregisteredNodes(ctx)...)
+	}
 	var group errgroup.Group
 	group.SetLimit(partitionConcurrency)
 	for index, partition := range partitions {

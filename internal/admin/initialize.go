@@ -76,17 +76,31 @@ func (s *Service) initializeCluster(ctx context.Context, _ caller, request *admi
 }
 
 func (s *Service) listAddresses(ctx context.Context, _ caller, _ *empty) ([]adminapi.NodeIdentity, error) {
-	if err := s.options.Directory.Refresh(ctx); err != nil {
-		return nil, err
+	// Without the system bucket, the commands that recover it need the addresses that this node knows.
+	if !s.refreshDirectory(ctx) && len(s.listNodeRecords()) == 0 {
+		if err := s.options.Directory.Refresh(ctx); err != nil {
+			return nil, err
+		}
 	}
 	return s.listNodeIdentities(), nil
 }
 
 func (s *Service) listNodeIdentities() (nodes []adminapi.NodeIdentity) {
-	for _, record := range s.listNodeRecords() {
+	for _, record := range s.resolveAddresses(s.listNodeRecords()) {
 		nodes = append(nodes, newNodeIdentity(record))
 	}
 	return nodes
+}
+
+// resolveAddresses returns records with the addresses that the nodes have claimed since they last registered.
+func (s *Service) resolveAddresses(records []*directory.NodeRecord) []*directory.NodeRecord {
+	for index, record := range records {
+		if address := s.options.Addresses.Resolve(record.NodeID, record.Address); address != record.Address {
+			records[index] = new(*record)
+			records[index].Address = address
+		}
+	}
+	return records
 }
 
 // describeNodes returns the nodes at addresses, ordered by ID. All must answer, since any may hold a system bucket.

@@ -46,6 +46,8 @@ func (s *Service) listOperations() map[string]operation {
 		operationDescribe:               newOperation(forPeers, onAnyNode, s.describeNode),
 		operationJoin:                   newOperation(forPeers, onAnyNode, s.joinCluster),
 		operationPushRevocation:         newOperation(forPeers, onAnyNode, s.servePushRevocation),
+		operationAnnounceNode:           newOperation(forPeers, onAnyNode, s.serveAnnouncement),
+		operationListUnregistered:       newOperation(forPeers, onAnyNode, s.listAnnouncedNodes),
 		adminapi.OperationGetStatus:     newOperation(forClusterAdmins, onLeader, s.getStatus),
 		adminapi.OperationRebalance:     newOperation(forClusterAdmins, onLeader, s.rebalanceCluster),
 		adminapi.OperationUpdateLimits:  newOperation(forClusterAdmins, onLeader, s.updateLimits),

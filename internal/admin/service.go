@@ -60,6 +60,7 @@ type Service struct {
 	splits         directory.Table[placer.SplitRecord]
 	creation       creationCache
 	moveCandidates candidateCache
+	unregistered   unregisteredNodes
 	nodeCount      atomic.Int64 // At the last poll interval.
 	isPlacing      atomic.Bool  // This node leads, and has polled since it took over.
 	hasWork        atomic.Bool  // The placer's last pass left work.
@@ -117,7 +118,7 @@ func (s *Service) listPolledNodes() ([]routing.Destination, *routing.Config) {
 }
 
 func (s *Service) takeSnapshot() *monitor.Snapshot {
-	return &monitor.Snapshot{View: s.collector.GetView(), Nodes: s.options.Directory.Nodes.List(), Configs: s.options.Directory.ListPartitions(),
+	return &monitor.Snapshot{View: s.collector.GetView(), Nodes: s.resolveAddresses(s.options.Directory.Nodes.List()), Configs: s.options.Directory.ListPartitions(),
 		SystemConfig: s.options.Directory.GetSystemConfig(), Now: s.options.Clock(), DeadTimeout: s.options.DeadTimeout}
 }
 

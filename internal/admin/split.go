@@ -43,6 +43,9 @@ func (s *Service) splitBucket(ctx context.Context, principal caller, request *ad
 		previous = new(placer.SplitRecord)
 	}
 	points, err := s.chooseSplitPoints(ctx, request, partitions, previous.Points)
+	if err == nil {
+		err = placer.CheckSplitPoints(points)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -117,7 +117,9 @@ func (c *Coordinator) waitForWriteLimit(ctx context.Context, config *routing.Con
 	}
 	delay, isReserved := c.writeLimits.reserveWrite(config.PartitionID, byteCount, maxDelay)
 	if !isReserved || delay > 0 && clock.Sleep(ctx, delay) != nil {
-		return wire.NewError(wire.CodeOverloaded, "writes to bucket %s are limited until a copy has caught up with them; this one would wait %s", config.Name, delay)
+		status := wire.NewError(wire.CodeOverloaded, "writes to bucket %s are limited until a copy has caught up with them; this one would wait %s", config.Name, delay)
+		status.IsWriteLimit = true
+		return status
 	}
 	return nil
 }

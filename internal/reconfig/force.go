@@ -51,7 +51,9 @@ func (r *Reconfigurer) ForceRecover(ctx context.Context, partitionID routing.Par
 	}
 	// The survivor decides between concurrent calls, because it installs only one config of this version.
 	newer, err := r.Caller.ExchangeConfig(ctx, survivor.NodeID, survivor.Address, partitionID, forced)
-	if err != nil || newer != nil {
+	if wire.GetCode(err) == wire.CodeConflict { // The survivor has installed the commit of a split, which the next attempt fetches.
+		return r.ForceRecover(ctx, partitionID, survivor, destinations, destroyed...)
+	} else if err != nil || newer != nil {
 		return newer, err
 	}
 	r.Logger.Warn("forced a recovery", "config", forced.String(), "survivor", survivor.NodeID)

@@ -168,26 +168,3 @@ func (t *task) probeIncomingSources(ctx context.Context, config *routing.Config)
 	}
 	return err
 }
-
-// discardSource runs on a removed source. It deletes the data once a majority of the new set has installed this config,
-// the directory has recorded it, and the grace period has passed (R10).
-func (t *task) discardSource(ctx context.Context) (time.Duration, error) {
-	config := t.config
-	if t.discardableSince.IsZero() {
-		if config.Status != routing.StatusDeleted {
-			newSet := config.GetNewSet()
-			_, err := t.Caller.Probe(ctx, config, newSet, func(replies *peer.Replies[wire.Vote]) bool { return replies.Responders.HasMajorityOf(newSet) })
-			if err != nil {
-				return 0, err
-			}
-		}
-		if err := t.Directory.RecordConfig(ctx, config); err != nil {
-			return 0, err
-		}
-		t.discardableSince = time.Now()
-	}
-	if remaining := t.DiscardGrace - time.Since(t.discardableSince); remaining > 0 {
-		return remaining, nil
-	}
-	return minRetryDelay, t.local.Discard(config.Version) // The next step finds the bucket settled.
-}

@@ -56,6 +56,7 @@ type Reconfigurer struct {
 	systemSteps  *workqueue.Queue[routing.PartitionID] // Other buckets wait for the system bucket, so it must not queue behind them.
 	publications *workqueue.Queue[routing.PartitionID]
 	takeovers    *workqueue.Queue[wire.Fence]
+	discards     *workqueue.Queue[replacedSource]
 
 	directoryWait directoryWait
 	resumption    *resumption
@@ -91,6 +92,7 @@ func New(options Options, mux *wire.Mux) *Reconfigurer {
 	r.steps, r.systemSteps = workqueue.New(stepConcurrency, r.runStep), workqueue.New(1, r.runStep)
 	r.publications = workqueue.New(publicationConcurrency, r.publishConfig)
 	r.takeovers = workqueue.New(publicationConcurrency, r.finishProposal)
+	r.discards = workqueue.New(publicationConcurrency, r.discardReplacedSource)
 	r.resumption = r.suspendVoters()
 	options.Directory.OnStateChange = func(partitionID routing.PartitionID) {
 		if r.Replicas.GetReplica(partitionID) != nil {
@@ -109,6 +111,7 @@ func (r *Reconfigurer) Close() {
 	r.steps.Close()
 	r.systemSteps.Close()
 	r.takeovers.Close()
+	r.discards.Close()
 	r.publications.Close()
 }
 
@@ -116,6 +119,9 @@ func (r *Reconfigurer) Close() {
 func (r *Reconfigurer) Observe(local *replica.Replica) {
 	r.WatchProposal(local)
 	r.resumption.scheduleCheck(local)
+	for _, sourceID := range local.ListReplacedSources() {
+		r.discards.Add(replacedSource{local: local, sourceID: sourceID})
+	}
 	config := local.GetConfig()
 	if !config.IsView() && !r.Directory.IsRecorded(config) {
 		r.publications.AddAfter(config.PartitionID, clock.AddJitter(publicationDelay))

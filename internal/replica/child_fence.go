@@ -33,7 +33,7 @@ func (r *Registry) checkForcedInterval(installed *state, config *routing.Config)
 		return nil
 	}
 	if end := installed.Config.Interval.End; end != "" && config.Interval.Contains(end) {
-		return wire.NewError(wire.CodeConflict, "the split of bucket %s at %q has committed meanwhile; repeat the command", config.Name, end)
+		return wire.NewError(wire.CodeConflict, "the split of bucket %s at %q has committed meanwhile", config.Name, end)
 	}
 	return nil
 }

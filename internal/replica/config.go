@@ -86,7 +86,7 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 	next := &state{Config: config}
 	if r.pending != nil {
 		next.SourceID, next.StoredEnd, next.DamageCount = r.pending.SourceID, r.pending.StoredEnd, r.pending.DamageCount
-		if config.IsView() {
+		if next.ReplacedIDs = r.pending.ReplacedIDs; config.IsView() {
 			next.Survivor = r.pending.Survivor
 		}
 	}
@@ -96,7 +96,10 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 			pendingID = source.ID
 		}
 		if next.SourceID != source.ID {
-			r.dropData(transaction)
+			if next.SourceID != 0 {
+				r.dropSourceRecords(transaction)
+				next.ReplacedIDs = append(slices.Clip(next.ReplacedIDs), next.SourceID)
+			}
 			next.SourceID, next.StoredEnd, next.DamageCount = source.ID, config.Interval.End, r.registry.identity.DamageCount
 		}
 		if !config.IsView() {
@@ -139,10 +142,14 @@ func (r *Replica) saveState(transaction *storage.Transaction, next *state) {
 }
 
 func (r *Replica) dropData(transaction *storage.Transaction) {
-	if r.pending == nil || r.pending.SourceID == 0 {
-		return
+	if r.pending.SourceID != 0 {
+		transaction.DropSource(r.pending.SourceID)
+		r.dropSourceRecords(transaction)
 	}
-	transaction.DropSource(r.pending.SourceID)
+}
+
+// dropSourceRecords deletes the cursors and the promises, which are valid only for the current source's data.
+func (r *Replica) dropSourceRecords(transaction *storage.Transaction) {
 	transaction.DeleteRecord(cursorPrefix + r.partitionID.String())
 	for key := range r.instances {
 		r.dropPromises(transaction, key)
@@ -163,7 +170,7 @@ func (r *Replica) Discard(version uint64) error {
 		if config := r.pending.Config; config.Version == version && (config.IsView() || config.FindIndex(r.registry.nodeID) < 0) {
 			transaction.AllowClass(storage.ClassReclaim)
 			r.dropData(transaction)
-			r.saveState(transaction, &state{Config: config})
+			r.saveState(transaction, &state{Config: config, ReplacedIDs: r.pending.ReplacedIDs})
 		}
 		return nil
 	})

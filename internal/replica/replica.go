@@ -139,7 +139,7 @@ func (r *Replica) readFenced(version uint64, read func(routing.SourceID) error) 
 	if err := r.checkFence(r.durable.Load(), version); err != nil {
 		return err
 	}
-	// The install of a new source drops the old one's rows from the index before durable changes.
+	// A discard drops the rows from the index before durable changes.
 	if routing.SourceID(r.pendingSourceID.Load()) != before.SourceID {
 		return wire.NewError(wire.CodeUnavailable, "node %s is replacing its source of config version %d", r.registry.nodeID, version)
 	}

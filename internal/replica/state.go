@@ -29,6 +29,8 @@ type state struct {
 	// Survivor is set while a child source refuses the child's configs, because a forced recovery of the parent from that
 	// node may override them (R14).
 	Survivor routing.NodeID
+	// ReplacedIDs are the removed sources that had not been discarded when a config gave this node another one.
+	ReplacedIDs []routing.SourceID
 }
 
 // cursorRecord holds a source's positions in its peers' feeds. It is valid only for the data that it was saved with.

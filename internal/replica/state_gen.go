@@ -100,8 +100,8 @@ func (z *cursorRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	if z.Config == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -136,6 +136,14 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Survivor")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReplacedIDs)))
+	for za0001 := range z.ReplacedIDs {
+		o, err = z.ReplacedIDs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacedIDs", za0001)
+			return
+		}
 	}
 	return
 }
@@ -227,6 +235,27 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplacedIDs")
+			return
+		}
+		if cap(z.ReplacedIDs) >= int(zb0002) {
+			z.ReplacedIDs = (z.ReplacedIDs)[:zb0002]
+		} else {
+			z.ReplacedIDs = make([]routing.SourceID, zb0002)
+		}
+		for za0001 := range z.ReplacedIDs {
+			bts, err = z.ReplacedIDs[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReplacedIDs", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -253,6 +282,9 @@ func (z *state) Msgsize() (s int) {
 	} else {
 		s += z.AcceptedValue.Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.StoredEnd) + msgp.Uint64Size + z.Survivor.Msgsize()
+	s += msgp.StringPrefixSize + len(z.StoredEnd) + msgp.Uint64Size + z.Survivor.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.ReplacedIDs {
+		s += z.ReplacedIDs[za0001].Msgsize()
+	}
 	return
 }

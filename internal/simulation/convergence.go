@@ -142,7 +142,8 @@ func (c *cluster) checkDiscarded() error {
 		}
 		for _, local := range running.Replicas.ListReplicas() {
 			installed := local.GetConfig()
-			if newest := c.monitor.getNewestByID(installed.PartitionID); local.HasData() && (newest == nil || newest.FindSource(host.getNodeID()) == nil) {
+			if newest := c.monitor.getNewestByID(installed.PartitionID); len(local.ListReplacedSources()) > 0 ||
+				local.HasData() && (newest == nil || newest.FindSource(host.getNodeID()) == nil) {
 				return fmt.Errorf("node %s has not discarded its copy of %v%s", host.name, installed, c.describeProgress(installed))
 			}
 		}

@@ -70,6 +70,7 @@ type Status struct {
 	Config           *routing.Config // Set when the node has a newer config than the request named.
 	RetryAfterMicros uint32
 	Hints            *Hints
+	IsWriteLimit     bool // CodeOverloaded is due to the write limit of a transfer, not to the node's load.
 }
 
 func (s *Status) Error() string {

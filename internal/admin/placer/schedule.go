@@ -215,7 +215,7 @@ func (p *pass) inspectBucket(config *routing.Config, from routing.NodeID, reason
 	case p.isDeferred(config.PartitionID):
 	case config.IsSplitting():
 		p.waitReasons[from] = cmp.Or(p.waitReasons[from], fmt.Sprintf("bucket %s moves after its split at %q", config.Name, config.Split.Point))
-	case config.IsMoving() && (!isRebuilding(config) || !reason.isRepair()):
+	case config.IsMoving() && (!isRebuilding(config) || !reason.isRepair() && config.FindSource(from).State != routing.StateJoining):
 		p.adjustMove(config, from, reason)
 	default:
 		voters := p.SelectVoters(config) &^ p.SelectLagging(config)

@@ -1,0 +1,63 @@
+package reconfig
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// discardSource runs on a removed source. It deletes the data once the removal is confirmed and the grace period has passed (R10).
+func (t *task) discardSource(ctx context.Context) (time.Duration, error) {
+	if t.discardableSince.IsZero() {
+		if err := t.confirmRemoval(ctx, t.config); err != nil {
+			return 0, err
+		}
+		t.discardableSince = time.Now()
+	}
+	if remaining := t.DiscardGrace - time.Since(t.discardableSince); remaining > 0 {
+		return remaining, nil
+	}
+	return minRetryDelay, t.local.Discard(t.config.Version) // The next step finds the bucket settled.
+}
+
+// confirmRemoval returns once a majority of the new set has installed config, and the directory has recorded it.
+func (r *Reconfigurer) confirmRemoval(ctx context.Context, config *routing.Config) error {
+	if config.Status != routing.StatusDeleted {
+		newSet := config.GetNewSet()
+		_, err := r.Caller.Probe(ctx, config, newSet, func(replies *peer.Replies[wire.Vote]) bool { return replies.Responders.HasMajorityOf(newSet) })
+		if err != nil {
+			return err
+		}
+	}
+	return r.Directory.RecordConfig(ctx, config)
+}
+
+// replacedSource is a removed source on a node that has another source of the partition since.
+type replacedSource struct {
+	local         *replica.Replica
+	sourceID      routing.SourceID
+	hasGraceEnded bool
+}
+
+// discardReplacedSource is discardSource for source. It runs beside the steps of the node's new source.
+func (r *Reconfigurer) discardReplacedSource(ctx context.Context, source replacedSource) time.Duration {
+	var err error
+	if !slices.Contains(source.local.ListReplacedSources(), source.sourceID) {
+		return 0
+	} else if source.hasGraceEnded {
+		err = source.local.DiscardReplacedSource(source.sourceID)
+	} else if err = r.confirmRemoval(ctx, source.local.GetConfig()); err == nil {
+		source.hasGraceEnded = true
+		r.discards.AddAfter(source, r.DiscardGrace)
+	}
+	if err != nil {
+		return clock.AddJitter(maxRetryDelay)
+	}
+	return 0
+}
