@@ -178,7 +178,6 @@ func (o *operation) runAttempts(ctx context.Context, now time.Time) (uint64, *wi
 			timeout = min(timeout, linkSampleInterval)
 		}
 		if result := o.waitForResult(ctx, timeout); result != nil {
-			o.extendLimitedUpload(ctx, result.status)
 			if configVersion, failure, isFinal := o.handleResult(result, time.Now()); isFinal {
 				return configVersion, failure
 			}

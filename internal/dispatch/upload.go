@@ -114,7 +114,7 @@ func (d *Dispatcher) PutChunk(ctx context.Context, bucket, key string, id object
 	c := createPutChunkCall(&wire.PutChunkRequest{Chunk: id, Checksum: object.ComputeChecksum(chunk.Bytes), Key: key}, chunk.Bytes)
 	c.bucketName, c.deadline, c.buffer = bucket, d.computeDeadline(ctx), chunk.Buffer
 	defer c.buffer.Release()
-	_, err := d.executeCall(ctx, c)
+	_, err := d.executeUploadStep(ctx, c)
 	return err
 }
 

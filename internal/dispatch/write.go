@@ -107,7 +107,11 @@ func (d *Dispatcher) putEntry(ctx context.Context, bucket string, token wire.Tok
 	if d.options.PinConfig == nil { // The puts of a pinned client must also reach the sources that redirect.
 		c.preferred = issuer
 	}
-	configVersion, err := d.executeCall(ctx, c)
+	execute := d.executeCall
+	if len(entry.Extents) > 0 {
+		execute = d.executeUploadStep
+	}
+	configVersion, err := execute(ctx, c)
 	if err != nil {
 		return WriteResult{}, err
 	}

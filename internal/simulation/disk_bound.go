@@ -17,7 +17,7 @@ type diskBound struct {
 	mutex   sync.Mutex
 	damaged []*machine // Whose disks have lost data, and may not have recovered.
 	// isCreationPending is set while a bucket may yet be created with the incarnations that its creator has read. A
-	// source whose node has lost that incarnation starts as lost, and two of those would exceed the bound.
+	// source whose node has lost that incarnation starts as lost, so a damaged disk does not count as recovered meanwhile.
 	isCreationPending bool
 }
 
@@ -26,7 +26,7 @@ func (b *diskBound) permitLoss(host *machine, injectLoss func()) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	others := slices.DeleteFunc(slices.Clone(b.listDamagedMachines()), func(damaged *machine) bool { return damaged == host })
-	if len(others) > 1 || len(others) == 1 && b.isDependent(others[0], host) || b.isCreationPending || b.isOtherSourceLost(host) {
+	if len(others) > 1 || len(others) == 1 && (b.isCreationPending || b.isDependent(others[0], host)) {
 		return false
 	}
 	if len(others) > 0 {
@@ -56,18 +56,6 @@ func (b *diskBound) selectDestinations(names []string) []string {
 	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(b.damaged, b.cluster.getMachine(name)) })
 }
 
-// isOtherSourceLost reports whether a source that is not on host has yet to recover from a loss. A bucket that was
-// created with an incarnation from before the last loss has one, although that machine had recovered by then.
-func (b *diskBound) isOtherSourceLost(host *machine) bool {
-	partitionIDs := b.cluster.monitor.listPartitionsOf(host.getNodeID())
-	for _, config := range b.cluster.monitor.listNewestConfigs() {
-		if (!b.isPerPartition || slices.Contains(partitionIDs, config.PartitionID)) && config.SelectSources(func(source *routing.Source) bool { return source.IsLost && source.NodeID != host.getNodeID() }) != 0 {
-			return true
-		}
-	}
-	return false
-}
-
 func (b *diskBound) setCreationPending(isPending bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -89,7 +77,7 @@ func (b *diskBound) listDamagedMachines() []*machine {
 	b.cluster.observeMachines()
 	configs := b.cluster.monitor.listNewestConfigs()
 	b.damaged = slices.DeleteFunc(b.damaged, func(damaged *machine) bool {
-		return !damaged.hasBitRot.Load() && !slices.ContainsFunc(configs, func(config *routing.Config) bool { return !b.hasRecovered(damaged, config) })
+		return !damaged.hasBitRot.Load() && !b.isCreationPending && !slices.ContainsFunc(configs, func(config *routing.Config) bool { return !b.hasRecovered(damaged, config) })
 	})
 	return b.damaged
 }
