@@ -220,24 +220,26 @@ func TestRestartedSourcesResume(t *testing.T) {
 
 // a and b keep running behind a partition, which the operator has mistaken for their destruction.
 func TestAbandonedSourcesBehindPartitionLoseTheirQuorum(t *testing.T) {
+	var err error
 	runScenario(t, func(s *scenario) {
 		abandoned := s.getConfig()
 		s.isolateMachines("a", "b")
 		require.NoError(t, s.forceRecovery("c", "d", "e"))
 		s.waitForSources("cde")
 		time.Sleep(observationTime)
-		_, err := s.getMachine("a").getNode().Directory.ConfirmOpen(t.Context(), abandoned)
-		knownbug.ExpectFailure(t, "Sources that are cut off during a forced recovery go on serving", func(t require.TestingT) { require.Error(t, err) })
+		_, err = s.getMachine("a").getNode().Directory.ConfirmOpen(s.t.Context(), abandoned)
 	})
+	knownbug.ExpectFailure(t, "Sources that are cut off during a forced recovery go on serving", func(t require.TestingT) { require.Error(t, err) })
 }
 
 func TestForcedRecoveryWorksWithoutSystemBucket(t *testing.T) {
+	var err error
 	runScenario(t, func(s *scenario) {
 		s.crashMachines("a", "b", "f", "g")
-		err := s.forceRecovery("c", "d", "e")
-		if err != nil {
-			require.ErrorContains(t, err, "it must be recovered first")
-		}
-		knownbug.ExpectFailure(t, "A forced recovery needs the system bucket", func(t require.TestingT) { require.NoError(t, err) })
+		err = s.forceRecovery("c", "d", "e")
 	})
+	if err != nil {
+		require.ErrorContains(t, err, "it must be recovered first")
+	}
+	knownbug.ExpectFailure(t, "A forced recovery needs the system bucket", func(t require.TestingT) { require.NoError(t, err) })
 }
