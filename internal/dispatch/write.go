@@ -143,7 +143,7 @@ func (d *Dispatcher) putEntry(ctx context.Context, bucket string, request *wire.
 		c.preferred = issuer
 	}
 	execute := d.executeCall
-	if len(entry.Extents) > 0 {
+	if !request.Entry.IsInline() {
 		execute = d.executeUploadStep
 	}
 	configVersion, err := execute(ctx, c)

@@ -86,6 +86,11 @@ func (r *Reconfigurer) includeCommittedChild(ctx context.Context, config *routin
 
 // deleteSuperseded deletes a bucket that has lost its name. It would otherwise go on serving the clients that hold its config.
 func (t *task) deleteSuperseded(ctx context.Context) (time.Duration, error) {
+	if t.config.Status == routing.StatusOpen {
+		return t.proposeSuccessor(ctx, t.config.ChangeStatus(routing.StatusSealed))
+	} else if err := t.PropagateState(ctx, t.config); err != nil {
+		return 0, err
+	}
 	t.Logger.Warn("deleting a bucket whose name was reused after a forced recovery of the system bucket", "config", t.config.String())
 	return t.proposeSuccessor(ctx, t.config.ChangeStatus(routing.StatusDeleted))
 }

@@ -110,7 +110,7 @@ func TestBucketWhoseNameWasLostYieldsToLaterBucket(t *testing.T) {
 		s.startMachines("a", "b", "c")
 		s.waitForEveryDirectory("the name has one bucket", func(copied *directory.Directory) bool {
 			known := copied.GetConfig(lost.PartitionID)
-			return copied.GetConfigByName(lostBucket).PartitionID == later.PartitionID && known != nil && known.Status == routing.StatusDeleted
+			return copied.GetConfigByName(lostBucket).IsEqual(later) && known != nil && known.Status == routing.StatusDeleted
 		})
 		s.healCluster()
 	})
