@@ -15,16 +15,12 @@ const operatorAbortReason = "an operator requested it"
 // abortMove cancels the requested splits of a bucket, and aborts the moves and the splits of all its partitions.
 func (s *Service) abortMove(ctx context.Context, _ caller, request *adminapi.BucketRequest) (*adminapi.Change, error) {
 	isCancelled, cancelErr := s.cancelSplits(ctx, request.Name)
-	isAbortable := func(config *routing.Config) bool { return isCancelled || isTransferring(config) || isAborted(config) }
 	idleErr := wire.NewError(wire.CodePreconditionFailed, "bucket %s is not moving or splitting", request.Name)
 	configs, err := s.proposeToPartitions(ctx, request.Name, func(partitions []polledPartition) (selected []*routing.Config, _ error) {
 		for _, partition := range partitions {
 			if config := partition.config; isTransferring(config) || config.HasQuorum(partition.view.SelectVoters(config)) {
 				selected = append(selected, config)
 			}
-		}
-		if !slices.ContainsFunc(selected, isAbortable) {
-			return nil, idleErr
 		}
 		return selected, nil
 	}, func(current *routing.Config) (successor *routing.Config, err error) {
@@ -33,8 +29,6 @@ func (s *Service) abortMove(ctx context.Context, _ caller, request *adminapi.Buc
 			successor, err = current.AbortMove(operatorAbortReason, now)
 		case current.IsSplitting():
 			successor, err = current.AbortSplit(operatorAbortReason, now)
-		case current.Interval.IsWhole() && !isAbortable(current):
-			return nil, idleErr
 		default:
 			return current.CreateSuccessor(), nil // Fences the proposal of an abandoned command, or of a cancelled split.
 		}

@@ -1,131 +1,14 @@
 package admin
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"math/rand/v2"
-	"slices"
-	"sync"
-	"time"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
-	"github.com/reelhouse/reelstore/internal/admin/monitor"
 	"github.com/reelhouse/reelstore/internal/directory"
-	"github.com/reelhouse/reelstore/internal/placement"
 	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
-
-// chooserLifetime is how long creations share one count of the sources per node.
-const chooserLifetime = time.Second
-
-// creationCache spares each creation a scan of all configs.
-type creationCache struct {
-	mutex     sync.Mutex
-	chooser   *placement.Chooser
-	expiresAt time.Time
-}
-
-func (c *creationCache) expireChooser() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.expiresAt = time.Time{}
-}
-
-// CreateBucket creates a bucket on nodes that it chooses. The caller has checked the right of creator to do so.
-func (s *Service) CreateBucket(ctx context.Context, name string, creator *directory.AccessKey) (*routing.Config, error) {
-	return s.createBucketOnChosenNodes(ctx, &adminapi.CreateBucketRequest{Name: name, RequestID: rand.Uint64()}, creator)
-}
-
-func (s *Service) createBucketOnChosenNodes(ctx context.Context, request *adminapi.CreateBucketRequest, creator *directory.AccessKey) (*routing.Config, error) {
-	if err := routing.ValidateBucketName(request.Name); err != nil {
-		return nil, wire.WrapInvalid(err)
-	}
-	destinations, err := s.chooseSources()
-	if err != nil {
-		// Nodes may have joined, started to drain or restarted since the cache was filled.
-		if err := s.options.Directory.Refresh(ctx); err != nil {
-			return nil, err
-		}
-		s.creation.expireChooser()
-		if destinations, err = s.chooseSources(); err != nil {
-			return nil, wire.NewError(wire.CodeUnavailable, "create bucket %s: %v", request.Name, err)
-		}
-	}
-	return s.options.Directory.CreateBucketOnce(ctx, request.Name, request.RequestID, creator, destinations, request.PartitionBy == adminapi.PartitionByHash)
-}
-
-var errNodeChanged = errors.New("a node changed during the placement")
-
-func (s *Service) chooseSources() ([]routing.Destination, error) {
-	s.creation.mutex.Lock()
-	defer s.creation.mutex.Unlock()
-	if now := time.Now(); now.After(s.creation.expiresAt) {
-		s.creation.chooser = placement.NewChooser(s.listCreationCandidates(), rand.New(rand.NewPCG(rand.Uint64(), 0)))
-		s.creation.expiresAt = now.Add(chooserLifetime)
-	}
-	destinations, err := s.creation.chooser.ChooseSources()
-	for _, destination := range destinations {
-		if record, isFound := s.options.Directory.Nodes.Get(string(destination.NodeID)); !isFound || record.IsDraining || record.IsRemoved || record.Destination != destination {
-			return nil, errNodeChanged
-		}
-	}
-	return destinations, err
-}
-
-// listCreationCandidates uses the leader's advisory in place of load reports, which only the leader has.
-func (s *Service) listCreationCandidates() []*placement.Node {
-	snapshot := s.takeSnapshot()
-	snapshot.View = monitor.View{}
-	candidates := snapshot.ListCandidates()
-	for _, node := range candidates {
-		downSince := s.leadership.GetDownSince(node.NodeID)
-		node.IsDown, node.SpareBytes = !downSince.IsZero(), s.leadership.EstimateSpareBytes(node.NodeID)
-		if node.IsDown && time.Since(downSince) >= s.options.DeadTimeout {
-			node.SpareBytes = -1 // The chooser takes such a node only if it finds too few others.
-		}
-	}
-	return candidates
-}
-
-func (s *Service) serveCreateBucket(ctx context.Context, principal caller, request *adminapi.CreateBucketRequest) (reply adminapi.Config, err error) {
-	if err := principal.checkRight(request.Name, directory.RightAdmin); err != nil {
-		return reply, err
-	}
-	if !slices.Contains([]adminapi.Partitioning{"", adminapi.PartitionByRange, adminapi.PartitionByHash}, request.PartitionBy) {
-		return reply, wire.NewError(wire.CodeInvalid, "a bucket is partitioned by %s or by %s; got %q", adminapi.PartitionByRange, adminapi.PartitionByHash, request.PartitionBy)
-	}
-	var config *routing.Config
-	if request.RequestID = cmp.Or(request.RequestID, rand.Uint64()); len(request.NodeIDs) == 0 {
-		config, err = s.createBucketOnChosenNodes(ctx, request, principal.key)
-	} else if err = principal.checkRight(directory.AllBuckets, directory.RightAdmin); err == nil {
-		config, err = s.createBucketOnNodes(ctx, request)
-	}
-	if err != nil {
-		return reply, err
-	}
-	return adminapi.NewConfig(config), nil
-}
-
-func (s *Service) createBucketOnNodes(ctx context.Context, request *adminapi.CreateBucketRequest) (*routing.Config, error) {
-	if len(request.NodeIDs) != routing.CopyCount {
-		return nil, wire.NewError(wire.CodeInvalid, "a bucket has %d sources; got %d node IDs", routing.CopyCount, len(request.NodeIDs))
-	}
-	var destinations []routing.Destination
-	for index, nodeID := range request.NodeIDs {
-		if slices.Index(request.NodeIDs, nodeID) != index {
-			return nil, wire.NewError(wire.CodeInvalid, "node %q is named twice; a bucket needs %d distinct nodes", nodeID, routing.CopyCount)
-		}
-		destination, err := s.findDestination(ctx, nodeID)
-		if err != nil {
-			return nil, err
-		}
-		destinations = append(destinations, destination)
-	}
-	return s.options.Directory.CreateBucketOnce(ctx, request.Name, request.RequestID, nil, destinations, request.PartitionBy == adminapi.PartitionByHash)
-}
 
 // DeleteBucket deletes an empty bucket (R13). The caller has checked the right to do so.
 func (s *Service) DeleteBucket(ctx context.Context, name string) error {
@@ -134,7 +17,7 @@ func (s *Service) DeleteBucket(ctx context.Context, name string) error {
 
 func (s *Service) deleteBucket(ctx context.Context, request *adminapi.DeleteBucketRequest) error {
 	// An earlier bucket of this name is deleted already, so the request would succeed and leave the current one.
-	config, err := s.options.Directory.ReadName(ctx, request.Name)
+	config, err := s.readNameAfterFence(ctx, request.Name)
 	if err != nil {
 		return err
 	}
@@ -145,6 +28,18 @@ func (s *Service) deleteBucket(ctx context.Context, request *adminapi.DeleteBuck
 		return err
 	}
 	return s.options.Reconfigurer.DeleteBucket(ctx, config.PartitionID)
+}
+
+// readNameAfterFence is Directory.ReadName, but reports a free name only once no earlier command can take it.
+func (s *Service) readNameAfterFence(ctx context.Context, name string) (*routing.Config, error) {
+	config, err := s.options.Directory.ReadName(ctx, name)
+	if wire.GetCode(err) != wire.CodeNoSuchBucket || routing.ValidateBucketName(name) != nil {
+		return config, err
+	}
+	if err := s.options.Directory.FenceCreation(ctx, name); err != nil {
+		return nil, wire.NewError(wire.CodeUnavailable, "an earlier creation of bucket %s is undecided: %v", name, err)
+	}
+	return s.options.Directory.ReadName(ctx, name)
 }
 
 func (s *Service) serveDeleteBucket(ctx context.Context, principal caller, request *adminapi.DeleteBucketRequest) (empty, error) {

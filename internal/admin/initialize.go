@@ -216,17 +216,6 @@ func (s *Service) createFirstKey(ctx context.Context) (*directory.AccessKey, err
 		return nil, err
 	}
 	key.ID = first.AccessKey
-	var stored *directory.AccessKey
-	err = s.options.Directory.AccessKeys.Update(ctx, key.ID, func(current *directory.AccessKey) (*directory.AccessKey, error) {
-		if stored = current; current != nil {
-			return current, nil
-		}
-		if _, err := s.options.Directory.ReadRevocation(ctx, key.ID); wire.GetCode(err) != wire.CodeNotFound {
-			stored = new(directory.AccessKey)
-			return nil, err
-		}
-		stored = key
-		return key, nil
-	})
-	return stored, err
+	stored, err := s.storeKeyOnce(ctx, key)
+	return cmp.Or(stored, new(directory.AccessKey)), err
 }

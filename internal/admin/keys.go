@@ -33,14 +33,34 @@ func (s *Service) createKey(ctx context.Context, _ caller, request *adminapi.Cre
 	if err := s.bindRights(ctx, key); err != nil {
 		return nil, err
 	}
-	key.ID, key.Secret = auth.GenerateAccessKey()
-	if err := s.options.Directory.AccessKeys.Update(ctx, key.ID, func(*directory.AccessKey) (*directory.AccessKey, error) { return key, nil }); err != nil {
+	if key.ID, key.Secret = auth.GenerateAccessKey(); request.RequestID != "" {
+		key.ID = auth.DeriveAccessKeyID(request.RequestID)
+	}
+	stored, err := s.storeKeyOnce(ctx, key)
+	if err != nil {
 		return nil, err
+	} else if stored == nil {
+		return nil, wire.NewError(wire.CodeConflict, "access key %s was created by this request, and has been revoked since", key.ID)
 	}
 	s.options.Logger.Info("access key created", "access_key", key.ID)
-	reply := s.describeKey(key)
-	reply.SecretKey = key.Secret
+	reply := s.describeKey(stored)
+	reply.SecretKey = stored.Secret
 	return &reply, nil
+}
+
+// storeKeyOnce stores key unless its ID has been used. It returns the key with that ID, or nil if that has been revoked.
+func (s *Service) storeKeyOnce(ctx context.Context, key *directory.AccessKey) (stored *directory.AccessKey, err error) {
+	err = s.options.Directory.AccessKeys.Update(ctx, key.ID, func(current *directory.AccessKey) (*directory.AccessKey, error) {
+		if stored = current; current != nil {
+			return current, nil
+		}
+		if _, err := s.options.Directory.ReadRevocation(ctx, key.ID); wire.GetCode(err) != wire.CodeNotFound {
+			return nil, err
+		}
+		stored = key
+		return key, nil
+	})
+	return stored, err
 }
 
 // bindRights limits each right of key to the bucket that has the name or, if there is none, to the next one that gets it.

@@ -33,10 +33,12 @@ func (s *Service) moveBucket(ctx context.Context, _ caller, request *adminapi.Mo
 	configs, err := s.proposeMoves(ctx, request, func(current *routing.Config) (*routing.Config, error) {
 		now := s.options.Clock().UnixNano()
 		switch err := checkMove(current, request); {
-		case err != nil || current.IsSplitting() || current.FindSource(request.From) == nil:
+		case err != nil || current.IsSplitting():
 			return nil, err
-		case current.IsMoving():
-			return placer.PlanReschedule(current.Move, switchAt, now)(current)
+		case current.IsMoving() || current.FindSource(request.From) == nil:
+			// An unchanged successor fences the proposal of an abandoned command.
+			rescheduled, err := placer.PlanReschedule(current.Move, switchAt, now)(current)
+			return cmp.Or(rescheduled, current.CreateSuccessor()), err
 		}
 		destination, err := s.chooseMoveDestination(ctx, current, request, pollNodes)
 		if err != nil {

@@ -44,6 +44,11 @@ func (s *Service) drainNode(ctx context.Context, principal caller, request *admi
 	if err := s.placer.UpdateDrain(ctx, request); err != nil {
 		return nil, err
 	}
+	if !request.ShouldCancel { // The status also reports the end of a drain, and fences nothing.
+		if err := s.options.Directory.FenceCreations(ctx); err != nil {
+			return nil, wire.NewError(wire.CodeOutcomeUnknown, "node %s is draining, but the creations in progress are not fenced: %v", request.NodeID, err)
+		}
+	}
 	s.options.Logger.Info("drain updated", "node_id", request.NodeID, "at", request.At, "is_cancelled", request.ShouldCancel)
 	defer s.workSignal.notifyWaiter()
 	return s.getDrain(ctx, principal, &adminapi.NodeRequest{NodeID: request.NodeID})
@@ -79,11 +84,24 @@ func (s *Service) getDrain(ctx context.Context, _ caller, request *adminapi.Node
 	if err != nil {
 		return nil, err
 	}
-	return &s.placer.MeasureDrains(snapshot, []*directory.NodeRecord{record}, isDirectoryAvailable)[0], nil
+	records := []*directory.NodeRecord{record}
+	if drain := &s.placer.MeasureDrains(snapshot, records, isDirectoryAvailable)[0]; !drain.IsDone {
+		return drain, nil
+	}
+	// Whatever has read the node's record before the drain is in the directory after this, or cannot add a voter any more.
+	if err := s.options.Directory.FenceCreations(ctx); err != nil {
+		return nil, err
+	}
+	return &s.placer.MeasureDrains(s.placer.TakeSnapshot(), records, true)[0], nil
 }
 
 func (s *Service) removeNode(ctx context.Context, principal caller, request *adminapi.NodeRequest) (empty, error) {
 	drain, err := s.getDrain(ctx, principal, request)
+	if err == nil && drain.IsDone && !drain.IsDraining { // The node is down, and new buckets may still choose it.
+		if err = s.placer.UpdateDrain(ctx, &adminapi.DrainRequest{NodeID: request.NodeID}); err == nil {
+			drain, err = s.getDrain(ctx, principal, request)
+		}
+	}
 	switch {
 	case err != nil:
 		return empty{}, err
@@ -95,9 +113,10 @@ func (s *Service) removeNode(ctx context.Context, principal caller, request *adm
 	}
 	s.options.Logger.Info("removing a node", "node_id", request.NodeID)
 	return empty{}, s.options.Directory.Nodes.Update(ctx, string(request.NodeID), func(record *directory.NodeRecord) (*directory.NodeRecord, error) {
-		if record != nil {
-			record.IsRemoved, record.IsDraining, record.DrainAt = true, false, 0
+		if record == nil || !record.IsDraining && !record.IsRemoved {
+			return nil, wire.NewError(wire.CodeNotEmpty, "the drain of node %s was cancelled during its removal", request.NodeID)
 		}
+		record.IsRemoved, record.IsDraining, record.DrainAt = true, false, 0
 		return record, nil
 	})
 }

@@ -46,10 +46,13 @@ func (s *Service) splitBucket(ctx context.Context, principal caller, request *ad
 	if err != nil {
 		return nil, err
 	}
-	if !slices.Equal(points, previous.Points) {
+	if len(points) > 0 { // Writing equal points fences an abandoned abort.
 		err = s.splits.Update(ctx, root.PartitionID.String(), func(current *placer.SplitRecord) (*placer.SplitRecord, error) {
 			if current != nil && current.Revision != previous.Revision {
 				return nil, wire.NewError(wire.CodeUnavailable, "another request has changed the splits of bucket %s", request.Name)
+			}
+			if current != nil && slices.Equal(points, current.Points) {
+				return current, nil
 			}
 			return &placer.SplitRecord{BucketID: root.PartitionID, Revision: routing.DrawID[uint64](), Points: points}, nil
 		})
@@ -165,15 +168,19 @@ func (s *Service) getSplitProgress(ctx context.Context, _ caller, previous *admi
 // cancelSplits deletes the SplitRecord of the bucket called name, and reports whether it had one. It does nothing while
 // the system bucket is down, unless this node knows of a record.
 func (s *Service) cancelSplits(ctx context.Context, name string) (isCancelled bool, err error) {
-	s.refreshDirectory(ctx)
+	isDirectoryAvailable := s.refreshDirectory(ctx)
 	root := s.options.Directory.GetConfigByName(name)
 	if root == nil {
 		return false, nil
 	}
-	if _, isFound := s.splits.Get(root.PartitionID.String()); !isFound {
+	if _, isCancelled = s.splits.Get(root.PartitionID.String()); !isCancelled && !isDirectoryAvailable {
 		return false, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, cancellationTimeout)
 	defer cancel()
-	return true, s.splits.Update(ctx, root.PartitionID.String(), func(*placer.SplitRecord) (*placer.SplitRecord, error) { return nil, nil })
+	err = s.splits.Update(ctx, root.PartitionID.String(), func(current *placer.SplitRecord) (*placer.SplitRecord, error) {
+		isCancelled = isCancelled || current != nil // The deletion of an absent record fences an abandoned request.
+		return nil, nil
+	})
+	return isCancelled, err
 }

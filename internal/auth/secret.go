@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/base32"
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
@@ -65,4 +66,10 @@ func GenerateAccessKey() (id, secret string) {
 	random := GenerateSecret()
 	// The prefix keeps a command line from parsing the secret as a flag.
 	return "RS" + rand.Text()[:18], "s" + base64.RawURLEncoding.EncodeToString(random[:])[:39]
+}
+
+// DeriveAccessKeyID returns an ID in the format of GenerateAccessKey that does not reveal requestID.
+func DeriveAccessKeyID(requestID string) string {
+	digest := sha256.Sum256([]byte(requestID))
+	return "RS" + base32.StdEncoding.EncodeToString(digest[:])[:18]
 }

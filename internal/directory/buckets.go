@@ -2,11 +2,7 @@ package directory
 
 import (
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -98,17 +94,22 @@ func (d *Directory) advanceConfig(config *routing.Config, recordedVersion uint64
 	}
 }
 
-// RecordConfig returns once the directory holds config or a newer one. The version alone orders these writes, so they
-// need no token.
+// RecordConfig returns once the directory holds config or a newer one.
 func (d *Directory) RecordConfig(ctx context.Context, config *routing.Config) error {
+	return d.writeVersioned(ctx, configTable+config.PartitionID.String(), wire.Encode(config), config.Version)
+}
+
+// writeVersioned returns once the directory holds key with configVersion, or a higher one, as its timestamp. The version
+// alone orders these writes, so they need no token.
+func (d *Directory) writeVersioned(ctx context.Context, key string, value []byte, configVersion uint64) error {
 	system, err := d.getSystemConfig()
 	if err != nil {
 		return err
 	}
-	item := newItem(configTable+config.PartitionID.String(), wire.Encode(config))
-	item.Entry.Version.Timestamp = config.Version
+	item := newItem(key, value)
+	item.Entry.Version.Timestamp = configVersion
 	if err := d.options.Coordinator.WriteVersioned(ctx, system, item); err != nil {
-		return wire.NewError(wire.CodeUnavailable, "record config version %d in the directory: %v", config.Version, err)
+		return wire.NewError(wire.CodeUnavailable, "record config version %d in the directory: %v", configVersion, err)
 	}
 	return d.applyItems(item)
 }
@@ -213,47 +214,6 @@ func (d *Directory) ConfirmOpen(ctx context.Context, known *routing.Config) (new
 	return newest, err
 }
 
-// CreateBucket is CreateBucketOnce for a request that is never repeated.
-func (d *Directory) CreateBucket(ctx context.Context, name string, destinations []routing.Destination) (*routing.Config, error) {
-	return d.CreateBucketOnce(ctx, name, rand.Uint64(), nil, destinations, false)
-}
-
-// CreateBucketOnce decides the creation by a conditional write of the name (R13), and offers the first config to the
-// sources. A repetition of requestID creates nothing, and returns the config of the bucket that the request has
-// created, which may have been deleted since. creator is nil for a holder of the cluster secret.
-func (d *Directory) CreateBucketOnce(ctx context.Context, name string, requestID uint64, creator *AccessKey, destinations []routing.Destination, isHashed bool) (*routing.Config, error) {
-	if err := routing.ValidateBucketName(name); err != nil {
-		return nil, wire.WrapInvalid(err)
-	}
-	var config *routing.Config
-	bucketID := d.deriveBucketID(name, requestID)
-	err := d.updateItem(ctx, nameTable+name, func(current []byte) (_ []byte, err error) {
-		var previous *routing.Config
-		if current != nil {
-			if config, err = d.ReadConfig(ctx, bucketID); err != nil || config != nil {
-				return current, err
-			}
-			if previous, err = d.confirmDeletion(ctx, current); err != nil {
-				return nil, err
-			}
-		}
-		config, err = routing.NewConfig(bucketID, name, previous.GetVersion()+1, destinations, d.options.Clock().UnixNano())
-		if err != nil {
-			return nil, wire.WrapInvalid(err)
-		}
-		config.Interval.IsHashed = isHashed
-		if config.Settings.Generation = selectGeneration(previous); creator != nil && !creator.HasRight(config, RightAdmin) {
-			config.Settings.CreatorKeyID = creator.ID
-		}
-		return wire.Encode(config), nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	d.options.Caller.BroadcastConfig(ctx, config, config.Sources)
-	return config, nil
-}
-
 // GetGeneration returns the generation of the bucket called name in this node's copy or, if there is none, of the next one.
 func (d *Directory) GetGeneration(name string) uint64 {
 	return selectGeneration(d.GetConfigByName(name))
@@ -268,32 +228,6 @@ func selectGeneration(newest *routing.Config) uint64 {
 		return newest.Settings.Generation
 	}
 	return newest.Settings.Generation + 1
-}
-
-// deriveBucketID is keyed, so that a client cannot choose a requestID that yields the ID of another bucket.
-func (d *Directory) deriveBucketID(name string, requestID uint64) routing.PartitionID {
-	mac := hmac.New(sha256.New, d.options.BucketIDKey)
-	mac.Write(binary.BigEndian.AppendUint64([]byte(name), requestID))
-	return routing.PartitionID(binary.BigEndian.Uint64(mac.Sum(nil)) | 1<<63) // Outside the reserved low values.
-}
-
-// confirmDeletion returns the last config of the bucket whose first config is nameValue, or CodeAlreadyExists. A name
-// is free once the directory has recorded the deletion of its last bucket.
-func (d *Directory) confirmDeletion(ctx context.Context, nameValue []byte) (*routing.Config, error) {
-	config, err := decodeConfig(nameValue)
-	if err == nil {
-		config, err = d.ReadConfig(ctx, config.PartitionID)
-	}
-	if err != nil {
-		return nil, err
-	}
-	// Clients learn of a deletion from the sources, possibly before it is recorded.
-	if config, err = d.ConfirmOpen(ctx, config); err == nil {
-		return nil, wire.NewError(wire.CodeAlreadyExists, "bucket %s exists", config.Name)
-	} else if isLive(config) {
-		return nil, err
-	}
-	return config, d.RecordConfig(ctx, config)
 }
 
 func decodeConfig(value []byte) (*routing.Config, error) {

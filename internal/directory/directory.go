@@ -142,8 +142,8 @@ func (d *Directory) updateItem(ctx context.Context, key string, update func(curr
 			current.Body = nil
 		}
 		value, err := update(current.Body)
-		// A command also writes an unchanged value, which fences the write of an abandoned command.
-		if err != nil || string(value) == string(current.Body) && (value == nil || !requester.IsCommand(ctx)) {
+		// A command also writes an unchanged value, or a tombstone of an absent key, which fences the write of an abandoned command.
+		if err != nil || string(value) == string(current.Body) && !requester.IsCommand(ctx) {
 			return err
 		}
 		if err := requester.CheckWaiting(ctx); err != nil {

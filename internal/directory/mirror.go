@@ -196,7 +196,7 @@ func (d *Directory) cacheItem(item replica.Item) (*routing.Config, error) {
 	}
 	tableLength := strings.IndexByte(entry.Key, '/') + 1
 	table, id := entry.Key[:tableLength], entry.Key[tableLength:]
-	if table == nameTable || table == configTable {
+	if (table == nameTable || table == configTable) && !entry.IsTombstone {
 		config, err := decodeConfig(item.Body)
 		if err != nil {
 			return nil, err

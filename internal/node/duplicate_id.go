@@ -3,9 +3,7 @@ package node
 import (
 	"fmt"
 
-	"github.com/reelhouse/reelstore/internal/peer"
-	"github.com/reelhouse/reelstore/internal/rpc"
-	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/directory"
 )
 
 type addressCheck struct {
@@ -32,11 +30,6 @@ func (n *Node) checkPreviousAddress(address string) error {
 
 // isIDServedAt is false if address leads to this process itself.
 func (n *Node) isIDServedAt(address string) bool {
-	var reply wire.VersionsReply // It names the process even if the request has no query.
-	response, err := wire.Call(n.ctx, n.loopback, address,
-		rpc.Request{Method: wire.MethodVersions, Header: wire.Encode(new(wire.VersionsRequest)), Timeout: peer.DefaultTimeout})
-	if err == nil {
-		_, err = wire.DecodeResponse(response, &reply)
-	}
+	reply, err := directory.QueryIdentity(n.ctx, n.loopback, address)
 	return err == nil && reply.NodeID == n.options.ID && reply.Incarnation != n.Replicas.GetIncarnation()
 }

@@ -33,8 +33,12 @@ func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.Partit
 				page, err := r.Coordinator.List(ctx, config, &wire.ListRequest{Limit: 1, From: from})
 				return checkEmptyPage(config, page, err)
 			})
+			sealed := current.ChangeStatus(routing.StatusSealed)
+			if err == nil && requester.IsCommand(ctx) {
+				err = r.Directory.RecordDeletionIntent(ctx, sealed)
+			}
 			maySeal = maySeal || err == nil
-			return current.ChangeStatus(routing.StatusSealed), err
+			return sealed, err
 		}
 		maySeal = true
 		return nil, nil

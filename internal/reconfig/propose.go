@@ -5,9 +5,11 @@ package reconfig
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/paxos"
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/replica"
@@ -56,12 +58,32 @@ func (r *Reconfigurer) Propose(ctx context.Context, partitionID routing.Partitio
 		if err := requester.CheckWaiting(ctx); err != nil {
 			return nil, err
 		}
-		if config, err = r.chooseSuccessor(ctx, config, successor); err == nil && config.IsEqual(successor) {
+		var hasSentValue bool
+		config, hasSentValue, err = r.runRounds(ctx, config, successor)
+		chosen := config
+		if err == nil && hasSentValue && config.Version > successor.Version { // Another proposer may have finished successor.
+			chosen, err = r.readChosenConfig(ctx, config, successor.Version)
+		}
+		if err == nil && chosen.IsEqual(successor) {
 			r.tryRecordConfig(ctx, config)
-			return config, nil
+			return chosen, nil
 		}
 	}
 	return nil, err
+}
+
+// readChosenConfig returns the config of an earlier version from the history of current, or CodeOutcomeUnknown.
+func (r *Reconfigurer) readChosenConfig(ctx context.Context, current *routing.Config, version uint64) (*routing.Config, error) {
+	chosen := new(routing.Config)
+	_, body, err := r.Coordinator.Read(ctx, current, &wire.GetRequest{Key: fmt.Sprintf("%s%016x", object.HistoryPrefix, version)})
+	if err == nil {
+		_, err = chosen.UnmarshalMsg(body)
+	}
+	if err != nil {
+		return nil, wire.NewError(wire.CodeOutcomeUnknown, "bucket %s has reached version %d, and its history lacks the proposed version %d: %v",
+			current.Name, current.Version, version, err)
+	}
+	return chosen, nil
 }
 
 // tryRecordConfig records config before a command returns, if the directory answers. Otherwise the sources record it later.
@@ -76,11 +98,16 @@ func (r *Reconfigurer) tryRecordConfig(ctx context.Context, config *routing.Conf
 // chooseSuccessor runs Paxos for the version after config (R2). It returns a chosen config above config, which may
 // differ from proposal. A failure after an accept phase has begun is CodeOutcomeUnknown, because an acceptor may finish it.
 func (r *Reconfigurer) chooseSuccessor(ctx context.Context, config, proposal *routing.Config) (*routing.Config, error) {
+	chosen, _, err := r.runRounds(ctx, config, proposal)
+	return chosen, err
+}
+
+// runRounds is chooseSuccessor, and also reports whether an accept phase has begun.
+func (r *Reconfigurer) runRounds(ctx context.Context, config, proposal *routing.Config) (_ *routing.Config, hasSentValue bool, _ error) {
 	if err := proposal.Validate(); err != nil {
-		return nil, wire.WrapInvalid(err)
+		return nil, false, wire.WrapInvalid(err)
 	}
 	var proposer paxos.Proposer[routing.Config]
-	hasSentValue := false
 	for round := 0; ; round++ {
 		start := time.Now()
 		chosen, err := proposer.RunRound(config.Version, proposal, func(ballot paxos.Ballot, value *routing.Config) ([]paxos.Promise[routing.Config], error) {
@@ -88,17 +115,17 @@ func (r *Reconfigurer) chooseSuccessor(ctx context.Context, config, proposal *ro
 			return r.runPhase(ctx, config, ballot, value)
 		})
 		if err == nil {
-			return chosen, r.announceChosen(ctx, config, chosen)
+			return chosen, true, r.announceChosen(ctx, config, chosen)
 		}
 		if newer := peer.GetNewerConfig(config, err); newer != nil {
-			return newer, nil
+			return newer, hasSentValue, nil
 		}
 		if !errors.Is(err, peer.ErrPreempted) || round == maxRoundCount ||
 			clock.Sleep(ctx, paxos.ComputeBackoff(round, time.Since(start), time.Second)) != nil {
 			if hasSentValue {
 				err = wire.NewError(wire.CodeOutcomeUnknown, "version %d of bucket %s may still be chosen: %v", proposal.Version, config.Name, err)
 			}
-			return nil, err
+			return nil, hasSentValue, err
 		}
 	}
 }

@@ -220,7 +220,10 @@ func (t *task) setPhase(phase string) {
 
 // proposeSuccessor ends a step with a proposal. Whichever successor is chosen, its install schedules the next step.
 func (t *task) proposeSuccessor(ctx context.Context, successor *routing.Config) (time.Duration, error) {
-	_, err := t.chooseSuccessor(ctx, t.config.GetChosen(), successor)
+	successor, err := t.checkDestinations(ctx, t.config.GetChosen(), successor)
+	if err == nil {
+		_, err = t.chooseSuccessor(ctx, t.config.GetChosen(), successor)
+	}
 	return 0, err
 }
 

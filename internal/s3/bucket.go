@@ -137,20 +137,11 @@ func (r *request) createBucket() error {
 	if err := r.checkBucketConfiguration(); err != nil {
 		return err
 	}
-	r.config, err = r.server.options.Admin.CreateBucket(r.beginCommand(), r.bucket, r.accessKey)
+	r.config, err = r.server.options.Admin.CreateBucket(r.beginCommand(), r.bucket, r.accessKey, isPublic)
 	if wire.GetCode(err) == wire.CodeAlreadyExists {
 		if err = r.refreshConfig(); err == nil && r.Headers.Has(aclHeader) && isPublic != r.config.Settings.IsPublicRead {
 			err = errExists
 		}
-	} else if err == nil && isPublic {
-		bucketID := r.config.GetBucketID()
-		r.ctx = requester.WithAuthorizer(r.ctx, func(resolved *routing.Config) error {
-			if resolved.GetBucketID() != bucketID {
-				return s3error.New(s3error.NoSuchBucket, "bucket %q was deleted before its ACL was set", resolved.Name)
-			}
-			return nil
-		})
-		err = r.setPublicRead(true)
 	}
 	if err == nil {
 		r.setHeader("Location", "/"+r.bucket)

@@ -71,7 +71,7 @@ type Directory interface {
 
 // Admin is the part of *admin.Service that the gateway uses.
 type Admin interface {
-	CreateBucket(ctx context.Context, name string, creator *directory.AccessKey) (*routing.Config, error)
+	CreateBucket(ctx context.Context, name string, creator *directory.AccessKey, isPublicRead bool) (*routing.Config, error)
 	DeleteBucket(ctx context.Context, name string) error
 	UpdateSettings(ctx context.Context, name string, update func(*routing.Settings)) error
 }

@@ -139,7 +139,8 @@ func (c *cluster) runConfigCommand(name string, command func(context.Context, *n
 // createBucket creates bucket with sources on sourceNames, through the node on via.
 func (c *cluster) createBucket(via, bucket string, sourceNames []string) (*routing.Config, error) {
 	return c.runConfigCommand(via, func(ctx context.Context, running *node.Node) (*routing.Config, error) {
-		return running.Directory.CreateBucketOnce(ctx, bucket, routing.DrawID[uint64](), nil, c.listDestinations(sourceNames), c.areBucketsHashed)
+		return running.Directory.CreateBucketOnce(ctx, directory.Creation{Name: bucket, RequestID: routing.DrawID[uint64](),
+			Destinations: c.listDestinations(sourceNames), IsHashed: c.areBucketsHashed})
 	})
 }
 

@@ -207,6 +207,13 @@ func (c *Client) ShowBucket(ctx context.Context, request ShowBucketRequest) (*Bu
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	for range maxRefusalCount {
 		bucket, err := c.ShowBucket(ctx, ShowBucketRequest{Name: name, PartitionLimit: 1})
+		if wire.GetCode(err) == wire.CodeNoSuchBucket {
+			// The request fences an abandoned creation. It deletes nothing, because no bucket with that name has this ID.
+			_, err = c.callWithFailover(ctx, OperationDeleteBucket, DeleteBucketRequest{Name: name, BucketID: routing.SystemBucketID}, nil)
+			if wire.GetCode(err) == wire.CodeConflict {
+				continue
+			}
+		}
 		if err != nil {
 			return err
 		}

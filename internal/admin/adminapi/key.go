@@ -2,6 +2,7 @@ package adminapi
 
 import (
 	"context"
+	"crypto/rand"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -36,6 +37,8 @@ type Key struct {
 type CreateKeyRequest struct {
 	Description string           `json:"description"`
 	Rights      map[string]Right `json:"rights"`
+	// RequestID is random, and determines the key's ID. A repetition returns the same key, so it is as confidential as the secret.
+	RequestID string `json:"request_id,omitempty"`
 }
 
 // RevokeKeyRequest names the access key to revoke.
@@ -50,7 +53,11 @@ type RevokeKeyReply struct {
 
 // CreateKey creates an access key and returns it with its secret, which no other operation reveals.
 func (c *Client) CreateKey(ctx context.Context, description string, rights map[string]Right) (*Key, error) {
-	return callOperation[Key](ctx, c, OperationCreateKey, CreateKeyRequest{Description: description, Rights: rights})
+	key := new(Key)
+	if isRepeated, err := c.callWithFailover(ctx, OperationCreateKey, CreateKeyRequest{Description: description, Rights: rights, RequestID: rand.Text()}, key); err != nil {
+		return nil, classifyBucketChange(isRepeated, err)
+	}
+	return key, nil
 }
 
 // ListKeys returns every access key without its secret, ordered by ID.
