@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
-	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -43,7 +42,7 @@ func newCommandRunner() *commandRunner {
 }
 
 // startCommand runs execute until the timeout of call, and returns its result or its first challenge.
-func (r *commandRunner) startCommand(call *rpc.Call, execute func(context.Context) ([]byte, error)) (wire.Reply, error) {
+func (r *commandRunner) startCommand(call *rpc.Call, execute func(ctx context.Context, checkWaiting func(context.Context) error) ([]byte, error)) (wire.Reply, error) {
 	started := &command{principal: call.Principal, checks: make(chan chan struct{}), done: make(chan struct{})}
 	r.mutex.Lock()
 	if r.ctx.Err() != nil {
@@ -54,7 +53,7 @@ func (r *commandRunner) startCommand(call *rpc.Call, execute func(context.Contex
 		defer close(started.done)
 		ctx, cancel := context.WithDeadline(r.ctx, call.ReceivedAt.Add(call.Timeout))
 		defer cancel()
-		started.body, started.err = execute(requester.WithWaitCheck(ctx, started.checkWaiting))
+		started.body, started.err = execute(ctx, started.checkWaiting)
 	})
 	r.mutex.Unlock()
 	return r.waitForResponse(started)

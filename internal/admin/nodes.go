@@ -31,14 +31,8 @@ func (s *Service) drainNode(ctx context.Context, principal caller, request *admi
 	if err := s.options.Directory.Refresh(ctx); err != nil {
 		return nil, err
 	}
-	record, err := s.findNode(ctx, request.NodeID)
-	if err != nil {
+	if _, err := s.findNode(ctx, request.NodeID); err != nil {
 		return nil, err
-	}
-	if !request.ShouldCancel && !record.IsDraining && !record.IsRemoved {
-		if err := s.checkDrainIsPossible(request.NodeID); err != nil {
-			return nil, err
-		}
 	}
 	s.collector.PollNodes(ctx, true)
 	if err := s.placer.UpdateDrain(ctx, request); err != nil {
@@ -52,6 +46,23 @@ func (s *Service) drainNode(ctx context.Context, principal caller, request *admi
 	s.options.Logger.Info("drain updated", "node_id", request.NodeID, "at", request.At, "is_cancelled", request.ShouldCancel)
 	defer s.workSignal.notifyWaiter()
 	return s.getDrain(ctx, principal, &adminapi.NodeRequest{NodeID: request.NodeID})
+}
+
+// drainCheckingTable is the table of the nodes. It refuses an update that starts a drain unless checkDrain passes.
+type drainCheckingTable struct {
+	directory.Table[directory.NodeRecord]
+	checkDrain func(routing.NodeID) error
+}
+
+func (t drainCheckingTable) Update(ctx context.Context, id string, update func(*directory.NodeRecord) (*directory.NodeRecord, error)) error {
+	return t.Table.Update(ctx, id, func(current *directory.NodeRecord) (*directory.NodeRecord, error) {
+		wasDraining := current != nil && current.IsDraining
+		updated, err := update(current)
+		if err == nil && updated != nil && updated.IsDraining && !wasDraining {
+			err = t.CheckSerially(ctx, id, func() error { return t.checkDrain(updated.NodeID) })
+		}
+		return updated, err
+	})
 }
 
 // checkDrainIsPossible returns an error if a bucket on nodeID has more sources than the nodes that would remain.

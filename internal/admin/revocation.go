@@ -63,15 +63,21 @@ func (s *Service) deleteKey(ctx context.Context, accessKey string) error {
 	if err := s.options.Directory.Refresh(ctx); err != nil {
 		return err
 	}
-	revoked, isFound := keys.Get(accessKey)
-	if !isFound {
+	if _, isFound := keys.Get(accessKey); !isFound {
 		return nil
 	}
-	if revoked.IsClusterAdmin() && !slices.ContainsFunc(keys.List(), func(key *directory.AccessKey) bool { return key.ID != revoked.ID && key.IsClusterAdmin() }) {
-		return wire.NewError(wire.CodePreconditionFailed, "access key %s is the last one that administers the cluster; create another first", revoked.ID)
-	}
-	s.options.Logger.Info("revoking an access key", "access_key", revoked.ID)
-	return keys.Update(ctx, revoked.ID, func(*directory.AccessKey) (*directory.AccessKey, error) { return nil, nil })
+	s.options.Logger.Info("revoking an access key", "access_key", accessKey)
+	return keys.Update(ctx, accessKey, func(revoked *directory.AccessKey) (*directory.AccessKey, error) {
+		if revoked == nil || !revoked.IsClusterAdmin() {
+			return nil, nil
+		}
+		return nil, keys.CheckSerially(ctx, accessKey, func() error {
+			if !slices.ContainsFunc(keys.List(), func(key *directory.AccessKey) bool { return key.ID != accessKey && key.IsClusterAdmin() }) {
+				return wire.NewError(wire.CodePreconditionFailed, "access key %s is the last one that administers the cluster; create another first", accessKey)
+			}
+			return nil
+		})
+	})
 }
 
 // pushRevocation sends request to nodes, and returns the IDs of the nodes that have stored the revocation.

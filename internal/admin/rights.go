@@ -45,7 +45,7 @@ func (s *Service) authorizeCaller(ctx context.Context, isPeer bool, envelope *ad
 	if isPeer {
 		return caller{}, nil
 	}
-	key, err := s.options.Directory.LookupAccessKey(ctx, envelope.AccessKey)
+	key, err := s.options.Directory.LookupOperatorKey(ctx, envelope.AccessKey)
 	switch {
 	case err != nil:
 		return caller{}, err

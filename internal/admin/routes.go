@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -82,11 +83,22 @@ func (s *Service) serveCall(ctx context.Context, call *rpc.Call, envelope *admin
 	if !call.Principal.IsPeer {
 		envelope.IsForwarded, envelope.AccessKey = false, call.Principal.AccessKey
 	}
-	principal, err := s.authorizeCaller(ctx, call.Principal.IsPeer && envelope.AccessKey == "", envelope, current.accessLevel)
+	authorize := func(ctx context.Context) (caller, error) {
+		return s.authorizeCaller(ctx, call.Principal.IsPeer && envelope.AccessKey == "", envelope, current.accessLevel)
+	}
+	principal, err := authorize(ctx)
 	if err != nil {
 		return wire.Reply{}, err
 	}
-	return s.commands.startCommand(call, func(ctx context.Context) ([]byte, error) {
+	return s.commands.startCommand(call, func(ctx context.Context, checkWaiting func(context.Context) error) ([]byte, error) {
+		// A client can delay its answer to a challenge until its key has been revoked.
+		ctx = requester.WithWaitCheck(ctx, func(ctx context.Context) error {
+			err := checkWaiting(ctx)
+			if err == nil {
+				_, err = authorize(ctx)
+			}
+			return err
+		})
 		return s.executeOperation(ctx, current, principal, call, envelope)
 	})
 }

@@ -76,7 +76,7 @@ func NewService(options Options) *Service {
 	s.collector = monitor.NewCollector(options.Transport, s.leadership, s.listPolledNodes)
 	s.collector.Addresses = options.Addresses
 	s.splits = directory.NewTable[placer.SplitRecord](options.Directory, "splits")
-	s.placer = placer.New(placer.Options{Nodes: options.Directory.Nodes, Propose: options.Reconfigurer.Propose,
+	s.placer = placer.New(placer.Options{Nodes: drainCheckingTable{options.Directory.Nodes, s.checkDrainIsPossible}, Propose: options.Reconfigurer.Propose,
 		Splits: s.splits, RefreshDirectory: s.refreshDirectory,
 		Limits:       directory.NewTable[adminapi.Limits](options.Directory, "limits"),
 		Rebalances:   directory.NewTable[placer.RebalanceRecord](options.Directory, "rebalance"),

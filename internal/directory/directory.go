@@ -22,6 +22,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/workqueue"
 )
 
 // Keys in the system bucket have the form table + ID, where the table ends in the first slash.
@@ -68,6 +69,7 @@ type Directory struct {
 	nodeChangeCount atomic.Uint64 // Rises with each change of Nodes.
 	hasRelay        atomic.Bool
 	hasCaughtUp     atomic.Bool
+	keys            keyConfirmations
 
 	refreshLock      chan struct{}
 	refreshTicket    atomic.Uint64
@@ -86,6 +88,7 @@ func Open(options Options) (*Directory, error) {
 		children: map[routing.PartitionID]routing.PartitionMap[routing.PartitionID]{}, OnStateChange: func(routing.PartitionID) {},
 		tables: map[string]map[string]*record{}, refreshLock: make(chan struct{}, 1), systemConfigSet: make(chan struct{}, 1)}
 	d.Nodes, d.AccessKeys = NewTable[NodeRecord](d, nodeTable), NewTable[AccessKey](d, keyTable)
+	d.keys.attempts = workqueue.New(keyConfirmationConcurrency, d.confirmKey)
 	d.mirror = &mirror{directory: d, store: options.Store}
 	if err := d.mirror.loadEntries(); err != nil {
 		return nil, fmt.Errorf("load the copy of the directory: %w", err)
@@ -100,6 +103,7 @@ func Open(options Options) (*Directory, error) {
 func (d *Directory) Register(mux *wire.Mux) {
 	wire.Register(mux, wire.MethodExchangeConfig, d.serveExchangeConfig)
 	wire.Register(mux, wire.MethodRelay, d.serveRelay)
+	wire.Register(mux, wire.MethodFetchRevocation, d.serveFetchRevocation)
 }
 
 // getSystemConfig returns the newest known config of the system bucket.

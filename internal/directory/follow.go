@@ -29,7 +29,8 @@ const (
 // follower is the state of Run.
 type follower struct {
 	*Directory
-	pollCount int
+	pollCount      int
+	refreshRetryAt time.Time
 
 	relay         *NodeRecord // Nil if this node follows the sources.
 	relayInputs   relayInputs
@@ -46,6 +47,7 @@ type relayInputs struct {
 
 // Run follows the system bucket's feed until ctx ends. Until the node knows the system bucket, it asks its seeds.
 func (d *Directory) Run(ctx context.Context) {
+	defer d.keys.attempts.Close()
 	if err := d.options.Replicas.Install(d.listKnownConfigs()...); err != nil {
 		d.options.Logger.Error("configs from the directory were not installed", "error", err)
 	}
@@ -57,6 +59,7 @@ func (d *Directory) Run(ctx context.Context) {
 			d.discoverSystemConfig(ctx, d.sampleNodes())
 		} else {
 			d.hasCaughtUp.Store(true)
+			f.refreshOnce(ctx)
 		}
 		interval := f.getPollInterval()
 		if d.GetSystemConfig() == nil {
@@ -68,6 +71,17 @@ func (d *Directory) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// refreshOnce ends the confirmation of each single access key after the start. A poll may have met a source that lags.
+func (f *follower) refreshOnce(ctx context.Context) {
+	if f.keys.hasRefreshed.Load() || time.Now().Before(f.refreshRetryAt) {
+		return
+	}
+	if err := f.Refresh(ctx); err != nil {
+		f.refreshRetryAt = time.Now().Add(clock.AddJitter(relayRetryDelay))
+		f.options.Logger.Debug("the first refresh of the directory failed", "error", err)
 	}
 }
 
@@ -110,12 +124,14 @@ func (f *follower) pollFeed(ctx context.Context) error {
 // pollRelay tolerates failures for maxRelayLag, so that a busy relay's followers do not all turn to the sources at once.
 func (f *follower) pollRelay(ctx context.Context) (isRelayUsable bool) {
 	for {
+		startedAt := time.Now()
 		isEnd, err := f.pullFromRelay(ctx, f.relay, &f.relayPosition)
 		if err != nil {
 			f.options.Logger.Debug("directory relay failed", "relay", f.relay.NodeID, "error", err)
 			break
 		}
 		if f.relayedAt = time.Now(); isEnd {
+			f.keys.followedAt.Store(&startedAt)
 			return true
 		}
 	}
@@ -131,7 +147,11 @@ func (f *follower) pollSource(ctx context.Context, config *routing.Config) error
 	f.pollCount++
 	return peer.RunOnNewest(config, func(config *routing.Config) error {
 		candidates := cmp.Or(f.options.Caller.SelectReachable(config, config.GetPossibleVoters()), config.GetMembers())
-		_, err := f.options.Puller.Sync(ctx, f.mirror, config, slices.Collect(candidates.All())[rotation%candidates.Count()])
+		index, startedAt := slices.Collect(candidates.All())[rotation%candidates.Count()], time.Now()
+		_, err := f.options.Puller.Sync(ctx, f.mirror, config, index)
+		if err == nil && config.Sources[index].NodeID != f.options.Caller.NodeID { // An isolated source still reaches itself.
+			f.keys.followedAt.Store(&startedAt)
+		}
 		return err
 	})
 }

@@ -47,7 +47,7 @@ func (d *Directory) FenceCreation(ctx context.Context, name string) error {
 	if err != nil || version <= d.GetConfigByName(name).GetVersion() {
 		return err
 	}
-	return d.rewriteName(ctx, name)
+	return d.rewriteItem(ctx, nameTable+name)
 }
 
 // FenceCreations returns once each creation that had checked its destinations before the call is in this node's copy,
@@ -59,7 +59,7 @@ func (d *Directory) FenceCreations(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(fenceConcurrency)
 	for _, name := range d.listPendingCreations() {
-		group.Go(func() error { return d.rewriteName(ctx, name) })
+		group.Go(func() error { return d.rewriteItem(ctx, nameTable+name) })
 	}
 	return group.Wait()
 }
@@ -75,9 +75,9 @@ func (d *Directory) listPendingCreations() (names []string) {
 	return names
 }
 
-// rewriteName writes the name's value again, so that each conditional write on an earlier base has been applied or fails.
-func (d *Directory) rewriteName(ctx context.Context, name string) error {
+// rewriteItem writes the value of key again, so that each conditional write on an earlier base has been applied or fails.
+func (d *Directory) rewriteItem(ctx context.Context, key string) error {
 	// A fence undoes no command, so it applies whether or not a client still waits.
 	ctx = requester.WithWaitCheck(ctx, func(context.Context) error { return nil })
-	return d.updateItem(ctx, nameTable+name, func(current []byte) ([]byte, error) { return current, nil })
+	return d.updateItem(ctx, key, func(current []byte) ([]byte, error) { return current, nil })
 }

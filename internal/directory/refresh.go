@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -20,13 +21,15 @@ func (d *Directory) Refresh(ctx context.Context) error {
 	if d.refreshedThrough >= ticket {
 		return nil
 	}
-	ticket = d.refreshTicket.Load()
+	ticket, startedAt := d.refreshTicket.Load(), time.Now()
 	config, err := d.getSystemConfig()
 	if err == nil {
 		err = peer.RunOnNewest(config, func(config *routing.Config) error { return d.syncFromQuorum(ctx, config) })
 	}
 	if err == nil {
 		d.refreshedThrough = ticket
+		d.keys.followedAt.Store(&startedAt)
+		d.keys.hasRefreshed.Store(true)
 	}
 	return err
 }

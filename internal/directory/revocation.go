@@ -5,7 +5,10 @@ import (
 	"strings"
 
 	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -28,4 +31,25 @@ func (d *Directory) ApplyRevocation(revocation []byte) error {
 		return wire.NewError(wire.CodeInvalid, "the revocation is not the tombstone of an access key")
 	}
 	return d.mirror.Apply(0, replica.Item{Entry: entry})
+}
+
+// fetchRevocation stores the tombstone of the access key called id, if the copy of node has one.
+func (d *Directory) fetchRevocation(ctx context.Context, node routing.Destination, id string) error {
+	response, err := wire.Call(ctx, d.options.Caller.GetTransport(node.NodeID), node.Address,
+		rpc.Request{Method: wire.MethodFetchRevocation, Header: wire.Encode(&wire.GetRequest{Key: id}), Timeout: peer.DefaultTimeout})
+	if err == nil {
+		_, err = wire.DecodeResponse(response, nil)
+	}
+	if err != nil || len(response.Body) == 0 {
+		return err
+	}
+	return d.ApplyRevocation(response.Body)
+}
+
+func (d *Directory) serveFetchRevocation(_ context.Context, _ *rpc.Call, request *wire.GetRequest) (wire.Reply, error) {
+	stored, err := d.options.Store.GetEntry(routing.MirrorSourceID, keyTable+request.Key)
+	if err != nil || !stored.IsTombstone || stored.Version.IsZero() {
+		return wire.Reply{}, err
+	}
+	return wire.Reply{Body: wire.Encode(&stored.Entry)}, nil
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -115,9 +116,25 @@ func (t Table[Record]) Update(ctx context.Context, id string, update func(curren
 	})
 }
 
-// LookupAccessKey returns the access key called id, or nil if it does not exist. See Table.Lookup.
-func (d *Directory) LookupAccessKey(ctx context.Context, id string) (*AccessKey, error) {
-	return d.AccessKeys.Lookup(ctx, id)
+// serialTable holds, by table, the ID of the record whose change has last passed CheckSerially.
+const serialTable = "serial/"
+
+// CheckSerially runs check, which reads other records of this node's copy, for a change of the record id. It must be
+// called by the update function of that change. The copy then reflects every other change that has passed its check, unless
+// that change will fail and check again.
+func (t Table[Record]) CheckSerially(ctx context.Context, id string, check func() error) error {
+	d := t.directory
+	return d.updateItem(ctx, serialTable+t.name, func(current []byte) ([]byte, error) {
+		if previousID, _, _ := strings.Cut(string(current), "\n"); previousID != "" && previousID != id {
+			if err := d.rewriteItem(ctx, t.name+previousID); err != nil {
+				return nil, err
+			}
+		}
+		if err := d.Refresh(ctx); err != nil {
+			return nil, err
+		}
+		return fmt.Appendf(nil, "%s\n%d", id, rand.Uint64()), check() // The nonce makes a repetition write too.
+	})
 }
 
 // countNodes includes removed nodes.

@@ -63,7 +63,7 @@ func (f *Frontend) hasKnownRight(principal rpc.Principal, config *routing.Config
 	if principal.IsPeer {
 		return true
 	}
-	key, isFound := f.options.Directory.AccessKeys.Get(principal.AccessKey)
+	key, isFound := f.options.Directory.GetAccessKey(principal.AccessKey)
 	return isFound && config.Name != routing.SystemBucketName && key.HasRight(config, right)
 }
 

@@ -114,15 +114,15 @@ func (n *Node) LookupAccessSecret(accessKey string) (secret string, isFound bool
 	return key.Secret, true, nil
 }
 
-// LookupAccessKey is Directory.LookupAccessKey with a timeout.
+// LookupAccessKey is Directory.LookupOperatorKey with a timeout.
 func (n *Node) LookupAccessKey(accessKey string) (*directory.AccessKey, error) {
 	ctx, cancel := context.WithTimeout(n.ctx, keyLookupTimeout)
 	defer cancel()
-	return n.Directory.LookupAccessKey(ctx, accessKey)
+	return n.Directory.LookupOperatorKey(ctx, accessKey)
 }
 
 // serveInspect reports this node's own copy of a bucket to a principal that may read it.
-func (n *Node) serveInspect(_ context.Context, call *rpc.Call, request *wire.InspectRequest) (wire.Reply, error) {
+func (n *Node) serveInspect(ctx context.Context, call *rpc.Call, request *wire.InspectRequest) (wire.Reply, error) {
 	local, err := n.Replicas.FindReplica(request.PartitionID)
 	if err != nil {
 		return wire.Reply{}, err
@@ -132,7 +132,9 @@ func (n *Node) serveInspect(_ context.Context, call *rpc.Call, request *wire.Ins
 		if request.PartitionID == routing.SystemBucketID || object.IsHiddenKey(request.Prefix) {
 			right = directory.RightAdmin
 		}
-		if key, isFound := n.Directory.AccessKeys.Get(call.Principal.AccessKey); !isFound || !key.HasRight(local.GetConfig(), right) {
+		if key, err := n.Directory.LookupOperatorKey(ctx, call.Principal.AccessKey); err != nil {
+			return wire.Reply{}, err
+		} else if key == nil || !key.HasRight(local.GetConfig(), right) {
 			return wire.Reply{}, wire.NewError(wire.CodeDenied, "access key %s may not inspect bucket ID %s", call.Principal.AccessKey, request.PartitionID)
 		}
 	}

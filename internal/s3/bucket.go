@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -37,18 +36,6 @@ func (r *request) refreshConfig() (err error) {
 		return r.createAccessError(r.bucket)
 	}
 	return nil
-}
-
-// beginCommand returns the context for a change of the bucket itself, which is made only while the client waits.
-func (r *request) beginCommand() context.Context {
-	r.releaseAdmission()
-	connection := r.connection
-	return requester.WithWaitCheck(r.ctx, func(context.Context) error {
-		if connection.IsClosedByClient() {
-			return s3error.New(s3error.RequestTimeout, "the client closed its connection before the bucket was changed")
-		}
-		return nil
-	})
 }
 
 func (r *request) updateSettings(update func(*routing.Settings)) error {

@@ -39,7 +39,8 @@ const (
 	MethodReportSlow        // Tells a node that it is much slower than the sender's other peers. Its header is the sender's ID.
 	MethodReplicateRenewal
 	MethodLimitWrites
-	MethodSampleKeys // Its header is a keysample.Request.
+	MethodSampleKeys      // Its header is a keysample.Request.
+	MethodFetchRevocation // Its header is a GetRequest whose key is the ID of an access key.
 )
 
 // Methods for peers that run in the background.

@@ -1,0 +1,32 @@
+package s3
+
+import (
+	"context"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/requester"
+	"github.com/reelhouse/reelstore/internal/s3/s3error"
+)
+
+// minClientTimeout is the time after a request's arrival for which its client is taken to wait even if a proxy hides a close.
+const minClientTimeout = 900 * time.Millisecond
+
+// beginCommand returns the context for a change of the bucket itself, which is made only while the client waits. A proxy may
+// keep its connection open after the client has given up and made a later change. So after minClientTimeout, the change
+// applies only to a config version that this node knew before that time.
+func (r *request) beginCommand() context.Context {
+	r.releaseAdmission()
+	connection, directory, bucket := r.connection, r.server.options.Directory, r.bucket
+	knownVersion := directory.GetConfigByName(bucket).GetVersion()
+	deadline := time.Now().Add(minClientTimeout - connection.GetTimeSinceInput())
+	isKnownInTime := time.Now().Before(deadline)
+	return requester.WithWaitCheck(r.ctx, func(context.Context) error {
+		if connection.IsClosedByClient() {
+			return s3error.New(s3error.RequestTimeout, "the client closed its connection before the bucket was changed")
+		}
+		if time.Now().After(deadline) && (!isKnownInTime || directory.GetConfigByName(bucket).GetVersion() != knownVersion) {
+			return s3error.New(s3error.ServiceUnavailable, "the request has waited for more than %v, and might undo a later change of bucket %q; send it again", minClientTimeout, bucket)
+		}
+		return nil
+	})
+}
