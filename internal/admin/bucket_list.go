@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/admin/monitor"
@@ -13,14 +14,18 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
+const listRefreshTimeout = 3 * time.Second
+
 func (s *Service) listBuckets(ctx context.Context, principal caller, request *adminapi.PageRequest) (*adminapi.Page[adminapi.BucketSummary], error) {
-	snapshot := s.placer.TakeSnapshot()
-	if request.StartAfter == "" || len(snapshot.View) == 0 { // Later pages reuse the reports of the first.
-		var err error
-		if snapshot, _, err = s.pollCluster(ctx); err != nil {
-			return nil, err
-		}
+	refreshContext, cancel := context.WithTimeout(ctx, listRefreshTimeout)
+	defer cancel()
+	if err := s.options.Directory.Refresh(refreshContext); err != nil {
+		return nil, wire.NewError(wire.CodeUnavailable, "the list of buckets needs the system bucket, which does not answer: %v", err)
 	}
+	if request.StartAfter == "" || len(s.collector.GetView()) == 0 { // Later pages reuse the reports of the first.
+		s.collector.PollNodes(ctx, true)
+	}
+	snapshot := s.placer.TakeSnapshot()
 	buckets := slices.DeleteFunc(groupByBucket(snapshot.Configs), func(partitions []*routing.Config) bool { return !principal.canList(partitions[0]) })
 	return selectPage(buckets, request, func(partitions []*routing.Config) string { return partitions[0].Name },
 		func(partitions []*routing.Config) adminapi.BucketSummary {
@@ -29,10 +34,8 @@ func (s *Service) listBuckets(ctx context.Context, principal caller, request *ad
 }
 
 func (s *Service) listConfigs(ctx context.Context, principal caller, request *adminapi.PageRequest) (*adminapi.Page[[]byte], error) {
-	if request.StartAfter == "" {
-		if err := s.options.Directory.Refresh(ctx); err != nil {
-			return nil, err
-		}
+	if err := s.options.Directory.Refresh(ctx); err != nil { // After a failover, a later page may be this node's first.
+		return nil, err
 	}
 	configs := slices.DeleteFunc(s.options.Directory.ListPartitions(), func(config *routing.Config) bool { return !principal.canList(config) })
 	return selectPage(configs, request, func(config *routing.Config) string { return config.Name + object.KeySeparator + config.Interval.Start },

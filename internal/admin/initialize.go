@@ -147,10 +147,14 @@ func (s *Service) createSystemBucket(ctx context.Context, nodes []nodeDescriptio
 	if err != nil {
 		return false, wire.WrapInvalid(err)
 	}
-	if err = s.options.Directory.CreateSystemBucket(ctx, sources); wire.GetCode(err) == wire.CodeAlreadyExists {
-		return false, nil
+	if err = s.options.Directory.CreateSystemBucket(ctx, sources); wire.GetCode(err) != wire.CodeAlreadyExists {
+		return err == nil, err
 	}
-	return err == nil, err
+	if s.options.Directory.GetSystemConfig() == nil {
+		return false, wire.NewError(wire.CodeUnavailable, "a node belongs to a cluster whose system bucket none of these nodes knows; "+
+			"add the address of a node that does, or erase the data directories to create a new cluster: %v", err)
+	}
+	return false, nil
 }
 
 func (s *Service) joinNodes(ctx context.Context, nodes []nodeDescription) error {

@@ -60,9 +60,12 @@ func (d *Directory) CreateBucketOnce(ctx context.Context, request Creation) (*ro
 // prepareFirstConfig runs between the read of the name and its conditional write. previous is the deleted config of
 // the last bucket with that name, or nil.
 func (d *Directory) prepareFirstConfig(ctx context.Context, request Creation, bucketID routing.PartitionID, previous *routing.Config) (*routing.Config, error) {
-	version := previous.GetVersion() + 1
+	version, err := d.chooseFirstVersion(ctx, previous)
+	if err != nil {
+		return nil, err
+	}
 	// A drain that the check of the destinations misses finds this intent, and fences the write of the name.
-	if err := d.recordIntent(ctx, creationTable, request.Name, version); err != nil {
+	if err := d.recordIntent(ctx, creationTable, request.Name, previous.GetVersion()+1); err != nil {
 		return nil, err
 	}
 	destinations, err := d.confirmDestinations(ctx, request.Destinations)
@@ -78,6 +81,22 @@ func (d *Directory) prepareFirstConfig(ctx context.Context, request Creation, bu
 		config.Settings.CreatorKeyID = request.Creator.ID
 	}
 	return config, nil
+}
+
+// splitVersionGap exceeds the versions that a partition still chooses under the seal, for its deletion or a move that ends.
+const splitVersionGap = 1000
+
+// chooseFirstVersion returns a version above those of all partitions of the deleted bucket previous, which may be nil.
+func (d *Directory) chooseFirstVersion(ctx context.Context, previous *routing.Config) (uint64, error) {
+	if previous == nil || previous.Interval.IsWhole() {
+		return previous.GetVersion() + 1, nil
+	}
+	err := d.Refresh(ctx) // The deletion has recorded the sealed config of each partition.
+	var highest uint64
+	for _, config := range d.ListBucketPartitions(previous) {
+		highest = max(highest, config.Version)
+	}
+	return highest + splitVersionGap, err
 }
 
 // deriveBucketID is keyed, so that a client cannot choose a requestID that yields the ID of another bucket.

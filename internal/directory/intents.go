@@ -10,8 +10,8 @@ import (
 )
 
 // An intent announces a conditional change of a bucket before it is sent, so that a later command knows when it must
-// fence that change (R13). Its key is the table and the bucket's name. Its timestamp is the config version that the change
-// would create, so it expires once the name has reached that version.
+// fence that change (R13). Its key is the table and the bucket's name. Its timestamp is the lowest config version that the
+// change could create, so it expires once the name has reached that version.
 const (
 	creationTable = "creation/"
 	deletionTable = "deletion/"

@@ -33,7 +33,9 @@ func (n *Node) joinCluster(configs []*routing.Config) error {
 		}
 	}
 	clusterID := n.identity.GetClusterID()
-	if clusterID == 0 || n.isClusterIDSaved.Load() {
+	// A system config that lists this node holds the ID, and a crash between the two would keep `cluster init` from resuming.
+	isOwnSystemConfig := len(configs) == 1 && configs[0].PartitionID == routing.SystemBucketID && configs[0].FindSource(n.options.ID) != nil
+	if clusterID == 0 || n.isClusterIDSaved.Load() || isOwnSystemConfig {
 		return nil
 	}
 	return n.Store.Update(func(transaction *storage.Transaction) error {

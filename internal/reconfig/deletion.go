@@ -25,7 +25,6 @@ func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.Partit
 	if bucketID == routing.SystemBucketID {
 		return wire.NewError(wire.CodeInvalid, "the system bucket cannot be deleted")
 	}
-	var maySeal bool
 	config, err := r.Propose(ctx, bucketID, func(current *routing.Config) (*routing.Config, error) {
 		if current.Status == routing.StatusOpen {
 			// A seal refuses clients, so a bucket that plainly holds objects is spared one.
@@ -37,14 +36,13 @@ func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.Partit
 			if err == nil && requester.IsCommand(ctx) {
 				err = r.Directory.RecordDeletionIntent(ctx, sealed)
 			}
-			maySeal = maySeal || err == nil
 			return sealed, err
 		}
-		maySeal = true
 		return nil, nil
 	})
 	var refusal error
-	if err == nil {
+	isSealed := err == nil // A failure of Propose says itself whether the seal may still be chosen.
+	if isSealed {
 		// Another node reopens a split bucket also because it cannot list it.
 		if refusal = newNotEmptyError(config); !config.Interval.IsWhole() {
 			refusal = wire.NewError(wire.CodeUnavailable, "bucket %s was reopened", config.Name)
@@ -66,11 +64,11 @@ func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.Partit
 	}
 	// Whichever node has finished the deletion, the name is free only once the directory has recorded it.
 	if known := r.Directory.GetConfig(bucketID); known != nil && known.Status == routing.StatusDeleted {
-		err = r.Directory.RecordConfig(ctx, known)
+		isSealed, err = true, r.Directory.RecordConfig(ctx, known)
 	} else if err == nil {
 		err = refusal
 	}
-	if err != nil && maySeal && wire.GetCode(err) != wire.CodeNotEmpty {
+	if err != nil && isSealed && wire.GetCode(err) != wire.CodeNotEmpty {
 		return wire.NewError(wire.CodeOutcomeUnknown, "the bucket's sources may finish the deletion; last error: %v", err)
 	}
 	return err
@@ -100,7 +98,9 @@ func (r *Reconfigurer) decideDeletion(ctx context.Context, sealed *routing.Confi
 			return "", err
 		}
 		err = peer.RunOnNewest(config, func(config *routing.Config) (err error) {
-			end, err = r.listUnderSeal(ctx, sealed, config, from)
+			if end, err = r.listUnderSeal(ctx, sealed, config, from); err == nil && !r.Directory.IsRecorded(config) {
+				err = r.Directory.RecordConfig(ctx, config) // The next bucket with the name starts above this version.
+			}
 			return err
 		})
 		return end, err

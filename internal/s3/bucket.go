@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	maxBucketPageSize = 10_000
-	refreshTimeout    = time.Second
+	maxBucketPageSize  = 10_000
+	listBucketsTimeout = 3 * time.Second
+	refreshTimeout     = time.Second
 )
 
 // refreshDirectory brings this node's copy of the directory up to date. If the system bucket is unavailable, the copy
@@ -57,7 +58,11 @@ func (r *request) listBuckets() error {
 	if err != nil {
 		return err
 	}
-	r.refreshDirectory()
+	ctx, cancel := context.WithTimeout(r.ctx, listBucketsTimeout)
+	defer cancel()
+	if err := r.server.options.Directory.Refresh(ctx); err != nil {
+		return s3error.New(s3error.ServiceUnavailable, "the list of buckets needs the system bucket, which does not answer: %v", err)
+	}
 	prefix := r.Query.Get("prefix")
 	configs := slices.DeleteFunc(slices.Clone(r.server.options.Directory.ListConfigs()), func(config *routing.Config) bool {
 		return config.PartitionID == routing.SystemBucketID || config.Name <= marker || !strings.HasPrefix(config.Name, prefix) || !r.hasRight(config, readRight)

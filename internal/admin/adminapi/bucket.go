@@ -159,7 +159,7 @@ func (c *Client) ListBuckets(ctx context.Context) ([]BucketSummary, error) {
 }
 
 // ListConfigs returns the recorded configs of all partitions of those buckets of ListBuckets whose names start with
-// prefix, ordered by name and key. Any node answers from its copy of the directory, which it refreshes once,
+// prefix, ordered by name and key. Any node answers from its copy of the directory, which it refreshes first,
 // so many clients may call it at the same time.
 func (c *Client) ListConfigs(ctx context.Context, prefix string) ([]*routing.Config, error) {
 	encoded, err := listAllPages[[]byte](ctx, c, OperationListConfigs, prefix)
