@@ -42,29 +42,12 @@ func (f *Frontend) admitRequest(ctx context.Context, principal rpc.Principal, re
 		revealed = cmp.Or(f.options.Directory.FindPartition(revealed.GetBucketID(), admitted.routingKey), revealed)
 		err = &wire.Status{Code: wire.CodeRedirect, Config: revealed}
 	}
-	if denial := f.authorizeBucket(ctx, principal, revealed, right); denial != nil {
-		return admitted, f.replaceOutdatedDenial(ctx, principal, revealed, admitted.routingKey, right, denial)
+	denial := f.authorizeBucket(ctx, principal, revealed, right)
+	if denial != nil && revealed.Status == routing.StatusDeleted { // The client must look the name up again, without seeing the config.
+		denial = cmp.Or(f.authorizeKey(ctx, principal, revealed.Name, right, func(*directory.AccessKey) bool { return true }),
+			error(wire.NewError(wire.CodeNoSuchBucket, "bucket ID %s was deleted", revealed.GetBucketID())))
 	}
-	return admitted, err
-}
-
-// replaceOutdatedDenial returns denial, unless denied is the last config of a deleted bucket or of a removed source. Such a
-// config never changes, so a client that stays with it would be denied for good.
-func (f *Frontend) replaceOutdatedDenial(ctx context.Context, principal rpc.Principal, denied *routing.Config, routingKey string, right directory.Right, denial error) error {
-	newest := f.options.Directory.FindPartition(denied.GetBucketID(), routingKey)
-	if wire.GetCode(denial) != wire.CodeDenied || newest == nil {
-		return denial
-	}
-	if newest.Status == routing.StatusDeleted {
-		if f.authorizeKey(ctx, principal, newest.Name, right, func(*directory.AccessKey) bool { return true }) != nil {
-			return denial
-		}
-		return wire.NewError(wire.CodeNoSuchBucket, "bucket ID %s was deleted", denied.GetBucketID())
-	}
-	if newest.Version > denied.Version && f.authorizeBucket(ctx, principal, newest, right) == nil {
-		return &wire.Status{Code: wire.CodeRedirect, Config: newest}
-	}
-	return denial
+	return admitted, cmp.Or(denial, err)
 }
 
 func (f *Frontend) isServingSource(partitionID routing.PartitionID) bool {

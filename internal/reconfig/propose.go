@@ -4,6 +4,7 @@ package reconfig
 
 import (
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"time"
@@ -60,30 +61,32 @@ func (r *Reconfigurer) Propose(ctx context.Context, partitionID routing.Partitio
 		}
 		var hasSentValue bool
 		config, hasSentValue, err = r.runRounds(ctx, config, successor)
-		chosen := config
+		isChosen := config.IsEqual(successor)
 		if err == nil && hasSentValue && config.Version > successor.Version { // Another proposer may have finished successor.
-			chosen, err = r.readChosenConfig(ctx, config, successor.Version)
+			isChosen, err = r.isInHistory(ctx, config, successor)
 		}
-		if err == nil && chosen.IsEqual(successor) {
+		if err == nil && isChosen {
 			r.tryRecordConfig(ctx, config)
-			return chosen, nil
+			return successor, nil
 		}
 	}
 	return nil, err
 }
 
-// readChosenConfig returns the config of an earlier version from the history of current, or CodeOutcomeUnknown.
-func (r *Reconfigurer) readChosenConfig(ctx context.Context, current *routing.Config, version uint64) (*routing.Config, error) {
-	chosen := new(routing.Config)
-	_, body, err := r.Coordinator.Read(ctx, current, &wire.GetRequest{Key: fmt.Sprintf("%s%016x", object.HistoryPrefix, version)})
-	if err == nil {
-		_, err = chosen.UnmarshalMsg(body)
+// isInHistory reports whether proposal was chosen for its version, which is below that of current. It returns
+// CodeOutcomeUnknown if it cannot tell. It lists the history, because a sealed bucket serves no reads.
+func (r *Reconfigurer) isInHistory(ctx context.Context, current, proposal *routing.Config) (bool, error) {
+	var page *wire.ListReply
+	err := peer.RunOnNewest(current, func(config *routing.Config) (err error) {
+		page, err = r.Coordinator.ListAtVersion(ctx, config,
+			&wire.ListRequest{Prefix: fmt.Sprintf("%s%016x", object.HistoryPrefix, proposal.Version), Limit: 1, From: config.Interval.Start})
+		return err
+	})
+	if err != nil || len(page.Items) == 0 {
+		return false, wire.NewError(wire.CodeOutcomeUnknown, "bucket %s has reached version %d, and its history does not show the proposed version %d: %v",
+			current.Name, current.Version, proposal.Version, err)
 	}
-	if err != nil {
-		return nil, wire.NewError(wire.CodeOutcomeUnknown, "bucket %s has reached version %d, and its history lacks the proposed version %d: %v",
-			current.Name, current.Version, version, err)
-	}
-	return chosen, nil
+	return page.Items[0].MD5 == md5.Sum(wire.Encode(proposal)), nil
 }
 
 // tryRecordConfig records config before a command returns, if the directory answers. Otherwise the sources record it later.

@@ -13,24 +13,40 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-func TestProposalThatAnotherNodeHasFinishedIsNotRepeated(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		require.NoError(s.t, s.getMachine("d").getNode().Directory.Refresh(s.t.Context()))
-		s.blockDirectoryFeed("d")
-		held := s.network.holdMessages(matchProposal(func(*routing.Config) bool { return true }), matchSender("d"), matchReceiver("b", "c"))
-		wait := startCall(func() error {
-			_, err := s.proposeLabel("d", "first")
-			return err
+// overtakeProposal lets g's proposal reach only the first source of the partition, lets h finish it and choose a
+// further version, and requires that g then proposes nothing more.
+func (s *scenario) overtakeProposal(config *routing.Config) {
+	advanceConfig := func(via string) (*routing.Config, error) {
+		return s.proposeConfig(via, config.PartitionID, func(current *routing.Config, _ int64) (*routing.Config, error) {
+			successor := current.CreateSuccessor()
+			successor.Move.AbortReason = via
+			return successor, nil
 		})
-		s.waitForCapture(held)
-		held.stopCapturing()
-		s.network.rejectMessages(matchRequests(wire.MethodConfigPaxos), matchSender("e"), matchReceiver("c"))
-		second, err := s.proposeLabel("e", "second")
+	}
+	others := []string{config.Sources[1].Address, config.Sources[2].Address}
+	held := s.network.holdMessages(matchProposal(func(*routing.Config) bool { return true }), matchSender("g"), matchReceiver(others...))
+	wait := startCall(func() error {
+		_, err := advanceConfig("g")
+		return err
+	})
+	s.waitForCapture(held)
+	held.stopCapturing()
+	s.network.rejectMessages(matchRequests(wire.MethodConfigPaxos), matchSender("h"), matchReceiver(others[1]))
+	second, err := advanceConfig("h")
+	require.NoError(s.t, err)
+	require.Equal(s.t, config.Version+2, second.Version, "h has finished the first proposal")
+	held.releaseMessages()
+	require.NoError(s.t, wait())
+	require.Equal(s.t, second.Version, s.getMachine("g").getNode().Directory.GetConfig(config.PartitionID).Version)
+}
+
+func TestProposalThatAnotherNodeHasFinishedIsNotRepeated(t *testing.T) {
+	runScenario(t, func(s *scenario) { s.overtakeProposal(s.getConfig()) })
+	runScenario(t, func(s *scenario) {
+		started, err := s.startSplit("e", s.partitionID, "m", []string{"d", "e", "f"})
 		require.NoError(s.t, err)
-		require.EqualValues(s.t, 3, second.Version, "e has finished the first proposal")
-		held.releaseMessages()
-		require.NoError(s.t, wait())
-		require.Equal(s.t, "second", s.getConfig().Settings.CORS)
+		s.waitForCondition("the split has settled", func() bool { return s.getConfig().GetSplitStep() == routing.SplitNone })
+		s.overtakeProposal(s.monitor.getNewestByID(started.Split.ChildID))
 	})
 }
 

@@ -15,37 +15,23 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-func TestGuestWithOldConfigReachesPublicBucket(t *testing.T) {
-	for name, replaceSources := range map[string]func(*scenario){
-		"re-created": func(s *scenario) {
-			require.NoError(s.t, s.deleteBucket("e", s.partitionID))
-			_, err := s.createBucket("e", mainBucket, []string{"a", "b", "c"})
-			require.NoError(s.t, err)
-		},
-		"moved": func(s *scenario) {
-			for _, move := range [][3]string{{"a", "d", "bcd"}, {"b", "e", "cde"}, {"c", "f", "def"}} {
-				s.beginMove(move[0], move[1])
-				s.waitForSources(move[2])
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(s *scenario) {
-				require.NoError(s.t, s.setPublicRead(true))
-				guest := s.newClientAs(dispatch.Options{}, rpc.Principal{AccessKey: s.createKey("other", adminapi.RightRead).AccessKey})
-				listBucket := func() error {
-					_, err := guest.dispatcher.List(s.t.Context(), mainBucket, dispatch.ListOptions{Limit: 1})
-					return err
-				}
-				require.NoError(s.t, listBucket())
-				require.NoError(s.t, s.setPublicRead(false))
-				replaceSources(s)
-				require.NoError(s.t, s.setPublicRead(true))
-				time.Sleep(time.Second) // The nodes poll the directory.
-				require.NoError(s.t, listBucket())
-			})
-		})
-	}
+func TestGuestWithOldConfigReachesRecreatedPublicBucket(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		require.NoError(s.t, s.setPublicRead(true))
+		guest := s.newClientAs(dispatch.Options{}, rpc.Principal{AccessKey: s.createKey("other", adminapi.RightRead).AccessKey})
+		listBucket := func() error {
+			_, err := guest.dispatcher.List(s.t.Context(), mainBucket, dispatch.ListOptions{Limit: 1})
+			return err
+		}
+		require.NoError(s.t, listBucket())
+		require.NoError(s.t, s.setPublicRead(false))
+		require.NoError(s.t, s.deleteBucket("e", s.partitionID))
+		_, err := s.createBucket("e", mainBucket, []string{"a", "b", "c"})
+		require.NoError(s.t, err)
+		require.NoError(s.t, s.setPublicRead(true))
+		time.Sleep(time.Second) // The nodes poll the directory.
+		require.NoError(s.t, listBucket())
+	})
 }
 
 func TestRecreatedBucketStartsAboveEveryPartition(t *testing.T) {
