@@ -252,7 +252,7 @@ func TestRecreatedBucketReplacesCachedChild(t *testing.T) {
 		require.NoError(s.t, s.deleteBucket("e", s.partitionID))
 		recreated, err := s.createBucket("e", mainBucket, []string{"a", "d", "i"})
 		require.NoError(s.t, err)
-		require.Less(s.t, recreated.Version, child.Version)
+		require.Greater(s.t, recreated.Version, child.Version)
 		s.partitionID = recreated.PartitionID
 		expected := s.putOn("a", "d")
 		actual, err := cached.getObject(mainBucket, testKey, dispatch.GetOptions{})

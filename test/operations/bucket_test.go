@@ -63,7 +63,10 @@ func TestMovesCanBeRepeatedRescheduledAndAborted(t *testing.T) {
 	at := time.Now().Add(time.Hour)
 	scheduled := move(adminapi.MoveRequest{From: "node-1", At: at})
 	require.Equal(t, routing.NodeID("node-4"), scheduled.Move.To, "the other node of the zone")
-	require.Equal(t, scheduled, move(adminapi.MoveRequest{From: "node-1", At: at}))
+	repeated := move(adminapi.MoveRequest{From: "node-1", At: at})
+	require.Equal(t, scheduled.Version+1, repeated.Version, "an unchanged successor fences abandoned commands")
+	repeated.Version, repeated.Partitions[0].Version = scheduled.Version, scheduled.Version
+	require.Equal(t, scheduled, repeated)
 	c.requireCode(wire.CodeConflict, getError(c.admin.MoveBucket(c.ctx, adminapi.MoveRequest{Name: name, From: "node-2"})))
 	status := c.waitForStatus(func(status *adminapi.Status) bool {
 		return len(status.Buckets) == 1 && status.Buckets[0].MoveShare == 1
