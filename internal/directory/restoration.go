@@ -73,12 +73,7 @@ func (d *Directory) waitForRestoration(ctx context.Context) error {
 		}
 	}
 	d.restoration.waitingSince.Store(nil)
-	item := newItem(restorationTable+restorationID, []byte("{}"))
-	item.Entry.Version.Timestamp = system.Epoch
-	if err := d.writeBack(ctx, item); err != nil {
-		return err
-	}
-	return d.applyItems(item)
+	return d.writeVersioned(ctx, restorationTable+restorationID, nil, system.Epoch)
 }
 
 // requestRestorations returns an error if a node answers that it has not written its entries back, or if ctx ends.
@@ -201,16 +196,9 @@ func (d *Directory) restoreRecords(ctx context.Context, versions map[string]obje
 	}
 	d.mutex.RUnlock()
 	for _, item := range items {
-		if err := d.writeBack(ctx, item); err != nil {
+		if err := d.options.Coordinator.WriteVersioned(ctx, d.GetSystemConfig(), item); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-func (d *Directory) writeBack(ctx context.Context, item replica.Item) error {
-	if err := d.options.Coordinator.WriteVersioned(ctx, d.GetSystemConfig(), item); err != nil {
-		return wire.NewError(wire.CodeUnavailable, "write directory key %s: %v", item.Entry.Key, err)
 	}
 	return nil
 }

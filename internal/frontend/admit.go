@@ -42,7 +42,12 @@ func (f *Frontend) admitRequest(ctx context.Context, principal rpc.Principal, re
 		revealed = cmp.Or(f.options.Directory.FindPartition(revealed.GetBucketID(), admitted.routingKey), revealed)
 		err = &wire.Status{Code: wire.CodeRedirect, Config: revealed}
 	}
-	return admitted, cmp.Or(f.authorizeBucket(ctx, principal, revealed, right), err)
+	denial := f.authorizeBucket(ctx, principal, revealed, right)
+	if denial != nil && revealed.Status == routing.StatusDeleted { // The client must look the name up again, without seeing the config.
+		denial = cmp.Or(f.authorizeKey(ctx, principal, revealed.Name, right, func(*directory.AccessKey) bool { return true }),
+			error(wire.NewError(wire.CodeNoSuchBucket, "bucket ID %s was deleted", revealed.GetBucketID())))
+	}
+	return admitted, cmp.Or(denial, err)
 }
 
 func (f *Frontend) isServingSource(partitionID routing.PartitionID) bool {

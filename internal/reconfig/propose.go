@@ -4,10 +4,13 @@ package reconfig
 
 import (
 	"context"
+	"crypto/md5"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/paxos"
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/replica"
@@ -56,12 +59,34 @@ func (r *Reconfigurer) Propose(ctx context.Context, partitionID routing.Partitio
 		if err := requester.CheckWaiting(ctx); err != nil {
 			return nil, err
 		}
-		if config, err = r.chooseSuccessor(ctx, config, successor); err == nil && config.IsEqual(successor) {
+		var hasSentValue bool
+		config, hasSentValue, err = r.runRounds(ctx, config, successor)
+		isChosen := config.IsEqual(successor)
+		if err == nil && hasSentValue && config.Version > successor.Version { // Another proposer may have finished successor.
+			isChosen, err = r.isInHistory(ctx, config, successor)
+		}
+		if err == nil && isChosen {
 			r.tryRecordConfig(ctx, config)
-			return config, nil
+			return successor, nil
 		}
 	}
 	return nil, err
+}
+
+// isInHistory reports whether proposal was chosen for its version, which is below that of current. It returns
+// CodeOutcomeUnknown if it cannot tell. It lists the history, because a sealed bucket serves no reads.
+func (r *Reconfigurer) isInHistory(ctx context.Context, current, proposal *routing.Config) (bool, error) {
+	var page *wire.ListReply
+	err := peer.RunOnNewest(current, func(config *routing.Config) (err error) {
+		page, err = r.Coordinator.ListAtVersion(ctx, config,
+			&wire.ListRequest{Prefix: fmt.Sprintf("%s%016x", object.HistoryPrefix, proposal.Version), Limit: 1, From: config.Interval.Start})
+		return err
+	})
+	if err != nil || len(page.Items) == 0 {
+		return false, wire.NewError(wire.CodeOutcomeUnknown, "bucket %s has reached version %d, and its history does not show the proposed version %d: %v",
+			current.Name, current.Version, proposal.Version, err)
+	}
+	return page.Items[0].MD5 == md5.Sum(wire.Encode(proposal)), nil
 }
 
 // tryRecordConfig records config before a command returns, if the directory answers. Otherwise the sources record it later.
@@ -76,11 +101,16 @@ func (r *Reconfigurer) tryRecordConfig(ctx context.Context, config *routing.Conf
 // chooseSuccessor runs Paxos for the version after config (R2). It returns a chosen config above config, which may
 // differ from proposal. A failure after an accept phase has begun is CodeOutcomeUnknown, because an acceptor may finish it.
 func (r *Reconfigurer) chooseSuccessor(ctx context.Context, config, proposal *routing.Config) (*routing.Config, error) {
+	chosen, _, err := r.runRounds(ctx, config, proposal)
+	return chosen, err
+}
+
+// runRounds is chooseSuccessor, and also reports whether an accept phase has begun.
+func (r *Reconfigurer) runRounds(ctx context.Context, config, proposal *routing.Config) (_ *routing.Config, hasSentValue bool, _ error) {
 	if err := proposal.Validate(); err != nil {
-		return nil, wire.WrapInvalid(err)
+		return nil, false, wire.WrapInvalid(err)
 	}
 	var proposer paxos.Proposer[routing.Config]
-	hasSentValue := false
 	for round := 0; ; round++ {
 		start := time.Now()
 		chosen, err := proposer.RunRound(config.Version, proposal, func(ballot paxos.Ballot, value *routing.Config) ([]paxos.Promise[routing.Config], error) {
@@ -88,17 +118,17 @@ func (r *Reconfigurer) chooseSuccessor(ctx context.Context, config, proposal *ro
 			return r.runPhase(ctx, config, ballot, value)
 		})
 		if err == nil {
-			return chosen, r.announceChosen(ctx, config, chosen)
+			return chosen, true, r.announceChosen(ctx, config, chosen)
 		}
 		if newer := peer.GetNewerConfig(config, err); newer != nil {
-			return newer, nil
+			return newer, hasSentValue, nil
 		}
 		if !errors.Is(err, peer.ErrPreempted) || round == maxRoundCount ||
 			clock.Sleep(ctx, paxos.ComputeBackoff(round, time.Since(start), time.Second)) != nil {
 			if hasSentValue {
 				err = wire.NewError(wire.CodeOutcomeUnknown, "version %d of bucket %s may still be chosen: %v", proposal.Version, config.Name, err)
 			}
-			return nil, err
+			return nil, hasSentValue, err
 		}
 	}
 }

@@ -16,8 +16,8 @@ func (c *Config) GetEpoch() uint64 {
 // WasForced reports whether c, which may be nil, is or descends from the config of a forced recovery.
 func (c *Config) WasForced() bool { return c.GetEpoch() > firstEpoch }
 
-// SelectFirstVersion returns the first version of a bucket that takes the name of previous, which may be nil (R13). It
-// also exceeds the versions of any bucket whose name a forced recovery of system has lost.
-func SelectFirstVersion(previous, system *Config) uint64 {
-	return max(previous.GetVersion(), (max(system.GetEpoch(), firstEpoch)-firstEpoch)*EpochVersionGap) + 1
+// GetMinFirstVersion returns the lowest first version of a bucket that is created under the system config c. It exceeds
+// the versions of any bucket whose name a forced recovery of the system bucket has lost (R13).
+func (c *Config) GetMinFirstVersion() uint64 {
+	return (max(c.GetEpoch(), firstEpoch)-firstEpoch)*EpochVersionGap + 1
 }

@@ -40,6 +40,7 @@ const (
 	MethodReplicateRenewal
 	MethodLimitWrites
 	MethodSampleKeys       // Its header is a keysample.Request.
+	MethodFetchRevocation  // Its header is a GetRequest whose key is the ID of an access key.
 	MethodRestoreDirectory // Its header is the config of the system bucket.
 	MethodFenceChild
 )
