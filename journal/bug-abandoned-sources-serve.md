@@ -1,0 +1,25 @@
+# Abandoned sources served again after a forced recovery
+
+**Found by** a review, and reproduced by an independent model-run test.
+
+**Symptom.** Two sources that were down during `force-recover` started with their data. They returned overwritten bodies, and
+acknowledged PUTs that were then lost: for as long as a partition lasted, and briefly even without one.
+
+**Cause.** No majority of the old config installs a forced one, and a node with an intact mark voted at once.
+
+**Fix.** A voter is suspended at start-up. It resumes when a source that is not suspended confirms its config, when all other
+sources report that config, or when the directory holds no newer one. The command records the forced config before it returns.
+
+**Cost.** One round trip per copy at each start. With one source and the system bucket down, the other two wait if both restart.
+
+**Tests.** `TestAbandonedSourcesDoNotServeAfterRestart`, `TestRestartedSourcesResume`.
+
+## What remains
+
+Two sources that keep running behind a partition go on serving (`TestAbandonedSourcesBehindPartitionLoseTheirQuorum`, an
+expected failure). They receive exactly the messages that they would if the third source and the system bucket were down and
+nobody had forced a recovery. There they must serve for any length of time, so no rule on their side can stop them, and the
+other side cannot reach them. A lease would end that promise, and make safety depend on clocks.
+
+The same holds for a majority of the system bucket's sources that restarts and reaches no other node. They cannot tell that
+from a cluster whose other nodes are down, and have no directory to ask. If they reach any node with the forced config, they stop.
