@@ -10,7 +10,8 @@ acknowledged PUTs that were then lost: for as long as a partition lasted, and br
 **Fix.** A voter is suspended at start-up. It resumes when a source that is not suspended confirms its config, when all other
 sources report that config, or when the directory holds no newer one. The command records the forced config before it returns.
 
-**Cost.** One round trip per copy at each start. With one source and the system bucket down, the other two wait if both restart.
+**Cost.** One round trip per copy at each start. With one source and the system bucket down, the other two wait if both restart, until
+one of those returns or an operator runs `node confirm-disk`.
 
 **Tests.** `TestAbandonedSourcesDoNotServeAfterRestart`, `TestRestartedSourcesResume`.
 

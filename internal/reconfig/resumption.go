@@ -47,7 +47,7 @@ func (s *resumption) scheduleCheck(local *replica.Replica) {
 func (s *resumption) resumeSource(ctx context.Context, partitionID routing.PartitionID) time.Duration {
 	local := s.Replicas.GetReplica(partitionID)
 	config := local.GetConfig()
-	if s.Replicas.IsVoter(config) && !s.confirmWithPeers(ctx, config) && local.GetConfig() == config && s.checkDirectory(ctx, config) != nil {
+	if local.IsSuspended() && s.Replicas.IsVoter(config) && !s.confirmWithPeers(ctx, config) && local.GetConfig() == config && s.checkDirectory(ctx, config) != nil {
 		return clock.AddJitter(min(max(time.Since(s.startedAt)/8, minRetryDelay), maxRetryDelay))
 	}
 	if local.GetConfig() != config {

@@ -124,13 +124,14 @@ func (r *Registry) isInLineage(incarnation routing.Incarnation) bool {
 }
 
 // ConfirmDisk records an operator's assertion that this disk was not restored from a backup. It holds until the node
-// takes another incarnation, and has no effect on a source whose disk is known to be lost.
+// takes another incarnation, and has no effect on a source whose disk is known to be lost. It also ends every suspension.
 func (r *Registry) ConfirmDisk() error {
 	return r.store.Update(func(transaction *storage.Transaction) error {
 		transaction.PutRecord(confirmedKey, wire.Encode(r.identity.Incarnation))
 		transaction.OnCommit(func() {
 			r.isConfirmed.Store(true)
 			for _, replica := range r.ListReplicas() {
+				replica.SetSuspended(false)
 				r.OnInstall(replica)
 			}
 		})

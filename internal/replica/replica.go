@@ -72,8 +72,8 @@ func (r *Replica) GetVote(config *routing.Config) wire.Vote {
 	}}
 }
 
-// IsVoter reports whether this node is a voter under the installed config (R1).
-func (r *Replica) IsVoter() bool { return r.registry.IsVoter(r.GetConfig()) }
+// IsVoter reports whether this node is a voter under the installed config (R1), and is not suspended.
+func (r *Replica) IsVoter() bool { return r.registry.IsVoter(r.GetConfig()) && !r.IsSuspended() }
 
 // IsVoter reports whether this node is a voter under config (R1).
 func (r *Registry) IsVoter(config *routing.Config) bool {

@@ -218,6 +218,18 @@ func TestRestartedSourcesResume(t *testing.T) {
 	}
 }
 
+func TestConfirmedDiskEndsSuspension(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putOn("a", "b")
+		s.crashMachines("a", "b", "c", "f", "g")
+		s.startMachines("a", "b")
+		time.Sleep(observationTime)
+		require.False(t, s.getReplica("b").IsVoter())
+		require.NoError(t, s.confirmDisk("a"))
+		s.waitForVoter("b")
+	})
+}
+
 // a and b keep running behind a partition, which the operator has mistaken for their destruction.
 func TestAbandonedSourcesBehindPartitionLoseTheirQuorum(t *testing.T) {
 	var err error
