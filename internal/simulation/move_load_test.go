@@ -119,6 +119,7 @@ func TestMoveAndRefillEndOnHardDisks(t *testing.T) {
 		s.getMachine("b").wipeDisk()
 		s.startMachines("b")
 		require.NoError(t, waitUntil(5*time.Minute, func() error { return s.getMachine("b").checkVoter(s.getConfig()) }))
+		s.waitForVoter("c") // The fingerprint includes the history entry of the config that ended the recovery.
 		require.Equal(t, s.getReplica("c").GetSummary().Fingerprint, s.getReplica("b").GetSummary().Fingerprint)
 	})
 }
