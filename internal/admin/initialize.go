@@ -76,17 +76,31 @@ func (s *Service) initializeCluster(ctx context.Context, _ caller, request *admi
 }
 
 func (s *Service) listAddresses(ctx context.Context, _ caller, _ *empty) ([]adminapi.NodeIdentity, error) {
-	if err := s.options.Directory.Refresh(ctx); err != nil {
-		return nil, err
+	// Without the system bucket, the commands that recover it need the addresses that this node knows.
+	if !s.refreshDirectory(ctx) && len(s.listNodeRecords()) == 0 {
+		if err := s.options.Directory.Refresh(ctx); err != nil {
+			return nil, err
+		}
 	}
 	return s.listNodeIdentities(), nil
 }
 
 func (s *Service) listNodeIdentities() (nodes []adminapi.NodeIdentity) {
-	for _, record := range s.listNodeRecords() {
+	for _, record := range s.resolveAddresses(s.listNodeRecords()) {
 		nodes = append(nodes, newNodeIdentity(record))
 	}
 	return nodes
+}
+
+// resolveAddresses returns records with the addresses that the nodes have claimed since they last registered.
+func (s *Service) resolveAddresses(records []*directory.NodeRecord) []*directory.NodeRecord {
+	for index, record := range records {
+		if address := s.options.Addresses.Resolve(record.NodeID, record.Address); address != record.Address {
+			records[index] = new(*record)
+			records[index].Address = address
+		}
+	}
+	return records
 }
 
 // describeNodes returns the nodes at addresses, ordered by ID. All must answer, since any may hold a system bucket.
@@ -147,10 +161,14 @@ func (s *Service) createSystemBucket(ctx context.Context, nodes []nodeDescriptio
 	if err != nil {
 		return false, wire.WrapInvalid(err)
 	}
-	if err = s.options.Directory.CreateSystemBucket(ctx, sources); wire.GetCode(err) == wire.CodeAlreadyExists {
-		return false, nil
+	if err = s.options.Directory.CreateSystemBucket(ctx, sources); wire.GetCode(err) != wire.CodeAlreadyExists {
+		return err == nil, err
 	}
-	return err == nil, err
+	if s.options.Directory.GetSystemConfig() == nil {
+		return false, wire.NewError(wire.CodeUnavailable, "a node belongs to a cluster whose system bucket none of these nodes knows; "+
+			"add the address of a node that does, or erase the data directories to create a new cluster: %v", err)
+	}
+	return false, nil
 }
 
 func (s *Service) joinNodes(ctx context.Context, nodes []nodeDescription) error {
@@ -216,17 +234,6 @@ func (s *Service) createFirstKey(ctx context.Context) (*directory.AccessKey, err
 		return nil, err
 	}
 	key.ID = first.AccessKey
-	var stored *directory.AccessKey
-	err = s.options.Directory.AccessKeys.Update(ctx, key.ID, func(current *directory.AccessKey) (*directory.AccessKey, error) {
-		if stored = current; current != nil {
-			return current, nil
-		}
-		if _, err := s.options.Directory.ReadRevocation(ctx, key.ID); wire.GetCode(err) != wire.CodeNotFound {
-			stored = new(directory.AccessKey)
-			return nil, err
-		}
-		stored = key
-		return key, nil
-	})
-	return stored, err
+	stored, err := s.storeKeyOnce(ctx, key)
+	return cmp.Or(stored, new(directory.AccessKey)), err
 }

@@ -147,7 +147,11 @@ func (d *Dispatcher) putEntry(ctx context.Context, bucket string, request *wire.
 	if d.options.PinConfig == nil { // The puts of a pinned client must also reach the sources that redirect.
 		c.preferred = issued.issuer
 	}
-	configVersion, err := d.executeCall(ctx, c)
+	execute := d.executeCall
+	if !request.Entry.IsInline() {
+		execute = d.executeUploadStep
+	}
+	configVersion, err := execute(ctx, c)
 	if err != nil {
 		return WriteResult{}, err
 	}

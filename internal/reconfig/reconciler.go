@@ -56,8 +56,10 @@ type Reconfigurer struct {
 	systemSteps  *workqueue.Queue[routing.PartitionID] // Other buckets wait for the system bucket, so it must not queue behind them.
 	publications *workqueue.Queue[routing.PartitionID]
 	takeovers    *workqueue.Queue[wire.Fence]
+	discards     *workqueue.Queue[replacedSource]
 
 	directoryWait directoryWait
+	resumption    *resumption
 
 	mutex sync.Mutex
 	tasks map[routing.PartitionID]*task
@@ -90,26 +92,36 @@ func New(options Options, mux *wire.Mux) *Reconfigurer {
 	r.steps, r.systemSteps = workqueue.New(stepConcurrency, r.runStep), workqueue.New(1, r.runStep)
 	r.publications = workqueue.New(publicationConcurrency, r.publishConfig)
 	r.takeovers = workqueue.New(publicationConcurrency, r.finishProposal)
+	r.discards = workqueue.New(publicationConcurrency, r.discardReplacedSource)
+	r.resumption = r.suspendVoters()
 	options.Directory.OnStateChange = func(partitionID routing.PartitionID) {
 		if r.Replicas.GetReplica(partitionID) != nil {
 			r.steps.Add(partitionID)
 		}
 	}
 	replica.RegisterFenced(options.Replicas, mux, wire.MethodSync, r.serveSync)
+	wire.Register(mux, wire.MethodFenceChild, r.serveFenceChild)
 	return r
 }
 
 // Close stops all background work.
 func (r *Reconfigurer) Close() {
+	r.resumption.checks.Close()
+	r.resumption.systemChecks.Close()
 	r.steps.Close()
 	r.systemSteps.Close()
 	r.takeovers.Close()
+	r.discards.Close()
 	r.publications.Close()
 }
 
 // Observe schedules the work that local's installed config calls for. It does not block.
 func (r *Reconfigurer) Observe(local *replica.Replica) {
 	r.WatchProposal(local)
+	r.resumption.scheduleCheck(local)
+	for _, sourceID := range local.ListReplacedSources() {
+		r.discards.Add(replacedSource{local: local, sourceID: sourceID})
+	}
 	config := local.GetConfig()
 	if !config.IsView() && !r.Directory.IsRecorded(config) {
 		r.publications.AddAfter(config.PartitionID, clock.AddJitter(publicationDelay))
@@ -147,6 +159,8 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 		return phaseRecovery, (*task).recoverSource
 	case source.State == routing.StateActive && !config.IsRoot() && config.LacksState(r.Directory.GetConfig(config.RootID)):
 		return phaseWatch, (*task).adoptState
+	case source.State == routing.StateActive && r.Directory.IsSuperseded(config):
+		return "delete", (*task).deleteSuperseded
 	case config.Status == routing.StatusSealed && config.IsRoot():
 		return "delete", (*task).resumeDeletion
 	case source.State == routing.StatePending:
@@ -220,7 +234,10 @@ func (t *task) setPhase(phase string) {
 
 // proposeSuccessor ends a step with a proposal. Whichever successor is chosen, its install schedules the next step.
 func (t *task) proposeSuccessor(ctx context.Context, successor *routing.Config) (time.Duration, error) {
-	_, err := t.chooseSuccessor(ctx, t.config.GetChosen(), successor)
+	successor, err := t.checkDestinations(ctx, t.config.GetChosen(), successor)
+	if err == nil {
+		_, err = t.chooseSuccessor(ctx, t.config.GetChosen(), successor)
+	}
 	return 0, err
 }
 

@@ -28,6 +28,7 @@ type Replica struct {
 
 	imported                        importedSet
 	pushedChunks                    pushCounts
+	isSuspended                     atomic.Bool
 	isChanged                       atomic.Bool
 	requestCount, staleRequestCount atomic.Uint64
 
@@ -71,8 +72,8 @@ func (r *Replica) GetVote(config *routing.Config) wire.Vote {
 	}}
 }
 
-// IsVoter reports whether this node is a voter under the installed config (R1).
-func (r *Replica) IsVoter() bool { return r.registry.IsVoter(r.GetConfig()) }
+// IsVoter reports whether this node is a voter under the installed config (R1), and is not suspended.
+func (r *Replica) IsVoter() bool { return r.registry.IsVoter(r.GetConfig()) && !r.IsSuspended() }
 
 // IsVoter reports whether this node is a voter under config (R1).
 func (r *Registry) IsVoter(config *routing.Config) bool {
@@ -113,6 +114,8 @@ func (r *Replica) checkFence(current *state, version uint64) error {
 		return wire.NewError(wire.CodeUnknownBucket, "config version %d is installed, not %d", current.Config.Version, version)
 	case current.Config.FindIndex(r.registry.nodeID) < 0 || current.SourceID == 0:
 		return wire.NewError(wire.CodeInvalid, "config %s does not list node %s", current.Config, r.registry.nodeID)
+	case r.isSuspended.Load():
+		return r.newSuspendedError(current.Config)
 	}
 	return nil
 }
@@ -136,7 +139,7 @@ func (r *Replica) readFenced(version uint64, read func(routing.SourceID) error) 
 	if err := r.checkFence(r.durable.Load(), version); err != nil {
 		return err
 	}
-	// The install of a new source drops the old one's rows from the index before durable changes.
+	// A discard drops the rows from the index before durable changes.
 	if routing.SourceID(r.pendingSourceID.Load()) != before.SourceID {
 		return wire.NewError(wire.CodeUnavailable, "node %s is replacing its source of config version %d", r.registry.nodeID, version)
 	}

@@ -65,13 +65,14 @@ type Dispatcher interface {
 type Directory interface {
 	LookupAccessKey(ctx context.Context, id string) (*directory.AccessKey, error)
 	LookupName(ctx context.Context, name string) (*routing.Config, error)
+	GetConfigByName(name string) *routing.Config
 	ListConfigs() []*routing.Config
 	Refresh(ctx context.Context) error
 }
 
 // Admin is the part of *admin.Service that the gateway uses.
 type Admin interface {
-	CreateBucket(ctx context.Context, name string, creator *directory.AccessKey) (*routing.Config, error)
+	CreateBucket(ctx context.Context, name string, creator *directory.AccessKey, isPublicRead bool) (*routing.Config, error)
 	DeleteBucket(ctx context.Context, name string) error
 	UpdateSettings(ctx context.Context, name string, update func(*routing.Settings)) error
 }
