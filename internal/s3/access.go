@@ -36,7 +36,11 @@ func (r *request) authorizeClient(bucket string, right directory.Right) (*routin
 	}
 	r.server.options.Dispatcher.AdvanceConfig(config)
 	if !r.isAuthorized(config, right) && (right == readRight || r.hasRightOnName(bucket, right)) {
-		config = r.fetchConfig(config)
+		confirmed, err := r.fetchConfig(r.ctx, config)
+		if err != nil {
+			return config, err
+		}
+		config = confirmed
 	}
 	if !r.isAuthorized(config, right) {
 		return config, r.createAccessError(bucket)
@@ -52,16 +56,26 @@ func (r *request) authorizeClient(bucket string, right directory.Right) (*routin
 	return config, nil
 }
 
-// fetchConfig returns the config that the sources have for the name of known, or known if they do not answer.
-func (r *request) fetchConfig(known *routing.Config) *routing.Config {
-	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
-	defer cancel()
+// fetchConfig returns a config for the name of known that reflects every acknowledged change of its settings (R17).
+func (r *request) fetchConfig(ctx context.Context, known *routing.Config) (*routing.Config, error) {
 	r.server.options.Dispatcher.AdvanceConfig(known)
-	_, _ = r.server.options.Dispatcher.Get(ctx, known.Name, probeKey, dispatch.GetOptions{IsHeadOnly: true})
-	if newest, err := r.server.options.Dispatcher.GetState(ctx, known.Name); err == nil {
-		return newest
+	if err := r.probeSources(ctx, known.Name); err != nil {
+		return nil, err
 	}
-	return known
+	return r.server.options.Dispatcher.GetState(ctx, known.Name)
+}
+
+// probeSources brings the state that a quorum has into the dispatcher's cache.
+func (r *request) probeSources(ctx context.Context, bucket string) error {
+	if _, err := r.server.options.Dispatcher.Get(ctx, bucket, probeKey, dispatch.GetOptions{IsHeadOnly: true}); wire.GetCode(err) != wire.CodeNotFound {
+		return err
+	}
+	return nil
+}
+
+// confirmReadRight is runRead for an operation that reads nothing from the bucket.
+func (r *request) confirmReadRight() error {
+	return r.runRead(r.bucket, func() error { return r.probeSources(r.ctx, r.bucket) })
 }
 
 // runRead returns the error of read, unless the config under which a quorum confirmed it denies the client that result.

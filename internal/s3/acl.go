@@ -36,10 +36,11 @@ func (r *request) checkObjectACL(acl string) error {
 }
 
 func (r *request) checkObjectVisibility(isPublic bool) error {
-	if isPublic != r.config.Settings.IsPublicRead && isPublic != r.fetchConfig(r.config).Settings.IsPublicRead {
+	config, err := r.fetchConfig(r.ctx, r.config)
+	if err == nil && isPublic != config.Settings.IsPublicRead {
 		return s3error.New(s3error.NotImplemented, "an object's ACL cannot differ from that of bucket %q", r.bucket)
 	}
-	return nil
+	return err
 }
 
 // putObjectACL changes nothing. rejectUnsupportedFeatures has checked a canned ACL.
@@ -110,6 +111,7 @@ func (r *request) getObjectACL() error {
 	if _, err := r.readObject(dispatch.GetOptions{IsHeadOnly: true}); err != nil {
 		return err
 	}
+	r.config = r.server.options.Dispatcher.GetNewestState(r.config)
 	return r.writeACL()
 }
 

@@ -33,7 +33,11 @@ func (r *request) refreshConfig() (err error) {
 	if r.config, err = r.authorizeClient(r.bucket, adminRight); err != nil {
 		return err
 	}
-	if r.config = r.fetchConfig(r.config); !r.hasRight(r.config, adminRight) {
+	confirmed, err := r.fetchConfig(r.ctx, r.config)
+	if err != nil {
+		return err
+	}
+	if r.config = confirmed; !r.hasRight(r.config, adminRight) {
 		return r.createAccessError(r.bucket)
 	}
 	return nil
@@ -55,7 +59,8 @@ func (r *request) updateSettings(update func(*routing.Settings)) error {
 	if err := r.server.options.Admin.UpdateSettings(r.beginCommand(), r.bucket, update); err != nil {
 		return err
 	}
-	return r.refreshConfig()
+	_ = r.refreshConfig() // It only updates the response's headers. The change has taken effect.
+	return nil
 }
 
 func (r *request) listBuckets() error {
@@ -111,8 +116,8 @@ func (r *request) checkBucketConfiguration() error {
 		return err
 	case len(input.Others) > 0:
 		return s3error.New(s3error.NotImplemented, "bucket configuration %s is not supported", input.Others[0].XMLName.Local)
-	case input.LocationConstraint != "" && input.LocationConstraint != region:
-		return s3error.New(s3error.InvalidLocationConstraint, "LocationConstraint is %q; the only region is %s", input.LocationConstraint, region)
+	case input.LocationConstraint != "" && input.LocationConstraint != region && input.LocationConstraint != r.claim.GetRegion():
+		return s3error.New(s3error.InvalidLocationConstraint, "LocationConstraint is %q, expected %s or the region of the signature", input.LocationConstraint, region)
 	}
 	return nil
 }
@@ -177,9 +182,16 @@ func (r *request) headBucket() error {
 
 // getBucketLocation returns the empty constraint, which means us-east-1.
 func (r *request) getBucketLocation() error {
-	return r.writeDocument(startDocument("LocationConstraint"))
+	return r.writeEmptySetting("LocationConstraint")
 }
 
 func (r *request) getBucketVersioning() error {
-	return r.writeDocument(startDocument("VersioningConfiguration"))
+	return r.writeEmptySetting("VersioningConfiguration")
+}
+
+func (r *request) writeEmptySetting(root string) error {
+	if err := r.confirmReadRight(); err != nil {
+		return err
+	}
+	return r.writeDocument(startDocument(root))
 }

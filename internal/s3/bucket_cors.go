@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"context"
 	"encoding/xml"
 	"fmt"
 	"slices"
@@ -50,10 +51,15 @@ func (r *request) findCORSRule() (rule *cors.Rule, method string) {
 
 // addCORSHeaders applies to every response about a bucket, so that a script can read errors too.
 func (r *request) addCORSHeaders() {
-	if r.Headers.Has("origin") { // This node's copy of the directory may be older than the config that has served the request.
-		r.config = r.server.options.Dispatcher.GetNewestState(r.config)
+	if r.bucket != "" && r.Headers.Has("origin") {
+		if r.config == nil { // The request was refused before the lookup of its bucket.
+			r.config = r.server.options.Directory.GetConfigByName(r.bucket)
+		}
+		if r.config != nil { // This node's copy of the directory may be older than the config that has served the request.
+			r.config = r.server.options.Dispatcher.GetNewestState(r.config)
+		}
 	}
-	if r.config.Settings.CORS == "" {
+	if r.config == nil || r.config.Status == routing.StatusDeleted || r.config.Settings.CORS == "" {
 		return
 	}
 	// Vary is sent without an Origin too; a cache would otherwise serve that response to a cross-origin request.
@@ -84,7 +90,11 @@ func (r *request) servePreflight() error {
 	if r.Headers.Get("origin") == "" || r.Headers.Get("access-control-request-method") == "" {
 		return s3error.New(s3error.BadRequest, "a preflight request needs Origin and Access-Control-Request-Method")
 	}
-	r.config = r.fetchConfig(r.config)
+	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
+	defer cancel()
+	if confirmed, err := r.fetchConfig(ctx, r.config); err == nil { // Otherwise a script could not read the 503 of its request.
+		r.config = confirmed
+	}
 	if rule, _ := r.findCORSRule(); rule == nil {
 		return s3error.New(s3error.AccessForbidden, "no CORS rule of bucket %q allows this origin, method and headers", r.bucket)
 	}

@@ -19,7 +19,10 @@ import (
 
 // parseCopySource parses "[/]bucket/key[?versionId=null]", which is form-encoded: as in Amazon S3, "+" is a space.
 func parseCopySource(header string) (bucket, key string, err error) {
-	escapedPath, versionID, _ := strings.Cut(header, "?versionId=")
+	escapedPath, versionID, hasVersionID := strings.Cut(header, "?versionId=")
+	if !hasVersionID {
+		versionID = nullVersionID
+	}
 	path, err := url.QueryUnescape(escapedPath)
 	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || key == "" {
@@ -34,7 +37,7 @@ func parseCopySource(header string) (bucket, key string, err error) {
 // readCopySource returns the source object, with the selected range of an inline body.
 func (r *request) readCopySource(selected object.Range) (*dispatch.Object, error) {
 	bucket, key, err := parseCopySource(r.Headers.Get(copySourceHeader))
-	if err != nil {
+	if err = cmp.Or(err, copyConditions.validateDates(r.Headers)); err != nil {
 		return nil, err
 	}
 	if _, err := r.authorizeClient(bucket, readRight); err != nil {
@@ -80,7 +83,7 @@ func (r *request) selectCopyAttributes(source *dispatch.Object) ([]object.Attrib
 	case "REPLACE":
 		return parseAttributes(r.Headers)
 	case "", "COPY":
-		if source.Bucket == r.bucket && source.Entry.Key == r.key && !r.Headers.Has(payload.AlgorithmHeader) {
+		if r.isCopyToItself(source) && !r.Headers.Has(payload.AlgorithmHeader) {
 			return nil, s3error.New(s3error.InvalidRequest, "a copy of an object to itself must change its metadata or checksum")
 		}
 		return slices.DeleteFunc(slices.Clone(source.Entry.Attributes), isChecksumAttribute), nil
@@ -98,19 +101,42 @@ func (r *request) copyObject() error {
 	if err != nil {
 		return err
 	}
-	source, err := r.readCopySource(object.Range{})
-	if err != nil {
-		return err
+	for range maxConditionAttempts {
+		source, err := r.readCopySource(object.Range{})
+		if err != nil {
+			return err
+		}
+		attributes, err := r.selectCopyAttributes(source)
+		if err != nil {
+			return err
+		}
+		if r.isCopyToItself(source) {
+			if condition, err = r.requireUnchangedSource(&source.Entry); err != nil {
+				return err
+			}
+		}
+		entry, err := r.writeCopy(source, attributes, algorithm, condition)
+		if err == nil {
+			return r.writeCopyResult("CopyObjectResult", &entry, getStoredChecksum(entry.Attributes))
+		} else if !r.isCopyToItself(source) || !isKeyChanged(err) {
+			return err
+		}
 	}
-	attributes, err := r.selectCopyAttributes(source)
-	if err != nil {
-		return err
+	return createConflictError(r.key)
+}
+
+func (r *request) isCopyToItself(source *dispatch.Object) bool {
+	return source.Bucket == r.bucket && source.Entry.Key == r.key
+}
+
+// requireUnchangedSource tests the request's condition on source, and returns the condition of a copy of source to itself.
+// Without it, the copy would undo a write that follows its read.
+func (r *request) requireUnchangedSource(source *object.Entry) (writeCondition, error) {
+	requested, err := parseGatewayCondition(r.Headers)
+	if err == nil && !requested.accepts(source) {
+		err = errPreconditionFailed
 	}
-	entry, err := r.writeCopy(source, attributes, algorithm, condition)
-	if err != nil {
-		return err
-	}
-	return r.writeCopyResult("CopyObjectResult", &entry, getStoredChecksum(entry.Attributes))
+	return writeCondition{native: wire.Condition{Kind: wire.IfVersion, Version: source.Version}}, err
 }
 
 // writeCopy keeps the source's ETag, parts and checksums if the bucket is the same and no new checksum is requested. It then
@@ -186,7 +212,7 @@ func (r *request) writeCopyResult(root string, entry *object.Entry, checksum pay
 
 func (r *request) copyPart() error {
 	var selected object.Range
-	if header, hasRange := r.Headers.Lookup("x-amz-copy-source-range"); hasRange {
+	if header, hasRange := r.Headers.Lookup(copyRangeHeader); hasRange {
 		if selected, _ = parseRange(header); selected.Length == 0 {
 			return s3error.New(s3error.InvalidArgument, "x-amz-copy-source-range %q is not bytes=FIRST-LAST", header)
 		}

@@ -43,16 +43,31 @@ type deleteDocument struct {
 	Objects []deleteTarget `xml:"Object"`
 }
 
+// deleteTarget has nil for an absent element.
 type deleteTarget struct {
-	Key, ETag              string
-	VersionID              string `xml:"VersionId"`
-	LastModifiedTime, Size string
+	Key                          string
+	VersionID                    *string `xml:"VersionId"`
+	ETag, LastModifiedTime, Size *string
+	Others                       []struct{ XMLName xml.Name } `xml:",any"`
 }
 
 func (t *deleteTarget) parseCondition() (writeCondition, error) {
-	condition, err := parseWriteCondition(message.Fields{{Name: "if-match", Value: t.ETag}, {Name: ifSizeHeader, Value: t.Size},
-		{Name: ifModifiedAtHeader, Value: t.LastModifiedTime}})
-	return condition, cmp.Or(validateKey(t.Key), validateVersionID(t.VersionID), err)
+	if len(t.Others) > 0 {
+		return writeCondition{}, s3error.New(s3error.NotImplemented, "element %s is not supported", t.Others[0].XMLName.Local)
+	}
+	var headers message.Fields
+	for name, value := range map[string]*string{readConditions.ifMatch: t.ETag, ifSizeHeader: t.Size, ifModifiedAtHeader: t.LastModifiedTime} {
+		if value != nil && *value == "" {
+			return writeCondition{}, s3error.New(s3error.InvalidArgument, "ETag, Size and LastModifiedTime must not be empty")
+		} else if value != nil {
+			headers = append(headers, message.Field{Name: name, Value: *value})
+		}
+	}
+	condition, err := parseWriteCondition(headers)
+	if t.VersionID != nil {
+		err = cmp.Or(validateVersionID(*t.VersionID), err)
+	}
+	return condition, cmp.Or(validateKey(t.Key), err)
 }
 
 func (r *request) deleteObjects() error {
@@ -96,7 +111,9 @@ func (r *request) deleteObjects() error {
 		}
 		document.openElement(element)
 		document.addText("Key", target.Key)
-		document.addOptionalText("VersionId", target.VersionID)
+		if target.VersionID != nil {
+			document.addText("VersionId", *target.VersionID)
+		}
 		if failures[index] != nil {
 			failure := convertError(failures[index])
 			document.addText("Code", failure.Code.Name)

@@ -55,10 +55,8 @@ func (r *request) getObject() error {
 		return err
 	}
 	entry := &found.Entry
-	if isNotModified, err := readConditions.evaluateConditions(r.Headers, entry); err != nil {
+	if isAnswered, err := r.applyReadConditions(entry); isAnswered {
 		return err
-	} else if isNotModified {
-		return r.writeNotModified(entry)
 	}
 
 	start, end := selected.Resolve(entry.Size)
@@ -162,7 +160,16 @@ func (r *request) setObjectHeaders(entry *object.Entry, partNumber int, isPartia
 	}
 }
 
-func (r *request) writeNotModified(entry *object.Entry) error {
+// applyReadConditions reports whether a precondition decides the response, which is then err or 304.
+func (r *request) applyReadConditions(entry *object.Entry) (isAnswered bool, err error) {
+	isNotModified, err := readConditions.evaluateConditions(r.Headers, entry)
+	if isNotModified {
+		r.writeNotModified(entry)
+	}
+	return isNotModified || err != nil, err
+}
+
+func (r *request) writeNotModified(entry *object.Entry) {
 	r.http.SetStatusCode(http.StatusNotModified)
 	r.setETag(entry)
 	r.setLastModified(entry)
@@ -171,7 +178,6 @@ func (r *request) writeNotModified(entry *object.Entry) error {
 			r.setHeader(contentHeaders[name], value)
 		}
 	}
-	return nil
 }
 
 // getObjectTagging answers although tags cannot be set, because the AWS CLI reads them before a multipart copy.
@@ -185,7 +191,7 @@ func (r *request) getObjectTagging() error {
 }
 
 func (r *request) getObjectAttributes() error {
-	requested := strings.FieldsFunc(r.Headers.Get("x-amz-object-attributes"), func(c rune) bool { return c == ',' || c == ' ' })
+	requested := strings.FieldsFunc(r.Headers.Get(objectAttributesHeader), func(c rune) bool { return c == ',' || c == ' ' })
 	if len(requested) == 0 {
 		return s3error.New(s3error.InvalidRequest, "missing required header x-amz-object-attributes")
 	}
@@ -194,6 +200,9 @@ func (r *request) getObjectAttributes() error {
 		return err
 	}
 	entry, document := &found.Entry, startDocument("GetObjectAttributesResponse")
+	if isAnswered, err := r.applyReadConditions(entry); isAnswered {
+		return err
+	}
 	slices.Sort(requested)
 	for _, name := range slices.Compact(requested) {
 		switch name {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/base64"
 	"slices"
 	"strings"
@@ -72,14 +73,16 @@ func (q *listQuery) startDocument(root string, isTruncated bool) *xmlDocument {
 // listPage reads one page, and starts its document. nextMarker is "" unless the page is truncated.
 func (r *request) listPage(root string, query listQuery) (document *xmlDocument, items []wire.ListItem, nextMarker string, err error) {
 	page := new(wire.ListReply)
-	if query.Limit > 0 {
+	if query.Limit == 0 {
+		err = r.confirmReadRight()
+	} else {
 		err = r.runRead(r.bucket, func() (err error) {
 			page, err = r.server.options.Dispatcher.List(r.ctx, r.bucket, query.ListOptions)
 			return err
 		})
-		if err != nil {
-			return nil, nil, "", err
-		}
+	}
+	if err != nil {
+		return nil, nil, "", err
 	}
 	document = query.startDocument(root, page.IsTruncated)
 	document.addText("Name", r.bucket)
@@ -177,7 +180,7 @@ func (r *request) listObjectVersions() error {
 	if err != nil {
 		return err
 	}
-	if err := validateVersionID(r.Query.Get("version-id-marker")); err != nil {
+	if err := validateVersionID(cmp.Or(r.Query.Get("version-id-marker"), nullVersionID)); err != nil {
 		return err
 	}
 	document, items, nextMarker, err := r.listPage("ListVersionsResult", query)

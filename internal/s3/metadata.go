@@ -35,7 +35,7 @@ func parseAttributes(fields message.Fields) (attributes []object.Attribute, err 
 	userBytes, contentBytes := 0, 0
 	for _, field := range fields {
 		if name, isUserMetadata := strings.CutPrefix(field.Name, userMetadataPrefix); isUserMetadata {
-			if !isHeaderName(name) {
+			if !message.IsToken(name) {
 				return nil, s3error.New(s3error.InvalidArgument, "metadata name %q is not an HTTP token", name)
 			}
 			userBytes += len(name) + len(field.Value)
@@ -55,10 +55,6 @@ func parseAttributes(fields message.Fields) (attributes []object.Attribute, err 
 	return attributes, nil
 }
 
-func isHeaderName(name string) bool {
-	return !strings.ContainsFunc(name, func(c rune) bool { return c <= ' ' || c > '~' || strings.ContainsRune(`"(),/:;<=>?@[\]{}`, c) })
-}
-
 func removeChunkedEncoding(encodings string) string {
 	isChunked := func(encoding string) bool { return strings.TrimSpace(encoding) == "aws-chunked" }
 	return strings.TrimSpace(strings.Join(slices.DeleteFunc(strings.Split(encodings, ","), isChunked), ","))
@@ -70,7 +66,7 @@ func (r *request) setAttributeHeaders(attributes []object.Attribute) {
 	for _, attribute := range attributes {
 		if header := contentHeaders[attribute.Name]; header != "" {
 			r.setHeader(header, attribute.Value)
-		} else if strings.HasPrefix(attribute.Name, userMetadataPrefix) && isHeaderName(attribute.Name) {
+		} else if strings.HasPrefix(attribute.Name, userMetadataPrefix) && message.IsToken(attribute.Name) {
 			r.setHeader(attribute.Name, attribute.Value)
 		}
 	}
@@ -111,8 +107,8 @@ func getPartChecksum(entry *object.Entry, index int) payload.Checksum {
 
 // unsupportedHeaderPrefixes request features whose absence a client must not overlook.
 var unsupportedHeaderPrefixes = []string{
-	"x-amz-server-side-encryption", "x-amz-copy-source-server-side-encryption", "x-amz-object-lock-", "x-amz-grant-",
-	"x-amz-website-redirect-location", "x-amz-write-offset-bytes", "x-amz-if-match-initiated-time", "x-amz-mfa", "x-amz-security-token",
+	"x-amz-server-side-encryption", "x-amz-object-lock-", "x-amz-grant-",
+	"x-amz-website-redirect-location", "x-amz-write-offset-bytes", "x-amz-mfa", "x-amz-security-token",
 	"x-amz-rename-source",
 }
 
@@ -121,10 +117,14 @@ var restrictedHeaders = map[string]string{
 	"x-amz-storage-class":              standardStorageClass,
 	"x-amz-bucket-object-lock-enabled": "false",
 	"x-amz-object-ownership":           "BucketOwnerEnforced",
+	"x-amz-bucket-namespace":           "global",
 	"x-amz-tagging":                    "",
 }
 
 func (r *request) rejectUnsupportedFeatures(fields message.Fields) error {
+	if err := r.checkHeaderOptions(fields); err != nil {
+		return err
+	}
 	for _, field := range fields {
 		if !strings.HasPrefix(field.Name, "x-amz-") || field.Name == "x-amz-date" || field.Value == "" {
 			continue

@@ -71,7 +71,10 @@ func (r *request) postObject() error {
 	if err != nil {
 		return err
 	}
-	policy, err := r.authorizeForm(form, file.FileName())
+	if err := expandFileName(form, file.FileName()); err != nil {
+		return err
+	}
+	policy, err := r.authorizeForm(form)
 	if err != nil {
 		return err
 	}
@@ -101,10 +104,23 @@ func (r *request) postObject() error {
 	return r.writePostResult(form, &entry)
 }
 
-// authorizeForm sets the request's key, and checks the form's signature and policy.
-func (r *request) authorizeForm(form message.Fields, fileName string) (policy *postpolicy.Policy, err error) {
+// expandFileName replaces ${filename} in every field. The base64 of a policy or a signature cannot contain it.
+func expandFileName(form message.Fields, fileName string) error {
+	const variable = "${filename}"
 	baseName := fileName[strings.LastIndexAny(fileName, `/\`)+1:] // A browser may send a Windows path.
-	if r.key = strings.ReplaceAll(form.Get("key"), "${filename}", baseName); r.key == "" {
+	addedBytes := 0
+	for index, field := range form {
+		if addedBytes += strings.Count(field.Value, variable) * len(baseName); addedBytes > maxFormFieldBytes {
+			return s3error.New(s3error.MaxPostPreDataLengthExceeded, "the expansions of %s exceed %d bytes", variable, maxFormFieldBytes)
+		}
+		form[index].Value = strings.ReplaceAll(field.Value, variable, baseName)
+	}
+	return nil
+}
+
+// authorizeForm sets the request's key, and checks the form's signature and policy.
+func (r *request) authorizeForm(form message.Fields) (policy *postpolicy.Policy, err error) {
+	if r.key = form.Get("key"); r.key == "" {
 		return nil, s3error.New(s3error.InvalidArgument, "the form has no key field before its file")
 	}
 	if err := validateKey(r.key); err != nil {

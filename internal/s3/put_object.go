@@ -39,12 +39,6 @@ func (r *request) checkBodyFramed() error {
 }
 
 func (r *request) putObject() error {
-	if r.Query.Has("partNumber") {
-		return s3error.New(s3error.InvalidArgument, "partNumber requires uploadId")
-	}
-	if r.Headers.Has("content-range") {
-		return s3error.New(s3error.NotImplemented, "Content-Range is not supported in a PUT")
-	}
 	if err := r.checkBodyFramed(); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -26,19 +25,33 @@ var errPreconditionFailed = s3error.New(s3error.PreconditionFailed, "at least on
 
 // evaluateConditions applies the preconditions in the order of RFC 9110, section 13.2.2.
 func (c *conditionHeaders) evaluateConditions(headers message.Fields, entry *object.Entry) (isNotModified bool, err error) {
-	modifiedAt := time.Unix(0, entry.ModifiedAt).Truncate(time.Second)
-	if eTags := headers.Get(c.ifMatch); eTags != "" {
+	if eTags, isPresent := headers.Lookup(c.ifMatch); isPresent {
 		if !matchesETag(eTags, entry, false) {
 			return false, errPreconditionFailed
 		}
-	} else if date, isValid := parseDate(headers.Get(c.ifUnmodifiedSince)); isValid && modifiedAt.After(date) {
+	} else if date, isValid := parseDate(headers.Get(c.ifUnmodifiedSince)); isValid && !isUnmodifiedSince(date, entry) {
 		return false, errPreconditionFailed
 	}
 	if eTags := headers.Get(c.ifNoneMatch); eTags != "" {
 		return matchesETag(eTags, entry, true), nil
 	}
 	date, isValid := parseDate(headers.Get(c.ifModifiedSince))
-	return isValid && (modifiedAt.Before(date) || identifiesEntry(date, entry)), nil
+	return isValid && isUnmodifiedSince(date, entry), nil
+}
+
+// validateDates is for a write, which must not ignore a malformed date as a read does.
+func (c *conditionHeaders) validateDates(headers message.Fields) error {
+	for _, name := range [...]string{c.ifUnmodifiedSince, c.ifModifiedSince} {
+		text, isPresent := headers.Lookup(name)
+		if _, isValid := parseDate(text); isPresent && !isValid {
+			return s3error.New(s3error.InvalidArgument, "%s %q is not an HTTP date", name, text)
+		}
+	}
+	return nil
+}
+
+func isUnmodifiedSince(date time.Time, entry *object.Entry) bool {
+	return time.Unix(0, entry.ModifiedAt).Unix() < date.Unix() || identifiesEntry(date, entry)
 }
 
 // identifiesEntry reports whether date is the Last-Modified of entry, and of no earlier content (RFC 9110, section 8.8.2.2).
@@ -46,12 +59,20 @@ func identifiesEntry(date time.Time, entry *object.Entry) bool {
 	return date.Unix() == time.Unix(0, entry.ModifiedAt).Unix() && !entry.HasAmbiguousDate()
 }
 
+// dateLayouts are those of RFC 9110, and the variants that date(1), Go, Java and XML bodies produce.
+var dateLayouts = []string{"Mon, 2 Jan 2006 15:04:05 GMT", "Mon, 2 Jan 2006 15:04:05 UTC", "Mon, 2 Jan 2006 15:04:05 -0700",
+	"Monday, 02-Jan-06 15:04:05 GMT", time.ANSIC, time.RFC3339}
+
 func parseDate(text string) (date time.Time, isValid bool) {
 	if text == "" {
 		return date, false
 	}
-	date, err := http.ParseTime(text)
-	return date, err == nil
+	for _, layout := range dateLayouts {
+		if parsed, err := time.Parse(layout, text); err == nil {
+			return parsed, true
+		}
+	}
+	return date, false
 }
 
 func matchesETag(eTags string, entry *object.Entry, allowsWeak bool) bool {
@@ -59,7 +80,7 @@ func matchesETag(eTags string, entry *object.Entry, allowsWeak bool) bool {
 		if eTag = strings.TrimSpace(eTag); allowsWeak {
 			eTag = strings.TrimPrefix(eTag, "W/")
 		}
-		if eTag == "*" || strings.Trim(eTag, `"`) == entry.GetETag() {
+		if eTag == "*" || allowsWeak && eTag == `"*"` || strings.Trim(eTag, `"`) == entry.GetETag() {
 			return true
 		}
 	}

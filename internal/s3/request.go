@@ -120,7 +120,7 @@ func (r *request) prepareOperation(shouldAdmit bool) error {
 	if err := r.Parse(getMethod(header.Method()), header.RequestURI(), header.RawHeaders()); err != nil {
 		return err
 	}
-	if err := r.selectRoute(); err != nil {
+	if err := cmp.Or(r.checkFraming(), r.selectRoute()); err != nil {
 		return err
 	}
 	if !r.operation.isUnsigned {
@@ -145,7 +145,11 @@ func (r *request) prepareOperation(shouldAdmit bool) error {
 			return err
 		}
 	}
-	return r.rejectUnsupportedFeatures(r.Headers)
+	if r.operation == preflightOperation { // Its query is that of another request.
+		return nil
+	}
+	r.removeEmptyBodyChecksum()
+	return r.checkOptions()
 }
 
 func (r *request) authenticateClient() (err error) {
@@ -154,6 +158,10 @@ func (r *request) authenticateClient() (err error) {
 	}
 	if r.operation.isListing && r.claim.HasUnsignedQuery() {
 		return s3error.New(s3error.AccessDenied, "a URL for %s must have a signature of version 4, because version 2 does not cover the prefix", r.operation.name)
+	}
+	// Such a URL equals one for DeleteBucketEncryption, PutPublicAccessBlock and others, without their unsigned subresource.
+	if (r.operation == createBucketOperation || r.operation == deleteBucketOperation) && r.claim.HasUnsignedQuery() {
+		return s3error.New(s3error.AccessDenied, "a URL for %s must have a signature of version 4, because version 2 does not identify the operation", r.operation.name)
 	}
 	return r.verifyClaim()
 }
@@ -182,10 +190,11 @@ func (r *request) finishResponse(err error, startedAt time.Time) {
 		r.writeError(err)
 	}
 	r.setHeaderBytes("x-amz-request-id", r.id[:])
+	r.setHeader("X-Content-Type-Options", "nosniff") // A browser could otherwise run an upload as HTML or as a script.
 	if r.config != nil {
 		r.setHeaderBytes(ConfigVersionHeader, strconv.AppendUint(r.scratch[:0], cmp.Or(r.configVersion, r.config.Version), 10))
-		r.addCORSHeaders()
 	}
+	r.addCORSHeaders()
 	if r.server.countExcessConnections() > 0 {
 		r.http.SetConnectionClose()
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/directory"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/s3/message"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 )
 
@@ -17,8 +18,9 @@ type operation struct {
 	name       string
 	right      directory.Right // On the bucket.
 	serve      func(*request) error
-	isUnsigned bool // The request's head carries no signature.
-	isListing  bool // Query parameters select what the response reveals.
+	options    optionSet // Those that it applies.
+	isUnsigned bool      // The request's head carries no signature.
+	isListing  bool      // Query parameters select what the response reveals.
 }
 
 type resourceKind uint8
@@ -45,16 +47,17 @@ const (
 
 var (
 	unknownOperation      = &operation{name: "Unknown"}
-	createBucketOperation = &operation{name: "CreateBucket", serve: (*request).createBucket}
+	createBucketOperation = &operation{name: "CreateBucket", serve: (*request).createBucket, options: checksumOptions}
+	deleteBucketOperation = &operation{name: "DeleteBucket", right: adminRight, serve: (*request).deleteBucket}
 	preflightOperation    = &operation{name: "Preflight", serve: (*request).servePreflight, isUnsigned: true}
-	putObjectOperation    = &operation{name: "PutObject", right: writeRight, serve: (*request).putObject}
-	uploadPartOperation   = &operation{name: "UploadPart", right: writeRight, serve: (*request).uploadPart}
+	putObjectOperation    = &operation{name: "PutObject", right: writeRight, serve: (*request).putObject, options: objectWriteOptions | checksumOptions}
+	uploadPartOperation   = &operation{name: "UploadPart", right: writeRight, serve: (*request).uploadPart, options: partNumberOption | checksumOptions}
 )
 
 // copyOperations replace an operation when the request has copySourceHeader.
 var copyOperations = map[*operation]*operation{
-	putObjectOperation:  {name: "CopyObject", right: writeRight, serve: (*request).copyObject},
-	uploadPartOperation: {name: "UploadPartCopy", right: writeRight, serve: (*request).copyPart},
+	putObjectOperation:  {name: "CopyObject", right: writeRight, serve: (*request).copyObject, options: objectWriteOptions | copySourceOptions},
+	uploadPartOperation: {name: "UploadPartCopy", right: writeRight, serve: (*request).copyPart, options: partNumberOption | copySourceOptions | copyRangeOption},
 }
 
 var operations = map[routeKey]*operation{
@@ -62,40 +65,42 @@ var operations = map[routeKey]*operation{
 
 	{bucketResource, "PUT", ""}:           createBucketOperation,
 	{bucketResource, "HEAD", ""}:          {name: "HeadBucket", right: readRight, serve: (*request).headBucket},
-	{bucketResource, "DELETE", ""}:        {name: "DeleteBucket", right: adminRight, serve: (*request).deleteBucket},
+	{bucketResource, "DELETE", ""}:        deleteBucketOperation,
 	{bucketResource, "GET", ""}:           {name: "ListObjects", right: readRight, serve: (*request).listObjects, isListing: true},
 	{bucketResource, "GET", "versions"}:   {name: "ListObjectVersions", right: readRight, serve: (*request).listObjectVersions, isListing: true},
 	{bucketResource, "GET", "uploads"}:    {name: "ListMultipartUploads", right: writeRight, serve: (*request).listUploads, isListing: true},
 	{bucketResource, "GET", "location"}:   {name: "GetBucketLocation", right: readRight, serve: (*request).getBucketLocation},
 	{bucketResource, "GET", "versioning"}: {name: "GetBucketVersioning", right: readRight, serve: (*request).getBucketVersioning},
 	{bucketResource, "GET", "acl"}:        {name: "GetBucketAcl", right: adminRight, serve: (*request).getBucketACL},
-	{bucketResource, "PUT", "acl"}:        {name: "PutBucketAcl", right: adminRight, serve: (*request).putBucketACL},
+	{bucketResource, "PUT", "acl"}:        {name: "PutBucketAcl", right: adminRight, serve: (*request).putBucketACL, options: checksumOptions},
 	{bucketResource, "GET", "cors"}:       {name: "GetBucketCors", right: adminRight, serve: (*request).getBucketCORS},
-	{bucketResource, "PUT", "cors"}:       {name: "PutBucketCors", right: adminRight, serve: (*request).putBucketCORS},
+	{bucketResource, "PUT", "cors"}:       {name: "PutBucketCors", right: adminRight, serve: (*request).putBucketCORS, options: checksumOptions},
 	{bucketResource, "DELETE", "cors"}:    {name: "DeleteBucketCors", right: adminRight, serve: (*request).deleteBucketCORS},
-	{bucketResource, "POST", "delete"}:    {name: "DeleteObjects", right: writeRight, serve: (*request).deleteObjects},
-	{bucketResource, "POST", ""}:          {name: "PostObject", serve: (*request).postObject, isUnsigned: true},
+	{bucketResource, "POST", "delete"}:    {name: "DeleteObjects", right: writeRight, serve: (*request).deleteObjects, options: checksumOptions},
+	{bucketResource, "POST", ""}:          {name: "PostObject", serve: (*request).postObject, isUnsigned: true, options: checksumOptions},
 
-	{objectResource, "GET", ""}:            {name: "GetObject", right: readRight, serve: (*request).getObject},
-	{objectResource, "HEAD", ""}:           {name: "HeadObject", right: readRight, serve: (*request).getObject},
+	{objectResource, "GET", ""}:            {name: "GetObject", right: readRight, serve: (*request).getObject, options: objectReadOptions | partNumberOption},
+	{objectResource, "HEAD", ""}:           {name: "HeadObject", right: readRight, serve: (*request).getObject, options: objectReadOptions | partNumberOption},
 	{objectResource, "PUT", ""}:            putObjectOperation,
-	{objectResource, "DELETE", ""}:         {name: "DeleteObject", right: writeRight, serve: (*request).deleteObject},
-	{objectResource, "GET", "attributes"}:  {name: "GetObjectAttributes", right: readRight, serve: (*request).getObjectAttributes},
-	{objectResource, "GET", "acl"}:         {name: "GetObjectAcl", right: readRight, serve: (*request).getObjectACL},
-	{objectResource, "PUT", "acl"}:         {name: "PutObjectAcl", right: writeRight, serve: (*request).putObjectACL},
-	{objectResource, "GET", "tagging"}:     {name: "GetObjectTagging", right: readRight, serve: (*request).getObjectTagging},
+	{objectResource, "DELETE", ""}:         {name: "DeleteObject", right: writeRight, serve: (*request).deleteObject, options: objectWriteOptions},
+	{objectResource, "GET", "attributes"}:  {name: "GetObjectAttributes", right: readRight, serve: (*request).getObjectAttributes, options: objectReadOptions | objectAttributesOption},
+	{objectResource, "GET", "acl"}:         {name: "GetObjectAcl", right: readRight, serve: (*request).getObjectACL, options: versionIDOption},
+	{objectResource, "PUT", "acl"}:         {name: "PutObjectAcl", right: writeRight, serve: (*request).putObjectACL, options: versionIDOption | checksumOptions},
+	{objectResource, "GET", "tagging"}:     {name: "GetObjectTagging", right: readRight, serve: (*request).getObjectTagging, options: versionIDOption},
 	{objectResource, "POST", "uploads"}:    {name: "CreateMultipartUpload", right: writeRight, serve: (*request).createUpload},
 	{objectResource, "PUT", "uploadId"}:    uploadPartOperation,
 	{objectResource, "GET", "uploadId"}:    {name: "ListParts", right: writeRight, serve: (*request).listParts},
-	{objectResource, "POST", "uploadId"}:   {name: "CompleteMultipartUpload", right: writeRight, serve: (*request).completeUpload},
+	{objectResource, "POST", "uploadId"}:   {name: "CompleteMultipartUpload", right: writeRight, serve: (*request).completeUpload, options: objectWriteOptions | objectSizeOption | checksumOptions},
 	{objectResource, "DELETE", "uploadId"}: {name: "AbortMultipartUpload", right: writeRight, serve: (*request).abortUpload},
 }
 
-// subresources are the query parameters that select an operation of S3, supported or not.
-var subresources = strings.Fields(`abac accelerate acl analytics attributes cors delete encryption intelligent-tiering
-	inventory legal-hold lifecycle location logging metadataConfiguration metadataTable metrics notification object-lock
-	ownershipControls policy policyStatus publicAccessBlock renameObject replication requestPayment restore retention select
-	session tagging torrent uploadId uploads versioning versions website`)
+// The query parameters that select an operation of S3, supported or not.
+var (
+	objectSubresources = strings.Fields(`acl annotation attributes legal-hold renameObject restore retention select tagging torrent uploadId uploads`)
+	bucketSubresources = strings.Fields(`abac accelerate analytics cors delete encryption intelligent-tiering inventory lifecycle
+		location logging metadataConfiguration metadataTable metrics notification object-lock ownershipControls policy policyStatus
+		publicAccessBlock replication requestPayment session versioning versions website`)
+)
 
 // getMethod returns the method as a constant, to avoid an allocation.
 func getMethod(method []byte) string {
@@ -116,16 +121,18 @@ func (r *request) selectRoute() error {
 	} else if r.bucket != "" {
 		kind = bucketResource
 	}
-	subresource := r.findSubresource()
+	subresource, otherSubresource := r.findSubresources()
 	found := operations[routeKey{kind, r.Method, subresource}]
 	switch {
 	case r.Method == http.MethodOptions && kind != serviceResource:
 		found = preflightOperation
+	case otherSubresource != "":
+		return s3error.New(s3error.NotImplemented, "the subresources %q and %q cannot be combined", subresource, otherSubresource)
 	case found == nil && subresource != "":
 		return s3error.New(s3error.NotImplemented, "%s with the subresource %q is not supported", r.Method, subresource)
 	case found == nil:
 		return s3error.New(s3error.MethodNotAllowed, "method %s is not allowed on this resource", r.Method)
-	case r.Method == http.MethodPut && (r.Headers.Has(copySourceHeader) || r.Query.Has(copySourceHeader) || r.Query.Has("X-Amz-Copy-Source")):
+	case r.Method == http.MethodPut && r.Headers.Has(copySourceHeader):
 		found = cmp.Or(copyOperations[found], found)
 	}
 	r.operation = found
@@ -138,25 +145,39 @@ func (r *request) selectRoute() error {
 		}
 		return s3error.New(s3error.NoSuchBucket, "%v", err)
 	}
-	if kind == objectResource {
-		return cmp.Or(validateKey(r.key), validateVersionID(r.Query.Get("versionId")))
+	if id, isPresent := r.Query.Lookup("versionId"); kind == objectResource && isPresent {
+		return cmp.Or(validateKey(r.key), validateVersionID(id))
+	} else if kind == objectResource {
+		return validateKey(r.key)
 	}
 	return nil
 }
 
-// findSubresource also takes an unknown parameter without a value for a subresource, unless the request only reads.
-// Otherwise "DELETE /bucket?newFeature" would delete the bucket.
-func (r *request) findSubresource() string {
-	isRead := r.Method == http.MethodGet || r.Method == http.MethodHead
+// findSubresources returns the first two subresources in the query, or "" for each that is missing.
+func (r *request) findSubresources() (first, second string) {
 	for _, parameter := range r.Query {
-		if strings.HasPrefix(parameter.Name, "X-Amz-") || strings.HasPrefix(parameter.Name, "x-") {
+		if !r.isSubresource(parameter) {
 			continue
+		} else if first != "" {
+			return first, parameter.Name
 		}
-		if slices.Contains(subresources, parameter.Name) || !isRead && parameter.Value == "" && parameter.Name != "partNumber" && parameter.Name != "versionId" {
-			return parameter.Name
-		}
+		first = parameter.Name
 	}
-	return ""
+	return first, ""
+}
+
+// isSubresource also takes an unknown parameter without a value for a subresource, unless the request only reads.
+// Otherwise "DELETE /bucket?newFeature" would delete the bucket.
+func (r *request) isSubresource(parameter message.Field) bool {
+	switch name := parameter.Name; {
+	case message.IsAmazonHeader(name) || strings.HasPrefix(name, "x-") || name == "partNumber" || name == "versionId":
+		return false
+	case slices.Contains(objectSubresources, name):
+		return true
+	case slices.Contains(bucketSubresources, name): // "GET /bucket/key?session=abc" has a parameter of the application.
+		return !r.isRead() || r.key == "" || parameter.Value == ""
+	}
+	return !r.isRead() && parameter.Value == ""
 }
 
 // validateKey must precede every use of a client's key: the gateway's principal could otherwise reach hidden entries.
@@ -175,7 +196,7 @@ func validateKey(key string) error {
 const nullVersionID = "null"
 
 func validateVersionID(id string) error {
-	if id != "" && id != nullVersionID {
+	if id != nullVersionID {
 		return s3error.New(s3error.InvalidArgument, "version ID %q is invalid; buckets are not versioned", id)
 	}
 	return nil

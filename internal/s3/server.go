@@ -65,6 +65,7 @@ type Dispatcher interface {
 type Directory interface {
 	LookupAccessKey(ctx context.Context, id string) (*directory.AccessKey, error)
 	LookupName(ctx context.Context, name string) (*routing.Config, error)
+	GetConfigByName(name string) *routing.Config
 	ListConfigs() []*routing.Config
 	Refresh(ctx context.Context) error
 }

@@ -3,7 +3,6 @@ package s3
 import (
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/object"
@@ -30,8 +29,7 @@ type writeCondition struct {
 
 func parseWriteCondition(headers message.Fields) (writeCondition, error) {
 	ifMatch, ifNoneMatch := headers.Get(readConditions.ifMatch), headers.Get(readConditions.ifNoneMatch)
-	sizeText, modifiedAtText := headers.Get(ifSizeHeader), headers.Get(ifModifiedAtHeader)
-	if sizeText == "" && modifiedAtText == "" && !headers.Has(readConditions.ifUnmodifiedSince) {
+	if !headers.Has(ifSizeHeader) && !headers.Has(ifModifiedAtHeader) && !headers.Has(readConditions.ifUnmodifiedSince) {
 		switch {
 		case ifMatch == "" && ifNoneMatch == "":
 			return writeCondition{}, nil
@@ -43,20 +41,24 @@ func parseWriteCondition(headers message.Fields) (writeCondition, error) {
 			return writeCondition{native: wire.Condition{Kind: wire.IfETag, ETag: strings.Trim(ifMatch, `"`)}, hasIfMatch: true}, nil
 		}
 	}
+	return parseGatewayCondition(headers)
+}
+
+// parseGatewayCondition is parseWriteCondition with a result that always has accepts.
+func parseGatewayCondition(headers message.Fields) (writeCondition, error) {
+	if err := readConditions.validateDates(headers); err != nil {
+		return writeCondition{}, err
+	}
+	ifMatch, sizeText, modifiedAtText := headers.Get(readConditions.ifMatch), headers.Get(ifSizeHeader), headers.Get(ifModifiedAtHeader)
 	size, sizeErr := strconv.ParseInt(sizeText, 10, 64)
 	modifiedAt, isDate := parseDate(modifiedAtText)
-	if isoTime, err := time.Parse(time.RFC3339, modifiedAtText); err == nil {
-		modifiedAt, isDate = isoTime, true
-	}
 	if sizeText != "" && sizeErr != nil || modifiedAtText != "" && !isDate {
 		return writeCondition{}, s3error.New(s3error.InvalidArgument, "the expected size %q or modification time %q is malformed", sizeText, modifiedAtText)
 	}
-	names := readConditions
-	names.ifModifiedSince = "" // It applies only to reads.
 	return writeCondition{hasIfMatch: ifMatch != "", needsObject: ifMatch != "" || sizeText != "" || modifiedAtText != "", accepts: func(live *object.Entry) bool {
-		isNoneMatchViolated, err := names.evaluateConditions(headers, live)
+		isNoneMatchViolated, err := readConditions.evaluateConditions(headers, live)
 		return err == nil && !isNoneMatchViolated && (sizeText == "" || size == live.Size) &&
-			(modifiedAtText == "" || modifiedAt.Unix() == time.Unix(0, live.ModifiedAt).Unix())
+			(modifiedAtText == "" || identifiesEntry(modifiedAt, live))
 	}}, nil
 }
 
@@ -84,10 +86,19 @@ func (r *request) writeConditionally(key string, condition writeCondition, write
 		case condition.needsObject:
 			return write(dispatch.WriteOptions{}, err)
 		}
-		if err = write(r.getWriteOptions(unchanged), nil); wire.GetCode(err) != wire.CodePreconditionFailed && wire.GetCode(err) != wire.CodeNotFound {
+		if err = write(r.getWriteOptions(unchanged), nil); !isKeyChanged(err) {
 			return err
 		}
 	}
+	return createConflictError(key)
+}
+
+// isKeyChanged reports whether err is the refusal of a write that was conditional on the entry that the gateway had read.
+func isKeyChanged(err error) bool {
+	return wire.GetCode(err) == wire.CodePreconditionFailed || wire.GetCode(err) == wire.CodeNotFound
+}
+
+func createConflictError(key string) error {
 	return s3error.New(s3error.ConditionalRequestConflict, "key %q changed during each of %d attempts", key, maxConditionAttempts)
 }
 

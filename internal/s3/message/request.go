@@ -45,8 +45,11 @@ type Request struct {
 	RawPath string // As sent.
 	Path    string // Form-decoded, so "+" is a space as in Amazon S3, and otherwise not normalized.
 	Query   Fields // Percent-decoded.
-	// Headers have lower-case names, each once: the values of a repeated header are joined by commas.
+	// Headers have lower-case names, each once: the values of a repeated header are joined by commas. They end
+	// with the x-amz-* query parameters, because presigners move such headers into the URL.
 	Headers Fields
+	// SentHeaderCount is the number of Headers that are not from the query.
+	SentHeaderCount int
 
 	buffer []byte
 }
@@ -67,7 +70,10 @@ func (r *Request) Parse(method string, target, headerLines []byte) error {
 	if err := r.parseHeaders(text[len(target):]); err != nil {
 		return err
 	}
-	return r.parseTarget(text[:len(target)])
+	if err := r.parseTarget(text[:len(target)]); err != nil {
+		return err
+	}
+	return r.copyQueryToHeaders()
 }
 
 func (r *Request) parseHeaders(text string) error {
@@ -143,13 +149,34 @@ func (r *Request) SetHeader(name, value string) {
 	r.Headers = append(r.Headers, Field{name, value})
 }
 
-// CopyQueryToHeaders adds the x-amz-* query parameters to the headers. Presigners move such headers into the URL.
-func (r *Request) CopyQueryToHeaders() {
+func (r *Request) copyQueryToHeaders() error {
+	r.SentHeaderCount = len(r.Headers)
 	for _, parameter := range r.Query {
-		if name := strings.ToLower(parameter.Name); strings.HasPrefix(name, "x-amz-") {
-			r.SetHeader(name, parameter.Value)
+		if !IsAmazonHeader(parameter.Name) {
+			continue
+		}
+		if !IsToken(parameter.Name) {
+			return s3error.New(s3error.InvalidArgument, "parameter name %q is not an HTTP token", parameter.Name)
+		}
+		name := strings.ToLower(parameter.Name)
+		if value, isPresent := r.Headers.Lookup(name); !isPresent {
+			r.Headers = append(r.Headers, Field{name, parameter.Value})
+		} else if value != parameter.Value {
+			return s3error.New(s3error.InvalidArgument, "the request has two different values of %s", name)
 		}
 	}
+	return nil
+}
+
+// IsAmazonHeader reports whether name starts with "x-amz-", in any case.
+func IsAmazonHeader(name string) bool {
+	const prefix = "x-amz-"
+	return len(name) >= len(prefix) && strings.EqualFold(name[:len(prefix)], prefix)
+}
+
+// IsToken reports whether name has only the characters that a header name may have.
+func IsToken(name string) bool {
+	return !strings.ContainsFunc(name, func(c rune) bool { return c <= ' ' || c > '~' || strings.ContainsRune(`"(),/:;<=>?@[\]{}`, c) })
 }
 
 // AppendEscaped appends text with every byte percent-encoded except the unreserved characters of RFC 3986 and, if

@@ -80,10 +80,15 @@ func (c Checksum) GetType() string {
 	return TypeFullObject
 }
 
+// IsChecksumHeader reports whether the header with the lower-case name carries the value of a checksum.
+func IsChecksumHeader(name string) bool {
+	return strings.HasPrefix(name, ChecksumHeaderPrefix) && name != AlgorithmHeader && name != ModeHeader && name != TypeHeader
+}
+
 // FindChecksum returns the checksum among fields, if there is one.
 func FindChecksum(fields message.Fields) (checksum Checksum, err error) {
 	for _, field := range fields {
-		if !strings.HasPrefix(field.Name, ChecksumHeaderPrefix) || field.Name == AlgorithmHeader || field.Name == ModeHeader || field.Name == TypeHeader {
+		if !IsChecksumHeader(field.Name) {
 			continue
 		}
 		if checksum.Algorithm != nil {

@@ -57,6 +57,9 @@ func NewReader(source io.Reader, options Options) (*Reader, error) {
 	if err := r.configureEncoding(options); err != nil {
 		return nil, err
 	}
+	if err := r.configureDecodedSize(options); err != nil {
+		return nil, err
+	}
 	if r.size > r.maxSize {
 		return nil, r.createTooLargeError()
 	}
@@ -92,11 +95,24 @@ func (r *Reader) configureEncoding(options Options) (err error) {
 	}
 	r.chunks = newChunkedReader(r.source, verifier, mode != signedChunks)
 	r.source, r.size = r.chunks, -1
-	if text, isPresent := options.Headers.Lookup("x-amz-decoded-content-length"); isPresent {
-		if r.size, err = strconv.ParseInt(text, 10, 64); err != nil || r.size < 0 {
-			return s3error.New(s3error.InvalidArgument, "x-amz-decoded-content-length %q is not a size", text)
-		}
+	return nil
+}
+
+// configureDecodedSize applies to every encoding, so that aws-chunked framing that the headers do not announce is not stored.
+func (r *Reader) configureDecodedSize(options Options) error {
+	text, isPresent := options.Headers.Lookup("x-amz-decoded-content-length")
+	if !isPresent {
+		return nil
 	}
+	size, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || size < 0 {
+		return s3error.New(s3error.InvalidArgument, "x-amz-decoded-content-length %q is not a size", text)
+	}
+	if r.size >= 0 && r.size != size {
+		return s3error.New(s3error.InvalidRequest, "x-amz-decoded-content-length is %d, but the body has %d bytes and %s announces no aws-chunked encoding",
+			size, r.size, signature.PayloadHashHeader)
+	}
+	r.size = size
 	return nil
 }
 

@@ -87,30 +87,35 @@ func ParseFormClaim(form message.Fields) (Claim, error) {
 // HasUnsignedQuery reports whether the holder of a presigned URL could have edited parameters such as a listing's prefix.
 func (c *Claim) HasUnsignedQuery() bool { return c.scheme == schemeV2Query }
 
+// IsPresignedV4 reports whether the claim is that of a URL with a version 4 signature.
+func (c *Claim) IsPresignedV4() bool { return c.scheme == schemeV4Query }
+
+// GetRegion returns the region that a version 4 signature names, or "".
+func (c *Claim) GetRegion() string {
+	_, region, _ := strings.Cut(strings.TrimSuffix(c.scope, v4ScopeSuffix), "/")
+	return region
+}
+
 // Verifier checks claims. It caches signing keys, and is safe for concurrent use. The zero value is ready.
 type Verifier struct {
 	keys keyCache
 }
 
 // Verify checks that the holder of secret signed request. hostBucket is the bucket that the Host header names, or "".
-// For a presigned URL, Verify adds the x-amz-* query parameters to the request's headers.
 func (v *Verifier) Verify(claim *Claim, secret string, request *message.Request, hostBucket string) error {
 	isValid := false
 	switch claim.scheme {
 	case schemeV4Header, schemeV4Query:
-		if err := claim.checkHeadersSigned(request.Headers); err != nil {
+		if err := claim.checkHeadersSigned(request.Headers[:request.SentHeaderCount]); err != nil {
 			return err
 		}
 		claim.key = v.keys.getKey(secret, claim.scope)
 		isValid = claim.matchesV4Request(request)
-		if claim.scheme == schemeV4Query {
-			request.CopyQueryToHeaders()
-		}
 	case schemeV4Form:
 		isValid = v.keys.getKey(secret, claim.scope).matchesSignature([]byte(claim.policy), claim.signature)
 	case schemeV2Header, schemeV2Query:
-		if claim.scheme == schemeV2Query {
-			request.CopyQueryToHeaders()
+		if err := checkV2Unambiguous(request); err != nil {
+			return err
 		}
 		isValid = claim.matchesV2Request(secret, request, hostBucket)
 	case schemeV2Form:

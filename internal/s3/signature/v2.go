@@ -19,10 +19,32 @@ import (
 // maxUnixSeconds is the end of the year 9999. time.Unix overflows near math.MaxInt64.
 const maxUnixSeconds = 253_402_300_799
 
-// v2SignedParameters are the query parameters that a version 2 signature covers, besides response-*.
+// v2SignedParameters are the query parameters that a version 2 signature covers.
 var v2SignedParameters = strings.Fields(`accelerate acl analytics cors delete inventory lifecycle location logging metrics
 	notification object-lock partNumber policy replication requestPayment restore select select-type tagging torrent
-	uploadId uploads versionId versioning versions website`)
+	uploadId uploads versionId versioning versions website response-cache-control response-content-disposition
+	response-content-encoding response-content-language response-content-type response-expires`)
+
+func isV2SignedParameter(name string) bool { return slices.Contains(v2SignedParameters, name) }
+
+// checkV2Unambiguous refuses a request whose string to sign could be that of another request. That string joins decoded
+// values with line feeds and ampersands, and escapes neither.
+func checkV2Unambiguous(request *message.Request) error {
+	for _, field := range slices.Concat(request.Headers, request.Query) {
+		isParameter := isV2SignedParameter(field.Name)
+		isAmbiguous := (isParameter || message.IsAmazonHeader(field.Name)) && strings.Contains(field.Value, "\n")
+		if _, rest, hasSeparator := strings.Cut(field.Value, "&"); isParameter && hasSeparator {
+			for parameter := range strings.SplitSeq(rest, "&") {
+				name, _, _ := strings.Cut(parameter, "=")
+				isAmbiguous = isAmbiguous || isV2SignedParameter(name)
+			}
+		}
+		if isAmbiguous {
+			return s3error.New(s3error.AccessDenied, "the value of %s contains a separator of signature version 2; use version 4", field.Name)
+		}
+	}
+	return nil
+}
 
 func parseV2Header(parameters string, headers message.Fields, now time.Time) (Claim, error) {
 	claim := Claim{scheme: schemeV2Header}
@@ -63,7 +85,7 @@ func (c *Claim) matchesV2Request(secret string, request *message.Request, hostBu
 func (c *Claim) formatV2StringToSign(request *message.Request, hostBucket string, shouldAppendSlash bool) string {
 	headers := request.Headers
 	text := appendLines(nil, request.Method, headers.Get("content-md5"), headers.Get("content-type"), c.timestamp)
-	for _, header := range selectSorted(headers, func(name string) bool { return strings.HasPrefix(name, "x-amz-") }) {
+	for _, header := range selectSorted(headers, message.IsAmazonHeader) {
 		text = appendLines(text, header.Name+":"+header.Value)
 	}
 	if hostBucket != "" {
@@ -74,9 +96,7 @@ func (c *Claim) formatV2StringToSign(request *message.Request, hostBucket string
 		text = append(text, '/')
 	}
 	separator := "?"
-	for _, parameter := range selectSorted(request.Query, func(name string) bool {
-		return slices.Contains(v2SignedParameters, name) || strings.HasPrefix(name, "response-")
-	}) {
+	for _, parameter := range selectSorted(request.Query, isV2SignedParameter) {
 		text, separator = append(text, separator+parameter.Name...), "&"
 		if parameter.Value != "" {
 			text = append(text, "="+parameter.Value...)

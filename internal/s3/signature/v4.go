@@ -100,7 +100,9 @@ func (c *Claim) isHeaderSigned(name string) bool {
 // checkHeadersSigned keeps the holder of a presigned URL from adding a header such as x-amz-copy-source.
 func (c *Claim) checkHeadersSigned(headers message.Fields) error {
 	for _, header := range headers {
-		mustBeSigned := header.Name == "host" || strings.HasPrefix(header.Name, "x-amz-") && header.Name != PayloadHashHeader
+		// A header signature covers the payload hash in any case. A URL's holder may add a hash, but not change the framing.
+		isExempt := header.Name == PayloadHashHeader && (c.scheme == schemeV4Header || !strings.HasPrefix(header.Value, "STREAMING-"))
+		mustBeSigned := header.Name == "host" || strings.HasPrefix(header.Name, "x-amz-") && !isExempt
 		if mustBeSigned && !c.isHeaderSigned(header.Name) {
 			return s3error.New(s3error.AccessDenied, "header %s is present but not signed", header.Name)
 		}

@@ -1,0 +1,70 @@
+package s3test
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestObjectACLFollowsAcknowledgedBucketACL(t *testing.T) {
+	bucket, _ := createOriginal(t)
+	client, key := newSDKClient(), "key"
+	// Each check has its own change, because a request that reaches the sources updates its node.
+	for name, check := range map[string]func(endpoint string, isPublic bool) bool{
+		"PutObject": func(endpoint string, isPublic bool) bool {
+			_, err := client.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &bucket, Key: &key, ACL: "private", Body: strings.NewReader("")},
+				func(options *s3.Options) { options.BaseEndpoint = &endpoint })
+			return isPublic && getErrorCode(err) == "NotImplemented" || !isPublic && err == nil
+		},
+		"GetObjectAcl": func(endpoint string, isPublic bool) bool {
+			output, err := client.GetObjectAcl(t.Context(), &s3.GetObjectAclInput{Bucket: &bucket, Key: &key},
+				func(options *s3.Options) { options.BaseEndpoint = &endpoint })
+			return err == nil && isPublic == slices.ContainsFunc(output.Grants, func(grant types.Grant) bool { return grant.Permission == "READ" })
+		},
+		"empty listing": func(endpoint string, isPublic bool) bool {
+			response, _ := sendRequest(t, http.MethodGet, endpoint+"/"+bucket+"?max-keys=0", "")
+			return isPublic == (response.StatusCode == http.StatusOK)
+		},
+		"GetBucketLocation": func(endpoint string, isPublic bool) bool {
+			response, _ := sendRequest(t, http.MethodGet, endpoint+"/"+bucket+"?location", "")
+			return isPublic == (response.StatusCode == http.StatusOK)
+		},
+	} {
+		for _, acl := range []types.BucketCannedACL{"public-read", "private", "public-read", "private"} {
+			_, err := client.PutBucketAcl(t.Context(), &s3.PutBucketAclInput{Bucket: &bucket, ACL: acl})
+			require.NoError(t, err)
+			for _, node := range cluster.GetFile().Nodes {
+				assert.True(t, check(node.S3Endpoint, acl == "public-read"), "%s on %s after PutBucketAcl %s", name, node.ID, acl)
+			}
+		}
+	}
+}
+
+func TestSettingsAreNotReportedWithoutQuorum(t *testing.T) {
+	bucket := createBucket(t)
+	sources, err := listSources(bucket)
+	require.NoError(t, err)
+	for _, nodeID := range sources {
+		if string(nodeID) != gateway.ID {
+			require.NoError(t, cluster.PauseNode(string(nodeID)))
+			t.Cleanup(func() { _ = cluster.ResumeNode(string(nodeID)) })
+		}
+	}
+	var requests sync.WaitGroup
+	for _, subresource := range []string{"acl", "cors"} {
+		requests.Go(func() {
+			response, body := sendSigned(t, http.MethodGet, "/"+bucket+"?"+subresource, "")
+			assert.Equal(t, http.StatusServiceUnavailable, response.StatusCode, body)
+		})
+	}
+	response, body := sendRequest(t, http.MethodGet, gateway.S3Endpoint+"/"+bucket+"/key", "")
+	requests.Wait()
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, body)
+}
