@@ -12,6 +12,8 @@ import (
 
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/knownbug"
 )
 
 // presignV2 returns the query parameters of a version 2 signature of text.
@@ -72,4 +74,16 @@ func TestURLWithDefaultChecksumOfJavaScriptSDK(t *testing.T) {
 		response, body := sendRequest(t, http.MethodPut, presignV4(t, http.MethodPut, path+url.QueryEscape(checksum)), "data")
 		require.Equal(t, expected, response.StatusCode, body)
 	}
+}
+
+// botocore leaves "?legal-hold" out of the text that it signs for PutObjectLegalHold.
+func TestV2URLForUnsupportedOperationCannotUpload(t *testing.T) {
+	path, expiresAt := "/"+createBucket(t)+"/key", time.Now().Unix()+600
+	target := gateway.S3Endpoint + path + "?" + presignV2(fmt.Sprintf("PUT\n\n\n%d\n%s", expiresAt, path), expiresAt)
+	response, _ := sendRequest(t, http.MethodPut, target+"&legal-hold", "")
+	require.Equal(t, http.StatusNotImplemented, response.StatusCode)
+	response, _ = sendRequest(t, http.MethodPut, target, "other")
+	knownbug.ExpectFailure(t, "A version 2 URL for a legal hold or a retention also reads or writes the object", func(t require.TestingT) {
+		require.Equal(t, http.StatusForbidden, response.StatusCode)
+	})
 }
