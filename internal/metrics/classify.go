@@ -26,13 +26,13 @@ func classifyCode(code wire.Code) string {
 	return outcomeClientError
 }
 
-func classifyHTTPStatus(statusCode int) string {
+func classifyHTTPStatus(statusCode int, isOverloaded bool) string {
 	switch {
 	case statusCode < http.StatusBadRequest:
 		return outcomeOK
 	case statusCode < http.StatusInternalServerError || statusCode == http.StatusNotImplemented:
 		return outcomeClientError
-	case statusCode == http.StatusServiceUnavailable:
+	case isOverloaded:
 		return outcomeOverloaded
 	}
 	return outcomeServerError

@@ -133,9 +133,10 @@ func (r *Requests) countCall(method rpc.Method, isFromPeer bool, responseHeader 
 	return protocol, clientMethods[method].kind
 }
 
-// ObserveS3Request records an S3 request. operation is the name of an S3 action, from a fixed set.
-func (r *Requests) ObserveS3Request(operation string, statusCode int, duration time.Duration) {
-	outcome := classifyHTTPStatus(statusCode)
+// ObserveS3Request records an S3 request. operation is the name of an S3 action, from a fixed set. isOverloaded tells
+// SlowDown from the other causes of status 503, such as a missing quorum.
+func (r *Requests) ObserveS3Request(operation string, statusCode int, isOverloaded bool, duration time.Duration) {
+	outcome := classifyHTTPStatus(statusCode, isOverloaded)
 	r.counts.WithLabelValues(protocolNames[protocolS3], operation, strconv.Itoa(statusCode), outcome).Inc()
 	r.countError(outcome)
 	if outcome != outcomeOverloaded {

@@ -25,9 +25,9 @@ func TestTrafficCoversOnlyTheLastInterval(t *testing.T) {
 			requests.ObserveCall(wire.MethodGet, true, encodeCode(wire.CodeUnavailable), time.Second) // Counted where it entered the cluster.
 		}
 		for range 4 {
-			requests.ObserveS3Request("PutObject", http.StatusOK, 40*time.Millisecond)
+			requests.ObserveS3Request("PutObject", http.StatusOK, false, 40*time.Millisecond)
 		}
-		requests.ObserveS3Request("GetObject", http.StatusServiceUnavailable, time.Second)
+		requests.ObserveS3Request("GetObject", http.StatusServiceUnavailable, true, time.Second)
 		requests.ObserveRefusal(wire.MethodPut, false, encodeCode(wire.CodeOverloaded))
 		time.Sleep(2 * time.Second)
 

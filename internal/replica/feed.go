@@ -48,14 +48,13 @@ func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
 	})
 }
 
-// isRowFed reports whether the feed under config has row. A chunk does not name its key. So a split copies all that no
-// entry has pinned yet, and the child fetches the others together with their entries (R15).
+// isRowFed reports whether the feed under config has row. A chunk does not name its key. So a split copies all that an
+// upload or a download may need without an entry, and the child fetches the others together with their entries (R15).
 func (r *Replica) isRowFed(config *routing.Config, sourceID routing.SourceID, row *storage.FeedRow) (bool, error) {
 	if row.Key != "" || !config.IsView() {
 		return row.Key == "" || config.HoldsKey(row.Key), nil
 	}
-	lifetime, err := r.registry.store.GetBlobLifetime(sourceID, row.Chunk.Blob)
-	return lifetime > 0, err
+	return r.registry.store.IsNeededWithoutEntry(sourceID, row.Chunk.Blob)
 }
 
 // getResumeSequence returns the position after which cursor continues (R8). The cursor of an earlier incarnation

@@ -4,14 +4,17 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/s3/httpconn"
 	"github.com/reelhouse/reelstore/internal/s3/payload"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/s3/transfer"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // clientReader reads a request's body as HTTP frames it. Each read has the client timeout.
@@ -70,7 +73,7 @@ func (r *request) openBody(maxSize int64, algorithm *payload.Algorithm) (*payloa
 
 // receiveBody stores body, except for an inline one. The caller must release the result.
 func (r *request) receiveBody(body *payload.Reader, mayInline bool) (transfer.Upload, error) {
-	options := transfer.UploadOptions{MaxSize: maxPutSize, MayInline: mayInline}
+	options := transfer.UploadOptions{MaxSize: maxPutSize, MayInline: mayInline, CheckQuorum: r.checkKeyQuorum}
 	if size := body.GetSize(); size >= 0 {
 		options.MaxSize = size
 	} else if r.body.size >= 0 {
@@ -80,9 +83,33 @@ func (r *request) receiveBody(body *payload.Reader, mayInline bool) (transfer.Up
 	if err == nil {
 		if err = body.VerifyMD5(upload.Entry.MD5); err != nil {
 			upload.Release()
+			r.releaseIfRefused(&upload, err)
 		}
 	}
 	return upload, err
+}
+
+// checkKeyQuorum fails if the partition of the request's key has no quorum.
+func (r *request) checkKeyQuorum() error {
+	if _, err := r.server.options.Dispatcher.Get(r.ctx, r.bucket, r.key, dispatch.GetOptions{IsHeadOnly: true}); wire.GetCode(err) == wire.CodeUnavailable {
+		return err
+	}
+	return nil
+}
+
+// selectRefusal returns err if it blames the request, and so proves that the write will never take effect, and otherwise nil.
+func selectRefusal(err error) error {
+	if err != nil && convertError(err).Code.Status < http.StatusInternalServerError {
+		return err
+	}
+	return nil
+}
+
+// releaseIfRefused removes the chunks of upload at once, if writeErr is a refusal.
+func (r *request) releaseIfRefused(upload *transfer.Upload, writeErr error) {
+	if selectRefusal(writeErr) != nil && upload.Entry.Size > 0 && !upload.Entry.IsInline() {
+		r.server.options.Dispatcher.StartRenewals(r.ctx, r.bucket, r.key, upload.Entry.Extents[0].Blob)(writeErr)
+	}
 }
 
 var errClientDisconnected = s3error.New(s3error.RequestTimeout, "the client closed the connection before the write was stored")

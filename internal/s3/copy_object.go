@@ -92,37 +92,39 @@ func (r *request) selectCopyAttributes(source *dispatch.Object) ([]object.Attrib
 	}
 }
 
-func (r *request) copyObject() error {
+func (r *request) copyObject() error { return r.serveCopy((*request).runObjectCopy) }
+
+func (r *request) runObjectCopy() (*xmlDocument, error) {
 	condition, err := parseWriteCondition(r.Headers)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	algorithm, err := payload.FindAlgorithm(r.Headers.Get(payload.AlgorithmHeader))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for range maxConditionAttempts {
 		source, err := r.readCopySource(object.Range{})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		attributes, err := r.selectCopyAttributes(source)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if r.isCopyToItself(source) {
 			if condition, err = r.requireUnchangedSource(&source.Entry); err != nil {
-				return err
+				return nil, err
 			}
 		}
 		entry, err := r.writeCopy(source, attributes, algorithm, condition)
 		if err == nil {
-			return r.writeCopyResult("CopyObjectResult", &entry, getStoredChecksum(entry.Attributes))
+			return createCopyDocument("CopyObjectResult", &entry, getStoredChecksum(entry.Attributes)), nil
 		} else if !r.isCopyToItself(source) || !isKeyChanged(err) {
-			return err
+			return nil, err
 		}
 	}
-	return createConflictError(r.key)
+	return nil, createConflictError(r.key)
 }
 
 func (r *request) isCopyToItself(source *dispatch.Object) bool {
@@ -165,7 +167,7 @@ func (r *request) writeCopy(source *dispatch.Object, attributes []object.Attribu
 }
 
 // writeWithCopiedBlobs writes entry with a new blob in place of each blob of source.
-func (r *request) writeWithCopiedBlobs(entry object.Entry, source *dispatch.Object, condition writeCondition) (object.Entry, error) {
+func (r *request) writeWithCopiedBlobs(entry object.Entry, source *dispatch.Object, condition writeCondition) (_ object.Entry, err error) {
 	entry.Extents = slices.Clone(entry.Extents)
 	var start int64
 	for index := range entry.Extents {
@@ -173,13 +175,13 @@ func (r *request) writeWithCopiedBlobs(entry object.Entry, source *dispatch.Obje
 		if extent.Size == 0 {
 			continue
 		}
-		copied, err := r.copyBlob(source, start, extent.Size)
-		if err != nil {
+		if *extent, err = r.copyBlob(source, start, extent.Size); err != nil {
 			return object.Entry{}, err
 		}
-		*extent, start = copied, start+extent.Size
+		start += extent.Size
 		// The other blobs may take longer than object.BlobLifetime.
-		defer r.server.options.Dispatcher.StartRenewals(r.ctx, r.bucket, r.key, copied.Blob)(nil)
+		finishRenewals := r.server.options.Dispatcher.StartRenewals(r.ctx, r.bucket, r.key, extent.Blob)
+		defer func() { finishRenewals(selectRefusal(err)) }()
 	}
 	return r.writeObject(entry, nil, condition, "")
 }
@@ -195,44 +197,46 @@ func (r *request) copyBlob(source *dispatch.Object, start, size int64) (object.E
 	}
 	defer download.Close()
 	r.releaseAdmission()
-	upload, err := r.server.transfers.Upload(r.ctx, r.bucket, r.key, download, transfer.UploadOptions{MaxSize: size})
+	upload, err := r.server.transfers.Upload(r.ctx, r.bucket, r.key, download, transfer.UploadOptions{MaxSize: size, CheckQuorum: r.checkKeyQuorum})
 	if err != nil {
 		return object.Extent{}, err
 	}
 	return upload.Entry.Extents[0], nil
 }
 
-func (r *request) writeCopyResult(root string, entry *object.Entry, checksum payload.Checksum) error {
+func createCopyDocument(root string, entry *object.Entry, checksum payload.Checksum) *xmlDocument {
 	document := startDocument(root)
 	document.addETag(entry.MD5, entry.PartCount)
 	document.addTime("LastModified", entry.ModifiedAt)
 	document.addChecksumValue(checksum)
-	return r.writeDocument(document)
+	return document
 }
 
-func (r *request) copyPart() error {
+func (r *request) copyPart() error { return r.serveCopy((*request).runPartCopy) }
+
+func (r *request) runPartCopy() (*xmlDocument, error) {
 	var selected object.Range
 	if header, hasRange := r.Headers.Lookup(copyRangeHeader); hasRange {
 		if selected, _ = parseRange(header); selected.Length == 0 {
-			return s3error.New(s3error.InvalidArgument, "x-amz-copy-source-range %q is not bytes=FIRST-LAST", header)
+			return nil, s3error.New(s3error.InvalidArgument, "x-amz-copy-source-range %q is not bytes=FIRST-LAST", header)
 		}
 	}
 	target, err := r.openPartTarget()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	source, err := r.readCopySource(selected)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if end := selected.Offset + selected.Length; end > source.Entry.Size {
-		return s3error.New(s3error.InvalidRange, "the range ends at %d, but the source has %d bytes", end, source.Entry.Size)
+		return nil, s3error.New(s3error.InvalidRange, "the range ends at %d, but the source has %d bytes", end, source.Entry.Size)
 	}
-	return r.streamCopySource(source, selected, target.algorithm, func(body *payload.Reader) error {
+	var document *xmlDocument
+	err = r.streamCopySource(source, selected, target.algorithm, func(body *payload.Reader) error {
 		md5, err := r.storePart(target, body)
-		if err != nil {
-			return err
-		}
-		return r.writeCopyResult("CopyPartResult", &object.Entry{MD5: md5, ModifiedAt: r.server.options.Clock().UnixNano()}, body.GetChecksum())
+		document = createCopyDocument("CopyPartResult", &object.Entry{MD5: md5, ModifiedAt: r.server.options.Clock().UnixNano()}, body.GetChecksum())
+		return err
 	})
+	return document, err
 }

@@ -1,33 +1,55 @@
 package s3
 
 import (
+	"cmp"
 	"context"
+	"sync"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/s3/limiter"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-// A listed item takes up to 4 KB on its way to the response. One bucket gets a part of the items, so that listings
-// that wait for an unavailable bucket do not block the others.
+// A listed item takes up to 4 KB on its way to the response. A listing without a quorum holds its items until its timeout.
+// So that it does not block others, one bucket gets a part of the items, and only half are given out without a check of the quorum.
 const (
 	maxListedItems          = 32 * maxPageSize
 	maxListedItemsPerBucket = 8 * maxPageSize
+	maxUncheckedItems       = maxListedItems / 2
 )
 
 // listingLimit bounds the memory of the listings that a node builds at once.
 type listingLimit struct {
-	total    *semaphore.Weighted
-	byBucket [256]*semaphore.Weighted // By hash.
+	total, unchecked *semaphore.Weighted
+
+	mutex    sync.Mutex
+	byBucket map[string]*bucketListings
+}
+
+type bucketListings struct {
+	items        *semaphore.Weighted
+	requestCount int
 }
 
 func newListingLimit() *listingLimit {
-	l := &listingLimit{total: semaphore.NewWeighted(maxListedItems)}
-	for index := range l.byBucket {
-		l.byBucket[index] = semaphore.NewWeighted(maxListedItemsPerBucket)
+	return &listingLimit{total: semaphore.NewWeighted(maxListedItems), unchecked: semaphore.NewWeighted(maxUncheckedItems), byBucket: map[string]*bucketListings{}}
+}
+
+// addRequests changes the number of listings of bucket by delta, and returns the items that they share.
+func (l *listingLimit) addRequests(bucket string, delta int) *semaphore.Weighted {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	listings := l.byBucket[bucket]
+	if listings == nil {
+		listings = &bucketListings{items: semaphore.NewWeighted(maxListedItemsPerBucket)}
+		l.byBucket[bucket] = listings
 	}
-	return l
+	if listings.requestCount += delta; listings.requestCount == 0 {
+		delete(l.byBucket, bucket)
+	}
+	return listings.items
 }
 
 // serveListing runs the request's operation once there is memory for its page.
@@ -39,12 +61,38 @@ func (r *request) serveListing() error {
 	ctx, cancel := context.WithTimeout(r.ctx, limiter.MaxWait)
 	defer cancel()
 	limit := r.server.listings
-	for _, items := range [...]*semaphore.Weighted{limit.byBucket[uint8(xxh3.HashString(r.bucket))], limit.total} {
-		if items.Acquire(ctx, itemCount) != nil {
-			r.setRetryAfter(limiter.MaxWait)
-			return errOverloaded
-		}
-		defer items.Release(itemCount)
+	bucketItems := limit.addRequests(r.bucket, 1)
+	defer limit.addRequests(r.bucket, -1)
+	if bucketItems.Acquire(ctx, itemCount) != nil {
+		return errOverloaded
 	}
+	defer bucketItems.Release(itemCount)
+	if limit.unchecked.TryAcquire(itemCount) {
+		defer limit.unchecked.Release(itemCount)
+	} else if err := r.checkListingQuorum(); err != nil {
+		return err
+	}
+	if !limit.total.TryAcquire(itemCount) && limit.total.Acquire(ctx, itemCount) != nil { // The check may have outlasted ctx.
+		return errOverloaded
+	}
+	defer limit.total.Release(itemCount)
 	return r.operation.serve(r)
+}
+
+// checkListingQuorum fails if the first item of the request's listing cannot be read for lack of a quorum.
+func (r *request) checkListingQuorum() error {
+	if r.bucket == "" {
+		return nil
+	}
+	// The operation itself reports a malformed query.
+	options := dispatch.ListOptions{Prefix: r.Query.Get("prefix"), Limit: 1}
+	marker, _ := decodeContinuationToken(r.Query.Get("continuation-token"))
+	options.StartAfter = cmp.Or(marker, r.Query.Get("start-after"), r.Query.Get("marker"), r.Query.Get("key-marker"))
+	if validateListText("prefix", options.Prefix) != nil || validateListText("marker", options.StartAfter) != nil {
+		return nil
+	}
+	if _, err := r.server.options.Dispatcher.List(r.ctx, r.bucket, options); wire.GetCode(err) == wire.CodeUnavailable {
+		return err
+	}
+	return nil
 }

@@ -80,7 +80,9 @@ func (r *request) storePart(target partTarget, body *payload.Reader) (md5 [16]by
 		return md5, err
 	}
 	part := multipart.Part{Number: target.number, Extent: blob.Entry.Extents[0], MD5: blob.Entry.MD5, Attributes: appendChecksum(nil, body.GetChecksum())}
-	return part.MD5, r.server.uploads.AddPart(r.ctx, target.upload, part, r.getWriteOptions(wire.Condition{}))
+	err = r.server.uploads.AddPart(r.ctx, target.upload, part, r.getWriteOptions(wire.Condition{}))
+	r.releaseIfRefused(&blob, err)
+	return part.MD5, err
 }
 
 func (r *request) uploadPart() error {

@@ -27,7 +27,9 @@ func (r *request) storeObject(body *payload.Reader, attributes []object.Attribut
 	}
 	defer upload.Release()
 	upload.Entry.Attributes = appendChecksum(attributes, body.GetChecksum())
-	return r.writeObject(upload.Entry, upload.Inline, condition, "")
+	entry, err := r.writeObject(upload.Entry, upload.Inline, condition, "")
+	r.releaseIfRefused(&upload, err)
+	return entry, err
 }
 
 // checkBodyFramed refuses a request without a body, which would otherwise replace an object by an empty one.

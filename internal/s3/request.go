@@ -90,6 +90,10 @@ func (s *Server) serveExpectation(httpCtx *fasthttp.RequestCtx) (statusCode int)
 func (s *Server) serveMalformedRequest(httpCtx *fasthttp.RequestCtx, err error) {
 	r := s.acquireRequest(httpCtx)
 	defer s.requests.Put(r)
+	if isTimeout(err) && !r.connection.IsServing() {
+		r.connection.Close() // A client could take an error for the response to its first request.
+		return
+	}
 	r.Request = message.Request{}
 	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
 		err = s3error.New(s3error.RequestHeaderSectionTooLarge, "the request line and headers exceed %d bytes", maxHeaderBytes)
@@ -186,8 +190,12 @@ func (r *request) observeConfigVersion(version uint64) {
 }
 
 func (r *request) finishResponse(err error, startedAt time.Time) {
+	isOverloaded := false
 	if err != nil {
-		r.writeError(err)
+		isOverloaded = r.writeError(err) == s3error.SlowDown
+		if size := r.http.Request.Header.ContentLength(); size == -1 || size > prefetchSize {
+			r.connection.LingerOnClose()
+		}
 	}
 	r.setHeaderBytes("x-amz-request-id", r.id[:])
 	r.setHeader("X-Content-Type-Options", "nosniff") // A browser could otherwise run an upload as HTML or as a script.
@@ -205,7 +213,7 @@ func (r *request) finishResponse(err error, startedAt time.Time) {
 	}
 	r.connection.SetResponseMemory(max(responseBytes-unchargedResponseBytes, 0))
 	if onRequest := r.server.options.OnRequest; onRequest != nil {
-		onRequest(r.operation.name, r.http.Response.StatusCode(), time.Since(startedAt))
+		onRequest(r.operation.name, r.http.Response.StatusCode(), isOverloaded, time.Since(startedAt))
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/multipart"
 	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/s3/limiter"
 	"github.com/reelhouse/reelstore/internal/s3/payload"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -90,12 +91,13 @@ func convertError(err error) *s3error.Error {
 	return &s3error.Error{Code: s3error.InternalError, Message: err.Error()}
 }
 
-func (r *request) writeError(err error) {
+// writeError returns the code of the response.
+func (r *request) writeError(err error) s3error.Code {
 	failure := convertError(err)
 	if status, isStatus := errors.AsType[*wire.Status](err); isStatus && status.Code == wire.CodeOverloaded {
 		r.setRetryAfter(time.Duration(status.RetryAfterMicros) * time.Microsecond)
-	} else if isStatus && status.Code == wire.CodeInternal {
-		r.server.options.Logger.Error("S3 request failed", "operation", r.operation.name, "request_id", string(r.id[:]), "error", err)
+	} else if failure.Code == s3error.SlowDown && r.http.Response.Header.Peek("Retry-After") == nil {
+		r.setRetryAfter(limiter.MaxWait)
 	}
 	r.http.SetStatusCode(failure.Code.Status)
 	switch failure.Code {
@@ -104,16 +106,24 @@ func (r *request) writeError(err error) {
 	case s3error.BadDigest, s3error.ContentSHA256Mismatch, s3error.IncompleteBody:
 		r.http.SetConnectionClose() // The cause may be a wrong Content-Length, which hides where the next request starts.
 	}
-	if r.Method == http.MethodHead {
-		return
+	if document := r.createErrorDocument(err); r.Method != http.MethodHead {
+		_ = r.writeDocument(document) // It never fails.
 	}
-	document := startDocument("Error")
+	return failure.Code
+}
+
+// createErrorDocument also logs an internal error.
+func (r *request) createErrorDocument(err error) *xmlDocument {
+	if status, isStatus := errors.AsType[*wire.Status](err); isStatus && status.Code == wire.CodeInternal {
+		r.server.options.Logger.Error("S3 request failed", "operation", r.operation.name, "request_id", string(r.id[:]), "error", err)
+	}
+	failure, document := convertError(err), startDocument("Error")
 	document.addText("Code", failure.Code.Name)
 	document.addText("Message", failure.Message)
 	document.addOptionalText("BucketName", r.bucket)
 	document.addOptionalText("Key", r.key)
 	document.addText("RequestId", string(r.id[:]))
-	_ = r.writeDocument(document) // It never fails.
+	return document
 }
 
 // writeDocument makes document the response's body. It returns nil, for the convenience of handlers.

@@ -112,7 +112,7 @@ type Options struct {
 	Clock  clock.Clock
 	Logger *slog.Logger
 	// OnRequest is called for each request, before its response is sent. operation is from a fixed set.
-	OnRequest func(operation string, statusCode int, duration time.Duration)
+	OnRequest func(operation string, statusCode int, isOverloaded bool, duration time.Duration)
 }
 
 // Server is the S3 endpoint of one node.
@@ -167,7 +167,7 @@ func NewServer(options Options) *Server {
 func (s *Server) Serve(listener *net.TCPListener) error {
 	s.updateConnectionLimit()
 	paced := httpconn.NewListener(listener, httpconn.Options{TLS: s.options.TLS, CheckCongestion: s.checkCongestion,
-		HasFreeDescriptor: s.hasFreeDescriptor, MemoryBytes: cmp.Or(s.options.WaitingMemory, DefaultWaitingMemory)})
+		HasFreeDescriptor: s.hasFreeDescriptor, MemoryBytes: cmp.Or(s.options.WaitingMemory, DefaultWaitingMemory), StallTimeout: s.options.ClientTimeout})
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go func() {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/object"
@@ -12,15 +13,18 @@ type blobState struct {
 	pinCount, chunkCount, damagedCount int64
 	expiresAt                          uint64 // On the expiry clock; 0 while the blob is pinned.
 	byteCount                          int64  // Of the chunks. 0 in a row that predates this field.
+	// readableUntil is the time on the expiry clock until which downloads of a replaced object may need the blob, even if
+	// other entries pin it.
+	readableUntil uint64
 }
 
 func (b *blobState) encode() []byte {
-	return encodeWords(uint64(b.pinCount), uint64(b.chunkCount), uint64(b.damagedCount), b.expiresAt, uint64(b.byteCount))
+	return encodeWords(uint64(b.pinCount), uint64(b.chunkCount), uint64(b.damagedCount), b.expiresAt, uint64(b.byteCount), b.readableUntil)
 }
 
 func decodeBlobState(value []byte) blobState {
 	return blobState{int64(decodeWord(value, 0)), int64(decodeWord(value, 1)), int64(decodeWord(value, 2)), decodeWord(value, 3),
-		int64(decodeWord(value, 4))}
+		int64(decodeWord(value, 4)), decodeWord(value, 5)}
 }
 
 func (b *blobState) addChunk(chunk *operation, sign int64) {
@@ -53,14 +57,29 @@ func (t *Transaction) updateBlobs(o, previous *operation, state *sourceState) {
 	for _, extent := range o.Entry.Extents {
 		t.changeBlob(o, extent.Blob, state, func(blob *blobState) { blob.pinCount++ })
 	}
+	if len(previous.Entry.Extents) == 0 {
+		return
+	}
+	expiresAt, isReplaced := t.computeExpiry(t.store.options.BlobLifetime), isObjectReplaced(o, previous)
 	for _, extent := range previous.Entry.Extents {
 		t.changeBlob(o, extent.Blob, state, func(blob *blobState) {
 			blob.pinCount--
-			if blob.expiresAt = t.computeExpiry(t.store.options.BlobLifetime); blob.byteCount == 0 && blob.chunkCount > 0 {
+			if blob.expiresAt = expiresAt; blob.byteCount == 0 && blob.chunkCount > 0 {
 				blob.byteCount = extent.Size
+			}
+			if isReplaced {
+				blob.readableUntil = expiresAt
 			}
 		})
 	}
+	if isReplaced {
+		t.runExpiryClockUntil(expiresAt, o)
+	}
+}
+
+// isObjectReplaced reports whether o deletes the object previous, or gives it another body.
+func isObjectReplaced(o, previous *operation) bool {
+	return !o.isRemoval() && !object.IsHiddenKey(previous.Entry.Key) && !slices.Equal(o.Entry.Extents, previous.Entry.Extents)
 }
 
 // changeBlob applies change to a blob in the keyspace of o, and keeps the expiry queue and state consistent with it.
@@ -108,7 +127,7 @@ func (t *Transaction) RenewBlob(source routing.SourceID, id object.BlobID) (isUn
 	return t.setBlobLifetime(source, id, t.store.options.BlobLifetime)
 }
 
-// ReleaseBlob ends the lifetime of an unreferenced blob. It has no effect on a pinned one.
+// ReleaseBlob ends the lifetime of an unreferenced blob, once no download of a replaced object may need it. It has no effect on a pinned one.
 func (t *Transaction) ReleaseBlob(source routing.SourceID, id object.BlobID) {
 	t.setBlobLifetime(source, id, 0)
 }
@@ -120,7 +139,7 @@ func (t *Transaction) setBlobLifetime(source routing.SourceID, id object.BlobID,
 		return false
 	}
 	t.appendOperation(&operation{Kind: kindBlobExpiry, Source: source, Keyspace: keyspace,
-		Entry: object.Entry{Key: string(id[:]), ModifiedAt: int64(t.computeExpiry(lifetime))}}, nil, absentRow)
+		Entry: object.Entry{Key: string(id[:]), ModifiedAt: int64(max(t.computeExpiry(lifetime), decodeBlobState(value).readableUntil))}}, nil, absentRow)
 	return true
 }
 
@@ -141,6 +160,17 @@ func (s *Store) GetBlobLifetime(source routing.SourceID, id object.BlobID) (time
 	}
 	now, err := readExpiryClock(s.getDurableRow)
 	return max(time.Duration(blob.expiresAt-now)-s.getTickInterval(), 1), err
+}
+
+// IsNeededWithoutEntry reports whether an upload or a download may need the blob under a key whose entry does not name it.
+func (s *Store) IsNeededWithoutEntry(source routing.SourceID, id object.BlobID) (bool, error) {
+	value, err := s.getDurableValue(buildBlobKey(s.getSourceState(source).keyspace, id))
+	blob := decodeBlobState(value)
+	if err != nil || blob.pinCount == 0 || blob.readableUntil == 0 {
+		return blob.pinCount == 0, err
+	}
+	now, err := readExpiryClock(s.getDurableRow)
+	return now < blob.readableUntil, err
 }
 
 // GetUnreferencedBytes returns the size of the chunks of source that no entry refers to: those of uploads in progress,

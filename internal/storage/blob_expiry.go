@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
@@ -34,6 +35,12 @@ func (t *Transaction) computeExpiry(lifetime time.Duration) uint64 {
 	now, err := readExpiryClock(t.getOperation)
 	t.recordError(err)
 	return now + uint64(lifetime)
+}
+
+// runExpiryClockUntil adds a row to tableExpiry that only keeps the clock running. Its key is longer than that of any chunk.
+func (t *Transaction) runExpiryClockUntil(deadline uint64, o *operation) {
+	key := slices.Concat(buildTableKey(tableExpiry, deadline), buildChunkKey(o.Keyspace, object.ChunkID{}), []byte{0})
+	t.setRow(key, encodeWords(uint64(o.Source)))
 }
 
 func (s *Store) getTickInterval() time.Duration { return s.options.BlobLifetime / ticksPerLifetime }
@@ -131,7 +138,7 @@ func (t *Transaction) removeBlob(blob expiredBlob) {
 	if value, err := t.getValue(blob.expiryKey); !t.recordError(err) || value == nil {
 		return
 	}
-	if t.getSourceState(blob.source).keyspace != parseTableKey(blob.expiryKey[tableKeyLength:]) {
+	if len(blob.chunks) == 0 || t.getSourceState(blob.source).keyspace != parseTableKey(blob.expiryKey[tableKeyLength:]) {
 		t.setRow(blob.expiryKey, nil)
 		return
 	}

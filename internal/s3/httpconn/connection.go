@@ -25,7 +25,7 @@ type Connection struct {
 func (l *Listener) newConnection(accepted *net.TCPConn) *Connection {
 	c := &Connection{isTLS: l.options.TLS != nil, listener: l}
 	c.socket.initialize(accepted)
-	c.socket.budget = &l.budget
+	c.socket.budget, c.socket.stallTimeout = &l.budget, l.options.StallTimeout
 	if c.Conn = &c.socket; c.isTLS {
 		c.Conn = tls.Server(&c.socket, l.options.TLS)
 	}
@@ -35,6 +35,9 @@ func (l *Listener) newConnection(accepted *net.TCPConn) *Connection {
 // Close implements net.Conn.
 func (c *Connection) Close() error {
 	c.listener.connections.removeConnection(c)
+	if c.activity.CompareAndSwap(activityRefusing, activityServing) {
+		c.discardInput()
+	}
 	return c.Conn.Close()
 }
 

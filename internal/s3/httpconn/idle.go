@@ -35,6 +35,7 @@ const (
 	activityIdle int32 = iota
 	activityIdleSinceLastSweep
 	activityServing
+	activityRefusing // The request in progress may have unread input.
 )
 
 // SetServing records whether a request is in progress, from its first byte to the end of its response.
@@ -45,6 +46,9 @@ func (c *Connection) SetServing(isServing bool) {
 		c.activity.Store(activityIdle)
 	}
 }
+
+// IsServing reports whether a request is in progress.
+func (c *Connection) IsServing() bool { return c.activity.Load() >= activityServing }
 
 // CloseIdleConnections closes up to maxCount connections that have had no request since the previous call.
 func (l *Listener) CloseIdleConnections(maxCount int) {

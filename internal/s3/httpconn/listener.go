@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -32,6 +33,8 @@ type Options struct {
 	HasFreeDescriptor func() bool
 	// MemoryBytes bounds the sum of ChargeRequestMemory and, for blocked writes, SetResponseMemory.
 	MemoryBytes int64
+	// StallTimeout extends the deadline of a write until the client has received nothing for this long (Linux).
+	StallTimeout time.Duration
 }
 
 // Listener accepts connections only as fast as the server can serve their requests. An HTTP/1.1 client opens a
@@ -44,8 +47,9 @@ type Listener struct {
 	limiter *rate.Limiter
 	usesBBR bool
 
-	connections connectionSet
-	budget      memoryBudget
+	connections    connectionSet
+	budget         memoryBudget
+	lingeringCount atomic.Int32
 }
 
 // NewListener returns a Listener that accepts from listener.

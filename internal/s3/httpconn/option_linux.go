@@ -1,7 +1,9 @@
 package httpconn
 
 import (
+	"math"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,4 +24,13 @@ func countQueuedConnections(descriptor uintptr) int {
 		return 0
 	}
 	return int(info.Unacked)
+}
+
+// measureStall returns the time since TCP last sent data, or since the last acknowledgement if that is longer.
+func measureStall(descriptor uintptr) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return time.Duration(max(info.Last_data_sent, info.Last_ack_recv)) * time.Millisecond
 }

@@ -2,6 +2,11 @@
 
 package httpconn
 
+import (
+	"math"
+	"time"
+)
+
 // setUnsentLimit is implemented only on Linux.
 func setUnsentLimit(uintptr, int) {}
 
@@ -10,3 +15,6 @@ func usesBBR(uintptr) bool { return false }
 
 // countQueuedConnections is implemented only on Linux. Elsewhere the accept queue keeps its size.
 func countQueuedConnections(uintptr) int { return 0 }
+
+// measureStall is implemented only on Linux. Elsewhere a write has a fixed deadline.
+func measureStall(uintptr) time.Duration { return math.MaxInt64 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -25,6 +26,7 @@ type socket struct {
 	readDeadline, writeDeadline lazyDeadline
 	hasInput                    bool // A read has returned.
 	maxWriteSize                int  // Per system call.
+	stallTimeout                time.Duration
 
 	// isCorked makes Write collect its data for flush.
 	isCorked     bool
@@ -99,7 +101,7 @@ func (s *socket) Write(data []byte) (int, error) {
 func (s *socket) flushOutput() error {
 	if len(s.unsent) > 0 && s.writeErr == nil {
 		err := s.raw.Write(s.boundAttemptWrite)
-		if s.writeDeadline.extendIfEarly(err) {
+		for s.writeDeadline.extendIfEarly(err) || s.extendIfReceiving(err) {
 			err = s.raw.Write(s.boundAttemptWrite)
 		}
 		if err != nil {
@@ -112,6 +114,17 @@ func (s *socket) flushOutput() error {
 	}
 	s.replaceUnsent(nil)
 	return s.writeErr
+}
+
+// extendIfReceiving postpones the write deadline if err is its expiry and the client is still receiving, and reports whether
+// it did. A write also waits for the bytes that earlier writes have left in the kernel, so its duration does not show a stall.
+func (s *socket) extendIfReceiving(err error) bool {
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		return false
+	}
+	stallDuration := s.stallTimeout
+	_ = s.raw.Control(func(descriptor uintptr) { stallDuration = measureStall(descriptor) }) // It fails only on a closed socket.
+	return stallDuration < s.stallTimeout && s.SetWriteDeadline(time.Now().Add(s.stallTimeout-stallDuration)) == nil
 }
 
 func (s *socket) attemptWrite(descriptor uintptr) (isDone bool) {

@@ -51,6 +51,7 @@ type Manager struct {
 	spillFileCount  atomic.Int64
 	receivingMemory *semaphore.Weighted // Chunks that are arriving from clients.
 	sendingMemory   *semaphore.Weighted // Complete chunks. It is never held while waiting for a client.
+	uncheckedMemory *semaphore.Weighted // The part of sendingMemory for chunks that may have no quorum.
 	readAheadMemory *semaphore.Weighted
 	bufferMemory    *semaphore.Weighted // Large download buffers.
 	socketMemory    *semaphore.Weighted // Unsent bytes in the kernel, in addition to Options.MemoryBytes.
@@ -63,6 +64,7 @@ func NewManager(options Options) *Manager {
 		store: options.Store, spillDirectory: options.SpillDirectory, getSpillSpace: options.GetSpillSpace, maxSpillFileCount: options.MaxSpillFileCount,
 		receivingMemory: semaphore.NewWeighted(2 * eighth),
 		sendingMemory:   semaphore.NewWeighted(max(2*eighth, object.ChunkSize)),
+		uncheckedMemory: semaphore.NewWeighted(eighth),
 		readAheadMemory: semaphore.NewWeighted(3 * eighth),
 		bufferMemory:    semaphore.NewWeighted(eighth),
 		socketMemory:    semaphore.NewWeighted(4 * eighth),

@@ -28,6 +28,8 @@ const (
 type UploadOptions struct {
 	MaxSize   int64 // The body is known to fail rather than exceed this size. A tight bound saves memory.
 	MayInline bool
+	// CheckQuorum returns an error if the chunks cannot be stored for lack of a quorum. It may be nil.
+	CheckQuorum func() error
 }
 
 // Upload is a body that has been received, and stored as one blob unless it is inline.
@@ -48,6 +50,7 @@ type chunk struct {
 	isLast       bool
 	manager      *Manager
 	reservedSize int64
+	isUnchecked  bool // It holds reservedSize of uncheckedMemory too.
 }
 
 // allocateData returns size bytes with arbitrary content.
@@ -70,11 +73,14 @@ func (c *chunk) releaseReservation() {
 	if c.reservedSize > 0 {
 		c.manager.sendingMemory.Release(c.reservedSize)
 	}
+	if c.isUnchecked {
+		c.manager.uncheckedMemory.Release(c.reservedSize)
+	}
 }
 
 // Upload reads body until io.EOF. An error of body is returned as it is.
 func (m *Manager) Upload(ctx context.Context, bucket, key string, body io.Reader, options UploadOptions) (Upload, error) {
-	receiver := receiver{manager: m, body: body, remaining: options.MaxSize}
+	receiver := receiver{manager: m, body: body, remaining: options.MaxSize, checkQuorum: options.CheckQuorum}
 	defer receiver.closeSpillFile()
 	first, err := receiver.receiveChunk(ctx)
 	if err != nil {
@@ -89,11 +95,12 @@ func (m *Manager) Upload(ctx context.Context, bucket, key string, body io.Reader
 
 // receiver splits one body into chunks.
 type receiver struct {
-	manager   *Manager
-	body      io.Reader
-	remaining int64 // An upper bound.
-	isSlow    bool
-	spillFile *os.File
+	manager     *Manager
+	body        io.Reader
+	remaining   int64 // An upper bound.
+	isSlow      bool
+	spillFile   *os.File
+	checkQuorum func() error
 }
 
 // storeChunks stores current and the rest of the body. Receiving, hashing and storing overlap.
@@ -168,12 +175,10 @@ func (r *receiver) receiveChunk(ctx context.Context) (received chunk, err error)
 	}
 	r.remaining, r.isSlow = r.remaining-size, time.Since(startedAt) > slowChunkDuration
 
-	waitCtx, cancel := context.WithTimeout(ctx, maxMemoryWait)
-	defer cancel()
-	if r.manager.sendingMemory.Acquire(waitCtx, allocatedSize) != nil {
-		return chunk{}, s3error.New(s3error.SlowDown, "the node has had no memory for this upload for %v", maxMemoryWait)
+	if err := r.reserveMemory(ctx, &received, allocatedSize); err != nil {
+		return chunk{}, err
 	}
-	if received.reservedSize = allocatedSize; received.data == nil {
+	if received.data == nil {
 		received.data = received.allocateData(size)
 		if _, err := r.spillFile.ReadAt(received.data, 0); err != nil {
 			received.releaseReservation()
@@ -181,6 +186,27 @@ func (r *receiver) receiveChunk(ctx context.Context) (received chunk, err error)
 		}
 	}
 	return received, nil
+}
+
+// reserveMemory takes size bytes of sendingMemory for received. A chunk without a quorum would hold them until its timeout, so
+// only half of that memory is given out without a check of the quorum.
+func (r *receiver) reserveMemory(ctx context.Context, received *chunk, size int64) error {
+	isUnchecked := r.manager.uncheckedMemory.TryAcquire(size)
+	if !isUnchecked && r.checkQuorum != nil {
+		if err := r.checkQuorum(); err != nil {
+			return err
+		}
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, maxMemoryWait)
+	defer cancel()
+	if r.manager.sendingMemory.Acquire(waitCtx, size) != nil {
+		if isUnchecked {
+			r.manager.uncheckedMemory.Release(size)
+		}
+		return s3error.New(s3error.SlowDown, "the node has had no memory for this upload for %v", maxMemoryWait)
+	}
+	received.reservedSize, received.isUnchecked = size, isUnchecked
+	return nil
 }
 
 // spillChunk copies up to capacity bytes of the body to the start of the spill file.

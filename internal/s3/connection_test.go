@@ -1,0 +1,59 @@
+package s3
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+func TestUnusedConnectionIsClosedWithoutResponse(t *testing.T) {
+	connection, err := net.Dial("tcp", startServer(t, new(mockNode), Options{ClientTimeout: 100 * time.Millisecond}, nil))
+	require.NoError(t, err)
+	defer connection.Close()
+	received, err := io.ReadAll(connection)
+	require.NoError(t, err)
+	require.Empty(t, string(received))
+}
+
+// Clients such as Python's http.client read nothing until they have sent the whole body.
+func TestEarlyRefusalReachesClientThatSendsItsBody(t *testing.T) {
+	address := startServer(t, &mockNode{isOverloaded: true}, Options{}, nil)
+	connection := startRequest(t, address, http.MethodPut, "/bucket/key", formatBody(16<<20))
+	_, body := readResponse(t, connection)
+	require.Contains(t, body, "<Code>SlowDown</Code>")
+}
+
+func TestLongCopySendsWhiteSpaceUntilItsResult(t *testing.T) {
+	for expected, writeErr := range map[string]error{"<CopyObjectResult": nil, "<Error><Code>ServiceUnavailable": wire.NewError(wire.CodeUnavailable, "no quorum")} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			finished := make(chan struct{}, 1)
+			defer close(finished)
+			address := startServer(t, &mockNode{Dispatcher: new(outageDispatcher), write: func(dispatch.WriteOptions) error {
+				<-finished
+				return writeErr
+			}}, Options{ClientTimeout: 2 * time.Second}, nil)
+			connection := startRequest(t, address, http.MethodPut, "/healthy/key?x-amz-copy-source=healthy/source", "\r\n")
+			require.NoError(t, connection.SetDeadline(time.Now().Add(waitTimeout)))
+			response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+			require.NoError(t, err)
+			start := make([]byte, len(xmlDeclaration)+keepAlivesPerTimeout+1) // It outlasts the first write deadline.
+			_, err = io.ReadFull(response.Body, start)
+			require.NoError(t, err)
+			require.Equal(t, strings.TrimSpace(xmlDeclaration), strings.TrimSpace(string(start)))
+			finished <- struct{}{}
+			rest, err := io.ReadAll(response.Body)
+			require.NoError(t, err)
+			require.True(t, strings.HasPrefix(strings.TrimSpace(string(rest)), expected), string(rest))
+		})
+	}
+}

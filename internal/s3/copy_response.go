@@ -1,0 +1,77 @@
+package s3
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/s3/httpconn"
+)
+
+// keepAlivesPerTimeout is the number of spaces that a running copy sends per Options.ClientTimeout.
+const keepAlivesPerTimeout = 6
+
+// copyResult is the response of a copy.
+type copyResult struct {
+	document *xmlDocument
+	err      error
+}
+
+// serveCopy responds with the result of run. If that takes long, the response starts early with status 200 and white
+// space, as in Amazon S3, so that the client's read timeout does not expire. Its body may then be an error.
+func (r *request) serveCopy(run func(*request) (*xmlDocument, error)) error {
+	// The copy may outlive r and its fasthttp.RequestCtx, which are pooled. It takes over the admission.
+	detached, results := *r, make(chan copyResult, 1)
+	detached.Headers, detached.Query, detached.http = slices.Clone(r.Headers), slices.Clone(r.Query), nil
+	r.hasSlot, r.endAdmission = false, nil
+	go func() {
+		var result copyResult
+		result.err = detached.runRecovering(func() (err error) {
+			result.document, err = run(&detached)
+			return err
+		})
+		results <- result
+	}()
+	interval := r.server.options.ClientTimeout / keepAlivesPerTimeout
+	select {
+	case result := <-results:
+		if r.configVersion = detached.configVersion; result.err != nil {
+			return result.err
+		}
+		return r.writeDocument(result.document)
+	case <-time.After(interval):
+		r.http.SetContentType("application/xml")
+		r.http.SetBodyStream(&copyStream{request: &detached, connection: r.connection, interval: interval, results: results, unread: []byte(xmlDeclaration)}, -1)
+		return nil
+	}
+}
+
+// copyStream is the body of the response to a copy that is still running.
+type copyStream struct {
+	request    *request // It belongs to the copy until the result has arrived.
+	connection *httpconn.Connection
+	interval   time.Duration
+	results    <-chan copyResult // nil after the result.
+	unread     []byte
+}
+
+func (s *copyStream) Read(buffer []byte) (int, error) {
+	if len(s.unread) == 0 && s.results == nil {
+		return 0, io.EOF
+	} else if len(s.unread) == 0 {
+		select {
+		case result := <-s.results:
+			if result.err != nil {
+				result.document = s.request.createErrorDocument(result.err)
+			}
+			s.unread, s.results = bytes.TrimPrefix(result.document.finishDocument(), []byte(xmlDeclaration)), nil
+		case <-time.After(s.interval):
+			s.unread = []byte(" ")
+		}
+	}
+	_ = s.connection.SetWriteDeadline(time.Now().Add(s.interval * keepAlivesPerTimeout)) // On a closed connection, the write fails too.
+	count := copy(buffer, s.unread)
+	s.unread = s.unread[count:]
+	return count, nil
+}
