@@ -14,4 +14,4 @@ split copies it, and a release does not remove it. The expiry clock runs for tha
 **Cost.** A split also copies the blobs of objects renamed in the last 5 minutes, and an index row has 8 more bytes per blob.
 The time is not carried to a new source, so a rename, moves of the sources and a split within the same 5 minutes can still end a download.
 
-**Tests.** `TestSplitDoesNotEndDownloadOfRenamedObject` in `test/s3`, and `blob_download_test.go` in `internal/storage`.
+**Tests.** `TestSplitDoesNotEndDownloadOfRenamedObject` in `internal/simulation`, and `blob_download_test.go` in `internal/storage`.
