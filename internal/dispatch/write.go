@@ -22,10 +22,10 @@ type WriteOptions struct {
 	Condition wire.Condition
 	// ShouldReserve orders later writes of the key after this one even if it is abandoned; see wire.TokenRequest.
 	ShouldReserve bool
-	// BeforeStore runs after each token has been obtained. An error cancels the write, and is returned as it is.
+	// BeforeStore runs after each token has been obtained, and while blobs are copied. An error cancels the write, and is returned as it is.
 	BeforeStore func() error
 	// BlobSourceKey names another key of the bucket whose blobs the entry shares. If a split separates the two keys, the
-	// write has no effect and fails with CodeMissingChunk (R15).
+	// write has no effect and fails with CodeMissingChunk (R15), or copies the blobs if it may have had one.
 	BlobSourceKey string
 }
 
@@ -54,6 +54,10 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 		// Only these codes prove that the token can never take effect, so nothing else may lead to a new one. putEntry
 		// returns CodeSuperseded only if none of its attempts can have been executed.
 		result, err := d.putEntry(ctx, bucket, &wire.PutRequest{Token: token.Token, Entry: *entry}, inline, issuer, deadline)
+		if wire.GetCode(err) == wire.CodeOutcomeUnknown && d.checkSharedBlobs(bucket, entry, options) != nil {
+			result, err = d.repeatWithCopiedBlobs(ctx, bucket, token.Token, entry, options, err)
+			deadline = d.computeDeadline(ctx)
+		}
 		switch code := wire.GetCode(err); {
 		case code == wire.CodeOutcomeUnknown && object.IsBlindWriter(token.WriterID):
 			if probe, probeErr := d.probeKey(ctx, bucket, entry.Key, deadline); probeErr == nil && token.IsOverwritten(&probe.Token, true) {
@@ -111,8 +115,8 @@ func (d *Dispatcher) requestToken(ctx context.Context, bucket string, request *w
 func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions, deadline time.Time) (issuedToken, *server, error) {
 	token, issuer, err := d.requestToken(ctx, bucket, &wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(), Condition: options.Condition,
 		ShouldReserve: options.ShouldReserve, Write: wire.GetWriteKind(entry)}, deadline)
-	if err == nil && options.BlobSourceKey != "" && !entry.IsInline() { // The token's reply has brought the newest config.
-		err = d.checkSamePartition(bucket, options.BlobSourceKey, entry.Key)
+	if err == nil { // The token's reply has brought the newest config.
+		err = d.checkSharedBlobs(bucket, entry, options)
 	}
 	if err == nil && options.BeforeStore != nil {
 		err = options.BeforeStore()

@@ -110,23 +110,12 @@ func TestCopyCrossesSplitThatGatewayHasNotSeen(t *testing.T) {
 }
 
 func TestSharedBlobsNeverDangleAfterSplit(t *testing.T) {
-	// A conditional write has been offered to the child's sources, so its outcome counts as unknown.
-	for kind, expected := range map[wire.ConditionKind]wire.Code{wire.Unconditional: wire.CodeMissingChunk, wire.IfAbsent: wire.CodeOutcomeUnknown} {
-		runSplitScenario(t, func(s *scenario) {
-			source := s.newPut(lowerKey)
-			source.isChunked = true
-			s.writeOn(source, "a", "b", "c")
-			dispatcher := s.newClientVia(stepTimeout).dispatcher
-			found, err := dispatcher.Get(s.t.Context(), mainBucket, lowerKey, dispatch.GetOptions{})
-			require.NoError(s.t, err)
-			copied := found.Entry
-			copied.Key = testKey
-			_, err = dispatcher.Write(s.t.Context(), mainBucket, &copied, nil, dispatch.WriteOptions{Condition: wire.Condition{Kind: kind}, BlobSourceKey: lowerKey,
-				BeforeStore: func() error { s.completeSplit(splitPoint, "dei"); return nil }})
-			require.Equal(s.t, expected, wire.GetCode(err), err)
-			s.healCluster()
-			_, err = dispatcher.Get(s.t.Context(), mainBucket, testKey, dispatch.GetOptions{})
-			require.Equal(s.t, wire.CodeNotFound, wire.GetCode(err), err)
-		})
-	}
+	runSplitScenario(t, func(s *scenario) {
+		dispatcher := s.newClientVia(stepTimeout).dispatcher
+		err := s.copyDuringSplit(dispatcher, bytes.Repeat([]byte("x"), object.MaxInlineSize+1), dispatch.WriteOptions{})
+		require.Equal(s.t, wire.CodeMissingChunk, wire.GetCode(err), err)
+		s.healCluster()
+		_, err = dispatcher.Get(s.t.Context(), mainBucket, testKey, dispatch.GetOptions{})
+		require.Equal(s.t, wire.CodeNotFound, wire.GetCode(err), err)
+	})
 }
