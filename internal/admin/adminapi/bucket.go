@@ -159,7 +159,7 @@ func (c *Client) ListBuckets(ctx context.Context) ([]BucketSummary, error) {
 }
 
 // ListConfigs returns the recorded configs of all partitions of those buckets of ListBuckets whose names start with
-// prefix, ordered by name and key. Any node answers from its copy of the directory, which it refreshes once,
+// prefix, ordered by name and key. Any node answers from its copy of the directory, which it refreshes first,
 // so many clients may call it at the same time.
 func (c *Client) ListConfigs(ctx context.Context, prefix string) ([]*routing.Config, error) {
 	encoded, err := listAllPages[[]byte](ctx, c, OperationListConfigs, prefix)
@@ -207,6 +207,13 @@ func (c *Client) ShowBucket(ctx context.Context, request ShowBucketRequest) (*Bu
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	for range maxRefusalCount {
 		bucket, err := c.ShowBucket(ctx, ShowBucketRequest{Name: name, PartitionLimit: 1})
+		if wire.GetCode(err) == wire.CodeNoSuchBucket {
+			// The request fences an abandoned creation. It deletes nothing, because no bucket with that name has this ID.
+			_, err = c.callWithFailover(ctx, OperationDeleteBucket, DeleteBucketRequest{Name: name, BucketID: routing.SystemBucketID}, nil)
+			if wire.GetCode(err) == wire.CodeConflict {
+				continue
+			}
+		}
 		if err != nil {
 			return err
 		}
