@@ -1,11 +1,13 @@
 package s3test
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -67,4 +69,27 @@ func TestSettingsAreNotReportedWithoutQuorum(t *testing.T) {
 	response, body := sendRequest(t, http.MethodGet, gateway.S3Endpoint+"/"+bucket+"/key", "")
 	requests.Wait()
 	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, body)
+}
+
+func TestConcurrentCreationsWithDifferentACLsHaveOneWinner(t *testing.T) {
+	client := newSDKClient()
+	for round := range 60 {
+		bucket := fmt.Sprintf("bucket-%d", bucketCount.Add(1))
+		var codes [2]string
+		var creations sync.WaitGroup
+		for index, acl := range []types.BucketCannedACL{"public-read", "private"} {
+			creations.Go(func() {
+				time.Sleep(time.Duration(index*round) * 50 * time.Microsecond) // The second request arrives at every step of the first.
+				_, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &bucket, ACL: acl},
+					func(options *s3.Options) { options.BaseEndpoint = &cluster.GetFile().Nodes[index].S3Endpoint })
+				codes[index] = getErrorCode(err)
+			})
+		}
+		creations.Wait()
+		require.ElementsMatch(t, []string{"<nil>", "BucketAlreadyOwnedByYou"}, codes)
+		response, _ := sendRequest(t, http.MethodGet, gateway.S3Endpoint+"/"+bucket, "")
+		require.Equal(t, codes[0] == "<nil>", response.StatusCode == http.StatusOK)
+		_, err := client.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: &bucket})
+		require.NoError(t, err)
+	}
 }
