@@ -19,7 +19,10 @@ import (
 
 // parseCopySource parses "[/]bucket/key[?versionId=null]", which is form-encoded: as in Amazon S3, "+" is a space.
 func parseCopySource(header string) (bucket, key string, err error) {
-	escapedPath, versionID, _ := strings.Cut(header, "?versionId=")
+	escapedPath, versionID, hasVersionID := strings.Cut(header, "?versionId=")
+	if !hasVersionID {
+		versionID = nullVersionID
+	}
 	path, err := url.QueryUnescape(escapedPath)
 	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || key == "" {
@@ -34,7 +37,7 @@ func parseCopySource(header string) (bucket, key string, err error) {
 // readCopySource returns the source object, with the selected range of an inline body.
 func (r *request) readCopySource(selected object.Range) (*dispatch.Object, error) {
 	bucket, key, err := parseCopySource(r.Headers.Get(copySourceHeader))
-	if err != nil {
+	if err = cmp.Or(err, copyConditions.validateDates(r.Headers)); err != nil {
 		return nil, err
 	}
 	if _, err := r.authorizeClient(bucket, readRight); err != nil {
@@ -80,7 +83,7 @@ func (r *request) selectCopyAttributes(source *dispatch.Object) ([]object.Attrib
 	case "REPLACE":
 		return parseAttributes(r.Headers)
 	case "", "COPY":
-		if source.Bucket == r.bucket && source.Entry.Key == r.key && !r.Headers.Has(payload.AlgorithmHeader) {
+		if r.isCopyToItself(source) && !r.Headers.Has(payload.AlgorithmHeader) {
 			return nil, s3error.New(s3error.InvalidRequest, "a copy of an object to itself must change its metadata or checksum")
 		}
 		return slices.DeleteFunc(slices.Clone(source.Entry.Attributes), isChecksumAttribute), nil
@@ -89,28 +92,53 @@ func (r *request) selectCopyAttributes(source *dispatch.Object) ([]object.Attrib
 	}
 }
 
-func (r *request) copyObject() error {
+func (r *request) copyObject() error { return r.serveCopy((*request).runObjectCopy) }
+
+func (r *request) runObjectCopy() (*xmlDocument, error) {
 	condition, err := parseWriteCondition(r.Headers)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	algorithm, err := payload.FindAlgorithm(r.Headers.Get(payload.AlgorithmHeader))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	source, err := r.readCopySource(object.Range{})
-	if err != nil {
-		return err
+	for range maxConditionAttempts {
+		source, err := r.readCopySource(object.Range{})
+		if err != nil {
+			return nil, err
+		}
+		attributes, err := r.selectCopyAttributes(source)
+		if err != nil {
+			return nil, err
+		}
+		if r.isCopyToItself(source) {
+			if condition, err = r.requireUnchangedSource(&source.Entry); err != nil {
+				return nil, err
+			}
+		}
+		entry, err := r.writeCopy(source, attributes, algorithm, condition)
+		if err == nil {
+			return createCopyDocument("CopyObjectResult", &entry, getStoredChecksum(entry.Attributes)), nil
+		} else if !r.isCopyToItself(source) || !isKeyChanged(err) {
+			return nil, err
+		}
 	}
-	attributes, err := r.selectCopyAttributes(source)
-	if err != nil {
-		return err
+	return nil, createConflictError(r.key)
+}
+
+func (r *request) isCopyToItself(source *dispatch.Object) bool {
+	return source.Bucket == r.bucket && source.Entry.Key == r.key
+}
+
+// requireUnchangedSource tests the request's condition on source, and returns the condition of a copy of source to itself.
+// Without it, the copy would undo a write that follows its read.
+func (r *request) requireUnchangedSource(source *object.Entry) (writeCondition, error) {
+	requested, err := parseGatewayCondition(r.Headers)
+	if err == nil && !requested.accepts(source) {
+		err = errPreconditionFailed
 	}
-	entry, err := r.writeCopy(source, attributes, algorithm, condition)
-	if err != nil {
-		return err
-	}
-	return r.writeCopyResult("CopyObjectResult", &entry, getStoredChecksum(entry.Attributes))
+	return writeCondition{native: wire.Condition{Kind: wire.IfVersion, Version: source.Version}}, err
 }
 
 // writeCopy keeps the source's ETag, parts and checksums if the bucket is the same and no new checksum is requested. It then
@@ -139,7 +167,7 @@ func (r *request) writeCopy(source *dispatch.Object, attributes []object.Attribu
 }
 
 // writeWithCopiedBlobs writes entry with a new blob in place of each blob of source.
-func (r *request) writeWithCopiedBlobs(entry object.Entry, source *dispatch.Object, condition writeCondition) (object.Entry, error) {
+func (r *request) writeWithCopiedBlobs(entry object.Entry, source *dispatch.Object, condition writeCondition) (_ object.Entry, err error) {
 	entry.Extents = slices.Clone(entry.Extents)
 	var start int64
 	for index := range entry.Extents {
@@ -147,13 +175,13 @@ func (r *request) writeWithCopiedBlobs(entry object.Entry, source *dispatch.Obje
 		if extent.Size == 0 {
 			continue
 		}
-		copied, err := r.copyBlob(source, start, extent.Size)
-		if err != nil {
+		if *extent, err = r.copyBlob(source, start, extent.Size); err != nil {
 			return object.Entry{}, err
 		}
-		*extent, start = copied, start+extent.Size
+		start += extent.Size
 		// The other blobs may take longer than object.BlobLifetime.
-		defer r.server.options.Dispatcher.StartRenewals(r.ctx, r.bucket, r.key, copied.Blob)(nil)
+		finishRenewals := r.server.options.Dispatcher.StartRenewals(r.ctx, r.bucket, r.key, extent.Blob)
+		defer func() { finishRenewals(selectRefusal(err)) }()
 	}
 	return r.writeObject(entry, nil, condition, "")
 }
@@ -169,44 +197,46 @@ func (r *request) copyBlob(source *dispatch.Object, start, size int64) (object.E
 	}
 	defer download.Close()
 	r.releaseAdmission()
-	upload, err := r.server.transfers.Upload(r.ctx, r.bucket, r.key, download, transfer.UploadOptions{MaxSize: size})
+	upload, err := r.server.transfers.Upload(r.ctx, r.bucket, r.key, download, transfer.UploadOptions{MaxSize: size, CheckQuorum: r.checkKeyQuorum})
 	if err != nil {
 		return object.Extent{}, err
 	}
 	return upload.Entry.Extents[0], nil
 }
 
-func (r *request) writeCopyResult(root string, entry *object.Entry, checksum payload.Checksum) error {
+func createCopyDocument(root string, entry *object.Entry, checksum payload.Checksum) *xmlDocument {
 	document := startDocument(root)
 	document.addETag(entry.MD5, entry.PartCount)
 	document.addTime("LastModified", entry.ModifiedAt)
 	document.addChecksumValue(checksum)
-	return r.writeDocument(document)
+	return document
 }
 
-func (r *request) copyPart() error {
+func (r *request) copyPart() error { return r.serveCopy((*request).runPartCopy) }
+
+func (r *request) runPartCopy() (*xmlDocument, error) {
 	var selected object.Range
-	if header, hasRange := r.Headers.Lookup("x-amz-copy-source-range"); hasRange {
+	if header, hasRange := r.Headers.Lookup(copyRangeHeader); hasRange {
 		if selected, _ = parseRange(header); selected.Length == 0 {
-			return s3error.New(s3error.InvalidArgument, "x-amz-copy-source-range %q is not bytes=FIRST-LAST", header)
+			return nil, s3error.New(s3error.InvalidArgument, "x-amz-copy-source-range %q is not bytes=FIRST-LAST", header)
 		}
 	}
 	target, err := r.openPartTarget()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	source, err := r.readCopySource(selected)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if end := selected.Offset + selected.Length; end > source.Entry.Size {
-		return s3error.New(s3error.InvalidRange, "the range ends at %d, but the source has %d bytes", end, source.Entry.Size)
+		return nil, s3error.New(s3error.InvalidRange, "the range ends at %d, but the source has %d bytes", end, source.Entry.Size)
 	}
-	return r.streamCopySource(source, selected, target.algorithm, func(body *payload.Reader) error {
+	var document *xmlDocument
+	err = r.streamCopySource(source, selected, target.algorithm, func(body *payload.Reader) error {
 		md5, err := r.storePart(target, body)
-		if err != nil {
-			return err
-		}
-		return r.writeCopyResult("CopyPartResult", &object.Entry{MD5: md5, ModifiedAt: r.server.options.Clock().UnixNano()}, body.GetChecksum())
+		document = createCopyDocument("CopyPartResult", &object.Entry{MD5: md5, ModifiedAt: r.server.options.Clock().UnixNano()}, body.GetChecksum())
+		return err
 	})
+	return document, err
 }
