@@ -7,18 +7,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/history"
 )
 
-// writeID identifies a write in the history.
-type writeID struct {
-	client uint32
-	key    string
-	start  int64
-	value  uint64
-}
-
-func identifyWrite(operation *history.Operation) writeID {
-	return writeID{operation.Client, operation.Key, operation.Start, operation.Value}
-}
-
 // checkAbandonedOrder returns an error if a read shows that a blind or conditional write with an unknown outcome has
 // overwritten a write that began after its client had given up (R7). Linearizability alone permits that.
 func (m *monitor) checkAbandonedOrder() error {

@@ -146,6 +146,18 @@ func (w *write) getCondition() wire.Condition {
 	return wire.Condition{}
 }
 
+// writeID identifies a write in the history.
+type writeID struct {
+	client uint32
+	key    string
+	start  int64
+	value  uint64
+}
+
+func identifyWrite(operation *history.Operation) writeID {
+	return writeID{operation.Client, operation.Key, operation.Start, operation.Value}
+}
+
 func (c *client) beginWrite(w write) history.Operation {
 	operation := c.beginOperation(history.KindDelete, w.bucket, w.key)
 	if operation.Condition = w.condition; w.condition == history.IfValue {
