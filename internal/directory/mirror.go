@@ -196,7 +196,7 @@ func (d *Directory) cacheItem(item replica.Item) (*routing.Config, error) {
 	}
 	tableLength := strings.IndexByte(entry.Key, '/') + 1
 	table, id := entry.Key[:tableLength], entry.Key[tableLength:]
-	if table == nameTable || table == configTable {
+	if (table == nameTable || table == configTable) && !entry.IsTombstone {
 		config, err := decodeConfig(item.Body)
 		if err != nil {
 			return nil, err
@@ -213,7 +213,7 @@ func (d *Directory) cacheItem(item replica.Item) (*routing.Config, error) {
 	}
 	if held := d.tables[table][id]; held == nil || held.version.IsBelow(entry.Version) {
 		d.sortedTables.Delete(table)
-		stored := &record{id: id, version: entry.Version}
+		stored := &record{id: id, version: entry.Version, modifiedAt: entry.ModifiedAt, writerID: entry.WriterID}
 		if entry.IsLive() {
 			stored.value = slices.Clone(item.Body)
 		}

@@ -8,15 +8,15 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 const (
-	maxBucketPageSize = 10_000
-	refreshTimeout    = time.Second
+	maxBucketPageSize  = 10_000
+	listBucketsTimeout = 3 * time.Second
+	refreshTimeout     = time.Second
 )
 
 // refreshDirectory brings this node's copy of the directory up to date. If the system bucket is unavailable, the copy
@@ -33,29 +33,22 @@ func (r *request) refreshConfig() (err error) {
 	if r.config, err = r.authorizeClient(r.bucket, adminRight); err != nil {
 		return err
 	}
-	if r.config = r.fetchConfig(r.config); !r.hasRight(r.config, adminRight) {
+	confirmed, err := r.fetchConfig(r.ctx, r.config)
+	if err != nil {
+		return err
+	}
+	if r.config = confirmed; !r.hasRight(r.config, adminRight) {
 		return r.createAccessError(r.bucket)
 	}
 	return nil
-}
-
-// beginCommand returns the context for a change of the bucket itself, which is made only while the client waits.
-func (r *request) beginCommand() context.Context {
-	r.releaseAdmission()
-	connection := r.connection
-	return requester.WithWaitCheck(r.ctx, func(context.Context) error {
-		if connection.IsClosedByClient() {
-			return s3error.New(s3error.RequestTimeout, "the client closed its connection before the bucket was changed")
-		}
-		return nil
-	})
 }
 
 func (r *request) updateSettings(update func(*routing.Settings)) error {
 	if err := r.server.options.Admin.UpdateSettings(r.beginCommand(), r.bucket, update); err != nil {
 		return err
 	}
-	return r.refreshConfig()
+	_ = r.refreshConfig() // It only updates the response's headers. The change has taken effect.
+	return nil
 }
 
 func (r *request) listBuckets() error {
@@ -70,7 +63,11 @@ func (r *request) listBuckets() error {
 	if err != nil {
 		return err
 	}
-	r.refreshDirectory()
+	ctx, cancel := context.WithTimeout(r.ctx, listBucketsTimeout)
+	defer cancel()
+	if err := r.server.options.Directory.Refresh(ctx); err != nil {
+		return s3error.New(s3error.ServiceUnavailable, "the list of buckets needs the system bucket, which does not answer: %v", err)
+	}
 	prefix := r.Query.Get("prefix")
 	configs := slices.DeleteFunc(slices.Clone(r.server.options.Directory.ListConfigs()), func(config *routing.Config) bool {
 		return config.PartitionID == routing.SystemBucketID || config.Name <= marker || !strings.HasPrefix(config.Name, prefix) || !r.hasRight(config, readRight)
@@ -111,8 +108,8 @@ func (r *request) checkBucketConfiguration() error {
 		return err
 	case len(input.Others) > 0:
 		return s3error.New(s3error.NotImplemented, "bucket configuration %s is not supported", input.Others[0].XMLName.Local)
-	case input.LocationConstraint != "" && input.LocationConstraint != region:
-		return s3error.New(s3error.InvalidLocationConstraint, "LocationConstraint is %q; the only region is %s", input.LocationConstraint, region)
+	case input.LocationConstraint != "" && input.LocationConstraint != region && input.LocationConstraint != r.claim.GetRegion():
+		return s3error.New(s3error.InvalidLocationConstraint, "LocationConstraint is %q, expected %s or the region of the signature", input.LocationConstraint, region)
 	}
 	return nil
 }
@@ -137,20 +134,11 @@ func (r *request) createBucket() error {
 	if err := r.checkBucketConfiguration(); err != nil {
 		return err
 	}
-	r.config, err = r.server.options.Admin.CreateBucket(r.beginCommand(), r.bucket, r.accessKey)
+	r.config, err = r.server.options.Admin.CreateBucket(r.beginCommand(), r.bucket, r.accessKey, isPublic)
 	if wire.GetCode(err) == wire.CodeAlreadyExists {
 		if err = r.refreshConfig(); err == nil && r.Headers.Has(aclHeader) && isPublic != r.config.Settings.IsPublicRead {
 			err = errExists
 		}
-	} else if err == nil && isPublic {
-		bucketID := r.config.GetBucketID()
-		r.ctx = requester.WithAuthorizer(r.ctx, func(resolved *routing.Config) error {
-			if resolved.GetBucketID() != bucketID {
-				return s3error.New(s3error.NoSuchBucket, "bucket %q was deleted before its ACL was set", resolved.Name)
-			}
-			return nil
-		})
-		err = r.setPublicRead(true)
 	}
 	if err == nil {
 		r.setHeader("Location", "/"+r.bucket)
@@ -177,9 +165,16 @@ func (r *request) headBucket() error {
 
 // getBucketLocation returns the empty constraint, which means us-east-1.
 func (r *request) getBucketLocation() error {
-	return r.writeDocument(startDocument("LocationConstraint"))
+	return r.writeEmptySetting("LocationConstraint")
 }
 
 func (r *request) getBucketVersioning() error {
-	return r.writeDocument(startDocument("VersioningConfiguration"))
+	return r.writeEmptySetting("VersioningConfiguration")
+}
+
+func (r *request) writeEmptySetting(root string) error {
+	if err := r.confirmReadRight(); err != nil {
+		return err
+	}
+	return r.writeDocument(startDocument(root))
 }

@@ -90,6 +90,10 @@ func (s *Server) serveExpectation(httpCtx *fasthttp.RequestCtx) (statusCode int)
 func (s *Server) serveMalformedRequest(httpCtx *fasthttp.RequestCtx, err error) {
 	r := s.acquireRequest(httpCtx)
 	defer s.requests.Put(r)
+	if isTimeout(err) && !r.connection.IsServing() {
+		r.connection.Close() // A client could take an error for the response to its first request.
+		return
+	}
 	r.Request = message.Request{}
 	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
 		err = s3error.New(s3error.RequestHeaderSectionTooLarge, "the request line and headers exceed %d bytes", maxHeaderBytes)
@@ -120,7 +124,7 @@ func (r *request) prepareOperation(shouldAdmit bool) error {
 	if err := r.Parse(getMethod(header.Method()), header.RequestURI(), header.RawHeaders()); err != nil {
 		return err
 	}
-	if err := r.selectRoute(); err != nil {
+	if err := cmp.Or(r.checkFraming(), r.selectRoute()); err != nil {
 		return err
 	}
 	if !r.operation.isUnsigned {
@@ -145,7 +149,11 @@ func (r *request) prepareOperation(shouldAdmit bool) error {
 			return err
 		}
 	}
-	return r.rejectUnsupportedFeatures(r.Headers)
+	if r.operation == preflightOperation { // Its query is that of another request.
+		return nil
+	}
+	r.removeEmptyBodyChecksum()
+	return r.checkOptions()
 }
 
 func (r *request) authenticateClient() (err error) {
@@ -154,6 +162,10 @@ func (r *request) authenticateClient() (err error) {
 	}
 	if r.operation.isListing && r.claim.HasUnsignedQuery() {
 		return s3error.New(s3error.AccessDenied, "a URL for %s must have a signature of version 4, because version 2 does not cover the prefix", r.operation.name)
+	}
+	// Such a URL equals one for DeleteBucketEncryption, PutPublicAccessBlock and others, without their unsigned subresource.
+	if (r.operation == createBucketOperation || r.operation == deleteBucketOperation) && r.claim.HasUnsignedQuery() {
+		return s3error.New(s3error.AccessDenied, "a URL for %s must have a signature of version 4, because version 2 does not identify the operation", r.operation.name)
 	}
 	return r.verifyClaim()
 }
@@ -178,14 +190,19 @@ func (r *request) observeConfigVersion(version uint64) {
 }
 
 func (r *request) finishResponse(err error, startedAt time.Time) {
+	isOverloaded := false
 	if err != nil {
-		r.writeError(err)
+		isOverloaded = r.writeError(err) == s3error.SlowDown
+		if size := r.http.Request.Header.ContentLength(); size == -1 || size > prefetchSize {
+			r.connection.LingerOnClose()
+		}
 	}
 	r.setHeaderBytes("x-amz-request-id", r.id[:])
+	r.setHeader("X-Content-Type-Options", "nosniff") // A browser could otherwise run an upload as HTML or as a script.
 	if r.config != nil {
 		r.setHeaderBytes(ConfigVersionHeader, strconv.AppendUint(r.scratch[:0], cmp.Or(r.configVersion, r.config.Version), 10))
-		r.addCORSHeaders()
 	}
+	r.addCORSHeaders()
 	if r.server.countExcessConnections() > 0 {
 		r.http.SetConnectionClose()
 	}
@@ -196,7 +213,7 @@ func (r *request) finishResponse(err error, startedAt time.Time) {
 	}
 	r.connection.SetResponseMemory(max(responseBytes-unchargedResponseBytes, 0))
 	if onRequest := r.server.options.OnRequest; onRequest != nil {
-		onRequest(r.operation.name, r.http.Response.StatusCode(), time.Since(startedAt))
+		onRequest(r.operation.name, r.http.Response.StatusCode(), isOverloaded, time.Since(startedAt))
 	}
 }
 

@@ -65,13 +65,14 @@ type Dispatcher interface {
 type Directory interface {
 	LookupAccessKey(ctx context.Context, id string) (*directory.AccessKey, error)
 	LookupName(ctx context.Context, name string) (*routing.Config, error)
+	GetConfigByName(name string) *routing.Config
 	ListConfigs() []*routing.Config
 	Refresh(ctx context.Context) error
 }
 
 // Admin is the part of *admin.Service that the gateway uses.
 type Admin interface {
-	CreateBucket(ctx context.Context, name string, creator *directory.AccessKey) (*routing.Config, error)
+	CreateBucket(ctx context.Context, name string, creator *directory.AccessKey, isPublicRead bool) (*routing.Config, error)
 	DeleteBucket(ctx context.Context, name string) error
 	UpdateSettings(ctx context.Context, name string, update func(*routing.Settings)) error
 }
@@ -111,7 +112,7 @@ type Options struct {
 	Clock  clock.Clock
 	Logger *slog.Logger
 	// OnRequest is called for each request, before its response is sent. operation is from a fixed set.
-	OnRequest func(operation string, statusCode int, duration time.Duration)
+	OnRequest func(operation string, statusCode int, isOverloaded bool, duration time.Duration)
 }
 
 // Server is the S3 endpoint of one node.
@@ -166,7 +167,7 @@ func NewServer(options Options) *Server {
 func (s *Server) Serve(listener *net.TCPListener) error {
 	s.updateConnectionLimit()
 	paced := httpconn.NewListener(listener, httpconn.Options{TLS: s.options.TLS, CheckCongestion: s.checkCongestion,
-		HasFreeDescriptor: s.hasFreeDescriptor, MemoryBytes: cmp.Or(s.options.WaitingMemory, DefaultWaitingMemory)})
+		HasFreeDescriptor: s.hasFreeDescriptor, MemoryBytes: cmp.Or(s.options.WaitingMemory, DefaultWaitingMemory), StallTimeout: s.options.ClientTimeout})
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go func() {

@@ -146,6 +146,18 @@ func (w *write) getCondition() wire.Condition {
 	return wire.Condition{}
 }
 
+// writeID identifies a write in the history.
+type writeID struct {
+	client uint32
+	key    string
+	start  int64
+	value  uint64
+}
+
+func identifyWrite(operation *history.Operation) writeID {
+	return writeID{operation.Client, operation.Key, operation.Start, operation.Value}
+}
+
 func (c *client) beginWrite(w write) history.Operation {
 	operation := c.beginOperation(history.KindDelete, w.bucket, w.key)
 	if operation.Condition = w.condition; w.condition == history.IfValue {
@@ -183,7 +195,9 @@ func (c *client) writeObject(w write) error {
 
 // abandonWrite acts like a gateway that pauses after its last check of the client's connection.
 func (c *client) abandonWrite(w write, operation history.Operation, entry *object.Entry, inline []byte) error {
-	token, err := c.dispatcher.CreateToken(context.Background(), w.bucket, entry, w.getOptions())
+	options := w.getOptions()
+	options.InlineBody = inline
+	token, err := c.dispatcher.CreateToken(context.Background(), w.bucket, entry, options)
 	if err != nil {
 		c.endOperation(operation, err)
 		return err

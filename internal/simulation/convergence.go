@@ -76,7 +76,7 @@ func (c *cluster) checkPartitionsAdjoin(config *routing.Config) error {
 // checkVoter returns an error unless the machine has installed config and votes under it.
 func (m *machine) checkVoter(config *routing.Config) error {
 	if running := m.getNode(); running != nil && running.Replicas.IsVoter(config) {
-		if local := running.Replicas.GetReplica(config.PartitionID); local != nil && local.GetConfig().Version == config.Version {
+		if local := running.Replicas.GetReplica(config.PartitionID); local != nil && local.GetConfig().Version == config.Version && !local.IsSuspended() {
 			return nil
 		}
 	}
@@ -142,7 +142,8 @@ func (c *cluster) checkDiscarded() error {
 		}
 		for _, local := range running.Replicas.ListReplicas() {
 			installed := local.GetConfig()
-			if newest := c.monitor.getNewestByID(installed.PartitionID); local.HasData() && (newest == nil || newest.FindSource(host.getNodeID()) == nil) {
+			if newest := c.monitor.getNewestByID(installed.PartitionID); len(local.ListReplacedSources()) > 0 ||
+				local.HasData() && (newest == nil || newest.FindSource(host.getNodeID()) == nil) {
 				return fmt.Errorf("node %s has not discarded its copy of %v%s", host.name, installed, c.describeProgress(installed))
 			}
 		}

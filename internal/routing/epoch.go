@@ -1,0 +1,23 @@
+package routing
+
+const firstEpoch = 1
+
+// EpochVersionGap separates the config versions of the buckets that were created in different epochs of the system bucket.
+const EpochVersionGap = 1_000_000_000
+
+// GetEpoch returns the config's epoch, or 0 if c is nil.
+func (c *Config) GetEpoch() uint64 {
+	if c == nil {
+		return 0
+	}
+	return c.Epoch
+}
+
+// WasForced reports whether c, which may be nil, is or descends from the config of a forced recovery.
+func (c *Config) WasForced() bool { return c.GetEpoch() > firstEpoch }
+
+// GetMinFirstVersion returns the lowest first version of a bucket that is created under the system config c. It exceeds
+// the versions of any bucket whose name a forced recovery of the system bucket has lost (R13).
+func (c *Config) GetMinFirstVersion() uint64 {
+	return (max(c.GetEpoch(), firstEpoch)-firstEpoch)*EpochVersionGap + 1
+}
