@@ -32,6 +32,11 @@ func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.Partit
 				page, err := r.Coordinator.List(ctx, config, &wire.ListRequest{Limit: 1, From: from})
 				return checkEmptyPage(config, page, err)
 			})
+			if wire.GetCode(err) == wire.CodeUnavailable { // The listing may have met the seal of another deletion.
+				if newest, _ := r.Directory.ConfirmOpen(ctx, current); newest.Version > current.Version {
+					return nil, &wire.Status{Code: wire.CodeRedirect, Config: newest}
+				}
+			}
 			sealed := current.ChangeStatus(routing.StatusSealed)
 			if err == nil && requester.IsCommand(ctx) {
 				err = r.Directory.RecordDeletionIntent(ctx, sealed)

@@ -68,3 +68,17 @@ func TestRefusedDeletionHasKnownOutcome(t *testing.T) {
 		require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err))
 	})
 }
+
+func TestDeletionJoinsConcurrentDeletion(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		held := s.network.holdMessages(matchRequests(wire.MethodScan), matchSender("d"))
+		wait := startCall(func() error { return s.deleteBucket("d", s.partitionID) })
+		s.waitForCapture(held)
+		_, err := s.proposeConfig("e", s.partitionID, func(current *routing.Config, _ int64) (*routing.Config, error) {
+			return current.ChangeStatus(routing.StatusSealed), nil
+		})
+		require.NoError(s.t, err)
+		held.releaseMessages()
+		require.NoError(s.t, wait())
+	})
+}
