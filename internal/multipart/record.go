@@ -19,7 +19,8 @@ import (
 //
 //	open -> aborted
 //	open -> decided -> completed
-//	        decided -> open       another conditional write won the object's base
+//	        decided -> open       another write won the object's base
+//	        decided -> aborted    a later write has made the decision obsolete, or hides its outcome
 type state uint32
 
 const (
@@ -34,12 +35,14 @@ const (
 	tokenAttribute        = ":token"
 	eTagAttribute         = ":etag"
 	createdCountAttribute = ":created-count" // How many of the object's attributes date from Create.
+	sharedAttribute       = ":shared"        // A call other than the deciding one may have used the token.
 )
 
 const (
 	legacyIDLength = 32
-	// idSuffix distinguishes an upload ID from one of disk format 1, whose parts may need migrateParts.
-	idSuffix = "02"
+	// idSuffix distinguishes an upload ID from one of disk format 1, whose parts may need migrateParts, and from one of
+	// format 2, whose hidden keys have the object's key unescaped.
+	idSuffix = "03"
 )
 
 // createID returns an upload ID that sorts by, and reveals, its creation time.
@@ -68,11 +71,17 @@ func (n Name) GetCreationTime() time.Time {
 }
 
 // The hidden keys of an upload embed its object's key, so they are in the partition of the object (R15).
-func (n Name) getRecordKey() string { return object.UploadPrefix + n.Key + object.KeySeparator + n.ID }
-
-func (n Name) getPartPrefix() string {
-	return object.PartPrefix + n.Key + object.KeySeparator + n.ID + "/"
+func (n Name) formatHiddenKey(namespace string) string {
+	key := n.Key
+	if !n.isLegacy() && strings.HasSuffix(n.ID, idSuffix) {
+		key = object.EscapeKey(key)
+	}
+	return namespace + key + object.KeySeparator + n.ID
 }
+
+func (n Name) getRecordKey() string { return n.formatHiddenKey(object.UploadPrefix) }
+
+func (n Name) getPartPrefix() string { return n.formatHiddenKey(object.PartPrefix) + "/" }
 
 func formatPartKey(partPrefix string, number int) string {
 	return fmt.Sprintf("%s%05d", partPrefix, number)
@@ -84,7 +93,7 @@ func parseHiddenKey(bucket, hiddenKey string) (name Name, isValid bool) {
 	if !isRouted {
 		return Name{}, false
 	}
-	id, _, _ := strings.Cut(hiddenKey[object.NamespaceLength+len(key)+len(object.KeySeparator):], "/")
+	id, _, _ := strings.Cut(hiddenKey[strings.LastIndex(hiddenKey, object.KeySeparator)+len(object.KeySeparator):], "/")
 	return Name{Bucket: bucket, Key: key, ID: id}, true
 }
 
@@ -127,6 +136,14 @@ func (u *Upload) getDecision() (entry *object.Entry, token wire.Token, err error
 	}
 	return &object.Entry{Key: u.Key, Size: u.record.Size, MD5: u.record.MD5, PartCount: uint32(len(u.record.Extents)),
 		Extents: u.record.Extents, Attributes: u.GetAttributes()}, token, nil
+}
+
+func (u *Upload) isShared() bool { return u.record.GetAttribute(sharedAttribute) != "" }
+
+func (u *Upload) createSharedRecord() object.Entry {
+	record := u.record
+	record.Attributes = append(slices.Clone(record.Attributes), object.Attribute{Name: sharedAttribute, Value: "true"})
+	return record
 }
 
 func (u *Upload) createReopenedRecord() object.Entry {

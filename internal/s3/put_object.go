@@ -27,7 +27,9 @@ func (r *request) storeObject(body *payload.Reader, attributes []object.Attribut
 	}
 	defer upload.Release()
 	upload.Entry.Attributes = appendChecksum(attributes, body.GetChecksum())
-	return r.writeObject(upload.Entry, upload.Inline, condition, "")
+	entry, err := r.writeObject(upload.Entry, upload.Inline, condition, "")
+	r.releaseIfRefused(&upload, err)
+	return entry, err
 }
 
 // checkBodyFramed refuses a request without a body, which would otherwise replace an object by an empty one.
@@ -39,12 +41,6 @@ func (r *request) checkBodyFramed() error {
 }
 
 func (r *request) putObject() error {
-	if r.Query.Has("partNumber") {
-		return s3error.New(s3error.InvalidArgument, "partNumber requires uploadId")
-	}
-	if r.Headers.Has("content-range") {
-		return s3error.New(s3error.NotImplemented, "Content-Range is not supported in a PUT")
-	}
 	if err := r.checkBodyFramed(); err != nil {
 		return err
 	}
