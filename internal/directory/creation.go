@@ -72,7 +72,7 @@ func (d *Directory) prepareFirstConfig(ctx context.Context, request Creation, bu
 	if err != nil {
 		return nil, err
 	}
-	config, err := routing.NewConfig(bucketID, request.Name, version, destinations, d.options.Clock().UnixNano())
+	config, err := routing.NewConfig(bucketID, request.Name, max(version, d.GetSystemConfig().GetMinFirstVersion()), destinations, d.options.Clock().UnixNano())
 	if err != nil {
 		return nil, wire.WrapInvalid(err)
 	}
