@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/node"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
@@ -80,5 +82,25 @@ func TestDeletionJoinsConcurrentDeletion(t *testing.T) {
 		require.NoError(s.t, err)
 		held.releaseMessages()
 		require.NoError(s.t, wait())
+	})
+}
+
+// Another request of the same client learns of the new bucket between the token and the put.
+func TestPutWithTokenOfDeletedBucketIsNotInvalid(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		writer := s.newClientVia(time.Second)
+		entry := dispatch.DescribeInlineBody([]byte("body"))
+		entry.Key = testKey
+		recreateBucket := sync.OnceValue(func() error {
+			require.NoError(s.t, s.deleteBucket("e", s.partitionID))
+			recreated, err := s.createBucket("e", mainBucket, []string{"a", "b", "c"})
+			require.NoError(s.t, err)
+			writer.dispatcher.AdvanceConfig(recreated)
+			return nil
+		})
+		_, err := writer.dispatcher.Write(s.t.Context(), mainBucket, &entry, []byte("body"), dispatch.WriteOptions{BeforeStore: recreateBucket})
+		knownbug.ExpectFailure(s.t, "A put that races the re-creation of its bucket is refused as invalid", func(t require.TestingT) {
+			require.Contains(t, []wire.Code{wire.CodeOK, wire.CodeNoSuchBucket}, wire.GetCode(err), "%v", err)
+		})
 	})
 }
