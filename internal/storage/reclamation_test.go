@@ -95,6 +95,10 @@ func TestBallastStaysWithinTheCapacity(t *testing.T) {
 
 // Each delete grows the index until a compaction has merged it with the row that it replaces.
 func TestFullStoreDeletesAllItsSmallObjects(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes minutes under the race detector")
+	}
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, func(f *fixture) { f.options.SegmentBytes, f.options.CapacityBytes = 1<<20, 32<<20 }) // 64 memtables fit the reserve.
 		getKey := func(index int) string { return fmt.Sprintf("%x", generateBody(uint64(index), 250)) }
