@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// reopenTimeout is how long another call waits for the deciding one to reopen an upload whose blind write has lost.
-	reopenTimeout      = time.Second
-	reopenPollInterval = 50 * time.Millisecond
+	// deciderTimeout is how long another call waits for the deciding one to change the record.
+	deciderTimeout     = time.Second
+	recordPollInterval = 20 * time.Millisecond
 )
 
 // ownTokens are the tokens that one call of Complete has obtained for the object, oldest first.
@@ -58,7 +58,11 @@ func (s *Service) advanceDecision(ctx context.Context, upload *Upload, own ownTo
 	}
 	isOwn := own.hasToken(token)
 	if !isOwn && !upload.isShared() {
-		// While the record is unchanged, the deciding call knows of every attempt with the token.
+		// While the record is unchanged, the deciding call knows of every attempt with the token, and so can keep the
+		// parts if it loses a race.
+		if s.Clock().Sub(time.Unix(0, upload.record.ModifiedAt)) < decisionGrace && s.waitForChange(ctx, upload) {
+			return nil, nil
+		}
 		if upload, err = s.replaceRecord(ctx, upload, upload.createSharedRecord()); upload == nil {
 			return nil, err
 		}
@@ -139,9 +143,9 @@ func (s *Service) completeRecord(ctx context.Context, upload *Upload, outcome wr
 	return completed, nil
 }
 
-// waitForChange reports whether the record of upload has changed within reopenTimeout.
+// waitForChange reports whether the record of upload has changed within deciderTimeout.
 func (s *Service) waitForChange(ctx context.Context, upload *Upload) bool {
-	for deadline := time.Now().Add(reopenTimeout); time.Now().Before(deadline) && clock.Sleep(ctx, reopenPollInterval) == nil; {
+	for deadline := time.Now().Add(deciderTimeout); time.Now().Before(deadline) && clock.Sleep(ctx, recordPollInterval) == nil; {
 		current, err := s.readUpload(ctx, upload.Name)
 		if errors.Is(err, ErrNoSuchUpload) || err == nil && current.record.Version != upload.record.Version {
 			return true

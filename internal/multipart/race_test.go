@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,6 +64,25 @@ func TestConditionalCompleteThatLosesRaceKeepsParts(t *testing.T) {
 			require.NoError(f, err, key)
 			require.Equal(f, "ab", f.readObject(key))
 		}
+	})
+}
+
+// Another call finds the upload decided while the deciding one is still running.
+func TestConcurrentCallDoesNotDiscardUploadThatLosesRace(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		upload, parts := f.createUpload("key", "a", "b")
+		var calls sync.WaitGroup
+		var concurrentErr error
+		service := &Service{Clock: f.Clock, Dispatcher: &racingDispatcher{f.Dispatcher, func() {
+			f.putObject("key", "put", dispatch.WriteOptions{})
+			calls.Go(func() { _, concurrentErr = f.GetUpload(f.Context(), upload.Name) })
+			time.Sleep(200 * time.Millisecond)
+		}}}
+		_, err := service.Complete(f.Context(), upload.Name, parts, ifAbsent)
+		calls.Wait()
+		require.Equal(f, wire.CodePreconditionFailed, wire.GetCode(err), "%v", err)
+		require.NoError(f, concurrentErr)
+		require.Equal(f, len(parts), f.countEntries(object.PartPrefix))
 	})
 }
 
