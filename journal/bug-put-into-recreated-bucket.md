@@ -1,12 +1,14 @@
-# A put that races the re-creation of its bucket is refused as invalid
+# A put that raced the re-creation of its bucket was refused as invalid
 
-Found by a review, and reproduced in the simulation. It is open.
+Found by a review, and reproduced in the simulation.
 
-**How it shows.** A client has a write token of a bucket. The bucket is deleted and re-created, and another request of that client caches the new
-config before the put is sent. The put fails with "invalid request". Nothing is stored.
+**How it showed.** A client had a write token of a bucket. The bucket was deleted and re-created, and another request of that client cached the new
+config before the put was sent. The put failed with "invalid request", and stored nothing.
 
 **Cause.** The put resolves the name again, and the token's MAC covers the old bucket's ID.
 
-**Fix to make.** Remember the bucket that issued the token, and fail the put with "no such bucket" if the name resolves to another.
+**Fix.** If the cached bucket's first version is above the version under which the token was issued, the put fails with "no such bucket".
 
-**Test.** `TestPutWithTokenOfDeletedBucketIsNotInvalid`, an expected failure.
+**Cost.** None.
+
+**Test.** `TestPutWithTokenOfDeletedBucketIsNotInvalid`.

@@ -67,11 +67,19 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 				return probe.createResult(&token.Token), nil
 			}
 			return result, err
+		case code == wire.CodeInvalid && d.isRecreatedSince(bucket, token.configVersion): // The put has reached the later bucket.
+			return result, wire.NewError(wire.CodeNoSuchBucket, "bucket %q was deleted during the write", bucket)
 		case code != wire.CodeConflict && code != wire.CodeSuperseded:
 			return result, err
 		}
 		_ = clock.Sleep(ctx, clock.ComputeBackoff(conflictCount, time.Millisecond, 50*time.Millisecond)) // createToken checks ctx.
 	}
+}
+
+// isRecreatedSince reports whether the cached bucket called name began after configVersion (R13).
+func (d *Dispatcher) isRecreatedSince(name string, configVersion uint64) bool {
+	bucket := d.findBucket(name)
+	return bucket != nil && bucket.state.Load().FirstVersion > configVersion
 }
 
 // issuedToken is a token with the circumstances of its issue.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/node"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
@@ -99,8 +98,6 @@ func TestPutWithTokenOfDeletedBucketIsNotInvalid(t *testing.T) {
 			return nil
 		})
 		_, err := writer.dispatcher.Write(s.t.Context(), mainBucket, &entry, []byte("body"), dispatch.WriteOptions{BeforeStore: recreateBucket})
-		knownbug.ExpectFailure(s.t, "A put that races the re-creation of its bucket is refused as invalid", func(t require.TestingT) {
-			require.Contains(t, []wire.Code{wire.CodeOK, wire.CodeNoSuchBucket}, wire.GetCode(err), "%v", err)
-		})
+		require.Equal(s.t, wire.CodeNoSuchBucket, wire.GetCode(err), "%v", err)
 	})
 }
