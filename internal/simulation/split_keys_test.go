@@ -254,6 +254,7 @@ func TestRecreatedBucketReplacesCachedChild(t *testing.T) {
 		require.NoError(s.t, err)
 		require.Greater(s.t, recreated.Version, child.Version)
 		s.partitionID = recreated.PartitionID
+		s.waitForCondition("a has the first config", func() bool { return s.getReplica("a") != nil }) // A creation waits for a majority only.
 		expected := s.putOn("a", "d")
 		actual, err := cached.getObject(mainBucket, testKey, dispatch.GetOptions{})
 		require.NoError(s.t, err)
