@@ -60,6 +60,7 @@ type Service struct {
 	splits         directory.Table[placer.SplitRecord]
 	creation       creationCache
 	moveCandidates candidateCache
+	unregistered   unregisteredNodes
 	nodeCount      atomic.Int64 // At the last poll interval.
 	isPlacing      atomic.Bool  // This node leads, and has polled since it took over.
 	hasWork        atomic.Bool  // The placer's last pass left work.
@@ -76,7 +77,7 @@ func NewService(options Options) *Service {
 	s.collector = monitor.NewCollector(options.Transport, s.leadership, s.listPolledNodes)
 	s.collector.Addresses = options.Addresses
 	s.splits = directory.NewTable[placer.SplitRecord](options.Directory, "splits")
-	s.placer = placer.New(placer.Options{Nodes: options.Directory.Nodes, Propose: options.Reconfigurer.Propose,
+	s.placer = placer.New(placer.Options{Nodes: drainCheckingTable{options.Directory.Nodes, s.checkDrainIsPossible}, Propose: options.Reconfigurer.Propose,
 		Splits: s.splits, RefreshDirectory: s.refreshDirectory,
 		Limits:       directory.NewTable[adminapi.Limits](options.Directory, "limits"),
 		Rebalances:   directory.NewTable[placer.RebalanceRecord](options.Directory, "rebalance"),
@@ -117,7 +118,7 @@ func (s *Service) listPolledNodes() ([]routing.Destination, *routing.Config) {
 }
 
 func (s *Service) takeSnapshot() *monitor.Snapshot {
-	return &monitor.Snapshot{View: s.collector.GetView(), Nodes: s.options.Directory.Nodes.List(), Configs: s.options.Directory.ListPartitions(),
+	return &monitor.Snapshot{View: s.collector.GetView(), Nodes: s.resolveAddresses(s.options.Directory.Nodes.List()), Configs: s.options.Directory.ListPartitions(),
 		SystemConfig: s.options.Directory.GetSystemConfig(), Now: s.options.Clock(), DeadTimeout: s.options.DeadTimeout}
 }
 

@@ -22,12 +22,13 @@ import (
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/workqueue"
 )
 
 // Keys in the system bucket have the form table + ID, where the table ends in the first slash.
 const (
-	nameTable   = "name/"   // The first config of the newest bucket with that name (R13).
-	configTable = "config/" // A bucket's latest recorded config. The entry's timestamp is the config's version.
+	nameTable   = "name/"                 // The first config of the newest bucket with that name (R13).
+	configTable = routing.ConfigKeyPrefix // A bucket's latest recorded config. The entry's timestamp is the config's version.
 	nodeTable   = "node/"
 	keyTable    = "key/"
 )
@@ -49,12 +50,13 @@ type Options struct {
 type Directory struct {
 	Nodes      Table[NodeRecord]
 	AccessKeys Table[AccessKey]
-	// OnStateChange receives each partition that lacks the state of its root (R17). It is set before Run, and must neither
+	// OnStateChange receives each partition that lacks the state of its root (R17), or is superseded. It is set before Run, and must neither
 	// block nor use the Directory.
 	OnStateChange func(routing.PartitionID)
 
-	options Options
-	mirror  *mirror
+	options     Options
+	mirror      *mirror
+	restoration restoration
 
 	mutex    sync.RWMutex
 	configs  map[routing.PartitionID]knownConfig
@@ -68,6 +70,7 @@ type Directory struct {
 	nodeChangeCount atomic.Uint64 // Rises with each change of Nodes.
 	hasRelay        atomic.Bool
 	hasCaughtUp     atomic.Bool
+	keys            keyConfirmations
 
 	refreshLock      chan struct{}
 	refreshTicket    atomic.Uint64
@@ -86,9 +89,13 @@ func Open(options Options) (*Directory, error) {
 		children: map[routing.PartitionID]routing.PartitionMap[routing.PartitionID]{}, OnStateChange: func(routing.PartitionID) {},
 		tables: map[string]map[string]*record{}, refreshLock: make(chan struct{}, 1), systemConfigSet: make(chan struct{}, 1)}
 	d.Nodes, d.AccessKeys = NewTable[NodeRecord](d, nodeTable), NewTable[AccessKey](d, keyTable)
+	d.keys.attempts = workqueue.New(keyConfirmationConcurrency, d.confirmKey)
 	d.mirror = &mirror{directory: d, store: options.Store}
 	if err := d.mirror.loadEntries(); err != nil {
 		return nil, fmt.Errorf("load the copy of the directory: %w", err)
+	}
+	if err := d.restoration.loadEpoch(options.Store); err != nil {
+		return nil, fmt.Errorf("load the restored epoch of the directory: %w", err)
 	}
 	for _, local := range options.Replicas.ListReplicas() {
 		d.AdvanceConfig(local.GetConfig())
@@ -100,6 +107,8 @@ func Open(options Options) (*Directory, error) {
 func (d *Directory) Register(mux *wire.Mux) {
 	wire.Register(mux, wire.MethodExchangeConfig, d.serveExchangeConfig)
 	wire.Register(mux, wire.MethodRelay, d.serveRelay)
+	wire.Register(mux, wire.MethodFetchRevocation, d.serveFetchRevocation)
+	wire.Register(mux, wire.MethodRestoreDirectory, d.serveRestoration)
 }
 
 // getSystemConfig returns the newest known config of the system bucket.
@@ -134,16 +143,22 @@ func newItem(key string, value []byte) replica.Item {
 // conflict. update receives nil for an absent key, and returns nil to delete it.
 func (d *Directory) updateItem(ctx context.Context, key string, update func(current []byte) ([]byte, error)) error {
 	for attempt := 0; ; attempt++ {
+		epoch := d.GetSystemConfig().GetEpoch()
+		if err := d.waitForRestoration(ctx); err != nil {
+			return err
+		}
 		current, err := d.readItem(ctx, key)
 		if err != nil {
 			return err
+		} else if d.GetSystemConfig().GetEpoch() != epoch {
+			continue
 		}
 		if !current.Entry.IsLive() {
 			current.Body = nil
 		}
 		value, err := update(current.Body)
-		// A command also writes an unchanged value, which fences the write of an abandoned command.
-		if err != nil || string(value) == string(current.Body) && (value == nil || !requester.IsCommand(ctx)) {
+		// A command also writes an unchanged value, or a tombstone of an absent key, which fences the write of an abandoned command.
+		if err != nil || string(value) == string(current.Body) && !requester.IsCommand(ctx) {
 			return err
 		}
 		if err := requester.CheckWaiting(ctx); err != nil {
@@ -161,7 +176,7 @@ func (d *Directory) updateItem(ctx context.Context, key string, update func(curr
 
 func (d *Directory) replaceItem(ctx context.Context, base object.Version, item replica.Item) error {
 	config, entry := d.GetConfig(routing.SystemBucketID), item.Entry
-	token, err := d.options.Coordinator.CreateToken(ctx, config, &wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(),
+	token, err := d.options.Coordinator.CreateToken(ctx, config, &wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(item.Body),
 		Condition: wire.Condition{Kind: wire.IfVersion, Version: base}})
 	if err == nil {
 		err = d.options.Coordinator.Write(ctx, config, &wire.PutRequest{Token: token, Entry: *entry}, item.Body)

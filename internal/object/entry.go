@@ -3,6 +3,7 @@ package object
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"hash/crc32"
@@ -37,6 +38,22 @@ func (v Version) IsZero() bool { return v == Version{} }
 // GetSuccessor returns the version of the conditional write based on v. No version lies between the two (R7).
 func (v Version) GetSuccessor() Version {
 	v.CASCount++
+	return v
+}
+
+// epochShift is the position in CASCount of the epoch of the bucket's config.
+const epochShift = 40
+
+// GetEpoch returns the epoch under which R7 chose v, or 0.
+func (v Version) GetEpoch() uint64 { return v.CASCount >> epochShift }
+
+// GetInstanceBase returns the base of the R7 instance that chooses the write after v. Its successor differs from every
+// version of another bucket, and from every version that a forced recovery has lost with an earlier epoch.
+func (v Version) GetInstanceBase(bucketID, epoch uint64) Version {
+	if v.IsZero() && epoch > 0 {
+		v.OperationID = bucketID
+	}
+	v.CASCount = max(v.CASCount, epoch<<epochShift)
 	return v
 }
 
@@ -82,10 +99,14 @@ type Entry struct {
 	MD5         [16]byte // Of the body, or of the parts' MD5s if PartCount > 0.
 	PartCount   uint32   // 0 unless a multipart upload created the entry.
 	ModifiedAt  int64    // Unix nanoseconds, from the write token.
-	WriterID    uint64   // Operation ID of a conditional write, whose Version carries that of its base.
+	WriterID    uint64   // Identifies a write that R7 chose, whose Version carries the operation ID of its base.
 	Attributes  []Attribute
 	Extents     []Extent
 }
+
+// IsBlindWriter reports whether writerID belongs to a blind write: one that R7 orders although it has no condition.
+// Such an ID is even, and that of a conditional write is odd.
+func IsBlindWriter(writerID uint64) bool { return writerID != 0 && writerID%2 == 0 }
 
 // IsLive reports whether the entry exists and is not a tombstone.
 func (e *Entry) IsLive() bool { return !e.IsTombstone && !e.Version.IsZero() }
@@ -127,13 +148,24 @@ func (e *Entry) IterateChunks() iter.Seq2[ChunkID, int64] {
 	}
 }
 
-// ComputeDigest hashes the fields that the writer chooses. A write token is bound to this digest, so that one version
-// never names two contents.
-func (e *Entry) ComputeDigest() uint64 {
+// ComputeDigest hashes the fields that the writer chooses, and the inline body. A write token is bound to this digest, so
+// that one version never names two entries or inline bodies.
+func (e *Entry) ComputeDigest(body []byte) (digest [sha256.Size]byte) {
+	hash := sha256.New()
+	hash.Write(e.encodeContent()) // The encoding delimits itself.
+	hash.Write(body)
+	hash.Sum(digest[:0])
+	return digest
+}
+
+// ComputeLegacyDigest returns the digest to which the tokens of disk formats 1 and 2 are bound.
+func (e *Entry) ComputeLegacyDigest() uint64 { return xxh3.Hash(e.encodeContent()) }
+
+func (e *Entry) encodeContent() []byte {
 	content := *e
 	content.Version, content.ModifiedAt, content.WriterID = Version{}, 0, 0
 	encoded, _ := content.MarshalMsg(nil) // Encoding into memory cannot fail.
-	return xxh3.Hash(encoded)
+	return encoded
 }
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)

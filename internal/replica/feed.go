@@ -20,10 +20,14 @@ func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
 		return nil, err
 	}
 	reply := new(wire.FeedReply)
+	if err := r.CheckCursors(append(request.Witnessed, request.Cursor)); err != nil {
+		return nil, err
+	}
+	if request.IsCursorExchange {
+		reply.Cursors, reply.IsRestored = r.ListCursors(), r.IsRestored(config)
+		return reply, nil
+	}
 	return reply, r.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) error {
-		if reply.Reserved, err = r.registry.store.RaiseReservation(0); err != nil {
-			return err
-		}
 		reply.Cursor = wire.Cursor{SourceID: sourceID, Incarnation: r.registry.identity.Incarnation}
 		if summary := r.registry.store.GetSummary(sourceID); summary.Fingerprint == request.Fingerprint {
 			reply.Cursor.Sequence, reply.Cursor.Head, reply.IsEnd = summary.Head, summary.Head, true
@@ -48,14 +52,13 @@ func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
 	})
 }
 
-// isRowFed reports whether the feed under config has row. A chunk does not name its key. So a split copies all that no
-// entry has pinned yet, and the child fetches the others together with their entries (R15).
+// isRowFed reports whether the feed under config has row. A chunk does not name its key. So a split copies all that an
+// upload or a download may need without an entry, and the child fetches the others together with their entries (R15).
 func (r *Replica) isRowFed(config *routing.Config, sourceID routing.SourceID, row *storage.FeedRow) (bool, error) {
 	if row.Key != "" || !config.IsView() {
 		return row.Key == "" || config.HoldsKey(row.Key), nil
 	}
-	lifetime, err := r.registry.store.GetBlobLifetime(sourceID, row.Chunk.Blob)
-	return lifetime > 0, err
+	return r.registry.store.IsNeededWithoutEntry(sourceID, row.Chunk.Blob)
 }
 
 // getResumeSequence returns the position after which cursor continues (R8). The cursor of an earlier incarnation

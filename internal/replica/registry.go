@@ -27,8 +27,9 @@ type Registry struct {
 	logger        *slog.Logger
 	identity      storage.Identity
 	isConfirmed   atomic.Bool
+	restoredCount atomic.Int64 // The length of the part of the lineage that precedes the last known restore of the disk.
 	replicas      idmap.Map[routing.PartitionID, Replica]
-	reservations  reservationTable
+	closed        closedInstanceTable
 	origins       originTable
 	importedSlots *semaphore.Weighted // The budget of all importedSets.
 
@@ -60,6 +61,7 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 		{promisePrefix, func(suffix string, _ []byte) error {
 			return byRecordID[suffix[:partitionIDLength]].loadInstance(suffix[partitionIDLength:])
 		}},
+		{restoredKey, func(_ string, value []byte) error { return r.loadRestore(value) }},
 		{confirmedKey, func(_ string, value []byte) error {
 			var confirmed routing.Incarnation
 			_, err := confirmed.UnmarshalMsg(value)
@@ -73,7 +75,7 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 			return nil, fmt.Errorf("load records with prefix %s: %w", loader.prefix, err)
 		}
 	}
-	return r, r.InheritReservation(0)
+	return r, nil
 }
 
 // partitionIDLength is the length of routing.PartitionID.String.
@@ -124,13 +126,14 @@ func (r *Registry) isInLineage(incarnation routing.Incarnation) bool {
 }
 
 // ConfirmDisk records an operator's assertion that this disk was not restored from a backup. It holds until the node
-// takes another incarnation, and has no effect on a source whose disk is known to be lost.
+// takes another incarnation, and has no effect on a source whose disk is known to be lost. It also ends every suspension.
 func (r *Registry) ConfirmDisk() error {
 	return r.store.Update(func(transaction *storage.Transaction) error {
 		transaction.PutRecord(confirmedKey, wire.Encode(r.identity.Incarnation))
 		transaction.OnCommit(func() {
 			r.isConfirmed.Store(true)
 			for _, replica := range r.ListReplicas() {
+				replica.SetSuspended(false)
 				r.OnInstall(replica)
 			}
 		})

@@ -28,6 +28,7 @@ type Replica struct {
 
 	imported                        importedSet
 	pushedChunks                    pushCounts
+	isSuspended                     atomic.Bool
 	isChanged                       atomic.Bool
 	requestCount, staleRequestCount atomic.Uint64
 
@@ -61,18 +62,19 @@ func (r *Replica) GetSummary() storage.Summary { return r.registry.store.GetSumm
 func (r *Replica) GetStanding() routing.Standing { return r.GetVote(r.GetConfig()).Standing }
 
 // GetVote returns this node's standing under config. A source is lost while config says so, and while config names an
-// incarnation that this disk has not had since it was last lost.
+// incarnation that this disk has not had since it was last lost. So is a restored one, except in the system bucket, where a
+// lost source could not take part in R12.
 func (r *Replica) GetVote(config *routing.Config) wire.Vote {
 	registry, source := r.registry, config.FindSource(r.registry.nodeID)
 	return wire.Vote{NodeID: registry.nodeID, Standing: routing.Standing{
 		Incarnation: registry.identity.Incarnation,
-		IsLost:      source != nil && (source.IsLost || !registry.isInLineage(source.Incarnation)),
+		IsLost:      source != nil && (source.IsLost || !registry.isInLineage(source.Incarnation) || r.partitionID != routing.SystemBucketID && r.IsRestored(config)),
 		IsConfirmed: registry.isConfirmed.Load(),
 	}}
 }
 
-// IsVoter reports whether this node is a voter under the installed config (R1).
-func (r *Replica) IsVoter() bool { return r.registry.IsVoter(r.GetConfig()) }
+// IsVoter reports whether this node is a voter under the installed config (R1), and is not suspended.
+func (r *Replica) IsVoter() bool { return r.registry.IsVoter(r.GetConfig()) && !r.IsSuspended() }
 
 // IsVoter reports whether this node is a voter under config (R1).
 func (r *Registry) IsVoter(config *routing.Config) bool {
@@ -113,6 +115,8 @@ func (r *Replica) checkFence(current *state, version uint64) error {
 		return wire.NewError(wire.CodeUnknownBucket, "config version %d is installed, not %d", current.Config.Version, version)
 	case current.Config.FindIndex(r.registry.nodeID) < 0 || current.SourceID == 0:
 		return wire.NewError(wire.CodeInvalid, "config %s does not list node %s", current.Config, r.registry.nodeID)
+	case r.isSuspended.Load():
+		return r.newSuspendedError(current.Config)
 	}
 	return nil
 }
@@ -136,7 +140,7 @@ func (r *Replica) readFenced(version uint64, read func(routing.SourceID) error) 
 	if err := r.checkFence(r.durable.Load(), version); err != nil {
 		return err
 	}
-	// The install of a new source drops the old one's rows from the index before durable changes.
+	// A discard drops the rows from the index before durable changes.
 	if routing.SourceID(r.pendingSourceID.Load()) != before.SourceID {
 		return wire.NewError(wire.CodeUnavailable, "node %s is replacing its source of config version %d", r.registry.nodeID, version)
 	}

@@ -125,8 +125,7 @@ func (t transfer) startPage(ctx context.Context, page *wire.FeedReply, finishPre
 	}
 }
 
-// importPage imports the rows of page. A source whose sync is evidence for a move or a recovery also inherits the peer's
-// reservations (R5).
+// importPage imports the rows of page.
 func (t transfer) importPage(ctx context.Context, page *wire.FeedReply) error {
 	lacking, err := t.importRows(ctx, page.Rows)
 	local, isReplica := t.sink.(*replica.Replica)
@@ -135,9 +134,6 @@ func (t transfer) importPage(ctx context.Context, page *wire.FeedReply) error {
 	}
 	if len(lacking) == 0 && len(page.Rows) > 0 {
 		local.RecordMatchingPage()
-	}
-	if t.config.IsJoint() || !t.replicas.IsVoter(t.config) {
-		return t.replicas.InheritReservation(page.Reserved)
 	}
 	return nil
 }
@@ -195,11 +191,20 @@ func (p *Puller) SyncUntil(ctx context.Context, local *replica.Replica, config *
 		untried &^= routing.NewSet(index)
 		local.UpdateProgress(func(progress *wire.Progress) { progress.BackfillSource = config.Sources[index].NodeID })
 		standing, err := p.syncRegulated(ctx, local, config, index, regulator)
+		if err == nil {
+			err = p.refillDamage(ctx, local, config, index, regulator)
+		}
 		if peer.GetNewerConfig(config, err) != nil {
 			return evidence, err
 		}
 		if errs[index] = err; err == nil {
 			evidence.Add(config, index, standing)
+		}
+		if byVoters := (routing.SyncEvidence{Synced: evidence.Voters, Voters: evidence.Voters}); isSufficient(evidence) && !isSufficient(byVoters) {
+			restored, err := p.findRestoredSources(ctx, local, config, evidence.Synced)
+			if evidence.Lost |= restored; err != nil {
+				return evidence, err
+			}
 		}
 	}
 	return evidence, nil

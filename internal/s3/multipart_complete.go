@@ -43,7 +43,7 @@ func (r *request) readCompletion() (c completion, err error) {
 	if c.checksum, err = payload.FindChecksum(r.Headers); err != nil {
 		return c, err
 	}
-	c.checksumType, c.size = r.Headers.Get(payload.TypeHeader), r.Headers.Get("x-amz-mp-object-size")
+	c.checksumType, c.size = r.Headers.Get(payload.TypeHeader), r.Headers.Get(objectSizeHeader)
 	// Here a checksum header describes the object, not the request's body.
 	r.Headers = slices.DeleteFunc(r.Headers, func(header message.Field) bool { return strings.HasPrefix(header.Name, payload.ChecksumHeaderPrefix) })
 	var input completeDocument
@@ -96,7 +96,7 @@ func (r *request) completeUpload() error {
 			attributes, err := completion.verifyParts(upload, parts)
 			return attributes, cmp.Or(err, violation)
 		}
-		result, err = r.server.uploads.Complete(r.ctx, name, references, multipart.CompleteOptions{Write: options, Finalize: finalize})
+		result, err = r.server.uploads.Complete(r.createWaitContext(), name, references, multipart.CompleteOptions{Write: options, Finalize: finalize})
 		return err
 	})
 	if err != nil {

@@ -115,8 +115,10 @@ type write struct {
 	// isChunked stores even a small body as two blobs, which exercises R6 at little cost.
 	isChunked     bool
 	shouldReserve bool
-	condition     history.Condition
-	expected      *content // For history.IfValue.
+	// abandonDelay, unless it is 0, is the time from the client's departure, once it has the token, to the put.
+	abandonDelay time.Duration
+	condition    history.Condition
+	expected     *content // For history.IfValue.
 	// delay separates the chunks and the token from the put, so that another partition may receive that.
 	delay time.Duration
 }
@@ -144,6 +146,18 @@ func (w *write) getCondition() wire.Condition {
 	return wire.Condition{}
 }
 
+// writeID identifies a write in the history.
+type writeID struct {
+	client uint32
+	key    string
+	start  int64
+	value  uint64
+}
+
+func identifyWrite(operation *history.Operation) writeID {
+	return writeID{operation.Client, operation.Key, operation.Start, operation.Value}
+}
+
 func (c *client) beginWrite(w write) history.Operation {
 	operation := c.beginOperation(history.KindDelete, w.bucket, w.key)
 	if operation.Condition = w.condition; w.condition == history.IfValue {
@@ -151,6 +165,9 @@ func (c *client) beginWrite(w write) history.Operation {
 	}
 	if w.content != nil {
 		operation.Kind, operation.Value, operation.Digest = history.KindPut, w.content.value, history.ComputeDigest(w.content.md5)
+	}
+	if w.shouldReserve || w.condition != history.Unconditional {
+		c.cluster.monitor.orderedWrites.Store(identifyWrite(&operation), true)
 	}
 	return operation
 }
@@ -163,6 +180,9 @@ func (c *client) writeObject(w write) error {
 	}
 	entry.Key = w.key
 	operation := c.beginWrite(w)
+	if w.abandonDelay > 0 {
+		return c.abandonWrite(w, operation, &entry, inline)
+	}
 	result, err := c.dispatcher.Write(ctx, w.bucket, &entry, inline, w.getOptions())
 	if c.endOperation(operation, err); err == nil {
 		c.cluster.monitor.confirmVersion(w.bucket, result.ConfigVersion, w.key, result.Version, time.Unix(0, operation.Start))
@@ -170,6 +190,23 @@ func (c *client) writeObject(w write) error {
 			c.cluster.monitor.countEvent("chunked put succeeded")
 		}
 	}
+	return err
+}
+
+// abandonWrite acts like a gateway that pauses after its last check of the client's connection.
+func (c *client) abandonWrite(w write, operation history.Operation, entry *object.Entry, inline []byte) error {
+	options := w.getOptions()
+	options.InlineBody = inline
+	token, err := c.dispatcher.CreateToken(context.Background(), w.bucket, entry, options)
+	if err != nil {
+		c.endOperation(operation, err)
+		return err
+	}
+	err = wire.NewError(wire.CodeOutcomeUnknown, "the client has closed its connection")
+	c.endOperation(operation, err)
+	c.cluster.monitor.countEvent("write abandoned")
+	time.Sleep(w.abandonDelay)
+	_, _ = c.dispatcher.WriteWithToken(context.Background(), w.bucket, token, entry, inline) // Nobody learns the result.
 	return err
 }
 

@@ -1,6 +1,9 @@
 package storage
 
 import (
+	"bytes"
+	"cmp"
+
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
 )
@@ -36,10 +39,11 @@ func (o *operation) isSameRow(other *operation) bool {
 	return o.Position == other.Position && o.Sequence == other.Sequence && o.IsDamaged == other.IsDamaged
 }
 
-// appendDamaged appends row without its body. It keeps its version and its feed sequence.
+// appendDamaged appends row without its body. It keeps its version, its feed sequence and the position of the body.
 func (t *Transaction) appendDamaged(row operation, previous *operation) {
 	s, position := t.store, row.Position
-	row.IsDamaged, row.Data = true, nil
+	row.IsDamaged = true
+	row.retainBody()
 	t.appendOperation(&row, nil, previous)
 	t.OnCommit(func() {
 		damage := describeDamage(&row)
@@ -56,17 +60,33 @@ func (t *Transaction) appendDamaged(row operation, previous *operation) {
 const maxListedDamage = 100_000
 
 // ListDamage returns the entries and chunks that await repair, up to 100,000 of them.
-func (s *Store) ListDamage() (damage []Damage, err error) {
-	err = s.scanOperations([]byte{tableDamage}, func(row *operation) error {
-		if s.getSourceState(row.Source).keyspace == row.Keyspace {
-			damage = append(damage, describeDamage(row))
-		}
-		if len(damage) == maxListedDamage {
+func (s *Store) ListDamage() ([]Damage, error) {
+	damage, _, err := s.ListDamagePage(0, nil, maxListedDamage)
+	return damage, err
+}
+
+// ListDamagePage returns up to limit entries and chunks of source that await repair, or of all sources if source is 0.
+// cursor is nil for the first page, and next is nil after the last.
+func (s *Store) ListDamagePage(source routing.SourceID, cursor []byte, limit int) (damage []Damage, next []byte, err error) {
+	prefix := []byte{tableDamage}
+	if source != 0 {
+		prefix = append(prefix, buildTableKey(tableKeyspace, s.getSourceState(source).keyspace)...)
+	}
+	if bytes.Compare(cursor, prefix) < 0 {
+		cursor = prefix
+	}
+	err = s.scanRange(cursor, computePrefixEnd(prefix), func(key, value []byte) error {
+		if len(damage) == limit {
+			next = bytes.Clone(key)
 			return errStopScan
 		}
-		return nil
+		row, err := decodeOperation(value)
+		if err == nil && s.getSourceState(row.Source).keyspace == row.Keyspace {
+			damage = append(damage, describeDamage(row))
+		}
+		return err
 	})
-	return damage, err
+	return damage, next, err
 }
 
 // finishChunkCheck restores, after untraced damage, the rule that an entry is held only with all its chunks.
@@ -92,16 +112,40 @@ func (s *Store) markMissingChunks() error {
 			if err != nil {
 				return err
 			}
-			for id, size := range current.Entry.IterateChunks() {
-				if chunk, err := t.getOperation(buildChunkKey(row.Keyspace, id)); t.recordError(err) && !chunk.exists() {
-					t.group.header.Sequence++
-					t.appendDamaged(operation{
-						Kind: kindChunk, Source: row.Source, Keyspace: row.Keyspace, Sequence: t.group.header.Sequence,
-						Entry: object.Entry{Key: encodeChunkID(id), Size: size},
-					}, absentRow)
-				}
-			}
+			t.appendMissingChunks(row.Source, row.Keyspace, &current.Entry)
 			return nil
 		})
 	})
+}
+
+// appendMissingChunks adds a damaged row for each chunk of entry that keyspace lacks.
+func (t *Transaction) appendMissingChunks(source routing.SourceID, keyspace uint64, entry *object.Entry) {
+	for id, size := range entry.IterateChunks() {
+		if chunk, err := t.getOperation(buildChunkKey(keyspace, id)); t.recordError(err) && !chunk.exists() {
+			t.group.header.Sequence++
+			t.appendDamaged(operation{
+				Kind: kindChunk, Source: source, Keyspace: keyspace, Sequence: t.group.header.Sequence,
+				Entry: object.Entry{Key: encodeChunkID(id), Size: size},
+			}, absentRow)
+		}
+	}
+}
+
+// PutDamagedEntry stores entry without its body, as damaged, if the key holds a lower version.
+func (t *Transaction) PutDamagedEntry(source routing.SourceID, entry *object.Entry) error {
+	keyspace := t.getSourceState(source).keyspace
+	previous, err := t.getEntryRow(entryName{source, keyspace, entry.Key})
+	if err != nil || !previous.Entry.Version.IsBelow(entry.Version) {
+		return err
+	}
+	keyspace = cmp.Or(keyspace, t.group.header.Sequence+1)
+	t.appendMissingChunks(source, keyspace, entry)
+	t.group.header.Sequence++
+	row := operation{Kind: kindEntry, Source: source, Keyspace: keyspace, Sequence: t.group.header.Sequence, Entry: *entry}
+	if entry.IsInline() {
+		t.appendDamaged(row, previous)
+	} else {
+		t.appendOperation(&row, nil, previous)
+	}
+	return t.err
 }

@@ -31,7 +31,8 @@ type Identity struct {
 	Incarnation routing.Incarnation
 	// Lineage lists the earlier incarnations since the disk was last lost, oldest first. A loss clears it.
 	Lineage []IncarnationEnd
-	// DamageCount rises whenever log records were lost to damage that could not be traced to entries.
+	// DamageCount rises whenever log records were lost to damage that could not be traced to entries, or may have
+	// been, because the disk is a restored copy.
 	DamageCount uint64
 }
 
@@ -56,6 +57,10 @@ type identityFile struct {
 	Generation    uint64 // Rises with every write.
 	// NeedsChunkCheck is set from untraced damage until markMissingChunks has finished.
 	NeedsChunkCheck bool
+	// HasSegmentList is false while the log has only counted its deleted segments, as in formats 1 and 2.
+	HasSegmentList bool
+	// EndPositions are the log positions at which the incarnations in Lineage ended. Formats 1 and 2 recorded none.
+	EndPositions map[routing.Incarnation]seglog.Position `json:",omitempty"`
 	Identity
 }
 
@@ -72,8 +77,12 @@ const (
 
 // classifyDisk compares an intact disk, whose log ends at end, with the mark.
 func (f *identityFile) classifyDisk(mark MarkValue, end seglog.Position) diskStanding {
+	markedEnd, isEndKnown := f.EndPositions[mark.Incarnation]
+	isContinued := slices.ContainsFunc(f.Lineage, func(end IncarnationEnd) bool { return end.Incarnation == mark.Incarnation })
 	switch {
 	case mark.NodeIDHash != hashNodeID(f.NodeID):
+		return diskUnproven
+	case isContinued && (!isEndKnown || mark.Position <= uint64(markedEnd)): // The node has run with another mark, or none, since.
 		return diskUnproven
 	case mark.Incarnation != f.Incarnation || mark.Position > uint64(end):
 		return diskContradicted
@@ -81,17 +90,23 @@ func (f *identityFile) classifyDisk(mark MarkValue, end seglog.Position) diskSta
 	return diskProven
 }
 
-// startIncarnation takes a new incarnation. lastSequence is where the previous one ended.
-func (f *identityFile) startIncarnation(standing diskStanding, lastSequence uint64) {
+// startIncarnation takes a new incarnation. end is where the previous one ended.
+func (f *identityFile) startIncarnation(standing diskStanding, end checkpoint) {
 	if standing == diskUnproven {
-		f.Lineage = append(f.Lineage, IncarnationEnd{f.Incarnation, lastSequence})
-		f.Lineage = f.Lineage[max(len(f.Lineage)-maxLineageLength, 0):]
+		if f.EndPositions == nil {
+			f.EndPositions = map[routing.Incarnation]seglog.Position{}
+		}
+		f.EndPositions[f.Incarnation] = end.position
+		if f.Lineage = append(f.Lineage, IncarnationEnd{f.Incarnation, end.sequence}); len(f.Lineage) > maxLineageLength {
+			delete(f.EndPositions, f.Lineage[0].Incarnation)
+			f.Lineage = f.Lineage[1:]
+		}
 	} else {
-		f.Lineage = nil
+		f.Lineage, f.EndPositions = nil, nil
 	}
-	if standing == diskDamaged {
+	if standing == diskDamaged || standing == diskContradicted {
 		f.DamageCount++
-		f.NeedsChunkCheck = true
+		f.NeedsChunkCheck = f.NeedsChunkCheck || standing == diskDamaged
 	}
 	f.Incarnation = routing.DrawID[routing.Incarnation]()
 }
@@ -116,7 +131,7 @@ func (s *Store) loadIdentity() (needsSave bool, err error) {
 			return false, errors.Join(err, fmt.Errorf("the directory has a log, but %s and %s are missing or damaged; "+
 				"empty it to recover from the peers", identityFileNames[0], identityFileNames[1]))
 		}
-		s.identity = identityFile{FormatVersion: FormatVersion, NodeID: s.options.NodeID, Salt: rand.Uint64()}
+		s.identity = identityFile{FormatVersion: FormatVersion, NodeID: s.options.NodeID, Salt: rand.Uint64(), HasSegmentList: true}
 	}
 	if s.identity.NodeID != s.options.NodeID {
 		return false, fmt.Errorf("the directory belongs to node %q, not to node %q", s.identity.NodeID, s.options.NodeID)

@@ -18,8 +18,8 @@ const (
 
 var errCompactionLacksSpace = errors.New("the disk has too little space for the output of the compaction")
 
-// compactionOutput fails a compaction of the index before it takes the space that deletes and the log's compaction need.
-// Pebble then deletes its output.
+// compactionOutput fails a compaction of the index before it takes the space that the log's compaction needs. Pebble then
+// deletes its output. It may use the space of deletes, which grow the index until a compaction has run.
 type compactionOutput struct {
 	file  io.Writer
 	store *Store
@@ -27,7 +27,7 @@ type compactionOutput struct {
 
 func (o compactionOutput) Write(data []byte) (int, error) {
 	s := o.store
-	if s.measureSpace(); s.checkFloor(ClassQuorum, int64(len(data))) != nil {
+	if s.measureSpace(); s.checkFloor(ClassReclaim, int64(len(data))+s.space.budget.Load().getFloor(ClassReclaim)) != nil {
 		s.importing.lastSpaceFailure.Store(new(time.Now()))
 		s.importing.isCompactionDeferred.Store(true)
 		return 0, errCompactionLacksSpace

@@ -28,7 +28,8 @@ type Options struct {
 	// OnFatal is called once, after a failed write or fsync or on index corruption. No Update succeeds afterwards; the
 	// store must be closed and opened again. It must not block or call Close.
 	OnFatal func(error)
-	// OnDamage is called after an entry or chunk has been marked as damaged. It must not block.
+	// OnDamage is called after an entry or chunk has been marked as damaged, and when ReadEntries meets an entry
+	// that has a damaged chunk. It must not block.
 	OnDamage func(Damage)
 
 	SegmentBytes        int64         // Size at which a segment is sealed. Default: 1/8 of the reserve, from 1 to 64 MiB.
@@ -53,7 +54,16 @@ const (
 	DefaultOpenFiles = 1536
 )
 
-const defaultMemtableBytes = 16 << 20
+// The levels and tables of the index scale with the memtable. On a small disk it is smaller, so that the output of a
+// compaction, up to 24 memtables, fits into the part of the reserve that uploads leave.
+const (
+	defaultMemtableBytes = 16 << 20
+	minMemtableBytes     = 128 << 10
+	memtablesPerReserve  = 64
+)
+
+// minPrewriteBytes divides the size of every segment that ends in pre-written zeros.
+const minPrewriteBytes = 4 << 10
 
 // tuning holds the sizes that differ between production and simulation.
 type tuning struct {
@@ -95,7 +105,9 @@ func (o *Options) applyDefaults() (tuning, error) {
 	o.CacheBytes = cmp.Or(o.CacheBytes, 256<<20)
 	o.MaxOpenFiles = min(max(cmp.Or(o.MaxOpenFiles, DefaultOpenFiles), MinOpenFiles), DefaultOpenFiles)
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, computeSegmentBytes(o))
-	sizes.prewriteBytes = min(sizes.prewriteBytes, max(o.SegmentBytes/256, 4<<10)) // It also sizes the reserved space.
+	sizes.prewriteBytes = min(sizes.prewriteBytes, max(o.SegmentBytes/256/minPrewriteBytes, 1)*minPrewriteBytes) // It also sizes the reserved space.
+	totalBytes, _ := readDiskSpace(o)
+	sizes.memtableBytes = min(sizes.memtableBytes, max(computeReserveBytes(o, totalBytes)/memtablesPerReserve, minMemtableBytes))
 	o.BlobLifetime = cmp.Or(o.BlobLifetime, object.BlobLifetime)
 	o.ScrubInterval = cmp.Or(o.ScrubInterval, 24*time.Hour)
 	o.ScrubBytesPerSecond = cmp.Or(o.ScrubBytesPerSecond, 16<<20)

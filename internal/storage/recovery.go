@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
 )
 
@@ -24,20 +26,34 @@ type recovery struct {
 	frameCount int
 	// indexedEnd is the checkpoint of a discarded index, which proves that the log once reached it.
 	indexedEnd seglog.Position
+	// isFullReplay means that the index was empty before the replay.
+	isFullReplay bool
+	// surplus are the segments on disk that compaction has deleted.
+	surplus []seglog.SegmentID
+	// unreadable are the segments in which a read has kept failing.
+	unreadable map[seglog.SegmentID]bool
+	logReads   readRetrier
 }
 
 // recoverState brings the index up to the end of the log, and decides on the incarnation.
-func (s *Store) recoverState() error {
-	startTime := time.Now()
-	r := &recovery{Store: s, mark: s.options.Mark.Load()}
+func (r *recovery) recoverState() error {
+	s, startTime := r.Store, time.Now()
 	if err := r.openDirectory(); err != nil {
 		return err
 	}
+	if err := r.discardFailedWrite(); err != nil {
+		return fmt.Errorf("sync the newest segment: %w", err)
+	}
+	s.log.RetryRead = r.retryLogRead
+	defer func() { s.log.RetryRead = nil }()
 	err := r.replayIntoExistingIndex()
 	isRebuilt := errors.Is(err, errIndexUnusable) || s.counters.isIndexCorrupt.Load()
 	if isRebuilt {
 		s.options.Logger.Warn("rebuilding the index from the log", "reason", err, "segment_count", len(r.segments))
 		err = r.rebuildIndex()
+	}
+	if err == nil {
+		err = r.skipUnreadableEnd()
 	}
 	if err != nil {
 		return err
@@ -49,7 +65,7 @@ func (s *Store) recoverState() error {
 		}
 	}
 	if r.standing == "" {
-		if err := r.setStanding(s.identity.classifyDisk(r.mark, end.position), end.sequence); err != nil {
+		if err := r.setStanding(s.identity.classifyDisk(r.mark, end.position), end); err != nil {
 			return err
 		}
 	}
@@ -85,9 +101,30 @@ func (r *recovery) openDirectory() (err error) {
 		return err
 	}
 	if len(r.segments) == 0 {
-		return r.setStanding(diskEmpty, 0)
+		return r.setStanding(diskEmpty, checkpoint{})
 	} else if needsSave {
 		return r.saveIdentity()
+	}
+	return nil
+}
+
+// discardFailedWrite removes what a failed fsync may have left in the newest segment: cached pages that are not on the
+// disk, and blocks after the mark that cannot be read. Nothing after the mark has been visible.
+func (r *recovery) discardFailedWrite() error {
+	if len(r.segments) == 0 {
+		return nil
+	}
+	newest, marked := slices.Max(r.segments), seglog.Position(r.mark.Position)
+	if err := r.log.EvictSegment(newest); err != nil || r.mark.Incarnation != r.identity.Incarnation || marked.GetSegment() != newest {
+		return err
+	}
+	size, err := r.log.GetFileSize(newest)
+	if err != nil || size <= marked.GetOffset() || marked.GetOffset() > 0 && r.log.ReadAt(make([]byte, 1), marked-1) != nil {
+		return err
+	}
+	if seglog.IsUnreadable(r.log.ReadAt(make([]byte, size-marked.GetOffset()), marked)) {
+		r.options.Logger.Warn("discarding unreadable blocks after the last synced frame", "position", marked)
+		return r.log.TruncateSegment(marked)
 	}
 	return nil
 }
@@ -109,11 +146,11 @@ func (s *Store) createDirectory(path string) error {
 }
 
 // setStanding records the conclusion about the disk. Unless it is proven, a new incarnation is durable on return.
-func (r *recovery) setStanding(standing diskStanding, lastSequence uint64) error {
+func (r *recovery) setStanding(standing diskStanding, end checkpoint) error {
 	if r.standing = standing; standing == diskProven {
 		return nil
 	}
-	r.identity.startIncarnation(standing, lastSequence)
+	r.identity.startIncarnation(standing, end)
 	return r.saveIdentity()
 }
 
@@ -126,12 +163,13 @@ func (r *recovery) replayIntoExistingIndex() error {
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errIndexUnusable, err)
 	}
+	if err := r.checkIndexSequence(); err != nil {
+		return err
+	}
 	value, err := readValue(r.index, []byte{tableCheckpoint})
 	if err != nil {
 		return err
 	} else if value == nil {
-		// Pebble ignores a MANIFEST from its first damaged record on. If no record with a sequence number remains, it
-		// hides the rows of its tables and then reuses their numbers.
 		if levels, err := r.index.SSTables(); err != nil || len(slices.Concat(levels...)) > 0 {
 			return fmt.Errorf("%w: it has tables but no checkpoint", errIndexUnusable)
 		}
@@ -141,11 +179,28 @@ func (r *recovery) replayIntoExistingIndex() error {
 	if salt != r.identity.Salt || len(r.segments) == 0 {
 		return fmt.Errorf("%w: it belongs to another log", errIndexUnusable)
 	}
-	if !r.canResumeAt(start.position) {
-		r.indexedEnd = start.position
+	if r.indexedEnd = start.position; !r.canResumeAt(start.position) {
 		return fmt.Errorf("%w: the log does not continue at its checkpoint %v", errIndexUnusable, start.position)
 	}
 	return r.replayLog(start, bundleCount)
+}
+
+// checkIndexSequence detects a MANIFEST that is damaged after its first record. Pebble ignores it from there on, and
+// starts its sequence numbers again: rows of its tables are then hidden at first, and later override newer ones.
+func (r *recovery) checkIndexSequence() error {
+	levels, err := r.index.SSTables()
+	batch := r.index.NewBatch() // It has no row, and only receives the next sequence number.
+	defer batch.Close()
+	if err = errors.Join(err, batch.LogData(nil, nil), batch.Commit(pebble.NoSync)); err != nil {
+		return err
+	}
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= batch.SeqNum() {
+			return fmt.Errorf("%w: table %v has sequence number %d, but the MANIFEST continues at %d",
+				errIndexUnusable, table.FileNum, table.LargestSeqNum, batch.SeqNum())
+		}
+	}
+	return nil
 }
 
 // canResumeAt reports whether the log reaches position and has no missing segment after it. The index is flushed
@@ -196,7 +251,7 @@ func (r *recovery) loadTables(start checkpoint) error {
 			return fmt.Errorf("%w: it refers to the missing segment %d", errIndexUnusable, parseTableKey(key))
 		}
 		usage.decode(value)
-		return nil
+		return r.checkSegmentLength(usage)
 	})
 	return errors.Join(err, r.scanPrefix([]byte{tableSource}, func(key, value []byte) error {
 		r.publishSource(key, value)

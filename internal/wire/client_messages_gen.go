@@ -1294,8 +1294,8 @@ func (z *PutChunkRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Target.PartitionID.MarshalMsg(o)
@@ -1315,6 +1315,9 @@ func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Entry")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsRepeated)
+	o = msgp.AppendInt64(o, z.TokenAgeNanos)
+	o = msgp.AppendBool(o, z.WasRefused)
 	return
 }
 
@@ -1385,6 +1388,30 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsRepeated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsRepeated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TokenAgeNanos, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TokenAgeNanos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WasRefused, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WasRefused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1399,7 +1426,7 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PutRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Token.Msgsize() + z.Entry.Msgsize()
+	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Token.Msgsize() + z.Entry.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -1556,8 +1583,8 @@ func (z *Target) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -1566,6 +1593,12 @@ func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.WriterID)
 	o = msgp.AppendInt64(o, z.ModifiedAt)
 	o = msgp.AppendBytes(o, (z.MAC)[:])
+	o, err = z.ReadVersion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ReadVersion")
+		return
+	}
+	o = msgp.AppendUint64(o, z.ReadWriterID)
 	return
 }
 
@@ -1610,6 +1643,22 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.ReadVersion.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReadWriterID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadWriterID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1624,7 +1673,7 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Token) Msgsize() (s int) {
-	s = 1 + z.Version.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	s = 1 + z.Version.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + z.ReadVersion.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -1643,7 +1692,7 @@ func (z *TokenRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Target.ConfigVersion)
 	o = msgp.AppendBool(o, z.Target.MayForward)
 	o = msgp.AppendString(o, z.Key)
-	o = msgp.AppendUint64(o, z.Digest)
+	o = msgp.AppendBytes(o, (z.Digest)[:])
 	o, err = z.Condition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Condition")
@@ -1717,7 +1766,7 @@ func (z *TokenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+		bts, err = msgp.ReadExactBytes(bts, (z.Digest)[:])
 		if err != nil {
 			err = msgp.WrapError(err, "Digest")
 			return
@@ -1763,6 +1812,6 @@ func (z *TokenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TokenRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + z.Condition.Msgsize() + msgp.BoolSize + z.Write.Msgsize()
+	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Key) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Condition.Msgsize() + msgp.BoolSize + z.Write.Msgsize()
 	return
 }

@@ -1,0 +1,20 @@
+# Two restored disks lost writes without notice
+
+Found by an independent model-run test of the storage engine.
+
+**How it showed.** Two sources were restored from backups and rebooted. Five objects that the third had missed returned 404, and the health
+was `ok`.
+
+**Cause.** Both disks counted as unproven, although the third source held cursors beyond the ends of their incarnations.
+
+**Fix.** Such a cursor now proves the restore. A source checks the cursor of every feed request, and the members of a recovery quorum
+exchange their cursors before it counts. Two restored sources then count as lost, and the bucket waits for `force-recover`. Two cases
+remain. If no peer has read either feed since the backups, all disks are in the states that an earlier power cut would have left, so no rule
+can wait for one and not for the other. A machine that is restored together with its mark keeps its incarnation and votes at once. Stopping
+it when a peer shows a sequence beyond its log was tried and dropped: the case still returned 404, presumably because the node first imports
+from that peer, which reuses those sequences.
+
+**Cost.** Three more requests for each source that recovers after a power cut. With two restored disks, every bucket that they share waits,
+even one that has lost nothing.
+
+**Tests.** `TestTwoRestoredDisksBlockBucket`. `TestTwoRestoredDisksWithoutWitnessBlockBucket` is an expected failure.
