@@ -18,4 +18,7 @@ deletes.
 **Cost.** 2 to 6 bytes for each operation in the log and the index. A disk under 50 GiB flushes and compacts its index more often. On a full
 disk, deletes and config changes can be refused while a compaction of the index runs. Removals that format 1 or 2 wrote are kept as before.
 
+On a busy machine, deletes still outran the compactions in 2 of 3 runs. So a nearly full store now delays each flush for up to 1 s while a
+compaction runs, which slows its commits.
+
 **Tests.** `reclamation_test.go` in `internal/storage`.

@@ -253,6 +253,7 @@ func (s *Store) limitUnflushedData(indexBytes, logBytes int64) (err error) {
 			return err
 		}
 	}
+	s.waitForCompactionIfNearlyFull()
 	f.indexBytes, f.logBytes = 0, 0
 	f.flushed, err = s.startFlush()
 	return err

@@ -14,6 +14,8 @@ import (
 const (
 	compactionCategory        vfs.DiskWriteCategory = "pebble-compaction"
 	indexCompactionRetryDelay                       = 30 * time.Second
+	compactionWaitTimeout                           = time.Second
+	compactionPollInterval                          = 10 * time.Millisecond
 )
 
 var errCompactionLacksSpace = errors.New("the disk has too little space for the output of the compaction")
@@ -33,6 +35,16 @@ func (o compactionOutput) Write(data []byte) (int, error) {
 		return 0, errCompactionLacksSpace
 	}
 	return o.file.Write(data)
+}
+
+// waitForCompactionIfNearlyFull delays a flush, and with it the commits. Deletes that outran the compactions of the index
+// would leave no space for their output.
+func (s *Store) waitForCompactionIfNearlyFull() {
+	s.flushWaiterCount.Add(1) // The compaction then takes no pauses.
+	defer s.flushWaiterCount.Add(-1)
+	for start := time.Now(); s.IsNearlyFull() && time.Since(start) < compactionWaitTimeout && s.index.Metrics().Compact.NumInProgress > 0; {
+		time.Sleep(compactionPollInterval)
+	}
 }
 
 // unflushedIndex estimates the bytes that the index will write for the batches that it holds in memory.
