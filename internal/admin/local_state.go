@@ -14,13 +14,14 @@ import (
 
 // localState implements monitor.Local.
 type localState struct {
-	nodeID             routing.NodeID
-	address            string
-	replicas           *replica.Registry
-	store              *storage.Store
-	listUnreachedPeers func() map[routing.NodeID]time.Duration
-	getTraffic         atomic.Pointer[func() adminapi.Traffic]
-	measureDemand      func() monitor.Demand
+	nodeID              routing.NodeID
+	address             string
+	replicas            *replica.Registry
+	store               *storage.Store
+	listUnreachedPeers  func() map[routing.NodeID]time.Duration
+	hasUnrepairedDamage func(routing.SourceID) bool
+	getTraffic          atomic.Pointer[func() adminapi.Traffic]
+	measureDemand       func() monitor.Demand
 }
 
 // SetDemandSource makes the node's load reports carry the result of measureDemand. It must precede Register.
@@ -70,7 +71,8 @@ func (l *localState) readReplica(local *replica.Replica) (monitor.CopyReport, *r
 		IsVoter: local.IsVoter(), IsLost: standing.IsLost, IsConfirmed: standing.IsConfirmed,
 		Phase: progress.Phase, WaitReason: progress.WaitReason, BackfillSource: progress.BackfillSource,
 		ObjectCount: summary.ObjectCount, ByteCount: summary.ByteCount, UnreferencedBytes: local.GetUnreferencedBytes(),
-		RequestCount: progress.RequestCount, StaleRequestCount: progress.StaleRequestCount, Lag: l.readLag(local)}, config
+		RequestCount: progress.RequestCount, StaleRequestCount: progress.StaleRequestCount, Lag: l.readLag(local),
+		HasUnrepairedDamage: l.hasUnrepairedDamage(local.GetSourceID())}, config
 }
 
 // readLag returns the lag of local, or zero if that is below the threshold.

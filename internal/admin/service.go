@@ -45,6 +45,8 @@ type Options struct {
 	SetBandwidthLimit func(bytesPerSecond int64)
 	// ListUnreachedPeers is AntiEntropy.ListUnreachedPeers.
 	ListUnreachedPeers func() map[routing.NodeID]time.Duration
+	// HasUnrepairedDamage is Repairer.HasUnrepairedDamage.
+	HasUnrepairedDamage func(routing.SourceID) bool
 }
 
 // Service is one node's admin service.
@@ -72,7 +74,7 @@ type Service struct {
 func NewService(options Options) *Service {
 	s := &Service{options: options, leadership: monitor.NewLeadership(options.Self), pollSignal: newSignal(), workSignal: newSignal()}
 	s.local = &localState{nodeID: options.Self.NodeID, address: options.Self.Address,
-		replicas: options.Replicas, store: options.Store, listUnreachedPeers: options.ListUnreachedPeers}
+		replicas: options.Replicas, store: options.Store, listUnreachedPeers: options.ListUnreachedPeers, hasUnrepairedDamage: options.HasUnrepairedDamage}
 	s.reporter = monitor.NewReporter(s.local)
 	s.collector = monitor.NewCollector(options.Transport, s.leadership, s.listPolledNodes)
 	s.collector.Addresses = options.Addresses

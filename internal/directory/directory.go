@@ -69,7 +69,6 @@ type Directory struct {
 	sortedTables    sync.Map      // Of []*record, by table.
 	nodeChangeCount atomic.Uint64 // Rises with each change of Nodes.
 	hasRelay        atomic.Bool
-	hasCaughtUp     atomic.Bool
 	keys            keyConfirmations
 
 	refreshLock      chan struct{}

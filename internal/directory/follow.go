@@ -30,8 +30,9 @@ const (
 // follower is the state of Run.
 type follower struct {
 	*Directory
-	pollCount      int
-	refreshRetryAt time.Time
+	pollCount          int
+	refreshRetryAt     time.Time
+	failedRefreshCount int
 
 	relay         *NodeRecord // Nil if this node follows the sources.
 	relayInputs   relayInputs
@@ -62,7 +63,6 @@ func (d *Directory) Run(ctx context.Context) {
 			f.pollCount += pollsPerSource
 			d.discoverSystemConfig(ctx, d.sampleNodes())
 		} else {
-			d.hasCaughtUp.Store(true)
 			f.refreshOnce(ctx)
 		}
 		interval := f.getPollInterval()
@@ -84,13 +84,17 @@ func (f *follower) refreshOnce(ctx context.Context) {
 		return
 	}
 	if err := f.Refresh(ctx); err != nil {
-		f.refreshRetryAt = time.Now().Add(clock.AddJitter(relayRetryDelay))
+		f.refreshRetryAt = time.Now().Add(clock.ComputeBackoff(f.failedRefreshCount, pollInterval, relayRetryDelay))
+		f.failedRefreshCount++
 		f.options.Logger.Debug("the first refresh of the directory failed", "error", err)
 	}
 }
 
-// HasCaughtUp reports whether this node's copy has reached the end of a feed since the node started.
-func (d *Directory) HasCaughtUp() bool { return d.hasCaughtUp.Load() }
+// HasRefreshed reports whether a Refresh has succeeded since the node started.
+func (d *Directory) HasRefreshed() bool { return d.keys.hasRefreshed.Load() }
+
+// HasReachedSource reports whether this node has read the system bucket's feed from another node since it started.
+func (d *Directory) HasReachedSource() bool { return d.keys.followedAt.Load() != nil }
 
 func (f *follower) getPollInterval() time.Duration {
 	pollerCount := f.countNodes()

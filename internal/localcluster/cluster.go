@@ -153,7 +153,7 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := c.waitForNodes(ctx, c.nodes, readinessPath); err != nil {
+	if err := c.waitForNodes(ctx, c.nodes, servicePath); err != nil {
 		return err
 	}
 	return c.saveFile()

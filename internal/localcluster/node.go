@@ -20,6 +20,7 @@ const (
 	startTimeout  = 2 * time.Minute
 	livenessPath  = "/healthz"
 	readinessPath = "/readyz"
+	servicePath   = readinessPath + "?exclude=waiting"
 	maxSeedCount  = 5
 )
 

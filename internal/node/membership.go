@@ -2,8 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
@@ -78,25 +76,6 @@ func (n *Node) listPeers() map[routing.NodeID]string {
 		}
 	}
 	return addresses
-}
-
-// CheckReadiness returns why the node is not ready. It is ready once it is a member of a cluster under its current
-// incarnation, and its sources vote at its current address, so that a rolling restart may stop the next node. It then stays ready.
-func (n *Node) CheckReadiness() error {
-	if n.isReady.Load() {
-		return nil
-	}
-	if !n.IsRegistered() {
-		return errors.New("the node is not registered in a cluster")
-	}
-	if !n.wasRegistered && !n.Directory.HasCaughtUp() {
-		return errors.New("the node is copying the directory")
-	}
-	if count := n.Reconfigurer.CountRecoveries(); count > 0 {
-		return fmt.Errorf("%d of the node's copies are recovering, or recording its new address", count)
-	}
-	n.isReady.Store(true)
-	return nil
 }
 
 // IsRegistered reports whether the node is a member of a cluster under its current incarnation.

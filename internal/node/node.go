@@ -89,6 +89,7 @@ type Node struct {
 	isClusterIDSaved atomic.Bool
 	wasRegistered    bool // At the start.
 	isReady          atomic.Bool
+	isServing        atomic.Bool
 	addresses        *addressbook.Book
 	addressChecks    sync.Map // Of *addressCheck, by address.
 }
@@ -186,7 +187,8 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.Admin = admin.NewService(admin.Options{Self: n.getDestination(), Addresses: n.addresses,
 		Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
 		Store: n.Store, Transport: n.loopback, Dispatcher: n.Dispatcher, Clock: options.Clock, Logger: options.Logger,
-		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit, ListUnreachedPeers: antiEntropy.ListUnreachedPeers})
+		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit, ListUnreachedPeers: antiEntropy.ListUnreachedPeers,
+		HasUnrepairedDamage: n.repairer.Load().HasUnrepairedDamage})
 
 	n.Replicas.Register(mux, n.Puller.StoreWithChunks)
 	quorums.Register(mux)

@@ -6,12 +6,14 @@ import "time"
 const blockedRecoveryDelay = 10 * time.Second
 
 // CountRecoveries returns how many of this node's sources are suspended or recovering, or are listed under another incarnation, address
-// or zone. It omits the blocked ones, so that a few waiting buckets do not keep whole nodes out of service.
-func (r *Reconfigurer) CountRecoveries() (count int) {
+// or zone, and how many of those are blocked.
+func (r *Reconfigurer) CountRecoveries() (count, blockedCount int) {
 	for _, local := range r.Replicas.ListReplicas() {
 		config := local.GetConfig()
-		if local.IsSuspended() && time.Since(r.resumption.startedAt) < blockedRecoveryDelay {
-			count++
+		if local.IsSuspended() {
+			if count++; time.Since(r.resumption.startedAt) >= blockedRecoveryDelay {
+				blockedCount++
+			}
 			continue
 		}
 		if phase, _ := r.selectStep(local, config); phase != phaseRecovery {
@@ -20,9 +22,9 @@ func (r *Reconfigurer) CountRecoveries() (count int) {
 		r.mutex.Lock()
 		current := r.tasks[config.PartitionID]
 		r.mutex.Unlock()
-		if current == nil || time.Since(current.startedAt) < blockedRecoveryDelay || local.GetProgress().WaitReason == "" {
-			count++
+		if count++; current != nil && time.Since(current.startedAt) >= blockedRecoveryDelay && local.GetProgress().WaitReason != "" {
+			blockedCount++
 		}
 	}
-	return count
+	return count, blockedCount
 }

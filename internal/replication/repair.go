@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,8 @@ const (
 	repairConcurrency   = 4
 	repairRetryInterval = 5 * time.Second
 	damagePageRows      = 16384
+	// repairFailureLifetime covers several repetitions of a repair that fails.
+	repairFailureLifetime = 6 * repairRetryInterval
 )
 
 // Repairer replaces damaged entries and chunks with copies from peers.
@@ -27,7 +30,25 @@ type Repairer struct {
 	puller        *Puller
 	advanceConfig func(context.Context, routing.PartitionID) (*routing.Config, error)
 	queue         *workqueue.Queue[damageKey]
-	scanCursor    []byte // Used only by scanDamage.
+	scanCursor    []byte   // Used only by scanDamage.
+	failures      sync.Map // The last repairFailure of each routing.SourceID.
+}
+
+type repairFailure struct {
+	damage   damageKey
+	failedAt time.Time
+}
+
+// HasUnrepairedDamage reports whether a repair of the source has failed recently, and has not succeeded since.
+func (r *Repairer) HasUnrepairedDamage(sourceID routing.SourceID) bool {
+	last, isFound := r.failures.Load(sourceID)
+	return isFound && time.Since(last.(repairFailure).failedAt) < repairFailureLifetime
+}
+
+func (r *Repairer) recordSuccess(damage damageKey) {
+	if last, isFound := r.failures.Load(damage.sourceID); isFound && last.(repairFailure).damage == damage {
+		r.failures.CompareAndDelete(damage.sourceID, last)
+	}
 }
 
 // damageKey is a comparable storage.Damage. The zero value stands for scanDamage.
@@ -80,6 +101,7 @@ func (r *Repairer) runRepair(ctx context.Context, damage damageKey) time.Duratio
 	if isIntact, err := r.puller.replicas.RereadBody(damage.sourceID, damage.key, damage.chunk); err != nil {
 		r.puller.logger.Warn("a damaged body was not read again", "key", damage.key, "error", err)
 	} else if isIntact {
+		r.recordSuccess(damage)
 		return 0
 	}
 	for _, local := range r.puller.replicas.ListReplicas() {
@@ -89,12 +111,14 @@ func (r *Repairer) runRepair(ctx context.Context, damage damageKey) time.Duratio
 		}
 		if err := r.repairDamage(ctx, local, config, damage); err != nil {
 			r.puller.logger.Warn("damaged data is not repaired yet", "bucket", config.Name, "key", damage.key, "error", err)
+			r.failures.Store(damage.sourceID, repairFailure{damage, time.Now()})
 			if damage.key == "" {
 				return 0 // scanDamage repeats it, unless the chunk has expired.
 			}
 			return clock.AddJitter(repairRetryInterval)
 		}
 	}
+	r.recordSuccess(damage)
 	return 0
 }
 

@@ -23,8 +23,12 @@ const (
 	seedPingTimeout       = time.Second
 )
 
-func (s *server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
-	switch err := s.node.CheckReadiness(); {
+func (s *server) serveReadiness(w http.ResponseWriter, request *http.Request) {
+	check := s.node.CheckReadiness
+	if request.URL.Query().Get("exclude") == "waiting" {
+		check = s.node.CheckService
+	}
+	switch err := check(); {
 	case s.isStopping.Load():
 		http.Error(w, "shutting down", http.StatusServiceUnavailable)
 	case err != nil:

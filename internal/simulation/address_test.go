@@ -163,15 +163,18 @@ func TestRollingChangeOfAddressesKeepsEveryQuorum(t *testing.T) {
 	})
 }
 
-func TestWaitingBucketDoesNotKeepItsNodeUnready(t *testing.T) {
+func TestWaitingBucketKeepsItsNodeUnreadyButInService(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.getMachine("b").crashProcess()
 		s.getMachine("a").cutPower()
 		s.startMachines("a")
 		time.Sleep(observationTime)
-		require.ErrorContains(t, s.getMachine("a").getNode().CheckReadiness(), "1 of the node's copies")
-		s.waitForCheck(s.getMachine("a").getNode().CheckReadiness)
+		require.ErrorContains(t, s.getMachine("a").getNode().CheckService(), "1 of the node's copies")
+		s.waitForCheck(s.getMachine("a").getNode().CheckService)
 		require.False(t, s.getReplica("a").IsVoter())
+		require.ErrorContains(t, s.getMachine("a").getNode().CheckReadiness(), "1 of them wait")
+		s.startMachines("b")
+		s.waitForCheck(s.getMachine("a").getNode().CheckReadiness)
 	})
 }
 

@@ -106,7 +106,7 @@ func (c *copyCursor) needsPage() bool { return len(c.rows) == 0 && !c.isEnd }
 
 func (c *Client) fillCursor(ctx context.Context, cursor *copyCursor) error {
 	for cursor.needsPage() {
-		reply, err := c.listCopy(ctx, cursor.address, cursor.request)
+		reply, err := c.listCopy(ctx, cursor, cursor.request)
 		if err != nil {
 			cursor.Error, cursor.isEnd = err.Error(), true
 			return err
@@ -124,10 +124,10 @@ func (c *Client) fillCursor(ctx context.Context, cursor *copyCursor) error {
 }
 
 // listCopy reads one page of one copy, and retries while the node is overloaded.
-func (c *Client) listCopy(ctx context.Context, address string, request wire.InspectRequest) (*wire.InspectReply, error) {
+func (c *Client) listCopy(ctx context.Context, cursor *copyCursor, request wire.InspectRequest) (*wire.InspectReply, error) {
 	for attempt := 0; ; attempt++ {
 		reply := new(wire.InspectReply)
-		response, err := wire.Call(ctx, c.transport, address,
+		response, err := wire.Call(ctx, c.transport, cursor.address,
 			rpc.Request{Method: wire.MethodInspect, Header: wire.Encode(&request), Timeout: inspectTimeout, IsBulk: request.Limit > 1})
 		if err != nil {
 			return nil, err
@@ -138,6 +138,8 @@ func (c *Client) listCopy(ctx context.Context, address string, request wire.Insp
 			_ = clock.Sleep(ctx, clock.ComputeBackoff(attempt, 50*time.Millisecond, time.Second)) // The next call fails if ctx has ended.
 		case err != nil:
 			return nil, err
+		case reply.NodeID != cursor.NodeID:
+			return nil, fmt.Errorf("node %s answers at the address %s of node %s", reply.NodeID, cursor.address, cursor.NodeID)
 		case !reply.HasData:
 			return nil, fmt.Errorf("node %s has discarded its copy", reply.NodeID)
 		case reply.IsTruncated && len(reply.Rows) == 0:

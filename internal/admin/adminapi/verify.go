@@ -53,7 +53,8 @@ type Difference struct {
 }
 
 // VerifyBucket lists each source of each partition's old set separately and compares keys, versions, sizes and checksums.
-// The incoming source of a running move is left out. onProgress, which may be nil, receives the number of keys compared
+// The incoming source of a running move is left out, but not those of a forced recovery.
+// onProgress, which may be nil, receives the number of keys compared
 // and an estimate of the total.
 func (c *Client) VerifyBucket(ctx context.Context, name string, onProgress func(keyCount, totalCount int64)) (*Verification, error) {
 	bucket, err := c.ShowBucket(ctx, ShowBucketRequest{Name: name})
@@ -134,10 +135,14 @@ func (c *Client) verifyInterval(ctx context.Context, total *Verification, partit
 // verifyPartition returns nil if the partition has split since its config was read.
 func (c *Client) verifyPartition(ctx context.Context, partition *Config, addProgress func(int64)) *Verification {
 	var cursors []*copyCursor
-	for _, source := range partition.Sources {
-		if source.State == routing.StateActive.String() || source.State == routing.StateLeaving.String() {
-			cursors = append(cursors, newCopyCursor(partition, &source, ""))
-		}
+	sources := slices.DeleteFunc(slices.Clone(partition.Sources), func(source Source) bool {
+		return source.State != routing.StateActive.String() && source.State != routing.StateLeaving.String()
+	})
+	if len(sources) < routing.CopyCount { // The old set of a forced recovery is the survivor alone.
+		sources = partition.Sources
+	}
+	for _, source := range sources {
+		cursors = append(cursors, newCopyCursor(partition, &source, ""))
 	}
 	result := &Verification{PartitionCount: 1}
 	var suspects []Difference
@@ -228,7 +233,7 @@ func (c *Client) isSettled(ctx context.Context, partitionID routing.PartitionID,
 			continue
 		}
 		group.Go(func() {
-			reply, err := c.listCopy(ctx, cursor.address, wire.InspectRequest{PartitionID: partitionID, Prefix: key, Limit: 1})
+			reply, err := c.listCopy(ctx, cursor, wire.InspectRequest{PartitionID: partitionID, Prefix: key, Limit: 1})
 			if errs[index] = err; err == nil && len(reply.Rows) > 0 && reply.Rows[0].Key == key {
 				rows[index] = &reply.Rows[0]
 			}

@@ -14,7 +14,7 @@ func (v View) GetHealth(config *routing.Config) adminapi.Health {
 	switch voters := v.SelectVoters(config); {
 	case !config.HasQuorum(voters) || config.Status == routing.StatusSealed || v.isSplitBlocked(config):
 		return adminapi.HealthWaiting
-	case voters != config.GetMembers() || v.SelectLagging(config) != 0:
+	case voters != config.GetMembers() || v.SelectLagging(config) != 0 || v.selectDamaged(config) != 0:
 		return adminapi.HealthDegraded
 	case config.IsMoving() || config.IsSplitting():
 		return adminapi.HealthMoving
@@ -31,6 +31,9 @@ func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout 
 	var reasons []string
 	for index := range (config.GetMembers() &^ voters).All() {
 		reasons = append(reasons, v.describeNonVoter(config, &config.Sources[index]))
+	}
+	for _, nodeID := range listNodeIDs(config, v.selectDamaged(config)) {
+		reasons = append(reasons, nodeID+" has damaged data that no peer has replaced; see its log")
 	}
 	var stalled routing.Set
 	for index := range v.SelectLagging(config).All() {
@@ -71,6 +74,12 @@ func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout 
 	}
 	condition.Reason = strings.Join(reasons, "; ")
 	return condition
+}
+
+func (v View) selectDamaged(config *routing.Config) routing.Set {
+	return config.GetMembers() & config.SelectSources(func(source *routing.Source) bool {
+		return v.GetNode(source.NodeID).Copies[config.PartitionID].HasUnrepairedDamage
+	})
 }
 
 func (v View) describeNonVoter(config *routing.Config, source *routing.Source) string {
@@ -115,7 +124,10 @@ func (v View) findRecoveryStep(config *routing.Config, voters routing.Set) (reco
 		return "the destinations of the forced recovery do not vote; start them, or force another recovery", "reelstore bucket force-recover " + config.Name
 	case (voters | confirmed).HasMajorityOf(members) || (members&^down).HasRecoveryQuorumOf(members, lost) && (lost == 0 || config.PartitionID != routing.SystemBucketID):
 		return "the sources that are up recover by themselves", ""
-	case intact.HasMajorityOf(members) && down&members != 0:
+	case intact.HasMajorityOf(members):
+		if down&members == 0 { // R12 for the system bucket.
+			start = "start every node of the cluster"
+		}
 		unproven := listNodeIDs(config, intact&^voters&^confirmed)[:members.Count()/2+1-((voters|confirmed)&members).Count()]
 		return fmt.Sprintf("%s, or confirm that the disk of %s was not restored from a backup", start, strings.Join(unproven, " and ")),
 			"reelstore node confirm-disk " + strings.Join(unproven, " && reelstore node confirm-disk ")

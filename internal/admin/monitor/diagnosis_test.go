@@ -71,3 +71,15 @@ func TestDiagnoseNamesTheCommandThatEndsTheWait(t *testing.T) {
 		assert.Equal(t, expected.command, actual.Command, expected.states)
 	}
 }
+
+func TestSystemBucketWithOneLostDiskNeedsNoForcedRecovery(t *testing.T) {
+	config, err := routing.NewConfig(routing.SystemBucketID, routing.SystemBucketName, 1, []routing.Destination{{NodeID: "a"}, {NodeID: "b"}, {NodeID: "c"}}, 1)
+	require.NoError(t, err)
+	view := createView("rrl")
+	for _, node := range view {
+		node.Copies[routing.SystemBucketID] = node.Copies[2]
+	}
+	condition := view.DiagnoseBucket(config, time.Now(), time.Minute)
+	require.Equal(t, "reelstore node confirm-disk a && reelstore node confirm-disk b", condition.Command)
+	require.Contains(t, condition.Reason, "start every node")
+}

@@ -121,6 +121,7 @@ type CopyReport struct {
 	RequestRate, StaleRequestRate   float32 // Per second, as exponential moving averages.
 	Lag                             Lag
 	UnreferencedBytes               int64
+	HasUnrepairedDamage             bool
 }
 
 // PhaseScheduled is the phase of a pending source that has caught up and waits for its window.
