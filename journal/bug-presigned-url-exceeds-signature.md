@@ -6,7 +6,7 @@ Found by three independent model-run tests of the S3 API.
 |---|---|---|
 | remove a signed checksum, or write a key of another bucket | Version 2 joins decoded names and values with `\n`, `:`, `&` and `=`, without escaping. | Names must be tokens, only the six `response-*` names are signed, and a value that contains a separator is refused. |
 | upload any body to a CopyObject URL | The route matched two spellings of `x-amz-copy-source`, the signature all. | One parse yields the headers for both. |
-| exceed a signed `Content-Length` | An unsigned `Transfer-Encoding: chunked` overrode it. | A request with both is refused. So is an unsigned `STREAMING-*` mode. |
+| exceed a signed `Content-Length` | An unsigned `Transfer-Encoding: chunked` overrode it. | A request with both is refused, and so is an unsigned `STREAMING-*` mode. That first broke boto3 1.38, which sends both for a stream over HTTPS: an aws-chunked body with both must now decode to `Content-Length` bytes (`TestContentLengthOfChunkedStreamIsItsDecodedSize`). |
 | download through a GetObjectAttributes URL | Version 2 does not sign `?attributes`. | GetObject refuses the signed `x-amz-object-attributes`. |
 | delete or create a bucket through a URL for its encryption or public access block | The same, for those subresources. | URLs for DeleteBucket and CreateBucket need version 4. |
 

@@ -116,7 +116,9 @@ func (r *request) checkFraming() error {
 	encoding, isEncoded := r.Headers.Lookup("transfer-encoding")
 	if hasLength := r.Headers.Has("content-length"); !isEncoded || strings.EqualFold(encoding, "chunked") != hasLength {
 		return nil
-	} else if r.http.SetConnectionClose(); hasLength {
+	} else if r.http.SetConnectionClose(); strings.EqualFold(encoding, "chunked") && payload.IsChunkEncoded(r.Headers) {
+		return nil // The payload reader takes Content-Length for the decoded size, as botocore means it.
+	} else if hasLength {
 		return s3error.New(s3error.BadRequest, "the request has both Content-Length and Transfer-Encoding %q", encoding)
 	}
 	return s3error.New(s3error.MissingContentLength, "Transfer-Encoding %q requires Content-Length", encoding)

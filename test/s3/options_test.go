@@ -117,6 +117,29 @@ func TestAmbiguousFramingIsRefused(t *testing.T) {
 	}
 }
 
+// botocore 1.38 sends a stream with its decoded size as Content-Length, beside Transfer-Encoding.
+func TestContentLengthOfChunkedStreamIsItsDecodedSize(t *testing.T) {
+	bucket, requireUnchanged := createOriginal(t)
+	putStream := func(size int) int {
+		const mode, encoded = "STREAMING-UNSIGNED-PAYLOAD-TRAILER", "4\r\nbody\r\n0\r\n\r\n"
+		request, err := http.NewRequest(http.MethodPut, gateway.S3Endpoint+"/"+bucket+"/key", nil)
+		require.NoError(t, err)
+		request.Header.Set("X-Amz-Content-Sha256", mode)
+		require.NoError(t, v4.NewSigner().SignHTTP(t.Context(), getCredentials(), request, mode, "s3", region, time.Now()))
+		var rest strings.Builder
+		require.NoError(t, request.Header.Write(&rest))
+		fmt.Fprintf(&rest, "Content-Length: %d\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", size, len(encoded), encoded)
+		return readStatus(t, startRawRequest(t, http.MethodPut, request.URL.String(), rest.String()))
+	}
+	for _, size := range []int{3, 5} {
+		require.Equal(t, http.StatusBadRequest, putStream(size))
+		requireUnchanged(t)
+	}
+	require.Equal(t, http.StatusOK, putStream(4))
+	_, body := sendSigned(t, http.MethodGet, "/"+bucket+"/key", "")
+	require.Equal(t, "body", body)
+}
+
 // postFormFields uploads the file "intro.mp4" as "key". It takes field names and values in turn, and its policy permits them.
 func postFormFields(t *testing.T, bucket string, fields []string, headers ...string) *http.Response {
 	values, conditions := map[string]string{}, []any{}

@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"hash"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -23,6 +24,11 @@ const (
 	signedChunksWithTrailer   = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER"
 	unsignedChunksWithTrailer = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
 )
+
+// IsChunkEncoded reports whether headers announce an aws-chunked body.
+func IsChunkEncoded(headers message.Fields) bool {
+	return slices.Contains([]string{signedChunks, signedChunksWithTrailer, unsignedChunksWithTrailer}, headers.Get(signature.PayloadHashHeader))
+}
 
 // Options describe a body.
 type Options struct {
@@ -95,6 +101,11 @@ func (r *Reader) configureEncoding(options Options) (err error) {
 	}
 	r.chunks = newChunkedReader(r.source, verifier, mode != signedChunks)
 	r.source, r.size = r.chunks, -1
+	if text, hasLength := options.Headers.Lookup("content-length"); hasLength && options.Headers.Has("transfer-encoding") {
+		if r.size, err = strconv.ParseInt(text, 10, 64); err != nil || r.size < 0 {
+			return s3error.New(s3error.InvalidArgument, "Content-Length %q is not a size", text)
+		}
+	}
 	return nil
 }
 
