@@ -22,6 +22,7 @@ type NodeView struct {
 
 	session, sequence, advisoryDigest uint64
 	isTruncated                       bool
+	soleFailureAt                     time.Time // Equals DownSince until a second poll has failed.
 }
 
 var unknownNode NodeView
@@ -37,9 +38,10 @@ func (v View) GetNode(nodeID routing.NodeID) *NodeView {
 // IsDown reports whether the node failed to answer its last poll.
 func (n *NodeView) IsDown() bool { return !n.DownSince.IsZero() }
 
-// IsDownFor reports whether the node has answered no poll for at least duration.
+// IsDownFor reports whether the node has answered no poll for at least duration. One failed poll never suffices: its
+// timeout and the wait for the next round can exceed a short duration.
 func (n *NodeView) IsDownFor(duration time.Duration) bool {
-	return n.IsDown() && time.Since(n.DownSince) >= duration
+	return n.IsDown() && !n.DownSince.Equal(n.soleFailureAt) && time.Since(n.DownSince) >= duration
 }
 
 // HasReport reports whether the node has ever answered with a report.
@@ -86,8 +88,8 @@ func (n *NodeView) applyReport(report *Report) *NodeView {
 // applyFailure returns the successor of n after a poll failed. since applies if the node was up.
 func (n *NodeView) applyFailure(since time.Time, err error) *NodeView {
 	next := *n
-	if next.Error, next.isTruncated = err.Error(), false; !n.IsDown() {
-		next.DownSince = since
+	if next.Error, next.isTruncated, next.soleFailureAt = err.Error(), false, (time.Time{}); !n.IsDown() {
+		next.DownSince, next.soleFailureAt = since, since
 	}
 	return &next
 }
