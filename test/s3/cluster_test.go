@@ -71,13 +71,19 @@ func createData(size int) []byte {
 	return data
 }
 
-// findProgram skips the test if the program is not installed.
+// findProgram ends the test if the program is not installed.
 func findProgram(t *testing.T, name string) string {
 	path, err := exec.LookPath(name)
 	if err != nil {
-		t.Skipf("%s is not on PATH", name)
+		skipOutsideCI(t, name+" is not on PATH")
 	}
 	return path
+}
+
+// skipOutsideCI fails in CI, which installs every program that the tests need.
+func skipOutsideCI(t *testing.T, reason string) {
+	require.Empty(t, os.Getenv("CI"), reason)
+	t.Skip(reason)
 }
 
 func listSources(bucket string) (nodeIDs []routing.NodeID, err error) {

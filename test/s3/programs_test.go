@@ -86,7 +86,7 @@ func TestRcloneDuringFaults(t *testing.T) {
 func TestBoto3DuringFaults(t *testing.T) {
 	program := findProgram(t, "python3")
 	if exec.Command(program, "-c", "import boto3").Run() != nil {
-		t.Skip("python3 has no boto3")
+		skipOutsideCI(t, "python3 has no boto3")
 	}
 	bucket := createBucket(t)
 	startFaults(t, bucket)
