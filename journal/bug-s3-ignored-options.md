@@ -27,3 +27,6 @@ two subresources in one request, a body or a checksum on a copy, and `DELETE /bu
 **Cost.** Requests that relied on an ignored option now fail.
 
 **Tests.** `TestOptionsAreAppliedOrRefused`, `TestAmbiguousFramingIsRefused` and `TestFormRefusesConditions` in `test/s3`.
+
+An empty version ID counts as absent in a read and in DeleteObjects. Refusing it there broke minio-js, which sends one by itself; an independent
+model-run test of this fix found that (`TestEmptyVersionIDOfReadOrBatchDeleteIsAbsent`).

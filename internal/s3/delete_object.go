@@ -64,7 +64,7 @@ func (t *deleteTarget) parseCondition() (writeCondition, error) {
 		}
 	}
 	condition, err := parseWriteCondition(headers)
-	if t.VersionID != nil {
+	if t.VersionID != nil && *t.VersionID != "" { // minio-js adds an empty element by itself.
 		err = cmp.Or(validateVersionID(*t.VersionID), err)
 	}
 	return condition, cmp.Or(validateKey(t.Key), err)

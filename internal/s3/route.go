@@ -145,7 +145,7 @@ func (r *request) selectRoute() error {
 		}
 		return s3error.New(s3error.NoSuchBucket, "%v", err)
 	}
-	if id, isPresent := r.Query.Lookup("versionId"); kind == objectResource && isPresent {
+	if id, isPresent := r.Query.Lookup("versionId"); kind == objectResource && isPresent && (id != "" || r.operation.right != readRight) {
 		return cmp.Or(validateKey(r.key), validateVersionID(id))
 	} else if kind == objectResource {
 		return validateKey(r.key)

@@ -90,7 +90,7 @@ func TestOptionsAreAppliedOrRefused(t *testing.T) {
 		{"POST", "key?uploads", "", []string{"If-None-Match", "*"}, "NotImplemented"},
 		{"POST", "?delete", fmt.Sprintf(deleteBody, ""), []string{"If-Match", `"other"`}, "NotImplemented"},
 		{"POST", "?delete", fmt.Sprintf(deleteBody, "<ETag></ETag>"), nil, "InvalidArgument"},
-		{"POST", "?delete", fmt.Sprintf(deleteBody, "<VersionId/>"), nil, "InvalidArgument"},
+		{"POST", "?delete", fmt.Sprintf(deleteBody, "<VersionId>other</VersionId>"), nil, "InvalidArgument"},
 		{"POST", "?delete", fmt.Sprintf(deleteBody, "<IfMatch>other</IfMatch>"), nil, "NotImplemented"},
 		{"DELETE", "?versionId=null", "", nil, "InvalidArgument"},
 		{"GET", "key", "", []string{"If-Match", ""}, "PreconditionFailed"},
@@ -115,6 +115,17 @@ func TestAmbiguousFramingIsRefused(t *testing.T) {
 		require.Equal(t, expected, readStatus(t, startRawRequest(t, http.MethodPut, presignPut(t, bucket, "key"), rest)), rest)
 		requireUnchanged(t)
 	}
+}
+
+// minio-js sends an empty version ID when its caller has given none.
+func TestEmptyVersionIDOfReadOrBatchDeleteIsAbsent(t *testing.T) {
+	bucket, _ := createOriginal(t)
+	_, body := sendSigned(t, http.MethodGet, "/"+bucket+"/key?versionId=", "")
+	require.Equal(t, "original", body)
+	_, body = sendSigned(t, http.MethodPost, "/"+bucket+"?delete", "<Delete><Object><Key>key</Key><VersionId/></Object></Delete>")
+	require.Contains(t, body, "<Deleted>")
+	response, _ := sendSigned(t, http.MethodGet, "/"+bucket+"/key", "")
+	require.Equal(t, http.StatusNotFound, response.StatusCode)
 }
 
 // botocore 1.38 sends a stream with its decoded size as Content-Length, beside Transfer-Encoding.
