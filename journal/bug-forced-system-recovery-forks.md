@@ -11,11 +11,17 @@ Lost config records were never written again, because the sources remembered the
 **Fix.** Once per epoch, each node compares its copy with the system bucket and writes back what that lacks. A write of the
 new epoch sorts above every lost one, so a late write-back undoes nothing. Updates of the directory wait until all reachable
 nodes have finished. If a name is reused all the same, because every node that knew it was down, the new bucket starts 10^9
-versions higher, and the earlier bucket's sources seal and delete it.
+versions higher, and the earlier bucket's sources seal it.
+
+**A first version of the fix lost data.** It deleted the earlier bucket. An independent model-run test of the fix showed that a name
+is also free for about a second while nodes that the survivor never knew are up: CreateBucket calls deleted 29 to 36 of 100 buckets
+with their objects. Now no name changes for 15 s, and a bucket with objects is never deleted. It stays sealed, and no command gives
+it a name again. That part is open.
 
 **Rejected.** Discarding the copies also ends the fork, but destroys acknowledged names and revocations that the cluster still has.
 
 **Cost.** After such a recovery each node scans the directory once, and updates fail as unavailable for up to 30 s while a
-node that answers has not finished. The objects of a bucket whose name was reused are deleted.
+node that answers has not finished. Creations and deletions are refused for 15 s.
 
-**Tests.** `TestForcedSystemRecoveryRestoresEntriesFromCopies`, `TestBucketWhoseNameWasLostYieldsToLaterBucket`.
+**Tests.** `TestForcedSystemRecoveryRestoresEntriesFromCopies`, `TestBucketWhoseNameWasLostYieldsToLaterBucket`,
+`TestNameIsNotFreeRightAfterForcedSystemRecovery`, and `TestBucketWhoseNameWasTakenKeepsItsObjects`, whose last check is an expected failure.

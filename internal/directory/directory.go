@@ -143,7 +143,7 @@ func newItem(key string, value []byte) replica.Item {
 func (d *Directory) updateItem(ctx context.Context, key string, update func(current []byte) ([]byte, error)) error {
 	for attempt := 0; ; attempt++ {
 		epoch := d.GetSystemConfig().GetEpoch()
-		if err := d.waitForRestoration(ctx); err != nil {
+		if err := d.waitForRestoration(ctx, key); err != nil {
 			return err
 		}
 		current, err := d.readItem(ctx, key)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -31,12 +32,31 @@ const (
 	// restorationTimeout bounds how long a node that answers, but has not written its entries back, delays directory updates.
 	restorationTimeout  = 30 * time.Second
 	restorationInterval = time.Second
+	// nameRestorationDelay lets the nodes that the survivor does not know, and so cannot ask, learn of the recovery and
+	// write their entries back, before a name can be taken.
+	nameRestorationDelay = 15 * time.Second
 )
 
 type restoration struct {
 	lock          chan struct{}
 	restoredEpoch atomic.Uint64
 	waitingSince  atomic.Pointer[time.Time] // When an update first had to wait for another node, or nil.
+	epochStart    atomic.Pointer[epochStart]
+}
+
+// epochStart is when this process first saw an epoch of the system bucket.
+type epochStart struct {
+	epoch  uint64
+	seenAt time.Time
+}
+
+func (r *restoration) measureEpochAge(epoch uint64) time.Duration {
+	start := r.epochStart.Load()
+	if start == nil || start.epoch < epoch {
+		r.epochStart.CompareAndSwap(start, &epochStart{epoch, time.Now()})
+		return 0
+	}
+	return time.Since(start.seenAt)
 }
 
 func (r *restoration) loadEpoch(store *storage.Store) error {
@@ -48,8 +68,8 @@ func (r *restoration) loadEpoch(store *storage.Store) error {
 }
 
 // waitForRestoration returns once every reachable node has written back the entries that a forced recovery has lost, so
-// that an update does not start from the absence of a name or a key that exists.
-func (d *Directory) waitForRestoration(ctx context.Context) error {
+// that an update of key does not start from the absence of an entry that exists.
+func (d *Directory) waitForRestoration(ctx context.Context, key string) error {
 	system := d.GetSystemConfig()
 	if !system.WasForced() {
 		return nil
@@ -59,6 +79,10 @@ func (d *Directory) waitForRestoration(ctx context.Context) error {
 	}
 	if stored := NewTable[struct{}](d, restorationTable).getStored(restorationID); stored != nil && stored.version.Timestamp >= system.Epoch {
 		return nil
+	}
+	isRecent := d.restoration.measureEpochAge(system.Epoch) < nameRestorationDelay
+	if isRecent && strings.HasPrefix(key, nameTable) {
+		return wire.NewError(wire.CodeUnavailable, "bucket names cannot change for %s after a forced recovery of the system bucket, while the nodes restore them", nameRestorationDelay)
 	}
 	for askedCount := -1; askedCount != d.countNodes(); { // The restored entries may include further nodes.
 		askedCount = d.countNodes()
@@ -71,6 +95,9 @@ func (d *Directory) waitForRestoration(ctx context.Context) error {
 		if err := d.Refresh(ctx); err != nil {
 			return err
 		}
+	}
+	if isRecent {
+		return nil
 	}
 	d.restoration.waitingSince.Store(nil)
 	return d.writeVersioned(ctx, restorationTable+restorationID, nil, system.Epoch)
@@ -111,6 +138,9 @@ func (d *Directory) serveRestoration(ctx context.Context, _ *rpc.Call, system *r
 // runRestorations calls restoreEntries until ctx ends.
 func (d *Directory) runRestorations(ctx context.Context) {
 	for clock.Sleep(ctx, clock.AddJitter(restorationInterval)) == nil {
+		if system := d.GetSystemConfig(); system.WasForced() {
+			d.restoration.measureEpochAge(system.Epoch)
+		}
 		if err := d.restoreEntries(ctx); err != nil {
 			d.options.Logger.Debug("restoration will retry", "error", err)
 		}

@@ -84,13 +84,20 @@ func (r *Reconfigurer) includeCommittedChild(ctx context.Context, config *routin
 	return config.IncludeChild(child), r.Directory.RecordConfig(ctx, child)
 }
 
-// deleteSuperseded deletes a bucket that has lost its name. It would otherwise go on serving the clients that hold its config.
-func (t *task) deleteSuperseded(ctx context.Context) (time.Duration, error) {
+// sealSuperseded seals a bucket that has lost its name, which would otherwise go on serving the clients that hold its
+// config. It deletes the bucket only if that is empty (R13).
+func (t *task) sealSuperseded(ctx context.Context) (time.Duration, error) {
 	if t.config.Status == routing.StatusOpen {
 		return t.proposeSuccessor(ctx, t.config.ChangeStatus(routing.StatusSealed))
 	} else if err := t.PropagateState(ctx, t.config); err != nil {
 		return 0, err
 	}
-	t.Logger.Warn("deleting a bucket whose name was reused after a forced recovery of the system bucket", "config", t.config.String())
-	return t.proposeSuccessor(ctx, t.config.ChangeStatus(routing.StatusDeleted))
+	successor, err := t.decideDeletion(ctx, t.config)
+	if err != nil {
+		return 0, err
+	} else if successor.Status == routing.StatusDeleted {
+		return t.proposeSuccessor(ctx, successor)
+	}
+	t.Logger.Error("a bucket with objects stays sealed, because its name was reused after a forced recovery of the system bucket", "config", t.config.String())
+	return 0, nil
 }

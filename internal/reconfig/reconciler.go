@@ -159,8 +159,8 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 		return phaseRecovery, (*task).recoverSource
 	case source.State == routing.StateActive && !config.IsRoot() && config.LacksState(r.Directory.GetConfig(config.RootID)):
 		return phaseWatch, (*task).adoptState
-	case source.State == routing.StateActive && r.Directory.IsSuperseded(config):
-		return "delete", (*task).deleteSuperseded
+	case r.Directory.IsSuperseded(config):
+		return "seal", (*task).sealSuperseded
 	case config.Status == routing.StatusSealed && config.IsRoot():
 		return "delete", (*task).resumeDeletion
 	case source.State == routing.StatePending:

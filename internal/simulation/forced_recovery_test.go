@@ -76,6 +76,7 @@ func TestForcedSystemRecoveryRestoresEntriesFromCopies(t *testing.T) {
 			s.updateAccessKey("e", "revoked", nil)
 		})
 		s.forceSystemRecovery()
+		time.Sleep(nameChangeDelay)
 		_, err := s.createBucket("h", lostBucket, []string{"c", "d", "e"})
 		require.Equal(t, wire.CodeAlreadyExists, wire.GetCode(err), "%v", err)
 		s.waitForEveryDirectory("every copy has the lost entries", func(copied *directory.Directory) bool {
@@ -105,6 +106,7 @@ func TestBucketWhoseNameWasLostYieldsToLaterBucket(t *testing.T) {
 		s.crashMachines("a", "b", "c")
 		s.startMachines("d", "e")
 		s.forceSystemRecovery()
+		time.Sleep(nameChangeDelay)
 		later, err := s.createBucket("h", lostBucket, []string{"d", "e", "h"})
 		require.NoError(t, err)
 		s.startMachines("a", "b", "c")
