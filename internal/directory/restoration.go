@@ -80,8 +80,9 @@ func (d *Directory) waitForRestoration(ctx context.Context, key string) error {
 	if stored := NewTable[struct{}](d, restorationTable).getStored(restorationID); stored != nil && stored.version.Timestamp >= system.Epoch {
 		return nil
 	}
-	isRecent := d.restoration.measureEpochAge(system.Epoch) < nameRestorationDelay
-	if isRecent && strings.HasPrefix(key, nameTable) {
+	remainingDelay := nameRestorationDelay - d.restoration.measureEpochAge(system.Epoch)
+	isRecent := remainingDelay > 0
+	if isRecent && strings.HasPrefix(key, nameTable) && clock.Sleep(ctx, remainingDelay) != nil {
 		return wire.NewError(wire.CodeUnavailable, "bucket names cannot change for %s after a forced recovery of the system bucket, while the nodes restore them", nameRestorationDelay)
 	}
 	for askedCount := -1; askedCount != d.countNodes(); { // The restored entries may include further nodes.

@@ -41,9 +41,14 @@ func (s *scenario) loseBucketName() (lost *routing.Config) {
 func TestNameIsNotFreeRightAfterForcedSystemRecovery(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		lost := s.loseBucketName()
-		_, err := s.createBucket("h", lostBucket, []string{"d", "e", "h"})
-		require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err), "%v", err)
+		waitForCreation := startCall(func() error {
+			_, err := s.createBucket("h", lostBucket, []string{"d", "e", "h"})
+			return err
+		})
+		time.Sleep(observationTime)
 		s.startMachines("a", "b", "c")
+		err := waitForCreation()
+		require.Contains(s.t, []wire.Code{wire.CodeUnavailable, wire.CodeAlreadyExists}, wire.GetCode(err), "%v", err)
 		s.waitForEveryDirectory("the name is restored", func(copied *directory.Directory) bool {
 			named := copied.GetConfigByName(lostBucket)
 			return named != nil && named.PartitionID == lost.PartitionID
