@@ -16,3 +16,6 @@ it.
 **Cost.** None.
 
 **Tests.** `TestEntryOfDamagedSoleChunkIsRolledBack` and `TestDamagedObjectDoesNotStallForcedRecovery`.
+
+A first version let the sources of a lost chunk trigger one another's repairs without a delay, which took two cores. An independent model-run test of the
+fix found that. After a failed repair, a source now waits 5 s (`TestRepairsOfLostChunkDoNotTriggerEachOther`).

@@ -66,8 +66,15 @@ func NewRepairer(puller *Puller, advanceConfig func(context.Context, routing.Par
 	return r
 }
 
-// AddDamage schedules a repair. It does not block.
-func (r *Repairer) AddDamage(damage storage.Damage) { r.queue.Add(newDamageKey(damage)) }
+// AddDamage schedules a repair. It does not block. It delays that of a source whose repairs fail, because each repair
+// fetches from the peers, and their damaged copies report the damage again.
+func (r *Repairer) AddDamage(damage storage.Damage) {
+	if r.HasUnrepairedDamage(damage.Source) {
+		r.queue.AddAfter(newDamageKey(damage), repairRetryInterval)
+	} else {
+		r.queue.Add(newDamageKey(damage))
+	}
+}
 
 func newDamageKey(damage storage.Damage) damageKey {
 	key := damageKey{sourceID: damage.Source, key: damage.Key}
