@@ -12,8 +12,8 @@ import (
 // chunkHedgeDelay is how long a source that lacks a chunk waits for one peer before it asks the others.
 const chunkHedgeDelay = 10 * fetchHedgeDelay
 
-// ReadChunk returns a range of a chunk, or CodeMissingChunk. If this node lacks the chunk it fetches it, because the client
-// may reach no other source.
+// ReadChunk returns a range of a chunk. If this node lacks the chunk it fetches it, because the client may reach no other
+// source. It fails with CodeUnavailable, not CodeMissingChunk, while a member that has not answered may hold the chunk.
 func (c *Coordinator) ReadChunk(ctx context.Context, config *routing.Config, request *wire.GetChunkRequest, buffer []byte) ([]byte, error) {
 	local, err := c.Replicas.FindReplica(config.PartitionID)
 	if err != nil {
@@ -27,16 +27,25 @@ func (c *Coordinator) ReadChunk(ctx context.Context, config *routing.Config, req
 		body, err = c.fetchChunk(ctx, config, request.Chunk)
 		return err
 	})
-	if err != nil {
-		return nil, wire.NewError(wire.CodeMissingChunk, "%v; %v", localErr, err)
+	switch {
+	case err == nil:
+		return request.Range.Slice(body), nil
+	case wire.GetCode(err) == wire.CodeUnavailable || !isChunkMissing(localErr):
+		return nil, wire.NewError(wire.CodeUnavailable, "%v; %v", localErr, err)
 	}
-	return request.Range.Slice(body), nil
+	return nil, wire.NewError(wire.CodeMissingChunk, "%v; %v", localErr, err)
 }
 
-// fetchChunk returns the first intact copy of chunk that another member sends.
+// isChunkMissing reports whether err is the answer of a replica that lacks a chunk or holds it damaged.
+func isChunkMissing(err error) bool {
+	code := wire.GetCode(err)
+	return code == wire.CodeNotFound || code == wire.CodeMissingChunk
+}
+
+// fetchChunk returns the first intact copy of chunk that another member sends, or CodeMissingChunk if all have none.
 func (c *Coordinator) fetchChunk(ctx context.Context, config *routing.Config, chunk object.ChunkID) (body []byte, err error) {
 	others := config.GetMembers() &^ routing.NewSet(config.FindIndex(c.Caller.NodeID))
-	_, err = peer.Gather(ctx, c.Caller, peer.Request{Config: config, Targets: routing.NewSet(c.Caller.SortByLatency(nil, config, others)[0]),
+	replies, err := peer.Gather(ctx, c.Caller, peer.Request{Config: config, Targets: routing.NewSet(c.Caller.SortByLatency(nil, config, others)[0]),
 		Reserves: others, HedgeDelay: chunkHedgeDelay, Method: wire.MethodFetchChunk, Timeout: getTimeout(ctx), IsBulk: true,
 		Message: &wire.FetchChunkRequest{Fence: wire.NewFence(config), Chunk: chunk},
 	}, func(replies *peer.Replies[wire.FetchChunkReply]) bool {
@@ -47,5 +56,13 @@ func (c *Coordinator) fetchChunk(ctx context.Context, config *routing.Config, ch
 		}
 		return body != nil
 	})
-	return body, err
+	if wire.GetCode(err) != wire.CodeUnavailable {
+		return body, err
+	}
+	for index := range others.All() {
+		if !isChunkMissing(replies.Errors[index]) {
+			return nil, err
+		}
+	}
+	return nil, wire.NewError(wire.CodeMissingChunk, "no other source holds an intact copy")
 }
