@@ -43,7 +43,7 @@ func (d *Dispatcher) startReadAhead(ctx context.Context, name string, request wi
 		readAhead.results = map[string]chan listResult{}
 	}
 	remaining := request.ComputeInterval(routing.Interval{})
-	request.Limit++ // The first item may repeat a common prefix.
+	request.Limit = min(request.Limit+1, wire.MaxListLimit) // The first item may repeat a common prefix.
 	for from := remaining.Start; partitionCount > 0 && from != "" && remaining.Contains(from); partitionCount-- {
 		if readAhead.results[from] == nil {
 			result, share := make(chan listResult, 1), request
