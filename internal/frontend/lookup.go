@@ -29,14 +29,21 @@ func (f *Frontend) servePrefetch(_ context.Context, call *rpc.Call, request *wir
 	if request.Shard >= wire.NameShardCount {
 		return wire.Reply{}, wire.NewError(wire.CodeInvalid, "shard is %d; it must be below %d", request.Shard, wire.NameShardCount)
 	}
-	reply := new(wire.PrefetchReply)
-	for _, config := range f.options.Directory.ListShardConfigs(request.Shard) {
-		// A key may read a public bucket, but not discover its name.
-		if len(reply.Configs) < wire.MaxPrefetchCount && f.hasKnownRight(call.Principal, config, directory.RightRead) {
-			reply.Configs = append(reply.Configs, *config)
+	reply := createPrefetchReply(f.options.Directory.ListShardConfigs(request.Shard), func(config *routing.Config) bool {
+		return f.hasKnownRight(call.Principal, config, directory.RightRead) // A key may read a public bucket, but not discover its name.
+	})
+	return wire.Reply{Message: reply}, nil
+}
+
+// createPrefetchReply returns the configs that isVisible accepts, as far as they fit in half a frame.
+func createPrefetchReply(configs []*routing.Config, isVisible func(*routing.Config) bool) *wire.PrefetchReply {
+	reply, byteCount := new(wire.PrefetchReply), 0
+	for _, config := range configs {
+		if len(reply.Configs) < wire.MaxPrefetchCount && byteCount+config.Msgsize() <= rpc.MaxFrameSize/2 && isVisible(config) {
+			reply.Configs, byteCount = append(reply.Configs, *config), byteCount+config.Msgsize()
 		}
 	}
-	return wire.Reply{Message: reply}, nil
+	return reply
 }
 
 // resolveTarget wraps the handler of a request that may be forwarded. It looks up a bucket that the request names in
