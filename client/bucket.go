@@ -17,25 +17,31 @@ type BucketInfo struct {
 // CreateBucket creates a bucket with three copies. name follows the rules of S3. It fails with [ErrBucketExists] if the
 // name is taken.
 func (c *Client) CreateBucket(ctx context.Context, name string) error {
+	bound, release := c.bindContext(ctx)
+	defer release()
 	err := convertInvalid(routing.ValidateBucketName(name))
 	if err == nil {
-		_, err = c.admin.CreateBucket(ctx, adminapi.CreateBucketRequest{Name: name})
+		_, err = c.admin.CreateBucket(bound, adminapi.CreateBucketRequest{Name: name})
 	}
 	return wrapError(ctx, "create bucket", name, "", err)
 }
 
 // DeleteBucket deletes a bucket. It fails with [ErrBucketNotEmpty] if the bucket holds an object.
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
+	bound, release := c.bindContext(ctx)
+	defer release()
 	err := convertInvalid(routing.ValidateBucketName(name))
 	if err == nil {
-		err = c.admin.DeleteBucket(ctx, name)
+		err = c.admin.DeleteBucket(bound, name)
 	}
 	return wrapError(ctx, "delete bucket", name, "", err)
 }
 
 // ListBuckets returns the buckets on which the access key has a right, ordered by name.
 func (c *Client) ListBuckets(ctx context.Context) ([]BucketInfo, error) {
-	summaries, err := c.admin.ListBuckets(ctx)
+	bound, release := c.bindContext(ctx)
+	defer release()
+	summaries, err := c.admin.ListBuckets(bound)
 	if err != nil {
 		return nil, wrapError(ctx, "list buckets", "", "", err)
 	}

@@ -9,6 +9,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -43,6 +44,8 @@ type Client struct {
 	pool       *rpc.Pool
 	dispatcher *dispatch.Dispatcher
 	admin      *adminapi.Client
+	lifetime   context.Context // Close cancels it.
+	cancel     context.CancelFunc
 }
 
 // LoadOptions reads a cluster file. An empty path selects $REELSTORE_CLUSTER, or else .reelstore/cluster.json.
@@ -71,7 +74,7 @@ func New(options Options) (*Client, error) {
 	}
 	file := clusterfile.File{AccessKey: options.AccessKey, SecretKey: options.SecretKey, CACertificate: options.CACertificate,
 		IsPlaintext: options.IsPlaintext}
-	for _, index := range rand.Perm(len(options.Addresses)) { // The admin client starts with the first address.
+	for _, index := range rand.Perm(len(options.Addresses)) {
 		file.Nodes = append(file.Nodes, clusterfile.Node{Address: options.Addresses[index]})
 	}
 	if err := file.Validate(); err != nil {
@@ -84,12 +87,26 @@ func New(options Options) (*Client, error) {
 	poolOptions.MaxConnections = cmp.Or(options.MaxConnections, defaultMaxConnections)
 	poolOptions.ReusesBodies = true
 	pool, addresses := rpc.NewPool(poolOptions), file.ListAddresses()
-	return &Client{pool: pool, admin: adminapi.NewClient(pool, addresses), dispatcher: dispatch.New(dispatch.Options{
-		Transport: pool, Seeds: addresses, Timeout: options.Timeout, ConnectionLimit: poolOptions.MaxConnections})}, nil
+	c := &Client{pool: pool, admin: adminapi.NewClient(pool, addresses), dispatcher: dispatch.New(dispatch.Options{
+		Transport: pool, Seeds: addresses, Timeout: options.Timeout, ConnectionLimit: poolOptions.MaxConnections})}
+	c.admin.RequestTimeout, c.admin.ListKnownAddresses = cmp.Or(options.Timeout, dispatch.DefaultTimeout), c.dispatcher.ListKnownAddresses
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	return c, nil
+}
+
+// bindContext returns a child of ctx that [Client.Close] also cancels. The caller must call release.
+func (c *Client) bindContext(ctx context.Context) (bound context.Context, release func()) {
+	bound, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(c.lifetime, cancel)
+	return bound, func() {
+		stop()
+		cancel()
+	}
 }
 
 // Close closes the connections and fails the requests in flight. It always returns nil.
 func (c *Client) Close() error {
+	c.cancel()
 	c.pool.Close()
 	return nil
 }

@@ -6,8 +6,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
+
+// defaultRetryAfter applies to a refusal that names no delay, such as one by the window of this client or of a forwarder.
+const defaultRetryAfter = 200 * time.Millisecond
 
 // Every failed operation matches exactly one of these two with [errors.Is].
 var (
@@ -53,11 +57,13 @@ var causesByCode = map[wire.Code]error{
 type Error struct {
 	Operation   string
 	Bucket, Key string
-	// RetryAfter is how long the cluster asked the client to wait, with [ErrOverloaded].
+	// RetryAfter is how long to wait before the next call. It is positive with [ErrOverloaded].
 	RetryAfter time.Duration
 
 	message string
 	causes  []error
+	// callerErr comes from the caller's reader or writer. Unwrap omits it, because it may wrap another write's outcome.
+	callerErr error
 }
 
 func (e *Error) Error() string {
@@ -68,8 +74,16 @@ func (e *Error) Error() string {
 	return "reelstore: " + subject + ": " + e.message
 }
 
-// Unwrap returns the errors that e matches.
+// Unwrap returns the outcome, the cause and the error of an ended context.
 func (e *Error) Unwrap() []error { return e.causes }
+
+// Is reports whether the error of the caller's reader or writer matches target, unless target is [ErrOutcomeUnknown].
+func (e *Error) Is(target error) bool {
+	return target != ErrOutcomeUnknown && errors.Is(e.callerErr, target)
+}
+
+// As applies [errors.As] to the error of the caller's reader or writer.
+func (e *Error) As(target any) bool { return errors.As(e.callerErr, target) }
 
 // wrapError returns nil if err is nil.
 func wrapError(ctx context.Context, operation, bucket, key string, err error) error {
@@ -80,11 +94,14 @@ func wrapError(ctx context.Context, operation, bucket, key string, err error) er
 	status, isStatus := err.(*wire.Status) //nolint:errorlint // A wrapped status comes from the caller's reader.
 	switch {
 	case !isStatus:
-		wrapped.causes = []error{ErrRefused, err}
+		wrapped.causes, wrapped.callerErr = []error{ErrRefused}, err
 	case status.Code == wire.CodeOutcomeUnknown:
 		wrapped.causes = []error{ErrOutcomeUnknown}
 	default:
 		wrapped.causes, wrapped.RetryAfter = []error{ErrRefused}, time.Duration(status.RetryAfterMicros)*time.Microsecond
+		if status.Code == wire.CodeOverloaded && wrapped.RetryAfter == 0 {
+			wrapped.RetryAfter = clock.AddJitter(defaultRetryAfter)
+		}
 		if cause := causesByCode[status.Code]; cause != nil {
 			wrapped.causes = append(wrapped.causes, cause)
 		}

@@ -37,9 +37,11 @@ type ListItem struct {
 func (c *Client) List(ctx context.Context, bucket string, options *ListOptions) iter.Seq2[ListItem, error] {
 	selected := *cmp.Or(options, &ListOptions{})
 	return func(yield func(ListItem, error) bool) {
+		bound, release := c.bindContext(ctx)
+		defer release()
 		request := dispatch.ListOptions{Prefix: selected.Prefix, Delimiter: selected.Delimiter, StartAfter: selected.StartAfter, Limit: firstPageSize}
 		for {
-			page, err := c.dispatcher.List(ctx, bucket, request)
+			page, err := c.dispatcher.List(bound, bucket, request)
 			if err != nil {
 				yield(ListItem{}, wrapError(ctx, "list", bucket, selected.Prefix, err))
 				return

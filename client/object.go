@@ -17,6 +17,9 @@ const (
 	metadataPrefix       = "x-amz-meta-"
 )
 
+// maxMetadataBytes bounds the names and values of PutOptions.Metadata, without metadataPrefix.
+const maxMetadataBytes = 16 << 10
+
 // Version identifies one write of a key. Versions can be compared with ==. The zero Version names no write.
 type Version struct{ version object.Version }
 
@@ -56,7 +59,9 @@ func createAttributes(contentType string, metadata map[string]string) ([]object.
 	if contentType != "" {
 		values[contentTypeAttribute] = contentType
 	}
+	byteCount := 0
 	for name, value := range metadata {
+		byteCount += len(name) + len(value)
 		if name == "" || strings.ContainsFunc(name, isInvalidInName) {
 			return nil, fmt.Errorf("metadata name %q is invalid: expected ASCII letters, digits, '-', '_' and '.'", name)
 		}
@@ -65,6 +70,9 @@ func createAttributes(contentType string, metadata map[string]string) ([]object.
 			return nil, fmt.Errorf("metadata name %q occurs twice, ignoring case", name)
 		}
 		values[attributeName] = value
+	}
+	if byteCount > maxMetadataBytes {
+		return nil, fmt.Errorf("metadata names and values total %d bytes; the limit is %d", byteCount, maxMetadataBytes)
 	}
 	var attributes []object.Attribute
 	for _, name := range slices.Sorted(maps.Keys(values)) {

@@ -36,6 +36,7 @@ type Object struct {
 	progress *progressWriter // May be nil.
 	ctx      context.Context // io.Reader has no parameter for it.
 	bucket   string
+	release  func() // Releases the context of a chunked body; nil for an inline one.
 }
 
 // inlineBody reads the body of one response, whose buffer a later response reuses after Close.
@@ -67,7 +68,8 @@ func (c *Client) Get(ctx context.Context, bucket, key string, options *GetOption
 		opened.inline.Reset(found.Body)
 		opened.body, opened.inline.buffer = &opened.inline, found.Body
 	} else {
-		opened.body = c.dispatcher.OpenBody(ctx, found, selected)
+		bound, release := c.bindContext(ctx)
+		opened.body, opened.release = c.dispatcher.OpenBody(bound, found, selected), release
 	}
 	if options.OnProgress != nil {
 		opened.progress = &progressWriter{onProgress: options.OnProgress}
@@ -91,6 +93,8 @@ func (c *Client) readEntry(ctx context.Context, bucket, key string, options disp
 	if options.Range.Length < 0 {
 		return nil, wire.NewError(wire.CodeInvalid, "Length %d is negative", options.Range.Length)
 	}
+	ctx, release := c.bindContext(ctx)
+	defer release()
 	return c.dispatcher.Get(ctx, bucket, key, options)
 }
 
@@ -118,4 +122,9 @@ func (o *Object) WriteTo(writer io.Writer) (int64, error) {
 func (o *Object) wrapError(err error) error { return wrapError(o.ctx, "get", o.bucket, o.Key, err) }
 
 // Close ends the download and releases its memory.
-func (o *Object) Close() error { return o.wrapError(o.body.Close()) }
+func (o *Object) Close() error {
+	if o.release != nil {
+		defer o.release()
+	}
+	return o.wrapError(o.body.Close())
+}

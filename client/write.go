@@ -35,7 +35,7 @@ func IfVersion(version Version) Condition {
 // PutOptions modify [Client.Put].
 type PutOptions struct {
 	ContentType string
-	// Metadata appears in the S3 API as x-amz-meta-* headers. Names and values may total 16 KiB.
+	// Metadata appears in the S3 API as x-amz-meta-* headers. Names and values may total 16 KiB, in up to 511 items.
 	Metadata  map[string]string
 	Condition Condition
 	// OnProgress receives the number of bytes read from the body so far, on the goroutine that called Put. Reading runs
@@ -58,6 +58,8 @@ func (c *Client) putObject(ctx context.Context, bucket, key string, body io.Read
 	if body == nil {
 		return ObjectInfo{}, wire.NewError(wire.CodeInvalid, "body is nil")
 	}
+	ctx, release := c.bindContext(ctx)
+	defer release()
 	sizeHint := int64(-1)
 	if sized, hasLength := body.(interface{ Len() int }); hasLength {
 		sizeHint = int64(sized.Len())
@@ -86,9 +88,11 @@ type DeleteOptions struct {
 
 // Delete removes key. Without a condition it also succeeds if the key has no object. options may be nil.
 func (c *Client) Delete(ctx context.Context, bucket, key string, options *DeleteOptions) error {
+	bound, release := c.bindContext(ctx)
+	defer release()
 	err := convertInvalid(object.ValidateKey(key))
 	if err == nil {
-		_, err = c.dispatcher.Write(ctx, bucket, &object.Entry{Key: key, IsTombstone: true}, nil,
+		_, err = c.dispatcher.Write(bound, bucket, &object.Entry{Key: key, IsTombstone: true}, nil,
 			dispatch.WriteOptions{Condition: cmp.Or(options, &DeleteOptions{}).Condition.condition})
 	}
 	return wrapError(ctx, "delete", bucket, key, err)

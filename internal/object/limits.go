@@ -17,7 +17,7 @@ const (
 const (
 	MaxKeyLength       = 1024
 	MaxHiddenKeyLength = 2048
-	MaxAttributeBytes  = 16 << 10
+	MaxAttributeBytes  = 24 << 10 // 16 KiB of user metadata, the prefix of each name, and the content type.
 	MaxAttributeCount  = 512
 	MaxExtentCount     = 10_000
 	MaxObjectSize      = 5 << 40

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,8 @@ import (
 
 const (
 	pingTimeout = time.Second
+	// minPingCount is the number of unanswered pings that fit in Client.RequestTimeout.
+	minPingCount = 6
 	// livenessPeriod is how long after an answer a node receives requests without a ping.
 	livenessPeriod       = 500 * time.Millisecond
 	defaultTimeout       = 15 * time.Second
@@ -30,6 +33,11 @@ const (
 // Client calls administrative operations on any reachable node. It is safe for concurrent use. Its errors are
 // *wire.Status.
 type Client struct {
+	// RequestTimeout, unless 0, bounds each request, retries included. Set it before the first call.
+	RequestTimeout time.Duration
+	// ListKnownAddresses, unless nil, returns further nodes to try. Set it before the first call.
+	ListKnownAddresses func() []string
+
 	transport rpc.Transport
 	addresses []string
 	current   atomic.Pointer[answer]
@@ -37,7 +45,7 @@ type Client struct {
 
 // answer records which node answered last, and when.
 type answer struct {
-	index      int
+	address    string
 	receivedAt time.Time
 }
 
@@ -100,19 +108,48 @@ func callOperation[Reply any](ctx context.Context, client *Client, operation str
 	return reply, nil
 }
 
+// orderAddresses returns the addresses to try, from lastAddress on. With ListKnownAddresses, connected nodes come next,
+// and the order of the others is random, so that silent nodes do not consume the RequestTimeout of every call.
+func (c *Client) orderAddresses(lastAddress string) []string {
+	if c.ListKnownAddresses == nil {
+		first := max(slices.Index(c.addresses, lastAddress), 0)
+		return slices.Concat(c.addresses[first:], c.addresses[:first])
+	}
+	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.addresses, c.ListKnownAddresses()))))
+	rand.Shuffle(len(addresses), func(first, second int) { addresses[first], addresses[second] = addresses[second], addresses[first] })
+	var last, connected, others []string
+	for _, address := range addresses {
+		switch {
+		case address == lastAddress:
+			last = append(last, address)
+		case c.transport.IsConnected(address):
+			connected = append(connected, address)
+		default:
+			others = append(others, address)
+		}
+	}
+	return slices.Concat(last, connected, others)
+}
+
 // callWithFailover tries the nodes in turn. isRepeated reports that an attempt before the last one may have been executed.
 func (c *Client) callWithFailover(ctx context.Context, operation string, request, reply any) (isRepeated bool, err error) {
+	if c.RequestTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.RequestTimeout)
+		defer cancel()
+	}
 	failure := wire.NewError(wire.CodeInvalid, "no node address is configured")
 	last, refusalCount := c.current.Load(), 0
-	for attempt := 0; attempt-refusalCount < passCount*len(c.addresses) && refusalCount < maxRefusalCount; attempt++ {
-		index := (last.index + attempt) % len(c.addresses)
+	addresses := c.orderAddresses(last.address)
+	for attempt := 0; attempt-refusalCount < passCount*len(addresses) && refusalCount < maxRefusalCount; attempt++ {
+		address := addresses[attempt%len(addresses)]
 		// The ping keeps a paused node from consuming the operation's timeout. Later passes omit it, for slow networks.
-		shouldPing := attempt < len(c.addresses) && (attempt > 0 || time.Since(last.receivedAt) > livenessPeriod)
-		isSent, err := c.sendAttempt(ctx, c.addresses[index], shouldPing, operation, request, reply)
+		shouldPing := attempt < len(addresses) && (attempt > 0 || time.Since(last.receivedAt) > livenessPeriod)
+		isSent, err := c.sendAttempt(ctx, address, shouldPing, operation, request, reply)
 		status, isStatus := errors.AsType[*wire.Status](err)
 		switch {
 		case err == nil || isStatus && !isRetryable(status.Code):
-			c.current.Store(&answer{index, time.Now()})
+			c.current.Store(&answer{address, time.Now()})
 			return isRepeated, err
 		case isStatus:
 			failure, refusalCount = status, refusalCount+1
@@ -121,10 +158,10 @@ func (c *Client) callWithFailover(ctx context.Context, operation string, request
 		case errors.Is(err, rpc.ErrUnauthenticated):
 			// Another node may already have received a new access key, so the remaining ones are tried.
 			if refusalCount == 0 {
-				failure = wire.NewError(wire.CodeDenied, "node %s: %v", c.addresses[index], err)
+				failure = wire.NewError(wire.CodeDenied, "node %s: %v", address, err)
 			}
 		case refusalCount == 0 && failure.Code != wire.CodeDenied:
-			failure = wire.NewError(wire.CodeUnavailable, "no node answered %s; the last one tried was %s: %v", operation, c.addresses[index], err)
+			failure = wire.NewError(wire.CodeUnavailable, "no node answered %s; the last one tried was %s: %v", operation, address, err)
 		}
 		isRepeated = isRepeated || isSent && (!isStatus || status.Code != wire.CodeOverloaded)
 		if ctx.Err() != nil {
@@ -136,7 +173,8 @@ func (c *Client) callWithFailover(ctx context.Context, operation string, request
 
 func (c *Client) sendAttempt(ctx context.Context, address string, shouldPing bool, operation string, request, reply any) (isSent bool, err error) {
 	if shouldPing {
-		if err := Send(ctx, c.transport, address, pingTimeout, Envelope{Operation: OperationPing}, struct{}{}, nil); err != nil {
+		timeout := min(pingTimeout, cmp.Or(c.RequestTimeout/minPingCount, pingTimeout))
+		if err := Send(ctx, c.transport, address, timeout, Envelope{Operation: OperationPing}, struct{}{}, nil); err != nil {
 			return false, err
 		}
 	}
