@@ -65,10 +65,10 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	hostname, _ := os.Hostname() // Without one, validation asks for --id.
 	flags.StringVar(&c.NodeID, "id", hostname, "unique and permanent `name` of this node")
 	flags.StringVar(&c.Zone, "zone", "default", "`name` of this node's failure domain")
-	flags.StringVar(&c.DataDirectory, "data-dir", "", "`directory` for this node's data (required)")
-	flags.StringVar(&c.MarkDirectory, "mark-dir", "",
+	flags.Var(dataDirectoryValue{(*pathValue)(&c.DataDirectory)}, "data-dir", "`directory` for this node's data (required)")
+	flags.Var((*pathValue)(&c.MarkDirectory), "mark-dir",
 		"tmpfs `directory` for the high-water mark, or \""+noMarkDirectory+"\" (default /dev/shm/reelstore-UID)")
-	flags.StringVar(&c.SecretFile, "secret-file", "", "`file` that holds the cluster secret, mode 0600 (required)")
+	flags.Var((*pathValue)(&c.SecretFile), "secret-file", "`file` that holds the cluster secret, mode 0600 (required)")
 	flags.StringVar(&c.Address, "address", "127.0.0.1:7400", "`host:port` at which peers and clients reach this node")
 	flags.StringVar(&c.ListenAddress, "listen", "", "`host:port` to bind, if that differs from --address")
 	flags.StringSliceVar(&c.Seeds, "join", nil, "`host:port` of nodes through which to join the cluster")
@@ -80,8 +80,8 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.MaxS3Connections, "s3-max-connections", s3.DefaultMaxConnections, "highest `count` of open S3 connections")
 	flags.DurationVar(&c.MultipartExpiry, "multipart-expiry", multipart.DefaultExpiry, "how long an unfinished multipart upload is kept")
 	flags.StringVar(&c.AdminListenAddress, "admin-listen", "", "`host:port` of the console, metrics and health checks (default off)")
-	flags.StringVar(&c.CertificateFile, "tls-cert-file", "", "PEM certificate chain `file` for HTTPS on the S3 and admin ports")
-	flags.StringVar(&c.KeyFile, "tls-key-file", "", "PEM private key `file` of --tls-cert-file")
+	flags.Var((*pathValue)(&c.CertificateFile), "tls-cert-file", "PEM certificate chain `file` for HTTPS on the S3 and admin ports")
+	flags.Var((*pathValue)(&c.KeyFile), "tls-key-file", "PEM private key `file` of --tls-cert-file")
 	flags.BoolVar(&c.IsPlainHTTPAllowed, "allow-plain-http", false, "serve HTTP without TLS beyond loopback, as behind a proxy")
 
 	c.CacheSize = 256 << 20

@@ -36,12 +36,18 @@ func (c *Config) Load(flags *pflag.FlagSet, path string) error {
 	return fmt.Errorf("%s: line %d: %s: %w", path, lineNumbers[invalid.name], formatKey(invalid.name), invalid.cause)
 }
 
-// applyConfigFile sets flags from the file at path, and returns the line of each key by flag name.
-func applyConfigFile(flags *pflag.FlagSet, path string) (map[string]int, error) {
+// readTextFile returns the content of the file at path in UTF-8, without a byte order mark.
+func readTextFile(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
 	if err == nil {
 		content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	}
+	return content, err
+}
+
+// applyConfigFile sets flags from the file at path, and returns the line of each key by flag name.
+func applyConfigFile(flags *pflag.FlagSet, path string) (map[string]int, error) {
+	content, err := readTextFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read config file: %w", err)
 	}
@@ -95,8 +101,10 @@ func setFlag(flag *pflag.Flag, value any, baseDirectory string) error {
 		text := fmt.Sprint(value)
 		placeholder, _ := pflag.UnquoteUsage(flag)
 		isPath := (placeholder == "file" || placeholder == "directory") && text != "" && text != noMarkDirectory
-		if isPath && !filepath.IsAbs(text) {
-			text = filepath.Join(baseDirectory, text)
+		if isPath && !filepath.IsAbs(text) && !hasTildePrefix(text) { // pathValue refuses a tilde.
+			if text = filepath.Join(baseDirectory, text); hasTildePrefix(text) {
+				text = "./" + text // Join has removed this prefix.
+			}
 		}
 		if err := flag.Value.Set(text); err != nil {
 			return fmt.Errorf("invalid value %q: %w", text, err)

@@ -21,9 +21,11 @@ func TestNodeIDMovesToNewAddressOnlyAfterItsServerHasStopped(t *testing.T) {
 	newAddress, reservation, err := localcluster.ReserveAddress()
 	require.NoError(t, err)
 	defer reservation.Close()
+	command := slices.Clone(original.Command)
+	command[slices.Index(command, "--data-dir")+1] = dataDirectory
 	createSecondServer := func(ctx context.Context) *exec.Cmd {
-		return exec.CommandContext(ctx, original.Command[0], slices.Concat(original.Command[1:],
-			[]string{"--address", newAddress, "--data-dir", dataDirectory, "--mark-dir=none", "--s3-listen=", "--admin-listen="})...)
+		return exec.CommandContext(ctx, command[0], slices.Concat(command[1:],
+			[]string{"--address", newAddress, "--mark-dir=none", "--s3-listen=", "--admin-listen="})...)
 	}
 
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)

@@ -19,7 +19,7 @@ func ReadSecretFile(path string) (auth.Secret, error) {
 		return auth.Secret{}, fmt.Errorf("secret file %s has mode %04o, which opens it to other users: run chmod 600 on it",
 			path, info.Mode().Perm())
 	}
-	content, err := os.ReadFile(path)
+	content, err := readTextFile(path)
 	if err != nil {
 		return auth.Secret{}, fmt.Errorf("read cluster secret: %w", err)
 	}
