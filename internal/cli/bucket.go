@@ -34,7 +34,7 @@ func newBucketCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printMessage(cmd, config, "created bucket %s: %s", config.Name, describeSources(config.Sources))
+		return printConfirmation(cmd, config, "created bucket %s: %s", config.Name, describeSources(config.Sources))
 	})
 	cmd.Flags().StringSliceVar(&nodeIDs, "nodes", nil, "the three `NODE_ID`s that hold the copies (default: the cluster chooses)")
 	cmd.Flags().StringVar(&partitionBy, "partition-by", string(adminapi.PartitionByRange), "`SCHEME` by which the bucket splits: range (of keys) or hash (of each key)")
@@ -76,7 +76,7 @@ func deleteBucket(cmd *cobra.Command, admin *adminapi.Client, arguments []string
 	if err := admin.DeleteBucket(cmd.Context(), arguments[0]); err != nil {
 		return err
 	}
-	return printMessage(cmd, map[string]any{"name": arguments[0], "deleted": true}, "deleted bucket %s", arguments[0])
+	return printConfirmation(cmd, map[string]any{"name": arguments[0], "deleted": true}, "deleted bucket %s", arguments[0])
 }
 
 func verifyBucket(cmd *cobra.Command, admin *adminapi.Client, arguments []string) error {

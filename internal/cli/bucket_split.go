@@ -23,11 +23,11 @@ func newBucketSplitCommand() *cobra.Command {
 			case err != nil:
 				return err
 			case !progress.IsDone:
-				return printMessage(cmd, progress, "splitting bucket %s: %s", request.Name, describeSplitProgress(progress))
+				return printConfirmation(cmd, progress, "splitting bucket %s: %s", request.Name, describeSplitProgress(progress))
 			case request.Key != "":
-				return printMessage(cmd, progress, "bucket %s has %s; one starts at %q", request.Name, formatCount(progress.ServingCount, "partition"), request.Key)
+				return printConfirmation(cmd, progress, "bucket %s has %s; one starts at %q", request.Name, formatCount(progress.ServingCount, "partition"), request.Key)
 			}
-			return printMessage(cmd, progress, "bucket %s has %s", request.Name, formatCount(progress.ServingCount, "partition"))
+			return printConfirmation(cmd, progress, "bucket %s has %s", request.Name, formatCount(progress.ServingCount, "partition"))
 		})
 	cmd.Flags().StringVar(&request.Key, "key", "", "start a partition at `KEY`; in a bucket that is partitioned by hash, at 16 hexadecimal digits")
 	cmd.Flags().IntVar(&request.PartitionCount, "parts", 0, "split until the bucket has `COUNT` partitions of about equal size")

@@ -95,7 +95,7 @@ func newRebalanceCommand() *cobra.Command {
 		case err != nil:
 			return err
 		case request.ShouldCancel:
-			return printMessage(cmd, map[string]any{"cancelled": true}, "cancelled the rebalance")
+			return printConfirmation(cmd, map[string]any{"cancelled": true}, "cancelled the rebalance")
 		}
 		if err := printResult(cmd, plan, func(w io.Writer) { printPlan(w, plan, &request) }); err != nil {
 			return err

@@ -25,7 +25,7 @@ func newRefreshCommand() *cobra.Command {
 		if err := refreshFile(cmd, file, path, slices.Concat(addresses, file.ListAddresses())); err != nil {
 			return err
 		}
-		return printMessage(cmd, map[string]any{"cluster_file": path, "node_count": len(file.Nodes)}, "%s lists %d nodes", path, len(file.Nodes))
+		return printConfirmation(cmd, map[string]any{"cluster_file": path, "node_count": len(file.Nodes)}, "%s lists %d nodes", path, len(file.Nodes))
 	})
 	cmd.Long = `Write the current addresses of all nodes to the cluster file, which keeps its access key. Any key may do this.
 
@@ -80,6 +80,6 @@ func recoverKey(cmd *cobra.Command, addresses []string, options *initOptions) er
 	if err := file.Save(path); err != nil {
 		return fmt.Errorf("access key %s was created, but not saved: %w", key.AccessKey, err)
 	}
-	return printMessage(cmd, map[string]any{"cluster_file": path, "access_key": key.AccessKey},
+	return printConfirmation(cmd, map[string]any{"cluster_file": path, "access_key": key.AccessKey},
 		"wrote the new admin key %s to %s; revoke the lost one with `reelstore key revoke`", key.AccessKey, path)
 }

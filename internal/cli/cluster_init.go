@@ -21,7 +21,7 @@ func createSecret(cmd *cobra.Command, arguments []string) error {
 	if err := server.CreateSecretFile(arguments[0]); err != nil {
 		return err
 	}
-	return printMessage(cmd, map[string]any{"secret_file": arguments[0]}, "wrote a new cluster secret to %s", arguments[0])
+	return printConfirmation(cmd, map[string]any{"secret_file": arguments[0]}, "wrote a new cluster secret to %s", arguments[0])
 }
 
 type initOptions struct {
@@ -105,7 +105,7 @@ func initializeCluster(cmd *cobra.Command, addresses []string, options *initOpti
 	if isCreated {
 		outcome = "created the cluster"
 	}
-	return printMessage(cmd, map[string]any{"created": isCreated, "cluster_file": path, "access_key": file.AccessKey, "node_count": len(file.Nodes)},
+	return printConfirmation(cmd, map[string]any{"created": isCreated, "cluster_file": path, "access_key": file.AccessKey, "node_count": len(file.Nodes)},
 		"%s, with %d nodes; %s", outcome, len(file.Nodes), keyLocation)
 }
 

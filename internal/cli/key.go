@@ -104,7 +104,7 @@ func revokeKey(cmd *cobra.Command, admin *adminapi.Client, arguments []string) e
 	if err := admin.RevokeKey(cmd.Context(), arguments[0]); err != nil {
 		return err
 	}
-	return printMessage(cmd, map[string]any{"access_key": arguments[0], "revoked": true}, "revoked %s", escapeText(arguments[0]))
+	return printConfirmation(cmd, map[string]any{"access_key": arguments[0], "revoked": true}, "revoked %s", escapeText(arguments[0]))
 }
 
 // checkAbsent returns an error if a file exists at path, so that a credential is never overwritten.

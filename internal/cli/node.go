@@ -64,9 +64,9 @@ func newDrainCommand() *cobra.Command {
 			case err != nil:
 				return err
 			case request.ShouldCancel:
-				return printMessage(cmd, progress, "cancelled the drain of %s", request.NodeID)
+				return printConfirmation(cmd, progress, "cancelled the drain of %s", request.NodeID)
 			case shouldNotWait:
-				return printMessage(cmd, progress, "draining %s: %s%s", request.NodeID, describeWork(&progress.WorkProgress), describeSchedule(request.At))
+				return printConfirmation(cmd, progress, "draining %s: %s%s", request.NodeID, describeWork(&progress.WorkProgress), describeSchedule(request.At))
 			}
 			printNote(cmd, "draining %s%s", request.NodeID, describeSchedule(request.At))
 			reporter := newWaitReporter(cmd)
@@ -77,7 +77,7 @@ func newDrainCommand() *cobra.Command {
 			if err := reporter.finishWait(err, "reelstore node drain "+arguments[0]+" --cancel"); err != nil {
 				return err
 			}
-			return printMessage(cmd, progress, "%[1]s is drained; run `reelstore node remove %[1]s` and destroy it", request.NodeID)
+			return printConfirmation(cmd, progress, "%[1]s is drained; run `reelstore node remove %[1]s` and destroy it", request.NodeID)
 		})
 	addWorkFlags(cmd, &request.At, &shouldNotWait, &request.ShouldCancel)
 	return cmd
@@ -87,12 +87,12 @@ func removeNode(cmd *cobra.Command, admin *adminapi.Client, arguments []string) 
 	if err := admin.RemoveNode(cmd.Context(), routing.NodeID(arguments[0])); err != nil {
 		return err
 	}
-	return printMessage(cmd, map[string]any{"node_id": arguments[0], "removed": true}, "removed %s", arguments[0])
+	return printConfirmation(cmd, map[string]any{"node_id": arguments[0], "removed": true}, "removed %s", arguments[0])
 }
 
 func confirmDisk(cmd *cobra.Command, admin *adminapi.Client, arguments []string) error {
 	if err := admin.ConfirmDisk(cmd.Context(), routing.NodeID(arguments[0])); err != nil {
 		return err
 	}
-	return printMessage(cmd, map[string]any{"node_id": arguments[0], "confirmed": true}, "confirmed the disk of %s", arguments[0])
+	return printConfirmation(cmd, map[string]any{"node_id": arguments[0], "confirmed": true}, "confirmed the disk of %s", arguments[0])
 }

@@ -48,6 +48,7 @@ func newObjectCommand(usage, summary string, action objectAction) *cobra.Command
 		}
 		defer pool.Close()
 		session.transport, session.admin = pool, adminapi.NewClient(pool, file.ListAddresses())
+		session.admin.RequestTimeout = session.timeout
 		session.Dispatcher = dispatch.New(dispatch.Options{Transport: pool, Seeds: file.ListAddresses(), Timeout: session.timeout})
 		if err := action(cmd, &session, arguments[1:]); err != nil {
 			return fmt.Errorf("%s %s: %w", cmd.Name(), escapeText(arguments[0]), err)
@@ -102,7 +103,7 @@ func newRemoveCommand() *cobra.Command {
 		if _, err := session.Write(cmd.Context(), session.bucket, tombstone, nil, dispatch.WriteOptions{}); err != nil {
 			return err
 		}
-		return printMessage(cmd, map[string]any{"bucket": session.bucket, "key": session.key, "deleted": true},
+		return printConfirmation(cmd, map[string]any{"bucket": session.bucket, "key": session.key, "deleted": true},
 			"deleted %s", escapeText(session.bucket+"/"+session.key))
 	})
 }

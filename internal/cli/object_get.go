@@ -33,17 +33,28 @@ func newGetCommand() *cobra.Command {
 			body := session.OpenBody(cmd.Context(), found, selected)
 			defer body.Close()
 			download := func(output io.Writer) error { return copyWithProgress(cmd, output, body, end-start) }
-			if len(arguments) == 0 || arguments[0] == standardStream {
+			if len(arguments) == 0 || arguments[0] == standardStream || isSameFile(arguments[0], cmd.OutOrStdout()) {
 				return download(cmd.OutOrStdout())
 			}
 			if err := replaceFile(arguments[0], download); err != nil {
 				return err
 			}
-			return printMessage(cmd, describeEntry(session.bucket, &found.Entry), "wrote %s to %s", formatBytes(end-start), escapeText(arguments[0]))
+			return printConfirmation(cmd, describeEntry(session.bucket, &found.Entry), "wrote %s to %s", formatBytes(end-start), escapeText(arguments[0]))
 		})
 	cmd.Flags().Int64Var(&selected.Offset, "offset", 0, "first `byte` to read; a negative value counts from the end")
 	cmd.Flags().Int64Var(&selected.Length, "length", 0, "`count` of bytes to read (default: up to the end)")
 	return cmd
+}
+
+// isSameFile reports whether path names the file that output writes, as /dev/stdout does.
+func isSameFile(path string, output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return false
+	}
+	pathInfo, pathErr := os.Stat(path)
+	outputInfo, outputErr := file.Stat()
+	return pathErr == nil && outputErr == nil && os.SameFile(pathInfo, outputInfo)
 }
 
 func copyWithProgress(cmd *cobra.Command, output io.Writer, body io.Reader, size int64) error {

@@ -73,6 +73,6 @@ func putObject(cmd *cobra.Command, session *objectSession, body io.Reader, size 
 	}
 	stored := entry
 	stored.Version, stored.ModifiedAt = result.Version, result.ModifiedAt
-	return printMessage(cmd, describeEntry(session.bucket, &stored), "stored %s (%s, ETag %s)",
+	return printConfirmation(cmd, describeEntry(session.bucket, &stored), "stored %s (%s, ETag %s)",
 		escapeText(session.bucket+"/"+session.key), formatBytes(stored.Size), stored.GetETag())
 }

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"strconv"
 	"strings"
+	"syscall"
 	"text/tabwriter"
 	"time"
 	"unicode/utf8"
@@ -40,6 +42,18 @@ func printResult(cmd *cobra.Command, value any, printText func(w io.Writer)) err
 // printMessage writes value as JSON if --json was given, and one formatted line otherwise.
 func printMessage(cmd *cobra.Command, value any, format string, arguments ...any) error {
 	return printResult(cmd, value, func(w io.Writer) { fmt.Fprintf(w, format+"\n", arguments...) })
+}
+
+// printConfirmation is printMessage for a change that has taken effect. If standard output fails, the line goes to
+// standard error and the result is still nil, because exit code 1 would report the change as refused.
+func printConfirmation(cmd *cobra.Command, value any, format string, arguments ...any) error { //nolint:unparam // A command returns the result.
+	brokenPipes := make(chan os.Signal, 1)
+	signal.Notify(brokenPipes, syscall.SIGPIPE) // A write to a closed pipe then fails without ending the process.
+	defer signal.Stop(brokenPipes)
+	if err := printMessage(cmd, value, format, arguments...); err != nil {
+		printNote(cmd, "%s; the result could not be printed: %v", fmt.Sprintf(format, arguments...), err)
+	}
+	return nil
 }
 
 func isTerminal(stream any) bool {

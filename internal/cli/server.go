@@ -21,6 +21,9 @@ func newServerCommand() *cobra.Command {
 			return err
 		}
 		if isCheckOnly {
+			if _, err := server.ReadSecretFile(config.SecretFile); err != nil {
+				return err
+			}
 			return printSettings(cmd, settings)
 		}
 		server.ConfigureGarbageCollector(&config)
@@ -30,7 +33,7 @@ func newServerCommand() *cobra.Command {
   reelstore server --id s17 --zone b --address 10.0.0.17:7400 --data-dir /var/lib/reelstore \
     --secret-file cluster.secret --join 10.0.0.1:7400`
 	cmd.Flags().StringVar(&configPath, "config", "", "TOML `file` whose keys are these flags, such as data_dir; flags override it")
-	cmd.Flags().BoolVar(&isCheckOnly, "check", false, "validate and print the settings, and exit")
+	cmd.Flags().BoolVar(&isCheckOnly, "check", false, "validate the settings and the secret file, print the settings, and exit")
 	cmd.Flags().AddFlagSet(settings)
 	return cmd
 }
