@@ -18,8 +18,8 @@ import (
 
 const (
 	pingTimeout = time.Second
-	// minPingCount is the number of unanswered pings that fit in Client.RequestTimeout.
-	minPingCount = 6
+	// maxExtraAddressCount bounds how many more nodes a call tries with Client.ListKnownAddresses.
+	maxExtraAddressCount = 6
 	// livenessPeriod is how long after an answer a node receives requests without a ping.
 	livenessPeriod       = 500 * time.Millisecond
 	defaultTimeout       = 15 * time.Second
@@ -33,8 +33,6 @@ const (
 // Client calls administrative operations on any reachable node. It is safe for concurrent use. Its errors are
 // *wire.Status.
 type Client struct {
-	// RequestTimeout, unless 0, bounds each request, retries included. Set it before the first call.
-	RequestTimeout time.Duration
 	// ListKnownAddresses, unless nil, returns further nodes to try. Set it before the first call.
 	ListKnownAddresses func() []string
 
@@ -109,7 +107,7 @@ func callOperation[Reply any](ctx context.Context, client *Client, operation str
 }
 
 // orderAddresses returns the addresses to try, from lastAddress on. With ListKnownAddresses, connected nodes come next,
-// and the order of the others is random, so that silent nodes do not consume the RequestTimeout of every call.
+// and then a random sample of the others.
 func (c *Client) orderAddresses(lastAddress string) []string {
 	if c.ListKnownAddresses == nil {
 		first := max(slices.Index(c.addresses, lastAddress), 0)
@@ -128,16 +126,11 @@ func (c *Client) orderAddresses(lastAddress string) []string {
 			others = append(others, address)
 		}
 	}
-	return slices.Concat(last, connected, others)
+	return slices.Concat(last, connected, others)[:min(len(addresses), len(c.addresses)+maxExtraAddressCount)]
 }
 
 // callWithFailover tries the nodes in turn. isRepeated reports that an attempt before the last one may have been executed.
 func (c *Client) callWithFailover(ctx context.Context, operation string, request, reply any) (isRepeated bool, err error) {
-	if c.RequestTimeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, c.RequestTimeout)
-		defer cancel()
-	}
 	failure := wire.NewError(wire.CodeInvalid, "no node address is configured")
 	last, refusalCount := c.current.Load(), 0
 	addresses := c.orderAddresses(last.address)
@@ -173,8 +166,7 @@ func (c *Client) callWithFailover(ctx context.Context, operation string, request
 
 func (c *Client) sendAttempt(ctx context.Context, address string, shouldPing bool, operation string, request, reply any) (isSent bool, err error) {
 	if shouldPing {
-		timeout := min(pingTimeout, cmp.Or(c.RequestTimeout/minPingCount, pingTimeout))
-		if err := Send(ctx, c.transport, address, timeout, Envelope{Operation: OperationPing}, struct{}{}, nil); err != nil {
+		if err := Send(ctx, c.transport, address, pingTimeout, Envelope{Operation: OperationPing}, struct{}{}, nil); err != nil {
 			return false, err
 		}
 	}
