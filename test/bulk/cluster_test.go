@@ -1,4 +1,5 @@
-// Package bulk runs real dispatchers, transports and admission controllers against a saturated bucket, in virtual time.
+// Package bulk runs real dispatchers, transports and admission controllers against a saturated bucket and over slow links, in
+// virtual time.
 package bulk
 
 import (
@@ -62,17 +63,25 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T) *cluster {
+	c := createCluster(t)
+	for _, address := range sourceAddresses {
+		c.startSource(address)
+	}
+	t.Cleanup(func() { c.isStopped.Store(true) })
+	return c
+}
+
+// createCluster starts no server.
+func createCluster(t *testing.T) *cluster {
 	time.Sleep(100 * 365 * 24 * time.Hour) // The virtual clock starts before the epoch of package rpc.
 	c := &cluster{t: t, secret: auth.GenerateSecret(), listeners: map[string]*pipeListener{}}
 	var destinations []routing.Destination
 	for _, address := range sourceAddresses {
 		destinations = append(destinations, routing.Destination{NodeID: routing.NodeID(address[:1]), Address: address})
-		c.startSource(address)
 	}
 	var err error
 	c.config, err = routing.NewConfig(7, bucketName, 1, destinations, 0)
 	require.NoError(t, err)
-	t.Cleanup(func() { c.isStopped.Store(true) })
 	return c
 }
 
@@ -94,17 +103,20 @@ func (c *cluster) startSource(address string) {
 		}
 		call.Respond(wire.EncodeResponse(c.createReply(call), nil))
 	}})
-	server, err := rpc.NewServer(rpc.ServerOptions{Secret: c.secret, Handler: bulkGate{controller}, IsPlaintext: true,
-		LookupAccessSecret: func(string) (string, bool, error) { return secretKey, true, nil }})
+	c.t.Cleanup(controller.Close)
+	c.startServer(address, rpc.ServerOptions{Handler: bulkGate{controller}})
+}
+
+func (c *cluster) startServer(address string, options rpc.ServerOptions) {
+	options.Secret, options.IsPlaintext = c.secret, true
+	options.LookupAccessSecret = func(string) (string, bool, error) { return secretKey, true, nil }
+	server, err := rpc.NewServer(options)
 	require.NoError(c.t, err)
 	listener := &pipeListener{connections: make(chan net.Conn)}
 	listener.ctx, listener.cancel = context.WithCancel(context.Background())
 	c.listeners[address] = listener
 	go func() { assert.NoError(c.t, server.Serve(listener)) }()
-	c.t.Cleanup(func() {
-		require.NoError(c.t, server.Close())
-		controller.Close()
-	})
+	c.t.Cleanup(func() { require.NoError(c.t, server.Close()) })
 }
 
 func (c *cluster) createReply(call *rpc.Call) *wire.Reply {
@@ -132,12 +144,16 @@ func (c *cluster) dialSource(ctx context.Context, address string) (net.Conn, err
 
 // createDispatcher returns a client, or a forwarding node if options has a LocalAddress.
 func (c *cluster) createDispatcher(options dispatch.Options) *dispatch.Dispatcher {
+	return c.createDispatcherWithDialer(options, c.dialSource)
+}
+
+func (c *cluster) createDispatcherWithDialer(options dispatch.Options, dial func(context.Context, string) (net.Conn, error)) *dispatch.Dispatcher {
 	credentials, err := rpc.NewClientCredentials(c.secret.GetCACertificate(), accessKey, secretKey)
 	require.NoError(c.t, err)
 	if options.LocalAddress != "" {
 		credentials = rpc.NewPeerCredentials(c.secret)
 	}
-	pool := rpc.NewPool(rpc.PoolOptions{Credentials: credentials, IsPlaintext: true, Dial: c.dialSource})
+	pool := rpc.NewPool(rpc.PoolOptions{Credentials: credentials, IsPlaintext: true, Dial: dial, MaxConnections: options.ConnectionLimit})
 	c.t.Cleanup(pool.Close)
 	options.Transport = pool
 	options.Lookup = func(context.Context, wire.LookupRequest) (*routing.Config, error) { return c.config, nil }

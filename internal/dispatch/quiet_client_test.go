@@ -1,0 +1,47 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/knownbug"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const quietClientIssue = "A quiet Go client fails for 10 s or more beside a healthy quorum"
+
+func TestQuietClientForwardsThroughTheDestinationOfAMove(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		var err error
+		cluster.config, err = cluster.config.StartMove("a", createDestination("h"), time.Now().Add(time.Hour).UnixNano(), 0)
+		require.NoError(t, err)
+		dispatcher := cluster.createDispatcher(Options{ConnectionLimit: 4})
+		measureGet(t, dispatcher)
+		dispatcher.dialBudget.recordFailure(wire.CodeOverloaded, new(attemptResult), time.Now())
+		_, err = dispatcher.Get(t.Context(), testBucket, "key", GetOptions{})
+		knownbug.ExpectFailure(t, quietClientIssue, func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+// The client's node h and its seeds are in the zone of source c.
+func TestQuietClientLeavesASilentZone(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		failureCount := 0
+		for range 50 {
+			cluster.script = nil
+			transport := &handshakingTransport{Transport: &connection{cluster: cluster}}
+			dispatcher := New(Options{Transport: transport, Seeds: []string{"h"}, ConnectionLimit: 4})
+			measureGet(t, dispatcher)
+			time.Sleep(time.Minute)
+			dispatcher.options.Seeds = []string{"f", "g", "h"}
+			cluster.script = answerFrom(scriptedAnswer{isSilent: true}, "c", "f", "g", "h")
+			if _, err := dispatcher.Get(t.Context(), testBucket, "key", GetOptions{}); err != nil {
+				failureCount++
+			}
+			time.Sleep(time.Minute)
+		}
+		knownbug.AllowFailure(t, quietClientIssue, func(t require.TestingT) { require.Zero(t, failureCount) })
+	})
+}
