@@ -8,5 +8,5 @@ requests still failed after 60 to 90 s. With a high limit, all succeeded within 
 **Cause.** Each dial evicts an idle connection, often another phone's only one. That phone dials up to four nodes, because they greet
 late, so each eviction causes several more. Admission sees no queue, and does not limit the accepts.
 
-**Test.** `TestPhonesRecoverNearTheConnectionLimit` in `test/bulk` has a tenth of the phones, in virtual time. About 8% of its reads
+**Test.** `TestPhonesRecoverNearTheConnectionLimit` in `test/bulk` has a tenth of the phones, in virtual time. About 12% of its reads
 fail, and none with a limit of 4,000.

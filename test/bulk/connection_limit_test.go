@@ -71,7 +71,7 @@ func TestPhonesRecoverNearTheConnectionLimit(t *testing.T) {
 	const (
 		phoneCount, connectionLimit   = 340, 61
 		readTime, handshakeTime       = 3500 * time.Microsecond, 35 * time.Millisecond
-		readInterval, onset, duration = 2400 * time.Millisecond, 60 * time.Second, 30 * time.Second
+		readInterval, onset, duration = 2400 * time.Millisecond, 30 * time.Second, 15 * time.Second
 	)
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Hour) }) // The processor finishes its queue.

@@ -18,18 +18,13 @@ import (
 )
 
 const (
-	segmentSize = 4 << 10
+	segmentSize = 16 << 10
 	// dialSize is the bytes that delay a dial, as the queue of a busy link does.
-	dialSize = 4 * segmentSize
+	dialSize = segmentSize
 )
 
 // link is the bandwidth that all connections of one client share, in each direction.
 type link struct{ upstream, downstream *rate.Limiter }
-
-func (l link) setRate(bytesPerSecond int) {
-	l.upstream.SetLimit(rate.Limit(bytesPerSecond))
-	l.downstream.SetLimit(rate.Limit(bytesPerSecond))
-}
 
 func waitForTransit(limiter *rate.Limiter, byteCount int) {
 	time.Sleep(limiter.ReserveN(time.Now(), byteCount).Delay())
@@ -57,7 +52,7 @@ func (c limitedConn) Write(data []byte) (total int, err error) {
 }
 
 // createLimitedClient returns a client with the default options, whose link carries bytesPerSecond.
-func (c *cluster) createLimitedClient(bytesPerSecond int) (*dispatch.Dispatcher, link) {
+func (c *cluster) createLimitedClient(bytesPerSecond int) *dispatch.Dispatcher {
 	shared := link{rate.NewLimiter(rate.Limit(bytesPerSecond), dialSize), rate.NewLimiter(rate.Limit(bytesPerSecond), dialSize)}
 	return c.createDispatcherWithDialer(dispatch.Options{ConnectionLimit: 256, Seeds: sourceAddresses}, func(ctx context.Context, address string) (net.Conn, error) {
 		waitForTransit(shared.downstream, dialSize)
@@ -66,7 +61,7 @@ func (c *cluster) createLimitedClient(bytesPerSecond int) (*dispatch.Dispatcher,
 			return nil, err
 		}
 		return limitedConn{conn, shared}, nil
-	}), shared
+	})
 }
 
 type handlerFunc func(*rpc.Call)

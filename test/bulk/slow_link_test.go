@@ -70,9 +70,9 @@ func TestTransfersSucceedOnLimitedLink(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithIdleSources(t, rpc.ServerOptions{}, func(t *testing.T, c *cluster) {
-				fastClient, _ := c.createLimitedClient(1e9)
+				fastClient := c.createLimitedClient(1e9)
 				require.NoError(t, testCase.transfer(t.Context(), fastClient, testCase.size))
-				client, _ := c.createLimitedClient(testCase.bytesPerSecond)
+				client := c.createLimitedClient(testCase.bytesPerSecond)
 				err := runTransfers(t.Context(), client, testCase.transfer, testCase.count, testCase.size)
 				knownbug.AllowFailure(t, slowLinkIssue, func(t require.TestingT) { require.NoError(t, err) })
 			})
@@ -85,7 +85,7 @@ func TestUploadsOfMorePhonesThanTheReceiveBudgetHoldsSucceed(t *testing.T) {
 	runWithIdleSources(t, rpc.ServerOptions{MaxBufferedBytes: 3 * rpc.MaxFrameSize}, func(t *testing.T, c *cluster) {
 		var uploads errgroup.Group
 		for range 48 {
-			phone, _ := c.createLimitedClient(125e3)
+			phone := c.createLimitedClient(125e3)
 			uploads.Go(func() error { return uploadZeros(t.Context(), phone, object.ChunkSize) })
 			time.Sleep(30 * time.Millisecond)
 		}
