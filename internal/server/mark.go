@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"syscall"
 
 	"github.com/reelhouse/reelstore/internal/storage"
@@ -51,11 +52,34 @@ func openMark(config *Config, logger *slog.Logger) (storage.Mark, func() error, 
 	if markDirectory == noMarkDirectory {
 		return new(storage.MemoryMark), func() error { return nil }, nil
 	}
-	mark, err := storage.OpenFileMark(GetMarkPath(markDirectory, config.NodeID, config.DataDirectory))
+	path := GetMarkPath(markDirectory, config.NodeID, config.DataDirectory)
+	if err := removeOtherMarks(path, config.NodeID); err != nil {
+		return nil, nil, err
+	}
+	mark, err := storage.OpenFileMark(path)
 	if err != nil {
 		return nil, nil, err
 	}
 	return mark, mark.Close, nil
+}
+
+// removeOtherMarks deletes the marks beside path that nodeID has left for other data directories. Each would still prove
+// its disk current after this run has made that disk outdated.
+func removeOtherMarks(path, nodeID string) error {
+	directory, ownName := filepath.Split(path)
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return fmt.Errorf("list the marks: %w", err)
+	}
+	pattern := regexp.MustCompile("^" + regexp.QuoteMeta(nodeID) + `-[0-9a-f]{16}\.mark$`)
+	for _, entry := range entries {
+		if entry.Name() != ownName && pattern.MatchString(entry.Name()) {
+			if err := storage.RemoveFileMark(filepath.Join(directory, entry.Name())); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // prepareMarkDirectory returns a directory whose files cannot be restored together with the data, or noMarkDirectory.

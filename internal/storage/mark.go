@@ -104,6 +104,21 @@ func OpenFileMark(path string) (*FileMark, error) {
 	return mark, nil
 }
 
+// RemoveFileMark deletes the mark at path, unless a process has it open.
+func RemoveFileMark(path string) error {
+	file, err := os.Open(path)
+	if err == nil {
+		defer file.Close()
+		if err = unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB); err == nil {
+			err = os.Remove(path)
+		}
+	}
+	if err == nil || errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.EWOULDBLOCK) {
+		return nil
+	}
+	return fmt.Errorf("remove mark %s: %w", path, err)
+}
+
 // mapMarkFile locks file and maps it through a second descriptor. A mapping can outlive a killed process for a moment,
 // and would keep the lock of its descriptor.
 func mapMarkFile(file *os.File) ([]byte, error) {

@@ -1,0 +1,61 @@
+package server
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/storage"
+)
+
+// createMarkDirectory returns an empty directory on tmpfs.
+func createMarkDirectory(t *testing.T) string {
+	parent, err := PrepareDefaultMarkDirectory()
+	if err != nil {
+		t.Skipf("no tmpfs for marks: %v", err)
+	}
+	directory, err := os.MkdirTemp(parent, "test-")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	return directory
+}
+
+// getIncarnation opens and closes the store of config with its mark.
+func getIncarnation(t *testing.T, config Config) uint64 {
+	mark, closeMark, err := openMark(&config, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, closeMark()) }()
+	store, err := storage.Open(storage.Options{Directory: config.DataDirectory, NodeID: "node", Mark: mark})
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+	return uint64(store.GetIdentity().Incarnation)
+}
+
+func TestDiskIsUnprovenAfterItsNodeRanOnAnotherPath(t *testing.T) {
+	original := Config{NodeID: "node", DataDirectory: t.TempDir(), MarkDirectory: createMarkDirectory(t)}
+	incarnation := getIncarnation(t, original)
+	require.Equal(t, incarnation, getIncarnation(t, original))
+	replacement := original
+	replacement.DataDirectory = t.TempDir()
+	getIncarnation(t, replacement)
+	require.NotEqual(t, incarnation, getIncarnation(t, original))
+}
+
+func TestStartKeepsMarksOfOtherNodesAndRunningServers(t *testing.T) {
+	directory := createMarkDirectory(t)
+	openNodeMark := func(nodeID, dataDirectory string) func() error {
+		_, closeMark, err := openMark(&Config{NodeID: nodeID, DataDirectory: dataDirectory, MarkDirectory: directory}, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		return closeMark
+	}
+	require.NoError(t, openNodeMark("node-1", "/data/stopped")())
+	closeRunning := openNodeMark("node", "/data/running")
+	require.NoError(t, openNodeMark("node", "/data/new")())
+	require.NoError(t, closeRunning())
+	paths, err := filepath.Glob(filepath.Join(directory, "*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 3)
+}
