@@ -57,6 +57,8 @@ type identityFile struct {
 	Generation    uint64 // Rises with every write.
 	// NeedsChunkCheck is set from untraced damage until markMissingChunks has finished.
 	NeedsChunkCheck bool
+	// UncheckedSegment is the newest segment at a start without proof, until finishBodyCheck has read it. Otherwise it is 0.
+	UncheckedSegment seglog.SegmentID `json:",omitempty"`
 	// HasSegmentList is false while the log has only counted its deleted segments, as in formats 1 and 2.
 	HasSegmentList bool
 	// EndPositions are the log positions at which the incarnations in Lineage ended. Formats 1 and 2 recorded none.

@@ -17,7 +17,7 @@ import (
 
 // Pages that a failed fsync has left in the cache must not be read or written again.
 func TestOpenEvictsNewestSegmentFromPageCache(t *testing.T) {
-	options := Options{Directory: t.TempDir(), NodeID: "node-1", SegmentBytes: 8 << 20, ReserveBytes: 1 << 20}
+	options := Options{Directory: t.TempDir(), NodeID: "node-1", SegmentBytes: 8 << 20, ReserveBytes: 1 << 20, Mark: new(MemoryMark)}
 	var filesystem unix.Statfs_t
 	require.NoError(t, unix.Statfs(options.Directory, &filesystem))
 	if filesystem.Type == unix.TMPFS_MAGIC {

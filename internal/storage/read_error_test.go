@@ -124,6 +124,11 @@ func TestBadSectorAtTheEndOfTheLogStartsNewSegment(t *testing.T) {
 
 				fault.isFailing.Store(nil)
 				f.rebuildIndex()
+				if !isCrash { // The index had the row, so the start found its body unreadable.
+					isRepaired, err := f.RereadBody(testSource, "last", object.ChunkID{})
+					require.NoError(t, err)
+					require.True(t, isRepaired)
+				}
 				f.requireBody("last", []byte("body"))
 				f.requireBody("later", []byte("later"))
 			})

@@ -150,6 +150,9 @@ func (r *recovery) setStanding(standing diskStanding, end checkpoint) error {
 	if r.standing = standing; standing == diskProven {
 		return nil
 	}
+	if r.identity.UncheckedSegment == 0 && len(r.segments) > 0 {
+		r.identity.UncheckedSegment = slices.Max(r.segments)
+	}
 	r.identity.startIncarnation(standing, end)
 	return r.saveIdentity()
 }

@@ -107,6 +107,9 @@ func Open(options Options) (*Store, error) {
 	if err = r.finishSegmentCheck(); err == nil {
 		err = s.finishChunkCheck()
 	}
+	if err == nil {
+		err = s.finishBodyCheck()
+	}
 	if err != nil {
 		s.stopPipeline()
 		return nil, fmt.Errorf("open store in %s: %w", options.Directory, errors.Join(err, s.closeFiles()))
