@@ -10,6 +10,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // The entry of a chunked write reaches only a, where a chunk is then damaged. The other copies of that chunk have expired.
@@ -34,8 +35,11 @@ func TestDamagedObjectDoesNotStallForcedRecovery(t *testing.T) {
 				put := s.newPut(testKey)
 				put.isChunked = isChunked
 				s.writeOn(put, "a", "b", "c")
+				// The scrubber starts at a random time, and c must not repair the body while b still has it.
+				repairs := s.network.rejectMessages(matchRequests(wire.MethodBackfill, wire.MethodBackfillChunk), matchSender("c"), matchBucket(s.partitionID))
 				s.corruptBody("c", put.content.splitBody()[0])
 				s.loseTwoDisks(false)
+				repairs.releaseMessages()
 				require.NoError(s.t, s.forceRecovery("c", "d", "e"))
 				s.waitForSources("cde")
 				s.requireReadRefused()
