@@ -149,6 +149,7 @@ func (f indexFS) Remove(name string) error {
 	err := f.FS.Remove(name)
 	if err == nil && statErr == nil && strings.HasSuffix(name, ".sst") {
 		f.store.counters.tableBytes.Add(-info.Size())
+		f.store.measureSpace() // The last measurement, during the compaction, counted both its input and its output.
 	}
 	return err
 }
