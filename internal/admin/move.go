@@ -30,8 +30,10 @@ func (s *Service) moveBucket(ctx context.Context, _ caller, request *adminapi.Mo
 		return nil, err
 	}
 	pollNodes := sync.OnceFunc(func() { s.pollBeforePlacement(ctx) })
+	var yielded sync.Map // Its keys are the IDs of the partitions whose last plan yielded to a split.
 	configs, err := s.proposeMoves(ctx, request, func(current *routing.Config) (*routing.Config, error) {
 		now := s.options.Clock().UnixNano()
+		yielded.Delete(current.PartitionID)
 		switch err := checkMove(current, request); {
 		case err != nil || current.IsSplitting():
 			return nil, err
@@ -39,6 +41,9 @@ func (s *Service) moveBucket(ctx context.Context, _ caller, request *adminapi.Mo
 			// An unchanged successor fences the proposal of an abandoned command.
 			rescheduled, err := placer.PlanReschedule(current.Move, switchAt, now)(current)
 			return cmp.Or(rescheduled, current.CreateSuccessor()), err
+		case s.placer.ShouldYieldToSplit(current):
+			yielded.Store(current.PartitionID, true)
+			return nil, nil
 		}
 		destination, err := s.chooseMoveDestination(ctx, current, request, pollNodes)
 		if err != nil {
@@ -56,8 +61,9 @@ func (s *Service) moveBucket(ctx context.Context, _ caller, request *adminapi.Mo
 	var started []*routing.Config
 	reply := new(adminapi.MoveReply)
 	for _, config := range configs {
+		_, hasYielded := yielded.Load(config.PartitionID)
 		switch child := config.GetCarriedChild(); {
-		case config.IsSplitting() && holdsCopy(config, request.From):
+		case hasYielded || config.IsSplitting() && holdsCopy(config, request.From):
 			reply.Splitting = append(reply.Splitting, config.Interval)
 		case isRepeatedMove(config, request):
 			started = append(started, config)

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/replica"
@@ -143,16 +142,7 @@ func (t transfer) waitForBandwidth(ctx context.Context, byteCount int64) error {
 	if err := t.yieldForWork(ctx, byteCount); err != nil {
 		return err
 	}
-	// Limiter.WaitN would fail at once if ctx had a deadline before the end of the wait.
-	reservation := t.limiter.ReserveN(time.Now(), min(int(byteCount), t.limiter.Burst()))
-	if delay := reservation.Delay(); delay > 0 {
-		t.regulator.recordBandwidthDelay()
-		if err := clock.Sleep(ctx, delay); err != nil {
-			reservation.Cancel()
-			return err
-		}
-	}
-	return nil
+	return t.reserveBandwidth(ctx, byteCount)
 }
 
 // listSources returns the transfer's source, and then the other members, which can replace what it holds damaged.

@@ -8,11 +8,11 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/peer"
@@ -45,13 +45,13 @@ type sourceSink interface {
 
 // Puller runs a node's background transfers.
 type Puller struct {
-	caller   *peer.Caller
-	replicas *replica.Registry
-	logger   *slog.Logger
-	yield    func(context.Context) error
-	limiter  *rate.Limiter
-	memory   *semaphore.Weighted
-	buckets  sync.Map // Of *bucketState, by routing.PartitionID.
+	caller    *peer.Caller
+	replicas  *replica.Registry
+	logger    *slog.Logger
+	yield     func(context.Context) error
+	bandwidth atomic.Pointer[bandwidthLimit] // nil without a limit.
+	memory    *semaphore.Weighted
+	buckets   sync.Map // Of *bucketState, by routing.PartitionID.
 
 	deleteCursors sync.Map // Of wire.Cursor, by deleteCursorKey.
 	// awaitedBlobs holds an *awaitedBlobs by routing.PartitionID, from which an interrupted Sync resumes.
@@ -60,17 +60,7 @@ type Puller struct {
 
 // NewPuller returns a Puller that calls yield before each large transfer, to leave room for clients' requests.
 func NewPuller(caller *peer.Caller, replicas *replica.Registry, logger *slog.Logger, yield func(context.Context) error) *Puller {
-	return &Puller{caller: caller, replicas: replicas, logger: logger, yield: yield,
-		limiter: rate.NewLimiter(rate.Inf, maxBatchBytes+object.ChunkSize), memory: semaphore.NewWeighted(maxFetchedBytes)}
-}
-
-// SetBandwidthLimit bounds the bytes per second that this node pulls. 0 removes the limit.
-func (p *Puller) SetBandwidthLimit(bytesPerSecond int64) {
-	if bytesPerSecond <= 0 {
-		p.limiter.SetLimit(rate.Inf)
-	} else {
-		p.limiter.SetLimit(rate.Limit(bytesPerSecond))
-	}
+	return &Puller{caller: caller, replicas: replicas, logger: logger, yield: yield, memory: semaphore.NewWeighted(maxFetchedBytes)}
 }
 
 // newRequest returns a request of a transfer to the source at index.

@@ -115,9 +115,7 @@ func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
 	current := p.adoptRebalance(snapshot)
 
 	p.mutex.Lock()
-	decisions := newPass(snapshot, p.GetLimits(), &p.memory, func(partitionID routing.PartitionID) bool {
-		return time.Since(p.failures[partitionID].failedAt) < retryDelay
-	})
+	decisions := newPass(snapshot, p.GetLimits(), &p.memory, p.isDeferred)
 	hasWork = decisions.planEvacuations()
 	p.splitWaitReasons = map[routing.PartitionID]string{}
 	for _, record := range splitRecords {
@@ -149,6 +147,11 @@ func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
 	}
 	p.finishSplitRecords(ctx, splitRecords, snapshot)
 	return hasWork || current != nil || decisions.hasPolicyWork
+}
+
+// isDeferred reports whether a proposal to the partition failed within retryDelay. The caller holds p.mutex.
+func (p *Placer) isDeferred(partitionID routing.PartitionID) bool {
+	return time.Since(p.failures[partitionID].failedAt) < retryDelay
 }
 
 // proposeActions proposes the actions concurrently and returns the first error.

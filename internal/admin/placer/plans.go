@@ -46,10 +46,11 @@ func PlanAbort(move routing.MoveRecord, reason string, now int64) func(*routing.
 }
 
 // PlanReschedule returns a plan for Reconfigurer.Propose that makes move switch at switchAt, or at once if that has
-// passed. The plan does nothing if the move has switched or already has that schedule.
+// passed. The plan does nothing if the move has switched or already has that schedule. It also clears a schedule that is due
+// at now, because the destination's clock may be behind.
 func PlanReschedule(move routing.MoveRecord, switchAt, now int64) func(*routing.Config) (*routing.Config, error) {
 	return func(current *routing.Config) (*routing.Config, error) {
-		if !isRunning(current, move) || current.IsJoint() || current.Move.ScheduledAt == switchAt || switchAt <= now && !IsScheduled(current, now) {
+		if !isRunning(current, move) || current.IsJoint() || current.Move.ScheduledAt == switchAt || switchAt <= now && !IsScheduled(current, 0) {
 			return nil, nil
 		}
 		rescheduled := *current

@@ -32,15 +32,13 @@ type plannedMove struct {
 	started *routing.Config // A config in which the move is running, or nil before it starts.
 }
 
-// PlanRebalance returns the plan for snapshot. It leaves out the nodes that are down, dead or draining, and the system
-// bucket, which would outweigh the users' buckets in a cluster that holds little data.
+// PlanRebalance returns the plan for snapshot. It leaves out the nodes that are down, dead or draining. The system bucket
+// only spreads over the zones, because it would outweigh the users' buckets in a cluster that holds little data.
 func PlanRebalance(snapshot *monitor.Snapshot) placement.Plan {
 	evacuations := findEvacuations(snapshot)
 	buckets := make([]placement.Bucket, 0, len(snapshot.Configs))
+	var systemMoves []placement.Move
 	for _, config := range snapshot.Configs {
-		if config.PartitionID == routing.SystemBucketID {
-			continue
-		}
 		load, health := snapshot.GetLoad(config), snapshot.GetHealth(config)
 		// An earlier plan may have needed further moves of a bucket that it is moving, so this plan may queue them again.
 		isMovable := health == adminapi.HealthOK || health == adminapi.HealthMoving && isMovingForRebalance(config)
@@ -51,10 +49,38 @@ func PlanRebalance(snapshot *monitor.Snapshot) placement.Plan {
 			bucket.IsPinned = bucket.IsPinned || isEvacuated
 			bucket.Sources = append(bucket.Sources, routing.Destination{NodeID: source.NodeID, Zone: source.Zone})
 		}
-		buckets = append(buckets, bucket)
+		if config.PartitionID != routing.SystemBucketID {
+			buckets = append(buckets, bucket)
+		} else if !bucket.IsPinned {
+			systemMoves = planZoneSpread(snapshot, config)
+		}
 	}
 	slices.SortFunc(buckets, func(left, right placement.Bucket) int { return cmp.Compare(left.ID, right.ID) })
-	return placement.PlanRebalance(snapshot.ListLiveCandidates(), buckets)
+	plan := placement.PlanRebalance(snapshot.ListLiveCandidates(), buckets)
+	plan.Moves = append(systemMoves, plan.Moves...)
+	return plan
+}
+
+// planZoneSpread returns the moves that spread the sources of config evenly over the zones. Unlike
+// placement.PlanRebalance, it also moves sources off nodes that are no candidates, as the dedicated ones of the system bucket.
+func planZoneSpread(snapshot *monitor.Snapshot, config *routing.Config) (moves []placement.Move) {
+	planned := &routing.Config{Name: config.Name}
+	for index := range monitor.SelectFinalSources(config).All() {
+		planned.Sources = append(planned.Sources, routing.Source{NodeID: config.Sources[index].NodeID, Zone: config.Sources[index].Zone, State: routing.StateActive})
+	}
+	countOthers := func(source routing.Source) int {
+		return placement.CountOthersInZone(planned, source.NodeID, source.Zone)
+	}
+	for candidates, load := snapshot.ListLiveCandidates(), snapshot.GetLoad(config); ; {
+		from := slices.MaxFunc(planned.Sources, func(left, right routing.Source) int { return cmp.Compare(countOthers(left), countOthers(right)) })
+		destination, err := placement.ChooseReplacement(candidates, planned, from.NodeID, load.EstimateDiskBytes())
+		if err != nil || placement.CountOthersInZone(planned, from.NodeID, destination.Zone) >= countOthers(from) {
+			return moves
+		}
+		moves = append(moves, placement.Move{PartitionID: config.PartitionID, From: from.NodeID, To: destination.NodeID, ByteCount: load.ByteCount})
+		moved := planned.FindSource(from.NodeID)
+		moved.NodeID, moved.Zone = destination.NodeID, destination.Zone
+	}
 }
 
 // deriveSourceID returns the ID that a rebalance gives to the incoming source of the move in config. All other source

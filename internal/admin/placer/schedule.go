@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/admin/monitor"
@@ -18,6 +19,9 @@ const (
 	maxActionCount       = 256
 	maxFailedSearchCount = 512
 )
+
+// maxSwitchDelay is how long an evacuation waits for a destination whose clock is behind.
+const maxSwitchDelay = 3 * time.Second
 
 // action is one config change that the placer proposes.
 type action struct {
@@ -250,10 +254,18 @@ func (p *pass) adjustMove(config *routing.Config, nodeID routing.NodeID, current
 	case isTooLate:
 		p.waitReasons[nodeID] = cmp.Or(p.waitReasons[nodeID], fmt.Sprintf("bucket %s has a later move scheduled, from %s to %s: reelstore bucket abort-move %s",
 			config.Name, move.From, move.To, config.Name))
+	case current.switchAt <= now && p.isOverdue(config):
+		plan = PlanReschedule(move, 0, now)
 	}
 	if plan != nil {
 		p.actions = append(p.actions, action{partitionID: config.PartitionID, nodeID: nodeID, plan: plan})
 	}
+}
+
+// isOverdue reports whether the destination of config's move still waits for its window, maxSwitchDelay after that has
+// opened by this node's clock.
+func (p *pass) isOverdue(config *routing.Config) bool {
+	return IsScheduled(config, 0) && !IsScheduled(config, p.Now.Add(-maxSwitchDelay).UnixNano()) && p.GetIncomingCopy(config).Phase == monitor.PhaseScheduled
 }
 
 func (p *pass) startReplacement(needed replacement) bool {

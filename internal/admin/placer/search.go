@@ -78,9 +78,8 @@ func (p *Placer) startSearches(ctx context.Context, snapshot *monitor.Snapshot, 
 		p.memory.searches[query.getKey()] = new(pointSearch)
 		p.runningSearchCount++
 		p.searchGroup.Go(func() {
-			startedAt := time.Now()
-			result := p.searchPoint(ctx, snapshot, query)
-			result.isDone, result.expiresAt = true, time.Now().Add(max(searchLifetime, scanCostFactor*time.Since(startedAt)))
+			result, scanDuration := p.searchPoint(ctx, snapshot, query)
+			result.isDone, result.expiresAt = true, time.Now().Add(max(searchLifetime, scanCostFactor*scanDuration))
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
 			p.memory.searches[query.getKey()] = &result
@@ -92,19 +91,20 @@ func (p *Placer) startSearches(ctx context.Context, snapshot *monitor.Snapshot, 
 // WaitForSearches returns when the searches for split points that earlier passes started have ended.
 func (p *Placer) WaitForSearches() { p.searchGroup.Wait() }
 
-func (p *Placer) searchPoint(ctx context.Context, snapshot *monitor.Snapshot, query pointQuery) pointSearch {
-	config := query.config
+// searchPoint returns a scanDuration of 0 unless it has completed a scan of the objects.
+func (p *Placer) searchPoint(ctx context.Context, snapshot *monitor.Snapshot, query pointQuery) (result pointSearch, scanDuration time.Duration) {
+	config, startedAt := query.config, time.Now()
 	if !query.isBySize {
-		return chooseLoadPoint(query, p.options.Sampler.SampleRequests(ctx, config, listReceivingNodes(snapshot, config.PartitionID)))
+		return chooseLoadPoint(query, p.options.Sampler.SampleRequests(ctx, config, listReceivingNodes(snapshot, config.PartitionID))), 0
 	}
 	reply, err := p.options.Sampler.SampleObjects(ctx, config, snapshot.SelectVoters(config), query.sizeLimit.byteCount/query.sizeLimit.objectCount)
 	if err != nil {
 		if ctx.Err() == nil {
 			p.options.Logger.Warn("placer could not find a split point", "error", err)
 		}
-		return pointSearch{}
+		return pointSearch{}, 0
 	}
-	return chooseSizePoint(query, reply)
+	return chooseSizePoint(query, reply), time.Since(startedAt)
 }
 
 // listReceivingNodes returns the nodes that receive the most requests for a partition, as sources or as cache nodes.
