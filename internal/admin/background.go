@@ -50,7 +50,9 @@ func (s *Service) runLeader(ctx context.Context) {
 	for wasLeader := false; ctx.Err() == nil; {
 		nodeCount := len(s.listNodeRecords())
 		s.nodeCount.Store(int64(nodeCount))
-		isLeader, interval := s.leadership.UpdateRole(s.options.Directory.GetSystemConfig(), nodeCount), s.getPollInterval()
+		systemConfig := s.options.Directory.GetSystemConfig()
+		s.collector.CheckPeerAdvisories(ctx, systemConfig)
+		isLeader, interval := s.leadership.UpdateRole(systemConfig, nodeCount), s.getPollInterval()
 		if isLeader != wasLeader {
 			s.options.Logger.Info("placer role changed", "is_leader", isLeader)
 		}

@@ -21,7 +21,8 @@ const (
 	pollBatchSize     = 16
 	pollBatchInterval = 20 * time.Millisecond
 	// returnTimeout is how long a round waits for the nodes that were down in the previous one.
-	returnTimeout = 20 * time.Millisecond
+	returnTimeout        = 20 * time.Millisecond
+	advisoryCheckTimeout = 500 * time.Millisecond
 )
 
 // Collector polls nodes and maintains a View.
@@ -107,6 +108,22 @@ func (c *Collector) PollNodes(ctx context.Context, isExact bool) View {
 	restartOutagesIfIsolated(view, systemConfig)
 	c.view.Store(&view)
 	return view
+}
+
+// CheckPeerAdvisories asks the sources of systemConfig, which may be nil, whether they have an advisory, if this node is
+// one of them and has none. A restarted leader would otherwise take over first, and restart every outage time.
+func (c *Collector) CheckPeerAdvisories(ctx context.Context, systemConfig *routing.Config) {
+	if systemConfig == nil || systemConfig.FindIndex(c.leadership.self.NodeID) < 0 || !c.leadership.needsPeerAdvisoryCheck() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, advisoryCheckTimeout)
+	defer cancel()
+	_, view := c.PollBucket(ctx, systemConfig)
+	for _, node := range view {
+		if node.advisoryDigest != 0 {
+			c.leadership.recordPeerAdvisory()
+		}
+	}
 }
 
 // beginRound returns a modifiable view of exactly nodes, and the advisory to send, which is nil unless this node leads.

@@ -83,7 +83,10 @@ func (c *fakeCluster) runLeaders(duration time.Duration) (leaders []routing.Node
 		time.Sleep(monitor.GetPollInterval(len(c.nodes)))
 		leaders = nil
 		for _, node := range c.nodes {
-			if !node.isSilent && node.leadership.UpdateRole(c.systemConfig, len(c.nodes)) {
+			if node.isSilent {
+				continue
+			}
+			if node.collector.CheckPeerAdvisories(context.Background(), c.systemConfig); node.leadership.UpdateRole(c.systemConfig, len(c.nodes)) {
 				node.collector.PollNodes(context.Background(), false)
 				leaders = append(leaders, node.NodeID)
 			}
@@ -155,6 +158,27 @@ func TestNextLeaderKeepsTheOutageTimes(t *testing.T) {
 		first.isSilent, failed.isSilent = false, false
 		require.Len(t, cluster.runLeaders(20*time.Second), 1)
 		assert.Zero(t, cluster.nodes[4].leadership.GetDownSince(failed.NodeID))
+	})
+}
+
+func TestRestartOfTheLeaderKeepsTheOutageTimes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCluster(t, 6)
+		first, failed := cluster.nodes[0], cluster.nodes[5]
+		failed.isSilent = true
+		require.Equal(t, []routing.NodeID{first.NodeID}, cluster.runLeaders(5*time.Minute))
+
+		first.leadership = monitor.NewLeadership(first.Destination)
+		first.collector = monitor.NewCollector(cluster, first.leadership, func() (destinations []routing.Destination, _ *routing.Config) {
+			for _, node := range cluster.nodes {
+				destinations = append(destinations, node.Destination)
+			}
+			return destinations, cluster.systemConfig
+		})
+		leaders := cluster.runLeaders(20 * time.Second)
+		require.Len(t, leaders, 1)
+		assert.True(t, cluster.byAddress[string(leaders[0])].collector.GetView()[failed.NodeID].IsDownFor(5*time.Minute))
+		time.Sleep(time.Minute) // Lets the outstanding polls time out.
 	})
 }
 

@@ -21,7 +21,8 @@ type Leadership struct {
 	isLeader         bool
 	leaderAddress    string
 	leaderSeenAt     time.Time
-	advisoryDigest   uint64
+	advisoryDigest   uint64 // 0 until the first advisory since the start of the process.
+	hasPeerAdvisory  bool   // Another source of the system bucket has reported that it has one.
 	downSince        map[routing.NodeID]time.Time
 	medianSpareBytes int64
 	spareBytes       map[routing.NodeID]int64
@@ -70,12 +71,28 @@ func (l *Leadership) UpdateRole(systemConfig *routing.Config, nodeCount int) boo
 	if systemConfig != nil {
 		rank = systemConfig.FindIndex(l.self.NodeID)
 	}
+	if rank >= 0 && l.advisoryDigest == 0 && l.hasPeerAdvisory {
+		rank += len(systemConfig.Sources) + 1 // The sources that know the outage times go first.
+	}
 	if rank < 0 {
 		l.isLeader = false
 	} else if time.Since(l.leaderSeenAt) >= getLeaseDuration(nodeCount)+time.Duration(rank)*GetPollInterval(nodeCount) {
 		l.isLeader = true
 	}
 	return l.isLeader
+}
+
+// needsPeerAdvisoryCheck reports whether this node could take over without knowing if another has the outage times.
+func (l *Leadership) needsPeerAdvisoryCheck() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return !l.isLeader && l.advisoryDigest == 0 && !l.hasPeerAdvisory
+}
+
+func (l *Leadership) recordPeerAdvisory() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.hasPeerAdvisory = true
 }
 
 // TakeOver makes this node the leader without a delay. The node that creates the system bucket calls it.
