@@ -14,7 +14,11 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-const listRefreshTimeout = 3 * time.Second
+const (
+	listRefreshTimeout = 3 * time.Second
+	// maxListReportAge is how long the later pages of a list reuse the nodes' reports.
+	maxListReportAge = 2 * time.Second
+)
 
 func (s *Service) listBuckets(ctx context.Context, principal caller, request *adminapi.PageRequest) (*adminapi.Page[adminapi.BucketSummary], error) {
 	refreshContext, cancel := context.WithTimeout(ctx, listRefreshTimeout)
@@ -22,8 +26,9 @@ func (s *Service) listBuckets(ctx context.Context, principal caller, request *ad
 	if err := s.options.Directory.Refresh(refreshContext); err != nil {
 		return nil, wire.NewError(wire.CodeUnavailable, "the list of buckets needs the system bucket, which does not answer: %v", err)
 	}
-	if request.StartAfter == "" || len(s.collector.GetView()) == 0 { // Later pages reuse the reports of the first.
+	if polledAt := s.listPolledAt.Load(); request.StartAfter == "" || polledAt == nil || time.Since(*polledAt) > maxListReportAge {
 		s.collector.PollNodes(ctx, true)
+		s.listPolledAt.Store(new(time.Now()))
 	}
 	snapshot := s.placer.TakeSnapshot()
 	buckets := slices.DeleteFunc(groupByBucket(snapshot.Configs), func(partitions []*routing.Config) bool { return !principal.canList(partitions[0]) })

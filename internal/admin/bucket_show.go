@@ -68,6 +68,9 @@ func (s *Service) describePartition(ctx context.Context, config *routing.Config,
 		partition.Sources[index].Copy = newCopy(view.GetNode(partition.Sources[index].NodeID), config.PartitionID)
 		partition.Sources[index].Copy.Lag = view.DescribeLag(config, index)
 	}
+	if record, isFound := s.splits.Get(config.GetBucketID().String()); isFound {
+		partition.QueuedSplitCount = record.CountQueued(config)
+	}
 	if config.IsSplitting() {
 		for index, source := range partition.Split.Sources {
 			partition.Split.Sources[index].Copy = newCopy(view.GetNode(source.NodeID), config.Split.ChildID)

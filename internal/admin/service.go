@@ -61,11 +61,12 @@ type Service struct {
 	creation       creationCache
 	moveCandidates candidateCache
 	unregistered   unregisteredNodes
-	nodeCount      atomic.Int64 // At the last poll interval.
-	isPlacing      atomic.Bool  // This node leads, and has polled since it took over.
-	hasWork        atomic.Bool  // The placer's last pass left work.
-	pollSignal     signal       // Starts the leader's next poll at once.
-	workSignal     signal       // Starts the placer's next pass at once.
+	listPolledAt   atomic.Pointer[time.Time] // The end of the last poll for a list of buckets.
+	nodeCount      atomic.Int64              // At the last poll interval.
+	isPlacing      atomic.Bool               // This node leads, and has polled since it took over.
+	hasWork        atomic.Bool               // The placer's last pass left work.
+	pollSignal     signal                    // Starts the leader's next poll at once.
+	workSignal     signal                    // Starts the placer's next pass at once.
 }
 
 // NewService returns a service that starts no goroutine until Run.

@@ -56,8 +56,8 @@ func listBuckets(cmd *cobra.Command, admin *adminapi.Client, _ []string) error {
 	return printResult(cmd, buckets, func(w io.Writer) {
 		fmt.Fprintln(w, "NAME\tVERSION\tHEALTH\tOBJECTS\tSIZE\tPARTITIONS\tNODES")
 		for _, bucket := range buckets {
-			fmt.Fprintf(w, "%s\t%d\t%s\t%d\t%s\t%d\t%s\n", bucket.Name, bucket.Version, bucket.Health, bucket.ObjectCount,
-				formatBytes(bucket.ByteCount), bucket.PartitionCount, describeNodes(bucket.NodeIDs))
+			fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%d\t%s\n", bucket.Name, bucket.Version, bucket.Health,
+				formatContentColumns(&bucket.Condition), bucket.PartitionCount, describeNodes(bucket.NodeIDs))
 		}
 	})
 }

@@ -57,14 +57,26 @@ func printBucket(w io.Writer, bucket *adminapi.Bucket) {
 
 func printCondition(w io.Writer, condition *adminapi.Condition) {
 	fmt.Fprintf(w, "health:\t%s\n", describeCondition(condition))
-	fmt.Fprintf(w, "content:\t%s, %s\n", formatCount(condition.ObjectCount, "object"), formatBytes(condition.ByteCount))
+	if condition.IsCountUnknown {
+		fmt.Fprintln(w, "content:\tunknown")
+	} else {
+		fmt.Fprintf(w, "content:\t%s, %s\n", formatCount(condition.ObjectCount, "object"), formatBytes(condition.ByteCount))
+	}
 	fmt.Fprintf(w, "requests:\t%.0f/s, %s naming an old config\n", condition.RequestRate, formatPercent(condition.StaleShare))
+}
+
+// formatContentColumns returns the OBJECTS and SIZE columns of a table.
+func formatContentColumns(condition *adminapi.Condition) string {
+	if condition.IsCountUnknown {
+		return "unknown\tunknown"
+	}
+	return fmt.Sprintf("%d\t%s", condition.ObjectCount, formatBytes(condition.ByteCount))
 }
 
 func printPartitions(w io.Writer, partitions []adminapi.Partition) {
 	fmt.Fprintln(w, "\nSTART\tVERSION\tOBJECTS\tSIZE\tREQUESTS/S\tSOURCES\tHEALTH")
 	for _, partition := range partitions {
-		fmt.Fprintf(w, "%q\t%d\t%d\t%s\t%.0f\t%s\t%s\n", partition.Start, partition.Version, partition.ObjectCount, formatBytes(partition.ByteCount),
+		fmt.Fprintf(w, "%q\t%d\t%s\t%.0f\t%s\t%s\n", partition.Start, partition.Version, formatContentColumns(&partition.Condition),
 			partition.RequestRate, describeSources(partition.Sources), describeCondition(&partition.Condition))
 	}
 	for _, partition := range partitions {

@@ -83,7 +83,9 @@ type Condition struct {
 	ByteCount   int64   `json:"byte_count"`
 	RequestRate float64 `json:"request_rate"`            // Client requests per second, averaged over about 30 s.
 	StaleShare  float64 `json:"stale_share"`             // Of those, the fraction that named an old config.
-	MoveShare   float64 `json:"move_progress,omitempty"` // The fraction of the bucket that the incoming source holds.
+	MoveShare   float64 `json:"move_progress,omitempty"` // The lowest fraction of a moving partition that its incoming source holds.
+	// IsCountUnknown says that ObjectCount and ByteCount omit a partition, because no source has reported its copy.
+	IsCountUnknown bool `json:"count_unknown,omitempty"`
 }
 
 // BucketSummary is one row of a bucket listing.

@@ -32,6 +32,8 @@ type Partition struct {
 	Moves        []Move   `json:"moves,omitempty"`         // The moves in History, oldest first.
 	Splits       []Split  `json:"splits,omitempty"`        // The splits in History, oldest first.
 	HistoryError string   `json:"history_error,omitempty"` // Why the history could not be read.
+	// QueuedSplitCount is the number of requested splits of the partition that have not started.
+	QueuedSplitCount int `json:"queued_split_count,omitempty"`
 }
 
 // Change holds the configs that a command has produced. Its own fields are those of the first one.
@@ -88,14 +90,18 @@ func (h Health) IsWorseThan(other Health) bool {
 	return slices.Index(HealthOrder, h) < slices.Index(HealthOrder, other)
 }
 
-// AddPartition adds the counts of a partition to those of its bucket, which start from zero. The other fields are those
-// of the first partition with the worst health.
+// AddPartition adds the counts of a partition to those of its bucket, which start from zero. MoveShare is the lowest
+// of a moving partition. The other fields are those of the first partition with the worst health.
 func (c *Condition) AddPartition(interval routing.Interval, added *Condition) {
 	if c.Health == "" || added.Health.IsWorseThan(c.Health) {
-		if c.Health, c.Reason, c.Command, c.MoveShare = added.Health, added.Reason, added.Command, added.MoveShare; c.Reason != "" && !interval.IsWhole() {
+		if c.Health, c.Reason, c.Command = added.Health, added.Reason, added.Command; c.Reason != "" && !interval.IsWhole() {
 			c.Reason = fmt.Sprintf("partition %s: %s", interval, c.Reason)
 		}
 	}
+	if added.MoveShare > 0 && (c.MoveShare == 0 || added.MoveShare < c.MoveShare) {
+		c.MoveShare = added.MoveShare
+	}
+	c.IsCountUnknown = c.IsCountUnknown || added.IsCountUnknown
 	c.ObjectCount += added.ObjectCount
 	c.ByteCount += added.ByteCount
 	if c.RequestRate += added.RequestRate; c.RequestRate > 0 {

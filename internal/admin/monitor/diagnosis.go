@@ -27,7 +27,7 @@ func (v View) GetHealth(config *routing.Config) adminapi.Health {
 func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout time.Duration) adminapi.Condition {
 	voters, load := v.SelectVoters(config), v.GetLoad(config)
 	condition := adminapi.Condition{Health: v.GetHealth(config), ObjectCount: load.ObjectCount, ByteCount: load.ByteCount,
-		RequestRate: load.RequestRate, StaleShare: load.GetStaleShare()}
+		RequestRate: load.RequestRate, StaleShare: load.GetStaleShare(), IsCountUnknown: v.isCountUnknown(config)}
 	var reasons []string
 	for index := range (config.GetMembers() &^ voters).All() {
 		reasons = append(reasons, v.describeNonVoter(config, &config.Sources[index]))
@@ -58,7 +58,7 @@ func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout 
 	if config.IsMoving() {
 		incoming := v.GetIncomingCopy(config)
 		reasons = append(reasons, v.describeMove(config, &incoming, now))
-		condition.MoveShare = min(float64(incoming.ObjectCount+1)/float64(load.ObjectCount+1), float64(incoming.ByteCount+1)/float64(load.ByteCount+1))
+		condition.MoveShare = computeMoveShare(&incoming, load)
 		if condition.Command == "" && v.GetNode(config.Move.To).IsDown() && config.GetOldSet().Count() >= routing.CopyCount {
 			condition.Command = "reelstore bucket abort-move " + config.Name
 		}
@@ -71,6 +71,27 @@ func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout 
 	}
 	condition.Reason = strings.Join(reasons, "; ")
 	return condition
+}
+
+// isCountUnknown reports whether a source of config is down, and none has reported a copy.
+func (v View) isCountUnknown(config *routing.Config) bool {
+	for index := range config.GetOldSet().All() {
+		if _, hasCopy := v.GetNode(config.Sources[index].NodeID).Copies[config.PartitionID]; hasCopy {
+			return false
+		}
+	}
+	return v.SelectDown(config) != 0
+}
+
+// computeMoveShare returns the fraction of load that incoming holds, which is above 0. The chunks of an object arrive
+// before its entry, so unreferenced bytes count. They may also be garbage, so only the entries complete the share.
+func computeMoveShare(incoming *CopyReport, load Load) float64 {
+	const maxIncompleteShare = 0.99
+	if incoming.ObjectCount >= load.ObjectCount && incoming.ByteCount >= load.ByteCount {
+		return 1
+	}
+	copied := Load{ObjectCount: incoming.ObjectCount, ByteCount: incoming.ByteCount + incoming.UnreferencedBytes}
+	return min(float64(copied.EstimateDiskBytes()+1)/float64(load.EstimateDiskBytes()+1), maxIncompleteShare)
 }
 
 func (v View) describeNonVoter(config *routing.Config, source *routing.Source) string {

@@ -58,6 +58,15 @@ func ListServingStarts(snapshot *monitor.Snapshot, bucketID routing.PartitionID)
 	return starts
 }
 
+// CountQueued returns the number of points in the partition of config at which no split has started.
+func (r *SplitRecord) CountQueued(config *routing.Config) int {
+	points := r.listInnerPoints(config)
+	if config.IsSplitting() && slices.Contains(points, config.Split.Point) {
+		return len(points) - 1
+	}
+	return len(points)
+}
+
 // CountMissing returns how many of the record's points are not in starts, which is sorted.
 func (r *SplitRecord) CountMissing(starts []string) (missingCount int) {
 	for _, point := range r.Points {

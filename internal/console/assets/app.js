@@ -9,6 +9,8 @@ import { renderField } from "./widgets.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 30000;
+/** A refresh that takes longer marks the page as stale. */
+const STALE_TIMEOUT_MS = 3000;
 
 /** Sends a GET, or a POST if body is given, and returns the reply. A refused token ends the session. */
 async function callAPI(path, body) {
@@ -52,18 +54,23 @@ function showError(id, message) {
   Object.assign(document.getElementById(id), { textContent: message, hidden: !message });
 }
 
+function setStaleReason(message) {
+  document.getElementById("page").classList.toggle("stale", Boolean(message));
+  showError("refresh-error", message);
+}
+
 let refreshTimer;
 let refreshCount = 0;
 
 async function refreshPage() {
   clearTimeout(refreshTimer);
   const refreshNumber = ++refreshCount;
+  refreshTimer = setTimeout(setStaleReason, STALE_TIMEOUT_MS, `This page is out of date: the node has not answered for ${STALE_TIMEOUT_MS / 1000} s.`);
   const { content, error } = await loadPage().then((content) => ({ content }), (error) => ({ error }));
   if (refreshNumber !== refreshCount) return; // A navigation or an action has started a newer refresh.
-  const page = document.getElementById("page");
-  if (!error) patchChildren(page, h("main", {}, content));
-  page.classList.toggle("stale", Boolean(error));
-  showError("refresh-error", error ? `Cannot load this page: ${error.message}` : "");
+  clearTimeout(refreshTimer);
+  if (!error) patchChildren(document.getElementById("page"), h("main", {}, content));
+  setStaleReason(error ? `Cannot load this page: ${error.message}` : "");
   document.getElementById("navigation").hidden = !sessionStorage.getItem("token");
   refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }
@@ -99,7 +106,9 @@ async function runAction({ action, subject }, fields) {
 
 document.addEventListener("submit", (event) => {
   event.preventDefault();
-  runAction(event.target.dataset, Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, value.trim()])));
+  // White space is significant in an object key.
+  const fields = [...new FormData(event.target)].map(([name, value]) => [name, name === "key" ? value : value.trim()]);
+  runAction(event.target.dataset, Object.fromEntries(fields));
 });
 document.addEventListener("click", (event) => {
   if (event.target.matches("button[data-action]")) runAction(event.target.dataset);

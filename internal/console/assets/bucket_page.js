@@ -8,11 +8,13 @@ import * as ui from "./widgets.js";
 const MAX_LISTED_NODE_COUNT = 10;
 
 const formatNodes = (nodeIDs) => (nodeIDs.length > MAX_LISTED_NODE_COUNT ? `${nodeIDs.length} nodes` : nodeIDs.join(", "));
+const formatContent = (condition) =>
+  (condition.count_unknown ? ["unknown", "unknown"] : [ui.formatCount(condition.object_count), ui.formatBytes(condition.byte_count)]);
 const formatInterval = ({ start, end }) => `[${JSON.stringify(start)}, ${end ? JSON.stringify(end) : "end"})`;
 
 export function renderBucketListPage(page) {
   const rows = (page.items ?? []).map((bucket) => [ui.renderBucketLink(bucket.name), ui.renderBadge(bucket.health), bucket.version,
-    ui.formatCount(bucket.object_count), ui.formatBytes(bucket.byte_count), ui.formatCount(bucket.request_rate),
+    ...formatContent(bucket), ui.formatCount(bucket.request_rate),
     ui.formatCount(bucket.partition_count), formatNodes(bucket.node_ids)]);
   return ui.renderPanel("buckets", "Buckets",
     h("form", { "data-action": "openBucket" }, ui.renderField("Name", h("input", { name: "name", required: "" })), h("button", {}, "Open")),
@@ -25,7 +27,7 @@ function renderPartitions(bucket, selected) {
     partition.id === selected.id ? h("strong", {}, formatInterval(partition))
       : h("a", { href: `#/bucket/${encodeURIComponent(bucket.name)}/${encodeURIComponent(partition.start)}` }, formatInterval(partition)),
     ui.renderBadge(partition.split?.state === "running" && partition.health === "moving" ? "splitting" : partition.health), partition.version,
-    ui.formatCount(partition.object_count), ui.formatBytes(partition.byte_count), ui.formatCount(partition.request_rate),
+    ...formatContent(partition), ui.formatCount(partition.request_rate),
     partition.sources.map((source) => source.node_id).join(", "),
   ]);
   return ui.renderPanel("partitions", "Partitions",
@@ -35,7 +37,8 @@ function renderPartitions(bucket, selected) {
 function renderCopies(sources) {
   const rows = sources.map((source) => [
     ui.renderNodeLink(source.node_id), source.zone,
-    [ui.renderBadge(source.state), source.recovering && ui.renderBadge("recovering"), source.lost && ui.renderBadge("lost"),
+    [ui.renderBadge(source.state === "active" && source.copy?.error ? "unavailable" : source.state),
+      source.recovering && ui.renderBadge("recovering"), source.lost && ui.renderBadge("lost"),
       source.copy?.lag && ui.renderBadge("lagging")],
     ...(!source.copy || source.copy.error ? ["", "", "", source.copy?.error] : [
       source.copy.config_version, ui.formatCount(source.copy.object_count), ui.formatBytes(source.copy.byte_count),
@@ -44,15 +47,18 @@ function renderCopies(sources) {
   return ui.renderTable(["Node", "Zone", "State", "Config", "Objects", "Size", "Activity"], rows);
 }
 
-function renderMoveControls(partition, isSplit) {
+function renderMoveControls(bucket, partition, isSplit) {
   if (partition.move?.state === "running") {
     return h("p", { id: "move-progress" }, `From ${partition.move.from} to ${partition.move.to} `,
       ui.renderProgress(partition.move_progress ?? 0), " ", ui.renderAbortButton(partition.name));
   }
-  if (partition.split?.state === "running") return h("p", { class: "muted" }, "A move can start once the split has ended.");
+  // A move covers all partitions, and would wait for those that split beyond the request's timeout.
+  if ([partition, ...bucket.partitions].some((candidate) => candidate.split?.state === "running")) {
+    return h("p", { class: "muted" }, "A move can start once the split has ended.");
+  }
   return h("form", { id: "move-form", "data-action": "startMove", "data-subject": partition.name },
     ui.renderField(isSplit ? "From (all its copies of the bucket)" : "From",
-      h("select", { name: "from" }, partition.sources.map((source) => h("option", {}, source.node_id)))),
+      h("select", { name: "from", required: "" }, h("option"), partition.sources.map((source) => h("option", {}, source.node_id)))),
     ui.renderField("To (empty: automatic)", h("input", { name: "to" })),
     ui.renderScheduleField(),
     h("button", { class: "primary" }, "Start move"));
@@ -92,13 +98,14 @@ export function renderBucketPage(bucket, partition) {
     h("div", { class: "row figures" },
       isSplit ? ui.renderFigure("Partitions", ui.formatCount(bucket.partitions.length), `by ${bucket.partition_by}, ${bucket.status}`)
         : ui.renderFigure("Config version", bucket.version, bucket.status),
-      ui.renderFigure("Objects", ui.formatCount(bucket.object_count), ui.formatBytes(bucket.byte_count)),
+      ui.renderFigure("Objects", ...formatContent(bucket)),
       ui.renderFigure("Requests per second", ui.formatCount(bucket.request_rate), `${ui.formatPercent(bucket.stale_share)} name an old config`)),
     isSplit && [renderPartitions(bucket, partition),
       h("h2", { id: "selected-partition" }, `Partition ${formatInterval(partition)} `, h("span", { class: "muted" }, ui.renderReason(partition)))],
     ui.renderPanel("windows", "Write windows", renderTimeline(partition, Date.now())),
-    ui.renderPanel("move", "Move", renderMoveControls(partition, isSplit)),
-    ui.renderPanel("split", "Split", renderSplitControls(partition)),
+    ui.renderPanel("move", "Move", renderMoveControls(bucket, partition, isSplit)),
+    ui.renderPanel("split", "Split", renderSplitControls(partition), partition.queued_split_count > 0 &&
+      h("p", { id: "queued-splits" }, `Queued splits: ${ui.formatCount(partition.queued_split_count)} `, ui.renderAbortButton(partition.name))),
     ui.renderPanel("copies", "Copies", renderCopies(partition.sources)),
     renderHistory(partition),
   ];

@@ -6,6 +6,8 @@ import * as ui from "./widgets.js";
 
 /** Above this count, nodes are drawn as small squares without labels. */
 const MAX_LABELLED_NODE_COUNT = 48;
+/** The default limit of the status API. */
+const MAX_STATUS_BUCKET_COUNT = 100;
 
 export function getNodeState(node) {
   if (node.state !== "up") return "down";
@@ -54,7 +56,9 @@ function renderMoves(status) {
     ]),
   ];
   return ui.renderPanel("moves", `Moves (${ui.formatCount(status.moving_count)}) and splits (${ui.formatCount(status.splitting_count)}) in progress`,
-    ui.renderTable(["What", "Progress", ""], rows, "Nothing is moving."));
+    ui.renderTable(["What", "Progress", ""], rows, status.moving_count || status.splitting_count ? "" : "Nothing is moving."),
+    status.buckets?.length >= MAX_STATUS_BUCKET_COUNT &&
+      h("p", { class: "muted" }, `Only the ${MAX_STATUS_BUCKET_COUNT} buckets with the worst health are listed. `, h("a", { href: "#/buckets" }, "All buckets")));
 }
 
 function renderProblems(status) {

@@ -25,13 +25,18 @@ function setAttribute(element, name, value) {
 /** Makes the children of current equal those of next. Elements are reused, so focus and typed text survive a refresh. */
 export function patchChildren(current, next) {
   const nextChildren = [...next.childNodes];
-  while (current.childNodes.length > nextChildren.length) current.lastChild.remove();
+  const nextIDs = new Set(nextChildren.map((nextChild) => nextChild.id).filter(Boolean));
+  const childrenByID = new Map([...current.children].filter((child) => child.id).map((child) => [child.id, child]));
   nextChildren.forEach((nextChild, index) => {
+    // An element with an ID is reused even if siblings before it have been added or removed.
+    const match = childrenByID.get(nextChild.id);
+    while (match?.parentNode === current && current.childNodes[index] !== match) current.childNodes[index].remove();
     const child = current.childNodes[index];
-    if (!child) current.append(nextChild);
+    if (!child || (child !== match && nextIDs.has(child.id))) current.insertBefore(nextChild, child ?? null);
     else if (child.nodeName !== nextChild.nodeName || child.id !== nextChild.id) child.replaceWith(nextChild);
     else if (!child.isEqualNode(nextChild)) patchNode(child, nextChild);
   });
+  while (current.childNodes.length > nextChildren.length) current.lastChild.remove();
 }
 
 function patchNode(current, next) {
@@ -45,5 +50,8 @@ function patchNode(current, next) {
   for (const { name, value } of next.attributes) {
     if (current.getAttribute(name) !== value) setAttribute(current, name, value);
   }
+  const previousValue = current.value;
   patchChildren(current, next);
+  // A select would keep the index of its selection. It has no selection if no option has previousValue.
+  if (current.nodeName === "SELECT") current.value = previousValue;
 }
