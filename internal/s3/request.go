@@ -32,6 +32,8 @@ type request struct {
 	// ctx never ends. Each cluster operation has its own timeout, and so has each read from the client.
 	ctx context.Context
 	id  [16]byte
+	// delayedSince is the arrival of a request that has waited in the kernel for minClientTimeout, and otherwise zero.
+	delayedSince time.Time
 
 	operation   *operation
 	bucket, key string
@@ -61,6 +63,7 @@ func (s *Server) acquireRequest(httpCtx *fasthttp.RequestCtx) *request {
 
 func (s *Server) serveRequest(httpCtx *fasthttp.RequestCtx) {
 	r, startedAt := s.acquireRequest(httpCtx), time.Now()
+	r.recordInputDelay()
 	err := r.runRecovering(func() error {
 		// serveExpectation has already admitted a request that waited for 100 Continue.
 		if err := r.prepareOperation(!httpCtx.Request.MayContinue()); err != nil {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 
@@ -109,6 +110,7 @@ func (r *request) writeEntry(entry *object.Entry, inline []byte, condition write
 			return violation
 		}
 		options.BlobSourceKey = blobSourceKey
+		options.BeforeStore = func() error { return cmp.Or(r.checkNoLaterWrite(entry), r.checkClientConnected()) }
 		result, err = r.server.options.Dispatcher.Write(r.ctx, r.bucket, entry, inline, options)
 		return err
 	})

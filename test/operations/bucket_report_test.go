@@ -10,21 +10,22 @@ import (
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 )
 
-func TestLaterPageOfBucketListShowsCurrentHealth(t *testing.T) {
+func TestLaterPageOfBucketListIsCurrent(t *testing.T) {
 	c := startCluster(t, 3)
 	c.createBuckets(2, 1)
 	var admins []*adminapi.Client // At most one of their nodes is the leader, which polls in the background.
-	for index := range 2 {
-		admins = append(admins, adminapi.NewClient(c.openPool(c.File.AccessKey, c.File.SecretKey), c.File.ListAddresses()[index:index+1]))
-		require.NoError(t, getError(admins[index].ListBucketPage(c.ctx, adminapi.PageRequest{})))
+	for _, address := range c.File.ListAddresses() {
+		admin := adminapi.NewClient(c.openPool(c.File.AccessKey, c.File.SecretKey), []string{address})
+		require.NoError(t, getError(admin.ListBucketPage(c.ctx, adminapi.PageRequest{})))
+		admins = append(admins, admin)
 	}
-	require.NoError(t, c.KillNode(c.File.Nodes[2].ID))
+	require.NoError(t, putObject(c.ctx, c.dispatcher, formatBucketName(1), "added", []byte("body")))
 	for _, admin := range admins {
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
 			page, err := admin.ListBucketPage(c.ctx, adminapi.PageRequest{StartAfter: formatBucketName(0)})
 			require.NoError(t, err)
 			require.Len(t, page.Items, 1)
-			require.Equal(t, adminapi.HealthDegraded, page.Items[0].Health)
+			require.EqualValues(t, 2, page.Items[0].ObjectCount)
 		}, conditionTimeout, 100*time.Millisecond)
 	}
 }

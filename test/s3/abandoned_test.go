@@ -27,8 +27,7 @@ func TestAbandonedBucketRequestsDoNotApplyLate(t *testing.T) {
 	getError := func(_ any, err error) error { return err }
 	requireSuccess(viaPaused.ListBuckets(ctx, nil))
 
-	require.NoError(t, cluster.PauseNode(paused.ID))
-	t.Cleanup(func() { assert.NoError(t, cluster.ResumeNode(paused.ID)) })
+	pauseNode(t, paused.ID)
 	abandonRequest(func(ctx context.Context) error {
 		return getError(viaPaused.PutBucketAcl(ctx, &s3.PutBucketAclInput{Bucket: &aclBucket, ACL: types.BucketCannedACLPublicRead}))
 	})

@@ -19,8 +19,7 @@ func TestBucketRequestsThatWaitedInPausedNodeDoNotApplyLate(t *testing.T) {
 	viaPaused := newSDKClient(func(options *s3.Options) { options.BaseEndpoint, options.RetryMaxAttempts = &paused.S3Endpoint, 1 })
 	aclBucket, keptBucket := createBucket(t), createBucket(t)
 
-	require.NoError(t, cluster.PauseNode(paused.ID))
-	t.Cleanup(func() { assert.NoError(t, cluster.ResumeNode(paused.ID)) })
+	pauseNode(t, paused.ID)
 	results := make(chan error, 2)
 	go func() {
 		_, err := viaPaused.PutBucketAcl(ctx, &s3.PutBucketAclInput{Bucket: &aclBucket, ACL: types.BucketCannedACLPublicRead})
