@@ -110,7 +110,7 @@ func (r *request) writeEntry(entry *object.Entry, inline []byte, condition write
 			return violation
 		}
 		options.BlobSourceKey = blobSourceKey
-		options.BeforeStore = func() error { return cmp.Or(r.checkNoLaterWrite(entry), r.checkClientConnected()) }
+		options.BeforeStore = func() error { return cmp.Or(r.checkClientConnected(), r.checkNoLaterWrite(entry)) }
 		result, err = r.server.options.Dispatcher.Write(r.ctx, r.bucket, entry, inline, options)
 		return err
 	})

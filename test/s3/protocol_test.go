@@ -92,8 +92,7 @@ func TestBadBodyIsNeverStored(t *testing.T) {
 func TestAbandonedAttemptDoesNotOverwriteLaterWrite(t *testing.T) {
 	bucket, key := createBucket(t), "key"
 	otherNode := newSDKClient(func(options *s3.Options) { options.BaseEndpoint = &cluster.GetFile().Nodes[1].S3Endpoint })
-	require.NoError(t, cluster.PauseNode(gateway.ID))
-	t.Cleanup(func() { _ = cluster.ResumeNode(gateway.ID) })
+	pauseNode(t, gateway.ID)
 	connection := startRawRequest(t, http.MethodPut, presignPut(t, bucket, key), "Content-Length: 3\r\n\r\nold")
 	require.NoError(t, connection.CloseWrite())
 	putObject(t, otherNode, bucket, key, []byte("new"))
