@@ -23,5 +23,6 @@ overloaded gateway must be sent again.
 
 **Left open.** A proxy that itself holds a request back, or a client that gives up within 0.9 s behind a proxy that hides the close.
 No gateway can tell such a request from a new one: the signed date has a resolution of a second, and may be 15 minutes off.
+`TestBucketRequestDelayedInTransitDoesNotUndoLaterOne` is the expected failure.
 
 **Tests.** `internal/simulation/command_fence_test.go`, `TestBucketRequestsThatWaitedInPausedNodeDoNotApplyLate`.

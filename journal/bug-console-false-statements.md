@@ -10,7 +10,7 @@ Found by an independent model-run test of the console.
 | 0% after 91 of 100 MiB, in the CLI too | Only complete objects counted. | Chunks without an entry count, up to 99%. |
 | 100% from one partition of several | The first partition stood for the bucket. | The slowest one does. |
 | "0 objects" for unreachable copies, in `bucket show` too | A missing report counted as 0. | The bucket's counts are `unknown`. The cluster's totals still omit it. |
-| Stale health on later pages of the bucket list | Only the first page polled the nodes. | Any page polls if the reports are 2 s old. |
+| Stale rows on later pages of the bucket list | Only the first page polled the nodes. Counts lagged by 15 s; stale health did not reproduce while a leader polled. | Any page polls if the reports are 2 s old. |
 
 **Cost.** A long listing polls the nodes every 2 s instead of once.
 

@@ -18,6 +18,6 @@ delay the answer to a challenge.
 waits up to 0.45 s if some of those nodes are silent.
 
 **Left open.** A node that reaches only nodes that have also missed the revocation accepts the key. It cannot tell that from an outage
-of the system bucket. `key revoke` fails and names those nodes.
+of the system bucket. `key revoke` fails and names those nodes. `TestNodesThatBothMissedRevocationRefuseKey` is the expected failure.
 
 **Tests.** `internal/simulation/revoked_key_test.go`.

@@ -11,23 +11,17 @@ import (
 )
 
 func TestLaterPageOfBucketListIsCurrent(t *testing.T) {
+	const timeout = 12 * time.Second // Below the 15 s after which the leader's background polls update the counts.
 	c := startCluster(t, 3)
 	c.createBuckets(2, 1)
-	var admins []*adminapi.Client // At most one of their nodes is the leader, which polls in the background.
-	for _, address := range c.File.ListAddresses() {
-		admin := adminapi.NewClient(c.openPool(c.File.AccessKey, c.File.SecretKey), []string{address})
-		require.NoError(t, getError(admin.ListBucketPage(c.ctx, adminapi.PageRequest{})))
-		admins = append(admins, admin)
-	}
+	require.NoError(t, getError(c.admin.ListBucketPage(c.ctx, adminapi.PageRequest{})))
 	require.NoError(t, putObject(c.ctx, c.dispatcher, formatBucketName(1), "added", []byte("body")))
-	for _, admin := range admins {
-		require.EventuallyWithT(t, func(t *assert.CollectT) {
-			page, err := admin.ListBucketPage(c.ctx, adminapi.PageRequest{StartAfter: formatBucketName(0)})
-			require.NoError(t, err)
-			require.Len(t, page.Items, 1)
-			require.EqualValues(t, 2, page.Items[0].ObjectCount)
-		}, conditionTimeout, 100*time.Millisecond)
-	}
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		page, err := c.admin.ListBucketPage(c.ctx, adminapi.PageRequest{StartAfter: formatBucketName(0)})
+		require.NoError(t, err)
+		require.Len(t, page.Items, 1)
+		require.EqualValues(t, 2, page.Items[0].ObjectCount)
+	}, timeout, 100*time.Millisecond)
 }
 
 func TestShowBucketCountsQueuedSplits(t *testing.T) {
