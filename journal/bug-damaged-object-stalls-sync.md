@@ -19,3 +19,8 @@ it.
 
 A first version let the sources of a lost chunk trigger one another's repairs without a delay, which took two cores. An independent model-run test of the
 fix found that. After a failed repair, a source now waits 5 s (`TestRepairsOfLostChunkDoNotTriggerEachOther`).
+
+That version also let moves and splits pass such an entry, and so lost data: after read errors of 3 s on all three sources, a split committed without the bodies,
+and the parent then removed the intact ones. The same test found it. Only a recovery passes one now (`TestTransferDoesNotCommitWithoutBody`). So a move
+or a split stalls until the key is written or deleted (`TestMoveEndsAlthoughEveryCopyOfObjectIsCorrupt`, an expected failure). To end that safely, a
+damaged row must say whether its body was read and found wrong.

@@ -18,9 +18,14 @@ func (t transfer) importDamagedEntry(ctx context.Context, row *wire.FeedRow) (is
 	if !isReplica || t.batchSlots == nil { // A repair has other remedies.
 		return false, nil
 	}
+	// The body may only be unreadable for a while. A move or a split would go on to remove copies that have it.
+	oldSet := t.config.GetOldSet()
+	if isRebuild := oldSet.Count() < routing.CopyCount; t.config.IsView() || !isRebuild && !oldSet.Contains(t.config.FindIndex(t.caller.NodeID)) {
+		return false, nil
+	}
 	var damaged *object.Entry
 	var holders routing.Set
-	for index := range t.config.GetOldSet().All() {
+	for index := range oldSet.All() {
 		fetched, err := t.fetchEntryState(ctx, local, index, row.Key)
 		switch {
 		case err != nil && peer.GetNewerConfig(t.config, err) != nil:
@@ -31,7 +36,7 @@ func (t transfer) importDamagedEntry(ctx context.Context, row *wire.FeedRow) (is
 			damaged, holders = &fetched.Entry, holders|routing.NewSet(index)
 		}
 	}
-	if !holders.HasMajorityOf(t.config.GetOldSet()) {
+	if !holders.HasMajorityOf(oldSet) {
 		return false, nil
 	}
 	t.logger.Error("no source holds an object undamaged; reads of its key are refused until it is written or deleted",

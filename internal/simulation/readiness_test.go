@@ -92,11 +92,7 @@ func TestObjectThatNoCopyCanReadDegradesItsBucket(t *testing.T) {
 				return err
 			})
 		}
-		written := s.putOn("a", "b", "c")
-		for _, name := range []string{"a", "b", "c"} {
-			s.corruptBody(name, written.splitBody()[0])
-		}
-		s.requireReadRefused()
+		s.putDamagedObject(false)
 		waitForHealth(adminapi.HealthDegraded)
 		s.putOn("a", "b", "c")
 		waitForHealth(adminapi.HealthOK)
