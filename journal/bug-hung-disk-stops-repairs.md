@@ -1,0 +1,13 @@
+# A node whose disk hangs can stop repairs
+
+Found by independent model-run tests of the operator's commands, which blocked one node's fsyncs.
+
+**How it showed.** If that node ran the placer, a dead node's sources were never replaced, and `node drain` hung. Otherwise each
+repair in its zone went to it and was aborted, 11 times in 70 s with a `dead_timeout` of 5 s.
+
+**Cause.** Load reports need no disk. So the node counts as up and, once its lagging copies are replaced, as the emptiest. Its
+polls also renew its lease, while its pass waits for the local install of its own proposal.
+
+**Fix.** Open.
+
+**Tests.** `internal/simulation/hung_disk_test.go`, as expected failures.
