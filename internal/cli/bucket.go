@@ -34,7 +34,7 @@ func newBucketCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printMessage(cmd, config, "created bucket %s: %s", config.Name, describeSources(config.Sources))
+		return printConfirmation(cmd, config, "created bucket %s: %s", config.Name, describeSources(config.Sources))
 	})
 	cmd.Flags().StringSliceVar(&nodeIDs, "nodes", nil, "the three `NODE_ID`s that hold the copies (default: the cluster chooses)")
 	cmd.Flags().StringVar(&partitionBy, "partition-by", string(adminapi.PartitionByRange), "`SCHEME` by which the bucket splits: range (of keys) or hash (of each key)")
@@ -56,8 +56,8 @@ func listBuckets(cmd *cobra.Command, admin *adminapi.Client, _ []string) error {
 	return printResult(cmd, buckets, func(w io.Writer) {
 		fmt.Fprintln(w, "NAME\tVERSION\tHEALTH\tOBJECTS\tSIZE\tPARTITIONS\tNODES")
 		for _, bucket := range buckets {
-			fmt.Fprintf(w, "%s\t%d\t%s\t%d\t%s\t%d\t%s\n", bucket.Name, bucket.Version, bucket.Health, bucket.ObjectCount,
-				formatBytes(bucket.ByteCount), bucket.PartitionCount, describeNodes(bucket.NodeIDs))
+			fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%d\t%s\n", bucket.Name, bucket.Version, bucket.Health,
+				formatContentColumns(&bucket.Condition), bucket.PartitionCount, describeNodes(bucket.NodeIDs))
 		}
 	})
 }
@@ -76,7 +76,7 @@ func deleteBucket(cmd *cobra.Command, admin *adminapi.Client, arguments []string
 	if err := admin.DeleteBucket(cmd.Context(), arguments[0]); err != nil {
 		return err
 	}
-	return printMessage(cmd, map[string]any{"name": arguments[0], "deleted": true}, "deleted bucket %s", arguments[0])
+	return printConfirmation(cmd, map[string]any{"name": arguments[0], "deleted": true}, "deleted bucket %s", arguments[0])
 }
 
 func verifyBucket(cmd *cobra.Command, admin *adminapi.Client, arguments []string) error {

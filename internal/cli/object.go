@@ -102,7 +102,7 @@ func newRemoveCommand() *cobra.Command {
 		if _, err := session.Write(cmd.Context(), session.bucket, tombstone, nil, dispatch.WriteOptions{}); err != nil {
 			return err
 		}
-		return printMessage(cmd, map[string]any{"bucket": session.bucket, "key": session.key, "deleted": true},
+		return printConfirmation(cmd, map[string]any{"bucket": session.bucket, "key": session.key, "deleted": true},
 			"deleted %s", escapeText(session.bucket+"/"+session.key))
 	})
 }

@@ -14,7 +14,7 @@ func (v View) GetHealth(config *routing.Config) adminapi.Health {
 	switch voters := v.SelectVoters(config); {
 	case !config.HasQuorum(voters) || config.Status == routing.StatusSealed || v.isSplitBlocked(config):
 		return adminapi.HealthWaiting
-	case voters != config.GetMembers() || v.SelectLagging(config) != 0:
+	case voters != config.GetMembers() || v.SelectLagging(config) != 0 || v.selectDamaged(config) != 0:
 		return adminapi.HealthDegraded
 	case config.IsMoving() || config.IsSplitting():
 		return adminapi.HealthMoving
@@ -27,10 +27,13 @@ func (v View) GetHealth(config *routing.Config) adminapi.Health {
 func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout time.Duration) adminapi.Condition {
 	voters, load := v.SelectVoters(config), v.GetLoad(config)
 	condition := adminapi.Condition{Health: v.GetHealth(config), ObjectCount: load.ObjectCount, ByteCount: load.ByteCount,
-		RequestRate: load.RequestRate, StaleShare: load.GetStaleShare()}
+		RequestRate: load.RequestRate, StaleShare: load.GetStaleShare(), IsCountUnknown: v.isCountUnknown(config)}
 	var reasons []string
 	for index := range (config.GetMembers() &^ voters).All() {
 		reasons = append(reasons, v.describeNonVoter(config, &config.Sources[index]))
+	}
+	for _, nodeID := range listNodeIDs(config, v.selectDamaged(config)) {
+		reasons = append(reasons, nodeID+" has damaged data that no peer has replaced; see its log")
 	}
 	var stalled routing.Set
 	for index := range v.SelectLagging(config).All() {
@@ -58,7 +61,7 @@ func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout 
 	if config.IsMoving() {
 		incoming := v.GetIncomingCopy(config)
 		reasons = append(reasons, v.describeMove(config, &incoming, now))
-		condition.MoveShare = min(float64(incoming.ObjectCount+1)/float64(load.ObjectCount+1), float64(incoming.ByteCount+1)/float64(load.ByteCount+1))
+		condition.MoveShare = computeMoveShare(&incoming, load)
 		if condition.Command == "" && v.GetNode(config.Move.To).IsDown() && config.GetOldSet().Count() >= routing.CopyCount {
 			condition.Command = "reelstore bucket abort-move " + config.Name
 		}
@@ -71,6 +74,33 @@ func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout 
 	}
 	condition.Reason = strings.Join(reasons, "; ")
 	return condition
+}
+
+func (v View) selectDamaged(config *routing.Config) routing.Set {
+	return config.GetMembers() & config.SelectSources(func(source *routing.Source) bool {
+		return v.GetNode(source.NodeID).Copies[config.PartitionID].HasUnrepairedDamage
+	})
+}
+
+// isCountUnknown reports whether a source of config is down, and none has reported a copy.
+func (v View) isCountUnknown(config *routing.Config) bool {
+	for index := range config.GetOldSet().All() {
+		if _, hasCopy := v.GetNode(config.Sources[index].NodeID).Copies[config.PartitionID]; hasCopy {
+			return false
+		}
+	}
+	return v.SelectDown(config) != 0
+}
+
+// computeMoveShare returns the fraction of load that incoming holds, which is above 0. The chunks of an object arrive
+// before its entry, so unreferenced bytes count. They may also be garbage, so only the entries complete the share.
+func computeMoveShare(incoming *CopyReport, load Load) float64 {
+	const maxIncompleteShare = 0.99
+	if incoming.ObjectCount >= load.ObjectCount && incoming.ByteCount >= load.ByteCount {
+		return 1
+	}
+	copied := Load{ObjectCount: incoming.ObjectCount, ByteCount: incoming.ByteCount + incoming.UnreferencedBytes}
+	return min(float64(copied.EstimateDiskBytes()+1)/float64(load.EstimateDiskBytes()+1), maxIncompleteShare)
 }
 
 func (v View) describeNonVoter(config *routing.Config, source *routing.Source) string {
@@ -115,7 +145,10 @@ func (v View) findRecoveryStep(config *routing.Config, voters routing.Set) (reco
 		return "the destinations of the forced recovery do not vote; start them, or force another recovery", "reelstore bucket force-recover " + config.Name
 	case (voters | confirmed).HasMajorityOf(members) || (members&^down).HasRecoveryQuorumOf(members, lost) && (lost == 0 || config.PartitionID != routing.SystemBucketID):
 		return "the sources that are up recover by themselves", ""
-	case intact.HasMajorityOf(members) && down&members != 0:
+	case intact.HasMajorityOf(members):
+		if down&members == 0 { // R12 for the system bucket.
+			start = "start every node of the cluster"
+		}
 		unproven := listNodeIDs(config, intact&^voters&^confirmed)[:members.Count()/2+1-((voters|confirmed)&members).Count()]
 		return fmt.Sprintf("%s, or confirm that the disk of %s was not restored from a backup", start, strings.Join(unproven, " and ")),
 			"reelstore node confirm-disk " + strings.Join(unproven, " && reelstore node confirm-disk ")
