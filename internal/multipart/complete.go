@@ -4,10 +4,17 @@ import (
 	"context"
 	"crypto/md5"
 	"fmt"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// Complete gives up once other writes of the key have won minLostRaceCount races and raceTimeout has passed.
+const (
+	minLostRaceCount = 4
+	raceTimeout      = 5 * time.Second
 )
 
 // PartReference names one version of a part.
@@ -30,7 +37,7 @@ type Result struct {
 }
 
 // Complete creates the object from the referenced parts. A repeated call with the same parts returns the same result and
-// writes nothing new. If the condition does not hold, the upload stays open.
+// writes nothing new. If the condition does not hold, or other writes of the key keep winning, the upload stays open.
 func (s *Service) Complete(ctx context.Context, name Name, references []PartReference, options CompleteOptions) (Result, error) {
 	if len(references) == 0 || len(references) > MaxPartNumber {
 		return Result{}, fmt.Errorf("%w: got %d parts, expected 1 to %d", ErrInvalidPart, len(references), MaxPartNumber)
@@ -49,10 +56,12 @@ func (s *Service) Complete(ctx context.Context, name Name, references []PartRefe
 	var own ownTokens
 	var isDecided bool // In the last record that this call has seen.
 	var err error
-	for err == nil {
+	for startedAt := time.Now(); err == nil; {
 		switch {
 		case upload == nil:
 			upload, err = s.readUpload(ctx, name)
+		case upload.getState() == stateOpen && len(own) >= minLostRaceCount && time.Since(startedAt) >= raceTimeout:
+			return Result{}, wire.NewError(wire.CodeOverloaded, "other writes of key %q won %d races in a row; upload %s is still open", name.Key, len(own), name.ID)
 		case upload.getState() == stateOpen:
 			isDecided = false
 			upload, err = s.decideUpload(ctx, upload, references, combinedMD5, options, &own)
