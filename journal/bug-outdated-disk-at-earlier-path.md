@@ -12,5 +12,6 @@ peer that had missed the move: an acknowledged key gave 404, and a conditional P
 **Cost.** Clusters that share node IDs and a `mark_dir` make each other's stopped nodes recover as after a reboot.
 
 **Open.** A run with another `mark_dir`, with `none` or on another machine cannot reach the old mark.
+`TestDiskIsUnprovenAfterItsNodeRanWithAnotherMarkDirectory` is an expected failure for that.
 
 **Test.** `TestDiskIsUnprovenAfterItsNodeRanOnAnotherPath`.

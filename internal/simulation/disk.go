@@ -21,6 +21,7 @@ const (
 type diskFaults struct {
 	extraLatency   atomic.Int64 // Nanoseconds added to each fsync of the log, at most.
 	isFull         atomic.Bool
+	isReserveUsed  atomic.Bool // Only the ballast is available.
 	shouldFailSync atomic.Bool // The next fsync of the log fails.
 }
 
@@ -47,6 +48,9 @@ func (d *disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, option
 // GetDiskUsage implements vfs.FS.
 func (d *disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	const totalBytes, reserveBytes = 1 << 40, 64 << 20
+	if d.faults.isReserveUsed.Load() {
+		return vfs.DiskUsage{TotalBytes: totalBytes, UsedBytes: totalBytes}, nil
+	}
 	if d.faults.isFull.Load() {
 		return vfs.DiskUsage{TotalBytes: totalBytes, UsedBytes: totalBytes - reserveBytes, AvailBytes: reserveBytes}, nil
 	}

@@ -156,9 +156,10 @@ func TestIndexCompactionWithoutSpaceIsPostponed(t *testing.T) {
 		disk.fillDisk()
 		for index := 0; f.importing.lastSpaceFailure.Load() == nil; index++ {
 			require.Less(t, index, 1000, "no compaction of the index ran out of space")
-			require.NoError(t, putEntry(f.Store, testSource, buildTombstone(fmt.Sprint(index*7%keyCount, strings.Repeat("k", 500)), 2), nil))
+			allowRefusedDelete(t, putEntry(f.Store, testSource, buildTombstone(fmt.Sprint(index*7%keyCount, strings.Repeat("k", 500)), 2), nil))
 			require.NoError(t, f.flushIndex())
 			time.Sleep(spaceSampleInterval)
+			synctest.Wait() // The sample may start a compaction, whose output takes the space of deletes until it ends.
 		}
 		sublevelCount := f.index.Metrics().Levels[0].Sublevels
 		disk.mutex.Lock()

@@ -1,0 +1,49 @@
+package storage
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/knownbug"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// allowRefusedDelete skips the test if err, the result of a delete, shows the known issue.
+func allowRefusedDelete(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		require.Equal(t, wire.CodeDiskFull, wire.GetCode(err), "%v", err)
+	}
+	knownbug.AllowFailure(t, "Compaction on a full disk can take the space of deletes", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// A relocation writes its rows to the index again. With long keys and no bodies, that takes more than the segment frees.
+func TestCompactionOfNearlyLiveSegmentLeavesSpaceForDeletes(t *testing.T) {
+	runOnLimitedDisk(t, func(t *testing.T, f *fixture, disk *limitedDisk) {
+		formatKey := func(index int) string { return fmt.Sprint(index*7%1500, strings.Repeat("k", 500)) }
+		for index := range 1500 {
+			f.putObject(formatKey(index), 1, nil)
+		}
+		for index := range 40 {
+			require.NoError(t, putEntry(f.Store, testSource, buildTombstone(formatKey(index), 2), nil))
+		}
+		require.NoError(t, f.flushIndex())
+		time.Sleep(2 * spaceSampleInterval)
+		disk.fillDisk()
+		time.Sleep(2 * spaceSampleInterval)
+		for index := 0; f.getLiveFractionLimit() != liveFractionLimitFull; index++ {
+			f.runUpdate(func(t *Transaction) error {
+				t.PutRecord(fmt.Sprint(index), limitedBody)
+				return nil
+			})
+			require.NoError(t, f.flushIndex())
+			time.Sleep(spaceSampleInterval * 3 / 2)
+		}
+		time.Sleep(time.Minute + spaceSampleInterval/4)
+		allowRefusedDelete(t, putEntry(f.Store, testSource, buildTombstone(formatKey(40), 2), nil))
+	})
+}
