@@ -41,9 +41,12 @@ func TestStaleClientsOfManyPartitions(t *testing.T) {
 	pool, histogram := c.openPool(c.File.AccessKey, c.File.SecretKey), map[int32]int{}
 	for index := 0; index < *objectCount; index += *objectCount / 200 {
 		var redirectCount atomic.Int32
+		var hasFirstRedirect atomic.Bool
 		stale := dispatch.New(dispatch.Options{Transport: pool, Seeds: c.File.ListAddresses(), Clock: time.Now, Timeout: 10 * time.Second,
 			OnAttempt: func(attempt dispatch.Attempt) {
-				if attempt.Status != nil && attempt.Status.Code == wire.CodeRedirect {
+				// The first attempt and its hedges are in flight together, so their redirects count as one.
+				isFirstRequest := attempt.ConfigVersion == first.Version && (attempt.Number == 0 || attempt.IsHedge)
+				if attempt.Status != nil && attempt.Status.Code == wire.CodeRedirect && (!isFirstRequest || !hasFirstRedirect.Swap(true)) {
 					redirectCount.Add(1)
 				}
 			}})
