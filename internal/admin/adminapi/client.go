@@ -107,7 +107,7 @@ func callOperation[Reply any](ctx context.Context, client *Client, operation str
 }
 
 // orderAddresses returns the addresses to try, from lastAddress on. With ListKnownAddresses, connected nodes come next,
-// and then a random sample of the others.
+// and then the seeds among a random sample of the others.
 func (c *Client) orderAddresses(lastAddress string) []string {
 	if c.ListKnownAddresses == nil {
 		first := max(slices.Index(c.addresses, lastAddress), 0)
@@ -126,7 +126,14 @@ func (c *Client) orderAddresses(lastAddress string) []string {
 			others = append(others, address)
 		}
 	}
-	return slices.Concat(last, connected, others)[:min(len(addresses), len(c.addresses)+maxExtraAddressCount)]
+	extraCount := 0
+	return slices.DeleteFunc(slices.Concat(last, connected, others), func(address string) bool {
+		if slices.Contains(c.addresses, address) {
+			return false
+		}
+		extraCount++
+		return extraCount > maxExtraAddressCount
+	})
 }
 
 // callWithFailover tries the nodes in turn. isRepeated reports that an attempt before the last one may have been executed.

@@ -56,7 +56,7 @@ func (f *fakeTransport) serveInspect(address string, header []byte) rpc.Response
 	rows := slices.DeleteFunc(slices.Clone(f.listRows(address)), func(row wire.Row) bool {
 		return row.Key <= request.StartAfter || !strings.HasPrefix(row.Key, request.Prefix)
 	})
-	reply := &wire.InspectReply{HasData: true, Rows: rows[:min(len(rows), request.Limit)], IsTruncated: len(rows) > request.Limit}
+	reply := &wire.InspectReply{NodeID: routing.NodeID(address), HasData: true, Rows: rows[:min(len(rows), request.Limit)], IsTruncated: len(rows) > request.Limit}
 	return wire.EncodeResponse(&wire.Reply{Message: reply}, err)
 }
 

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"maps"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,6 +40,7 @@ type fakeCluster struct {
 	nodes                       []*fakeNode
 	byAddress                   map[string]*fakeNode
 	systemConfig                *routing.Config
+	countMutex                  sync.Mutex
 	requestBytes, responseBytes int
 }
 
@@ -73,7 +75,9 @@ func (c *fakeCluster) Send(address string, request rpc.Request, done func(rpc.Re
 	if len(response.Header) > rpc.MaxFrameSize {
 		response = wire.EncodeResponse(nil, wire.NewError(wire.CodeInvalid, "frame of %d bytes", len(response.Header)))
 	}
+	c.countMutex.Lock()
 	c.requestBytes, c.responseBytes = c.requestBytes+len(request.Header), c.responseBytes+len(response.Header)
+	c.countMutex.Unlock()
 	done(response, nil)
 }
 
