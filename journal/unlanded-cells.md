@@ -16,4 +16,4 @@ Its changelog names two bugs that `2fac5f8` also has:
 - [One failed poll declared a node dead](bug-one-failed-poll-declares-node-dead.md). That fix and its test were ported.
 - [A conditional write that an overwrite overtook had an unknown outcome](bug-racing-conditional-writes.md). It was fixed anew.
 
-Its tests were not searched for further fixes.
+The [README's example](bug-readme-example.md) and its check were ported too. Its other tests were not searched for further fixes.
