@@ -26,3 +26,6 @@
 **Cost.** Each call allocates a context; the effect on speed was not measured. In a total outage, a bucket call tries up to six more nodes before it fails.
 
 **Test.** `client/contract_test.go` and `TestOverloadAlwaysCarriesRetryAfter`.
+
+A first version of the fix for the seeds sampled them together with the learned addresses, and so could skip the only valid one. An independent
+model-run test of the fix found that (`TestEverySeedIsTriedAmongManyKnownAddresses`).
