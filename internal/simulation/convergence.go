@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"fmt"
+	"reflect"
 
+	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -83,7 +85,8 @@ func (m *machine) checkVoter(config *routing.Config) error {
 	return fmt.Errorf("node %s is not a voter at version %d", m.name, config.Version)
 }
 
-// checkCopiesMatch compares the keys, versions and checksums of all copies, tombstones included.
+// checkCopiesMatch compares the keys, versions and checksums of all copies, tombstones included. Stored configs
+// may differ in their encoding only.
 func (c *cluster) checkCopiesMatch(config *routing.Config) error {
 	var expected []wire.Row
 	for index, source := range config.Sources {
@@ -104,8 +107,34 @@ func (c *cluster) checkCopiesMatch(config *routing.Config) error {
 		for position, row := range rows {
 			if other := expected[position]; row.IsDamaged || !row.HasSameContent(config.PartitionID, &other) {
 				return fmt.Errorf("node %s holds %+v and node %s holds %+v", source.NodeID, row, config.Sources[0].NodeID, other)
+			} else if row.ListItem != other.ListItem || row.Checksum != other.Checksum {
+				if err := c.checkStoredConfigsMatch(source, config.Sources[0], row.Key); err != nil {
+					return err
+				}
 			}
 		}
+	}
+	return nil
+}
+
+// checkStoredConfigsMatch returns an error unless the bodies of key on both sources are encodings of the same config.
+func (c *cluster) checkStoredConfigsMatch(first, second routing.Source, key string) error {
+	var decoded [2]routing.Config
+	for index, source := range []routing.Source{first, second} {
+		running := c.getMachine(string(source.NodeID)).getNode()
+		if running == nil {
+			return errNodeStopped
+		}
+		_, body, err := running.Store.ReadEntry(source.ID, key, object.Range{})
+		if err == nil {
+			_, err = decoded[index].UnmarshalMsg(body)
+		}
+		if err != nil {
+			return fmt.Errorf("read the config in key %q of node %s: %w", key, source.NodeID, err)
+		}
+	}
+	if !reflect.DeepEqual(&decoded[0], &decoded[1]) {
+		return fmt.Errorf("key %q holds config %#v on node %s and %#v on node %s", key, &decoded[0], first.NodeID, &decoded[1], second.NodeID)
 	}
 	return nil
 }

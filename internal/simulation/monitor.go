@@ -16,6 +16,7 @@ import (
 type monitor struct {
 	cluster       *cluster
 	orderedWrites sync.Map // The writeID of each blind or conditional write.
+	lostUploads   sync.Map // Each *upload that has a missingError.
 
 	mutex      sync.Mutex
 	onConfig   func(*routing.Config) // Called on a new goroutine for each new config. May be nil.
