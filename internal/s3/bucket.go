@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	maxBucketPageSize  = 10_000
-	listBucketsTimeout = 3 * time.Second
-	refreshTimeout     = time.Second
+	maxBucketPageSize   = 10_000
+	maxCreationAttempts = 3
+	listBucketsTimeout  = 3 * time.Second
+	refreshTimeout      = time.Second
 )
 
 // refreshDirectory brings this node's copy of the directory up to date. If the system bucket is unavailable, the copy
@@ -134,16 +135,22 @@ func (r *request) createBucket() error {
 	if err := r.checkBucketConfiguration(); err != nil {
 		return err
 	}
-	r.config, err = r.server.options.Admin.CreateBucket(r.beginCommand(), r.bucket, r.accessKey, isPublic)
-	if wire.GetCode(err) == wire.CodeAlreadyExists {
-		if err = r.refreshConfig(); err == nil && r.Headers.Has(aclHeader) && isPublic != r.config.Settings.IsPublicRead {
-			err = errExists
+	ctx := r.beginCommand()
+	for range maxCreationAttempts {
+		r.config, err = r.server.options.Admin.CreateBucket(ctx, r.bucket, r.accessKey, isPublic)
+		if wire.GetCode(err) == wire.CodeAlreadyExists {
+			if err = r.refreshConfig(); wire.GetCode(err) == wire.CodeNoSuchBucket {
+				continue // A deletion has followed the attempt.
+			} else if err == nil && r.Headers.Has(aclHeader) && isPublic != r.config.Settings.IsPublicRead {
+				err = errExists
+			}
 		}
+		if err == nil {
+			r.setHeader("Location", "/"+r.bucket)
+		}
+		return err
 	}
-	if err == nil {
-		r.setHeader("Location", "/"+r.bucket)
-	}
-	return err
+	return s3error.New(s3error.ServiceUnavailable, "bucket %q was deleted during each of %d attempts to create it; send the request again", r.bucket, maxCreationAttempts)
 }
 
 func (r *request) deleteBucket() error {

@@ -62,7 +62,10 @@ func (m *mockNode) Write(_ context.Context, _ string, _ *object.Entry, _ []byte,
 func startServer(t *testing.T, node *mockNode, options Options, tlsConfig *tls.Config) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	options.Dispatcher, options.Directory, options.Admission, options.TLS = node, node, node, tlsConfig
+	options.Dispatcher, options.Admission, options.TLS = node, node, tlsConfig
+	if options.Directory == nil {
+		options.Directory = node
+	}
 	server, served := NewServer(options), make(chan error)
 	go func() { served <- server.Serve(listener.(*net.TCPListener)) }()
 	t.Cleanup(func() {
