@@ -15,6 +15,9 @@ import (
 // A forced config is not installed by a majority of its predecessor. Two sources that were down meanwhile would still form
 // a quorum under the old config, so a voter that restarts is suspended until it has looked for a later config (R11).
 
+// directoryCheckDelay is how long the other sources have to confirm a config before the directory is asked too.
+const directoryCheckDelay = 25 * time.Millisecond
+
 // resumption checks the configs of the sources that were voters when the node started.
 type resumption struct {
 	*Reconfigurer
@@ -47,7 +50,7 @@ func (s *resumption) scheduleCheck(local *replica.Replica) {
 func (s *resumption) resumeSource(ctx context.Context, partitionID routing.PartitionID) time.Duration {
 	local := s.Replicas.GetReplica(partitionID)
 	config := local.GetConfig()
-	if local.IsSuspended() && s.Replicas.IsVoter(config) && !s.confirmWithPeers(ctx, config) && local.GetConfig() == config && s.checkDirectory(ctx, config) != nil {
+	if local.IsSuspended() && s.Replicas.IsVoter(config) && !s.confirmConfig(ctx, local, config) && local.GetConfig() == config {
 		return clock.AddJitter(min(max(time.Since(s.startedAt)/8, minRetryDelay), maxRetryDelay))
 	}
 	if local.GetConfig() != config {
@@ -55,6 +58,29 @@ func (s *resumption) resumeSource(ctx context.Context, partitionID routing.Parti
 	}
 	local.SetSuspended(false)
 	return 0
+}
+
+// confirmConfig reports whether the other sources or the directory confirm config. A silent source does not delay the directory's answer.
+func (s *resumption) confirmConfig(ctx context.Context, local *replica.Replica, config *routing.Config) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isConfirmedByPeers, probeDone := false, make(chan struct{})
+	go func() {
+		defer close(probeDone)
+		if isConfirmedByPeers = s.confirmWithPeers(ctx, config); isConfirmedByPeers {
+			cancel()
+		}
+	}()
+	select {
+	case <-probeDone:
+	case <-time.After(directoryCheckDelay):
+	}
+	isConfirmedByDirectory := ctx.Err() == nil && local.GetConfig() == config && s.checkDirectory(ctx, config) == nil
+	if isConfirmedByDirectory {
+		cancel()
+	}
+	<-probeDone
+	return isConfirmedByPeers || isConfirmedByDirectory
 }
 
 // confirmWithPeers reports whether another source votes under config or has a confirmed disk, or all have installed no later one.
