@@ -25,4 +25,4 @@ intent in every node's copy. A creation on named nodes is refused if two of them
 during its drain, and returns while it cannot reach the system bucket, can therefore complete a move that a paused placer starts.
 The rebuild of a forced recovery has no pending step, and so no such check. The placer moves these copies away again.
 
-**Tests.** `internal/simulation/drained_node_test.go`.
+**Tests.** `internal/simulation/drained_node_test.go`. `TestCutOffDrainedNodeCompletesNoMove` is an expected failure for the open move.

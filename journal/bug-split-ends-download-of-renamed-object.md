@@ -15,3 +15,4 @@ split copies it, and a release does not remove it. The expiry clock runs for tha
 The time is not carried to a new source, so a rename, moves of the sources and a split within the same 5 minutes can still end a download.
 
 **Tests.** `TestSplitDoesNotEndDownloadOfRenamedObject` in `internal/simulation`, and `blob_download_test.go` in `internal/storage`.
+`TestMovesAndSplitDoNotEndDownloadOfRenamedObject` is an expected failure for the open case.

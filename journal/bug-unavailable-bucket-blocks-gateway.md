@@ -14,4 +14,5 @@ share per bucket is now by name, not by one of 256 hashes. Every `SlowDown` has 
 **Cost.** One small quorum read per chunk above 24 MiB of chunks in flight, and per listing above 16 full pages. The partitions of one
 bucket still share its 8 pages.
 
-**Test.** `TestBucketsWithoutQuorumBlockNoOther` in `internal/s3`.
+**Test.** `TestBucketsWithoutQuorumBlockNoOther` in `internal/s3`. `TestPartitionWithoutQuorumBlocksNoListingOfAnother` is an
+expected failure for the shared pages.

@@ -1,0 +1,31 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/knownbug"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// a has lost its disk, and has learned the newest config, which does not name its new incarnation yet.
+func TestRecoveringNodeGivesStaleClientItsConfig(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		accessKey, stale := s.createKey(mainBucket, adminapi.RightRead).AccessKey, s.getConfig()
+		newest, err := s.proposeLabel("e", "newest")
+		require.NoError(s.t, err)
+		s.network.rejectMessages(matchRequests(wire.MethodConfigPaxos), matchBucket(s.partitionID))
+		s.getMachine("a").wipeDisk()
+		s.startMachines("a")
+		s.waitForCondition("a has the newest config", func() bool {
+			return s.getReplica("a") != nil && s.getReplica("a").GetConfig().Version == newest.Version
+		})
+		err = s.readWithKey(accessKey, "a", stale)
+		require.Contains(s.t, []wire.Code{wire.CodeUnknownBucket, wire.CodeRedirect}, wire.GetCode(err), "%v", err)
+		knownbug.ExpectFailure(s.t, "A recovering node refuses a stale client without a config", func(t require.TestingT) {
+			require.Equal(t, newest.Version, wire.GetStatus(err).Config.GetVersion(), "%v", err)
+		})
+	})
+}
