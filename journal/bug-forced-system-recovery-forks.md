@@ -21,7 +21,7 @@ it a name again. That part is open.
 **Rejected.** Discarding the copies also ends the fork, but destroys acknowledged names and revocations that the cluster still has.
 
 **Cost.** After such a recovery each node scans the directory once, and updates fail as unavailable for up to 30 s while a
-node that answers has not finished. Creations and deletions wait for 15 s.
+node that answers has not finished. Creations wait for 15 s.
 
 **Tests.** `TestForcedSystemRecoveryRestoresEntriesFromCopies`, `TestBucketWhoseNameWasLostYieldsToLaterBucket`,
 `TestNameIsNotFreeRightAfterForcedSystemRecovery`, and `TestBucketWhoseNameWasTakenKeepsItsObjects`, whose last check is an expected failure.
