@@ -22,3 +22,6 @@ On a busy machine, deletes still outran the compactions in 2 of 3 runs. So a nea
 compaction runs, which slows its commits.
 
 **Tests.** `reclamation_test.go` in `internal/storage`.
+
+A first version kept one index row for two removals of one key in one segment, so a rebuild could restore the first row. An independent model-run
+test of the fix showed that in a unit test. The row's key now includes the segments that the removal covers (`TestTwoRemovalsOfOneKeyInOneSegment`).

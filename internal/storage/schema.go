@@ -18,7 +18,7 @@ const (
 	tableExpiry     = 'E' // time on the expiry clock, blob key -> source ID
 	tableDropped    = 'G' // keyspace -> first key that has not been swept
 	tableKeyspace   = 'K' // keyspace, subtable, key -> see below
-	tableRemoval    = 'M' // segment, removal segment, row key -> operation
+	tableRemoval    = 'M' // segment, removal segment, row key, first and last holder -> operation
 	tableRecord     = 'R' // key -> operation
 	tableSource     = 'S' // source ID -> sourceState
 	tableUsage      = 'U' // segment -> segmentUsage
@@ -94,7 +94,11 @@ func buildDamageKey(o *operation) []byte { return append([]byte{tableDamage}, bu
 
 func buildRemovalKey(o *operation) []byte {
 	key := binary.BigEndian.AppendUint32(buildTableKey(tableRemoval, o.Position.GetSegment()), uint32(o.RemovalSegment))
-	return append(key, buildRowKey(o)...)
+	if key = append(key, buildRowKey(o)...); o.LastHolder == 0 { // As in formats 1 and 2.
+		return key
+	}
+	// Two removals of one row key in one segment can cover different holders, and a rebuild may need both.
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(key, uint32(o.FirstHolder)), uint32(o.LastHolder))
 }
 
 // isOperationRow reports whether key belongs to an entry, chunk or record.
