@@ -14,3 +14,5 @@ missing. The recovery fetches the rows that this marks as damaged. The identity 
 **Cost.** A start after a reboot or a restore reads one segment, about 64 MiB at most, and writes the identity once more.
 
 **Test.** `TestZerosInsideNewestSegmentAreDamageAtUnprovenStart`.
+
+**Open.** Zeros inside a segment that is not the newest of the backup are not detected at the start. That follows from the code; nothing has shown it.
