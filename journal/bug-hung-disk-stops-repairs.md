@@ -1,4 +1,4 @@
-# A node whose disk hangs can stop repairs
+# A node whose disk hangs stopped repairs
 
 Found by independent model-run tests of the operator's commands, which blocked one node's fsyncs.
 
@@ -8,6 +8,9 @@ repair in its zone went to it and was aborted, 11 times in 70 s with a `dead_tim
 **Cause.** Load reports need no disk. So the node counts as up and, once its lagging copies are replaced, as the emptiest. Its
 polls also renew its lease, while its pass waits for the local install of its own proposal.
 
-**Fix.** Open.
+**Fix.** While one commit has lasted 20 s, the node answers polls with an error, and so counts as down. It also gives up the
+placer's lease, and takes none.
 
-**Tests.** `internal/simulation/hung_disk_test.go`, as expected failures.
+**Cost.** A node whose disk stalls for 20 s is shown as down until that commit ends.
+
+**Tests.** `internal/simulation/hung_disk_test.go`.

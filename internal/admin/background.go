@@ -52,6 +52,9 @@ func (s *Service) runLeader(ctx context.Context) {
 		s.nodeCount.Store(int64(nodeCount))
 		systemConfig := s.options.Directory.GetSystemConfig()
 		s.collector.CheckPeerAdvisories(ctx, systemConfig)
+		if s.local.checkDisk() != nil {
+			s.leadership.ReleaseLease()
+		}
 		isLeader, interval := s.leadership.UpdateRole(systemConfig, nodeCount), s.getPollInterval()
 		if isLeader != wasLeader {
 			s.options.Logger.Info("placer role changed", "is_leader", isLeader)

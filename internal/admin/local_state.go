@@ -10,7 +10,11 @@ import (
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
+
+// hungDiskTimeout is the duration of one commit from which a node counts as down.
+const hungDiskTimeout = 20 * time.Second
 
 // localState implements monitor.Local.
 type localState struct {
@@ -27,6 +31,14 @@ type localState struct {
 // SetDemandSource makes the node's load reports carry the result of measureDemand. It must precede Register.
 func (s *Service) SetDemandSource(measureDemand func() monitor.Demand) {
 	s.local.measureDemand = measureDemand
+}
+
+// checkDisk returns an error while a commit has lasted hungDiskTimeout.
+func (l *localState) checkDisk() error {
+	if duration := l.store.GetCommitDuration(); duration >= hungDiskTimeout {
+		return wire.NewError(wire.CodeUnavailable, "a commit to the disk of node %s has not ended after %s", l.nodeID, duration.Truncate(time.Second))
+	}
+	return nil
 }
 
 func (l *localState) ReadNode() monitor.NodeReport {

@@ -94,6 +94,9 @@ func NewService(options Options) *Service {
 func (s *Service) Register(mux *wire.Mux) {
 	wire.Register(mux, wire.MethodAdmin, s.serveCall)
 	wire.Register(mux, wire.MethodReportLoad, func(_ context.Context, _ *rpc.Call, request *monitor.ReportRequest) (wire.Reply, error) {
+		if err := s.local.checkDisk(); err != nil {
+			return wire.Reply{}, err
+		}
 		report := s.reporter.CreateReport(request)
 		report.AdvisoryDigest = s.leadership.ObserveRequest(request)
 		return wire.Reply{Message: report}, nil

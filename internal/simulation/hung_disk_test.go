@@ -9,15 +9,11 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	adminmonitor "github.com/reelhouse/reelstore/internal/admin/monitor"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
-const (
-	hungDiskIssue = "A node whose disk hangs can stop repairs"
-	// hungDiskRepairTimeout is many times the dead timeout of these scenarios.
-	hungDiskRepairTimeout = 90 * time.Second
-)
+// hungDiskRepairTimeout is many times the dead timeout of these scenarios.
+const hungDiskRepairTimeout = 90 * time.Second
 
 // restartWithShortDeadTimeout returns the name of the placer.
 func (s *scenario) restartWithShortDeadTimeout() string {
@@ -61,14 +57,11 @@ func (s *scenario) repairBesideHungDisk(hungName string) error {
 
 func TestPlacerWithHungDiskIsReplaced(t *testing.T) {
 	t.Parallel()
-	var err error
-	runScenario(t, func(s *scenario) { err = s.repairBesideHungDisk(s.restartWithShortDeadTimeout()) })
-	knownbug.AllowFailure(t, hungDiskIssue, func(t require.TestingT) { require.NoError(t, err) })
+	runScenario(t, func(s *scenario) { require.NoError(s.t, s.repairBesideHungDisk(s.restartWithShortDeadTimeout())) })
 }
 
 func TestRepairAvoidsNodeWithHungDisk(t *testing.T) {
 	t.Parallel()
-	var err error
 	runScenario(t, func(s *scenario) {
 		s.restartWithShortDeadTimeout()
 		for index := range 3 { // Leaves d as the node with the fewest sources.
@@ -77,7 +70,6 @@ func TestRepairAvoidsNodeWithHungDisk(t *testing.T) {
 			_, err = s.createBucket("e", fmt.Sprint("other-filler-", index), []string{"b", "c", "h"})
 			require.NoError(s.t, err)
 		}
-		err = s.repairBesideHungDisk("d")
+		require.NoError(s.t, s.repairBesideHungDisk("d"))
 	})
-	knownbug.AllowFailure(t, hungDiskIssue, func(t require.TestingT) { require.NoError(t, err) })
 }

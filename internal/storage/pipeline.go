@@ -63,6 +63,7 @@ func (p *commitPipeline) runWriter() {
 		}
 		sealed, isStopping := s.sealGroup(isIdle && !isConfirmed)
 		if sealed != nil {
+			s.counters.commitStartedAt.Store(new(time.Now()))
 			if sealed.hasFrame() {
 				p.lastStart = time.Now()
 				p.pacer.recordCommit(sealed.updateCount)
@@ -72,6 +73,7 @@ func (p *commitPipeline) runWriter() {
 				}
 			}
 			p.dispatchGroup(sealed)
+			s.counters.commitStartedAt.Store(nil)
 		}
 		if isStopping {
 			if !isConfirmed {
@@ -82,6 +84,14 @@ func (p *commitPipeline) runWriter() {
 			return
 		}
 	}
+}
+
+// GetCommitDuration returns how long the commit in progress has taken so far, or 0 if there is none. It does not block.
+func (s *Store) GetCommitDuration() time.Duration {
+	if startedAt := s.counters.commitStartedAt.Load(); startedAt != nil {
+		return time.Since(*startedAt)
+	}
+	return 0
 }
 
 // delayCommit keeps the open group open until it has reached the pacer's target or the commit interval has passed.

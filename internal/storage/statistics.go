@@ -36,6 +36,7 @@ type counters struct {
 	compactedSegmentCount, scrubbedBytes, damagedCount atomic.Uint64
 	isIndexCorrupt                                     atomic.Bool
 	hasReplayed                                        bool
+	commitStartedAt                                    atomic.Pointer[time.Time] // nil unless the writer is busy with a group.
 
 	space atomic.Pointer[spaceSample]
 }

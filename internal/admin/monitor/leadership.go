@@ -102,6 +102,13 @@ func (l *Leadership) TakeOver() {
 	l.isLeader = true
 }
 
+// ReleaseLease ends this node's leadership, and keeps it from taking over for the duration of a lease.
+func (l *Leadership) ReleaseLease() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isLeader, l.leaderAddress, l.leaderSeenAt = false, "", time.Now()
+}
+
 // IsLeader reports whether this node leads.
 func (l *Leadership) IsLeader() bool {
 	l.mutex.Lock()
