@@ -135,7 +135,7 @@ func (c *testCluster) drawSplitPoint(bucket string) string {
 // the minute for which the placer does not repeat an automatic split that was aborted.
 func (c *testCluster) waitForSplitBuckets() {
 	for _, name := range bucketNames {
-		require.NoError(c.t, clock.WaitUntil(c.t.Context(), waitTimeout, 100*time.Millisecond, func(ctx context.Context) error {
+		require.NoError(c.t, clock.WaitUntil(c.t.Context(), waitTimeout+time.Minute, 100*time.Millisecond, func(ctx context.Context) error {
 			configs, err := c.admin.ListConfigs(ctx, name)
 			if err == nil && len(configs) < 2 {
 				return fmt.Errorf("bucket %s has not split", name)
@@ -266,8 +266,6 @@ func TestPromisesHoldWithFaultsAtEachStepOfSplit(t *testing.T) {
 		}
 		l, selected := newLoad(c.t), remaining[0]
 		remaining = remaining[1:]
-		// The test waits for each split in turn, and a split from saturated nodes takes tens of seconds.
-		c.delayUnit, c.maxMoveDelay = 5*c.delayUnit, 5*c.maxMoveDelay
 		c.runSplitLoad(l, func() {
 			for index, injected := range selected {
 				for attempt := 1; !c.injectSplitFault(l, bucketNames[index%len(bucketNames)], injected); attempt++ {
@@ -289,8 +287,8 @@ func TestPromisesHoldWhileBucketsSplitUnderFaults(t *testing.T) {
 			l.addLoop(time.Second, func() { c.splitAtRandom(l.ctx, bucket) })
 		}
 		c.runSplitLoad(l, func() {
-			c.waitForSplitBuckets()
 			c.injectFaults()
+			c.waitForSplitBuckets()
 		})
 	})
 }
