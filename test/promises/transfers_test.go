@@ -22,7 +22,7 @@ func (c *testCluster) startTransfers(bucket string, interval routing.Interval) (
 		for range 10_000 { // A narrow interval may have no such key.
 			name := objectName{bucket, fmt.Sprintf("%s-large-%x", interval.Start, rand.Uint32())}
 			if interval.ContainsKey(name.key) {
-				ctx, cancel := context.WithTimeout(c.t.Context(), 2*waitTimeout)
+				ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
 				finishers = append(finishers, start(ctx, name), cancel, func() {
 					// Most are deleted, so that later splits and moves do not copy more and more.
 					if c.readObject(pickRandom(c.stores), name) != "" && rand.N(4) != 0 {
@@ -41,7 +41,7 @@ func (c *testCluster) startTransfers(bucket string, interval routing.Interval) (
 }
 
 func (c *testCluster) startMultipartUpload(ctx context.Context, name objectName) (finish func()) {
-	written, body := c.createValue(value{size: pickRandom([]int{1000, 1000, 300 << 10, 1 << 20, minPartSize}) + rand.N(1000) + 1, isMultipart: true})
+	written, body := c.createValue(value{size: pickRandom([]int{1000, 1 << 20, 1 << 20, minPartSize}) + rand.N(1000) + 1, isMultipart: true})
 	put := operation{objectName: name, client: "s3-any", kind: kindPut, eTag: written.eTag, start: c.getTime()}
 	completion, result := c.drawGateway().uploadParts(ctx, name, written, body)
 	return func() {
@@ -73,7 +73,7 @@ func (c *testCluster) drawNative() nativeStore {
 }
 
 func (c *testCluster) startStreamedPut(ctx context.Context, name objectName) (finish func()) {
-	const headSize = 1<<20 + 1000
+	const headSize = 2<<20 + 1000
 	written, body := c.createValue(value{size: headSize + rand.N(1<<20)})
 	writer := c.drawNative()
 	put := operation{objectName: name, client: writer.name, kind: kindPut, eTag: written.eTag, start: c.getTime()}
@@ -96,7 +96,7 @@ func (c *testCluster) startStreamedPut(ctx context.Context, name objectName) (fi
 }
 
 // downloadSize is more than the Go client reads ahead.
-const downloadSize = 4 << 20
+const downloadSize = 6 << 20
 
 func (c *testCluster) startDownload(ctx context.Context, name objectName) (finish func()) {
 	if c.writeObject(c.drawNative(), name, value{size: downloadSize}, "") != outcomeOK {
