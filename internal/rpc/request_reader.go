@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -231,17 +233,23 @@ func (r *requestReader) filterRequest(p *prefix, headerPrefix []byte, now timest
 // acquireBudget reports whether size bytes were available at once. Otherwise the receiver is woken when they are, or
 // when the connection closes.
 func (r *requestReader) acquireBudget(size int64) bool {
-	c := r.connection
-	if r.budgetedBytes = size; r.server.receiveBudget.TryAcquire(size) {
+	c, budget := r.connection, r.server.getReceiveBudget(r.session)
+	c.budgetOffset.Store(r.socket.receivedBytes.Load())
+	if r.budgetedBytes = size; budget.TryAcquire(size) {
 		c.holdsBudget.Store(true)
 		return true
 	}
 	c.isSuspended.Store(true)
 	r.awaitsBudget.Store(true)
 	c.goroutines.Go(func() {
-		r.server.receiveWaiterCount.Add(1)
-		err := r.server.receiveBudget.Acquire(c.ctx, size)
-		r.server.receiveWaiterCount.Add(-1)
+		ctx, cancel := context.WithTimeout(c.ctx, maxBudgetWait)
+		defer cancel()
+		budget.waiterCount.Add(1)
+		err := budget.Acquire(ctx, size)
+		budget.waiterCount.Add(-1)
+		if errors.Is(err, context.DeadlineExceeded) {
+			c.evictCaller(errors.New("no memory for the caller's request"))
+		}
 		c.receivingSince.store(getTimestamp())
 		c.holdsBudget.Store(err == nil)
 		r.awaitsBudget.Store(false)
@@ -253,7 +261,7 @@ func (r *requestReader) acquireBudget(size int64) bool {
 func (r *requestReader) releaseBudget() {
 	if r.connection.holdsBudget.Load() {
 		r.connection.holdsBudget.Store(false)
-		r.server.receiveBudget.Release(r.budgetedBytes)
+		r.server.getReceiveBudget(r.session).Release(r.budgetedBytes)
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/reelhouse/reelstore/internal/auth"
@@ -87,16 +86,17 @@ type Server struct {
 	goroutines       sync.WaitGroup
 	connections      connectionSet
 	handshakeLimiter *rate.Limiter
-	receiveBudget    *semaphore.Weighted
+	bulkBudget       *receiveBudget
+	ordinaryBudget   *receiveBudget
 	memoryPressure   chan struct{}
 	usedCredentials  sync.Map // Has a key for each clientCredential that has connected and is not revoked.
 	logLimiter       rate.Sometimes
 	hasDialFilter    atomic.Bool
 
-	clientHandshakeCount, lentBufferCount, receiveWaiterCount atomic.Int32
-	queuedBytes                                               atomic.Int64
-	handshakeCount, resumedCount, refusedCount, failedCount   atomic.Uint64
-	evictionCount, expiredCount, pauseCount                   atomic.Uint64
+	clientHandshakeCount, lentBufferCount                   atomic.Int32
+	queuedBytes                                             atomic.Int64
+	handshakeCount, resumedCount, refusedCount, failedCount atomic.Uint64
+	evictionCount, expiredCount, pauseCount                 atomic.Uint64
 }
 
 // NewServer returns a Server, which the caller must Close.
@@ -118,7 +118,8 @@ func NewServer(options ServerOptions) (*Server, error) {
 		peerKeys:         derivePeerKeys(options.Secret),
 		connections:      connectionSet{maxCount: options.MaxConnections, getDescriptorLimit: options.GetConnectionLimit, members: map[*serverConnection]struct{}{}},
 		handshakeLimiter: rate.NewLimiter(rate.Limit(options.HandshakeRate), min(handshakeBurst, options.HandshakeRate)),
-		receiveBudget:    semaphore.NewWeighted(max(options.MaxBufferedBytes/3, MaxFrameSize)),
+		bulkBudget:       newReceiveBudget(options.MaxBufferedBytes / 4),
+		ordinaryBudget:   newReceiveBudget(options.MaxBufferedBytes / 12),
 		memoryPressure:   make(chan struct{}, 1),
 		logLimiter:       rate.Sometimes{Interval: 10 * time.Second},
 	}

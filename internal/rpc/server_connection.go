@@ -35,7 +35,8 @@ type serverConnection struct {
 	callCount       atomic.Int32    // Calls that await their response.
 	answeredAt      atomicTimestamp // socket.receivedAt when the last frame was queued.
 	receivingSince  atomicTimestamp // Set while a payload is partly read.
-	holdsBudget     atomic.Bool     // That payload is counted in server.receiveBudget.
+	holdsBudget     atomic.Bool     // That payload is counted in a receiveBudget.
+	budgetOffset    atomic.Int64    // socket.receivedBytes when that payload started.
 	isSuspended     atomic.Bool     // The reader waits for something other than input.
 	resumeCount     atomic.Uint32
 	isThrottled     atomic.Bool           // The caller may hold a throttle.

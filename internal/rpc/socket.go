@@ -60,8 +60,9 @@ type socket struct {
 	mayBlock          bool
 	writeErr          error
 
-	receivedAt   atomicTimestamp
-	blockedSince atomicTimestamp // When the kernel last accepted output, while a flush waits for it; otherwise 0.
+	receivedBytes atomic.Int64
+	receivedAt    atomicTimestamp
+	blockedSince  atomicTimestamp // When the kernel last accepted output, while a flush waits for it; otherwise 0.
 }
 
 func newSocket(conn net.Conn) *socket {
@@ -147,6 +148,7 @@ func (s *socket) receiveBytes(destination []byte) (count int, err error) {
 		s.destination = nil
 	}
 	if count > 0 {
+		s.receivedBytes.Add(int64(count))
 		s.receivedAt.store(getTimestamp())
 	}
 	return count, err

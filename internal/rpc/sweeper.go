@@ -17,8 +17,6 @@ const (
 	sweepSliceInterval = 2 * time.Millisecond
 	// clientHeartbeatDelay spares a client whose answer is merely late the two packets of a heartbeat.
 	clientHeartbeatDelay = 900 * time.Millisecond
-	// scarceStallTimeout replaces the stall timeout for a partly received request while others wait for its memory.
-	scarceStallTimeout = 2 * time.Second
 	// minReclaimInterval bounds the cost of scanning for slow readers.
 	minReclaimInterval = 5 * time.Millisecond
 )
@@ -95,14 +93,10 @@ func (s *Server) runRevocationChecks() {
 
 func (c *serverConnection) checkTimeouts(session *session, now timestamp) error {
 	options := &c.server.options
-	receiveTimeout := options.StallTimeout
-	if c.holdsBudget.Load() && c.server.receiveWaiterCount.Load() > 0 {
-		receiveTimeout = min(receiveTimeout, scarceStallTimeout)
-	}
 	switch usedAt, isIdle := c.getLastUse(); {
 	case session.link.socket.blockedSince.isOlderThan(now - options.StallTimeout):
 		return errors.New("caller does not read its responses")
-	case c.receivingSince.isOlderThan(now - receiveTimeout):
+	case c.receivingSince.isOlderThan(now-options.StallTimeout) || c.isWastingBudget(session, now):
 		return errors.New("caller does not complete its request")
 	case isIdle && now-usedAt > options.IdleTimeout:
 		return errIdle

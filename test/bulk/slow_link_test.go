@@ -90,6 +90,6 @@ func TestUploadsOfMorePhonesThanTheReceiveBudgetHoldsSucceed(t *testing.T) {
 			time.Sleep(30 * time.Millisecond)
 		}
 		err := uploads.Wait()
-		knownbug.AllowFailure(t, "Many slow uploads to one node all fail", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, err)
 	})
 }
