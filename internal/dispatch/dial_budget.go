@@ -20,10 +20,12 @@ const (
 	dialInterval = 10 * time.Second
 	// For dialInterval after a node has ignored or refused a connection, dials are about rejectedDialSpacing apart.
 	rejectedDialSpacing = 2500 * time.Millisecond
+	// After a ping has been unanswered for ignoredPingAge, the connection no longer keeps the client from dialing.
+	ignoredPingAge = 500 * time.Millisecond
 )
 
 // dialBudget may lose a concurrent update.
-type dialBudget struct{ fullAt, rejectedUntil, nextSpacedAt atomicTime }
+type dialBudget struct{ fullAt, rejectedUntil, nextSpacedAt, overloadedUntil atomicTime }
 
 func (b *dialBudget) isAvailable(now time.Time) bool { return b.fullAt.isBefore(now.Add(dialInterval)) }
 
@@ -32,7 +34,8 @@ func (b *dialBudget) recordDial(now time.Time, isHedge bool) {
 		b.nextSpacedAt.store(now.Add(clock.AddJitter(rejectedDialSpacing)))
 	}
 	if isHedge {
-		b.fullAt.nanoseconds.Store(max(b.fullAt.nanoseconds.Load(), clock.ToMonotonic(now)) + int64(dialInterval) - 1)
+		deficit := min(max(b.fullAt.load().Sub(now), 0), dialInterval)
+		b.fullAt.store(now.Add(deficit + dialInterval - 1))
 	}
 }
 
@@ -44,6 +47,7 @@ func (b *dialBudget) recordFailure(code wire.Code, result *attemptResult, now ti
 	}
 	if code == wire.CodeOverloaded || errors.Is(err, rpc.ErrBusy) {
 		b.fullAt.store(now.Add(2 * dialInterval))
+		b.overloadedUntil.store(now.Add(dialInterval))
 	}
 }
 
@@ -57,5 +61,21 @@ func (o *operation) mayDial(now time.Time) bool {
 	case budget.isAvailable(now) || o.lastFailure != nil && !o.wasRefused && len(o.outstanding) == 0:
 		return true
 	}
-	return !slices.ContainsFunc(o.dispatcher.connections.listServers(), o.isConnected)
+	mayBeOverloaded := !o.dispatcher.dialBudget.overloadedUntil.isBefore(now)
+	return !slices.ContainsFunc(o.dispatcher.connections.listServers(), func(listed *server) bool {
+		return o.isConnected(listed) && (mayBeOverloaded || !listed.isPingPending() || now.Sub(listed.pingedAt.load()) < ignoredPingAge)
+	})
+}
+
+func (s *server) isPingPending() bool {
+	return s.pingedAt.nanoseconds.Load() != 0 && s.pingedAt.load().After(s.getAnswerTime())
+}
+
+// pingAwaitedNodes lets mayDial tell a silent node from a slow one.
+func (o *operation) pingAwaitedNodes(now time.Time) {
+	for _, awaited := range o.outstanding {
+		if o.dispatcher.dialBudget.overloadedUntil.isBefore(now) && o.isConnected(awaited) && awaited.aliveUntil.isBefore(now) && !awaited.isPingPending() {
+			o.sendPing(awaited, now)
+		}
+	}
 }

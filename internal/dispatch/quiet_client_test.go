@@ -6,11 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
-
-const quietClientIssue = "A quiet Go client fails for 10 s or more beside a healthy quorum"
 
 func TestQuietClientForwardsThroughTheDestinationOfAMove(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
@@ -21,7 +18,7 @@ func TestQuietClientForwardsThroughTheDestinationOfAMove(t *testing.T) {
 		measureGet(t, dispatcher)
 		dispatcher.dialBudget.recordFailure(wire.CodeOverloaded, new(attemptResult), time.Now())
 		_, err = dispatcher.Get(t.Context(), testBucket, "key", GetOptions{})
-		knownbug.ExpectFailure(t, quietClientIssue, func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, err)
 	})
 }
 
@@ -42,6 +39,6 @@ func TestQuietClientLeavesASilentZone(t *testing.T) {
 			}
 			time.Sleep(time.Minute)
 		}
-		knownbug.AllowFailure(t, quietClientIssue, func(t require.TestingT) { require.Zero(t, failureCount) })
+		require.Zero(t, failureCount)
 	})
 }

@@ -109,6 +109,7 @@ func (o *operation) startNextAttempt(ctx context.Context, now time.Time) *wire.S
 		return o.endRound(ctx, now)
 	}
 	if !chosen.isConnected && !o.mayDial(now) {
+		o.pingAwaitedNodes(now)
 		o.nextAttemptAt = now.Add(silenceBeforeRefresh)
 		return nil
 	}

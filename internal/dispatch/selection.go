@@ -133,7 +133,9 @@ func (s *selection) considerSources() {
 }
 
 func (s *selection) considerForwarder(forwarder *server, baseCost time.Duration) {
-	if !slices.Contains(s.operation.route.servers, forwarder) {
+	// A source that is pending, leaving or recovering forwards like any other node.
+	route := s.operation.route
+	if index := slices.Index(route.servers, forwarder); index < 0 || !route.config.Sources[index].ServesClients() {
 		s.considerServer(forwarder, baseCost, true)
 	}
 }
