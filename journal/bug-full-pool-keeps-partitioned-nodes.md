@@ -1,10 +1,12 @@
 # A full pool keeps only partitioned nodes
 
-Found by an independent model-run test of recorded requests. Open.
+Found by an independent model-run test of recorded requests.
 
 **Symptom.** One zone lost its link to the others. About 5% of the clients with `MaxConnections` 3, and 1% with 4, failed every request.
 
 **Cause.** A partitioned node holds each request until its deadline and answers pings, so its connection is neither idle nor silent. The
-pool evicts only idle connections, which are the healthy ones. Once all lead to that zone, no dial finds room.
+pool evicted only idle connections, which were the healthy ones. Once all led to that zone, no dial found room.
+
+**Fix.** A full pool without an idle connection closes one on which a call has timed out within 3 s. Its other calls are retried.
 
 **Test.** `TestFullPoolLeavesPartitionedNodes` in `test/bulk`.

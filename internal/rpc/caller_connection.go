@@ -60,6 +60,7 @@ type callerConnection struct {
 	usedAt       timestamp
 	waitingSince timestamp // When a call was sent on a connection that owed nothing.
 	probedAt     timestamp // When a throttled connection last sent a heartbeat.
+	expiredAt    timestamp // When a call last timed out.
 	timer        *time.Timer
 	dialErr      error // Set on closing, unless the connection was established. Constant afterwards.
 	timerAt      timestamp
@@ -275,7 +276,7 @@ func (c *callerConnection) handleTimer() {
 	var expired []completion
 	for id, call := range c.calls {
 		if call.deadline <= now {
-			expired = append(expired, c.removeCall(id, errExpiredInQueue, ErrTimeout))
+			expired, c.expiredAt = append(expired, c.removeCall(id, errExpiredInQueue, ErrTimeout)), now
 		} else {
 			next = min(next, call.deadline)
 		}
@@ -321,6 +322,13 @@ func (c *callerConnection) getLastUse() (usedAt timestamp, isIdle bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.usedAt, len(c.calls) == 0 && (c.lastID != 0 || c.link != nil)
+}
+
+// getLastTimeout also reports whether that timeout is recent.
+func (c *callerConnection) getLastTimeout() (expiredAt timestamp, isRecent bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.expiredAt, c.expiredAt != 0 && getTimestamp()-c.expiredAt < c.pool.options.SilenceTimeout
 }
 
 func (c *callerConnection) handleDrain() {}

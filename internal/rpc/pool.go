@@ -229,7 +229,8 @@ func (p *Pool) addConnection(target route) (connection, evicted *callerConnectio
 	case getTimestamp() < failure.retryAt:
 		return nil, nil, failure.err
 	case len(p.connections) >= p.options.MaxConnections:
-		if evicted = p.findLeastRecentlyUsed(); evicted == nil {
+		// A node that is cut off from the sources holds each call until it times out, so its connection is never idle.
+		if evicted = cmp.Or(p.findOldest((*callerConnection).getLastUse), p.findOldest((*callerConnection).getLastTimeout)); evicted == nil {
 			return nil, nil, errPoolExhausted
 		}
 		delete(p.connections, evicted.route)
@@ -242,11 +243,11 @@ func (p *Pool) addConnection(target route) (connection, evicted *callerConnectio
 	return connection, evicted, nil
 }
 
-// findLeastRecentlyUsed returns a connection without outstanding calls, or nil. It spares the last established one.
-func (p *Pool) findLeastRecentlyUsed() (oldest *callerConnection) {
+// findOldest returns the evictable connection with the earliest time, or nil. It spares the last established one.
+func (p *Pool) findOldest(getTime func(*callerConnection) (at timestamp, isEvictable bool)) (oldest *callerConnection) {
 	var oldestUse timestamp
 	for _, connection := range p.connections {
-		if usedAt, isIdle := connection.getLastUse(); isIdle && !connection.isLastEstablished() && (oldest == nil || usedAt < oldestUse) {
+		if usedAt, isEvictable := getTime(connection); isEvictable && !connection.isLastEstablished() && (oldest == nil || usedAt < oldestUse) {
 			oldest, oldestUse = connection, usedAt
 		}
 	}

@@ -59,9 +59,7 @@ func TestFullPoolLeavesPartitionedNodes(t *testing.T) {
 			time.Sleep(50 * time.Millisecond)
 		}
 		reads.Wait()
-		knownbug.AllowFailure(t, "A Go client with a small pool stays on partitioned nodes", func(t require.TestingT) {
-			require.Zero(t, failureCount.Load(), "failed reads of the healthy bucket")
-		})
+		require.Zero(t, failureCount.Load(), "failed reads of the healthy bucket")
 	})
 }
 
