@@ -71,12 +71,30 @@ func measureScope(preview *rpc.Preview) int {
 	return arrayHeaderBytes + len(msgp.AppendUint64(buffer[:0], uint64(target.PartitionID)))
 }
 
-// countSlots returns the weight of a running request. The response to a bulk request is presumed to hold a chunk.
-func countSlots(size int, isBulk bool) int {
-	if isBulk {
+// countSlots returns the weight of a running request. The response to a bulk request is presumed to hold a chunk, and a
+// page the longest keys.
+func countSlots(request *rpc.Request) int {
+	size := len(request.Header) + len(request.Body)
+	if request.IsBulk {
 		size = max(size, object.ChunkSize)
 	}
-	return 1 + size/slotBytes
+	pageSize := min(min(decodeRowLimit(request), wire.MaxListLimit)*object.MaxKeyLength, rpc.MaxFrameSize/2)
+	return 1 + max(size, pageSize)/slotBytes
+}
+
+// decodeRowLimit returns how many rows a client's request asks for. The handler refuses one that does not decode.
+func decodeRowLimit(request *rpc.Request) int {
+	switch request.Method {
+	case wire.MethodList:
+		var list wire.ListRequest
+		_, _ = list.UnmarshalMsg(request.Header)
+		return max(list.Limit, 0)
+	case wire.MethodInspect:
+		var inspect wire.InspectRequest
+		_, _ = inspect.UnmarshalMsg(request.Header)
+		return max(inspect.Limit, 0)
+	}
+	return 0
 }
 
 // separateLongFlow gives the requests that may queue long a flow of their own. The others of their bucket would

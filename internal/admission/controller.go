@@ -171,7 +171,7 @@ func (c *Controller) continueCall(call *rpc.Call) {
 
 func (c *Controller) enqueueCall(call *rpc.Call, class Class, key uint64, now time.Time, mayTryServe bool) {
 	size := len(call.Header) + len(call.Body)
-	t := &task{call: call, mayTryServe: mayTryServe, enqueuedAt: now, size: size, slotCount: countSlots(size, call.IsBulk)}
+	t := &task{call: call, mayTryServe: mayTryServe, enqueuedAt: now, size: size, slotCount: countSlots(&call.Request)}
 	c.mutex.Lock()
 	switch queue := c.queues[class]; {
 	case c.isClosed:

@@ -251,7 +251,12 @@ func (t transfer) storeWithChunks(ctx context.Context, store func() error) error
 			break
 		}
 		group.Go(func() error {
-			if t.config.IsView() && t.batchSlots != nil { // The feed of a split has no rows for these chunks (R15).
+			if t.batchSlots == nil {
+				if err := t.repairChunks.Acquire(groupContext, 1); err != nil {
+					return wire.NewError(wire.CodeUnavailable, "node %s has no memory for chunk %s: %v", t.caller.NodeID, chunk, err)
+				}
+				defer t.repairChunks.Release(1)
+			} else if t.config.IsView() { // The feed of a split has no rows for these chunks (R15).
 				if err := t.waitForBandwidth(groupContext, object.ChunkSize); err != nil {
 					return err
 				}

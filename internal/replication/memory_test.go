@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/reelhouse/reelstore/internal/health"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -69,8 +68,6 @@ func TestSourceWithSlowDiskBoundsItsFetchedChunks(t *testing.T) {
 		close(sink.isWritable)
 		require.NoError(t, entries.Wait())
 		require.Positive(t, heldBytes)
-		knownbug.ExpectFailure(t, "A node can exceed its memory bound", func(t require.TestingT) {
-			require.LessOrEqual(t, heldBytes, int64(2*maxFetchedBytes))
-		})
+		require.LessOrEqual(t, heldBytes, int64(2*maxFetchedBytes))
 	})
 }

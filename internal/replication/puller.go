@@ -26,6 +26,9 @@ import (
 // maxFetchedBytes bounds the bytes that a node's background transfers hold in memory.
 const maxFetchedBytes = 32 << 20
 
+// maxRepairChunks bounds the chunks that a node fetches for repairs and for the entries that coordinators send it.
+const maxRepairChunks = 64
+
 // Sink is a store that follows a feed: a replica, or a node's copy of the directory.
 type Sink interface {
 	IsLacking(row *wire.FeedRow) (bool, error)
@@ -51,7 +54,9 @@ type Puller struct {
 	yield    func(context.Context) error
 	limiter  *rate.Limiter
 	memory   *semaphore.Weighted
-	buckets  sync.Map // Of *bucketState, by routing.PartitionID.
+	// repairChunks is separate from memory, which a throttled backfill may hold for long.
+	repairChunks *semaphore.Weighted
+	buckets      sync.Map // Of *bucketState, by routing.PartitionID.
 
 	deleteCursors sync.Map // Of wire.Cursor, by deleteCursorKey.
 	// awaitedBlobs holds an *awaitedBlobs by routing.PartitionID, from which an interrupted Sync resumes.
@@ -61,7 +66,8 @@ type Puller struct {
 // NewPuller returns a Puller that calls yield before each large transfer, to leave room for clients' requests.
 func NewPuller(caller *peer.Caller, replicas *replica.Registry, logger *slog.Logger, yield func(context.Context) error) *Puller {
 	return &Puller{caller: caller, replicas: replicas, logger: logger, yield: yield,
-		limiter: rate.NewLimiter(rate.Inf, maxBatchBytes+object.ChunkSize), memory: semaphore.NewWeighted(maxFetchedBytes)}
+		limiter: rate.NewLimiter(rate.Inf, maxBatchBytes+object.ChunkSize), memory: semaphore.NewWeighted(maxFetchedBytes),
+		repairChunks: semaphore.NewWeighted(maxRepairChunks)}
 }
 
 // SetBandwidthLimit bounds the bytes per second that this node pulls. 0 removes the limit.
