@@ -15,6 +15,8 @@ import (
 const (
 	firstPageSize = 250
 	pageGrowth    = 4
+	// A page that took longer than maxGrowingPageTime stops the growth, so that each fits a slow link.
+	maxGrowingPageTime = 2 * time.Second
 )
 
 // ListOptions modify [Client.List].
@@ -41,7 +43,11 @@ func (c *Client) List(ctx context.Context, bucket string, options *ListOptions) 
 		defer release()
 		request := dispatch.ListOptions{Prefix: selected.Prefix, Delimiter: selected.Delimiter, StartAfter: selected.StartAfter, Limit: firstPageSize}
 		for {
+			startedAt := time.Now()
 			page, err := c.dispatcher.List(bound, bucket, request)
+			if time.Since(startedAt) < maxGrowingPageTime {
+				request.Limit = min(request.Limit*pageGrowth, wire.MaxListLimit)
+			}
 			if err != nil {
 				yield(ListItem{}, wrapError(ctx, "list", bucket, selected.Prefix, err))
 				return
@@ -54,7 +60,7 @@ func (c *Client) List(ctx context.Context, bucket string, options *ListOptions) 
 			if !page.IsTruncated || len(page.Items) == 0 {
 				return
 			}
-			request.StartAfter, request.Limit = page.Items[len(page.Items)-1].Key, min(request.Limit*pageGrowth, wire.MaxListLimit)
+			request.StartAfter = page.Items[len(page.Items)-1].Key
 		}
 	}
 }

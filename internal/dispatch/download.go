@@ -65,7 +65,9 @@ func (d *Dispatcher) GetChunkFromSources(ctx context.Context, config *routing.Co
 func (d *Dispatcher) fetchChunk(ctx context.Context, c *call, chunk object.ChunkID, selected object.Range) (data ChunkData, err error) {
 	request := &wire.GetChunkRequest{Chunk: chunk, Range: selected, Key: c.key}
 	c.method, c.class, c.message, c.request = wire.MethodGetChunk, classGetChunk, request, request
-	c.isBulk, c.deadline = selected.Length == 0 || selected.Length > object.MaxInlineSize, d.computeDeadline(ctx)
+	// A client's short last chunk shares its link with the chunks before it, so it is paced with them.
+	isContinuation := d.links != nil && chunk.Index > 0 && selected.Offset == 0
+	c.isBulk, c.deadline = selected.Length == 0 || selected.Length > object.MaxInlineSize || isContinuation, d.computeDeadline(ctx)
 	c.decodeReply = func(header, body []byte) error {
 		var reply wire.ChunkReply
 		if _, err := reply.UnmarshalMsg(header); err != nil {

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/object"
 )
 
@@ -23,8 +22,6 @@ func TestShortChunksEndTheSlowState(t *testing.T) {
 			uploads.Go(upload)
 		}
 		require.NoError(t, uploads.Wait())
-		knownbug.ExpectFailure(t, "A Go client keeps sending one chunk at a time after its link has recovered", func(t require.TestingT) {
-			require.Greater(t, link.setRate(1e9), 1, "chunks in transit together")
-		})
+		require.Greater(t, link.setRate(1e9), 1, "chunks in transit together")
 	})
 }

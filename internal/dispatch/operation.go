@@ -87,7 +87,7 @@ type operation struct {
 	awaitsForwarder   bool // The last attempt did not go to a source.
 	isHedgePostponed  bool
 	isRefreshing      bool
-	link              *linkUse // nil unless the call transfers a chunk of a client.
+	link              *linkUse // nil unless the call is a bulk transfer of a client.
 	stopRefresh       context.CancelFunc
 	retryState
 }
@@ -164,6 +164,8 @@ func (o *operation) runAttempts(ctx context.Context, now time.Time) (uint64, *wi
 	for ; ; now = time.Now() {
 		if o.link != nil {
 			now = o.observeLink(ctx, now)
+		} else if !now.Before(o.call.deadline) && ctx.Err() == nil && o.dropSlowResponses() {
+			now = o.restartAsBulk(ctx, now)
 		}
 		if ctx.Err() != nil || !now.Before(o.call.deadline) {
 			return 0, o.describeTimeout(ctx)
@@ -323,7 +325,7 @@ func (o *operation) handleResult(result *attemptResult, now time.Time) (configVe
 	}
 	configVersion = max(result.configVersion, status.Config.GetVersion())
 	if status.Code == wire.CodeOK {
-		o.call.servedBy, o.call.replySize, o.call.replyBuffer = result.server, len(result.body), result.buffer
+		o.call.servedBy, o.call.replySize, o.call.replyBuffer = result.server, len(result.header)+len(result.body), result.buffer
 		for _, overtaken := range o.outstanding[:index] {
 			o.recordOvertaken(overtaken, now)
 		}

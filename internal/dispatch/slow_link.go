@@ -5,21 +5,26 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // Concurrent chunks and their hedges share the client's link, so on a slow one all of them miss their timeout. A chunk that
-// is late on a busy link therefore makes the link slow. Chunks then travel one at a time, and neither their timeout nor
-// their hedge delay runs while they are in transit. See journal/slow-links.md.
+// is late on a busy link therefore makes the link slow. Only as many chunks as it completes in pacedTransitTime then travel
+// at a time, and neither their timeout nor their hedge delay runs while they are in transit. See journal/slow-links.md.
 
 const (
-	// A chunk whose transit falls between two samples has reached 10 MiB/s, and so ends the slow state.
+	// A chunk whose transit falls between two samples has reached 2.5 MiB/s or more, and so ends the slow state.
 	linkSampleInterval = 100 * time.Millisecond
-	// A link becomes slow if it completes less than slowLinkRate bytes a second while a chunk waits for lateChunkDelay.
-	lateChunkDelay = 1500 * time.Millisecond
-	slowLinkRate   = 4 << 20
+	// A link becomes slow if a chunk waits for lateChunkDelay, and the link completes under two chunks, or under half of
+	// those in flight, per pacedTransitTime.
+	lateChunkDelay   = 1500 * time.Millisecond
+	pacedTransitTime = 500 * time.Millisecond
+	// linkSlotCount is divided among the paced chunks.
+	linkSlotCount = 1 << 20
 	// maxTransitTime is how long a server waits for the rest of a request, which allows links down to 35 KB/s.
 	maxTransitTime = 30 * time.Second
 	// maxPacedDuration bounds all attempts of a chunk on a slow link.
@@ -29,11 +34,11 @@ const (
 
 // linkState describes one direction of a client's link.
 type linkState struct {
-	observer       rpc.BulkObserver
-	isUpload       bool
-	isSlow         atomic.Bool
-	completedBytes atomic.Int64
-	slot           chan struct{} // Holds an element while a chunk is paced.
+	observer                      rpc.BulkObserver
+	isUpload                      bool
+	chunkLimit                    atomic.Int64 // 0 unless the link is slow.
+	inFlightCount, completedCount atomic.Int64
+	slots                         *semaphore.Weighted
 }
 
 // createLinks returns the links by the method of their chunks. A node has none, because its chunks belong to many clients.
@@ -42,56 +47,56 @@ func createLinks(options *Options) map[rpc.Method]*linkState {
 	if !isObserver || options.LocalAddress != "" {
 		return nil
 	}
+	download := &linkState{observer: observer, slots: semaphore.NewWeighted(linkSlotCount)}
 	return map[rpc.Method]*linkState{
-		wire.MethodPutChunk: {observer: observer, isUpload: true, slot: make(chan struct{}, 1)},
-		wire.MethodGetChunk: {observer: observer, slot: make(chan struct{}, 1)},
+		wire.MethodPutChunk: {observer: observer, isUpload: true, slots: semaphore.NewWeighted(linkSlotCount)},
+		wire.MethodGetChunk: download, wire.MethodList: download, wire.MethodGet: download,
 	}
 }
 
 // linkUse is one operation's observation of its link.
 type linkUse struct {
 	*linkState
-	isPaced              bool // The operation holds the slot.
+	pacedLimit           int64 // The chunkLimit for which the operation holds its share of the slots, or 0.
 	startedAt, sampledAt time.Time
-	startBytes           int64
+	startCount           int64
 	busyDuration         time.Duration
 }
 
-// beginLinkUse returns nil unless c transfers a chunk of a client.
+// beginLinkUse returns nil unless c is a bulk transfer of a client.
 func (d *Dispatcher) beginLinkUse(c *call, now time.Time) *linkUse {
 	if !c.isBulk || d.links[c.method] == nil {
 		return nil
 	}
 	link := d.links[c.method]
-	return &linkUse{linkState: link, startedAt: now, sampledAt: now, startBytes: link.completedBytes.Load()}
+	link.inFlightCount.Add(1)
+	return &linkUse{linkState: link, startedAt: now, sampledAt: now, startCount: link.completedCount.Load()}
 }
 
-// isBelowSlowRate reports whether the link has been slower than slowLinkRate since startedAt.
-func (u *linkUse) isBelowSlowRate(now time.Time) bool {
-	return float64(u.completedBytes.Load()-u.startBytes) < slowLinkRate*now.Sub(u.startedAt).Seconds()
+// lowerChunkLimit lowers the limit to what the link has completed since startedAt, unless the link keeps up with its chunks.
+func (u *linkUse) lowerChunkLimit(now time.Time) {
+	completedCount := u.completedCount.Load() - u.startCount
+	limit := min(max(completedCount*int64(pacedTransitTime)/int64(now.Sub(u.startedAt)), 1), linkSlotCount)
+	if (limit == 1 || u.inFlightCount.Load() > 2*limit) && (u.pacedLimit == 0 || 2*limit < u.pacedLimit) && u.chunkLimit.CompareAndSwap(u.pacedLimit, limit) {
+		u.observer.DropBulkConnections()
+	}
 }
 
-// observeLink adapts the operation's deadline and hedge to its link, and returns the time. It waits for the slot of a slow link.
+// observeLink adapts the operation's deadline and hedge to its link, and returns the time. It waits for its turn on a slow link.
 func (o *operation) observeLink(ctx context.Context, now time.Time) time.Time {
 	use, isExpired := o.link, !now.Before(o.call.deadline)
 	if elapsed := now.Sub(use.sampledAt); ctx.Err() == nil && (elapsed >= linkSampleInterval || isExpired) {
 		use.sampledAt = now
-		isBusy := use.observer.IsTransferring(use.isUpload)
-		if isBusy {
-			use.busyDuration += elapsed
-		}
-		switch {
-		case !isBusy:
-		case !use.isPaced:
-			age := now.Sub(use.startedAt)
-			if (isExpired || age >= lateChunkDelay) && use.busyDuration > age/2 && use.isBelowSlowRate(now) && !use.isSlow.Swap(true) {
-				use.observer.DropBulkConnections()
+		if age := now.Sub(use.startedAt); use.observer.IsTransferring(use.isUpload) {
+			if use.busyDuration += elapsed; (isExpired || age >= lateChunkDelay) && use.busyDuration > age/2 {
+				use.lowerChunkLimit(now)
 			}
-		case len(o.outstanding) > 0 && now.Sub(use.startedAt) < maxPacedDuration:
-			o.call.deadline, o.nextAttemptAt = o.dispatcher.computeDeadline(ctx), now.Add(pacedHedgeDelay)
+			if use.pacedLimit > 0 && len(o.outstanding) > 0 && age < maxPacedDuration {
+				o.call.deadline, o.nextAttemptAt = o.dispatcher.computeDeadline(ctx), now.Add(pacedHedgeDelay)
+			}
 		}
 	}
-	if use.isPaced || !use.isSlow.Load() {
+	if limit := use.chunkLimit.Load(); limit == 0 || limit >= use.pacedLimit && use.pacedLimit > 0 {
 		return now
 	}
 	return o.waitForLink(ctx)
@@ -99,50 +104,74 @@ func (o *operation) observeLink(ctx context.Context, now time.Time) time.Time {
 
 // waitForLink restarts the operation once it is its turn, and returns that time.
 func (o *operation) waitForLink(ctx context.Context) time.Time {
-	use := o.link
+	link := o.link.linkState
 	for len(o.outstanding) > 0 && ctx.Err() == nil { // These attempts were dropped, which is no failure of their nodes.
 		if result := o.waitForResult(ctx, maxTransitTime); result != nil {
 			o.removeOutstanding(result)
 		}
 	}
-	select {
-	case use.slot <- struct{}{}:
-	case <-ctx.Done():
-		return time.Now()
-	}
+	o.link.leaveLink()
+	limit := link.acquireSlots(ctx)
 	now := time.Now()
 	o.link = o.dispatcher.beginLinkUse(o.call, now)
-	if o.link.isPaced = use.isSlow.Load(); o.link.isPaced {
+	if o.link.pacedLimit = limit; limit > 0 {
 		o.call.extraHedgeDelay = pacedHedgeDelay
-	} else {
-		<-use.slot
 	}
 	o.call.createdAt, o.call.deadline, o.retryState = now, o.dispatcher.computeDeadline(ctx), retryState{firstAttemptAt: now}
 	o.scheduleAttempt(now, false)
 	return now
 }
 
+// acquireSlots returns the chunkLimit for which it has acquired a share, or 0 once the link is no longer slow or ctx has ended.
+func (l *linkState) acquireSlots(ctx context.Context) (limit int64) {
+	for limit = l.chunkLimit.Load(); limit > 0 && l.slots.Acquire(ctx, linkSlotCount/limit) == nil; limit = l.chunkLimit.Load() {
+		if l.chunkLimit.Load() == limit {
+			return limit
+		}
+		l.slots.Release(linkSlotCount / limit)
+	}
+	return 0
+}
+
+func (u *linkUse) leaveLink() {
+	if u.inFlightCount.Add(-1); u.pacedLimit > 0 {
+		u.slots.Release(linkSlotCount / u.pacedLimit)
+	}
+}
+
+// dropSlowResponses reports whether a slow link explains the timeout of a client's read that is not bulk.
+func (o *operation) dropSlowResponses() (isLinkSlow bool) {
+	link := o.dispatcher.links[o.call.method]
+	return link != nil && !o.call.isBulk && (link.observer.DropSlowResponses() || link.chunkLimit.Load() > 0 && link.inFlightCount.Load() > 0)
+}
+
+// restartAsBulk repeats such a read as a paced transfer, and returns the time.
+func (o *operation) restartAsBulk(ctx context.Context, now time.Time) time.Time {
+	o.call.isBulk = true
+	o.link = o.dispatcher.beginLinkUse(o.call, now)
+	o.link.chunkLimit.CompareAndSwap(0, 1)
+	return o.waitForLink(ctx)
+}
+
 // getTransitAllowance returns what an attempt's timeout exceeds the operation's by. u may be nil.
 func (u *linkUse) getTransitAllowance() time.Duration {
-	if u != nil && u.isPaced {
+	if u != nil && u.pacedLimit > 0 {
 		return maxTransitTime
 	}
 	return 0
 }
 
-// endUse frees the slot. A link is no longer slow once a chunk's transit was short, however long its server took, or once
+// endUse frees the slots. A link is no longer slow once a chunk's transit was short, however long its server took, or once
 // a chunk has failed, as all do in an outage. u may be nil.
 func (u *linkUse) endUse(ctx context.Context, byteCount int, isFailed bool) {
 	if u == nil {
 		return
 	}
 	if !isFailed {
-		u.completedBytes.Add(int64(byteCount))
+		u.completedCount.Add(1)
 	}
-	if u.isPaced {
-		if isFailed && ctx.Err() == nil || byteCount == object.ChunkSize && u.busyDuration == 0 {
-			u.isSlow.Store(false)
-		}
-		<-u.slot
+	if u.pacedLimit > 0 && (isFailed && ctx.Err() == nil || byteCount > object.MaxInlineSize && u.busyDuration == 0) {
+		u.chunkLimit.Store(0)
 	}
+	u.leaveLink()
 }

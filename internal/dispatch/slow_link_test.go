@@ -67,6 +67,8 @@ func (l *limitedLink) IsTransferring(bool) bool {
 	return len(l.transits) > 0
 }
 
+func (*limitedLink) DropSlowResponses() bool { return false }
+
 func (l *limitedLink) DropBulkConnections() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

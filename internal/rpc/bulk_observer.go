@@ -1,53 +1,78 @@
 package rpc
 
-import "errors"
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+)
+
+// slowPayloadDuration is the transit time from which a response counts as slow.
+const slowPayloadDuration = 100 * time.Millisecond
+
+var errSlowLink = errors.New("closed by the caller to relieve a slow link")
 
 // BulkObserver is an optional interface of a Transport. It lets a caller tell a slow link from a slow or silent server.
 type BulkObserver interface {
 	// IsTransferring reports whether a bulk request (if isUpload) or response is in transit to or from a live server.
 	IsTransferring(isUpload bool) bool
+	// DropSlowResponses closes the ordinary connections on which responses arrive slowly, and reports whether there was one.
+	DropSlowResponses() (hasDropped bool)
 	// DropBulkConnections fails the outstanding bulk calls, and so frees the link of their requests and responses.
 	DropBulkConnections()
 }
 
 // IsTransferring implements BulkObserver.
 func (p *Pool) IsTransferring(isUpload bool) bool {
-	for _, connection := range p.listBulkConnections() {
-		if connection.isTransferring(isUpload) {
+	for _, connection := range p.listConnections() {
+		if connection.route.isBulk && connection.isTransferring(isUpload) {
 			return true
 		}
 	}
 	return false
 }
 
-// DropBulkConnections implements BulkObserver.
-func (p *Pool) DropBulkConnections() {
-	for _, connection := range p.listBulkConnections() {
-		connection.close(errors.New("closed by the caller to relieve a slow link"))
-	}
-}
-
-// listBulkConnections returns the established ones.
-func (p *Pool) listBulkConnections() (connections []*callerConnection) {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	for target, connection := range p.connections {
-		if target.isBulk && connection.isEstablished.Load() {
-			connections = append(connections, connection)
+// DropSlowResponses implements BulkObserver.
+func (p *Pool) DropSlowResponses() (hasDropped bool) {
+	for _, connection := range p.listConnections() {
+		if !connection.route.isBulk && connection.isTransferring(false) &&
+			(connection.wasPayloadSlow.Load() || connection.payloadSince.isOlderThan(getTimestamp()-slowPayloadDuration)) {
+			connection.close(errSlowLink)
+			hasDropped = true
 		}
 	}
-	return connections
+	return hasDropped
 }
 
-// isTransferring requires a connection that has been established. A server that is receiving a request sends a heartbeat
-// every four sweeps.
+// DropBulkConnections implements BulkObserver.
+func (p *Pool) DropBulkConnections() {
+	for _, connection := range p.listConnections() {
+		if connection.route.isBulk {
+			connection.close(errSlowLink)
+		}
+	}
+}
+
+func (p *Pool) listConnections() []*callerConnection {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return slices.Collect(maps.Values(p.connections))
+}
+
+// isTransferring relies on the heartbeat that a server sends every four sweeps while it is receiving a request.
 func (c *callerConnection) isTransferring(isUpload bool) bool {
+	if !c.isEstablished.Load() {
+		return false
+	}
 	socket := c.link.socket
+	c.mutex.Lock()
+	silentSince := max(socket.receivedAt.load(), c.waitingSince) // A connection that was idle owed no heartbeat.
+	c.mutex.Unlock()
 	switch {
-	case getTimestamp()-socket.receivedAt.load() > 5*sweepInterval:
+	case getTimestamp()-silentSince > 5*sweepInterval:
 		return false
 	case isUpload:
 		return c.queuedBytes.Load() > 0 || socket.raw != nil && countUnacknowledgedBytes(socket.raw) > maxRecordSize
 	}
-	return c.isReceivingBody.Load()
+	return c.payloadSince.load() != 0
 }

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/reelhouse/reelstore/internal/knownbug"
 )
 
 // The response to a call that survives would share a slow link with the chunk that is paced next.
@@ -23,7 +21,5 @@ func TestDropBulkConnectionsFailsCallsThatAwaitAHandshake(t *testing.T) {
 	pool.DropBulkConnections()
 	close(mayDial)
 	err := (<-results).err
-	knownbug.AllowFailure(t, "Transfers of the Go client fail on a slow or saturated link", func(t require.TestingT) {
-		require.ErrorIs(t, err, ErrNotSent)
-	})
+	require.ErrorIs(t, err, ErrNotSent)
 }

@@ -49,7 +49,8 @@ type callerConnection struct {
 	route           route
 	cancelDial      context.CancelFunc
 	isEstablished   atomic.Bool
-	isReceivingBody atomic.Bool     // Maintained on bulk connections only.
+	payloadSince    atomicTimestamp // Set while a payload above maxRecordSize is partly read.
+	wasPayloadSlow  atomic.Bool     // The last such payload took slowPayloadDuration.
 	isGreeted       atomic.Bool     // The server has accepted the connection, and may be delaying its handshake.
 	pausedUntil     atomicTimestamp // The server has announced that it may be silent until then.
 
@@ -177,15 +178,17 @@ func (c *callerConnection) processInput() error {
 		case p.kind == kindRequest:
 			return errors.New("server sent a request, expected a response")
 		}
-		if c.route.isBulk {
-			c.isReceivingBody.Store(p.bodySize > 0)
+		isLarge := p.getPayloadSize() > maxRecordSize
+		if isLarge && c.payloadSince.load() == 0 {
+			c.payloadSince.store(c.link.socket.receivedAt.load())
 		}
 		var response Response
 		if response.Header, response.Body, err = c.frames.readPayload(&p); err != nil {
 			return err
 		}
-		if c.route.isBulk {
-			c.isReceivingBody.Store(false)
+		if isLarge {
+			c.wasPayloadSlow.Store(c.payloadSince.isOlderThan(c.link.socket.receivedAt.load() - slowPayloadDuration))
+			c.payloadSince.store(0)
 		}
 		response.Buffer = getResponseBuffer(response.Body)
 		if p.kind == kindHeartbeat {
@@ -357,7 +360,7 @@ func (c *callerConnection) closeAndUnlock(cause error) {
 		failed = append(failed, c.removeCall(id, queuedErr, sentErr))
 	}
 	link := c.link
-	if link == nil || errors.Is(cause, ErrUnauthenticated) || errors.Is(cause, errKeyUnconfirmed) {
+	if link == nil && !errors.Is(cause, errSlowLink) || errors.Is(cause, ErrUnauthenticated) || errors.Is(cause, errKeyUnconfirmed) {
 		c.dialErr = queuedErr
 	}
 	c.mutex.Unlock()

@@ -17,8 +17,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-const slowLinkIssue = "Transfers of the Go client fail on a slow or saturated link"
-
 func uploadZeros(ctx context.Context, client *dispatch.Dispatcher, size int) error {
 	var chunks []io.Reader
 	for ; size > 0; size -= len(zeros) {
@@ -62,11 +60,12 @@ func TestTransfersSucceedOnLimitedLink(t *testing.T) {
 		transfer                    transferFunc
 		bytesPerSecond, count, size int
 	}{
-		"concurrent uploads":   {uploadZeros, 12_500e3, 10, 8 * object.ChunkSize},
-		"concurrent downloads": {downloadZeros, 12_500e3, 10, 8 * object.ChunkSize},
-		"short last chunk":     {downloadZeros, 60e3, 1, object.ChunkSize + inlineSize},
-		"inline body":          {readInlineBody, 100e3, 1, 0},
-		"page of a listing":    {listPage, 250e3, 1, wire.MaxListLimit},
+		"concurrent uploads":                   {uploadZeros, 12_500e3, 10, 8 * object.ChunkSize},
+		"concurrent downloads":                 {downloadZeros, 12_500e3, 10, 8 * object.ChunkSize},
+		"short last chunk":                     {downloadZeros, 60e3, 1, object.ChunkSize + inlineSize},
+		"upload on connections that were idle": {uploadZeros, 45e3, 1, 6 * object.ChunkSize},
+		"inline body":                          {readInlineBody, 100e3, 1, 0},
+		"page of a listing":                    {listPage, 250e3, 1, wire.MaxListLimit},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithIdleSources(t, rpc.ServerOptions{}, func(t *testing.T, c *cluster) {
@@ -74,10 +73,17 @@ func TestTransfersSucceedOnLimitedLink(t *testing.T) {
 				require.NoError(t, testCase.transfer(t.Context(), fastClient, testCase.size))
 				client := c.createLimitedClient(testCase.bytesPerSecond)
 				err := runTransfers(t.Context(), client, testCase.transfer, testCase.count, testCase.size)
-				knownbug.AllowFailure(t, slowLinkIssue, func(t require.TestingT) { require.NoError(t, err) })
+				require.NoError(t, err)
 			})
 		})
 	}
+}
+
+func TestManyInlineBodiesCrossASaturatedLink(t *testing.T) {
+	runWithIdleSources(t, rpc.ServerOptions{}, func(t *testing.T, c *cluster) {
+		err := runTransfers(t.Context(), c.createLimitedClient(12_500e3), readInlineBody, 100, 0)
+		knownbug.AllowFailure(t, "Small bodies of the Go client fail on a slow or saturated link", func(t require.TestingT) { require.NoError(t, err) })
+	})
 }
 
 // Each source has memory for 8 partly received chunks, and 16 phones upload to it.
