@@ -48,12 +48,18 @@ func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, req
 		if err != nil {
 			return nil, nil, err
 		}
+		body, isHeld := c.holdWaitingBody(body)
 		versions, err := c.Caller.CollectVersions(ctx, round)
-		if err != nil {
+		if c.releaseWaitingBody(body); err != nil {
 			return nil, nil, err
 		}
 		if isLocalCopyConfirmed(round, &versions) || versions.Highest.IsZero() && stored.Version.IsZero() {
-			return &stored.Entry, body, nil
+			if !isHeld {
+				body, isHeld = c.reloadBody(config, request, stored.Version)
+			}
+			if isHeld {
+				return &stored.Entry, body, nil
+			}
 		}
 		if acceptsDamage && versions.Holders == 0 {
 			return &object.Entry{Key: request.Key, Version: versions.Highest, ModifiedAt: versions.ModifiedAt}, nil, nil

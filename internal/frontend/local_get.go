@@ -52,4 +52,10 @@ type localGet struct {
 	outcome chan bool
 }
 
-func (g *localGet) HandleRead(isConfirmed bool) { g.outcome <- isConfirmed }
+func (g *localGet) HandleRead(isConfirmed bool) {
+	if !isConfirmed {
+		g.Body = nil // An unanswered version query still refers to g.
+		g.found.Buffer.Release()
+	}
+	g.outcome <- isConfirmed
+}

@@ -39,6 +39,8 @@ type startedGet struct {
 
 func (g *startedGet) HandleRead(isConfirmed bool) {
 	if !isConfirmed {
+		g.Body = nil // An unanswered version query still refers to g.
+		g.buffer.Release()
 		g.requeue(g.call)
 		return
 	}

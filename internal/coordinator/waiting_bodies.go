@@ -1,0 +1,39 @@
+package coordinator
+
+import (
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const (
+	// maxWaitingBodyBytes bounds the bodies above maxUncountedBodySize that reads hold while they wait for a quorum.
+	// Admission bounds the smaller ones.
+	maxWaitingBodyBytes  = 16 << 20
+	maxUncountedBodySize = 32 << 10
+)
+
+// holdWaitingBody returns body, or nil if it exceeds the bound. If the function were inlined, the compiler could choose
+// between the two after the wait, and keep body alive until then.
+//
+//go:noinline
+func (c *Coordinator) holdWaitingBody(body []byte) (held []byte, isHeld bool) {
+	if len(body) > maxUncountedBodySize && c.waitingBodyBytes.Add(int64(len(body))) > maxWaitingBodyBytes {
+		c.releaseWaitingBody(body)
+		return nil, false
+	}
+	return body, true
+}
+
+func (c *Coordinator) releaseWaitingBody(held []byte) {
+	if len(held) > maxUncountedBodySize {
+		c.waitingBodyBytes.Add(-int64(len(held)))
+	}
+}
+
+// reloadBody returns the body that a read has dropped, if this node still holds version intact.
+func (c *Coordinator) reloadBody(config *routing.Config, request *wire.GetRequest, version object.Version) (body []byte, isLoaded bool) {
+	stored, body, err := c.readLocalCopy(&peer.VersionRound{Config: config}, request)
+	return body, err == nil && stored.Version == version && !stored.IsDamaged
+}
