@@ -45,6 +45,8 @@ type Options struct {
 	SetBandwidthLimit func(bytesPerSecond int64)
 	// ListUnreachedPeers is AntiEntropy.ListUnreachedPeers.
 	ListUnreachedPeers func() map[routing.NodeID]time.Duration
+	// HasUnrepairedDamage is Repairer.HasUnrepairedDamage.
+	HasUnrepairedDamage func(routing.SourceID) bool
 }
 
 // Service is one node's admin service.
@@ -61,18 +63,19 @@ type Service struct {
 	creation       creationCache
 	moveCandidates candidateCache
 	unregistered   unregisteredNodes
-	nodeCount      atomic.Int64 // At the last poll interval.
-	isPlacing      atomic.Bool  // This node leads, and has polled since it took over.
-	hasWork        atomic.Bool  // The placer's last pass left work.
-	pollSignal     signal       // Starts the leader's next poll at once.
-	workSignal     signal       // Starts the placer's next pass at once.
+	listPolledAt   atomic.Pointer[time.Time] // The end of the last poll for a list of buckets.
+	nodeCount      atomic.Int64              // At the last poll interval.
+	isPlacing      atomic.Bool               // This node leads, and has polled since it took over.
+	hasWork        atomic.Bool               // The placer's last pass left work.
+	pollSignal     signal                    // Starts the leader's next poll at once.
+	workSignal     signal                    // Starts the placer's next pass at once.
 }
 
 // NewService returns a service that starts no goroutine until Run.
 func NewService(options Options) *Service {
 	s := &Service{options: options, leadership: monitor.NewLeadership(options.Self), pollSignal: newSignal(), workSignal: newSignal()}
 	s.local = &localState{nodeID: options.Self.NodeID, address: options.Self.Address,
-		replicas: options.Replicas, store: options.Store, listUnreachedPeers: options.ListUnreachedPeers}
+		replicas: options.Replicas, store: options.Store, listUnreachedPeers: options.ListUnreachedPeers, hasUnrepairedDamage: options.HasUnrepairedDamage}
 	s.reporter = monitor.NewReporter(s.local)
 	s.collector = monitor.NewCollector(options.Transport, s.leadership, s.listPolledNodes)
 	s.collector.Addresses = options.Addresses

@@ -69,7 +69,6 @@ type Directory struct {
 	sortedTables    sync.Map      // Of []*record, by table.
 	nodeChangeCount atomic.Uint64 // Rises with each change of Nodes.
 	hasRelay        atomic.Bool
-	hasCaughtUp     atomic.Bool
 	keys            keyConfirmations
 
 	refreshLock      chan struct{}
@@ -144,7 +143,7 @@ func newItem(key string, value []byte) replica.Item {
 func (d *Directory) updateItem(ctx context.Context, key string, update func(current []byte) ([]byte, error)) error {
 	for attempt := 0; ; attempt++ {
 		epoch := d.GetSystemConfig().GetEpoch()
-		if err := d.waitForRestoration(ctx); err != nil {
+		if err := d.waitForRestoration(ctx, key); err != nil {
 			return err
 		}
 		current, err := d.readItem(ctx, key)
