@@ -23,6 +23,8 @@ const (
 	guaranteedQueuedBytes = 256 << 10
 	// A pool's last connection may be silent lastSilenceFactor times as long, since overloaded servers accept no new one.
 	lastSilenceFactor = 4
+	// A full pool without an idle connection closes one on which a call has waited for stalledCallAge.
+	stalledCallAge = 500 * time.Millisecond
 	// minExpiryInterval is the resolution of timeouts. It grows with the number of calls that each check has to scan.
 	minExpiryInterval = time.Millisecond
 )
@@ -33,9 +35,9 @@ var (
 )
 
 type outstandingCall struct {
-	done     func(Response, error)
-	deadline timestamp
-	flow     string // For the scope of a throttle.
+	done             func(Response, error)
+	sentAt, deadline timestamp
+	flow             string // For the scope of a throttle.
 }
 
 // callerConnection is one connection of a Pool. It accepts calls while it is still connecting. One timer serves its
@@ -61,7 +63,6 @@ type callerConnection struct {
 	usedAt       timestamp
 	waitingSince timestamp // When a call was sent on a connection that owed nothing.
 	probedAt     timestamp // When a throttled connection last sent a heartbeat.
-	expiredAt    timestamp // When a call last timed out.
 	timer        *time.Timer
 	dialErr      error // Set on closing, unless the connection was established. Constant afterwards.
 	timerAt      timestamp
@@ -133,7 +134,7 @@ func (c *callerConnection) sendRequest(request *Request, done func(Response, err
 		c.waitingSince = now
 	}
 	c.lastID = max(c.lastID+1, 1) // Frames with ID 0 belong to no call.
-	c.calls[c.lastID], c.usedAt = outstandingCall{done, deadline, request.Flow}, now
+	c.calls[c.lastID], c.usedAt = outstandingCall{done, now, deadline, request.Flow}, now
 	c.scheduleTimer(min(deadline, now+c.pool.options.SilenceTimeout))
 	c.enqueueAndUnlock(frame{kindRequest, request.Method, request.IsRetry, c.lastID, deadline, request.Header, request.Body, request.Buffer, request.Recipient}, isAlone)
 	return nil
@@ -279,7 +280,7 @@ func (c *callerConnection) handleTimer() {
 	var expired []completion
 	for id, call := range c.calls {
 		if call.deadline <= now {
-			expired, c.expiredAt = append(expired, c.removeCall(id, errExpiredInQueue, ErrTimeout)), now
+			expired = append(expired, c.removeCall(id, errExpiredInQueue, ErrTimeout))
 		} else {
 			next = min(next, call.deadline)
 		}
@@ -327,11 +328,19 @@ func (c *callerConnection) getLastUse() (usedAt timestamp, isIdle bool) {
 	return c.usedAt, len(c.calls) == 0 && (c.lastID != 0 || c.link != nil)
 }
 
-// getLastTimeout also reports whether that timeout is recent.
-func (c *callerConnection) getLastTimeout() (expiredAt timestamp, isRecent bool) {
+// findOldestCall returns when that call was sent, and whether a full pool may close the connection for it. A chunk may be
+// slow, and so may a call without a flow, such as an operator's command.
+func (c *callerConnection) findOldestCall() (sentAt timestamp, isStalled bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.expiredAt, c.expiredAt != 0 && getTimestamp()-c.expiredAt < c.pool.options.SilenceTimeout
+	now := getTimestamp()
+	oldest := outstandingCall{sentAt: now}
+	for _, call := range c.calls {
+		if call.sentAt < oldest.sentAt {
+			oldest = call
+		}
+	}
+	return oldest.sentAt, !c.route.isBulk && c.link != nil && oldest.flow != "" && now-oldest.sentAt > stalledCallAge
 }
 
 func (c *callerConnection) handleDrain() {}

@@ -229,8 +229,11 @@ func (p *Pool) addConnection(target route) (connection, evicted *callerConnectio
 	case getTimestamp() < failure.retryAt:
 		return nil, nil, failure.err
 	case len(p.connections) >= p.options.MaxConnections:
-		// A node that is cut off from the sources holds each call until it times out, so its connection is never idle.
-		if evicted = cmp.Or(p.findOldest((*callerConnection).getLastUse), p.findOldest((*callerConnection).getLastTimeout)); evicted == nil {
+		if evicted = p.findOldest((*callerConnection).getLastUse); evicted == nil {
+			// A node that is cut off from the sources holds each call for seconds, so its connection is never idle.
+			evicted = p.findOldest((*callerConnection).findOldestCall)
+		}
+		if evicted == nil {
 			return nil, nil, errPoolExhausted
 		}
 		delete(p.connections, evicted.route)
