@@ -102,3 +102,17 @@ func (d *Dispatcher) recordRefusal(result *attemptResult, now time.Time) {
 		d.nextDialAt.store(now.Add(clock.AddJitter(busyDialDelay)))
 	}
 }
+
+// closeSurplusConnections closes the connections that a quiet client has dialed for hedges that lost against winner. At a
+// node's connection limit, each would displace the only connection of another client.
+func (o *operation) closeSurplusConnections(winner candidate) {
+	disconnector, isSupported := o.dispatcher.options.Transport.(rpc.Disconnector)
+	if !isSupported || !o.avoidsDialing {
+		return
+	}
+	for _, loser := range o.dialed {
+		if loser != winner.server {
+			disconnector.Disconnect(loser.address)
+		}
+	}
+}

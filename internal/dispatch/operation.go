@@ -83,6 +83,7 @@ type operation struct {
 	avoidsDialing     bool
 	results           chan *attemptResult // Has room for every outstanding attempt and one refresh.
 	outstanding       []*server           // In the order of sending.
+	dialed            []*server           // The attempts to these needed a handshake.
 	attemptCount      int
 	awaitsForwarder   bool // The last attempt did not go to a source.
 	isHedgePostponed  bool
@@ -329,6 +330,7 @@ func (o *operation) handleResult(result *attemptResult, now time.Time) (configVe
 		for _, overtaken := range o.outstanding[:index] {
 			o.recordOvertaken(overtaken, now)
 		}
+		o.closeSurplusConnections(result.candidate)
 		return configVersion, nil, true
 	}
 	if o.route == nil && o.call.request != nil && result.status != nil && status.Code != wire.CodeOverloaded {

@@ -131,6 +131,7 @@ func (o *operation) startNextAttempt(ctx context.Context, now time.Time) *wire.S
 		return nil
 	}
 	if !chosen.isConnected {
+		o.dialed = append(o.dialed, chosen.server)
 		o.dispatcher.dialBudget.recordDial(now, slices.ContainsFunc(o.outstanding, o.isConnected))
 	}
 	o.isFreeRetryUsed = o.isFreeRetryUsed || o.isHedgeScheduled

@@ -14,6 +14,10 @@ const (
 	evictionSampleSize = 32
 	// minEvictionIdleTime protects connections in use: replacing one costs more than refusing a new one.
 	minEvictionIdleTime = time.Second
+	// A client that has used its connection within activeClientTime is likely to dial again, and to evict another. New
+	// clients therefore replace at most the limit's number of such connections per replacementPeriod.
+	activeClientTime  = 10 * time.Second
+	replacementPeriod = time.Minute
 )
 
 // connectionSet holds the listeners and connections of a Server, and enforces its connection limit.
@@ -21,10 +25,11 @@ type connectionSet struct {
 	maxCount           int
 	getDescriptorLimit func() int // May be nil.
 
-	mutex     sync.Mutex
-	members   map[*serverConnection]struct{}
-	listeners []net.Listener
-	isClosed  bool
+	mutex             sync.Mutex
+	members           map[*serverConnection]struct{}
+	listeners         []net.Listener
+	isClosed          bool
+	nextReplacementAt atomicTimestamp
 }
 
 // getLimit returns the limit for clients, which leaves descriptors for the margin of addConnection.
@@ -60,13 +65,24 @@ func (s *connectionSet) addConnection(connection *serverConnection) bool {
 
 // reserveClientSlot reports whether a member that has identified itself as a client may stay.
 func (s *connectionSet) reserveClientSlot() bool {
-	return s.getCount() <= s.getLimit() || s.evictIdle()
+	limit, now := s.getLimit(), getTimestamp()
+	if s.getCount() <= limit || s.evictIdleFor(activeClientTime) {
+		return true
+	}
+	nextAt := max(s.nextReplacementAt.load(), now-time.Second) // It may lose a concurrent update.
+	if nextAt > now || !s.evictIdle() {
+		return false
+	}
+	s.nextReplacementAt.store(nextAt + replacementPeriod/time.Duration(max(limit, 1)))
+	return true
 }
 
 // evictIdle closes a connection that has long been idle and is not a peer's, if it finds one.
-func (s *connectionSet) evictIdle() bool {
+func (s *connectionSet) evictIdle() bool { return s.evictIdleFor(minEvictionIdleTime) }
+
+func (s *connectionSet) evictIdleFor(minIdleTime time.Duration) bool {
 	var oldest *serverConnection
-	oldestUse, sampleCount := getTimestamp()-minEvictionIdleTime, 0
+	oldestUse, sampleCount := getTimestamp()-minIdleTime, 0
 	s.mutex.Lock()
 	for connection := range s.members { // Map iteration starts at a random position.
 		if usedAt, isIdle := connection.getLastUse(); isIdle && usedAt < oldestUse && !connection.isPeer() {

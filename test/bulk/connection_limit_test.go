@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -124,8 +123,6 @@ func TestPhonesRecoverNearTheConnectionLimit(t *testing.T) {
 		}
 		phones.Wait()
 		require.Positive(t, readCount.Load())
-		knownbug.AllowFailure(t, "Nodes near their connection limit do not recover from a storm of dials", func(t require.TestingT) {
-			require.Less(t, failureCount.Load(), readCount.Load()/100, "failures of %d reads", readCount.Load())
-		})
+		require.Less(t, failureCount.Load(), readCount.Load()/100, "failures of %d reads", readCount.Load())
 	})
 }
