@@ -83,11 +83,12 @@ type operation struct {
 	avoidsDialing     bool
 	results           chan *attemptResult // Has room for every outstanding attempt and one refresh.
 	outstanding       []*server           // In the order of sending.
+	dialed            []*server           // The attempts to these needed a handshake.
 	attemptCount      int
 	awaitsForwarder   bool // The last attempt did not go to a source.
 	isHedgePostponed  bool
 	isRefreshing      bool
-	link              *linkUse // nil unless the call transfers a chunk of a client.
+	link              *linkUse // nil unless the call is a bulk transfer of a client.
 	stopRefresh       context.CancelFunc
 	retryState
 }
@@ -164,6 +165,8 @@ func (o *operation) runAttempts(ctx context.Context, now time.Time) (uint64, *wi
 	for ; ; now = time.Now() {
 		if o.link != nil {
 			now = o.observeLink(ctx, now)
+		} else if !now.Before(o.call.deadline) && ctx.Err() == nil && o.dropSlowResponses() {
+			now = o.restartAsBulk(ctx, now)
 		}
 		if ctx.Err() != nil || !now.Before(o.call.deadline) {
 			return 0, o.describeTimeout(ctx)
@@ -323,10 +326,11 @@ func (o *operation) handleResult(result *attemptResult, now time.Time) (configVe
 	}
 	configVersion = max(result.configVersion, status.Config.GetVersion())
 	if status.Code == wire.CodeOK {
-		o.call.servedBy, o.call.replySize, o.call.replyBuffer = result.server, len(result.body), result.buffer
+		o.call.servedBy, o.call.replySize, o.call.replyBuffer = result.server, len(result.header)+len(result.body), result.buffer
 		for _, overtaken := range o.outstanding[:index] {
 			o.recordOvertaken(overtaken, now)
 		}
+		o.closeSurplusConnections(result.candidate)
 		return configVersion, nil, true
 	}
 	if o.route == nil && o.call.request != nil && result.status != nil && status.Code != wire.CodeOverloaded {

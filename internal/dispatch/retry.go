@@ -109,6 +109,7 @@ func (o *operation) startNextAttempt(ctx context.Context, now time.Time) *wire.S
 		return o.endRound(ctx, now)
 	}
 	if !chosen.isConnected && !o.mayDial(now) {
+		o.pingAwaitedNodes(now)
 		o.nextAttemptAt = now.Add(silenceBeforeRefresh)
 		return nil
 	}
@@ -130,6 +131,7 @@ func (o *operation) startNextAttempt(ctx context.Context, now time.Time) *wire.S
 		return nil
 	}
 	if !chosen.isConnected {
+		o.dialed = append(o.dialed, chosen.server)
 		o.dispatcher.dialBudget.recordDial(now, slices.ContainsFunc(o.outstanding, o.isConnected))
 	}
 	o.isFreeRetryUsed = o.isFreeRetryUsed || o.isHedgeScheduled

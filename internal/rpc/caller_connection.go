@@ -23,6 +23,8 @@ const (
 	guaranteedQueuedBytes = 256 << 10
 	// A pool's last connection may be silent lastSilenceFactor times as long, since overloaded servers accept no new one.
 	lastSilenceFactor = 4
+	// A full pool without an idle connection closes one on which a call has waited for stalledCallAge.
+	stalledCallAge = 500 * time.Millisecond
 	// minExpiryInterval is the resolution of timeouts. It grows with the number of calls that each check has to scan.
 	minExpiryInterval = time.Millisecond
 )
@@ -33,9 +35,9 @@ var (
 )
 
 type outstandingCall struct {
-	done     func(Response, error)
-	deadline timestamp
-	flow     string // For the scope of a throttle.
+	done             func(Response, error)
+	sentAt, deadline timestamp
+	flow             string // For the scope of a throttle.
 }
 
 // callerConnection is one connection of a Pool. It accepts calls while it is still connecting. One timer serves its
@@ -49,7 +51,8 @@ type callerConnection struct {
 	route           route
 	cancelDial      context.CancelFunc
 	isEstablished   atomic.Bool
-	isReceivingBody atomic.Bool     // Maintained on bulk connections only.
+	payloadSince    atomicTimestamp // Set while a payload above maxRecordSize is partly read.
+	wasPayloadSlow  atomic.Bool     // The last such payload took slowPayloadDuration.
 	isGreeted       atomic.Bool     // The server has accepted the connection, and may be delaying its handshake.
 	pausedUntil     atomicTimestamp // The server has announced that it may be silent until then.
 
@@ -131,7 +134,7 @@ func (c *callerConnection) sendRequest(request *Request, done func(Response, err
 		c.waitingSince = now
 	}
 	c.lastID = max(c.lastID+1, 1) // Frames with ID 0 belong to no call.
-	c.calls[c.lastID], c.usedAt = outstandingCall{done, deadline, request.Flow}, now
+	c.calls[c.lastID], c.usedAt = outstandingCall{done, now, deadline, request.Flow}, now
 	c.scheduleTimer(min(deadline, now+c.pool.options.SilenceTimeout))
 	c.enqueueAndUnlock(frame{kindRequest, request.Method, request.IsRetry, c.lastID, deadline, request.Header, request.Body, request.Buffer, request.Recipient}, isAlone)
 	return nil
@@ -176,15 +179,17 @@ func (c *callerConnection) processInput() error {
 		case p.kind == kindRequest:
 			return errors.New("server sent a request, expected a response")
 		}
-		if c.route.isBulk {
-			c.isReceivingBody.Store(p.bodySize > 0)
+		isLarge := p.getPayloadSize() > maxRecordSize
+		if isLarge && c.payloadSince.load() == 0 {
+			c.payloadSince.store(c.link.socket.receivedAt.load())
 		}
 		var response Response
 		if response.Header, response.Body, err = c.frames.readPayload(&p); err != nil {
 			return err
 		}
-		if c.route.isBulk {
-			c.isReceivingBody.Store(false)
+		if isLarge {
+			c.wasPayloadSlow.Store(c.payloadSince.isOlderThan(c.link.socket.receivedAt.load() - slowPayloadDuration))
+			c.payloadSince.store(0)
 		}
 		response.Buffer = getResponseBuffer(response.Body)
 		if p.kind == kindHeartbeat {
@@ -323,6 +328,21 @@ func (c *callerConnection) getLastUse() (usedAt timestamp, isIdle bool) {
 	return c.usedAt, len(c.calls) == 0 && (c.lastID != 0 || c.link != nil)
 }
 
+// findOldestCall returns when that call was sent, and whether a full pool may close the connection for it. A chunk may be
+// slow, and so may a call without a flow, such as an operator's command.
+func (c *callerConnection) findOldestCall() (sentAt timestamp, isStalled bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := getTimestamp()
+	oldest := outstandingCall{sentAt: now}
+	for _, call := range c.calls {
+		if call.sentAt < oldest.sentAt {
+			oldest = call
+		}
+	}
+	return oldest.sentAt, !c.route.isBulk && c.link != nil && oldest.flow != "" && now-oldest.sentAt > stalledCallAge
+}
+
 func (c *callerConnection) handleDrain() {}
 
 func (c *callerConnection) close(cause error) {
@@ -349,7 +369,7 @@ func (c *callerConnection) closeAndUnlock(cause error) {
 		failed = append(failed, c.removeCall(id, queuedErr, sentErr))
 	}
 	link := c.link
-	if link == nil || errors.Is(cause, ErrUnauthenticated) || errors.Is(cause, errKeyUnconfirmed) {
+	if link == nil && !errors.Is(cause, errSlowLink) || errors.Is(cause, ErrUnauthenticated) || errors.Is(cause, errKeyUnconfirmed) {
 		c.dialErr = queuedErr
 	}
 	c.mutex.Unlock()
