@@ -21,8 +21,13 @@ move or the split if one is draining or removed.
 **Cost.** A creation takes one more write and three more reads of the directory, and a round trip to its nodes. Each name keeps an
 intent in every node's copy. A creation on named nodes is refused if two of them are down. None of this was timed.
 
-**Left open.** Moves work while the system bucket is down, and then rely on the destination's own copy. A destination that was down
-during its drain, and returns while it cannot reach the system bucket, can therefore complete a move that a paused placer starts.
-The rebuild of a forced recovery has no pending step, and so no such check. The placer moves these copies away again.
+**Moves without the system bucket.** These relied on the destination's own copy, so a destination that had missed its drain could complete
+a move from a paused placer. A group of nodes that is cut off cannot tell that case from an outage of the system bucket, so every move
+now stays pending until the system bucket has confirmed its destination. The cost is that no move switches during such an outage.
+The pending copy is filled meanwhile, and a move that was confirmed earlier commits.
 
-**Tests.** `internal/simulation/drained_node_test.go`. `TestCutOffDrainedNodeCompletesNoMove` is an expected failure for the open move.
+**Forced recoveries.** A rebuild has no pending step. The command now reads its destinations' records. For a command that pauses after
+that read, the commit repeats the check and waits until the placer has replaced the drained node. Until then that node receives data,
+but the survivor is in every quorum, so no write depends on it.
+
+**Tests.** `drained_node_test.go` and `removed_source_test.go` in `internal/simulation`.

@@ -18,6 +18,10 @@ is also free for about a second while nodes that the survivor never knew are up:
 with their objects. Now no name changes for 15 s, and a bucket with objects is never deleted. It stays sealed, and no command gives
 it a name again. That part is open.
 
+**Rights passed to the reused name.** Both buckets had generation 0, so a key for the earlier one could read and write the later one.
+Generations now start 10^9 higher in each epoch (`TestRightsOnLostBucketDoNotPassToReusedName`). A key that was issued before the recovery
+for a bucket that is created after it must therefore be issued again, unless it creates that bucket itself.
+
 **Rejected.** Discarding the copies also ends the fork, but destroys acknowledged names and revocations that the cluster still has.
 
 **Cost.** After such a recovery each node scans the directory once, and updates fail as unavailable for up to 30 s while a

@@ -43,7 +43,7 @@ func (s *Service) revokeKey(ctx context.Context, _ caller, request *adminapi.Rev
 	if err != nil {
 		return nil, err
 	}
-	nodes, _ := s.listPolledNodes()
+	nodes := s.resolveDestinations(s.listNodeRecords())
 	confirmed, unconfirmed := splitNodes(nodes, s.pushRevocation(ctx, nodes, &pushRevocationRequest{Revocation: revocation}))
 	if len(unconfirmed) > 0 {
 		rand.Shuffle(len(confirmed), func(first, second int) { confirmed[first], confirmed[second] = confirmed[second], confirmed[first] })

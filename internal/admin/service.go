@@ -113,14 +113,32 @@ func (s *Service) listNodeRecords() []*directory.NodeRecord {
 	return slices.DeleteFunc(s.options.Directory.Nodes.List(), func(record *directory.NodeRecord) bool { return record.IsRemoved })
 }
 
+// listPolledNodes includes a removed node while a config lists it, because a node that is not polled counts as up.
 func (s *Service) listPolledNodes() ([]routing.Destination, *routing.Config) {
-	var nodes []routing.Destination
-	for _, record := range s.listNodeRecords() {
+	records, isUnused := s.options.Directory.Nodes.List(), map[routing.NodeID]bool{}
+	for _, record := range records {
+		if record.IsRemoved {
+			isUnused[record.NodeID] = true
+		}
+	}
+	if len(isUnused) > 0 {
+		for _, config := range s.options.Directory.ListPartitions() {
+			for index := range config.Sources {
+				delete(isUnused, config.Sources[index].NodeID)
+			}
+		}
+	}
+	records = slices.DeleteFunc(records, func(record *directory.NodeRecord) bool { return isUnused[record.NodeID] })
+	return s.resolveDestinations(records), s.options.Directory.GetSystemConfig()
+}
+
+func (s *Service) resolveDestinations(records []*directory.NodeRecord) (nodes []routing.Destination) {
+	for _, record := range records {
 		node := record.Destination
 		node.Address = s.options.Addresses.Resolve(node.NodeID, node.Address)
 		nodes = append(nodes, node)
 	}
-	return nodes, s.options.Directory.GetSystemConfig()
+	return nodes
 }
 
 func (s *Service) takeSnapshot() *monitor.Snapshot {

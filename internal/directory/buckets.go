@@ -216,18 +216,19 @@ func (d *Directory) ConfirmOpen(ctx context.Context, known *routing.Config) (new
 
 // GetGeneration returns the generation of the bucket called name in this node's copy or, if there is none, of the next one.
 func (d *Directory) GetGeneration(name string) uint64 {
-	return selectGeneration(d.GetConfigByName(name))
+	return d.selectGeneration(d.GetConfigByName(name))
 }
 
 // selectGeneration is GetGeneration for the newest config of a name, which may be nil.
-func selectGeneration(newest *routing.Config) uint64 {
+func (d *Directory) selectGeneration(newest *routing.Config) uint64 {
+	minGeneration := d.GetSystemConfig().GetMinGeneration()
 	switch {
 	case newest == nil:
-		return 0
+		return minGeneration
 	case isLive(newest):
 		return newest.Settings.Generation
 	}
-	return newest.Settings.Generation + 1
+	return max(newest.Settings.Generation+1, minGeneration)
 }
 
 func decodeConfig(value []byte) (*routing.Config, error) {

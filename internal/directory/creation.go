@@ -77,7 +77,7 @@ func (d *Directory) prepareFirstConfig(ctx context.Context, request Creation, bu
 		return nil, wire.WrapInvalid(err)
 	}
 	config.Interval.IsHashed, config.Settings.IsPublicRead = request.IsHashed, request.IsPublicRead
-	if config.Settings.Generation = selectGeneration(previous); request.Creator != nil && !request.Creator.HasRight(config, RightAdmin) {
+	if config.Settings.Generation = d.selectGeneration(previous); request.Creator != nil && !request.Creator.HasRight(config, RightAdmin) {
 		config.Settings.CreatorKeyID = request.Creator.ID
 	}
 	return config, nil

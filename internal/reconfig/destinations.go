@@ -14,17 +14,29 @@ import (
 // checkDestinations returns successor, or an abort if successor would make a voter of a pending source on a node that is
 // draining or removed. Whoever has started the move or the split may have seen the node's record long ago.
 //
-// It records config before it reads the nodes' records, and a drain writes the record before it reads the configs, so at
-// least one of the two sees the other. While the system bucket is down, a move relies on this node's copy.
+// A rebuild has no pending step and cannot be aborted. Its commit fails instead, until the placer has replaced that source.
 func (r *Reconfigurer) checkDestinations(ctx context.Context, config, successor *routing.Config) (*routing.Config, error) {
+	if config.IsRebuilding() && !successor.IsJoint() && successor.Status != routing.StatusDeleted {
+		return successor, r.confirmNotDraining(ctx, config, listNodeIDs(config, routing.StateJoining))
+	}
 	pending := cmp.Or(config.GetChildView(), config)
 	if pending.IsJoint() || !cmp.Or(successor.GetChildView(), successor).IsJoint() {
 		return successor, nil
 	}
-	var nodeIDs []routing.NodeID
-	for index := range pending.SelectStates(routing.StatePending).All() {
-		nodeIDs = append(nodeIDs, pending.Sources[index].NodeID)
+	err := r.confirmNotDraining(ctx, config, listNodeIDs(pending, routing.StatePending))
+	rejection, isRejected := errors.AsType[*directory.DestinationError](err)
+	switch {
+	case isRejected && config.IsSplitting():
+		return config.AbortSplit(wire.GetStatus(rejection).Message, r.getTime())
+	case isRejected:
+		return config.AbortMove(wire.GetStatus(rejection).Message, r.getTime())
 	}
+	return successor, err
+}
+
+// confirmNotDraining records config before it reads the records of nodeIDs. A drain writes the record before it reads the
+// configs, so at least one of the two sees the other. It returns an error while the system bucket is down.
+func (r *Reconfigurer) confirmNotDraining(ctx context.Context, config *routing.Config, nodeIDs []routing.NodeID) error {
 	var recordErr error
 	if !r.Directory.IsRecorded(config) {
 		recordContext, cancel := context.WithTimeout(ctx, peer.DefaultTimeout)
@@ -33,15 +45,12 @@ func (r *Reconfigurer) checkDestinations(ctx context.Context, config, successor 
 	}
 	ctx, cancel := context.WithTimeout(ctx, peer.DefaultTimeout)
 	defer cancel()
-	err := r.Directory.CheckNotDraining(ctx, nodeIDs)
-	rejection, isRejected := errors.AsType[*directory.DestinationError](err)
-	switch {
-	case isRejected && config.IsSplitting():
-		return config.AbortSplit(wire.GetStatus(rejection).Message, r.getTime())
-	case isRejected:
-		return config.AbortMove(wire.GetStatus(rejection).Message, r.getTime())
-	case config.IsSplitting():
-		return successor, cmp.Or(recordErr, err)
+	return cmp.Or(r.Directory.CheckNotDraining(ctx, nodeIDs), recordErr)
+}
+
+func listNodeIDs(config *routing.Config, state routing.State) (nodeIDs []routing.NodeID) {
+	for index := range config.SelectStates(state).All() {
+		nodeIDs = append(nodeIDs, config.Sources[index].NodeID)
 	}
-	return successor, nil
+	return nodeIDs
 }

@@ -46,6 +46,11 @@ func (r *Reconfigurer) ForceRecover(ctx context.Context, partitionID routing.Par
 	if err != nil {
 		return nil, wire.WrapInvalid(err)
 	}
+	if partitionID != routing.SystemBucketID {
+		if err := r.Directory.CheckNotDraining(ctx, listNodeIDs(forced, routing.StateJoining)); err != nil {
+			return nil, err
+		}
+	}
 	if err := requester.CheckWaiting(ctx); err != nil {
 		return nil, err
 	}

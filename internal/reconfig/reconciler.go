@@ -167,6 +167,8 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 		return "backfill", (*task).backfillSource
 	case source.State == routing.StateJoining:
 		return "sync", (*task).commitMove
+	case config.IsMoving() && !config.IsJoint() && config.GetCarriedChild() != nil:
+		return phaseWatch, (*task).settleSplitDuringMove
 	case config.IsMoving() || config.IsSplitting():
 		return phaseWatch, (*task).watchMove
 	case config.GetCarriedChild() != nil:

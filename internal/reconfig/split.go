@@ -2,6 +2,7 @@ package reconfig
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -150,6 +151,17 @@ func (t *task) settleSplit(ctx context.Context) (time.Duration, error) {
 		}
 	}
 	return t.proposeSuccessor(ctx, t.config.SettleSplit())
+}
+
+// settleSplitDuringMove is settleSplit beside a pending source, which may wait for its window for hours. It watches the
+// move while the split cannot settle.
+func (t *task) settleSplitDuringMove(ctx context.Context) (time.Duration, error) {
+	delay, err := t.settleSplit(ctx)
+	if err != nil {
+		_, abortErr := t.watchMove(ctx)
+		err = errors.Join(err, abortErr)
+	}
+	return delay, err
 }
 
 // trimSource runs on the parent's sources after a split has settled. It removes one batch of the child's keys.

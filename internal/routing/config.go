@@ -207,6 +207,9 @@ func (c *Config) FindIndex(nodeID NodeID) int {
 // IsJoint reports whether the old and new sets differ.
 func (c *Config) IsJoint() bool { return c.JointVersion != 0 }
 
+// IsRebuilding reports whether c is the joint config of a forced recovery, whose old set is the survivor alone.
+func (c *Config) IsRebuilding() bool { return c.IsJoint() && c.GetOldSet().Count() < CopyCount }
+
 // IsMoving reports whether a move has started and has neither committed nor been aborted.
 func (c *Config) IsMoving() bool { return c.SelectStates(StatePending, StateJoining) != 0 }
 

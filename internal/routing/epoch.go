@@ -21,3 +21,7 @@ func (c *Config) WasForced() bool { return c.GetEpoch() > firstEpoch }
 func (c *Config) GetMinFirstVersion() uint64 {
 	return (max(c.GetEpoch(), firstEpoch)-firstEpoch)*EpochVersionGap + 1
 }
+
+// GetMinGeneration is GetMinFirstVersion for Settings.Generation, so that the rights on a bucket whose name was lost do not
+// apply to a later bucket with that name.
+func (c *Config) GetMinGeneration() uint64 { return c.GetMinFirstVersion() - 1 }

@@ -54,9 +54,9 @@ func (s *scenario) callWithKey(accessKey, via string, method rpc.Method) wire.Co
 }
 
 // cutOffFromDirectory leaves name connected to all nodes but the system bucket's sources.
-func (s *scenario) cutOffFromDirectory(name string) {
+func (s *scenario) cutOffFromDirectory(name string) *interceptor {
 	both := append([]string{name}, systemNames...)
-	s.network.rejectMessages(matchCrossing(name), matchSender(both...), matchReceiver(both...))
+	return s.network.rejectMessages(matchCrossing(name), matchSender(both...), matchReceiver(both...))
 }
 
 // f runs the command, and cannot reach d itself.

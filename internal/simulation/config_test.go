@@ -118,14 +118,22 @@ func TestRacingCreationsHaveOneWinner(t *testing.T) {
 func TestDataPathWorksWhileSystemBucketIsDown(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		time.Sleep(time.Second) // Every node's copy of the directory reaches its disk.
+		joint := s.network.rejectMessages(matchProposal((*routing.Config).IsJoint))
+		s.beginMove("a", "d")
+		s.waitForCapture(joint) // The directory has confirmed d.
 		for _, name := range append([]string{"a"}, systemNames...) {
 			s.getMachine(name).crashProcess()
 		}
 		s.startMachines("a")
 		written := s.putOn("a", "b")
-		s.beginMove("a", "d")
+		joint.releaseMessages()
 		s.waitForSources("bcd")
 		s.requireRead(written)
+		s.beginMove("b", "e")
+		time.Sleep(observationTime)
+		require.Equal(s.t, routing.StatePending, s.getConfig().FindSource("e").State)
+		s.requireRead(s.putOn("b", "c"))
 		s.healCluster()
+		s.waitForSources("cde")
 	})
 }

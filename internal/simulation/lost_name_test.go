@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/directory"
 	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/object"
@@ -77,4 +78,20 @@ func TestBucketWhoseNameWasTakenKeepsItsObjects(t *testing.T) {
 			require.Equal(t, lost.PartitionID, named.PartitionID)
 		})
 	}
+}
+
+func TestRightsOnLostBucketDoNotPassToReusedName(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		earlierKey := s.createKey(lostBucket, adminapi.RightWrite)
+		lost := s.loseBucketName()
+		time.Sleep(nameChangeDelay)
+		laterKey := s.issueKey(lostBucket, adminapi.RightWrite)
+		later, err := s.createBucket("h", lostBucket, []string{"d", "e", "h"})
+		require.NoError(s.t, err)
+		for accessKey, expected := range map[string][]bool{earlierKey.AccessKey: {true, false}, laterKey.AccessKey: {false, true}} {
+			key, err := s.getMachine("h").getNode().Directory.LookupAccessKey(s.t.Context(), accessKey)
+			require.NoError(s.t, err)
+			require.Equal(s.t, expected, []bool{key.HasRight(lost, directory.RightRead), key.HasRight(later, directory.RightRead)})
+		}
+	})
 }

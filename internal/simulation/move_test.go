@@ -174,7 +174,7 @@ func TestVerificationFillsGap(t *testing.T) {
 // R10: the removed source keeps its data while the directory or the new set lacks the config that removed it.
 func TestDiscardWaitsForDirectoryAndNewSet(t *testing.T) {
 	for name, block := range map[string]func(*scenario){
-		"directory": func(s *scenario) { s.blockDirectoryWrites() },
+		"directory": (*scenario).blockConfigRecordsAfterSwitch,
 		"new set": func(s *scenario) {
 			committedVersion := s.getConfig().Version + 3
 			s.blockDirectoryFeed("b", "c")

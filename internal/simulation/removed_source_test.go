@@ -8,7 +8,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/directory"
-	"github.com/reelhouse/reelstore/internal/knownbug"
+	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -17,12 +17,52 @@ func TestCutOffDrainedNodeCompletesNoMove(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.waitForRegistration()
 		s.blockDirectoryFeed("d", "e")
-		s.cutOffFromDirectory("d")
+		cut := s.cutOffFromDirectory("d")
 		s.requireDrained("d")
 		s.network.rejectMessages(matchRequests(wire.MethodConfigPaxos), matchSender(systemNames...)) // The placer cannot abort it.
 		s.beginMove("a", "d")
+		time.Sleep(2 * observationTime)
+		require.Equal(s.t, routing.StatePending, s.getConfig().FindSource("d").State)
+		cut.releaseMessages()
 		s.waitForCondition("the move has ended", func() bool { return !s.getConfig().IsMoving() })
-		knownbug.AllowFailure(s.t, "A drained node can still receive a copy", func(t require.TestingT) { require.Equal(t, "abc", formatSources(s.getConfig())) })
+		require.Equal(s.t, "abc", formatSources(s.getConfig()))
+	})
+}
+
+func TestForcedRecoveryRefusesDrainedDestination(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		s.blockDirectoryFeed("c", "e")
+		s.requireDrained("d")
+		s.crashMachines("a", "b")
+		require.ErrorContains(s.t, s.forceRecovery("c", "d", "e"), "nodes [d] are draining or removed")
+	})
+}
+
+// d is drained after the command has checked it, and before the forced config reaches the survivor.
+func TestRebuildDoesNotCommitOnDrainedNode(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		written := s.putOn("a", "b", "c")
+		s.crashMachines("a", "b")
+		held := s.network.holdMessages(matchRequests(wire.MethodExchangeConfig), matchReceiver("c"), func(m *message) bool {
+			return m.decodeRequest().(*wire.ExchangeConfigRequest).Config.WasForced()
+		})
+		waitForCommand := startCall(func() error {
+			_, err := s.forceRecoveryVia("e", "c", []string{"d", "e"})
+			return err
+		})
+		s.waitForCapture(held)
+		s.requireDrained("d")
+		placerProposals := s.network.rejectMessages(matchRequests(wire.MethodConfigPaxos), matchSender(systemNames...))
+		held.releaseMessages()
+		_ = waitForCommand() // Its request may have timed out, and is delivered all the same.
+		time.Sleep(2 * observationTime)
+		require.True(s.t, s.getConfig().IsJoint(), "config %v", s.getConfig())
+		placerProposals.releaseMessages()
+		s.waitForCondition("the rebuild has ended", func() bool { return !s.getConfig().IsMoving() })
+		require.Nil(s.t, s.getConfig().FindSource("d"))
+		s.requireRead(written, "c")
 	})
 }
 
@@ -43,8 +83,6 @@ func TestBucketOnRemovedNodesIsNotHealthy(t *testing.T) {
 		require.NoError(s.t, err)
 		status, err := s.newAdminVia("d").GetStatus(s.t.Context(), adminapi.StatusRequest{})
 		require.NoError(s.t, err)
-		knownbug.ExpectFailure(s.t, "A bucket on removed nodes shows as healthy", func(t require.TestingT) {
-			require.Equal(t, []adminapi.Health{adminapi.HealthWaiting, adminapi.HealthWaiting}, []adminapi.Health{bucket.Health, status.Health})
-		})
+		require.Equal(s.t, []adminapi.Health{adminapi.HealthWaiting, adminapi.HealthWaiting}, []adminapi.Health{bucket.Health, status.Health})
 	})
 }

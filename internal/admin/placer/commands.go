@@ -83,7 +83,7 @@ func (p *Placer) UpdateDrain(ctx context.Context, request *adminapi.DrainRequest
 	var actions []action
 	for _, config := range snapshot.Configs {
 		switch {
-		case !config.IsMoving() || config.Move.From != request.NodeID || isRebuilding(config):
+		case !config.IsMoving() || config.Move.From != request.NodeID || config.IsRebuilding():
 		case request.ShouldCancel && !snapshot.IsDead(request.NodeID):
 			actions = append(actions, action{partitionID: config.PartitionID, nodeID: request.NodeID, plan: PlanAbort(config.Move, "the drain was cancelled", now)})
 		case updated.DrainAt > previous.DrainAt && config.Move.ScheduledAt == previous.DrainAt:

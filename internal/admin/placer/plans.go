@@ -9,11 +9,6 @@ func IsScheduled(config *routing.Config, instant int64) bool {
 	return config.IsMoving() && !config.IsJoint() && config.Move.ScheduledAt > max(instant, config.Move.RequestedAt)
 }
 
-// isRebuilding reports whether config is the joint config of a forced recovery, whose old set is the survivor alone.
-func isRebuilding(config *routing.Config) bool {
-	return config.IsJoint() && config.GetOldSet().Count() < routing.CopyCount
-}
-
 // replaceJoiningSource returns the successor of a rebuilding config in which destination joins instead of the source on
 // nodeID. A rebuild cannot be aborted, and commits only with all its joining sources. Every quorum so far has included
 // the survivor, so a new joint phase with another new set loses nothing.

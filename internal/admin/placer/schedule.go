@@ -192,7 +192,7 @@ func (p *pass) findWorstSource(config *routing.Config, shouldCheckStalls bool) (
 		switch {
 		case reason.isDead:
 			rank = -3
-		case shouldCheckStalls && (isIncoming || !isRebuilding(config)) && p.IsStalled(config, index):
+		case shouldCheckStalls && (isIncoming || !config.IsRebuilding()) && p.IsStalled(config, index):
 			if reason, rank = (evacuation{isStalled: true}), -2; isIncoming {
 				rank = -4
 			}
@@ -219,7 +219,7 @@ func (p *pass) inspectBucket(config *routing.Config, from routing.NodeID, reason
 	case p.isDeferred(config.PartitionID):
 	case config.IsSplitting():
 		p.waitReasons[from] = cmp.Or(p.waitReasons[from], fmt.Sprintf("bucket %s moves after its split at %q", config.Name, config.Split.Point))
-	case config.IsMoving() && (!isRebuilding(config) || !reason.isRepair() && config.FindSource(from).State != routing.StateJoining):
+	case config.IsMoving() && (!config.IsRebuilding() || !reason.isRepair() && config.FindSource(from).State != routing.StateJoining):
 		p.adjustMove(config, from, reason)
 	default:
 		voters := p.SelectVoters(config) &^ p.SelectLagging(config)
@@ -294,7 +294,7 @@ func (p *pass) startMove(added action, config *routing.Config, from routing.Node
 		if !hasSameSources(current, config) || current.IsSplitting() {
 			return nil, nil
 		}
-		if isRebuilding(current) {
+		if current.IsRebuilding() {
 			return replaceJoiningSource(current, from, destination.Destination, now), nil
 		}
 		successor, err := current.StartMove(from, destination.Destination, switchAt, now)
