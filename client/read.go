@@ -25,7 +25,8 @@ type GetOptions struct {
 }
 
 // Object is an open download. It streams one version, whatever is written to the key meanwhile, and verifies checksums
-// before it delivers any byte. It is not safe for concurrent use.
+// before it delivers any byte. It has 5 minutes after an overwrite or a delete, and can then fail with [ErrBodyExpired].
+// It is not safe for concurrent use.
 type Object struct {
 	ObjectInfo
 	// Offset and Length locate the bytes that the Object delivers within the whole body of Size bytes.
