@@ -21,7 +21,10 @@ import (
 // operation and trailing fields, so an earlier directory needs nothing but the new number, which keeps older builds out.
 const FormatVersion = 3
 
-const maxLineageLength = 1024
+const (
+	maxLineageLength   = 1024
+	maxDamageIncrement = 1 << 48
+)
 
 // The identity is stored twice, because the log cannot be read without its salt.
 var identityFileNames = [...]string{"IDENTITY", "IDENTITY.copy"}
@@ -32,7 +35,8 @@ type Identity struct {
 	// Lineage lists the earlier incarnations since the disk was last lost, oldest first. A loss clears it.
 	Lineage []IncarnationEnd
 	// DamageCount rises whenever log records were lost to damage that could not be traced to entries, or may have
-	// been, because the disk is a restored copy.
+	// been, because the disk is a restored copy. It rises by a random amount, because a restore can reset it while
+	// records with a later value remain in the log.
 	DamageCount uint64
 }
 
@@ -106,11 +110,11 @@ func (f *identityFile) startIncarnation(standing diskStanding, end checkpoint) {
 	} else {
 		f.Lineage, f.EndPositions = nil, nil
 	}
+	f.Incarnation = routing.DrawID[routing.Incarnation]()
 	if standing == diskDamaged || standing == diskContradicted {
-		f.DamageCount++
+		f.DamageCount += 1 + uint64(f.Incarnation)%maxDamageIncrement
 		f.NeedsChunkCheck = f.NeedsChunkCheck || standing == diskDamaged
 	}
-	f.Incarnation = routing.DrawID[routing.Incarnation]()
 }
 
 // loadIdentity reads the newest valid copy, or creates an identity in memory if the directory is empty. It reports

@@ -118,7 +118,7 @@ func TestBadSectorAtTheEndOfTheLogStartsNewSegment(t *testing.T) {
 				}
 				fault.isFailing.Store(new(func(path string, offset int64) bool { return strings.HasSuffix(path, "01.log") && offset >= badOffset }))
 				f.openStore()
-				require.EqualValues(t, 1, f.GetIdentity().DamageCount)
+				require.Positive(t, f.GetIdentity().DamageCount)
 				f.putObject("later", 1, []byte("later"))
 				f.requireBody("first", generateBody(1, 9000))
 

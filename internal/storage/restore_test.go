@@ -35,7 +35,7 @@ func TestEarlierCopyOfIndexedSegmentLosesTheDisk(t *testing.T) {
 			f.closeStore()
 			f.restoreSegment(backup, 1)
 			f.openStore()
-			require.EqualValues(t, 1, f.GetIdentity().DamageCount)
+			require.Positive(t, f.GetIdentity().DamageCount)
 			require.EqualValues(t, 1, f.GetSummary(testSource).ObjectCount)
 		})
 	}
@@ -62,9 +62,10 @@ func TestSurplusSegmentDoesNotHideMissingOne(t *testing.T) {
 	f.restoreSegment(f.compactFirstSegment(), 1)
 	require.NoError(t, f.fs.Remove(f.log.GetPath(2)))
 	f.openStore()
-	require.EqualValues(t, 1, f.GetIdentity().DamageCount)
+	damageCount := f.GetIdentity().DamageCount
+	require.Positive(t, damageCount)
 	f.rebuildIndex()
-	require.EqualValues(t, 1, f.GetIdentity().DamageCount, "the damage must be reported once")
+	require.Equal(t, damageCount, f.GetIdentity().DamageCount, "the damage must be reported once")
 }
 
 func TestSurplusSegmentResurrectsNothing(t *testing.T) {
@@ -126,5 +127,20 @@ func TestRestoredDiskVoidsItsCursors(t *testing.T) {
 	f.closeStore()
 	f.fs = backup
 	f.openStore()
-	require.EqualValues(t, 1, f.GetIdentity().DamageCount)
+	require.Positive(t, f.GetIdentity().DamageCount)
+}
+
+// Cursors that were stored after the first restore can survive the second.
+func TestRestoresOfOneBackupHaveDifferentDamageCounts(t *testing.T) {
+	f := newFixture(t)
+	backup := f.fs.CrashClone(vfs.CrashCloneCfg{})
+	earlierCounts := []uint64{0}
+	for range 3 {
+		f.putObject("key", 1, nil)
+		f.closeStore()
+		f.fs = backup.CrashClone(vfs.CrashCloneCfg{})
+		f.openStore()
+		require.NotContains(t, earlierCounts, f.GetIdentity().DamageCount)
+		earlierCounts = append(earlierCounts, f.GetIdentity().DamageCount)
+	}
 }
