@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// While other requests wait for its memory, a partly received request may lag scarceStallTimeout behind minReceiveRate
-	// (bytes per second), and be silent for as long.
+	// While other requests wait for its memory, a request must arrive within scarceStallTimeout. A chunk may instead lag
+	// that long behind minReceiveRate (bytes per second), and be silent for as long.
 	scarceStallTimeout = 2 * time.Second
 	minReceiveRate     = 32 << 10
 	// maxBudgetWait leaves a chunk that has waited most of its timeout for its transit. Otherwise a long queue would admit
@@ -41,6 +41,9 @@ func (c *serverConnection) isWastingBudget(session *session, now timestamp) bool
 		return false
 	}
 	socket, since := session.link.socket, c.receivingSince.load()
-	allowance := time.Duration(socket.receivedBytes.Load()-c.budgetOffset.Load()) * time.Second / minReceiveRate
+	var allowance time.Duration
+	if session.isBulk {
+		allowance = time.Duration(socket.receivedBytes.Load()-c.budgetOffset.Load()) * time.Second / minReceiveRate
+	}
 	return since != 0 && now-min(since+allowance, max(since, socket.receivedAt.load())) > scarceStallTimeout
 }

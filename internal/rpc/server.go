@@ -53,7 +53,7 @@ type ServerOptions struct {
 	// ShouldLimitAccepts reports an overload under which the server accepts few connections. It may be nil.
 	ShouldLimitAccepts func() bool
 	// MaxBufferedBytes bounds the memory that slow connections hold: two thirds of it for responses that wait for the
-	// kernel, and a third for client requests that are partly received. Default 192 MiB.
+	// kernel, a third for client requests that are partly received, and a further quarter for such chunks. Default 192 MiB.
 	MaxBufferedBytes int64
 	IdleTimeout      time.Duration // Default 5 minutes.
 	// StallTimeout closes a connection that takes longer to deliver one request, or accepts no output for as long.
@@ -119,7 +119,7 @@ func NewServer(options ServerOptions) (*Server, error) {
 		connections:      connectionSet{maxCount: options.MaxConnections, getDescriptorLimit: options.GetConnectionLimit, members: map[*serverConnection]struct{}{}},
 		handshakeLimiter: rate.NewLimiter(rate.Limit(options.HandshakeRate), min(handshakeBurst, options.HandshakeRate)),
 		bulkBudget:       newReceiveBudget(options.MaxBufferedBytes / 4),
-		ordinaryBudget:   newReceiveBudget(options.MaxBufferedBytes / 12),
+		ordinaryBudget:   newReceiveBudget(options.MaxBufferedBytes / 3),
 		memoryPressure:   make(chan struct{}, 1),
 		logLimiter:       rate.Sometimes{Interval: 10 * time.Second},
 	}
