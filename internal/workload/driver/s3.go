@@ -124,7 +124,7 @@ func (s *s3) callAPI(ctx context.Context, call s3Request, sink io.Writer) ([16]b
 	return parseETag(response.Header.Peek("ETag")), err
 }
 
-// convertS3Error treats every server error as an unknown outcome, because S3 does not promise otherwise.
+// convertS3Error treats 503 and 507 as refusals, as docs/s3.md promises, and other server errors as unknown outcomes.
 func convertS3Error(response *fasthttp.Response) error {
 	_, rest, _ := bytes.Cut(response.Body(), []byte("<Code>"))
 	name, _, _ := bytes.Cut(rest, []byte("<"))
@@ -138,6 +138,12 @@ func convertS3Error(response *fasthttp.Response) error {
 		code = wire.CodePreconditionFailed
 	case status == fasthttp.StatusForbidden:
 		code = wire.CodeDenied
+	case string(name) == "SlowDown":
+		code = wire.CodeOverloaded
+	case status == fasthttp.StatusServiceUnavailable:
+		code = wire.CodeUnavailable
+	case status == fasthttp.StatusInsufficientStorage:
+		code = wire.CodeDiskFull
 	case status >= 500 && status != fasthttp.StatusNotImplemented, status == fasthttp.StatusConflict, status == fasthttp.StatusTooManyRequests:
 		code = wire.CodeOutcomeUnknown
 	}
