@@ -118,15 +118,15 @@ func TestRacingCreationsHaveOneWinner(t *testing.T) {
 func TestDataPathWorksWhileSystemBucketIsDown(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		time.Sleep(time.Second) // Every node's copy of the directory reaches its disk.
-		joint := s.network.rejectMessages(matchProposal((*routing.Config).IsJoint))
+		verification := s.network.rejectMessages(matchRequests(wire.MethodVerify))
 		s.beginMove("a", "d")
-		s.waitForCapture(joint) // The directory has confirmed d.
+		s.waitForCapture(verification) // The move has switched.
 		for _, name := range append([]string{"a"}, systemNames...) {
 			s.getMachine(name).crashProcess()
 		}
 		s.startMachines("a")
 		written := s.putOn("a", "b")
-		joint.releaseMessages()
+		verification.releaseMessages()
 		s.waitForSources("bcd")
 		s.requireRead(written)
 		s.beginMove("b", "e")
