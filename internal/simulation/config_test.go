@@ -125,7 +125,8 @@ func TestDataPathWorksWhileSystemBucketIsDown(t *testing.T) {
 			s.getMachine(name).crashProcess()
 		}
 		s.startMachines("a")
-		written := s.putOn("a", "b")
+		s.waitForVoter("a")
+		written := s.putOn("a", "b", "d")
 		verification.releaseMessages()
 		s.waitForSources("bcd")
 		s.requireRead(written)
