@@ -119,9 +119,9 @@ func (r *request) createErrorDocument(err error) *xmlDocument {
 	}
 	failure, document := convertError(err), startDocument("Error")
 	document.addText("Code", failure.Code.Name)
-	document.addText("Message", failure.Message)
-	document.addOptionalText("BucketName", r.bucket)
-	document.addOptionalText("Key", r.key)
+	document.addText("Message", replaceInvalidXML(failure.Message))
+	document.addOptionalText("BucketName", replaceInvalidXML(r.bucket))
+	document.addOptionalText("Key", replaceInvalidXML(r.key))
 	document.addText("RequestId", string(r.id[:]))
 	return document
 }

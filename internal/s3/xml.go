@@ -2,6 +2,7 @@ package s3
 
 import (
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -59,6 +60,16 @@ func (d *xmlDocument) addText(name, value string) {
 		}
 	}
 	d.closeElement(name)
+}
+
+// replaceInvalidXML replaces the characters that XML 1.0 forbids by U+FFFD.
+func replaceInvalidXML(text string) string {
+	return strings.Map(func(c rune) rune {
+		if c < ' ' && c != '\t' && c != '\n' && c != '\r' || c == '\ufffe' || c == '\uffff' {
+			return utf8.RuneError
+		}
+		return c
+	}, text)
 }
 
 func (d *xmlDocument) addOptionalText(name, value string) {

@@ -1,0 +1,23 @@
+package s3
+
+import (
+	"encoding/xml"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+func TestErrorDocumentIsValidXMLForAnyKey(t *testing.T) {
+	for key, expected := range map[string]string{"a\x00": "a\ufffd", "a\x01": "a\ufffd", "a\uffff": "a\ufffd", "a\t<é": "a\t<é"} {
+		r := &request{bucket: key, key: key}
+		copy(r.id[:], strings.Repeat("0", len(r.id)))
+		document := r.createErrorDocument(wire.NewError(wire.CodeNotFound, "%s", key))
+		var decoded struct{ Code, Key string }
+		require.NoError(t, xml.Unmarshal(document.finishDocument(), &decoded), "key %q", key)
+		require.Equal(t, "NoSuchKey", decoded.Code)
+		require.Equal(t, expected, decoded.Key)
+	}
+}
