@@ -20,17 +20,18 @@ const installBatchSize = 128
 func (r *Registry) Install(configs ...*routing.Config) error {
 	var newer []*routing.Config
 	var conflict error
+	isSelected := map[routing.PartitionID]bool{}
 	for _, config := range listWithChildren(configs) {
 		if err := config.Validate(); err != nil {
 			return wire.NewError(wire.CodeInvalid, "%v", err)
 		}
-		isKnown := r.replicas.Load(config.PartitionID) != nil
+		isKnown := isSelected[config.PartitionID] || r.replicas.Load(config.PartitionID) != nil
 		if replica := r.GetReplica(config.PartitionID); replica != nil && replica.GetConfig().Version >= config.Version {
 			if err := r.checkAgreement(replica.GetConfig(), config); err != nil {
 				conflict = err
 			}
 		} else if isKnown || config.FindIndex(r.nodeID) >= 0 || r.isChildSource(config) {
-			newer = append(newer, config)
+			newer, isSelected[config.PartitionID] = append(newer, config), true
 		}
 	}
 	for batch := range slices.Chunk(newer, installBatchSize) {

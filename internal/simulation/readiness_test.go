@@ -98,3 +98,18 @@ func TestObjectThatNoCopyCanReadDegradesItsBucket(t *testing.T) {
 		waitForHealth(adminapi.HealthOK)
 	})
 }
+
+// One batch of the directory's feed can hold a bucket's first config, which names the node, and its newest, which does not.
+func TestInstallOfOutdatedAndNewestConfigKeepsTheNewest(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		first := *s.getConfig()
+		s.moveSource("a", "d")
+		newest := *s.getConfig()
+		first.PartitionID++ // Node a has no state for this ID, as after the replacement of its disk.
+		newest.PartitionID++
+		s.isolateMachines("a")
+		replicas := s.getMachine("a").getNode().Replicas
+		require.NoError(s.t, replicas.Install(&first, &newest))
+		require.Equal(s.t, newest.Version, replicas.GetReplica(newest.PartitionID).GetConfig().Version)
+	})
+}
