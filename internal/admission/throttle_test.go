@@ -74,9 +74,9 @@ func TestRefusalThrottlesOneBucketAndPausesOnlyCallersThatIgnoreIt(t *testing.T)
 		require.NotEqual(t, scope, encodeHeader(hotBucket + 1)[:len(scope)])
 		for range 10 { // These may have been in flight.
 			verdict = connection.filterRequest(previewGet(hotBucket, false))
-			require.True(t, !verdict.IsSilent && verdict.Pause == 0)
+			require.True(t, verdict.Refusal != nil && !verdict.IsSilent && verdict.Pause == 0)
 		}
-		time.Sleep(3 * throttleGrace)
+		time.Sleep(2 * throttleGrace)
 		for range violationLateCount {
 			require.False(t, verdict.IsSilent)
 			verdict = connection.filterRequest(previewGet(hotBucket, false))

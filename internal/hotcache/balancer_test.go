@@ -203,7 +203,7 @@ func TestBulkTransferFromOneSourcePollsNoCandidates(t *testing.T) {
 
 // TestRoundsKeepASourceBelowSaturation models callers that would each send 500 batches a second.
 func TestRoundsKeepASourceBelowSaturation(t *testing.T) {
-	const batchCost, otherUtilization = 400 * time.Microsecond, 0.2
+	const batchCost, otherUtilization = 400 * time.Microsecond, 0.3
 	var interval time.Duration
 	settle := func(callerCount float64) (utilization float64) {
 		for range 20 {

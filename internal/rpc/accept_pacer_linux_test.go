@@ -2,8 +2,10 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,9 +17,10 @@ func TestDialFilterPassesOnlyPriorityDialsUntilItIsRemoved(t *testing.T) {
 	for _, address := range []string{"127.0.0.1:0", "[::1]:0"} {
 		t.Run(address, func(t *testing.T) {
 			listener, err := ListenTCP(address)
-			if err != nil {
-				t.Skip(err)
+			if address == "[::1]:0" && (errors.Is(err, syscall.EADDRNOTAVAIL) || errors.Is(err, syscall.EAFNOSUPPORT)) {
+				t.Skipf("IPv6 is disabled: %v", err)
 			}
+			require.NoError(t, err)
 			defer listener.Close()
 			exchangeByte := func(dial func(context.Context, string) (net.Conn, error)) {
 				dialed, err := dial(t.Context(), listener.Addr().String())

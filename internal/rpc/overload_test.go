@@ -23,7 +23,7 @@ func TestRetryOnlyThrottleLetsFirstAttemptsPass(t *testing.T) {
 		return Verdict{Refusal: []byte("refused"), Throttle: 2 * time.Second, IsRetryOnly: true, Delay: time.Millisecond}
 	}}})
 	pool := server.newPool(t, PoolOptions{})
-	const roundCount = 3
+	const roundCount = 20
 	for range roundCount {
 		for isRetry, expected := range map[bool]string{false: "echo", true: "refused"} {
 			response, err := sendCall(pool, server.address, Request{Header: []byte("echo"), IsRetry: isRetry})

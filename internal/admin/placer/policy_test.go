@@ -212,7 +212,7 @@ func (m *model) addMainJob(bucketCount int) {
 }
 
 func TestMainJobIsBalancedWithinThreeMinutesAndStaysSo(t *testing.T) {
-	for _, nodeCount := range []int{12, 60} {
+	for _, nodeCount := range []int{12, 36, 60, 90} {
 		runModel(t, nodeCount, func(m *model) {
 			m.addMainJob(20 * nodeCount)
 			m.runFor(time.Second)
