@@ -2,10 +2,12 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -142,6 +144,8 @@ func TestRevocationWaitsForPausedGateway(t *testing.T) {
 	require.NoError(t, err)
 	const revokedSuffix = "-revoked" // Of the keys that are written only after the revocation.
 	var isRevoked atomic.Bool
+	var rebooting sync.RWMutex // A put that the reboot interrupts would have an unknown outcome.
+	c.isDenialExpected = true
 	l := newLoad(t)
 	for _, user := range c.openStoresWithKey(key) {
 		putObject := func(suffix string) outcome {
@@ -151,8 +155,14 @@ func TestRevocationWaitsForPausedGateway(t *testing.T) {
 		l.addLoop(100*time.Millisecond, func() {
 			if !isRevoked.Load() {
 				putObject("")
-			} else if putObject(revokedSuffix) == outcomeRefused {
+				return
+			}
+			rebooting.RLock()
+			defer rebooting.RUnlock()
+			if result := putObject(revokedSuffix); result == outcomeDenied {
 				c.countEvent("refusal of a revoked key")
+			} else if result != outcomeRefused {
+				c.addViolation("a put with a revoked key through %s returned %q", user.getName(), result)
 			}
 		})
 	}
@@ -163,8 +173,10 @@ func TestRevocationWaitsForPausedGateway(t *testing.T) {
 	c.waitUntil(func(ctx context.Context) error { return c.admin.RevokeKey(ctx, key.AccessKey) })
 	isRevoked.Store(true)
 	time.Sleep(500 * time.Millisecond)
-	require.NoError(t, c.RebootNode(paused.ID))
-	require.NoError(t, c.StartNode(paused.ID))
+	rebooting.Lock()
+	err = errors.Join(c.RebootNode(paused.ID), c.StartNode(paused.ID))
+	rebooting.Unlock()
+	require.NoError(t, err)
 	time.Sleep(time.Second)
 	l.stop()
 	for name := range c.operations {

@@ -11,7 +11,7 @@ import (
 const concurrentCycleCount = 16
 
 // With this many cycles some bucket is always sealed or half created, so they pause while a disk loss waits for every
-// bucket to be healthy. A bucket that stays sealed fails that wait.
+// bucket to be healthy. A bucket that stays sealed fails that wait. They run again when the disk is lost.
 func TestConcurrentBucketCyclesUnderFaults(t *testing.T) {
 	c := startCluster(t)
 	c.stores = append(c.stores, c.openPhone())

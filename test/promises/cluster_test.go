@@ -68,6 +68,8 @@ type testCluster struct {
 	maxMoveDelay time.Duration
 	// delayUnit scales the time between two operations of one client of the mixed load.
 	delayUnit time.Duration
+	// isDenialExpected is set by a test that revokes a key.
+	isDenialExpected bool
 	// healthWait is locked while a fault waits for healthy buckets.
 	healthWait sync.RWMutex
 }

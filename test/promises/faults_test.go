@@ -80,6 +80,7 @@ func (c *testCluster) injectFaults() {
 		injected.nodeCount = min(injected.nodeCount, len(c.nodes))
 		if injected.isDiskLoss {
 			c.waitForRecovery()
+			time.Sleep(rand.N(300 * time.Millisecond)) // The bucket cycles resume, so that the loss interrupts creations and deletions.
 		}
 		c.t.Logf("at %v: %s, node indexes %v", c.getTime(), injected.name, order[:injected.nodeCount])
 		c.countEvent("fault")

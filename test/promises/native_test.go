@@ -39,8 +39,12 @@ func classifyNativeError(err error) outcome {
 		return outcomeNoBucket
 	case errors.Is(err, client.ErrPreconditionFailed), errors.Is(err, client.ErrBucketNotEmpty), errors.Is(err, client.ErrBucketExists):
 		return outcomePrecondition
+	case errors.Is(err, client.ErrAccessDenied):
+		return outcomeDenied
+	case errors.Is(err, client.ErrOverloaded), errors.Is(err, client.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
+		return outcomeRefused
 	}
-	return outcomeRefused
+	return newUnexpectedOutcome(err)
 }
 
 func (s nativeStore) getName() string { return s.name }

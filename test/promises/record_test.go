@@ -23,10 +23,17 @@ const (
 	outcomeNoBucket     outcome = "no such bucket"
 	outcomeRefused      outcome = "refused"
 	outcomeUnknown      outcome = "unknown"
+	outcomeDenied       outcome = "access denied"
 	// These outcomes are violations in themselves.
 	outcomeUnordered outcome = "listing out of order"
 	outcomeNoUpload  outcome = "no such upload"
 )
+
+// newUnexpectedOutcome is for an error that no injected fault justifies.
+func newUnexpectedOutcome(err error) outcome { return outcome("unexpected error: " + err.Error()) }
+
+// isFailure reports whether o is one of the two outcomes that a fault justifies.
+func (o outcome) isFailure() bool { return o == outcomeRefused || o == outcomeUnknown }
 
 type kind string
 
@@ -99,6 +106,7 @@ type recorder struct {
 	operations map[objectName][]operation
 	listings   []listing
 	violations []string
+	failures   []string // The requests that were refused or have an unknown outcome.
 	counts     map[string]int
 }
 
@@ -144,7 +152,8 @@ func (r *recorder) addOperation(added operation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.counts[fmt.Sprintf("%s %s", added.kind, added.outcome)]++
-	if added.outcome == outcomeRefused || added.outcome == outcomeUnknown {
+	if added.outcome.isFailure() {
+		r.failures = append(r.failures, fmt.Sprintf("%+v", added))
 		clientType, _, _ := strings.Cut(added.client, "-")
 		r.counts["failure of "+clientType]++
 	}
@@ -165,6 +174,16 @@ func (r *recorder) addViolation(format string, arguments ...any) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.violations = append(r.violations, fmt.Sprintf("at %v: ", r.getTime())+fmt.Sprintf(format, arguments...))
+}
+
+// addFailure records a read that did not succeed. It is a violation unless a fault can justify result.
+func (r *recorder) addFailure(request string, result outcome) {
+	if !result.isFailure() {
+		r.addViolation("%s: %s", request, result)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.failures = append(r.failures, fmt.Sprintf("%s: %s", request, result))
 }
 
 func (r *recorder) countEvent(event string) {

@@ -42,8 +42,12 @@ func classifyS3Error(err error) outcome {
 			return outcomeNoUpload
 		case "InternalError":
 			return outcomeUnknown
+		case "AccessDenied", "InvalidAccessKeyId":
+			return outcomeDenied
+		case "SlowDown", "ServiceUnavailable":
+			return outcomeRefused
 		}
-		return outcomeRefused
+		return newUnexpectedOutcome(err)
 	}
 	return outcomeUnknown
 }

@@ -192,7 +192,7 @@ func listSplitFaults() (listed []splitFault) {
 
 // waitForSplitStep returns the parent's first config in which the split at point has reached step or has ended, or nil.
 func (c *testCluster) waitForSplitStep(ctx context.Context, parent *adminapi.Partition, point string, step routing.SplitStep) *routing.Config {
-	for clock.Sleep(ctx, time.Millisecond) == nil {
+	for clock.Sleep(ctx, 200*time.Microsecond) == nil {
 		reply := c.inspectCopy(ctx, string(pickRandom(parent.Sources).NodeID), parent.PartitionID)
 		if reply == nil || reply.Config.Split == nil || reply.Config.Split.Point != point {
 			continue

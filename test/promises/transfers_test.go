@@ -105,6 +105,7 @@ func (c *testCluster) startDownload(ctx context.Context, name objectName) (finis
 	opened, err := c.drawNative().Get(ctx, name.bucket, name.key, nil)
 	return func() {
 		if err != nil {
+			c.addFailure(fmt.Sprintf("the start of the download of %v", name), classifyNativeError(err))
 			return
 		}
 		defer opened.Close()
@@ -113,8 +114,8 @@ func (c *testCluster) startDownload(ctx context.Context, name objectName) (finis
 		case outcomeOK:
 			c.checkBody(name, opened.ETag, 0, body.Bytes())
 			c.countEvent("download across a split")
-		case outcomeNotFound, outcomeNoBucket:
-			c.addViolation("the download of %v ended with %v", name, err)
+		default:
+			c.addFailure(fmt.Sprintf("the download of %v ended with %v", name, err), classifyNativeError(err))
 		}
 	}
 }

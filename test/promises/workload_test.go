@@ -34,8 +34,12 @@ func (c *testCluster) readObject(reader store, name objectName) string {
 }
 
 func (c *testCluster) addResult(result operation) {
-	if result.outcome == outcomeNoBucket || result.outcome == outcomeNoUpload {
-		c.addViolation("%+v: it exists", result)
+	switch result.outcome {
+	case outcomeOK, outcomeNotFound, outcomePrecondition, outcomeRefused, outcomeUnknown:
+	default:
+		if result.outcome != outcomeDenied || !c.isDenialExpected {
+			c.addViolation("unexpected outcome of %+v", result)
+		}
 		result.outcome = outcomeRefused
 	}
 	c.addOperation(result)
@@ -127,8 +131,8 @@ func (c *testCluster) listObjects(user store, bucket, prefix, delimiter string) 
 	switch listed.eTags, result = user.listObjects(ctx, bucket, prefix, delimiter); result {
 	case outcomeOK:
 		c.addListing(listed)
-	case outcomeUnordered, outcomeNoBucket:
-		c.addViolation("listing %+v: %s", listed, result)
+	default:
+		c.addFailure(fmt.Sprintf("listing %+v", listed), result)
 	}
 	return listed.eTags
 }
