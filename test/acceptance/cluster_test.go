@@ -21,8 +21,12 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-// waitTimeout only ends a test that is stuck. Speed targets belong to the benchmarks.
-const waitTimeout = 5 * time.Minute
+const (
+	// waitTimeout is the time that promise 5 allows after failures heal.
+	waitTimeout = time.Minute
+	// testTimeout only ends a test that is stuck.
+	testTimeout = 15 * time.Minute
+)
 
 var binaryPath string
 
@@ -43,7 +47,7 @@ type testCluster struct {
 
 func startCluster(t *testing.T, serverArguments ...string) *testCluster {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 3*waitTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	cluster, err := localcluster.Start(ctx, localcluster.Options{Binary: binaryPath, Directory: t.TempDir(),
 		ServerArguments: append([]string{"--discard-grace=200ms"}, serverArguments...)})

@@ -1,7 +1,6 @@
 package acceptance
 
 import (
-	"context"
 	"flag"
 	"fmt"
 	"testing"
@@ -11,9 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
-	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 var (
@@ -39,15 +36,8 @@ func TestManyBucketsRestartAndRecover(t *testing.T) {
 		return bucket.putKey("clip")
 	})
 	readClip := func(bucket *recordingClient) error {
-		// Recovery saturates a small machine, which then sheds reads. Each read must still succeed within waitTimeout.
-		ctx, cancel := context.WithTimeout(c.ctx, waitTimeout)
-		defer cancel()
-		for {
-			_, err := bucket.Get(ctx, bucket.bucket, "clip", dispatch.GetOptions{})
-			if wire.GetCode(err) != wire.CodeOverloaded || clock.Sleep(ctx, 100*time.Millisecond) != nil {
-				return err
-			}
-		}
+		_, err := bucket.Get(c.ctx, bucket.bucket, "clip", dispatch.GetOptions{})
+		return err
 	}
 
 	c.applyToNodes(c.KillNode, 1, 2, 3, 4, 5, 6)
