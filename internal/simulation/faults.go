@@ -177,6 +177,7 @@ func (f *faultInjector) jumpClock(host *machine) {
 	offset := f.drawClockOffset(f.random)
 	f.trace.addEvent("fault: the clock of %s is off by %v", host.name, offset)
 	f.monitor.countEvent("fault: clock jump")
+	f.hasClockJumped.Store(true)
 	host.clockOffset.Store(int64(offset))
 }
 

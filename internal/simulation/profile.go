@@ -115,12 +115,16 @@ func drawFocusedLinkFaults(r random, mixed linkFaults) linkFaults {
 }
 
 // addSplits turns the profile into one whose buckets split. It adds machines for the sources of a child.
-func (p *profile) addSplits(r random) {
+// With hasFullFaults, the duration and the faults remain those of the seed without splits.
+func (p *profile) addSplits(r random, hasFullFaults bool) {
 	p.hasSplits, p.isHashed, p.maxPartitionCount = true, r.drawEvent(.3), pickValue(r, 2, 3, 5)
 	p.machineCount, p.systemSourceCount = pickValue(r, 7, 7, 7, 8), pickValue(r, 3, 5)
-	p.duration, p.commandInterval = min(p.duration, 4*time.Second), pickValue(r, 200*time.Millisecond, 500*time.Millisecond)
+	if !hasFullFaults {
+		p.duration = min(p.duration, 4*time.Second)
+	}
+	p.commandInterval = pickValue(r, 200*time.Millisecond, 500*time.Millisecond)
 	p.configCommandRate, p.systemMoveRate = pickValue(r, 0, .1, .3), p.systemMoveRate/3
-	if p.category != categoryConditional && r.drawEvent(.5) {
+	if p.category != categoryConditional && r.drawEvent(.5) && !hasFullFaults {
 		// A split needs all three sources of its child, so few complete unless faults are short and follow the steps.
 		p.category, p.links, p.duration, p.commandInterval = categorySplits, drawFocusedLinkFaults(r, p.links), 2*time.Second, 150*time.Millisecond
 		p.faultInterval, p.maxFaultDuration, p.configFaultRate = time.Second, pickValue(r, 50*time.Millisecond, 300*time.Millisecond), pickValue(r, 0, .1, .2)

@@ -24,23 +24,25 @@ const (
 // run is the simulation of one seed: set-up, a phase of faults, commands and operations, and then healing.
 type run struct {
 	*cluster
-	profile     profile
-	diskBound   *diskBound
-	wakeups     chan struct{}
-	newKeyCount atomic.Int64
+	profile        profile
+	diskBound      *diskBound
+	wakeups        chan struct{}
+	newKeyCount    atomic.Int64
+	hasClockJumped atomic.Bool
 }
 
 // runOptions select the kinds of run.
 type runOptions struct {
 	isBoundExceeded bool
 	splitRate       float64 // The share of the seeds whose buckets split.
+	hasFullFaults   bool    // The seeds with splits have all kinds of fault, at their full length.
 }
 
 func newRun(seed uint64, options runOptions) *run {
 	streams := newRandom(seed)
 	profile := drawProfile(streams.deriveStream())
 	if stream := streams.deriveStream(); stream.Float64() < options.splitRate {
-		profile.addSplits(stream)
+		profile.addSplits(stream, options.hasFullFaults)
 	}
 	profile.isBoundExceeded = options.isBoundExceeded
 	c := newCluster(^seed, profile.machineCount, profile.timing)
@@ -115,8 +117,8 @@ func (r *run) countOutcome() {
 // advanceHealing aborts the moves that a wrong clock has postponed, and checks whether the cluster has settled.
 func (r *run) advanceHealing() error {
 	err := r.checkSettled()
-	if err == nil {
-		return nil
+	if err == nil || !r.hasClockJumped.Load() {
+		return err
 	}
 	for _, config := range r.monitor.listNewestConfigs() {
 		// A wrong clock has scheduled this move for hours from now.

@@ -24,6 +24,7 @@ var (
 	seedShard         = flag.String("shard", os.Getenv("SIMULATION_SHARD"), "`INDEX/COUNT`: run the seeds with seed % COUNT == INDEX (default $SIMULATION_SHARD)")
 	shouldExceedBound = flag.Bool("exceed-bound", false, "let TestSeedRange wipe any number of disks, and check safety only")
 	splitRate         = flag.Float64("split-rate", .5, "the `share` of the seeds of TestSeedRange whose buckets split")
+	hasFullFaults     = flag.Bool("full-faults", false, "let the seeds of TestSeedRange with splits have all kinds of fault, at their full length")
 	traceDirectory    = flag.String("traces", os.Getenv("SIMULATION_TRACES"), "`directory` for the traces of failed runs (default $SIMULATION_TRACES, or the temporary one)")
 )
 
@@ -157,6 +158,15 @@ func TestFixedSeedsWithSplits(t *testing.T) {
 	}
 }
 
+func TestSplitsCommitUnderFullFaults(t *testing.T) {
+	seeds, err := parseSeeds("1-30", "")
+	require.NoError(t, err)
+	totals := runSeeds(t, seeds, runOptions{splitRate: 1, hasFullFaults: true})
+	for _, name := range []string{"run with a committed split", "fault: bit rot", "fault: slow disk", "fault: full disk", "fault: failed fsync"} {
+		require.Positive(t, totals[name], "count of %q", name)
+	}
+}
+
 func TestWipesBeyondFaultBoundBlockButAreSafe(t *testing.T) {
 	seeds, err := parseSeeds("1-20", "")
 	require.NoError(t, err)
@@ -182,7 +192,7 @@ func TestSeedRange(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(searchMemoryLimit))
 	start := time.Now()
-	totals := runSeeds(t, seeds, runOptions{isBoundExceeded: *shouldExceedBound, splitRate: *splitRate})
+	totals := runSeeds(t, seeds, runOptions{isBoundExceeded: *shouldExceedBound, splitRate: *splitRate, hasFullFaults: *hasFullFaults})
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		fmt.Printf("count %9d %s\n", totals[name], name)
 	}
