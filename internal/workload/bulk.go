@@ -63,6 +63,7 @@ type bulkTransfer struct {
 	template             request
 	clients              []*client // They route as usual.
 	pipelineCount, depth int
+	successCount         atomic.Int64
 }
 
 // newBulkTransfer returns a transfer whose clients the caller must close.
@@ -165,7 +166,7 @@ func (t *bulkTransfer) processObject(ctx context.Context, name objectName, selec
 	call := t.template
 	call.bucket, call.key = name.bucket, name.key
 	var lastErr error
-	err := retryUntilTimeout(ctx, func() error {
+	err := retryDuringProgress(ctx, &t.successCount, func() error {
 		call.client = selectClient(lastErr)
 		if _, lastErr = t.run.performRequest(ctx, &call); lastErr != nil {
 			t.run.progress.countFailure(lastErr)

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
@@ -152,18 +153,26 @@ func (r *run) resolveMoves(ctx context.Context, target *partition) []*adminapi.M
 	return moves
 }
 
-// overloadPersistenceTimeout is how long a refusal for overload extends persistenceTimeout. The preloads or read-backs of
-// many shards overload a large bucket's three sources by themselves, for as long as that bucket takes.
+// overloadPersistenceTimeout bounds the extension of persistenceTimeout in retryDuringProgress.
 const overloadPersistenceTimeout = time.Hour
 
 // retryUntilTimeout calls attempt until it succeeds, fails for good, or persistenceTimeout has passed.
 func retryUntilTimeout(ctx context.Context, attempt func() error) error {
-	start := time.Now()
+	return retryDuringProgress(ctx, new(atomic.Int64), attempt)
+}
+
+// retryDuringProgress is retryUntilTimeout for concurrent calls that share successCount. A refusal for overload restarts
+// the timeout if another call has succeeded meanwhile: the preloads or read-backs of many shards overload a large
+// bucket's three sources by themselves, for as long as that bucket takes.
+func retryDuringProgress(ctx context.Context, successCount *atomic.Int64, attempt func() error) error {
+	start, previousCount := time.Now(), successCount.Load()
 	deadline := start.Add(persistenceTimeout)
 	for count := 0; ; count++ {
 		err := attempt()
-		if wire.GetCode(err) == wire.CodeOverloaded && time.Since(start) < overloadPersistenceTimeout {
-			deadline = time.Now().Add(persistenceTimeout)
+		if err == nil {
+			successCount.Add(1)
+		} else if wire.GetCode(err) == wire.CodeOverloaded && successCount.Load() > previousCount && time.Since(start) < overloadPersistenceTimeout {
+			deadline, previousCount = time.Now().Add(persistenceTimeout), successCount.Load()
 		}
 		if code := wire.GetCode(err); code == wire.CodeOK || code == wire.CodeDenied || code == wire.CodeInvalid || code == wire.CodeDiskFull ||
 			time.Now().After(deadline) || clock.Sleep(ctx, clock.ComputeBackoff(count, 10*time.Millisecond, time.Second)) != nil {
