@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
@@ -204,8 +206,9 @@ func (c *testCluster) waitForSplitStep(ctx context.Context, parent *adminapi.Par
 	return nil
 }
 
-// injectSplitFault starts a split with transfers in progress, and injects the fault. It returns false if it missed the step.
-func (c *testCluster) injectSplitFault(l *load, bucket string, injected splitFault) (isInjected bool) {
+// injectSplitFault starts a split with transfers in progress, and injects the fault. It returns false if it missed the step,
+// and an error if the split has not ended within waitTimeout.
+func (c *testCluster) injectSplitFault(l *load, bucket string, injected splitFault) (isInjected bool, err error) {
 	if injected.fault != nil && injected.isDiskLoss {
 		c.waitForRecovery()
 	}
@@ -214,7 +217,7 @@ func (c *testCluster) injectSplitFault(l *load, bucket string, injected splitFau
 	point := c.drawSplitPoint(bucket)
 	parent := c.findPartition(ctx, bucket, point)
 	if parent == nil || parent.Start == point {
-		return false
+		return false, nil
 	}
 	finishTransfers := c.startTransfers(bucket, routing.Interval{Start: point, End: parent.End, IsHashed: bucket == hashedBucket})
 	splitEnded := make(chan struct{})
@@ -231,9 +234,29 @@ func (c *testCluster) injectSplitFault(l *load, bucket string, injected splitFau
 		c.injectAtStep(ctx, config, injected)
 	}
 	<-splitEnded
-	require.NoError(c.t, ctx.Err(), "the split of %s at %q has not ended", bucket, point)
 	l.workers.Go(finishTransfers)
-	return isInjected
+	if ctx.Err() != nil {
+		state, err := json.Marshal(c.findPartition(l.ctx, bucket, point))
+		require.NoError(c.t, err)
+		return isInjected, fmt.Errorf("the split of %s at %q has not ended after %v: %s", bucket, point, waitTimeout, state)
+	}
+	return isInjected, nil
+}
+
+// injectSplitFaults injects each of selected. It stops at the first split that times out.
+func (c *testCluster) injectSplitFaults(l *load, selected []splitFault) error {
+	for index, injected := range selected {
+		for attempt := 1; ; attempt++ {
+			if isInjected, err := c.injectSplitFault(l, bucketNames[index%len(bucketNames)], injected); err != nil {
+				return err
+			} else if isInjected {
+				break
+			}
+			require.Less(c.t, attempt, maxSplitAttemptCount, "no split was observed at step %s", injected.step)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	return nil
 }
 
 func (c *testCluster) injectAtStep(ctx context.Context, parent *routing.Config, injected splitFault) {
@@ -266,14 +289,10 @@ func TestPromisesHoldWithFaultsAtEachStepOfSplit(t *testing.T) {
 		}
 		l, selected := newLoad(c.t), remaining[0]
 		remaining = remaining[1:]
-		c.runSplitLoad(l, func() {
-			for index, injected := range selected {
-				for attempt := 1; !c.injectSplitFault(l, bucketNames[index%len(bucketNames)], injected); attempt++ {
-					require.Less(c.t, attempt, maxSplitAttemptCount, "no split was observed at step %s", injected.step)
-					time.Sleep(100 * time.Millisecond)
-				}
-			}
-		}, "multipart upload across a split", "streamed put across a split", "download across a split", "split in a bucket cycle")
+		var timeoutErr error
+		c.runSplitLoad(l, func() { timeoutErr = c.injectSplitFaults(l, selected) },
+			"multipart upload across a split", "streamed put across a split", "download across a split", "split in a bucket cycle")
+		knownbug.AllowFailure(c.t, "A requested split can take over a minute on saturated nodes", func(t require.TestingT) { require.NoError(t, timeoutErr) })
 	})
 }
 

@@ -1,0 +1,30 @@
+# Fault tests that had been loosened
+
+A review of the history up to `2fac5f8` listed 18 tests and checkers that were weakened, or weak from the start. The runs below were on a busy 32-core machine.
+
+| | Test | State |
+|---|---|---|
+| B1 | `TestPromisesHoldWithFaultsAtEachStepOfSplit` | **Restored:** load, move rate, sizes, transfer timeout and poll. **Expected failure:** the 60 s for a split; see below. A round still injects 9 of the 27 faults, and the `-race` run still runs alone, since that round took up to 294 s. |
+| B2 | `TestPromisesHoldWhileBucketsSplitUnderFaults` | **Restored:** the faults precede the wait for the splits. That wait is 60 s beyond the placer's `abortCooldown`. |
+| B3 | The simulation's fault bound | **Restored.** |
+| B4 | The simulated operator | **Restored:** it confirms no disk after healing, and aborts a scheduled move only in a run with a clock jump. |
+| B5 | `overload-pinned.toml` | **Restored** as `overload-connection-limit.toml`, but **not run:** it needs 32 idle cores. `TestPhonesRecoverNearTheConnectionLimit` covers the bug that the change hid. |
+| B6 | Seeds with splits | **Replaced** by `TestSplitsCommitUnderFullFaults` and `-full-faults`, beside the short seeds. Seeds 1 to 500 passed, 323 with a committed split. |
+| B7 | The read-back of `bench` | **Replaced:** overload extends the minute only while other objects succeed (`TestOverloadExtendsRetriesOnlyWhileOtherCallsSucceed`). |
+| B8 | `test/acceptance` | **Restored:** a shed read fails the test, and a wait for a condition has 60 s. |
+| B9 | `TestMoveAndRepairFinishUnderOverload` | **Not done.** In parallel, the package passed twice. Nothing has removed the earlier cause, though: its 1,600 clients starve the other tests' clients in the same process. |
+| B10 | Availability in `test/promises` | **Added:** an error that no fault justifies is a violation, also in a download or a listing. `TestMovesAndSplitsFailNoRequest` allows no failed request or command without faults. Under faults there is still no minimum success rate. |
+| B11 | `TestOneCopyAcceptsNoWrite` | **Restored.** |
+| B12 | `hangTimeout` under `-race` | **Not done,** for lack of time to measure the slowest run. It is 3 minutes without `-race`. |
+| B13 | Redirects without a config | See [its bug](bug-recovering-node-refuses-without-config.md). |
+| B14 | Revocation, and bucket cycles | **Replaced.** Every put with a revoked key must be refused, and none is in flight during the reboot. Cycles pause for the health check, but resume before the disk is lost. |
+| B15 | `min_success_rate` of overloads, and "not tested" | **Not done.** The share that succeeds depends on the machine, so a bound needs a threshold relative to the measured capacity. |
+| B16 | Mixed versions in the rolling upgrade | **Not possible:** no release has the current wire version. `test/upgrade` covers their disks. |
+| B17 | Four unit tests | **Restored,** and they pass. |
+| B18 | Skips | **Partly restored.** CI installs the programs, and fails without one. The dial filter's test skips only without IPv6. The packages under `-race` and the seed counts are unchanged, for CI's time. |
+
+## Open: a requested split can take over a minute on saturated nodes
+
+The restored B1 showed this in 1 of its first 2 runs with `-race -server-cores 4`, at a load average of 35. Moves of the same bucket committed meanwhile; by
+their sizes, they were of its other partition. The cause is not established, and no fix has been tried. The test now prints the partition's state. It still checks
+the whole history, and that every bucket settles within 60 s after the load.
