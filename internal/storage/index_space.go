@@ -29,12 +29,16 @@ type compactionOutput struct {
 
 func (o compactionOutput) Write(data []byte) (int, error) {
 	s := o.store
-	if s.measureSpace(); s.checkFloor(ClassReclaim, int64(len(data))+s.space.budget.Load().getFloor(ClassReclaim)) != nil {
+	if s.measureSpace(); !s.hasCompactionSpace(int64(len(data))) {
 		s.importing.lastSpaceFailure.Store(new(time.Now()))
 		s.importing.isCompactionDeferred.Store(true)
 		return 0, errCompactionLacksSpace
 	}
 	return o.file.Write(data)
+}
+
+func (s *Store) hasCompactionSpace(outputBytes int64) bool {
+	return s.checkFloor(ClassReclaim, outputBytes+s.space.budget.Load().getFloor(ClassReclaim)) == nil
 }
 
 // waitForCompactionIfNearlyFull delays a flush, and with it the commits. Deletes that outran the compactions of the index

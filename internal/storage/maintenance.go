@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -82,7 +83,7 @@ func (s *Store) reclaimSpace(ctx context.Context, isIdle bool) error {
 	if err := s.sweepRemovals(ctx); err != nil {
 		return err
 	}
-	return s.compactSegments(ctx, isIdle)
+	return errors.Join(s.compactIndexDeletions(ctx), s.compactSegments(ctx, isIdle))
 }
 
 // sweepDroppedKeyspaces subtracts the rows of dropped sources from the segment usage, and then deletes them. It changes

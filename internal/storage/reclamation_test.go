@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -111,9 +110,7 @@ func TestFullStoreDeletesAllItsSmallObjects(t *testing.T) {
 			} else {
 				refusalCount++
 				require.Equal(t, wire.CodeDiskFull, wire.GetCode(err), "%v", err)
-				knownbug.AllowFailure(t, "A full store can refuse deletes of small objects", func(t require.TestingT) {
-					require.Less(t, refusalCount, 3, "delete %d of %d: %v", index, objectCount, err)
-				})
+				require.Less(t, refusalCount, 3, "delete %d of %d: %v", index, objectCount, err)
 				time.Sleep(indexCompactionRetryDelay)
 			}
 		}
