@@ -70,5 +70,5 @@ func describeListItem(item *wire.ListItem) ListItem {
 		return ListItem{ObjectInfo: ObjectInfo{Key: item.Key}, IsPrefix: true}
 	}
 	return ListItem{ObjectInfo: ObjectInfo{Key: item.Key, Size: item.Size, ETag: object.FormatETag(item.MD5, item.PartCount),
-		Version: Version{item.Version}, ModifiedAt: time.Unix(0, item.ModifiedAt)}}
+		Version: Version{version: item.Version}, ModifiedAt: time.Unix(0, item.ModifiedAt)}}
 }

@@ -21,10 +21,19 @@ const (
 const maxMetadataBytes = 16 << 10
 
 // Version identifies one write of a key. Versions can be compared with ==. The zero Version names no write.
-type Version struct{ version object.Version }
+type Version struct {
+	version object.Version
+	// overwrittenWriterID distinguishes a put that was overwritten before it returned from its predecessor, which has version.
+	overwrittenWriterID uint64
+}
 
 // String returns a form that sorts in the order of the key's writes.
-func (v Version) String() string { return v.version.String() }
+func (v Version) String() string {
+	if v.overwrittenWriterID != 0 {
+		return fmt.Sprintf("%s.%016x", v.version, v.overwrittenWriterID)
+	}
+	return v.version.String()
+}
 
 // ObjectInfo describes one version of an object.
 type ObjectInfo struct {
@@ -40,7 +49,7 @@ type ObjectInfo struct {
 }
 
 func describeEntry(entry *object.Entry) ObjectInfo {
-	info := ObjectInfo{Key: entry.Key, Size: entry.Size, ETag: entry.GetETag(), Version: Version{entry.Version},
+	info := ObjectInfo{Key: entry.Key, Size: entry.Size, ETag: entry.GetETag(), Version: Version{version: entry.Version},
 		ModifiedAt: time.Unix(0, entry.ModifiedAt), ContentType: entry.GetAttribute(contentTypeAttribute)}
 	for _, attribute := range entry.Attributes {
 		if name, isMetadata := strings.CutPrefix(attribute.Name, metadataPrefix); isMetadata {

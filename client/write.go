@@ -76,9 +76,11 @@ func (c *Client) putObject(ctx context.Context, bucket, key string, body io.Read
 	if err != nil {
 		return ObjectInfo{}, err
 	}
-	info := entry
-	info.Version, info.ModifiedAt = result.Version, result.ModifiedAt
-	return describeEntry(&info), nil
+	written := entry
+	written.Version, written.ModifiedAt = result.Version, result.ModifiedAt
+	info := describeEntry(&written)
+	info.Version.overwrittenWriterID = result.OverwrittenWriterID
+	return info, nil
 }
 
 // DeleteOptions modify [Client.Delete].

@@ -32,11 +32,10 @@ type Coordinator struct {
 	// GetKnownConfig returns the newest config in this node's copy of the directory, or nil.
 	GetKnownConfig func(routing.PartitionID) *routing.Config
 
-	catchUps          singleflight.Group
-	macs              sync.Pool // Of hash.Hash.
-	startedWriteBytes atomic.Int64
-	waitingBodyBytes  atomic.Int64
-	writeLimits       writeLimits
+	catchUps         singleflight.Group
+	macs             sync.Pool // Of hash.Hash.
+	waitingBodyBytes atomic.Int64
+	writeLimits      writeLimits
 }
 
 // AdmitClient decides whether this node serves a client's request, and returns the config to serve it under. An active

@@ -7,9 +7,8 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-// The Start methods are the common cases of AdmitClient followed by Read, CreateToken or Write, without blocking. config
-// is the installed one. If such a method returns true, it calls done once, which must not block. If it returns false,
-// the operation must use the blocking method.
+// StartReadInto is the common case of AdmitClient followed by Read, without blocking. config is the installed one. If it
+// returns true, it calls the handler once. If it returns false, the operation must use Read.
 
 // servesKey reports whether this node is an active or joining voter of an open partition whose own quorums decide key.
 func (c *Coordinator) servesKey(config *routing.Config, key string) bool {

@@ -53,9 +53,10 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 	return token, nil
 }
 
-// isTimestamped reports whether R5 orders the write of request, rather than R7.
+// isTimestamped reports whether R5 orders the write of request, rather than R7. That is never so for an object: a
+// timestamp sorts above every R7 write on an older base, so a write that has timed out could overwrite a later one.
 func isTimestamped(request *wire.TokenRequest) bool {
-	return request.Condition.Kind == wire.Unconditional && !request.ShouldReserve
+	return request.Condition.Kind == wire.Unconditional && !request.ShouldReserve && object.IsHiddenKey(request.Key)
 }
 
 // createDraftToken returns a token without a MAC, whose timestamp is that of the clock.

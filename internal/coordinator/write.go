@@ -24,10 +24,6 @@ func (c *Coordinator) Write(ctx context.Context, config *routing.Config, request
 		return err
 	case request.Token.WriterID != 0:
 		return c.writeConditionally(ctx, config, item, request.IsRepeated)
-	case c.isDelayed(request):
-		if err := c.checkDelayedWrite(ctx, config, request); err != nil {
-			return err
-		}
 	}
 	return c.WriteVersioned(ctx, config, item)
 }
@@ -47,22 +43,12 @@ func (c *Coordinator) prepareWrite(config *routing.Config, request *wire.PutRequ
 
 // WriteVersioned is the second step of R5, for an entry whose version is fixed.
 func (c *Coordinator) WriteVersioned(ctx context.Context, config *routing.Config, item replica.Item) error {
-	return c.completeWrite(ctx, config, item, nil)
-}
-
-// completeWrite is WriteVersioned. Unless waitForVotes is nil, item has been sent under config already.
-func (c *Coordinator) completeWrite(ctx context.Context, config *routing.Config, item replica.Item, waitForVotes peer.VoteWaiter) error {
 	var mayBeStored bool
-	err := runOperation(config, config.Interval.ComputeRoutingKey(item.Entry.Key), func(config *routing.Config) (err error) {
-		var replies *peer.Replies[wire.Vote]
-		if waitForVotes == nil {
-			replies, err = peer.Gather(ctx, c.Caller, createReplication(config, item, 0, false, getTimeout(ctx)),
-				func(replies *peer.Replies[wire.Vote]) bool { return config.HasQuorum(replies.Voters) })
-		} else {
-			replies, err = waitForVotes(ctx)
-		}
+	err := runOperation(config, config.Interval.ComputeRoutingKey(item.Entry.Key), func(config *routing.Config) error {
+		replies, err := peer.Gather(ctx, c.Caller, createReplication(config, item, 0, false, getTimeout(ctx)),
+			func(replies *peer.Replies[wire.Vote]) bool { return config.HasQuorum(replies.Voters) })
 		isSent, err := classifyReplication(config, replies, err)
-		mayBeStored, waitForVotes = mayBeStored || isSent, nil
+		mayBeStored = mayBeStored || isSent
 		return err
 	})
 	if err != nil && mayBeStored {

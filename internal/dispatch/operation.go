@@ -19,18 +19,17 @@ const maxOutstandingCount = 6
 
 // call describes one request, which an operation may send several times.
 type call struct {
-	method          rpc.Method
-	class           requestClass
-	bucketName      string
-	key             string
-	message         msgp.Marshaler
-	request         wire.RoutedRequest // message, whose Target is set before each attempt. nil for a lookup.
-	body            []byte
-	buffer          rpc.BodyBuffer // May hold body. Each attempt shares it.
-	isBulk          bool
-	deadline        time.Time
-	createdAt       time.Time // Zero for a lookup.
-	tokenReceivedAt time.Time // Zero except for a put whose token this process has just obtained.
+	method     rpc.Method
+	class      requestClass
+	bucketName string
+	key        string
+	message    msgp.Marshaler
+	request    wire.RoutedRequest // message, whose Target is set before each attempt. nil for a lookup.
+	body       []byte
+	buffer     rpc.BodyBuffer // May hold body. Each attempt shares it.
+	isBulk     bool
+	deadline   time.Time
+	createdAt  time.Time // Zero for a lookup.
 	// decodeReply checks and stores a successful reply. After an error, the request goes to another node. It may be nil.
 	decodeReply func(header, body []byte) error
 
@@ -212,10 +211,6 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	}
 	if put, isPut := c.message.(*wire.PutRequest); isPut {
 		put.IsRepeated = put.IsRepeated || o.attemptCount > 0
-		if !c.tokenReceivedAt.IsZero() { // A forwarder cannot tell whether the client still waits.
-			put.WasRefused = put.WasRefused || o.wasPutRefused
-			put.TokenAgeNanos = int64(now.Sub(c.tokenReceivedAt))
-		}
 	}
 	isRetry := o.isRetry(now)
 	o.attemptCount, o.awaitsForwarder = o.attemptCount+1, chosen.isForwarded

@@ -58,7 +58,6 @@ type retryState struct {
 	windowWait        time.Duration
 	retryAfter        time.Duration // The longest that a node asked for in this round.
 	lastFailure       *wire.Status  // The most informative failure so far.
-	wasPutRefused     bool          // A node has answered with CodeUnavailable, as to a delayed put.
 	mayHaveExecuted   bool          // An attempt that has ended may have stored the write.
 }
 
@@ -293,7 +292,6 @@ func (o *operation) handleFailure(result *attemptResult, status *wire.Status, no
 	}
 	o.hasSourceAnswered = o.hasSourceAnswered || isAnswered && !result.isForwarded && !isMisrouted
 
-	o.wasPutRefused = o.wasPutRefused || isAnswered && status.Code == wire.CodeUnavailable
 	o.isSuperseded = o.isSuperseded || status.Code == wire.CodeSuperseded
 	if status.Code == wire.CodeOverloaded {
 		if o.wasRefused, o.refusedBy = true, result.candidate; o.call.config == nil {

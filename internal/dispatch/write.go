@@ -20,7 +20,7 @@ const (
 // WriteOptions modify a write.
 type WriteOptions struct {
 	Condition wire.Condition
-	// ShouldReserve orders later writes of the key after this one even if it is abandoned; see wire.TokenRequest.
+	// ShouldReserve orders later writes of a hidden key after this one even if it is abandoned; see wire.TokenRequest.
 	ShouldReserve bool
 	// BeforeStore runs after each token has been obtained, and while blobs are copied. An error cancels the write, and is returned as it is.
 	BeforeStore func() error
@@ -36,6 +36,9 @@ type WriteResult struct {
 	Version       object.Version
 	ModifiedAt    int64
 	ConfigVersion uint64 // Of the config under which the write was served.
+	// OverwrittenWriterID is not 0 if the write was acknowledged as overwritten. Version is then that of another write, after
+	// which this one is ordered.
+	OverwrittenWriterID uint64
 }
 
 // Write stores entry, whose body is inline or its already uploaded extents, or a tombstone (R5, R7). entry must have
@@ -87,12 +90,17 @@ type issuedToken struct {
 	wire.Token
 	configVersion uint64
 	issuer        *server
-	receivedAt    time.Time
 }
 
 // createResult acknowledges the write of overwritten on the evidence of t.
 func (t *issuedToken) createResult(overwritten *wire.Token) WriteResult {
-	return WriteResult{Version: overwritten.Version, ModifiedAt: overwritten.ModifiedAt, ConfigVersion: t.configVersion}
+	result := WriteResult{Version: overwritten.Version, ModifiedAt: overwritten.ModifiedAt, ConfigVersion: t.configVersion,
+		OverwrittenWriterID: overwritten.WriterID}
+	if t.ReadWriterID != 0 { // The write is ordered directly before the one that t has read.
+		result.Version = t.ReadVersion
+		result.Version.CASCount--
+	}
+	return result
 }
 
 // ProbeKey returns a blind token that is only good for its description of the key's entry or tombstone.
@@ -121,7 +129,7 @@ func (d *Dispatcher) requestToken(ctx context.Context, bucket string, request *w
 	c := createTokenCall(request)
 	c.bucketName, c.deadline, c.decodeReply = bucket, deadline, createDecoder(&token.Token)
 	token.configVersion, err = d.executeCall(ctx, c)
-	token.issuer, token.receivedAt = c.servedBy, time.Now()
+	token.issuer = c.servedBy
 	return token, err
 }
 
@@ -155,7 +163,7 @@ func (d *Dispatcher) checkSamePartition(bucket, sourceKey, key string) error {
 
 func (d *Dispatcher) putEntry(ctx context.Context, bucket string, request *wire.PutRequest, inline []byte, issued *issuedToken, deadline time.Time) (WriteResult, error) {
 	c := createPutCall(request, inline)
-	c.bucketName, c.deadline, c.tokenReceivedAt = bucket, deadline, issued.receivedAt
+	c.bucketName, c.deadline = bucket, deadline
 	if d.options.PinConfig == nil { // The puts of a pinned client must also reach the sources that redirect.
 		c.preferred = issued.issuer
 	}

@@ -77,8 +77,6 @@ func (f *Frontend) Register(mux *wire.Mux) {
 	wire.Register(mux, wire.MethodList, resolveTarget(f, f.serveList))
 	wire.Register(mux, wire.MethodGetBatch, f.serveGetBatch)
 	wire.Register(mux, wire.MethodGetHotBatch, f.serveGetBatch)
-	mux.RegisterNonBlocking(wire.MethodToken, f.tryServeToken)
-	mux.RegisterNonBlocking(wire.MethodPut, f.tryServePut)
 	mux.RegisterNonBlocking(wire.MethodPing, func(call *rpc.Call, _ func(*rpc.Call)) bool {
 		call.Respond(wire.EncodeResponse(new(wire.Reply), f.slowReports.checkSpeed()))
 		return true

@@ -7,7 +7,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/history"
 )
 
-// checkAbandonedOrder returns an error if a read shows that a blind or conditional write with an unknown outcome has
+// checkAbandonedOrder returns an error if a read shows that a write with an unknown outcome has
 // overwritten a write that began after its client had given up (R7). Linearizability alone permits that.
 func (m *monitor) checkAbandonedOrder() error {
 	operations, writesByKey := m.history.Operations, map[[2]string][]*history.Operation{}
@@ -41,11 +41,10 @@ func (m *monitor) findOvertakingWrite(read *history.Operation, writes []*history
 		if write.Value != read.Value || write.Start > read.End {
 			continue
 		}
-		_, isOrdered := m.orderedWrites.Load(identifyWrite(write))
-		switch isUnknown := write.Outcome == history.OutcomeUnknown; {
-		case write.End >= lastStart || isUnknown && !isOrdered:
+		switch {
+		case write.End >= lastStart:
 			return nil
-		case isUnknown:
+		case write.Outcome == history.OutcomeUnknown:
 			abandoned = write
 		}
 	}

@@ -146,18 +146,6 @@ func (w *write) getCondition() wire.Condition {
 	return wire.Condition{}
 }
 
-// writeID identifies a write in the history.
-type writeID struct {
-	client uint32
-	key    string
-	start  int64
-	value  uint64
-}
-
-func identifyWrite(operation *history.Operation) writeID {
-	return writeID{operation.Client, operation.Key, operation.Start, operation.Value}
-}
-
 func (c *client) beginWrite(w write) history.Operation {
 	operation := c.beginOperation(history.KindDelete, w.bucket, w.key)
 	if operation.Condition = w.condition; w.condition == history.IfValue {
@@ -165,9 +153,6 @@ func (c *client) beginWrite(w write) history.Operation {
 	}
 	if w.content != nil {
 		operation.Kind, operation.Value, operation.Digest = history.KindPut, w.content.value, history.ComputeDigest(w.content.md5)
-	}
-	if w.shouldReserve || w.condition != history.Unconditional {
-		c.cluster.monitor.orderedWrites.Store(identifyWrite(&operation), true)
 	}
 	return operation
 }

@@ -52,7 +52,7 @@ func TestDamagedPartialWriteDoesNotBlockRecovery(t *testing.T) {
 					s.network.rejectMessages(matchRequests(wire.MethodReplicateChunk))
 					require.Error(s.t, s.newClientVia(time.Second, "a").writeObject(partial))
 				} else {
-					s.writeOn(partial, "a")
+					s.writeTimestampedOn(partial, "a")
 				}
 				s.corruptBody("a", partial.content.splitBody()[0])
 				s.getMachine("b").cutPower()
@@ -67,7 +67,7 @@ func TestDamagedPartialWriteDoesNotBlockRecovery(t *testing.T) {
 func TestDamagedPartialWriteIsRolledBackOnSlowDisks(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		written := s.putOn("a", "b", "c")
-		s.corruptBody("a", s.putOn("a").body)
+		s.corruptBody("a", s.writeTimestampedOn(s.newPut(testKey), "a").body)
 		s.network.removeFaults()
 		s.network.dropMessages(matchRequests(wire.MethodFeed), matchBucket(s.partitionID))
 		s.delayMessages(func(*message) time.Duration { return 5 * time.Second },

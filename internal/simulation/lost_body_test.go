@@ -18,7 +18,7 @@ func TestEntryOfDamagedSoleChunkIsRolledBack(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		written, partial := s.putOn("a", "b", "c"), s.newPut(testKey)
 		partial.isChunked = true
-		s.writeOn(partial, "a")
+		s.writeTimestampedOn(partial, "a")
 		s.getMachine("a").crashProcess()
 		time.Sleep(object.BlobLifetime + time.Minute)
 		require.Zero(s.t, s.sumUnreferencedBytes("b", "c"))

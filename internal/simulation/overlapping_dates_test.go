@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/reelhouse/reelstore/internal/knownbug"
 )
 
 // isDateShared lets second take its token, then first finish, and then second finish, all within one second. It reports whether
@@ -29,9 +27,5 @@ func TestOverlappingS3WritesHaveDistinctOrMarkedDates(t *testing.T) {
 }
 
 func TestOverlappingNativeWritesHaveDistinctOrMarkedDates(t *testing.T) {
-	var isShared bool
-	runScenario(t, func(s *scenario) { isShared = s.isDateShared(s.newPut(testKey), s.newPut(testKey)) })
-	knownbug.ExpectFailure(t, "`Last-Modified` can validate changed content after overlapping writes of the Go client", func(t require.TestingT) {
-		require.False(t, isShared)
-	})
+	runScenario(t, func(s *scenario) { require.False(s.t, s.isDateShared(s.newPut(testKey), s.newPut(testKey))) })
 }

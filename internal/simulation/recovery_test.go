@@ -60,7 +60,7 @@ func TestSyncDeliversOverwrittenEntry(t *testing.T) {
 				s.getMachine("a").wipeDisk()
 				s.startMachines("a")
 				s.waitForCapture(held)
-				overwrite := s.putOn("b")
+				overwrite := s.writeTimestampedOn(s.newPut(testKey), "b")
 				held.releaseMessages()
 				s.waitForVoter("a")
 				s.requireHolder("a", overwrite)

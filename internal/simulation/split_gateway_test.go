@@ -112,10 +112,11 @@ func TestCopyCrossesSplitThatGatewayHasNotSeen(t *testing.T) {
 func TestSharedBlobsNeverDangleAfterSplit(t *testing.T) {
 	runSplitScenario(t, func(s *scenario) {
 		dispatcher := s.newClientVia(stepTimeout).dispatcher
-		err := s.copyDuringSplit(dispatcher, bytes.Repeat([]byte("x"), object.MaxInlineSize+1), dispatch.WriteOptions{})
-		require.Equal(s.t, wire.CodeMissingChunk, wire.GetCode(err), err)
+		body := bytes.Repeat([]byte("x"), object.MaxInlineSize+1)
+		require.NoError(s.t, s.copyDuringSplit(dispatcher, body, dispatch.WriteOptions{}))
 		s.healCluster()
-		_, err = dispatcher.Get(s.t.Context(), mainBucket, testKey, dispatch.GetOptions{})
-		require.Equal(s.t, wire.CodeNotFound, wire.GetCode(err), err)
+		found, err := dispatcher.Get(s.t.Context(), mainBucket, testKey, dispatch.GetOptions{})
+		require.NoError(s.t, err)
+		s.requireBody(dispatcher, found, body)
 	})
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/history"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -142,7 +141,7 @@ func TestSupersededConditionalWriteHasKnownOutcome(t *testing.T) {
 				waitForWrite := startCall(func() error { return s.newClientVia(2*time.Second, "a").writeObject(s.newCreate()) })
 				time.Sleep(20 * time.Millisecond)
 				require.True(s.t, held.hasCaptured())
-				overwrite := s.putOn("b", "a", "c")
+				overwrite := s.writeTimestampedOn(s.newPut(testKey), "b", "a", "c")
 				held.releaseMessages()
 				require.Contains(s.t, []wire.Code{wire.CodeOK, wire.CodePreconditionFailed}, wire.GetCode(waitForWrite()))
 				s.requireRead(overwrite)
@@ -197,25 +196,20 @@ func TestSlowNativePutSucceedsAmongS3Puts(t *testing.T) {
 
 // The native put has reached one source only, which the later S3 write does not hear from.
 func TestPartialNativePutDoesNotOverwriteLaterS3Put(t *testing.T) {
-	var later, actual *content
 	runScenario(t, func(s *scenario) {
 		s.putOn("a")
 		s.isolateMachines("a")
 		put := s.newBlindPut()
 		require.NoError(s.t, s.newClientVia(time.Second, "b").writeObject(put))
 		s.healCluster()
-		var err error
-		later = put.content
-		actual, err = s.readVia()
-		require.NoError(s.t, err)
+		s.requireRead(put.content)
 	})
-	knownbug.ExpectFailure(t, "A timed-out native put can overwrite a later S3 write", func(t require.TestingT) { require.Same(t, later, actual) })
 }
 
 // Both holders have bit rot in the entry, so that only a write makes the key readable again.
 func TestS3PutReplacesLostEntry(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		lost := s.putOn("a", "b")
+		lost := s.writeTimestampedOn(s.newPut(testKey), "a", "b")
 		s.corruptBody("a", lost.body)
 		s.corruptBody("b", lost.body)
 		for _, name := range []string{"a", "b"} {

@@ -95,8 +95,8 @@ type TokenRequest struct {
 	Key       string
 	Digest    [32]byte // Entry.ComputeDigest of the entry to be written.
 	Condition Condition
-	// ShouldReserve makes an unconditional write blind (R7), which reserves its position in the key's order: even if it
-	// is abandoned, it cannot overwrite a later write. The S3 gateway sets it, because an S3 retry is a new operation.
+	// ShouldReserve makes an unconditional write of a hidden key blind (R7), as that of an object always is. That reserves
+	// its position in the key's order: even if it is abandoned, it cannot overwrite a later write.
 	ShouldReserve bool
 	Write         WriteKind // The token is refused unless a quorum has space for such a write.
 }
@@ -120,10 +120,6 @@ type PutRequest struct {
 	Entry object.Entry
 	// IsRepeated says that another request may have used Token, so that a superseded instance must be resolved (R7).
 	IsRepeated bool
-	// TokenAgeNanos is how long the client had held Token when it sent the request.
-	TokenAgeNanos int64
-	// WasRefused says that the client has outlived a refusal of this put, so that no delay may refuse it again (R5).
-	WasRefused bool
 }
 
 // ListRequest lists the live keys with Prefix that sort after StartAfter. Hidden keys are listed only if Prefix is hidden.

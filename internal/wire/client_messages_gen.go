@@ -1294,8 +1294,8 @@ func (z *PutChunkRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Target.PartitionID.MarshalMsg(o)
@@ -1316,8 +1316,6 @@ func (z *PutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.IsRepeated)
-	o = msgp.AppendInt64(o, z.TokenAgeNanos)
-	o = msgp.AppendBool(o, z.WasRefused)
 	return
 }
 
@@ -1396,22 +1394,6 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.TokenAgeNanos, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "TokenAgeNanos")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.WasRefused, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "WasRefused")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1426,7 +1408,7 @@ func (z *PutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PutRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Token.Msgsize() + z.Entry.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
+	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Token.Msgsize() + z.Entry.Msgsize() + msgp.BoolSize
 	return
 }
 
