@@ -23,12 +23,8 @@ and from 3,420 to 796 on one key ([setup](../docs/performance.md#s3)). 1,024 cli
 Until compaction, the log holds about twice the live bytes of such objects, so a burst on a small disk can meet a passing 507. An abandoned accepted value pins its chunks
 until the key's next write. An S3 write is refused while its key's last version is damaged on one holder and the other holder is down.
 
-**Side effect, partly open.** A blind write keeps its base's timestamp, so a native put that timed out earlier sorts above it. The guarantees permit
-that, but with correct clocks it did not happen before. Two cases are closed. A blind write that such a put overtakes takes a new token
-(`TestTimedOutNativePutDoesNotOverwriteOverlappingS3Put`). A coordinator refuses a put that arrives over 100 ms late if an R7 write has followed it
-(`TestDelayedNativePutDoesNotOverwriteLaterS3Put`), which costs a slow put one round of version queries. A put that has reached a source outside the
-blind write's quorum still wins (`TestPartialNativePutDoesNotOverwriteLaterS3Put`, an expected failure). To sort above it, the blind write would need a timestamp
-of its own, which is the original bug. The remaining fix is R7 for native puts too.
+**Side effect.** A blind write keeps its base's timestamp, so a native put that had timed out earlier sorted above it, until
+[native writes took R7 too](bug-timed-out-native-put.md).
 
 **Tests.** `TestAbandonedWriteNeverOverwritesLaterWrite`, `TestInterruptedCompleteNeverOverwritesLaterWrite`, and a check of the order of abandoned
 writes in every simulated run, which failed seed 6 before. `TestRacingWritesSucceedWithoutFault`, `TestCompleteSucceedsAlthoughEachAttemptLosesRace`

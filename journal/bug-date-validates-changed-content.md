@@ -16,17 +16,16 @@ after a retried PUT. Amazon S3 accepts that date. `If-Match` and any later date 
 
 **Tests.** `TestDateDoesNotValidateLaterWriteOfSameSecond` in `test/s3`, and `TestOverlappingS3WritesHaveDistinctOrMarkedDates` in `internal/simulation`.
 
-## What remains
+## Native writes
 
-An unconditional native write (R5) fixes its whole entry in its token, so that a retry stores the same entry, and then replaces whatever
-has a lower version. Two such writes can both have their tokens before either is stored, and then neither can know the other's date.
-The options were compared by reasoning:
+An unconditional native write fixed its whole entry in its token, and then replaced whatever had a lower version. Two such writes could both
+have their tokens before either was stored, and then neither knew the other's date. They now [use R7 too](bug-timed-out-native-put.md).
+The cheaper options were rejected by reasoning:
 
 | Option | Why not |
 |---|---|
 | The sources mark the entry when it arrives | Each has replaced a different entry, so one version would have several contents. |
 | Mark every R5 entry | No date of a native upload would validate, and a delayed write would still lower the date. |
 | Require equality in `If-Modified-Since` | It breaks clients that send their own time, and leaves the shared second. |
-| R7 for native writes too | It would fix both cases, with three rounds of fsync instead of one for every native write. |
 
-`TestOverlappingNativeWritesHaveDistinctOrMarkedDates` shows the case as an expected failure.
+`TestOverlappingNativeWritesHaveDistinctOrMarkedDates` failed before.
