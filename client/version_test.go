@@ -42,3 +42,9 @@ func TestConcurrentPutsReturnDistinctVersionsInOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestZeroVersionMatchesNoKey(t *testing.T) {
+	store := openClient(t, nil)
+	_, err := store.Put(t.Context(), createBucket(t, store), "key", strings.NewReader("body"), &client.PutOptions{Condition: client.IfVersion(client.Version{})})
+	require.ErrorIs(t, err, client.ErrPreconditionFailed)
+}

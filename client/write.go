@@ -28,7 +28,11 @@ func IfETag(etag string) Condition {
 }
 
 // IfVersion holds if version is the key's last write. Unlike [IfETag], it fails after a write of the same bytes.
+// It never holds for the zero Version.
 func IfVersion(version Version) Condition {
+	if version == (Version{}) { // The protocol gives the zero version to a key that was never written.
+		version.version.Timestamp = 1 // No write has a timestamp without an operation ID.
+	}
 	return Condition{wire.Condition{Kind: wire.IfVersion, Version: version.version}}
 }
 
