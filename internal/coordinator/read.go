@@ -36,12 +36,15 @@ func isLocalCopyConfirmed(round *peer.VersionRound, versions *peer.Versions) boo
 
 // readKey implements R4 under one config version.
 func (c *Coordinator) readKey(ctx context.Context, config *routing.Config, request *wire.GetRequest) (*object.Entry, []byte, error) {
-	return c.readEntry(ctx, config, request, false)
+	return c.readEntry(ctx, config, request, false, c.writeBack)
 }
+
+// writeBackFunc has the signature of Coordinator.writeBack.
+type writeBackFunc func(ctx context.Context, config *routing.Config, item replica.Item, holders routing.Set) error
 
 // readEntry is readKey. With acceptsDamage, an entry that a quorum holds damaged is returned with only its key, version
 // and time, so that a blind write can replace it.
-func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, request *wire.GetRequest, acceptsDamage bool) (*object.Entry, []byte, error) {
+func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, request *wire.GetRequest, acceptsDamage bool, writeBack writeBackFunc) (*object.Entry, []byte, error) {
 	for attempt := 1; ; attempt++ {
 		round := &peer.VersionRound{Config: config, Key: request.Key, IsRead: true, AcceptsDamage: acceptsDamage}
 		stored, body, err := c.readLocalCopy(round, request)
@@ -69,7 +72,7 @@ func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, req
 			continue
 		}
 		if err == nil && !config.HasQuorum(holders) && !item.Entry.Version.IsZero() {
-			err = c.writeBack(ctx, config, item, holders)
+			err = writeBack(ctx, config, item, holders)
 		}
 		if err != nil {
 			return nil, nil, err

@@ -28,8 +28,7 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 		if isTimestamped(request) {
 			return c.pickTimestamp(ctx, config, request, &token)
 		}
-		isBlind := request.Condition.Kind == wire.Unconditional
-		base, _, err := c.readEntry(ctx, config, &wire.GetRequest{Key: request.Key, IsHeadOnly: true}, isBlind)
+		base, isConfirmed, err := c.readBase(ctx, config, request)
 		if err != nil {
 			return err
 		}
@@ -37,8 +36,11 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 		token.Version = base.Version.GetInstanceBase(uint64(config.GetBucketID()), config.Epoch).GetSuccessor()
 		earliest := object.ComputeEarliestModifiedAt(base.ModifiedAt, token.ModifiedAt)
 		token.ModifiedAt = object.EncodeModifiedAt(max(token.ModifiedAt, earliest), base.ModifiedAt)
-		if isBlind {
-			token.WriterID = token.WriterID&^1 | 2 // Even, and not 0.
+		if !isConfirmed { // A read may still miss base, so no write may be acknowledged as overwritten by it.
+			token.ReadWriterID = 0
+		}
+		if request.Condition.Kind == wire.Unconditional {
+			token.WriterID = object.CreateBlindWriterID(token.WriterID, isConfirmed)
 			return c.checkFreeSpace(ctx, config, request.Key, request.Write)
 		}
 		if err := CheckCondition(request.Condition, base); err != nil {

@@ -108,6 +108,22 @@ type Entry struct {
 // Such an ID is even, and that of a conditional write is odd.
 func IsBlindWriter(writerID uint64) bool { return writerID != 0 && writerID%2 == 0 }
 
+// confirmedBaseBit is set in the ID of a blind write whose base a quorum held when its token was issued.
+const confirmedBaseBit = 2
+
+// CreateBlindWriterID derives the ID of a blind write from randomBits.
+func CreateBlindWriterID(randomBits uint64, isBaseConfirmed bool) uint64 {
+	if isBaseConfirmed {
+		return randomBits&^1 | confirmedBaseBit
+	}
+	return randomBits&^(1|confirmedBaseBit) | 4 // Never 0.
+}
+
+// HasConfirmedBase reports whether writerID belongs to a blind write whose base a quorum held when its token was issued.
+func HasConfirmedBase(writerID uint64) bool {
+	return IsBlindWriter(writerID) && writerID&confirmedBaseBit != 0
+}
+
 // IsLive reports whether the entry exists and is not a tombstone.
 func (e *Entry) IsLive() bool { return !e.IsTombstone && !e.Version.IsZero() }
 

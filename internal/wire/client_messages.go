@@ -108,6 +108,7 @@ type Token struct {
 	ModifiedAt int64
 	MAC        [16]byte
 	// ReadVersion and ReadWriterID describe the key's entry or tombstone, if WriterID is not 0. MAC does not cover them.
+	// ReadWriterID is 0 unless a quorum holds that entry.
 	ReadVersion  object.Version
 	ReadWriterID uint64
 }

@@ -4,7 +4,7 @@ import "github.com/reelhouse/reelstore/internal/object"
 
 // IsOverwritten reports whether the blind write of t may be acknowledged without being stored, because later has read a
 // write that ignored its predecessor and took effect after t was issued (R7). The successor of t's own base does not
-// count, since it may be an earlier, abandoned write.
+// count, since it may be an earlier, abandoned write. Nor does a write with an unconfirmed base, which t may have missed.
 //
 // A timestamped write that was issued before t may have been abandoned too. It counts only if isOutcomeUnknown says that
 // the write of t cannot be repeated above it.
@@ -13,5 +13,5 @@ func (t *Token) IsOverwritten(later *Token, isOutcomeUnknown bool) bool {
 		return false
 	}
 	timestamp := later.ReadVersion.Timestamp
-	return object.IsBlindWriter(later.ReadWriterID) || timestamp > t.Version.Timestamp && (isOutcomeUnknown || timestamp > uint64(t.ModifiedAt))
+	return object.HasConfirmedBase(later.ReadWriterID) || timestamp > t.Version.Timestamp && (isOutcomeUnknown || timestamp > uint64(t.ModifiedAt))
 }
