@@ -39,7 +39,7 @@ func newSerialDisk(rowLatency time.Duration) func(*message) time.Duration {
 	}
 }
 
-// startWriters writes new keys in a closed loop until stop is called.
+// startWriters writes new keys until stop is called. Each writer starts at most one write per interval.
 func (s *scenario) startWriters(writerCount int, interval time.Duration) (writtenCount *atomic.Int64, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var writers sync.WaitGroup
@@ -48,10 +48,11 @@ func (s *scenario) startWriters(writerCount int, interval time.Duration) (writte
 		sender := s.newClient(dispatch.Options{}, true)
 		writers.Go(func() {
 			for index := 0; ctx.Err() == nil; index++ {
+				startedAt := time.Now()
 				if sender.writeObject(s.newPut(fmt.Sprintf("%06d/%d", index, writer))) == nil {
 					writtenCount.Add(1)
 				}
-				time.Sleep(interval)
+				time.Sleep(interval - time.Since(startedAt))
 			}
 		})
 	}
@@ -91,7 +92,7 @@ func TestMoveEndsUnderWritesThatOutpaceIt(t *testing.T) {
 					isLimited.CompareAndSwap(false, m.decodeRequest().(*wire.LimitWritesRequest).WritesPerSecond > 0)
 					return false
 				})
-				writtenCount, stopWriters := s.startWriters(10, 20*time.Millisecond)
+				writtenCount, stopWriters := s.startWriters(10, 21*time.Millisecond)
 				defer stopWriters()
 				s.beginMove("a", "d")
 				s.waitForMoveEnd("bcd", testCase.timeout)
