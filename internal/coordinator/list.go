@@ -37,12 +37,8 @@ func (c *Coordinator) ListAtVersion(ctx context.Context, config *routing.Config,
 	listing := newListing(request)
 	for !listing.isExhausted && len(listing.items) <= request.Limit && listing.byteCount <= maxListBytes {
 		limit := max(request.Limit+1-len(listing.items), minScanRowCount)
-		quorum := c.Caller.SelectQuorum(config)
-		replies, err := peer.Gather(ctx, c.Caller, peer.Request{Config: config, Targets: quorum, Reserves: config.GetPossibleVoters(),
-			HedgeDelay: scanHedgeDelay + time.Duration(limit)*scanHedgeDelayPerRow, Method: wire.MethodScan, IsBulk: limit > bulkScanRowCount,
-			Message: &wire.ScanRequest{Fence: wire.NewFence(config), Prefix: request.Prefix, Delimiter: request.Delimiter,
-				StartAfter: listing.position, Limit: limit, From: from},
-		}, func(replies *peer.Replies[wire.ScanReply]) bool { return config.HasQuorum(replies.Voters) })
+		replies, err := c.scanQuorum(ctx, config, wire.ScanRequest{Fence: wire.NewFence(config), Prefix: request.Prefix,
+			Delimiter: request.Delimiter, StartAfter: listing.position, Limit: limit, From: from})
 		if err != nil {
 			return nil, err
 		}
@@ -57,13 +53,38 @@ func (c *Coordinator) ListAtVersion(ctx context.Context, config *routing.Config,
 	return reply, nil
 }
 
+// scanQuorum returns the pages of a quorum with their unsynced tombstones. If a voter fails between its two replies, it
+// starts again, so that another can replace it.
+func (c *Coordinator) scanQuorum(ctx context.Context, config *routing.Config, scan wire.ScanRequest) (*peer.Replies[wire.ScanReply], error) {
+	for attempt := 1; ; attempt++ {
+		replies, err := peer.Gather(ctx, c.Caller, peer.Request{Config: config, Targets: c.Caller.SelectQuorum(config), Reserves: config.GetPossibleVoters(),
+			HedgeDelay: scanHedgeDelay + time.Duration(scan.Limit)*scanHedgeDelayPerRow, Method: wire.MethodScan, IsBulk: scan.Limit > bulkScanRowCount, Message: &scan,
+		}, func(replies *peer.Replies[wire.ScanReply]) bool { return config.HasQuorum(replies.Voters) })
+		if err != nil {
+			return nil, err
+		}
+		timeout := fetchTimeout << attempt / 2
+		if attempt == readAttemptCount {
+			timeout = getTimeout(ctx)
+		}
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		err = c.addUnsyncedTombstones(attemptContext, config, scan, replies)
+		if cancel(); err == nil || peer.GetNewerConfig(config, err) != nil {
+			return replies, err
+		}
+		if attempt == readAttemptCount || ctx.Err() != nil {
+			return nil, wire.NewError(wire.CodeUnavailable, "a source of bucket %s did not report its tombstones: %v", config.Name, err)
+		}
+	}
+}
+
 // resolveCandidates reads each key on which the quorum disagrees.
 func (c *Coordinator) resolveCandidates(ctx context.Context, config *routing.Config, candidates []candidate) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(resolveConcurrency)
 	for index := range candidates {
 		candidate := &candidates[index]
-		if candidate.isLive || ctx.Err() != nil {
+		if candidate.isResolved || ctx.Err() != nil {
 			continue
 		}
 		group.Go(func() error {

@@ -7,10 +7,11 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-// candidate is a key that at least one voter lists as live.
+// candidate is a key that at least one voter lists, as live or as an unsynced tombstone.
 type candidate struct {
 	wire.ListItem
 	isResolved, isLive bool
+	hasLiveRow         bool // Some voter lists the key as live.
 }
 
 // mergePages merges the voters' pages, only up to the smallest last key of the truncated ones. A candidate is resolved
@@ -46,15 +47,17 @@ func mergePages(config *routing.Config, voters routing.Set, pages []*wire.ScanRe
 		if next == nil {
 			return candidates, false
 		}
+		hasLiveRow := false
 		for _, index := range indexes {
 			if len(remaining[index]) > 0 && remaining[index][0].Key == next.Key {
+				hasLiveRow = hasLiveRow || !remaining[index][0].IsTombstone
 				remaining[index] = remaining[index][1:]
 			}
 		}
 		if holders != knownQuorum && config.HasQuorum(holders) {
 			knownQuorum = holders
 		}
-		candidates = append(candidates, candidate{next.ListItem, holders == knownQuorum, holders == knownQuorum})
+		candidates = append(candidates, candidate{next.ListItem, holders == knownQuorum, holders == knownQuorum && !next.IsTombstone, hasLiveRow})
 	}
 }
 
@@ -83,7 +86,7 @@ func (l *listing) addCandidates(candidates []candidate, isTruncated bool) {
 		l.position = item.Key
 		prefix, isGrouped := l.request.GetCommonPrefix(item.Key)
 		switch {
-		case !candidates[index].isLive && isGrouped:
+		case !candidates[index].isLive && isGrouped && candidates[index].hasLiveRow:
 			return
 		case !candidates[index].isLive:
 			continue

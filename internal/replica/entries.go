@@ -235,10 +235,15 @@ func (r *Replica) Scan(request *wire.ScanRequest) (*wire.ScanReply, error) {
 	}
 	reply := new(wire.ScanReply)
 	return reply, r.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) (err error) {
-		reply.Rows, reply.IsTruncated, err = r.registry.store.Scan(sourceID, storage.ScanOptions{
-			Prefix: request.Prefix, Delimiter: request.Delimiter, StartAfter: request.StartAfter,
+		options := storage.ScanOptions{Prefix: request.Prefix, Delimiter: request.Delimiter, StartAfter: request.StartAfter,
 			Limit: request.Limit, IncludeTombstones: request.IncludeAll, IncludeHidden: request.IncludeAll,
-			Interval: config.GetIntervalFrom(max(request.From, config.Interval.Start)), ExcludeUnrouted: config.IsView()})
+			Interval: config.GetIntervalFrom(max(request.From, config.Interval.Start)), ExcludeUnrouted: config.IsView()}
+		if len(request.TombstonesAfter) > 0 {
+			reply.Rows, err = r.findUnsyncedTombstones(sourceID, options, request)
+		} else {
+			reply.Rows, reply.IsTruncated, err = r.registry.store.Scan(sourceID, options)
+		}
+		reply.Synced, reply.Fingerprint = r.ListSyncedCursors(), r.registry.store.GetSummary(sourceID).Fingerprint
 		reply.Rows, reply.IsTruncated = limitRows(reply.Rows, reply.IsTruncated)
 		return err
 	})

@@ -19,6 +19,7 @@ type ScanOptions struct {
 	Delimiter         string
 	Limit             int // 0 or less means no limit.
 	IncludeTombstones bool
+	ExcludeLive       bool // Only with IncludeTombstones.
 	IncludeHidden     bool // Otherwise hidden keys are included only if Prefix is hidden.
 	// Interval limits the rows by their routing keys. Keys that are not routed pass unless ExcludeUnrouted is set (R15).
 	Interval        routing.Interval
@@ -62,6 +63,9 @@ func (s *Store) Scan(source routing.SourceID, options ScanOptions) (rows []wire.
 		return nil, false, nil
 	}
 	live.upper = upper
+	if options.ExcludeLive {
+		lower = upper
+	}
 	live.seekForward(lower)
 	scanner := entryScanner{store: s, options: &options, state: state, iterators: []*skippingIterator{&live}}
 	if options.IncludeTombstones {

@@ -132,6 +132,10 @@ type ScanRequest struct {
 	Limit      int
 	IncludeAll bool   // Tombstones and hidden entries too.
 	From       string // The lowest routing key. The rows end with routing.Config.GetIntervalFrom (R16).
+	// Unless TombstonesAfter is empty, the rows are the tombstones that one of these cursors on the source has not passed,
+	// up to LastKey or, if that is "", to the end. Delimiter and Limit are then ignored (R4).
+	TombstonesAfter []Cursor
+	LastKey         string
 }
 
 // ScanReply is one page of rows.
@@ -139,6 +143,9 @@ type ScanReply struct {
 	Vote
 	Rows        []Row
 	IsTruncated bool
+	// Synced and Fingerprint are as in FeedRequest, and were read after Rows.
+	Synced      []Cursor
+	Fingerprint [2]uint64
 }
 
 // InstancePaxosRequest is one phase of the instance that chooses the successor of (Key, Base) (R7).

@@ -2510,8 +2510,8 @@ func (z *ReplicateRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Vote.NodeID.MarshalMsg(o)
@@ -2533,6 +2533,18 @@ func (z *ScanReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsTruncated)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Synced)))
+	for za0002 := range z.Synced {
+		o, err = z.Synced[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Synced", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(2))
+	for za0003 := range z.Fingerprint {
+		o = msgp.AppendUint64(o, z.Fingerprint[za0003])
+	}
 	return
 }
 
@@ -2612,6 +2624,51 @@ func (z *ScanReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Synced")
+			return
+		}
+		if zb0004 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Synced) >= int(zb0004) {
+			z.Synced = (z.Synced)[:zb0004]
+		} else {
+			z.Synced = make([]Cursor, zb0004)
+		}
+		for za0002 := range z.Synced {
+			bts, err = z.Synced[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Synced", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fingerprint")
+			return
+		}
+		if zb0005 != uint32(2) {
+			err = msgp.ArrayError{Wanted: uint32(2), Got: zb0005}
+			return
+		}
+		for za0003 := range z.Fingerprint {
+			z.Fingerprint[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fingerprint", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2630,15 +2687,19 @@ func (z *ScanReply) Msgsize() (s int) {
 	for za0001 := range z.Rows {
 		s += z.Rows[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Synced {
+		s += z.Synced[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Fence.PartitionID.MarshalMsg(o)
@@ -2658,6 +2719,15 @@ func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Limit)
 	o = msgp.AppendBool(o, z.IncludeAll)
 	o = msgp.AppendString(o, z.From)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.TombstonesAfter)))
+	for za0001 := range z.TombstonesAfter {
+		o, err = z.TombstonesAfter[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TombstonesAfter", za0001)
+			return
+		}
+	}
+	o = msgp.AppendString(o, z.LastKey)
 	return
 }
 
@@ -2760,6 +2830,39 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TombstonesAfter")
+			return
+		}
+		if zb0003 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.TombstonesAfter) >= int(zb0003) {
+			z.TombstonesAfter = (z.TombstonesAfter)[:zb0003]
+		} else {
+			z.TombstonesAfter = make([]Cursor, zb0003)
+		}
+		for za0001 := range z.TombstonesAfter {
+			bts, err = z.TombstonesAfter[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TombstonesAfter", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LastKey, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastKey")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2774,7 +2877,11 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + msgp.StringPrefixSize + len(z.StartAfter) + msgp.IntSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.From)
+	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + msgp.StringPrefixSize + len(z.StartAfter) + msgp.IntSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.From) + msgp.ArrayHeaderSize
+	for za0001 := range z.TombstonesAfter {
+		s += z.TombstonesAfter[za0001].Msgsize()
+	}
+	s += msgp.StringPrefixSize + len(z.LastKey)
 	return
 }
 

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+const tombstonePageRows = 256
+
+// tombstoneSearch finds the tombstones in a range of keys whose sequences are above afterSequence.
+type tombstoneSearch struct {
+	store         *storage.Store
+	sourceID      routing.SourceID
+	options       storage.ScanOptions
+	lastKey       string
+	afterSequence uint64
+
+	indexPosition       string
+	feedPosition        uint64
+	indexRows, feedRows []wire.Row
+}
+
+// findUnsyncedTombstones answers request.TombstonesAfter in key order. Either the range's tombstones or the feed after the
+// cursors may be long, so it reads both in turn until one ends.
+func (r *Replica) findUnsyncedTombstones(sourceID routing.SourceID, options storage.ScanOptions, request *wire.ScanRequest) ([]wire.Row, error) {
+	afterSequence := uint64(math.MaxUint64)
+	for _, cursor := range request.TombstonesAfter {
+		afterSequence = min(afterSequence, getResumeSequence(cursor, sourceID, r.registry.identity))
+	}
+	options.Delimiter, options.Limit, options.IncludeTombstones, options.ExcludeLive = "", tombstonePageRows, true, true
+	search := tombstoneSearch{store: r.registry.store, sourceID: sourceID, options: options, lastKey: request.LastKey,
+		afterSequence: afterSequence, indexPosition: options.StartAfter, feedPosition: afterSequence}
+	for {
+		if isEnd, err := search.readIndexPage(); isEnd || err != nil {
+			return search.indexRows, err
+		}
+		if isEnd, err := search.readFeedPage(); isEnd || err != nil {
+			slices.SortFunc(search.feedRows, func(a, b wire.Row) int { return strings.Compare(a.Key, b.Key) })
+			return slices.CompactFunc(search.feedRows, func(a, b wire.Row) bool { return a.Key == b.Key }), err
+		}
+	}
+}
+
+func (s *tombstoneSearch) isPastEnd(key string) bool { return s.lastKey != "" && key > s.lastKey }
+
+func (s *tombstoneSearch) readIndexPage() (isEnd bool, err error) {
+	options := s.options
+	options.StartAfter = s.indexPosition
+	rows, isTruncated, err := s.store.Scan(s.sourceID, options)
+	for _, row := range rows {
+		if s.isPastEnd(row.Key) {
+			return true, err
+		}
+		if s.indexPosition = row.Key; row.Sequence > s.afterSequence {
+			s.indexRows = append(s.indexRows, row)
+		}
+	}
+	return !isTruncated, err
+}
+
+func (s *tombstoneSearch) readFeedPage() (isEnd bool, err error) {
+	page, err := s.store.ReadFeed(s.sourceID, s.feedPosition, tombstonePageRows)
+	for _, row := range page.Rows {
+		if s.feedPosition = row.Sequence; row.Size > 0 || !s.containsKey(row.Key) {
+			continue
+		}
+		stored, err := s.store.GetEntry(s.sourceID, row.Key)
+		if err != nil {
+			return false, err
+		}
+		if stored.IsTombstone {
+			s.feedRows = append(s.feedRows, wire.Row{ListItem: wire.ListItem{Key: row.Key, Version: stored.Version}, IsTombstone: true})
+		}
+	}
+	return page.IsEnd, err
+}
+
+func (s *tombstoneSearch) containsKey(key string) bool {
+	options := &s.options
+	_, isRouted := object.GetObjectKey(key)
+	return key > options.StartAfter && !s.isPastEnd(key) && strings.HasPrefix(key, options.Prefix) &&
+		object.IsHiddenKey(key) == object.IsHiddenKey(options.Prefix) && options.Interval.ContainsKey(key) && (isRouted || !options.ExcludeUnrouted)
+}
