@@ -28,7 +28,11 @@ func IfETag(etag string) Condition {
 }
 
 // IfVersion holds if version is the key's last write. Unlike [IfETag], it fails after a write of the same bytes.
+// It never holds for the zero Version.
 func IfVersion(version Version) Condition {
+	if version == (Version{}) { // The protocol gives the zero version to a key that was never written.
+		version.version.Timestamp = 1 // No write has a timestamp without an operation ID.
+	}
 	return Condition{wire.Condition{Kind: wire.IfVersion, Version: version.version}}
 }
 
@@ -76,9 +80,11 @@ func (c *Client) putObject(ctx context.Context, bucket, key string, body io.Read
 	if err != nil {
 		return ObjectInfo{}, err
 	}
-	info := entry
-	info.Version, info.ModifiedAt = result.Version, result.ModifiedAt
-	return describeEntry(&info), nil
+	written := entry
+	written.Version, written.ModifiedAt = result.Version, result.ModifiedAt
+	info := describeEntry(&written)
+	info.Version.overwrittenWriterID = result.OverwrittenWriterID
+	return info, nil
 }
 
 // DeleteOptions modify [Client.Delete].

@@ -11,7 +11,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
-	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 const lowerPath = bucketPath + "/" + lowerKey
@@ -112,10 +111,11 @@ func TestCopyCrossesSplitThatGatewayHasNotSeen(t *testing.T) {
 func TestSharedBlobsNeverDangleAfterSplit(t *testing.T) {
 	runSplitScenario(t, func(s *scenario) {
 		dispatcher := s.newClientVia(stepTimeout).dispatcher
-		err := s.copyDuringSplit(dispatcher, bytes.Repeat([]byte("x"), object.MaxInlineSize+1), dispatch.WriteOptions{})
-		require.Equal(s.t, wire.CodeMissingChunk, wire.GetCode(err), err)
+		body := bytes.Repeat([]byte("x"), object.MaxInlineSize+1)
+		require.NoError(s.t, s.copyDuringSplit(dispatcher, body, dispatch.WriteOptions{}))
 		s.healCluster()
-		_, err = dispatcher.Get(s.t.Context(), mainBucket, testKey, dispatch.GetOptions{})
-		require.Equal(s.t, wire.CodeNotFound, wire.GetCode(err), err)
+		found, err := dispatcher.Get(s.t.Context(), mainBucket, testKey, dispatch.GetOptions{})
+		require.NoError(s.t, err)
+		s.requireBody(dispatcher, found, body)
 	})
 }
