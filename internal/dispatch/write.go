@@ -24,11 +24,21 @@ type WriteOptions struct {
 	ShouldReserve bool
 	// BeforeStore runs after each token has been obtained, and while blobs are copied. An error cancels the write, and is returned as it is.
 	BeforeStore func() error
+	// BeforeOverwrite follows BeforeStore if an R7 token would replace an entry or tombstone, and receives the time of that.
+	// Its duration does not count toward the timeout. An error cancels the write, and is returned as it is.
+	BeforeOverwrite func(modifiedAt time.Time) error
 	// BlobSourceKey names another key of the bucket whose blobs the entry shares. If a split separates the two keys, the
 	// write has no effect and fails with CodeMissingChunk (R15), or copies the blobs if it may have had one.
 	BlobSourceKey string
 	// InlineBody is the body to which CreateToken binds the token. Write ignores it.
 	InlineBody []byte
+}
+
+func (o *WriteOptions) checkOverwrite(token *wire.Token) error {
+	if o.BeforeOverwrite == nil || token.ReadVersion == (object.Version{}) {
+		return nil
+	}
+	return o.BeforeOverwrite(time.Unix(0, token.ReadModifiedAt))
 }
 
 // WriteResult describes an acknowledged write.
@@ -54,6 +64,11 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 		} else if first.IsOverwritten(&token.Token, false) {
 			return token.createResult(&first), nil
 		}
+		checkedAt := time.Now()
+		if err := options.checkOverwrite(&token.Token); err != nil {
+			return WriteResult{}, err
+		}
+		deadline = deadline.Add(time.Since(checkedAt))
 		// Only these codes prove that the token can never take effect, so nothing else may lead to a new one. putEntry
 		// returns CodeSuperseded only if none of its attempts can have been executed.
 		result, err := d.putEntry(ctx, bucket, &wire.PutRequest{Token: token.Token, Entry: *entry}, inline, &token, deadline)
@@ -108,6 +123,9 @@ func (d *Dispatcher) probeKey(ctx context.Context, bucket, key string, deadline 
 // CreateToken tests the condition and fixes the version of a write of entry. It stores nothing.
 func (d *Dispatcher) CreateToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions) (wire.Token, error) {
 	token, err := d.createToken(ctx, bucket, entry, options, d.computeDeadline(ctx))
+	if err == nil {
+		err = options.checkOverwrite(&token.Token)
+	}
 	return token.Token, err
 }
 

@@ -21,11 +21,11 @@ func (r *request) beginCommand() context.Context {
 	deadline := time.Now().Add(minClientTimeout - connection.GetTimeSinceInput())
 	isKnownInTime := time.Now().Before(deadline)
 	return requester.WithWaitCheck(r.ctx, func(context.Context) error {
-		if connection.IsClosedByClient() {
-			return s3error.New(s3error.RequestTimeout, "the client closed its connection before the bucket was changed")
-		}
 		if time.Now().After(deadline) && (!isKnownInTime || directory.GetConfigByName(bucket).GetVersion() != knownVersion) {
 			return s3error.New(s3error.ServiceUnavailable, "the request has waited for more than %v, and might undo a later change of bucket %q; send it again", minClientTimeout, bucket)
+		}
+		if !connection.ProbeClient(func() {}) {
+			return s3error.New(s3error.RequestTimeout, "the client closed its connection before the bucket was changed")
 		}
 		return nil
 	})

@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"encoding/xml"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -87,8 +88,8 @@ func (r *request) deleteObjects() error {
 			if failures[index] = err; err == nil && deleteCtx.Err() == nil {
 				configVersions[index], failures[index] = r.deleteKey(target.Key, condition)
 			}
-			// Such a failure would repeat for every key, and an SDK retries only a request that fails as a whole.
-			if code := wire.GetCode(failures[index]); code == wire.CodeNoSuchBucket || code == wire.CodeUnavailable {
+			// Such a failure could repeat for every key, and an SDK retries only a request that fails as a whole.
+			if code := wire.GetCode(failures[index]); code == wire.CodeNoSuchBucket || code == wire.CodeUnavailable || errors.Is(failures[index], errDelayedRequest) {
 				return failures[index]
 			}
 			return nil

@@ -96,7 +96,7 @@ func (r *request) completeUpload() error {
 			attributes, err := completion.verifyParts(upload, parts)
 			return attributes, cmp.Or(err, violation)
 		}
-		result, err = r.server.uploads.Complete(r.createWaitContext(), name, references, multipart.CompleteOptions{Write: options, Finalize: finalize})
+		result, err = r.server.uploads.Complete(r.createWaitContext(r.probeClient), name, references, multipart.CompleteOptions{Write: options, Finalize: finalize})
 		return err
 	})
 	if err != nil {

@@ -42,16 +42,24 @@ func (r *request) createUpload() error {
 	} else if checksumType != "" {
 		return s3error.New(s3error.InvalidRequest, "%s requires %s", payload.TypeHeader, payload.AlgorithmHeader)
 	}
-	name, err := r.server.uploads.Create(r.createWaitContext(), r.bucket, r.key, attributes)
+	name, err := r.server.uploads.Create(r.createWaitContext(r.checkClientConnected), r.bucket, r.key, attributes)
 	if err != nil {
 		return err
 	}
 	return r.writeDocument(startUploadResult("InitiateMultipartUploadResult", name))
 }
 
-// createWaitContext returns the context for a change of an upload's record, which is made only while the client waits.
-func (r *request) createWaitContext() context.Context {
-	return requester.WithWaitCheck(r.ctx, func(context.Context) error { return r.checkClientConnected() })
+// createWaitContext returns the context for a change of an upload's record, which is made only if check finds that the client waits.
+func (r *request) createWaitContext(check func() error) context.Context {
+	return requester.WithWaitCheck(r.ctx, func(context.Context) error { return check() })
+}
+
+// checkAbort fails if the client may have given up its abort and continued the upload.
+func (r *request) checkAbort() error {
+	if !r.getDelayedArrival().IsZero() {
+		return errDelayedRequest
+	}
+	return r.probeClient()
 }
 
 func startUploadResult(root string, name multipart.Name) *xmlDocument {
@@ -116,7 +124,7 @@ func (r *request) uploadPart() error {
 }
 
 func (r *request) abortUpload() error {
-	if err := r.server.uploads.Abort(r.createWaitContext(), r.getUploadName()); err != nil {
+	if err := r.server.uploads.Abort(r.createWaitContext(r.checkAbort), r.getUploadName()); err != nil {
 		return err
 	}
 	return r.writeNoContent()

@@ -64,6 +64,7 @@ func (s *Server) acquireRequest(httpCtx *fasthttp.RequestCtx) *request {
 func (s *Server) serveRequest(httpCtx *fasthttp.RequestCtx) {
 	r, startedAt := s.acquireRequest(httpCtx), time.Now()
 	r.recordInputDelay()
+	r.connection.AllowProbes(true)
 	err := r.runRecovering(func() error {
 		// serveExpectation has already admitted a request that waited for 100 Continue.
 		if err := r.prepareOperation(!httpCtx.Request.MayContinue()); err != nil {
@@ -74,6 +75,7 @@ func (s *Server) serveRequest(httpCtx *fasthttp.RequestCtx) {
 		}
 		return r.operation.serve(r)
 	})
+	r.connection.AllowProbes(false)
 	r.finishResponse(err, startedAt)
 	s.requests.Put(r)
 }

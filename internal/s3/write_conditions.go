@@ -1,9 +1,9 @@
 package s3
 
 import (
-	"cmp"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/object"
@@ -65,7 +65,7 @@ func parseGatewayCondition(headers message.Fields) (writeCondition, error) {
 
 // getWriteOptions returns the options that R7 requires of a client whose retries are new operations.
 func (r *request) getWriteOptions(condition wire.Condition) dispatch.WriteOptions {
-	return dispatch.WriteOptions{Condition: condition, ShouldReserve: true, BeforeStore: r.checkClientConnected}
+	return dispatch.WriteOptions{Condition: condition, ShouldReserve: true, BeforeStore: r.checkClientConnected, BeforeOverwrite: r.checkOverwrite}
 }
 
 // writeConditionally calls write, which writes key, with options that enforce condition. If violation is not nil, write
@@ -110,7 +110,9 @@ func (r *request) writeEntry(entry *object.Entry, inline []byte, condition write
 			return violation
 		}
 		options.BlobSourceKey = blobSourceKey
-		options.BeforeStore = func() error { return cmp.Or(r.checkClientConnected(), r.checkNoLaterWrite(entry)) }
+		if entry.IsTombstone {
+			options.BeforeOverwrite = func(modifiedAt time.Time) error { return r.checkDelete(entry.Key, modifiedAt) }
+		}
 		result, err = r.server.options.Dispatcher.Write(r.ctx, r.bucket, entry, inline, options)
 		return err
 	})

@@ -107,9 +107,10 @@ type Token struct {
 	WriterID   uint64         // Not 0 exactly if the write is conditional or blind.
 	ModifiedAt int64
 	MAC        [16]byte
-	// ReadVersion and ReadWriterID describe the key's entry or tombstone, if WriterID is not 0. MAC does not cover them.
-	ReadVersion  object.Version
-	ReadWriterID uint64
+	// The Read fields describe the key's entry or tombstone, if WriterID is not 0. MAC does not cover them.
+	ReadVersion    object.Version
+	ReadWriterID   uint64
+	ReadModifiedAt int64
 }
 
 // PutRequest writes Entry, whose inline body is the request body, or a tombstone. The server takes the entry's Version,

@@ -20,6 +20,7 @@ type Connection struct {
 	unsentLimit int
 	activity    atomic.Int32
 	listener    *Listener
+	probes      probeState
 }
 
 func (l *Listener) newConnection(accepted *net.TCPConn) *Connection {
@@ -57,6 +58,12 @@ func (c *Connection) IsTLS() bool { return c.isTLS }
 // DeferNextWrite lets the next Write share a system call with the one after it, which the caller must guarantee.
 func (c *Connection) DeferNextWrite() { c.defersWrite = true }
 
+// Read implements net.Conn.
+func (c *Connection) Read(buffer []byte) (int, error) {
+	c.probes.isPipelined = false
+	return c.Conn.Read(buffer)
+}
+
 // Write passes several TLS records to the kernel at once, whereas crypto/tls makes a system call for each.
 func (c *Connection) Write(data []byte) (int, error) {
 	if c.isTLS && !c.socket.hasInput {
@@ -66,11 +73,13 @@ func (c *Connection) Write(data []byte) (int, error) {
 	}
 	isDeferred := c.defersWrite
 	c.defersWrite, c.socket.isCorked = false, isDeferred || c.isTLS
-	count, err := c.Conn.Write(data)
+	sentCount := min(c.probes.sentCount, len(data))
+	c.probes.sentCount -= sentCount
+	count, err := c.Conn.Write(data[sentCount:])
 	if c.socket.isCorked = false; err == nil && !isDeferred {
 		err = c.socket.flushOutput()
 	}
-	return count, err
+	return sentCount + count, err
 }
 
 // IsClosedByClient reports whether the client has closed the connection, even if only for writing.

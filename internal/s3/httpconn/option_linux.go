@@ -34,3 +34,9 @@ func measureStall(descriptor uintptr) time.Duration {
 	}
 	return time.Duration(max(info.Last_data_sent, info.Last_ack_recv)) * time.Millisecond
 }
+
+// countUnacknowledgedBytes returns the output that is unsent or in flight; see SIOCOUTQ in tcp_ioctl of the kernel.
+func countUnacknowledgedBytes(descriptor uintptr) int {
+	count, _ := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) // It fails only on a listening socket.
+	return count
+}

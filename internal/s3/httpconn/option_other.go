@@ -18,3 +18,6 @@ func countQueuedConnections(uintptr) int { return 0 }
 
 // measureStall is implemented only on Linux. Elsewhere a write has a fixed deadline.
 func measureStall(uintptr) time.Duration { return math.MaxInt64 }
+
+// countUnacknowledgedBytes is implemented only on Linux. Elsewhere a probe detects only a close that has arrived.
+func countUnacknowledgedBytes(uintptr) int { return 0 }

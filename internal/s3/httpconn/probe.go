@@ -1,0 +1,79 @@
+package httpconn
+
+import (
+	"io"
+	"sync"
+	"time"
+)
+
+const (
+	// responsePrefix starts every response, so it can be sent before the status is known.
+	responsePrefix = "HTTP/1.1"
+	// segmentsPerProbe avoids the client's delayed acknowledgement, which applies to a single segment.
+	segmentsPerProbe = 2
+	// slowProbeDuration exceeds the round trip within a data centre.
+	slowProbeDuration = 2 * time.Millisecond
+	// The kernel has no event for an acknowledgement, so a probe polls at a quarter of its duration, within these bounds.
+	minProbePollInterval = 50 * time.Microsecond
+	maxProbePollInterval = 50 * time.Millisecond
+)
+
+// probeState belongs to the request in progress.
+type probeState struct {
+	// isPipelined is set from the end of a response until the next Read.
+	isPipelined bool
+	// mayHaveUnsentResponse is set for a pipelined request: the server may have buffered the end of the previous response.
+	mayHaveUnsentResponse bool
+
+	mutex                sync.Mutex // Also guards the connection's output while isAllowed.
+	isAllowed, hasFailed bool
+	sentCount            int // Bytes of responsePrefix that the next Write must omit.
+}
+
+// AllowProbes starts or ends the period in which the server writes nothing and sets no write deadline, and after which it
+// writes a status line. It waits for a probe in progress.
+func (c *Connection) AllowProbes(isAllowed bool) {
+	c.probes.mutex.Lock()
+	defer c.probes.mutex.Unlock()
+	c.probes.isAllowed = isAllowed && !c.probes.mayHaveUnsentResponse
+}
+
+// ProbeClient reports whether the client's socket was open at some time during the call. The absence of a FIN does not show
+// that, because TCP can retransmit a request without it. So it sends the first bytes of the response, which an open socket
+// acknowledges and a closed one answers with a reset (RFC 1122, section 4.2.2.13).
+//
+// After four probes of a request, and while probes are not allowed, it only looks for a close that has arrived. It is safe
+// for concurrent use. It calls onDelay, never concurrently, while the client is slow to answer.
+func (c *Connection) ProbeClient(onDelay func()) (isOpen bool) {
+	c.probes.mutex.Lock()
+	defer c.probes.mutex.Unlock()
+	if c.probes.isAllowed && !c.probes.hasFailed && c.probes.sentCount+segmentsPerProbe <= len(responsePrefix) {
+		c.probes.hasFailed = !c.sendProbe() || !c.waitForAcknowledgement(onDelay)
+	}
+	return !c.probes.hasFailed && !c.IsClosedByClient()
+}
+
+func (c *Connection) sendProbe() (isSent bool) {
+	_ = c.SetWriteDeadline(time.Now().Add(c.socket.stallTimeout)) // On a closed connection, the write fails too.
+	for range segmentsPerProbe {
+		if _, err := io.WriteString(c.Conn, responsePrefix[c.probes.sentCount:][:1]); err != nil {
+			return false
+		}
+		c.probes.sentCount++
+	}
+	return true
+}
+
+func (c *Connection) waitForAcknowledgement(onDelay func()) (isAcknowledged bool) {
+	for startedAt := time.Now(); !c.IsClosedByClient(); {
+		_ = c.socket.raw.Control(func(descriptor uintptr) { isAcknowledged = countUnacknowledgedBytes(descriptor) == 0 }) // It fails only on a closed socket.
+		elapsed := time.Since(startedAt)
+		if isAcknowledged || elapsed >= c.socket.stallTimeout {
+			break
+		} else if elapsed >= slowProbeDuration {
+			onDelay()
+		}
+		time.Sleep(min(max(elapsed/4, minProbePollInterval), maxProbePollInterval))
+	}
+	return isAcknowledged
+}

@@ -1,0 +1,128 @@
+package s3
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	miniosigner "github.com/minio/minio-go/v7/pkg/signer"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/requester"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// pausingNode calls pause before the check of each overwrite and bucket command, and sends the check's result to results.
+type pausingNode struct {
+	mockNode
+	Admin
+	pause   func() (modifiedAt time.Time)
+	results chan error
+}
+
+func (n *pausingNode) reportResult(err error) error {
+	n.results <- err
+	return err
+}
+
+func (n *pausingNode) DeleteBucket(ctx context.Context, _ string) error {
+	n.pause()
+	return n.reportResult(requester.CheckWaiting(ctx))
+}
+
+func (*pausingNode) LookupAccessKey(ctx context.Context, id string) (*directory.AccessKey, error) {
+	return new(deletingNode).LookupAccessKey(ctx, id)
+}
+
+func (*pausingNode) GetConfigByName(string) *routing.Config { return nil }
+
+// startServerWithoutFIN starts a server whose kernel drops every segment with a FIN, as a network may.
+func startServerWithoutFIN(t *testing.T, pause func() time.Time) (address string, results <-chan error) {
+	node := &pausingNode{pause: pause, results: make(chan error, 1)}
+	node.write = func(options dispatch.WriteOptions) error { return node.reportResult(options.BeforeOverwrite(pause())) }
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	const flagsOffset, finFlag = 13, 1
+	filter := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsOffset},
+		{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: finFlag, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K},
+		{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 20},
+	}
+	raw, err := listener.SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, raw.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]})
+	}))
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	go func() { _ = NewServer(Options{Dispatcher: node, Directory: node, Admin: node}).Serve(listener) }()
+	return listener.Addr().String(), node.results
+}
+
+func TestRequestIsCancelledAlthoughItsCloseIsLost(t *testing.T) {
+	for _, request := range []string{"PUT /bucket/key", "DELETE /bucket/key", "DELETE /bucket"} {
+		t.Run(request, func(t *testing.T) {
+			closed := make(chan struct{})
+			address, results := startServerWithoutFIN(t, func() time.Time { <-closed; return time.Unix(1, 0) })
+			method, target, _ := strings.Cut(request, " ")
+			require.NoError(t, startRequest(t, address, method, target, formatBody(0)).Close())
+			close(closed)
+			require.ErrorContains(t, <-results, "the client closed")
+		})
+	}
+}
+
+// The connection stays open, as that of a proxy does after its client has given up.
+func TestWriteDelayedBeforeItsTokenDoesNotUndoLaterWrite(t *testing.T) {
+	t.Parallel()
+	for age, expected := range map[time.Duration]int{0: http.StatusServiceUnavailable, time.Hour: http.StatusOK} {
+		address, _ := startServerWithoutFIN(t, func() time.Time {
+			time.Sleep(minClientTimeout + 50*time.Millisecond) // The excess covers the resolution of the kernel's timestamps.
+			return time.Now().Add(-age)
+		})
+		response, body := readResponse(t, startPut(t, address, nil, "Content-Length: 0"))
+		require.Equal(t, expected, response.StatusCode, body)
+	}
+}
+
+func TestProbesLeaveResponsesIntact(t *testing.T) {
+	const requestCount, probeCount = 3, 6
+	message := strings.Repeat("x", writeBufferSize+100) // The end of such a response stays buffered while a pipelined request runs.
+	address := startServer(t, &mockNode{write: func(options dispatch.WriteOptions) error {
+		for range probeCount {
+			if err := options.BeforeOverwrite(time.Unix(1, 0)); err != nil {
+				return err
+			}
+		}
+		return wire.NewError(wire.CodeInvalid, "%s", message)
+	}}, Options{}, nil)
+	unsigned, err := http.NewRequest(http.MethodPut, "http://localhost/bucket/key", nil)
+	require.NoError(t, err)
+	request := fmt.Sprintf("PUT %s HTTP/1.1\r\nHost: localhost\r\n%s", miniosigner.PreSignV4(*unsigned, "key", "secret", "", region, 600).URL.RequestURI(), formatBody(0))
+	connection, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer connection.Close()
+	reader := bufio.NewReader(connection)
+	for _, pipelineDepth := range []int{1, requestCount, 1} {
+		_, err := io.WriteString(connection, strings.Repeat(request, pipelineDepth))
+		require.NoError(t, err)
+		for range pipelineDepth {
+			response, err := http.ReadResponse(reader, nil)
+			require.NoError(t, err)
+			body, err := io.ReadAll(response.Body)
+			require.NoError(t, err)
+			require.Contains(t, string(body), message+"</Message>")
+		}
+	}
+}
