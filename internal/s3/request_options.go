@@ -26,7 +26,8 @@ const (
 	checksumOptions
 	partNumberOption
 	versionIDOption
-	unsupportedOptions // No operation applies them.
+	bypassRetentionOption // No object has a retention, so a delete accepts it.
+	unsupportedOptions    // No operation applies them.
 
 	safeForReadOptions = noneMatchOption | partialResponseOptions | checksumOptions
 	objectReadOptions  = conditionOptions | versionIDOption
@@ -58,6 +59,8 @@ func classifyHeader(name string) optionSet {
 		return objectAttributesOption
 	case objectSizeHeader:
 		return objectSizeOption
+	case "x-amz-bypass-governance-retention":
+		return bypassRetentionOption
 	}
 	switch {
 	case payload.IsChecksumHeader(name):

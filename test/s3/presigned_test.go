@@ -48,6 +48,7 @@ func TestV2URLDoesOnlyWhatWasSigned(t *testing.T) {
 		"equals sign in a name": {"GET", path + "?response-content-disposition=attachment", path + "?response-content-disposition%3Dattachment", "", "SignatureDoesNotMatch"},
 		"copy in upper case":    {"PUT", "x-amz-copy-source:" + bucket + "/absent\n" + path, path + "?X-AMZ-COPY-SOURCE=" + bucket + "/absent", "", "NoSuchKey"},
 		"attributes removed":    {"GET", "x-amz-object-attributes:ETag\n" + path, path + "?x-amz-object-attributes=ETag", "", "NotImplemented"},
+		"retention removed":     {"PUT", "x-amz-bypass-governance-retention:true\n" + path, path + "?x-amz-bypass-governance-retention=true", "other", "NotImplemented"},
 		"DeleteBucket":          {"DELETE", emptyPath + "/", emptyPath + "?", "", "AccessDenied"},
 		"CreateBucket":          {"PUT", "/not-created/", "/not-created?", "", "AccessDenied"},
 	} {
