@@ -28,6 +28,7 @@ type partitionState struct {
 	nextRefreshAt atomicTime
 	usage         usageMeter
 	window        bucketWindow
+	listings      listProgress
 }
 
 // bucketState holds the known partitions of one bucket. A later bucket with the name replaces it.

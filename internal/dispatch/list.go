@@ -139,7 +139,12 @@ func mergeHashedPages(pages []*wire.ListReply) *wire.ListReply {
 func (d *Dispatcher) listPartition(ctx context.Context, name string, config *routing.Config, request wire.ListRequest) (*wire.ListReply, error) {
 	reply, c := new(wire.ListReply), createListCall(&request)
 	c.bucketName, c.config, c.deadline, c.decodeReply = name, config, d.computeDeadline(ctx), createDecoder(reply)
+	progress := d.findListProgress(name, &request)
+	if !progress.beginRequest(ctx) {
+		return nil, ErrPartitionStalled
+	}
 	_, err := d.executeCall(ctx, c)
+	progress.endRequest(err)
 	return reply, err
 }
 

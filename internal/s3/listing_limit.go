@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -18,6 +19,8 @@ const (
 	maxListedItems          = 32 * maxPageSize
 	maxListedItemsPerBucket = 8 * maxPageSize
 	maxUncheckedItems       = maxListedItems / 2
+	// After reserveDelay, a listing uses a second part, unless it needs a partition for which other listings wait.
+	reserveDelay = 2 * dispatch.ListStallDuration
 )
 
 // listingLimit bounds the memory of the listings that a node builds at once.
@@ -29,8 +32,8 @@ type listingLimit struct {
 }
 
 type bucketListings struct {
-	items        *semaphore.Weighted
-	requestCount int
+	items, reserve *semaphore.Weighted
+	requestCount   int
 }
 
 func newListingLimit() *listingLimit {
@@ -38,18 +41,18 @@ func newListingLimit() *listingLimit {
 }
 
 // addRequests changes the number of listings of bucket by delta, and returns the items that they share.
-func (l *listingLimit) addRequests(bucket string, delta int) *semaphore.Weighted {
+func (l *listingLimit) addRequests(bucket string, delta int) *bucketListings {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	listings := l.byBucket[bucket]
 	if listings == nil {
-		listings = &bucketListings{items: semaphore.NewWeighted(maxListedItemsPerBucket)}
+		listings = &bucketListings{items: semaphore.NewWeighted(maxListedItemsPerBucket), reserve: semaphore.NewWeighted(maxListedItemsPerBucket)}
 		l.byBucket[bucket] = listings
 	}
 	if listings.requestCount += delta; listings.requestCount == 0 {
 		delete(l.byBucket, bucket)
 	}
-	return listings.items
+	return listings
 }
 
 // serveListing runs the request's operation once there is memory for its page.
@@ -60,27 +63,51 @@ func (r *request) serveListing() error {
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, limiter.MaxWait)
 	defer cancel()
-	limit := r.server.listings
-	bucketItems := limit.addRequests(r.bucket, 1)
-	defer limit.addRequests(r.bucket, -1)
-	if bucketItems.Acquire(ctx, itemCount) != nil {
-		return errOverloaded
+	listings := r.server.listings.addRequests(r.bucket, 1)
+	defer r.server.listings.addRequests(r.bucket, -1)
+	briefContext, cancelBrief := context.WithTimeout(ctx, reserveDelay)
+	defer cancelBrief()
+	if listings.items.Acquire(briefContext, itemCount) != nil {
+		if err := r.serveFromReserve(ctx, listings.reserve, itemCount); !errors.Is(err, dispatch.ErrPartitionStalled) {
+			return err
+		} else if listings.items.Acquire(ctx, itemCount) != nil {
+			return errOverloaded
+		}
 	}
-	defer bucketItems.Release(itemCount)
-	if limit.unchecked.TryAcquire(itemCount) {
+	defer listings.items.Release(itemCount)
+	if limit := r.server.listings; limit.unchecked.TryAcquire(itemCount) {
 		defer limit.unchecked.Release(itemCount)
-	} else if err := r.checkListingQuorum(); err != nil {
+	} else if err := r.checkListingQuorum(r.ctx); err != nil {
 		return err
 	}
-	if !limit.total.TryAcquire(itemCount) && limit.total.Acquire(ctx, itemCount) != nil { // The check may have outlasted ctx.
+	return r.buildListing(ctx, itemCount)
+}
+
+// serveFromReserve serves a listing that waits for no stalled partition. ctx bounds its wait for memory.
+func (r *request) serveFromReserve(ctx context.Context, reserve *semaphore.Weighted, itemCount int64) error {
+	if err := r.checkListingQuorum(dispatch.AvoidStalledPartitions(ctx)); errors.Is(err, dispatch.ErrPartitionStalled) {
+		return err
+	} else if err != nil || reserve.Acquire(ctx, itemCount) != nil {
 		return errOverloaded
 	}
-	defer limit.total.Release(itemCount)
+	defer reserve.Release(itemCount)
+	defer func(original context.Context) { r.ctx = original }(r.ctx)
+	r.ctx = dispatch.AvoidStalledPartitions(r.ctx)
+	return r.buildListing(ctx, itemCount)
+}
+
+// buildListing runs the operation with itemCount of the node's items. ctx bounds the wait for them.
+func (r *request) buildListing(ctx context.Context, itemCount int64) error {
+	total := r.server.listings.total
+	if !total.TryAcquire(itemCount) && total.Acquire(ctx, itemCount) != nil { // The check of the quorum may have outlasted ctx.
+		return errOverloaded
+	}
+	defer total.Release(itemCount)
 	return r.operation.serve(r)
 }
 
 // checkListingQuorum fails if the first item of the request's listing cannot be read for lack of a quorum.
-func (r *request) checkListingQuorum() error {
+func (r *request) checkListingQuorum(ctx context.Context) error {
 	if r.bucket == "" {
 		return nil
 	}
@@ -91,7 +118,7 @@ func (r *request) checkListingQuorum() error {
 	if validateListText("prefix", options.Prefix) != nil || validateListText("marker", options.StartAfter) != nil {
 		return nil
 	}
-	if _, err := r.server.options.Dispatcher.List(r.ctx, r.bucket, options); wire.GetCode(err) == wire.CodeUnavailable {
+	if _, err := r.server.options.Dispatcher.List(ctx, r.bucket, options); wire.GetCode(err) == wire.CodeUnavailable {
 		return err
 	}
 	return nil

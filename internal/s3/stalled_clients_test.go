@@ -30,10 +30,14 @@ type listingDispatcher struct {
 	unblocked     chan struct{}
 }
 
-func (d *listingDispatcher) List(_ context.Context, bucket string, options dispatch.ListOptions) (*wire.ListReply, error) {
+func (d *listingDispatcher) List(ctx context.Context, bucket string, options dispatch.ListOptions) (*wire.ListReply, error) {
 	if d.startedCount.Add(1); bucket == d.blockedBucket {
-		<-d.unblocked
-		return new(wire.ListReply), nil
+		select {
+		case <-d.unblocked:
+			return new(wire.ListReply), nil
+		case <-ctx.Done():
+			return nil, wire.NewError(wire.CodeUnavailable, "no answer: %v", ctx.Err())
+		}
 	}
 	reply, key := &wire.ListReply{Items: make([]wire.ListItem, options.Limit)}, strings.Repeat("&", 1024)
 	for index := range reply.Items {

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -33,7 +32,5 @@ func TestPartitionWithoutQuorumBlocksNoListingOfAnother(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return dispatcher.waitingCount.Load() == requestCount }, waitTimeout, time.Millisecond)
 	response, body = readResponse(t, startRequest(t, address, http.MethodGet, "/bucket?prefix=healthy", "\r\n"))
-	knownbug.ExpectFailure(t, "A partition without a quorum can block its bucket's S3 listings", func(t require.TestingT) {
-		require.Equal(t, http.StatusOK, response.StatusCode, body)
-	})
+	require.Equal(t, http.StatusOK, response.StatusCode, body)
 }
