@@ -205,10 +205,19 @@ func (c *Client) ShowBucket(ctx context.Context, request ShowBucketRequest) (*Bu
 	}
 }
 
+// findBucketID may return the ID of an earlier bucket called name. It waits for no source of the bucket.
+func (c *Client) findBucketID(ctx context.Context, name string) (routing.PartitionID, error) {
+	config, err := callOperation[Config](ctx, c, OperationLookupBucket, BucketRequest{Name: name})
+	if err != nil {
+		return 0, err
+	}
+	return config.BucketID, nil
+}
+
 // DeleteBucket deletes an empty bucket (R13). It fails with CodeNotEmpty if the bucket holds an object.
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	for range maxRefusalCount {
-		bucket, err := c.ShowBucket(ctx, ShowBucketRequest{Name: name, PartitionLimit: 1})
+		bucketID, err := c.findBucketID(ctx, name)
 		if wire.GetCode(err) == wire.CodeNoSuchBucket {
 			// The request fences an abandoned creation. It deletes nothing, because no bucket with that name has this ID.
 			_, err = c.callWithFailover(ctx, OperationDeleteBucket, DeleteBucketRequest{Name: name, BucketID: routing.SystemBucketID}, nil)
@@ -219,7 +228,7 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 		if err != nil {
 			return err
 		}
-		isRepeated, err := c.callWithFailover(ctx, OperationDeleteBucket, DeleteBucketRequest{Name: name, BucketID: bucket.BucketID}, nil)
+		isRepeated, err := c.callWithFailover(ctx, OperationDeleteBucket, DeleteBucketRequest{Name: name, BucketID: bucketID}, nil)
 		switch code := wire.GetCode(err); {
 		case code == wire.CodeConflict && !isRepeated: // The ID was that of an earlier bucket. The node has now read the name.
 		case code == wire.CodeNoSuchBucket && isRepeated:

@@ -42,6 +42,7 @@ const (
 	OperationListBuckets   = "bucket.list"
 	OperationListConfigs   = "bucket.list-configs"
 	OperationShowBucket    = "bucket.show"
+	OperationLookupBucket  = "bucket.lookup"
 	OperationDeleteBucket  = "bucket.delete"
 	OperationMoveBucket    = "bucket.move"
 	OperationSplitBucket   = "bucket.split"
