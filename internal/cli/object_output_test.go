@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -13,7 +14,7 @@ import (
 
 func TestObjectCommandsWithUnusualStandardOutput(t *testing.T) {
 	t.Parallel()
-	_, r := startLocalCluster(t, 3)
+	_, r := startLocalCluster(t, 4)
 	r.requireSuccess("bucket", "create", "clips")
 	runProcess := func(stdout *os.File, arguments ...string) string {
 		var stderr bytes.Buffer
@@ -37,6 +38,18 @@ func TestObjectCommandsWithUnusualStandardOutput(t *testing.T) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, "hellohello", string(content))
+
+	require.Contains(t, runProcess(brokenPipe, "cluster", "limits", "--moves-per-node", "77"), "77")
+	sourceID := regexp.MustCompile(`(?m)^node-\d`).FindString(r.requireSuccess("bucket", "show", "clips"))
+	require.Contains(t, runProcess(brokenPipe, "bucket", "move", "clips", "--from", sourceID), "could not be printed")
+	require.Contains(t, runProcess(brokenPipe, "cluster", "rebalance"), "could not be printed")
+	keyPath := filepath.Join(t.TempDir(), "reader.json")
+	require.NotContains(t, runProcess(brokenPipe, "key", "create", "--read", "clips", "--output", keyPath), "secret key:")
+	require.FileExists(t, keyPath)
+	unprinted := exec.CommandContext(t.Context(), binaryPath, "key", "create", "--read", "clips", "--description", "unprinted", "--cluster", r.clusterPath)
+	unprinted.Stdout = brokenPipe
+	require.EqualError(t, unprinted.Run(), "exit status 1")
+	require.NotContains(t, r.requireSuccess("key", "list"), "unprinted")
 
 	require.Contains(t, runProcess(brokenPipe, "rm", "clips/a"), "deleted clips/a")
 	require.Contains(t, runProcess(brokenPipe, "bucket", "delete", "clips"), "deleted bucket clips")

@@ -19,8 +19,9 @@ import (
 // changingCluster is a fakeCluster whose replies a test modifies while a page is open.
 type changingCluster struct {
 	fakeCluster
-	modifyPartition atomic.Pointer[func(*adminapi.Partition)]
-	isPaused        atomic.Bool
+	modifyPartition  atomic.Pointer[func(*adminapi.Partition)]
+	isPaused         atomic.Bool
+	waitingMoveCount atomic.Int64
 }
 
 func (c *changingCluster) ShowBucket(ctx context.Context, request adminapi.ShowBucketRequest) (*adminapi.Bucket, error) {
@@ -34,11 +35,25 @@ func (c *changingCluster) ShowBucket(ctx context.Context, request adminapi.ShowB
 	return bucket, err
 }
 
-// GetStatus reports one move, which the list of buckets omits.
-func (c *changingCluster) GetStatus(ctx context.Context, _ adminapi.StatusRequest) (*adminapi.Status, error) {
+// MoveBucket waits, as for a split, while the cluster is paused.
+func (c *changingCluster) MoveBucket(ctx context.Context, request adminapi.MoveRequest) (*adminapi.Change, error) {
+	c.waitingMoveCount.Add(1)
+	defer c.waitingMoveCount.Add(-1)
+	if c.waitUntilResumed(ctx); ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return c.fakeCluster.MoveBucket(ctx, request)
+}
+
+func (c *changingCluster) waitUntilResumed(ctx context.Context) {
 	for c.isPaused.Load() && ctx.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
+}
+
+// GetStatus reports one move, which the list of buckets omits.
+func (c *changingCluster) GetStatus(ctx context.Context, _ adminapi.StatusRequest) (*adminapi.Status, error) {
+	c.waitUntilResumed(ctx)
 	return &adminapi.Status{Health: adminapi.HealthOK, MovingCount: 1, Nodes: []adminapi.Node{}}, nil
 }
 
@@ -124,4 +139,20 @@ func TestClusterPageReportsUnlistedMovesAndPausedNode(t *testing.T) {
 	assert.Contains(t, b.getText("#refresh-error"), "out of date", "the mark precedes the request's timeout")
 	cluster.isPaused.Store(false)
 	b.waitForElement("#page:not(.stale)")
+}
+
+func TestMoveWaitsForSplitBeyondRequestTimeout(t *testing.T) {
+	cluster, b := openPage(t, "#/bucket/clips", "#move-form")
+	evaluateScript[bool](b, "window.expiry = new AbortController(), AbortSignal.timeout = () => expiry.signal, true")
+	cluster.isPaused.Store(true)
+	defer cluster.isPaused.Store(false)
+	evaluateScript[bool](b, `document.querySelector("[name=from]").selectedIndex = 1, document.getElementById("move-form").requestSubmit(), true`)
+	require.Eventually(t, func() bool { return cluster.waitingMoveCount.Load() == 1 }, time.Minute, time.Millisecond)
+	evaluateScript[bool](b, "expiry.abort(), true")
+	require.Eventually(t, func() bool {
+		return evaluateScript[bool](b, `document.body.innerText.includes("Cannot load this page")`)
+	}, time.Minute, 10*time.Millisecond)
+	cluster.isPaused.Store(false)
+	require.Eventually(t, func() bool { return cluster.waitingMoveCount.Load() == 0 }, time.Minute, time.Millisecond)
+	require.Len(t, cluster.listRequests(), 1)
 }
