@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,8 @@ const (
 	// maxPacedDuration bounds all attempts of a chunk on a slow link.
 	maxPacedDuration = 3 * maxTransitTime
 	pacedHedgeDelay  = time.Second
+	// An inline put counts as a chunk from minPacedBodySize. A smaller one and its hedges cross the slowest link in 1.5 s.
+	minPacedBodySize = 16 << 10
 )
 
 // linkState describes one direction of a client's link.
@@ -39,6 +42,10 @@ type linkState struct {
 	chunkLimit                    atomic.Int64 // 0 unless the link is slow.
 	inFlightCount, completedCount atomic.Int64
 	slots                         *semaphore.Weighted
+	bulkDropCount                 *atomic.Int64 // Calls of DropBulkConnections, for either direction.
+
+	dropMutex sync.Mutex
+	droppedAt time.Time // When slow responses were last dropped, which affects every read then in flight.
 }
 
 // createLinks returns the links by the method of their chunks. A node has none, because its chunks belong to many clients.
@@ -47,9 +54,10 @@ func createLinks(options *Options) map[rpc.Method]*linkState {
 	if !isObserver || options.LocalAddress != "" {
 		return nil
 	}
-	download := &linkState{observer: observer, slots: semaphore.NewWeighted(linkSlotCount)}
+	download := &linkState{observer: observer, bulkDropCount: new(atomic.Int64), slots: semaphore.NewWeighted(linkSlotCount)}
+	upload := &linkState{observer: observer, isUpload: true, bulkDropCount: download.bulkDropCount, slots: semaphore.NewWeighted(linkSlotCount)}
 	return map[rpc.Method]*linkState{
-		wire.MethodPutChunk: {observer: observer, isUpload: true, slots: semaphore.NewWeighted(linkSlotCount)},
+		wire.MethodPutChunk: upload, wire.MethodPut: upload,
 		wire.MethodGetChunk: download, wire.MethodList: download, wire.MethodGet: download,
 	}
 }
@@ -60,17 +68,20 @@ type linkUse struct {
 	pacedLimit           int64 // The chunkLimit for which the operation holds its share of the slots, or 0.
 	startedAt, sampledAt time.Time
 	startCount           int64
+	isInlinePut          bool
 	busyDuration         time.Duration
+	knownDropCount       int64
 }
 
-// beginLinkUse returns nil unless c is a bulk transfer of a client.
+// beginLinkUse returns nil unless c is a bulk transfer or a large inline put of a client.
 func (d *Dispatcher) beginLinkUse(c *call, now time.Time) *linkUse {
-	if !c.isBulk || d.links[c.method] == nil {
+	if !c.isBulk && len(c.body) < minPacedBodySize || d.links[c.method] == nil {
 		return nil
 	}
 	link := d.links[c.method]
 	link.inFlightCount.Add(1)
-	return &linkUse{linkState: link, startedAt: now, sampledAt: now, startCount: link.completedCount.Load()}
+	return &linkUse{linkState: link, startedAt: now, sampledAt: now, startCount: link.completedCount.Load(),
+		isInlinePut: c.method == wire.MethodPut, knownDropCount: link.bulkDropCount.Load()}
 }
 
 // lowerChunkLimit lowers the limit to what the link has completed since startedAt, unless the link keeps up with its chunks.
@@ -78,16 +89,22 @@ func (u *linkUse) lowerChunkLimit(now time.Time) {
 	completedCount := u.completedCount.Load() - u.startCount
 	limit := min(max(completedCount*int64(pacedTransitTime)/int64(now.Sub(u.startedAt)), 1), linkSlotCount)
 	if (limit == 1 || u.inFlightCount.Load() > 2*limit) && (u.pacedLimit == 0 || 2*limit < u.pacedLimit) && u.chunkLimit.CompareAndSwap(u.pacedLimit, limit) {
+		u.bulkDropCount.Add(1)
 		u.observer.DropBulkConnections()
 	}
 }
 
 // observeLink adapts the operation's deadline and hedge to its link, and returns the time. It waits for its turn on a slow link.
 func (o *operation) observeLink(ctx context.Context, now time.Time) time.Time {
-	use, isExpired := o.link, !now.Before(o.call.deadline)
+	use := o.link
+	if dropCount := use.bulkDropCount.Load(); dropCount != use.knownDropCount && o.call.isBulk { // The pacing of the other direction drops this attempt too.
+		use.knownDropCount, use.startCount, use.startedAt, use.busyDuration = dropCount, use.completedCount.Load(), use.sampledAt, 0
+		o.call.deadline = o.dispatcher.computeDeadline(ctx)
+	}
+	isExpired := !now.Before(o.call.deadline)
 	if elapsed := now.Sub(use.sampledAt); ctx.Err() == nil && (elapsed >= linkSampleInterval || isExpired) {
 		use.sampledAt = now
-		if age := now.Sub(use.startedAt); use.observer.IsTransferring(use.isUpload) {
+		if age := now.Sub(use.startedAt); use.observer.IsTransferring(use.isUpload) || !o.call.isBulk && use.observer.IsSendingRequests() {
 			if use.busyDuration += elapsed; (isExpired || age >= lateChunkDelay) && use.busyDuration > age/2 {
 				use.lowerChunkLimit(now)
 			}
@@ -104,9 +121,18 @@ func (o *operation) observeLink(ctx context.Context, now time.Time) time.Time {
 
 // waitForLink restarts the operation once it is its turn, and returns that time.
 func (o *operation) waitForLink(ctx context.Context) time.Time {
-	link := o.link.linkState
+	link, mayHaveExecuted := o.link.linkState, o.mayHaveExecuted || len(o.outstanding) > 0
+	if !o.call.isBulk && len(o.outstanding) > 0 {
+		link.observer.DropSlowRequests()
+	}
+	o.call.isBulk = true
 	for len(o.outstanding) > 0 && ctx.Err() == nil { // These attempts were dropped, which is no failure of their nodes.
 		if result := o.waitForResult(ctx, maxTransitTime); result != nil {
+			if o.link.isInlinePut && result.status != nil && result.status.Code == wire.CodeOK {
+				o.results <- result // A repeated put could no longer learn its outcome once the key has changed again.
+				o.call.deadline = o.dispatcher.computeDeadline(ctx)
+				return time.Now()
+			}
 			o.removeOutstanding(result)
 		}
 	}
@@ -117,7 +143,7 @@ func (o *operation) waitForLink(ctx context.Context) time.Time {
 	if o.link.pacedLimit = limit; limit > 0 {
 		o.call.extraHedgeDelay = pacedHedgeDelay
 	}
-	o.call.createdAt, o.call.deadline, o.retryState = now, o.dispatcher.computeDeadline(ctx), retryState{firstAttemptAt: now}
+	o.call.createdAt, o.call.deadline, o.retryState = now, o.dispatcher.computeDeadline(ctx), retryState{firstAttemptAt: now, mayHaveExecuted: mayHaveExecuted}
 	o.scheduleAttempt(now, false)
 	return now
 }
@@ -142,11 +168,20 @@ func (u *linkUse) leaveLink() {
 // dropSlowResponses reports whether a slow link explains the timeout of a client's read that is not bulk.
 func (o *operation) dropSlowResponses() (isLinkSlow bool) {
 	link := o.dispatcher.links[o.call.method]
-	return link != nil && !o.call.isBulk && (link.observer.DropSlowResponses() || link.chunkLimit.Load() > 0 && link.inFlightCount.Load() > 0)
+	if get, isGet := o.call.message.(*wire.GetRequest); link == nil || link.isUpload || o.call.isBulk || isGet && get.IsHeadOnly {
+		return false
+	}
+	link.dropMutex.Lock()
+	defer link.dropMutex.Unlock()
+	if link.observer.DropSlowResponses() {
+		link.droppedAt = time.Now()
+	}
+	return !link.droppedAt.Before(o.call.createdAt)
 }
 
 // restartAsBulk repeats such a read as a paced transfer, and returns the time.
 func (o *operation) restartAsBulk(ctx context.Context, now time.Time) time.Time {
+	o.leaveWindow(&wire.Status{Code: wire.CodeUnavailable}) // waitForLink forgets the slot.
 	o.call.isBulk = true
 	o.link = o.dispatcher.beginLinkUse(o.call, now)
 	o.link.chunkLimit.CompareAndSwap(0, 1)
@@ -162,7 +197,7 @@ func (u *linkUse) getTransitAllowance() time.Duration {
 }
 
 // endUse frees the slots. A link is no longer slow once a chunk's transit was short, however long its server took, or once
-// a chunk has failed, as all do in an outage. u may be nil.
+// a chunk has failed, as all do in an outage. A short transit of an inline put proves less, and doubles the limit. u may be nil.
 func (u *linkUse) endUse(ctx context.Context, byteCount int, isFailed bool) {
 	if u == nil {
 		return
@@ -172,6 +207,8 @@ func (u *linkUse) endUse(ctx context.Context, byteCount int, isFailed bool) {
 	}
 	if u.pacedLimit > 0 && (isFailed && ctx.Err() == nil || byteCount > object.MaxInlineSize && u.busyDuration == 0) {
 		u.chunkLimit.Store(0)
+	} else if u.pacedLimit > 0 && u.isInlinePut && !isFailed && u.busyDuration == 0 {
+		u.chunkLimit.CompareAndSwap(u.pacedLimit, min(2*u.pacedLimit, linkSlotCount)%linkSlotCount)
 	}
 	u.leaveLink()
 }

@@ -67,6 +67,10 @@ func (l *limitedLink) IsTransferring(bool) bool {
 	return len(l.transits) > 0
 }
 
+func (*limitedLink) IsSendingRequests() bool { return false }
+
+func (*limitedLink) DropSlowRequests() {}
+
 func (*limitedLink) DropSlowResponses() bool { return false }
 
 func (l *limitedLink) DropBulkConnections() {

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// slowPayloadDuration is the transit time from which a response counts as slow.
+// slowPayloadDuration is the transit time from which a response, or a series of them, counts as slow.
 const slowPayloadDuration = 100 * time.Millisecond
 
 var errSlowLink = errors.New("closed by the caller to relieve a slow link")
@@ -18,6 +18,10 @@ type BulkObserver interface {
 	IsTransferring(isUpload bool) bool
 	// DropSlowResponses closes the ordinary connections on which responses arrive slowly, and reports whether there was one.
 	DropSlowResponses() (hasDropped bool)
+	// IsSendingRequests reports whether an ordinary connection to a live server has a backlog of requests.
+	IsSendingRequests() bool
+	// DropSlowRequests closes those connections.
+	DropSlowRequests()
 	// DropBulkConnections fails the outstanding bulk calls, and so frees the link of their requests and responses.
 	DropBulkConnections()
 }
@@ -35,14 +39,38 @@ func (p *Pool) IsTransferring(isUpload bool) bool {
 // DropSlowResponses implements BulkObserver.
 func (p *Pool) DropSlowResponses() (hasDropped bool) {
 	for _, connection := range p.listConnections() {
-		if !connection.route.isBulk && connection.isTransferring(false) &&
-			(connection.wasPayloadSlow.Load() || connection.payloadSince.isOlderThan(getTimestamp()-slowPayloadDuration)) {
+		if !connection.route.isBulk && connection.isTransferring(false) && connection.computePayloadExcess(getTimestamp()) > slowPayloadDuration {
 			connection.close(errSlowLink)
 			hasDropped = true
 		}
 	}
 	return hasDropped
 }
+
+// computePayloadExcess returns payloadExcess with the payload in progress, or 0 without one.
+func (c *callerConnection) computePayloadExcess(now timestamp) time.Duration {
+	startedAt := c.payloadSince.load()
+	if startedAt == 0 {
+		return 0
+	}
+	return min(max(c.payloadExcess.load()-(startedAt-c.payloadEndedAt.load()), 0)+now-startedAt, 2*slowPayloadDuration)
+}
+
+// IsSendingRequests implements BulkObserver.
+func (p *Pool) IsSendingRequests() bool {
+	return slices.ContainsFunc(p.listConnections(), (*callerConnection).hasRequestBacklog)
+}
+
+// DropSlowRequests implements BulkObserver.
+func (p *Pool) DropSlowRequests() {
+	for _, connection := range p.listConnections() {
+		if connection.hasRequestBacklog() {
+			connection.close(errSlowLink)
+		}
+	}
+}
+
+func (c *callerConnection) hasRequestBacklog() bool { return !c.route.isBulk && c.isTransferring(true) }
 
 // DropBulkConnections implements BulkObserver.
 func (p *Pool) DropBulkConnections() {
@@ -72,7 +100,8 @@ func (c *callerConnection) isTransferring(isUpload bool) bool {
 	case getTimestamp()-silentSince > 5*sweepInterval:
 		return false
 	case isUpload:
-		return c.queuedBytes.Load() > 0 || socket.raw != nil && countUnacknowledgedBytes(socket.raw) > maxRecordSize
+		queuedBytes := c.queuedBytes.Load()
+		return queuedBytes > 0 && c.route.isBulk || queuedBytes > maxRecordSize || socket.raw != nil && countUnacknowledgedBytes(socket.raw) > maxRecordSize
 	}
 	return c.payloadSince.load() != 0
 }

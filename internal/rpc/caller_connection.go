@@ -52,7 +52,8 @@ type callerConnection struct {
 	cancelDial      context.CancelFunc
 	isEstablished   atomic.Bool
 	payloadSince    atomicTimestamp // Set while a payload above maxRecordSize is partly read.
-	wasPayloadSlow  atomic.Bool     // The last such payload took slowPayloadDuration.
+	payloadEndedAt  atomicTimestamp // Of the last such payload.
+	payloadExcess   atomicTimestamp // By how much the recent time within such payloads exceeds that between them.
 	isGreeted       atomic.Bool     // The server has accepted the connection, and may be delaying its handshake.
 	pausedUntil     atomicTimestamp // The server has announced that it may be silent until then.
 
@@ -188,7 +189,8 @@ func (c *callerConnection) processInput() error {
 			return err
 		}
 		if isLarge {
-			c.wasPayloadSlow.Store(c.payloadSince.isOlderThan(c.link.socket.receivedAt.load() - slowPayloadDuration))
+			c.payloadExcess.store(c.computePayloadExcess(c.link.socket.receivedAt.load()))
+			c.payloadEndedAt.store(c.link.socket.receivedAt.load())
 			c.payloadSince.store(0)
 		}
 		response.Buffer = getResponseBuffer(response.Body)

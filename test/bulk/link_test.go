@@ -53,8 +53,14 @@ func (c limitedConn) Write(data []byte) (total int, err error) {
 
 // createLimitedClient returns a client with the default options, whose link carries bytesPerSecond.
 func (c *cluster) createLimitedClient(bytesPerSecond int) *dispatch.Dispatcher {
+	return c.createDistantClient(bytesPerSecond, 0)
+}
+
+// createDistantClient is createLimitedClient with dials that take dialDelay longer.
+func (c *cluster) createDistantClient(bytesPerSecond int, dialDelay time.Duration) *dispatch.Dispatcher {
 	shared := link{rate.NewLimiter(rate.Limit(bytesPerSecond), dialSize), rate.NewLimiter(rate.Limit(bytesPerSecond), dialSize)}
 	return c.createDispatcherWithDialer(dispatch.Options{ConnectionLimit: 256, Seeds: sourceAddresses}, func(ctx context.Context, address string) (net.Conn, error) {
+		time.Sleep(dialDelay)
 		waitForTransit(shared.downstream, dialSize)
 		conn, err := c.dialSource(ctx, address)
 		if err != nil {

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -36,6 +35,13 @@ func downloadZeros(ctx context.Context, client *dispatch.Dispatcher, size int) e
 
 func readInlineBody(ctx context.Context, client *dispatch.Dispatcher, _ int) error {
 	_, err := client.Get(ctx, bucketName, "key", dispatch.GetOptions{})
+	return err
+}
+
+func writeInlineBody(ctx context.Context, client *dispatch.Dispatcher, size int) error {
+	entry := dispatch.DescribeInlineBody(zeros[:size])
+	entry.Key = "key"
+	_, err := client.Write(ctx, bucketName, &entry, zeros[:size], dispatch.WriteOptions{})
 	return err
 }
 
@@ -65,6 +71,8 @@ func TestTransfersSucceedOnLimitedLink(t *testing.T) {
 		"short last chunk":                     {downloadZeros, 60e3, 1, object.ChunkSize + inlineSize},
 		"upload on connections that were idle": {uploadZeros, 45e3, 1, 6 * object.ChunkSize},
 		"inline body":                          {readInlineBody, 100e3, 1, 0},
+		"inline upload":                        {writeInlineBody, 35e3, 1, inlineSize},
+		"concurrent inline uploads":            {writeInlineBody, 12_500e3, 200, inlineSize},
 		"page of a listing":                    {listPage, 250e3, 1, wire.MaxListLimit},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -81,8 +89,7 @@ func TestTransfersSucceedOnLimitedLink(t *testing.T) {
 
 func TestManyInlineBodiesCrossASaturatedLink(t *testing.T) {
 	runWithIdleSources(t, rpc.ServerOptions{}, func(t *testing.T, c *cluster) {
-		err := runTransfers(t.Context(), c.createLimitedClient(12_500e3), readInlineBody, 100, 0)
-		knownbug.AllowFailure(t, "Small bodies of the Go client fail on a slow or saturated link", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, runTransfers(t.Context(), c.createLimitedClient(12_500e3), readInlineBody, 100, 0))
 	})
 }
 

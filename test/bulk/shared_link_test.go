@@ -1,0 +1,25 @@
+package bulk
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/rpc"
+)
+
+func TestPacingOfUploadDoesNotFailDownload(t *testing.T) {
+	runWithIdleSources(t, rpc.ServerOptions{}, func(t *testing.T, c *cluster) {
+		client := c.createDistantClient(500e3, 900*time.Millisecond)
+		require.NoError(t, listPage(t.Context(), client, 1))
+		transfers, ctx := errgroup.WithContext(context.Background())
+		transfers.Go(func() error { return uploadZeros(ctx, client, 3*object.ChunkSize) })
+		time.Sleep(200 * time.Millisecond)
+		transfers.Go(func() error { return downloadZeros(ctx, client, 3*object.ChunkSize) })
+		require.NoError(t, transfers.Wait())
+	})
+}
