@@ -1,6 +1,6 @@
 # Transfers fail on slow and saturated links
 
-Found by an independent model-run test of the Go client. Partly open.
+Found by independent model-run tests of the Go client.
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -9,11 +9,15 @@ Found by an independent model-run test of the Go client. Partly open.
 | A download of 1 MiB failed at 45 KB/s. | A hedge that was still connecting survived the start of pacing, and its response took half of the link. | Such connections are closed too. |
 | An upload of several chunks failed at 60 KB/s. | A connection that had been idle counted as silent, so its chunk was hedged. | Silence counts from the request. |
 | After one slow transfer, a client of bodies below 1 MiB sent one chunk at a time for good. | Only a whole chunk ended the slow state. | Any chunk above 256 KiB ends it. |
+| 100 concurrent reads of 100 KB failed at 20 Mbit/s. | Their hedges tripled the bytes, and no single response was slow. | A connection is slow once its time within large responses exceeds that between them by 100 ms. Every read that was in flight at a drop is repeated. |
+| A put of 250 KB failed at 35 KB/s, and 200 of them at 100 Mbit/s. | Inline puts were not paced. | From 16 KiB they count as chunks. A fast one doubles the limit. |
+| A download failed beside an upload at 4 Mbit/s and 200 ms. | The upload's pacing closed its connections, and it spent its timeout on handshakes. | A drop restarts the deadline in both directions. |
+| Beside paced downloads, a `Stat` without a quorum took 33 s (a regression). | Any paced chunk made a timeout count as the link's. | Only slow responses on ordinary connections do, and never for a `Stat`. |
+| An idle cluster was reported as overloaded (a regression). | A repeated read lost its window slot. | It frees the slot first. |
 
-**Cost.** A read of up to 256 KiB spends its `Timeout` before it is paced, and may then take longer than `Timeout`.
-
-**Open.** Writes of up to 256 KiB are not paced. Many concurrent reads of that size can still time out, because their hedges triple
-the bytes and no single response is slow (`TestManyInlineBodiesCrossASaturatedLink`).
+**Cost.** A read of up to 256 KiB spends its `Timeout` before it is paced, and may then take longer than `Timeout`. Pacing closes the
+congested connections, so their other requests are sent again.
 
 **Tests.** `TestTransfersSucceedOnLimitedLink` in `test/bulk`, `TestDropBulkConnectionsFailsCallsThatAwaitAHandshake` in
-`internal/rpc`, and `TestShortChunksEndTheSlowState` in `internal/dispatch`.
+`internal/rpc`, and `TestShortChunksEndTheSlowState` in `internal/dispatch`. For the later rows: `TestManyInlineBodiesCrossASaturatedLink`,
+`TestPacingOfUploadDoesNotFailDownload`, `TestTimeoutBoundsReadBesidePacedDownload` and `TestRestartedReadFreesItsWindowSlot`.
