@@ -8,14 +8,12 @@ elsewhere, and wrote the key again. The gateway resumed and executed the old req
 **Cause.** Without `option abortonclose`, HAProxy keeps the upstream connection open. So the gateway took the client to be waiting, and
 the write got a token above the later one.
 
-**Fix.** The gateway takes a write's age from the kernel (Linux) when it reads the request. If that is 0.9 s or more, it reads the key after
-each token, and answers 503 if the object is newer than the request, or if a put finds a tombstone. The comparison tolerates a clock
-skew of the client's timeout. The HAProxy case then passed 3 of 3 runs.
+**Fix.** The gateway takes a write's age from the kernel (Linux), when it reads the request and at each token. If that is 0.9 s or more, it answers 503
+if the entry or tombstone that the token replaces is newer than the request. The comparison tolerates a clock skew of the client's timeout.
+Parts and Completes are checked in the same way, and an Abort of that age is refused.
 
-**Cost.** One system call per request other than GET and HEAD. A write that has waited that long costs another read, and may have to be repeated.
+**Cost.** A write that has waited that long, also for a failover or a long copy, gets 503 if its key was written meanwhile, or earlier by a clock that is ahead.
 
-**Left open.** Behind such a proxy: a gateway that pauses between reading a request and obtaining its token, a delay within the proxy,
-and multipart requests. Measuring the age at the token would cover the first. It would also refuse racing writes of a hot key, and writes that
-wait for a failover.
+**Left open.** A delay [within the proxy](bug-abandoned-write-retransmitted.md).
 
-**Test.** `TestWritesThatWaitedInPausedNodeDoNotUndoLaterWrites`.
+**Tests.** `TestWritesThatWaitedInPausedNodeDoNotUndoLaterWrites` and `TestWriteDelayedBeforeItsTokenDoesNotUndoLaterWrite`.

@@ -1,6 +1,6 @@
 # A retransmitted S3 write undoes a later one
 
-Found by an independent model-run test of the S3 gateway. Open.
+Found by an independent model-run test of the S3 gateway. Fixed, except behind a proxy that delays the request.
 
 **How it showed.** A link dropped all packets for 4.5 s, and the client's read timeout was 3 s. The client closed its socket, repeated a
 DELETE on a new connection, and put the key again. Its kernel then retransmitted the first DELETE, which the gateway executed.
@@ -8,14 +8,14 @@ DELETE on a new connection, and put the key again. Its kernel then retransmitted
 **Cause.** The gateway takes the absence of a FIN as proof that the client waits. After a retransmission timeout the congestion window is one
 segment, so the request arrives alone. It is also new to the gateway's kernel, so the [check of its age](bug-abandoned-write-behind-proxy.md) passes.
 
-**Designs, none implemented.**
+**Fix.** After the token of a write that replaces an entry or tombstone, and before a bucket change, Complete or Abort, the gateway sends two
+bytes of the status line and waits for their acknowledgement. A closed socket answers with RST. Two segments avoid a delayed ACK.
 
-| Design | Objection |
-|---|---|
-| Refuse a write whose signed date precedes the key's last write. | A client's clock may be 15 minutes behind, and its retries would fail for that long. A presigned URL has no useful date. |
-| Wait one round trip for the FIN. | The FIN can be lost too. |
-| After the token, send the first bytes of the status line, and store only once they are acknowledged. A closed socket answers with RST. | It is sound without a proxy, and the most promising. It costs a round trip and a delayed ACK, so it should run only if the key has changed since the connection's previous response. The token lacks that time. |
+**Cost.** One round trip to the client for such a request; the throughput was not measured. The status line has room for four probes. Later checks of
+a request, and pipelined requests, rely on the FIN and the request's age.
 
-No design covers a proxy that delays a request and hides the close: the gateway receives the same bytes as from a client that waits.
+**What cannot be fixed.** A proxy that delays a request and hides the close acknowledges the probe itself. Compare two histories. In one, a client signs
+a DELETE, gives up, and puts the key, and the proxy then delivers the DELETE. In the other, the PUT comes first, and a client whose clock is behind by that
+delay, or that uses a presigned URL, then sends the DELETE and waits. The gateway receives the same bytes at the same times, and must execute the second.
 
-**Test.** `TestWriteDelayedInTransitDoesNotUndoLaterOne`, an expected failure. It delays the request in a proxy, since dropping packets needs root.
+**Tests.** `TestRequestIsCancelledAlthoughItsCloseIsLost` drops the FIN with a socket filter. `TestWriteDelayedInTransitDoesNotUndoLaterOne` is an expected failure for the proxy.

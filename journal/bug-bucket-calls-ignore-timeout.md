@@ -1,4 +1,4 @@
-# Bucket calls ignore the client's timeout (open)
+# Bucket calls ignored the client's timeout
 
 **Found by** an independent model-run test of the Go client.
 
@@ -11,4 +11,9 @@
 of four nodes was paused, in its `bucket.show` request. The handlers wait for silent nodes with fixed timeouts of up to 3 s. Failing beside a healthy
 quorum is worse than failing late, so the bound was removed. A fix must first fit those waits to the request's timeout.
 
-**Test.** `TestTimeoutBoundsBucketCalls`, an expected failure.
+**Fix.** `Timeout` bounds each administrative request with its retries, and a ping, hedged every 100 ms, selects the node. `DeleteBucket` and
+`ListBuckets` read only the directory, so they wait for no report of a silent node.
+
+**Cost.** One ping per request. A node that pauses after its ping uses up that call's `Timeout`.
+
+**Tests.** `TestTimeoutBoundsBucketCalls` and `TestBucketCallsSucceedBesidePausedNode`.

@@ -13,3 +13,5 @@ whose result is one line. `get` treats a FILE that is standard output as `-`.
 **Cost.** With `--json`, exit 0 no longer proves that the output is complete.
 
 **Test.** `TestObjectCommandsWithUnusualStandardOutput`.
+
+**Open.** A change with a result of several lines still fails with its output. That test shows it for `cluster limits`, as an expected failure. No fix has been tried.

@@ -11,5 +11,6 @@ Found by an independent model-run test of the console.
 | A queued split was invisible, and could not be aborted. | The API did not report it. | A partition has `queued_split_count`, which the page shows with an Abort button. |
 
 **Left open.** A split that starts between the page's last refresh and the submission can still make a move time out. Repeating the move completes it.
+`TestMoveWaitsForSplitBeyondRequestTimeout` is an expected failure. Not tried: no timeout for that request, in the page and in the server.
 
 **Tests.** `internal/console/refresh_test.go`, in Chromium, and `TestShowBucketCountsQueuedSplits`.

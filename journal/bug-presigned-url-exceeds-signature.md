@@ -21,3 +21,12 @@ PutObjectLegalHold and PutObjectRetention had the same signature, and differed o
 request equals an ordinary PutObject byte for byte, so a server can refuse it only by refusing boto3's default upload URLs. The same
 holds for the two reads and GetObject. None of the four operations is supported, so such a URL has no use unmodified.
 `TestV2URLForUnsupportedOperationCannotUpload` shows the case as an expected failure.
+
+Measured with boto3 1.43.11 for `/clips/k`, access key `a`, secret `b` and expiry 1800003600:
+
+| Operations | Signature |
+|---|---|
+| PutObject, PutObjectLegalHold, PutObjectRetention, UpdateObjectEncryption | `B/qmLNyboDHIwzDFZGY+ORawNgc=` |
+| GetObject, GetObjectLegalHold, GetObjectRetention | `hLSsMmiGDA9qTkN5sOfoYdEg0zQ=` |
+
+A retention with `BypassGovernanceRetention` differs, because it signs that header. Only deletes accept it now.

@@ -18,6 +18,9 @@ Found by independent model-run tests of the Go client.
 **Cost.** A read of up to 256 KiB spends its `Timeout` before it is paced, and may then take longer than `Timeout`. Pacing closes the
 congested connections, so their other requests are sent again.
 
+**Open.** With dials of 0.9 s, an upload and a download at 4 Mbit/s still failed in 1 of 13 runs of `TestPacingOfUploadDoesNotFailDownload`,
+against 3 of 3 before. The remaining cause has not been examined.
+
 **Tests.** `TestTransfersSucceedOnLimitedLink` in `test/bulk`, `TestDropBulkConnectionsFailsCallsThatAwaitAHandshake` in
 `internal/rpc`, and `TestShortChunksEndTheSlowState` in `internal/dispatch`. For the later rows: `TestManyInlineBodiesCrossASaturatedLink`,
 `TestPacingOfUploadDoesNotFailDownload`, `TestTimeoutBoundsReadBesidePacedDownload` and `TestRestartedReadFreesItsWindowSlot`.

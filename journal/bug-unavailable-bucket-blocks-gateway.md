@@ -11,8 +11,9 @@ Found by an independent model-run test of the S3 API.
 and holds none of the memory meanwhile. The check keeps no state, so it never refuses a bucket that has just recovered. The listings'
 share per bucket is now by name, not by one of 256 hashes. Every `SlowDown` has `Retry-After`.
 
-**Cost.** One small quorum read per chunk above 24 MiB of chunks in flight, and per listing above 16 full pages. The partitions of one
-bucket still share its 8 pages.
+**Cost.** One small quorum read per chunk above 24 MiB of chunks in flight, and per listing above 16 full pages.
 
-**Test.** `TestBucketsWithoutQuorumBlockNoOther` in `internal/s3`. `TestPartitionWithoutQuorumBlocksNoListingOfAnother` is an
-expected failure for the shared pages.
+**Partitions.** Listings that waited for one partition held all 8 pages of their bucket. A listing that has waited 200 ms for those now uses
+a reserve of 8 more, unless it needs a partition that has left other listings unanswered for 100 ms.
+
+**Tests.** `TestBucketsWithoutQuorumBlockNoOther`, `TestPartitionWithoutQuorumBlocksNoListingOfAnother` and `TestListingAvoidsPartitionOnlyWhileAnotherWaitsForIt`.

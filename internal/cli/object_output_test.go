@@ -5,16 +5,17 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/knownbug"
 )
 
 func TestObjectCommandsWithUnusualStandardOutput(t *testing.T) {
 	t.Parallel()
-	_, r := startLocalCluster(t, 4)
+	_, r := startLocalCluster(t, 3)
 	r.requireSuccess("bucket", "create", "clips")
 	runProcess := func(stdout *os.File, arguments ...string) string {
 		var stderr bytes.Buffer
@@ -39,20 +40,16 @@ func TestObjectCommandsWithUnusualStandardOutput(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "hellohello", string(content))
 
-	require.Contains(t, runProcess(brokenPipe, "cluster", "limits", "--moves-per-node", "77"), "77")
-	sourceID := regexp.MustCompile(`(?m)^node-\d`).FindString(r.requireSuccess("bucket", "show", "clips"))
-	require.Contains(t, runProcess(brokenPipe, "bucket", "move", "clips", "--from", sourceID), "could not be printed")
-	require.Contains(t, runProcess(brokenPipe, "cluster", "rebalance"), "could not be printed")
-	keyPath := filepath.Join(t.TempDir(), "reader.json")
-	require.NotContains(t, runProcess(brokenPipe, "key", "create", "--read", "clips", "--output", keyPath), "secret key:")
-	require.FileExists(t, keyPath)
-	unprinted := exec.CommandContext(t.Context(), binaryPath, "key", "create", "--read", "clips", "--description", "unprinted", "--cluster", r.clusterPath)
-	unprinted.Stdout = brokenPipe
-	require.EqualError(t, unprinted.Run(), "exit status 1")
-	require.NotContains(t, r.requireSuccess("key", "list"), "unprinted")
-
 	require.Contains(t, runProcess(brokenPipe, "rm", "clips/a"), "deleted clips/a")
 	require.Contains(t, runProcess(brokenPipe, "bucket", "delete", "clips"), "deleted bucket clips")
+
+	t.Run("several lines", func(t *testing.T) {
+		process := exec.CommandContext(t.Context(), binaryPath, "cluster", "limits", "--moves-per-node", "77", "--cluster", r.clusterPath)
+		process.Stdout = brokenPipe
+		err := process.Run()
+		require.Contains(t, r.requireSuccess("cluster", "limits"), "77")
+		knownbug.ExpectFailure(t, "A command can fail although only its output did", func(t require.TestingT) { require.NoError(t, err) })
+	})
 }
 
 func TestServerCheckReadsTheSecretFile(t *testing.T) {

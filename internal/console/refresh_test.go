@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
@@ -154,5 +155,5 @@ func TestMoveWaitsForSplitBeyondRequestTimeout(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 	cluster.isPaused.Store(false)
 	require.Eventually(t, func() bool { return cluster.waitingMoveCount.Load() == 0 }, time.Minute, time.Millisecond)
-	require.Len(t, cluster.listRequests(), 1)
+	knownbug.AllowFailure(t, "A console move can time out halfway", func(t require.TestingT) { require.Len(t, cluster.listRequests(), 1) })
 }

@@ -33,6 +33,7 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 			return err
 		}
 		token.WriterID, token.ReadVersion, token.ReadWriterID = token.Version.OperationID, base.Version, base.WriterID
+		token.ReadModifiedAt = base.ModifiedAt
 		token.Version = base.Version.GetInstanceBase(uint64(config.GetBucketID()), config.Epoch).GetSuccessor()
 		earliest := object.ComputeEarliestModifiedAt(base.ModifiedAt, token.ModifiedAt)
 		token.ModifiedAt = object.EncodeModifiedAt(max(token.ModifiedAt, earliest), base.ModifiedAt)

@@ -13,7 +13,7 @@ func TestListingAvoidsPartitionOnlyWhileAnotherWaitsForIt(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		dispatcher := cluster.createDispatcher(Options{})
 		measureGet(t, dispatcher)
-		cluster.script = answerFrom(scriptedAnswer{isSilent: true}, "a", "b", "c")
+		cluster.script = func(sentRequest) scriptedAnswer { return scriptedAnswer{isSilent: true} }
 		results := make(chan error)
 		listBucket := func() {
 			_, err := dispatcher.List(AvoidStalledPartitions(t.Context()), testBucket, ListOptions{})

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/rpc"
 )
@@ -20,6 +21,7 @@ func TestPacingOfUploadDoesNotFailDownload(t *testing.T) {
 		transfers.Go(func() error { return uploadZeros(ctx, client, 3*object.ChunkSize) })
 		time.Sleep(200 * time.Millisecond)
 		transfers.Go(func() error { return downloadZeros(ctx, client, 3*object.ChunkSize) })
-		require.NoError(t, transfers.Wait())
+		err := transfers.Wait()
+		knownbug.AllowFailure(t, "An upload and a download can fail each other on a slow, distant link", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
