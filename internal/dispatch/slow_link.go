@@ -42,6 +42,7 @@ type linkState struct {
 	chunkLimit                    atomic.Int64 // 0 unless the link is slow.
 	inFlightCount, completedCount atomic.Int64
 	slots                         *semaphore.Weighted
+	bulkDropCount                 *atomic.Int64 // Calls of DropBulkConnections, for either direction.
 
 	dropMutex sync.Mutex
 	droppedAt time.Time // When slow responses were last dropped, which affects every read then in flight.
@@ -53,8 +54,8 @@ func createLinks(options *Options) map[rpc.Method]*linkState {
 	if !isObserver || options.LocalAddress != "" {
 		return nil
 	}
-	download := &linkState{observer: observer, slots: semaphore.NewWeighted(linkSlotCount)}
-	upload := &linkState{observer: observer, isUpload: true, slots: semaphore.NewWeighted(linkSlotCount)}
+	download := &linkState{observer: observer, bulkDropCount: new(atomic.Int64), slots: semaphore.NewWeighted(linkSlotCount)}
+	upload := &linkState{observer: observer, isUpload: true, bulkDropCount: download.bulkDropCount, slots: semaphore.NewWeighted(linkSlotCount)}
 	return map[rpc.Method]*linkState{
 		wire.MethodPutChunk: upload, wire.MethodPut: upload,
 		wire.MethodGetChunk: download, wire.MethodList: download, wire.MethodGet: download,
@@ -69,6 +70,7 @@ type linkUse struct {
 	startCount           int64
 	isInlinePut          bool
 	busyDuration         time.Duration
+	knownDropCount       int64
 }
 
 // beginLinkUse returns nil unless c is a bulk transfer or a large inline put of a client.
@@ -78,7 +80,8 @@ func (d *Dispatcher) beginLinkUse(c *call, now time.Time) *linkUse {
 	}
 	link := d.links[c.method]
 	link.inFlightCount.Add(1)
-	return &linkUse{linkState: link, startedAt: now, sampledAt: now, startCount: link.completedCount.Load(), isInlinePut: c.method == wire.MethodPut}
+	return &linkUse{linkState: link, startedAt: now, sampledAt: now, startCount: link.completedCount.Load(),
+		isInlinePut: c.method == wire.MethodPut, knownDropCount: link.bulkDropCount.Load()}
 }
 
 // lowerChunkLimit lowers the limit to what the link has completed since startedAt, unless the link keeps up with its chunks.
@@ -86,13 +89,19 @@ func (u *linkUse) lowerChunkLimit(now time.Time) {
 	completedCount := u.completedCount.Load() - u.startCount
 	limit := min(max(completedCount*int64(pacedTransitTime)/int64(now.Sub(u.startedAt)), 1), linkSlotCount)
 	if (limit == 1 || u.inFlightCount.Load() > 2*limit) && (u.pacedLimit == 0 || 2*limit < u.pacedLimit) && u.chunkLimit.CompareAndSwap(u.pacedLimit, limit) {
+		u.bulkDropCount.Add(1)
 		u.observer.DropBulkConnections()
 	}
 }
 
 // observeLink adapts the operation's deadline and hedge to its link, and returns the time. It waits for its turn on a slow link.
 func (o *operation) observeLink(ctx context.Context, now time.Time) time.Time {
-	use, isExpired := o.link, !now.Before(o.call.deadline)
+	use := o.link
+	if dropCount := use.bulkDropCount.Load(); dropCount != use.knownDropCount && o.call.isBulk { // The pacing of the other direction drops this attempt too.
+		use.knownDropCount, use.startCount, use.startedAt, use.busyDuration = dropCount, use.completedCount.Load(), use.sampledAt, 0
+		o.call.deadline = o.dispatcher.computeDeadline(ctx)
+	}
+	isExpired := !now.Before(o.call.deadline)
 	if elapsed := now.Sub(use.sampledAt); ctx.Err() == nil && (elapsed >= linkSampleInterval || isExpired) {
 		use.sampledAt = now
 		if age := now.Sub(use.startedAt); use.observer.IsTransferring(use.isUpload) || !o.call.isBulk && use.observer.IsSendingRequests() {
@@ -159,7 +168,7 @@ func (u *linkUse) leaveLink() {
 // dropSlowResponses reports whether a slow link explains the timeout of a client's read that is not bulk.
 func (o *operation) dropSlowResponses() (isLinkSlow bool) {
 	link := o.dispatcher.links[o.call.method]
-	if link == nil || link.isUpload || o.call.isBulk {
+	if get, isGet := o.call.message.(*wire.GetRequest); link == nil || link.isUpload || o.call.isBulk || isGet && get.IsHeadOnly {
 		return false
 	}
 	link.dropMutex.Lock()
@@ -167,7 +176,7 @@ func (o *operation) dropSlowResponses() (isLinkSlow bool) {
 	if link.observer.DropSlowResponses() {
 		link.droppedAt = time.Now()
 	}
-	return !link.droppedAt.Before(o.call.createdAt) || link.chunkLimit.Load() > 0 && link.inFlightCount.Load() > 0
+	return !link.droppedAt.Before(o.call.createdAt)
 }
 
 // restartAsBulk repeats such a read as a paced transfer, and returns the time.
