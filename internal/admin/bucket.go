@@ -10,24 +10,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-// lookupBucket returns the root's config from this node's copy of the directory, which may lack a re-creation.
-func (s *Service) lookupBucket(ctx context.Context, principal caller, request *adminapi.BucketRequest) (*adminapi.Config, error) {
-	if err := principal.checkRight(request.Name, directory.RightRead); err != nil {
-		return nil, err
-	}
-	config, err := s.options.Directory.LookupName(ctx, request.Name)
-	if err == nil && !principal.hasRight(config, directory.RightRead) { // The right may be for a later bucket.
-		config, err = s.options.Directory.ReadName(ctx, request.Name)
-	}
-	if err == nil {
-		err = principal.checkResolvedRight(config, directory.RightRead)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return new(adminapi.NewConfig(config)), nil
-}
-
 // DeleteBucket deletes an empty bucket (R13). The caller has checked the right to do so.
 func (s *Service) DeleteBucket(ctx context.Context, name string) error {
 	return s.deleteBucket(ctx, &adminapi.DeleteBucketRequest{Name: name})

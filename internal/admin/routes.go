@@ -62,7 +62,6 @@ func (s *Service) listOperations() map[string]operation {
 		adminapi.OperationListBuckets:   newOperation(forAnyKey, onLeader, s.listBuckets),
 		adminapi.OperationListConfigs:   newOperation(forAnyKey, onAnyNode, s.listConfigs),
 		adminapi.OperationShowBucket:    newOperation(forAnyKey, onAnyNode, s.showBucket),
-		adminapi.OperationLookupBucket:  newOperation(forAnyKey, onAnyNode, s.lookupBucket),
 		adminapi.OperationDeleteBucket:  newOperation(forAnyKey, onAnyNode, s.serveDeleteBucket),
 		adminapi.OperationMoveBucket:    newOperation(forClusterAdmins, onLeader, s.moveBucket),
 		adminapi.OperationSplitBucket:   newOperation(forClusterAdmins, onLeader, s.splitBucket),

@@ -205,19 +205,10 @@ func (c *Client) ShowBucket(ctx context.Context, request ShowBucketRequest) (*Bu
 	}
 }
 
-// findBucketID may return the ID of an earlier bucket called name. It waits for no source of the bucket.
-func (c *Client) findBucketID(ctx context.Context, name string) (routing.PartitionID, error) {
-	config, err := callOperation[Config](ctx, c, OperationLookupBucket, BucketRequest{Name: name})
-	if err != nil {
-		return 0, err
-	}
-	return config.BucketID, nil
-}
-
 // DeleteBucket deletes an empty bucket (R13). It fails with CodeNotEmpty if the bucket holds an object.
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	for range maxRefusalCount {
-		bucketID, err := c.findBucketID(ctx, name)
+		bucket, err := c.ShowBucket(ctx, ShowBucketRequest{Name: name, PartitionLimit: 1})
 		if wire.GetCode(err) == wire.CodeNoSuchBucket {
 			// The request fences an abandoned creation. It deletes nothing, because no bucket with that name has this ID.
 			_, err = c.callWithFailover(ctx, OperationDeleteBucket, DeleteBucketRequest{Name: name, BucketID: routing.SystemBucketID}, nil)
@@ -228,7 +219,7 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 		if err != nil {
 			return err
 		}
-		isRepeated, err := c.callWithFailover(ctx, OperationDeleteBucket, DeleteBucketRequest{Name: name, BucketID: bucketID}, nil)
+		isRepeated, err := c.callWithFailover(ctx, OperationDeleteBucket, DeleteBucketRequest{Name: name, BucketID: bucket.BucketID}, nil)
 		switch code := wire.GetCode(err); {
 		case code == wire.CodeConflict && !isRepeated: // The ID was that of an earlier bucket. The node has now read the name.
 		case code == wire.CodeNoSuchBucket && isRepeated:

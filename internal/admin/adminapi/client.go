@@ -18,8 +18,6 @@ import (
 
 const (
 	pingTimeout = time.Second
-	// pingHedgeDelay separates the pings of a client with a Timeout.
-	pingHedgeDelay = 100 * time.Millisecond
 	// maxExtraAddressCount bounds how many more nodes a call tries with Client.ListKnownAddresses.
 	maxExtraAddressCount = 6
 	// livenessPeriod is how long after an answer a node receives requests without a ping.
@@ -37,8 +35,6 @@ const (
 type Client struct {
 	// ListKnownAddresses, unless nil, returns further nodes to try. Set it before the first call.
 	ListKnownAddresses func() []string
-	// Timeout, unless 0, bounds each request with its retries. Set it before the first call.
-	Timeout time.Duration
 
 	transport rpc.Transport
 	addresses []string
@@ -145,26 +141,11 @@ func (c *Client) callWithFailover(ctx context.Context, operation string, request
 	failure := wire.NewError(wire.CodeInvalid, "no node address is configured")
 	last, refusalCount := c.current.Load(), 0
 	addresses := c.orderAddresses(last.address)
-	if c.Timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, c.Timeout)
-		defer cancel()
-	}
 	for attempt := 0; attempt-refusalCount < passCount*len(addresses) && refusalCount < maxRefusalCount; attempt++ {
 		address := addresses[attempt%len(addresses)]
 		// The ping keeps a paused node from consuming the operation's timeout. Later passes omit it, for slow networks.
 		shouldPing := attempt < len(addresses) && (attempt > 0 || time.Since(last.receivedAt) > livenessPeriod)
-		var err error
-		if c.Timeout > 0 {
-			address, err = c.findResponsiveNode(ctx, addresses, attempt)
-		} else if shouldPing {
-			err = c.pingNode(ctx, address, pingTimeout)
-		}
-		isSent := false
-		if err == nil {
-			err = Send(ctx, c.transport, address, c.getAttemptTimeout(ctx, operation), Envelope{Operation: operation}, request, reply)
-			isSent = !errors.Is(err, rpc.ErrNotSent) && !errors.Is(err, rpc.ErrUnauthenticated)
-		}
+		isSent, err := c.sendAttempt(ctx, address, shouldPing, operation, request, reply)
 		status, isStatus := errors.AsType[*wire.Status](err)
 		switch {
 		case err == nil || isStatus && !isRetryable(status.Code):
@@ -190,45 +171,14 @@ func (c *Client) callWithFailover(ctx context.Context, operation string, request
 	return isRepeated, failure
 }
 
-func (c *Client) pingNode(ctx context.Context, address string, timeout time.Duration) error {
-	return Send(ctx, c.transport, address, timeout, Envelope{Operation: OperationPing}, struct{}{}, nil)
-}
-
-// findResponsiveNode hedges a ping across addresses, from firstIndex on, and returns the first node that answers it.
-func (c *Client) findResponsiveNode(ctx context.Context, addresses []string, firstIndex int) (address string, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type pingResult struct {
-		address string
-		err     error
-	}
-	results := make(chan pingResult, len(addresses))
-	for sentCount, failedCount := 0, 0; failedCount < len(addresses); {
-		if sentCount < len(addresses) {
-			next := addresses[(firstIndex+sentCount)%len(addresses)]
-			sentCount++
-			go func() { results <- pingResult{next, c.pingNode(ctx, next, c.Timeout)} }()
-		}
-		select {
-		case result := <-results:
-			if result.err == nil {
-				return result.address, nil
-			} else if failedCount++; !errors.Is(err, rpc.ErrUnauthenticated) {
-				address, err = result.address, result.err
-			}
-		case <-time.After(pingHedgeDelay):
-		case <-ctx.Done():
-			return cmp.Or(address, addresses[firstIndex%len(addresses)]), cmp.Or(err, ctx.Err())
+func (c *Client) sendAttempt(ctx context.Context, address string, shouldPing bool, operation string, request, reply any) (isSent bool, err error) {
+	if shouldPing {
+		if err := Send(ctx, c.transport, address, pingTimeout, Envelope{Operation: OperationPing}, struct{}{}, nil); err != nil {
+			return false, err
 		}
 	}
-	return address, err
-}
-
-func (c *Client) getAttemptTimeout(ctx context.Context, operation string) time.Duration {
-	if deadline, _ := ctx.Deadline(); c.Timeout > 0 {
-		return min(time.Until(deadline), GetTimeout(operation))
-	}
-	return GetTimeout(operation)
+	err = Send(ctx, c.transport, address, GetTimeout(operation), Envelope{Operation: operation}, request, reply)
+	return !errors.Is(err, rpc.ErrNotSent) && !errors.Is(err, rpc.ErrUnauthenticated), err
 }
 
 // GetTimeout returns the timeout of one attempt of operation.

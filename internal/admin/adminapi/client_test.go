@@ -88,8 +88,8 @@ func TestRetriedDeletionSucceedsOnlyIfAnEarlierAttemptMayHaveRun(t *testing.T) {
 			wire.CodeOutcomeUnknown: wire.CodeOK, wire.CodeOverloaded: wire.CodeNoSuchBucket, wire.CodeDenied: wire.CodeDenied,
 		} {
 			transport := &fakeTransport{serveAdmin: func(address, operation string) (any, error) {
-				if operation == adminapi.OperationLookupBucket {
-					return adminapi.Config{}, nil
+				if operation == adminapi.OperationShowBucket {
+					return newShowReply(adminapi.Config{}), nil
 				}
 				return nil, &wire.Status{Code: map[string]wire.Code{"a": firstCode, "b": wire.CodeNoSuchBucket}[address]}
 			}}
@@ -103,7 +103,7 @@ func TestRetriedDeletionIsUnknownIfAnotherBucketHasTheName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		transport := &fakeTransport{serveAdmin: func(address, operation string) (any, error) {
 			if operation != adminapi.OperationDeleteBucket {
-				return adminapi.Config{BucketID: 2}, nil
+				return newShowReply(adminapi.Config{BucketID: 2}), nil
 			}
 			return nil, &wire.Status{Code: map[string]wire.Code{"a": wire.CodeUnavailable, "b": wire.CodeConflict}[address]}
 		}}
@@ -115,9 +115,9 @@ func TestDeletionOfEarlierBucketIsRepeatedWithCurrentID(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var shown adminapi.Config
 		transport := &fakeTransport{serveAdmin: func(_, operation string) (any, error) {
-			if operation == adminapi.OperationLookupBucket {
+			if operation == adminapi.OperationShowBucket {
 				shown.BucketID++
-				return shown, nil
+				return newShowReply(shown), nil
 			}
 			return nil, &wire.Status{Code: map[routing.PartitionID]wire.Code{1: wire.CodeConflict, 2: wire.CodeNotEmpty}[shown.BucketID]}
 		}}

@@ -42,7 +42,6 @@ const (
 	OperationListBuckets   = "bucket.list"
 	OperationListConfigs   = "bucket.list-configs"
 	OperationShowBucket    = "bucket.show"
-	OperationLookupBucket  = "bucket.lookup"
 	OperationDeleteBucket  = "bucket.delete"
 	OperationMoveBucket    = "bucket.move"
 	OperationSplitBucket   = "bucket.split"
