@@ -74,6 +74,9 @@ func (s *scenario) waitForMoveEnd(names string, timeout time.Duration) {
 
 // Clients write about 470 entries a second. The durations are virtual.
 func TestMoveEndsUnderWritesThatOutpaceIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes over 15 minutes with -race")
+	}
 	for name, testCase := range map[string]struct {
 		getDelay  func(*message) time.Duration
 		isLimited bool
