@@ -1,4 +1,4 @@
-# Bucket calls ignored the client's timeout
+# Bucket calls ignore the client's timeout (open)
 
 **Found by** an independent model-run test of the Go client.
 
@@ -11,9 +11,7 @@
 of four nodes was paused, in its `bucket.show` request. The handlers wait for silent nodes with fixed timeouts of up to 3 s. Failing beside a healthy
 quorum is worse than failing late, so the bound was removed. A fix must first fit those waits to the request's timeout.
 
-**Fix.** `Timeout` bounds each administrative request with its retries, and a ping, hedged every 100 ms, selects the node. `DeleteBucket` and
-`ListBuckets` read only the directory, so they wait for no report of a silent node.
+A second attempt selected the node by a hedged ping, and read only the directory. `ListBuckets` still timed out beside one paused node on a busy
+machine, so it was reverted too.
 
-**Cost.** One ping per request. A node that pauses after its ping uses up that call's `Timeout`.
-
-**Tests.** `TestTimeoutBoundsBucketCalls` and `TestBucketCallsSucceedBesidePausedNode`.
+**Test.** `TestTimeoutBoundsBucketCalls`, an expected failure.

@@ -28,3 +28,5 @@ A review of the history up to `2fac5f8` listed 18 tests and checkers that were w
 The restored B1 showed this in 1 of its first 2 runs with `-race -server-cores 4`, at a load average of 35. Moves of the same bucket committed meanwhile; by
 their sizes, they were of its other partition. The cause is not established, and no fix has been tried. The test now prints the partition's state. It still checks
 the whole history, and that every bucket settles within 60 s after the load.
+
+`TestMoveEndsUnderWritesThatOutpaceIt` now runs only without `-race`. With three rounds per native write, it passed under `-race` in 21 minutes.
