@@ -11,4 +11,7 @@
 of four nodes was paused, in its `bucket.show` request. The handlers wait for silent nodes with fixed timeouts of up to 3 s. Failing beside a healthy
 quorum is worse than failing late, so the bound was removed. A fix must first fit those waits to the request's timeout.
 
+A second attempt selected the node by a hedged ping, and read only the directory. `ListBuckets` still timed out beside one paused node on a busy
+machine, so it was reverted too.
+
 **Test.** `TestTimeoutBoundsBucketCalls`, an expected failure.

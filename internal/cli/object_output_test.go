@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/knownbug"
 )
 
 func TestObjectCommandsWithUnusualStandardOutput(t *testing.T) {
@@ -40,6 +42,14 @@ func TestObjectCommandsWithUnusualStandardOutput(t *testing.T) {
 
 	require.Contains(t, runProcess(brokenPipe, "rm", "clips/a"), "deleted clips/a")
 	require.Contains(t, runProcess(brokenPipe, "bucket", "delete", "clips"), "deleted bucket clips")
+
+	t.Run("several lines", func(t *testing.T) {
+		process := exec.CommandContext(t.Context(), binaryPath, "cluster", "limits", "--moves-per-node", "77", "--cluster", r.clusterPath)
+		process.Stdout = brokenPipe
+		err := process.Run()
+		require.Contains(t, r.requireSuccess("cluster", "limits"), "77")
+		knownbug.ExpectFailure(t, "A command can fail although only its output did", func(t require.TestingT) { require.NoError(t, err) })
+	})
 }
 
 func TestServerCheckReadsTheSecretFile(t *testing.T) {

@@ -20,10 +20,13 @@ const (
 // WriteOptions modify a write.
 type WriteOptions struct {
 	Condition wire.Condition
-	// ShouldReserve orders later writes of the key after this one even if it is abandoned; see wire.TokenRequest.
+	// ShouldReserve orders later writes of a hidden key after this one even if it is abandoned; see wire.TokenRequest.
 	ShouldReserve bool
 	// BeforeStore runs after each token has been obtained, and while blobs are copied. An error cancels the write, and is returned as it is.
 	BeforeStore func() error
+	// BeforeOverwrite follows BeforeStore if an R7 token would replace an entry or tombstone, and receives the time of that.
+	// Its duration does not count toward the timeout. An error cancels the write, and is returned as it is.
+	BeforeOverwrite func(modifiedAt time.Time) error
 	// BlobSourceKey names another key of the bucket whose blobs the entry shares. If a split separates the two keys, the
 	// write has no effect and fails with CodeMissingChunk (R15), or copies the blobs if it may have had one.
 	BlobSourceKey string
@@ -31,11 +34,21 @@ type WriteOptions struct {
 	InlineBody []byte
 }
 
+func (o *WriteOptions) checkOverwrite(token *wire.Token) error {
+	if o.BeforeOverwrite == nil || token.ReadVersion == (object.Version{}) {
+		return nil
+	}
+	return o.BeforeOverwrite(time.Unix(0, token.ReadModifiedAt))
+}
+
 // WriteResult describes an acknowledged write.
 type WriteResult struct {
 	Version       object.Version
 	ModifiedAt    int64
 	ConfigVersion uint64 // Of the config under which the write was served.
+	// OverwrittenWriterID is not 0 if the write was acknowledged as overwritten. Version is then that of another write, after
+	// which this one is ordered.
+	OverwrittenWriterID uint64
 }
 
 // Write stores entry, whose body is inline or its already uploaded extents, or a tombstone (R5, R7). entry must have
@@ -54,6 +67,11 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 		} else if first.IsOverwritten(&token.Token, false) {
 			return token.createResult(&first), nil
 		}
+		checkedAt := time.Now()
+		if err := options.checkOverwrite(&token.Token); err != nil {
+			return WriteResult{}, err
+		}
+		deadline = deadline.Add(time.Since(checkedAt))
 		// Only these codes prove that the token can never take effect, so nothing else may lead to a new one. putEntry
 		// returns CodeSuperseded only if none of its attempts can have been executed.
 		result, err := d.putEntry(ctx, bucket, &wire.PutRequest{Token: token.Token, Entry: *entry}, inline, &token, deadline)
@@ -87,12 +105,17 @@ type issuedToken struct {
 	wire.Token
 	configVersion uint64
 	issuer        *server
-	receivedAt    time.Time
 }
 
 // createResult acknowledges the write of overwritten on the evidence of t.
 func (t *issuedToken) createResult(overwritten *wire.Token) WriteResult {
-	return WriteResult{Version: overwritten.Version, ModifiedAt: overwritten.ModifiedAt, ConfigVersion: t.configVersion}
+	result := WriteResult{Version: overwritten.Version, ModifiedAt: overwritten.ModifiedAt, ConfigVersion: t.configVersion,
+		OverwrittenWriterID: overwritten.WriterID}
+	if t.ReadWriterID != 0 { // The write is ordered directly before the one that t has read.
+		result.Version = t.ReadVersion
+		result.Version.CASCount--
+	}
+	return result
 }
 
 // ProbeKey returns a blind token that is only good for its description of the key's entry or tombstone.
@@ -108,6 +131,9 @@ func (d *Dispatcher) probeKey(ctx context.Context, bucket, key string, deadline 
 // CreateToken tests the condition and fixes the version of a write of entry. It stores nothing.
 func (d *Dispatcher) CreateToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions) (wire.Token, error) {
 	token, err := d.createToken(ctx, bucket, entry, options, d.computeDeadline(ctx))
+	if err == nil {
+		err = options.checkOverwrite(&token.Token)
+	}
 	return token.Token, err
 }
 
@@ -121,7 +147,7 @@ func (d *Dispatcher) requestToken(ctx context.Context, bucket string, request *w
 	c := createTokenCall(request)
 	c.bucketName, c.deadline, c.decodeReply = bucket, deadline, createDecoder(&token.Token)
 	token.configVersion, err = d.executeCall(ctx, c)
-	token.issuer, token.receivedAt = c.servedBy, time.Now()
+	token.issuer = c.servedBy
 	return token, err
 }
 
@@ -155,7 +181,7 @@ func (d *Dispatcher) checkSamePartition(bucket, sourceKey, key string) error {
 
 func (d *Dispatcher) putEntry(ctx context.Context, bucket string, request *wire.PutRequest, inline []byte, issued *issuedToken, deadline time.Time) (WriteResult, error) {
 	c := createPutCall(request, inline)
-	c.bucketName, c.deadline, c.tokenReceivedAt = bucket, deadline, issued.receivedAt
+	c.bucketName, c.deadline = bucket, deadline
 	if d.options.PinConfig == nil { // The puts of a pinned client must also reach the sources that redirect.
 		c.preferred = issued.issuer
 	}
