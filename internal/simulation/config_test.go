@@ -126,7 +126,7 @@ func TestDataPathWorksWhileSystemBucketIsDown(t *testing.T) {
 		}
 		s.startMachines("a")
 		s.waitForVoter("a")
-		written := s.putOn("a", "b", "d")
+		written := s.putOn("b", "a", "d")
 		verification.releaseMessages()
 		s.waitForSources("bcd")
 		s.requireRead(written)
