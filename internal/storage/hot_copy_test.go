@@ -1,8 +1,13 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"log/slog"
+	"os"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -34,4 +39,80 @@ func TestZerosInsideNewestSegmentAreDamageAtUnprovenStart(t *testing.T) {
 			require.Len(t, f.GetIdentity().Lineage, 1, "traced damage must not make the disk lost")
 		})
 	}
+}
+
+// A backup that reads a segment while it is written, and also includes later segments, has such zeros in a sealed one.
+func TestZerosInsideSealedSegmentAreDamageAtStart(t *testing.T) {
+	for name, restore := range map[string]struct {
+		headerBytes                              int64
+		isRebooted, isIndexDeleted, keepsModTime bool
+	}{
+		"over the directory":              {headerBytes: seglog.HeaderSize},
+		"with a reboot":                   {headerBytes: seglog.HeaderSize, isRebooted: true},
+		"without an index":                {isRebooted: true, isIndexDeleted: true},
+		"with the last modification time": {headerBytes: seglog.HeaderSize, keepsModTime: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, body := newFixtureOnDisk(t), generateBody(1, 100)
+			for _, key := range []string{"before", "zeroed", "after"} {
+				f.putObject(key, 1, body)
+			}
+			f.putSegments(3)
+			offset, path := f.getBodyPosition("zeroed").GetOffset(), f.log.GetPath(1)
+			f.closeStore()
+
+			info, err := os.Stat(path)
+			require.NoError(t, err)
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			clear(content[offset-restore.headerBytes : offset+int64(len(body))])
+			if restore.keepsModTime {
+				require.NoError(t, errors.Join(os.WriteFile(path+".new", content, 0o600), os.Rename(path+".new", path), os.Chtimes(path, time.Time{}, info.ModTime())))
+			} else {
+				require.NoError(t, errors.Join(os.WriteFile(path, content, 0o600), os.Chtimes(path, time.Time{}, info.ModTime().Add(-time.Second))))
+			}
+			if restore.isRebooted {
+				f.mark = &MemoryMark{}
+			}
+			if restore.isIndexDeleted {
+				require.NoError(t, os.RemoveAll(f.getPath(indexDirectoryName)))
+			}
+			f.openStore()
+			f.requireDamage(Damage{Source: testSource, Key: "zeroed"})
+			f.requireBody("after", body)
+		})
+	}
+}
+
+func TestStartAfterRebootReadsNoUnchangedSealedSegment(t *testing.T) {
+	f := newFixtureOnDisk(t)
+	f.putSegments(3)
+	requireNoChangedSegment := func() {
+		f.closeStore()
+		var logs bytes.Buffer
+		f.mark, f.options.Logger = &MemoryMark{}, slog.New(slog.NewTextHandler(&logs, nil))
+		f.openStore()
+		f.closeStore()
+		require.Contains(t, logs.String(), `msg="verifying log segments" segment_count=1`+"\n")
+		f.options.Logger = nil
+		f.openStore()
+	}
+	requireNoChangedSegment()
+	f.rebuildIndex() // The index holds the stamps.
+	requireNoChangedSegment()
+}
+
+// newFixtureOnDisk returns a store whose files have inode numbers.
+func newFixtureOnDisk(t *testing.T) *fixture {
+	return newFixture(t, func(f *fixture) {
+		f.options.Directory, f.wrapFS = t.TempDir(), func(vfs.FS) vfs.FS { return vfs.Default }
+	})
+}
+
+// putSegments seals count segments, and starts the next.
+func (f *fixture) putSegments(count int) {
+	for index := range count {
+		f.putObject(fmt.Sprint("filler", index), 1, make([]byte, f.Store.options.SegmentBytes))
+	}
+	f.putObject("last", 1, nil)
 }

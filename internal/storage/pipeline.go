@@ -178,6 +178,10 @@ func (s *Store) writeGroup(g *group) {
 	}
 	s.counters.recordSync(time.Since(startTime), seglog.HeaderSize+g.getSize())
 	s.options.Mark.Advance(uint64(g.end.position))
+	if segment := g.header.Position.GetSegment(); g.header.IsLast {
+		stamp, _ := s.log.ReadStamp(segment) // Without it, a later start verifies the segment.
+		g.usageChanges = append(g.usageChanges, usageChange{segment: segment, stamp: stamp})
+	}
 }
 
 // finishGroup publishes g and releases its callers.

@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"slices"
@@ -68,27 +67,6 @@ func (c *scrubber) verifyBody(o *operation) error {
 		return c.store.markDamaged(o)
 	}
 	return err
-}
-
-// finishBodyCheck verifies the bodies in the segments from UncheckedSegment on. A copy of a running node can have
-// pre-written zeros in place of frames that its index covers, and a recovery fetches only the rows marked as damaged.
-func (s *Store) finishBodyCheck() error {
-	first := s.identity.UncheckedSegment
-	if first == 0 {
-		return nil
-	}
-	scrubber := &scrubber{store: s}
-	for _, usage := range s.usage.listSegments(func(usage *segmentUsage) bool { return usage.id >= first }) {
-		err := s.visitLoggedOperations(usage.id, scrubber.verifyBody)
-		if errors.Is(err, errMetadataDamaged) {
-			err = s.visitIndexedRows(usage.id, scrubber.verifyBody)
-		}
-		if err != nil {
-			return fmt.Errorf("verify segment %d: %w", usage.id, err)
-		}
-	}
-	s.identity.UncheckedSegment = 0
-	return s.saveIdentity()
 }
 
 // scrubSegment may run while compaction deletes the segment. Marks on a deleted segment or a relocated row are ignored.

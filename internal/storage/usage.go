@@ -18,17 +18,20 @@ type segmentUsage struct {
 	liveBytes  int64
 	// isDamaged means that the segment's metadata is incomplete, so it must be rewritten from the index.
 	isDamaged bool
+	// stamp is that of the file when the segment was sealed or last verified, or 0 if it is unknown.
+	stamp uint64
 }
 
 func (u *segmentUsage) encode() []byte {
 	if u.isDamaged {
-		return encodeWords(uint64(u.totalBytes), uint64(u.liveBytes), 1)
+		return encodeWords(uint64(u.totalBytes), uint64(u.liveBytes), 1, u.stamp)
 	}
-	return encodeWords(uint64(u.totalBytes), uint64(u.liveBytes))
+	return encodeWords(uint64(u.totalBytes), uint64(u.liveBytes), 0, u.stamp)
 }
 
 func (u *segmentUsage) decode(value []byte) {
 	u.totalBytes, u.liveBytes, u.isDamaged = int64(decodeWord(value, 0)), int64(decodeWord(value, 1)), decodeWord(value, 2) == 1
+	u.stamp = decodeWord(value, 3)
 }
 
 // usageChange is added to a segmentUsage.
@@ -36,6 +39,7 @@ type usageChange struct {
 	segment               seglog.SegmentID
 	totalBytes, liveBytes int64
 	isDamaged, isDeleted  bool
+	stamp                 uint64 // Replaces the stamp, unless it is 0.
 }
 
 // getUsageChange makes the bytes of o live if sign is 1, and garbage if sign is -1.
@@ -69,6 +73,7 @@ func (t *usageTable) applyChanges(changes []usageChange, batch *pebble.Batch) (l
 		usage.totalBytes += change.totalBytes
 		usage.liveBytes += change.liveBytes
 		usage.isDamaged = usage.isDamaged || change.isDamaged
+		usage.stamp = cmp.Or(change.stamp, usage.stamp)
 		changed[change.segment] = usage
 		logBytes += change.totalBytes
 	}
