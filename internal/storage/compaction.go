@@ -25,6 +25,8 @@ const (
 	relocationBatchBytes        = 1 << 20
 	// A deletion of segments flushes the index, and every fourth flush compacts it.
 	segmentsPerIndexFlush = 16
+	// Emptied segments may occupy the space that is left for uploads, divided by this.
+	emptiedSpaceDivisor = 4
 	// Freeing the cached pages and the blocks of a segment takes about this many time slices.
 	slicesPerDeletion = 10
 )
@@ -78,7 +80,7 @@ func (s *Store) compactSegments(ctx context.Context, isIdle bool) error {
 		} else if retainedNow[candidate.id] {
 			continue
 		}
-		if emptied = append(emptied, candidate.id); len(emptied) == segmentsPerIndexFlush || s.IsNearlyFull() {
+		if emptied = append(emptied, candidate.id); int64(len(emptied)) >= s.getMaxEmptiedCount() {
 			if err := s.deleteSegments(emptied); err != nil {
 				return err
 			}
@@ -86,6 +88,11 @@ func (s *Store) compactSegments(ctx context.Context, isIdle bool) error {
 		}
 	}
 	return s.deleteSegments(emptied)
+}
+
+// getMaxEmptiedCount returns how many emptied segments may wait for their deletion. Their rows occupy the disk twice until then.
+func (s *Store) getMaxEmptiedCount() int64 {
+	return min(s.GetSpareBytes(ClassBody)/emptiedSpaceDivisor/s.options.SegmentBytes, segmentsPerIndexFlush)
 }
 
 func (s *Store) relocateRows(ctx context.Context, candidate segmentUsage) error {

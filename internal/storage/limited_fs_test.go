@@ -13,6 +13,7 @@ type limitedDisk struct {
 
 	mutex        sync.Mutex
 	usedBytes    int64
+	peakBytes    int64             // The highest usedBytes.
 	foreignBytes int64             // Of another program.
 	fileSizes    map[string]*int64 // Allocated bytes.
 }
@@ -42,6 +43,7 @@ func (d *limitedDisk) growFile(size *int64, end int64) error {
 		return syscall.ENOSPC
 	}
 	*size, d.usedBytes = *size+growth, d.usedBytes+growth
+	d.peakBytes = max(d.peakBytes, d.usedBytes)
 	return nil
 }
 

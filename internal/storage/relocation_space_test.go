@@ -47,3 +47,27 @@ func TestCompactionOfNearlyLiveSegmentLeavesSpaceForDeletes(t *testing.T) {
 		allowRefusedDelete(t, putEntry(f.Store, testSource, buildTombstone(formatKey(40), 2), nil))
 	})
 }
+
+func TestCompactionOfManySegmentsLeavesSpaceForUploads(t *testing.T) {
+	runOnLimitedDisk(t, func(t *testing.T, f *fixture, disk *limitedDisk) {
+		const objectCount = 850
+		for index := range objectCount {
+			require.NoError(t, f.putLimitedObject(index))
+		}
+		time.Sleep(time.Minute)
+		for index := 0; index < objectCount; index += 4 {
+			require.NoError(t, putEntry(f.Store, testSource, buildTombstone(fmt.Sprint(index), 2), nil))
+		}
+		spareBytes := f.GetSpareBytes(ClassBody)
+		disk.mutex.Lock()
+		usedBytes := disk.usedBytes
+		disk.peakBytes = usedBytes
+		disk.mutex.Unlock()
+
+		time.Sleep(time.Minute)
+		require.Positive(t, f.GetStatistics().CompactedSegmentCount)
+		disk.mutex.Lock()
+		defer disk.mutex.Unlock()
+		require.Less(t, disk.peakBytes-usedBytes, spareBytes/2, "the relocated rows took the space of uploads")
+	})
+}
