@@ -16,6 +16,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/keysample"
 )
 
 func (c *testCluster) listKeysInPages(bucket string) (keys []string) {
@@ -35,6 +36,7 @@ func TestHotBucketSplitsAndViralKeyDoesNot(t *testing.T) {
 	const objectCount, readerCount, readInterval = 200, 8, 20 * time.Millisecond
 	c := startCluster(t, 9)
 	c.createBuckets(2, objectCount)
+	time.Sleep(keysample.Window) // Until then, these writes give both buckets a divisible load of 125.
 	require.NoError(t, getError(c.admin.UpdateLimits(c.ctx, adminapi.LimitsRequest{SplitLoad: new(int64(100))})))
 	ctx, cancel := context.WithCancel(c.ctx)
 	var readers sync.WaitGroup
