@@ -24,8 +24,9 @@ func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
 		return nil, err
 	}
 	if request.IsCursorExchange {
-		reply.Cursors, reply.IsRestored = r.ListCursors(), r.IsRestored(config)
-		return reply, nil
+		reply.IsRestored = r.IsRestored(config)
+		reply.Cursors, err = r.ListWitnessedCursors(config)
+		return reply, err
 	}
 	return reply, r.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) error {
 		reply.Cursor = wire.Cursor{SourceID: sourceID, Incarnation: r.registry.identity.Incarnation}

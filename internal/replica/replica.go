@@ -58,18 +58,23 @@ func (r *Replica) HasData() bool { return r.GetSourceID() != 0 }
 // GetSummary returns the counts and the fingerprint of this copy.
 func (r *Replica) GetSummary() storage.Summary { return r.registry.store.GetSummary(r.GetSourceID()) }
 
-// GetStanding returns what this node reports about itself for the bucket.
-func (r *Replica) GetStanding() routing.Standing { return r.GetVote(r.GetConfig()).Standing }
+// GetStanding returns what this node reports about itself to operators. A restored source of the system bucket is lost too.
+func (r *Replica) GetStanding() routing.Standing {
+	config := r.GetConfig()
+	standing := r.GetVote(config).Standing
+	standing.IsLost = standing.IsLost || r.IsRestored(config)
+	return standing
+}
 
 // GetVote returns this node's standing under config. A source is lost while config says so, and while config names an
 // incarnation that this disk has not had since it was last lost. So is a restored one, except in the system bucket, where a
-// lost source could not take part in R12.
+// lost source could not take part in R12. No confirmation applies to it.
 func (r *Replica) GetVote(config *routing.Config) wire.Vote {
 	registry, source := r.registry, config.FindSource(r.registry.nodeID)
 	return wire.Vote{NodeID: registry.nodeID, Standing: routing.Standing{
 		Incarnation: registry.identity.Incarnation,
 		IsLost:      source != nil && (source.IsLost || !registry.isInLineage(source.Incarnation) || r.partitionID != routing.SystemBucketID && r.IsRestored(config)),
-		IsConfirmed: registry.isConfirmed.Load(),
+		IsConfirmed: registry.isConfirmed.Load() && !r.IsRestored(config),
 	}}
 }
 

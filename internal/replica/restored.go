@@ -66,10 +66,3 @@ func (r *Replica) IsRestored(config *routing.Config) bool {
 	}
 	return index < count || index == count && source.IsRecovering
 }
-
-// ListCursors returns this source's positions in its peers' feeds.
-func (r *Replica) ListCursors() []wire.Cursor {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return slices.Clone(r.cursors.Cursors)
-}

@@ -27,11 +27,18 @@ func (r *Registry) getImportClass(config *routing.Config, key string) storage.Wr
 	if config.PartitionID == routing.SystemBucketID || strings.HasPrefix(key, object.HistoryPrefix) {
 		return storage.ClassControl
 	}
-	// A source votes again after a reboot, and lets a move end, only once it has synced (R9, R11).
-	if own := config.FindSource(r.nodeID); own != nil && own.State == routing.StateActive && (own.IsRecovering || config.IsJoint()) {
+	// A source lets a move end only once it has synced (R9). A recovery selects the entries that may use the reserve.
+	if own := config.FindSource(r.nodeID); own != nil && own.State == routing.StateActive && !own.IsRecovering && config.IsJoint() {
 		return storage.ClassQuorum
 	}
 	return storage.ClassBody
+}
+
+// ImportOfClass is Import for items that may use the space of class.
+func (r *Replica) ImportOfClass(version uint64, origin wire.Cursor, class storage.WriteClass, items ...Item) error {
+	return r.applyItems(version, origin, items, func(config *routing.Config, key string) storage.WriteClass {
+		return max(class, r.registry.getImportClass(config, key))
+	})
 }
 
 // CheckImportSpace returns CodeDiskFull if one of rows has a body that this node should not fetch.

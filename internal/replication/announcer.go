@@ -204,7 +204,9 @@ const maxConfigBytes = rpc.MaxFrameSize / 2
 
 func (a *AntiEntropy) serveAnnounce(_ context.Context, _ *rpc.Call, request *wire.AnnounceRequest) (wire.Reply, error) {
 	var attached []*routing.Config
+	var head uint64
 	for _, announcement := range request.Announcements {
+		head = max(head, announcement.Head)
 		if announcement.Config != nil {
 			attached = append(attached, announcement.Config)
 		}
@@ -212,6 +214,7 @@ func (a *AntiEntropy) serveAnnounce(_ context.Context, _ *rpc.Call, request *wir
 	if err := a.puller.caller.Install(attached...); err != nil {
 		return wire.Reply{}, err
 	}
+	a.puller.replicas.RecordWitness(request.NodeID, request.Incarnation, head)
 	reply, byteCount := new(wire.AnnounceReply), 0
 	for index := range request.Announcements {
 		announcement := &request.Announcements[index]

@@ -37,10 +37,11 @@ type transfer struct {
 	batchSlots  *semaphore.Weighted // Limits the batches of importRows, over all its calls.
 	regulator   *regulator
 	awaited     *awaitedBlobs
+	class       storage.WriteClass // The least class of what a source imports.
 }
 
 func (p *Puller) newBackfill(sink Sink, config *routing.Config, index int, regulator *regulator) transfer {
-	return transfer{p, sink, config, index, wire.MethodBackfillChunk, semaphore.NewWeighted(batchConcurrency << maxLevel), regulator, new(awaitedBlobs)}
+	return transfer{p, sink, config, index, wire.MethodBackfillChunk, semaphore.NewWeighted(batchConcurrency << maxLevel), regulator, new(awaitedBlobs), storage.ClassBody}
 }
 
 // importRows returns once every row, or a higher version of its key, is durable in sink. It returns the rows that sink
@@ -207,7 +208,9 @@ func (t transfer) fetchEntries(ctx context.Context, index int, rows []*wire.Feed
 }
 
 func (t transfer) applyItems(origin wire.Cursor, items []replica.Item) (err error) {
-	if source, isSource := t.sink.(sourceSink); isSource {
+	if local, isReplica := t.sink.(*replica.Replica); isReplica && t.class != storage.ClassBody {
+		err = local.ImportOfClass(t.config.Version, origin, t.class, items...)
+	} else if source, isSource := t.sink.(sourceSink); isSource {
 		err = source.Import(t.config.Version, origin, items...)
 	} else {
 		err = t.sink.Apply(t.config.Version, items...)
@@ -286,7 +289,12 @@ func (t transfer) fetchChunk(ctx context.Context, index int, chunk object.ChunkI
 	if err != nil {
 		return err
 	}
-	if err := t.sink.ApplyChunk(t.config.Version, chunk, reply.Checksum, body, reply.Lifetime); err != nil {
+	if local, isReplica := t.sink.(*replica.Replica); isReplica {
+		err = local.ApplyChunkOfClass(t.config.Version, chunk, reply.Checksum, body, reply.Lifetime, t.class)
+	} else {
+		err = t.sink.ApplyChunk(t.config.Version, chunk, reply.Checksum, body, reply.Lifetime)
+	}
+	if err != nil {
 		return err
 	}
 	if reply.Lifetime == 0 {
@@ -311,22 +319,12 @@ func (p *Puller) StoreWithChunks(ctx context.Context, local *replica.Replica, co
 	}
 	waitForPushedChunks(ctx, local, rows)
 	repair := p.newRepair(local, config, wire.MethodFetchChunk)
-	repair.sink = classSink{local, class}
+	repair.class = class
 	return repair.storeWithChunks(ctx, store)
-}
-
-// classSink is a replica whose chunks may use the space of class.
-type classSink struct {
-	*replica.Replica
-	class storage.WriteClass
-}
-
-func (s classSink) ApplyChunk(configVersion uint64, chunk object.ChunkID, checksum uint32, body []byte, lifetime time.Duration) error {
-	return s.ApplyChunkOfClass(configVersion, chunk, checksum, body, lifetime, s.class)
 }
 
 // newRepair returns a transfer into local that starts with the fastest other member.
 func (p *Puller) newRepair(local *replica.Replica, config *routing.Config, chunkMethod rpc.Method) transfer {
 	others := config.GetMembers() &^ routing.NewSet(config.FindIndex(p.caller.NodeID))
-	return transfer{p, local, config, p.caller.SortByLatency(nil, config, others)[0], chunkMethod, nil, nil, new(awaitedBlobs)}
+	return transfer{p, local, config, p.caller.SortByLatency(nil, config, others)[0], chunkMethod, nil, nil, new(awaitedBlobs), storage.ClassBody}
 }

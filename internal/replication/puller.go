@@ -140,6 +140,9 @@ func (p *Puller) readPage(ctx context.Context, sink Sink, config *routing.Config
 		request.Synced = source.ListSyncedCursors()
 	}
 	page, _, err := peer.Call[wire.FeedReply](ctx, p.caller, index, p.newRequest(config, index, wire.MethodFeed, request))
+	if _, isReplica := sink.(*replica.Replica); isReplica && err == nil {
+		p.replicas.RecordWitness(page.NodeID, page.Cursor.Incarnation, page.Cursor.Head)
+	}
 	return page, err
 }
 
@@ -186,10 +189,7 @@ func (p *Puller) SyncUntil(ctx context.Context, local *replica.Replica, config *
 		index := p.selectNextSource(ctx, local, config, untried)
 		untried &^= routing.NewSet(index)
 		local.UpdateProgress(func(progress *wire.Progress) { progress.BackfillSource = config.Sources[index].NodeID })
-		standing, err := p.syncRegulated(ctx, local, config, index, regulator)
-		if err == nil {
-			err = p.refillDamage(ctx, local, config, index, regulator)
-		}
+		standing, err := p.syncWithRepairs(ctx, local, config, index, regulator)
 		if peer.GetNewerConfig(config, err) != nil {
 			return evidence, err
 		}

@@ -11,11 +11,14 @@ import (
 )
 
 // findRestoredSources shows each member of a recovery quorum the cursors of the others, and returns those whose disks
-// turn out to be restored (R11). A source that has replaced such a cursor has already sent it in a request for a page.
+// turn out to be restored (R11).
 func (p *Puller) findRestoredSources(ctx context.Context, local *replica.Replica, config *routing.Config, members routing.Set) (restored routing.Set, err error) {
 	own := routing.NewSet(config.FindIndex(p.caller.NodeID))
 	others := slices.Collect((members &^ own).All())
-	witnessed := local.ListCursors()
+	witnessed, err := local.ListWitnessedCursors(config)
+	if err != nil {
+		return 0, err
+	}
 	// The last of others has seen all cursors after the first round.
 	for _, index := range slices.Concat(others, others[:max(len(others)-1, 0)]) {
 		request := &wire.FeedRequest{Fence: wire.NewFence(config), IsCursorExchange: true, Witnessed: witnessed}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // A copy of a running node can have pre-written zeros in place of frames that its index covers, in any segment that was
@@ -25,7 +26,10 @@ func (s *Store) finishBodyCheck() error {
 		if errors.Is(err, errMetadataDamaged) {
 			err = s.visitIndexedRows(segment, scrubber.verifyBody)
 		}
-		if err != nil {
+		if wire.GetCode(err) == wire.CodeDiskFull { // The node must start, so that it can free space.
+			s.options.Logger.Warn("damage was not recorded; the next start verifies the segments again", "segment", segment, "error", err)
+			return nil
+		} else if err != nil {
 			return fmt.Errorf("verify segment %d: %w", segment, err)
 		}
 	}
