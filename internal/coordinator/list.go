@@ -54,10 +54,16 @@ func (c *Coordinator) ListAtVersion(ctx context.Context, config *routing.Config,
 }
 
 // scanQuorum returns the pages of a quorum with their unsynced tombstones. If a voter fails between its two replies, it
-// starts again, so that another can replace it.
+// starts again, so that another can replace it. It also tries once to replace a voter that lacks many tombstones, because
+// each of those costs a read.
 func (c *Coordinator) scanQuorum(ctx context.Context, config *routing.Config, scan wire.ScanRequest) (*peer.Replies[wire.ScanReply], error) {
+	var currentVoters routing.Set
 	for attempt := 1; ; attempt++ {
-		replies, err := peer.Gather(ctx, c.Caller, peer.Request{Config: config, Targets: c.Caller.SelectQuorum(config), Reserves: config.GetPossibleVoters(),
+		targets := c.Caller.SelectQuorum(config)
+		if attempt == 2 && currentVoters != 0 {
+			targets = currentVoters
+		}
+		replies, err := peer.Gather(ctx, c.Caller, peer.Request{Config: config, Targets: targets, Reserves: config.GetPossibleVoters(),
 			HedgeDelay: scanHedgeDelay + time.Duration(scan.Limit)*scanHedgeDelayPerRow, Method: wire.MethodScan, IsBulk: scan.Limit > bulkScanRowCount, Message: &scan,
 		}, func(replies *peer.Replies[wire.ScanReply]) bool { return config.HasQuorum(replies.Voters) })
 		if err != nil {
@@ -68,8 +74,13 @@ func (c *Coordinator) scanQuorum(ctx context.Context, config *routing.Config, sc
 			timeout = getTimeout(ctx)
 		}
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
-		err = c.addUnsyncedTombstones(attemptContext, config, scan, replies)
-		if cancel(); err == nil || peer.GetNewerConfig(config, err) != nil {
+		outdatedVoters, err := c.addUnsyncedTombstones(attemptContext, config, scan, replies)
+		cancel()
+		if others := config.GetPossibleVoters() &^ outdatedVoters; err == nil && attempt == 1 && outdatedVoters != 0 && config.HasQuorum(others) {
+			currentVoters = others
+			continue
+		}
+		if err == nil || peer.GetNewerConfig(config, err) != nil {
 			return replies, err
 		}
 		if attempt == readAttemptCount || ctx.Err() != nil {

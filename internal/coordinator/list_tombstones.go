@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,12 +14,15 @@ import (
 )
 
 // addUnsyncedTombstones adds to each voter's page its tombstones that another voter may lack. A listing that omits their
-// keys must first make them durable on a quorum, as a read does (R4).
-func (c *Coordinator) addUnsyncedTombstones(ctx context.Context, config *routing.Config, scan wire.ScanRequest, replies *peer.Replies[wire.ScanReply]) error {
+// keys must first make them durable on a quorum, as a read does (R4). It returns the voters that may lack more than one reply holds.
+func (c *Coordinator) addUnsyncedTombstones(ctx context.Context, config *routing.Config, scan wire.ScanRequest,
+	replies *peer.Replies[wire.ScanReply]) (routing.Set, error) {
 	group, ctx := errgroup.WithContext(ctx)
+	var outdatedVoters atomic.Uint32
 	for index := range replies.Voters.All() {
 		page, request := replies.Messages[index], scan
-		if request.TombstonesAfter = selectLaggingCursors(config, replies, index); len(request.TombstonesAfter) == 0 {
+		var laggingVoters routing.Set
+		if request.TombstonesAfter, laggingVoters = selectLaggingCursors(config, replies, index); laggingVoters == 0 {
 			continue
 		}
 		if page.IsTruncated {
@@ -26,27 +30,32 @@ func (c *Coordinator) addUnsyncedTombstones(ctx context.Context, config *routing
 		}
 		group.Go(func() error {
 			tombstones, _, err := peer.Call[wire.ScanReply](ctx, c.Caller, index, peer.Request{Config: config, Method: wire.MethodScan, Message: &request})
-			if err == nil {
-				insertTombstones(page, tombstones, &wire.ListRequest{Prefix: scan.Prefix, Delimiter: scan.Delimiter})
+			if err != nil {
+				return err
 			}
-			return err
+			if tombstones.IsTruncated {
+				outdatedVoters.Or(uint32(laggingVoters))
+			}
+			insertTombstones(page, tombstones, &wire.ListRequest{Prefix: scan.Prefix, Delimiter: scan.Delimiter})
+			return nil
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	return routing.Set(outdatedVoters.Load()), err
 }
 
-// selectLaggingCursors returns the cursors on the source at index of the voters that may lack some of its entries.
-func selectLaggingCursors(config *routing.Config, replies *peer.Replies[wire.ScanReply], index int) (lagging []wire.Cursor) {
+// selectLaggingCursors returns the voters that may lack some entries of the source at index, and their cursors on it.
+func selectLaggingCursors(config *routing.Config, replies *peer.Replies[wire.ScanReply], index int) (cursors []wire.Cursor, voters routing.Set) {
 	page, sourceID := replies.Messages[index], config.Sources[index].ID
 	head := wire.FindCursor(page.Synced, sourceID)
 	for otherIndex := range replies.Voters.All() {
 		other := replies.Messages[otherIndex]
 		cursor := wire.FindCursor(other.Synced, sourceID)
 		if other.Fingerprint != page.Fingerprint && (cursor.Incarnation != head.Incarnation || cursor.Sequence < head.Sequence) {
-			lagging = append(lagging, cursor)
+			cursors, voters = append(cursors, cursor), voters|routing.NewSet(otherIndex)
 		}
 	}
-	return lagging
+	return cursors, voters
 }
 
 // insertTombstones merges the rows of tombstones into page. Like a scan, it keeps no row of a common prefix of request

@@ -239,7 +239,7 @@ func (r *Replica) Scan(request *wire.ScanRequest) (*wire.ScanReply, error) {
 			Limit: request.Limit, IncludeTombstones: request.IncludeAll, IncludeHidden: request.IncludeAll,
 			Interval: config.GetIntervalFrom(max(request.From, config.Interval.Start)), ExcludeUnrouted: config.IsView()}
 		if len(request.TombstonesAfter) > 0 {
-			reply.Rows, err = r.findUnsyncedTombstones(sourceID, options, request)
+			reply.Rows, reply.IsTruncated, err = r.findUnsyncedTombstones(sourceID, options, request)
 		} else {
 			reply.Rows, reply.IsTruncated, err = r.registry.store.Scan(sourceID, options)
 		}

@@ -11,7 +11,11 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-const tombstonePageRows = 256
+const (
+	tombstonePageRows = 256
+	// maxUnsyncedTombstones truncates a reply. The coordinator may have to read each of its keys.
+	maxUnsyncedTombstones = 1024
+)
 
 // tombstoneSearch finds the tombstones in a range of keys whose sequences are above afterSequence.
 type tombstoneSearch struct {
@@ -28,7 +32,7 @@ type tombstoneSearch struct {
 
 // findUnsyncedTombstones answers request.TombstonesAfter in key order. Either the range's tombstones or the feed after the
 // cursors may be long, so it reads both in turn until one ends.
-func (r *Replica) findUnsyncedTombstones(sourceID routing.SourceID, options storage.ScanOptions, request *wire.ScanRequest) ([]wire.Row, error) {
+func (r *Replica) findUnsyncedTombstones(sourceID routing.SourceID, options storage.ScanOptions, request *wire.ScanRequest) (rows []wire.Row, isTruncated bool, err error) {
 	afterSequence := uint64(math.MaxUint64)
 	for _, cursor := range request.TombstonesAfter {
 		afterSequence = min(afterSequence, getResumeSequence(cursor, sourceID, r.registry.identity))
@@ -36,13 +40,19 @@ func (r *Replica) findUnsyncedTombstones(sourceID routing.SourceID, options stor
 	options.Delimiter, options.Limit, options.IncludeTombstones, options.ExcludeLive = "", tombstonePageRows, true, true
 	search := tombstoneSearch{store: r.registry.store, sourceID: sourceID, options: options, lastKey: request.LastKey,
 		afterSequence: afterSequence, indexPosition: options.StartAfter, feedPosition: afterSequence}
+	rows, err = search.findRows()
+	return rows[:min(len(rows), maxUnsyncedTombstones)], len(rows) > maxUnsyncedTombstones, err
+}
+
+// findRows returns all rows in key order, or the first ones if those are more than maxUnsyncedTombstones.
+func (s *tombstoneSearch) findRows() ([]wire.Row, error) {
 	for {
-		if isEnd, err := search.readIndexPage(); isEnd || err != nil {
-			return search.indexRows, err
+		if isEnd, err := s.readIndexPage(); isEnd || err != nil || len(s.indexRows) > maxUnsyncedTombstones {
+			return s.indexRows, err
 		}
-		if isEnd, err := search.readFeedPage(); isEnd || err != nil {
-			slices.SortFunc(search.feedRows, func(a, b wire.Row) int { return strings.Compare(a.Key, b.Key) })
-			return slices.CompactFunc(search.feedRows, func(a, b wire.Row) bool { return a.Key == b.Key }), err
+		if isEnd, err := s.readFeedPage(); isEnd || err != nil {
+			slices.SortFunc(s.feedRows, func(a, b wire.Row) int { return strings.Compare(a.Key, b.Key) })
+			return slices.CompactFunc(s.feedRows, func(a, b wire.Row) bool { return a.Key == b.Key }), err
 		}
 	}
 }

@@ -92,8 +92,8 @@ func (s *scenario) rejectFirstRequests(method rpc.Method) {
 	}
 }
 
-func (s *scenario) newAdminVia(name string) *adminapi.Client {
-	return adminapi.NewClient(s.getMachine("e").getNode().Reconfigurer.Caller.Transport, []string{name})
+func (s *scenario) newAdminVia(names ...string) *adminapi.Client {
+	return adminapi.NewClient(s.getMachine("e").getNode().Reconfigurer.Caller.Transport, names)
 }
 
 func TestStaleDirectoryDoesNotConfirmDeletionOfRecreatedBucket(t *testing.T) {

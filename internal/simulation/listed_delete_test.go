@@ -1,12 +1,16 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // Only a has the tombstone, and c has never seen the key.
@@ -38,6 +42,35 @@ func TestListingDoesNotExposeTombstoneWithoutQuorum(t *testing.T) {
 				isolation.releaseMessages()
 				require.Zero(s.t, countItemsVia("a", "b"))
 				require.Zero(s.t, countItemsVia("b", "a"), "the key returned without a write")
+			})
+		})
+	}
+}
+
+// c, whose feeds have stopped, lacks more tombstones than one message can hold. They precede testKey.
+func TestListingPassesManyUnsyncedTombstones(t *testing.T) {
+	for name, isolated := range map[string]string{"two current sources": "h", "one current source": "b"} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.putOn("a", "b", "c")
+				defer s.blockSyncs("c", "a", "b").releaseMessages()
+				items := make([]replica.Item, 16_500)
+				for index := range items {
+					items[index].Entry = &object.Entry{Key: fmt.Sprintf("!%05d", index), Version: object.Version{Timestamp: 1}, IsTombstone: true}
+				}
+				for _, name := range []string{"a", "b"} {
+					require.NoError(s.t, s.getReplica(name).Apply(s.getConfig().Version, items...))
+				}
+				defer s.isolateMachines(isolated).releaseMessages()
+				if isolated != "b" { // Reading each key would fail.
+					defer s.network.rejectMessages(matchRequests(wire.MethodReplicate), matchReceiver("c")).releaseMessages()
+				}
+				listed, err := s.newClientVia(time.Minute, "c").listObjects(mainBucket, dispatch.ListOptions{})
+				require.NoError(s.t, err)
+				require.Len(s.t, listed, 1)
+				stored, err := s.getReplica("c").GetEntry(s.getConfig().Version, items[len(items)-1].Entry.Key)
+				require.NoError(s.t, err)
+				require.Equal(s.t, isolated == "b", stored.IsTombstone, "whether the listing wrote the last tombstone back")
 			})
 		})
 	}
