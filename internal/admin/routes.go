@@ -82,6 +82,10 @@ func (s *Service) serveCall(ctx context.Context, call *rpc.Call, envelope *admin
 	if !isKnown {
 		return wire.Reply{}, wire.NewError(wire.CodeInvalid, "unknown admin operation %q", envelope.Operation)
 	}
+	// The node's copy of the directory cannot advance while its disk hangs, so the caller must try another node.
+	if err := s.local.checkDisk(); err != nil && current.accessLevel != forPeers {
+		return wire.Reply{}, err
+	}
 	if !call.Principal.IsPeer {
 		envelope.IsForwarded, envelope.AccessKey = false, call.Principal.AccessKey
 	}

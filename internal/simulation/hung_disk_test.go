@@ -73,3 +73,23 @@ func TestRepairAvoidsNodeWithHungDisk(t *testing.T) {
 		require.NoError(s.t, s.repairBesideHungDisk("d"))
 	})
 }
+
+func TestCommandsAvoidNodeWithHungDisk(t *testing.T) {
+	t.Parallel()
+	runScenario(t, func(s *scenario) {
+		s.restartWithShortDeadTimeout()
+		hung := s.getMachine("a")
+		hung.diskFaults.extraLatency.Store(int64(10_000 * time.Hour))
+		defer func() {
+			hung.diskFaults.extraLatency.Store(0)
+			hung.crashProcess()
+		}()
+		s.putOn("b", "c", "a")
+		time.Sleep(30 * time.Second)
+		_, err := s.newAdminVia("a").GetStatus(s.t.Context(), adminapi.StatusRequest{})
+		require.ErrorContains(s.t, err, "a commit to the disk of node a has not ended")
+		status, err := s.newAdminVia("a", "e").GetStatus(s.t.Context(), adminapi.StatusRequest{})
+		require.NoError(s.t, err)
+		require.NotEqualValues(s.t, "a", status.ObservedBy)
+	})
+}
