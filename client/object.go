@@ -28,12 +28,7 @@ type Version struct {
 }
 
 // String returns a form that sorts in the order of the key's writes.
-func (v Version) String() string {
-	if v.overwrittenWriterID != 0 {
-		return fmt.Sprintf("%s.%016x", v.version, v.overwrittenWriterID)
-	}
-	return v.version.String()
-}
+func (v Version) String() string { return object.FormatWriteVersion(v.version, v.overwrittenWriterID) }
 
 // ObjectInfo describes one version of an object.
 type ObjectInfo struct {

@@ -67,12 +67,14 @@ func putObject(cmd *cobra.Command, session *objectSession, body io.Reader, size 
 	} else if cmd.Flags().Changed("if-match") {
 		condition = wire.Condition{Kind: wire.IfETag, ETag: strings.Trim(options.expectedETag, `"`)}
 	}
-	result, err := session.Write(cmd.Context(), session.bucket, &entry, inline, dispatch.WriteOptions{Condition: condition})
+	result, err := session.Write(cmd.Context(), session.bucket, &entry, inline, dispatch.WriteOptions{Condition: condition, NeedsVersion: true})
 	if err != nil {
 		return err
 	}
 	stored := entry
-	stored.Version, stored.ModifiedAt = result.Version, result.ModifiedAt
-	return printConfirmation(cmd, describeEntry(session.bucket, &stored), "stored %s (%s, ETag %s)",
+	stored.ModifiedAt = result.ModifiedAt
+	info := describeEntry(session.bucket, &stored)
+	info.Version = object.FormatWriteVersion(result.Version, result.OverwrittenWriterID)
+	return printConfirmation(cmd, info, "stored %s (%s, ETag %s)",
 		escapeText(session.bucket+"/"+session.key), formatBytes(stored.Size), stored.GetETag())
 }

@@ -30,6 +30,9 @@ type WriteOptions struct {
 	// BlobSourceKey names another key of the bucket whose blobs the entry shares. If a split separates the two keys, the
 	// write has no effect and fails with CodeMissingChunk (R15), or copies the blobs if it may have had one.
 	BlobSourceKey string
+	// NeedsVersion makes a write that has been overwritten fail with CodeOutcomeUnknown if it may have been stored first. Its
+	// version is then unknown too.
+	NeedsVersion bool
 	// InlineBody is the body to which CreateToken binds the token. Write ignores it.
 	InlineBody []byte
 }
@@ -47,7 +50,7 @@ type WriteResult struct {
 	ModifiedAt    int64
 	ConfigVersion uint64 // Of the config under which the write was served.
 	// OverwrittenWriterID is not 0 if the write was acknowledged as overwritten. Version is then that of another write, after
-	// which this one is ordered.
+	// which this one is ordered. With WriteOptions.NeedsVersion, such a write was never stored.
 	OverwrittenWriterID uint64
 }
 
@@ -80,7 +83,7 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 			deadline = d.computeDeadline(ctx)
 		}
 		switch code := wire.GetCode(err); {
-		case code == wire.CodeOutcomeUnknown && object.IsBlindWriter(token.WriterID):
+		case code == wire.CodeOutcomeUnknown && object.IsBlindWriter(token.WriterID) && !options.NeedsVersion:
 			if probe, probeErr := d.probeKey(ctx, bucket, entry.Key, deadline); probeErr == nil && token.IsOverwritten(&probe.Token, true) {
 				return probe.createResult(&token.Token), nil
 			}
@@ -109,9 +112,10 @@ type issuedToken struct {
 
 // createResult acknowledges the write of overwritten on the evidence of t.
 func (t *issuedToken) createResult(overwritten *wire.Token) WriteResult {
-	result := WriteResult{Version: overwritten.Version, ModifiedAt: overwritten.ModifiedAt, ConfigVersion: t.configVersion,
-		OverwrittenWriterID: overwritten.WriterID}
-	if t.ReadWriterID != 0 { // The write is ordered directly before the one that t has read.
+	// The write is ordered directly before the one that has overwritten it, which is timestamped unless t has read it.
+	result := WriteResult{Version: object.Version{Timestamp: t.ReadVersion.Timestamp}, ModifiedAt: overwritten.ModifiedAt,
+		ConfigVersion: t.configVersion, OverwrittenWriterID: overwritten.WriterID}
+	if object.HasConfirmedBase(t.ReadWriterID) {
 		result.Version = t.ReadVersion
 		result.Version.CASCount--
 	}

@@ -62,6 +62,15 @@ func (v Version) String() string {
 	return fmt.Sprintf("%016x.%016x.%016x", v.Timestamp, v.OperationID, v.CASCount)
 }
 
+// FormatWriteVersion is version.String, except for a write that was acknowledged as overwritten and has no version of its
+// own. That one has an overwrittenWriterID, and sorts between version and its successor.
+func FormatWriteVersion(version Version, overwrittenWriterID uint64) string {
+	if overwrittenWriterID != 0 {
+		return fmt.Sprintf("%s.%016x", version, overwrittenWriterID)
+	}
+	return version.String()
+}
+
 // BlobID names an immutable sequence of chunks within one bucket. The uploader draws it at random.
 type BlobID [16]byte
 

@@ -92,6 +92,7 @@ func (c *client) getObject(bucket, key string, options dispatch.GetOptions) (*co
 	expected := c.cluster.contents.findContent(&found.Entry)
 	if operation.IsCorrupt = expected == nil; expected != nil {
 		operation.Value = expected.value
+		c.checkVersion(expected, found.Entry.Version.String())
 	}
 	c.endOperation(operation, nil)
 	c.cluster.monitor.confirmVersion(bucket, found.ConfigVersion, key, found.Entry.Version, time.Unix(0, operation.Start))
@@ -106,6 +107,13 @@ func (c *client) getObject(bucket, key string, options dispatch.GetOptions) (*co
 		c.cluster.monitor.reportViolation("%s received wrong bytes for range %v of %s/%s, value %x", c.name, options.Range, bucket, key, expected.value)
 	}
 	return expected, err
+}
+
+// checkVersion reports a violation unless the put and all reads of returned agree on its version.
+func (c *client) checkVersion(returned *content, version string) {
+	if returned.version.CompareAndSwap(nil, &version); *returned.version.Load() != version {
+		c.cluster.monitor.reportViolation("value %x of key %s has versions %s and %s", returned.value, returned.key, *returned.version.Load(), version)
+	}
 }
 
 // write describes a put, or a delete if content is nil.
@@ -124,7 +132,7 @@ type write struct {
 }
 
 func (w *write) getOptions() dispatch.WriteOptions {
-	options := dispatch.WriteOptions{Condition: w.getCondition(), ShouldReserve: w.shouldReserve}
+	options := dispatch.WriteOptions{Condition: w.getCondition(), ShouldReserve: w.shouldReserve, NeedsVersion: !w.shouldReserve && w.content != nil}
 	if w.delay > 0 {
 		options.BeforeStore = func() error {
 			time.Sleep(w.delay)
@@ -171,6 +179,9 @@ func (c *client) writeObject(w write) error {
 	result, err := c.dispatcher.Write(ctx, w.bucket, &entry, inline, w.getOptions())
 	if c.endOperation(operation, err); err == nil {
 		c.cluster.monitor.confirmVersion(w.bucket, result.ConfigVersion, w.key, result.Version, time.Unix(0, operation.Start))
+		if w.getOptions().NeedsVersion {
+			c.checkVersion(w.content, object.FormatWriteVersion(result.Version, result.OverwrittenWriterID))
+		}
 		if !entry.IsInline() {
 			c.cluster.monitor.countEvent("chunked put succeeded")
 		}

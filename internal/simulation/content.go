@@ -17,6 +17,7 @@ type content struct {
 	body      []byte
 	md5       [md5.Size]byte
 	partCount uint32
+	version   atomic.Pointer[string] // The first that a put or a read has returned.
 }
 
 func (c *content) getETag() string { return object.FormatETag(c.md5, c.partCount) }

@@ -110,6 +110,7 @@ func TestRacingWritesSucceedWithoutFault(t *testing.T) {
 		modify      func(w *write, index int)
 	}{
 		"S3 puts":            {48, func(*write, int) {}},
+		"native puts":        {48, func(w *write, _ int) { w.shouldReserve = false }},
 		"S3 and native puts": {12, func(w *write, index int) { w.shouldReserve = index%3 != 0 }},
 		"conditional puts": {4, func(w *write, index int) {
 			if w.shouldReserve = index == 0; index > 1 {

@@ -87,7 +87,7 @@ func (n *native) Put(ctx context.Context, bucket, key string, body []byte, condi
 		return entry.MD5, err
 	}
 	entry.Key = key
-	_, err = n.dispatcher.Write(ctx, bucket, &entry, body, dispatch.WriteOptions{Condition: condition})
+	_, err = n.dispatcher.Write(ctx, bucket, &entry, body, dispatch.WriteOptions{Condition: condition, NeedsVersion: true})
 	return entry.MD5, err
 }
 
