@@ -11,9 +11,15 @@ and a source keeps the first body that it receives.
 **Fix, for tokens.** The digest is the SHA-256 of the entry and the inline body, and the coordinator verifies it. That costs one hash of the body in the client and one in the coordinator: native uploads of 6.7 KB ran at 9,900 a second (9,400-10,350) with all of this release's changes to writes, against 10,940 (10,030-10,990).
 Tokens in the records of uploads that were decided before the upgrade stay valid.
 
-**Open, for chunks.** No fix was written; four designs were rejected on paper. Refusing a chunk that differs from the stored one does not help, because each source can receive another body first. A round in which a quorum first promises the
-chunk's hash stops that race, but not a second body after a partial write or after the chunk has expired on two sources. A hash of the blob in
-the entry detects the fork, but two entries can name one blob with two hashes, and a source can hold only one. IDs derived from the content close the hole, but a blob's ID
-is needed before its last chunk has been read, so an entry would need an extent for each chunk, and 10,000 extents end at 10 GB.
+**Fix, for chunks.** A client needs a token for each chunk: a MAC of the chunk's ID and the SHA-256 of its body. A node draws the blob's ID, and only that process
+grants the blob's indexes, each once. That state is one ID per upload, in memory. A node that lacks it starts a new blob, which becomes another extent of the entry. So nothing stored
+changes, and neither a partial write nor an expiry permits a second body. A client can also no longer send a body for another object's chunk to a source that lacks it.
 
-**Tests.** `TestTokenAcceptsOneInlineBody`, `TestDecidedUploadKeepsTokenOfDiskFormat2`, and `TestChunkIDNamesOneBody` as an expected failure.
+Designs that lost: refusing a chunk that differs from the stored one does not help, because each source can receive another body first. A promise of the hash by a quorum
+would have to be kept for good. Two entries could name one blob with two hashes. IDs derived from the content need an extent for each chunk, and 10,000 extents end at 10 GB.
+
+**Cost, for chunks.** A native upload takes one more round trip, starts at most one chunk per round trip, and is hashed once more by the client and by one node. It fails after losing
+its node 10,000 times. S3 uploads are unchanged.
+
+**Tests.** `TestTokenAcceptsOneInlineBody`, `TestDecidedUploadKeepsTokenOfDiskFormat2`, `TestChunkIDNamesOneBody`, `TestUploadStartsNewBlobOnlyAfterLosingItsIssuer` and
+`TestOpenBlobTableGrantsNoIDTwiceAndIsBounded`.

@@ -54,7 +54,7 @@ func classifyRequest(method rpc.Method, header []byte, isPeer bool) (Class, uint
 		return ClassBackground, key
 	case isPeer && wire.IsPeerMethod(method), method == wire.MethodPing: // A late answer to a ping provokes a handshake.
 		return ClassPeer, key
-	case method == wire.MethodPut, method == wire.MethodRenewBlob, isPeer, method == wire.MethodAdmin, method == wire.MethodInspect:
+	case method == wire.MethodPut, method == wire.MethodRenewBlob, method == wire.MethodChunkToken, isPeer, method == wire.MethodAdmin, method == wire.MethodInspect:
 		return ClassContinuation, key
 	}
 	return ClassNew, key

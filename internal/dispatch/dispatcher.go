@@ -107,7 +107,11 @@ func New(options Options) *Dispatcher {
 
 // computeDeadline returns the time at which an operation that starts now ends.
 func (d *Dispatcher) computeDeadline(ctx context.Context) time.Time {
-	deadline := time.Now().Add(d.options.Timeout)
+	return d.computeDeadlineSince(ctx, time.Now())
+}
+
+func (d *Dispatcher) computeDeadlineSince(ctx context.Context, start time.Time) time.Time {
+	deadline := start.Add(d.options.Timeout)
 	if callerDeadline, hasDeadline := ctx.Deadline(); hasDeadline && callerDeadline.Before(deadline) {
 		return callerDeadline
 	}

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -149,6 +150,13 @@ func (c *fakeCluster) serveRequest(sent sentRequest) (wire.Reply, error) {
 		token := &wire.Token{Version: object.Version{Timestamp: c.tokenCount}}
 		if decodeRequest[wire.TokenRequest](sent).Condition.Kind != wire.Unconditional {
 			token.WriterID = c.tokenCount
+		}
+		reply.Message = token
+	case wire.MethodChunkToken:
+		token := &wire.ChunkToken{Chunk: decodeRequest[wire.ChunkTokenRequest](sent).Next}
+		if token.Chunk.Index == 0 {
+			c.tokenCount++
+			binary.BigEndian.PutUint64(token.Chunk.Blob[:], c.tokenCount)
 		}
 		reply.Message = token
 	case wire.MethodPutChunk:

@@ -43,6 +43,8 @@ type call struct {
 	isForwarded bool
 	// preferred has just answered, so it is less likely to be silent than the other candidates. It may be nil.
 	preferred *server
+	// pinned has state that the call needs, and so gets the first attempt unless it is unreachable. It may be nil.
+	pinned *server
 	// servedBy, replySize and replyBuffer, which may hold the reply's body, are set when the call succeeds.
 	servedBy    *server
 	replySize   int

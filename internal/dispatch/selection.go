@@ -62,6 +62,11 @@ func (o *operation) selectCandidate(now time.Time) candidate {
 		s.considerLookupNodes()
 		return s.best
 	}
+	if o.call.pinned != nil && o.attemptCount == 0 {
+		if s.considerServer(o.call.pinned, 0, true); s.best.cost < costUnreachable {
+			return s.best
+		}
+	}
 	mayForward := o.dispatcher.options.LocalAddress == ""
 	if schedule := o.partition.findRoundSchedule(now); schedule != nil && o.attemptCount == 0 {
 		s.upstream = schedule.getUpstream(now)

@@ -3,11 +3,11 @@ package dispatch
 import (
 	"context"
 	"crypto/md5" // S3 defines the ETag as an MD5.
-	"crypto/rand"
 	"fmt"
 	"hash"
 	"io"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,13 +22,29 @@ const (
 )
 
 // UploadBlob stores body as the chunks of a new blob for key, each on a quorum. The blob expires unless an entry refers
-// to it within object.BlobLifetime. An error of body is returned wrapped.
+// to it within object.BlobLifetime. An error of body is returned wrapped. Only a peer may call it.
 func (d *Dispatcher) UploadBlob(ctx context.Context, bucket, key string, body io.Reader) (object.Extent, error) {
-	first, isEnd, err := readChunk(body, -1)
-	if err != nil {
+	extents, err := d.uploadAsChunks(ctx, &blobUpload{dispatcher: d, bucket: bucket, key: key, isPeer: true}, body)
+	if len(extents) == 0 {
 		return object.Extent{}, err
 	}
-	return d.uploadChunks(ctx, bucket, key, first, isEnd, body, -1, nil)
+	return extents[0], nil
+}
+
+// UploadExtents is UploadBlob for any client. It starts a further blob whenever it loses the node that grants the chunk IDs (R6).
+func (d *Dispatcher) UploadExtents(ctx context.Context, bucket, key string, body io.Reader) ([]object.Extent, error) {
+	return d.uploadAsChunks(ctx, &blobUpload{dispatcher: d, bucket: bucket, key: key}, body)
+}
+
+func (d *Dispatcher) uploadAsChunks(ctx context.Context, upload *blobUpload, body io.Reader) ([]object.Extent, error) {
+	first, isEnd, err := readChunk(body, -1)
+	if err == nil {
+		_, err = d.uploadChunks(ctx, upload, first, isEnd, body, -1, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return upload.extents, nil
 }
 
 // UploadBody reads body to its end, and returns an entry with Size, Checksum, MD5 and Extents set, for Write. A small
@@ -42,12 +58,12 @@ func (d *Dispatcher) UploadBody(ctx context.Context, bucket, key string, body io
 	if isEnd && len(first.Bytes) <= object.MaxInlineSize {
 		return DescribeInlineBody(first.Bytes), first.Bytes, nil
 	}
-	digest := md5.New()
-	extent, err := d.uploadChunks(ctx, bucket, key, first, isEnd, body, sizeHint, digest)
+	digest, upload := md5.New(), &blobUpload{dispatcher: d, bucket: bucket, key: key}
+	size, err := d.uploadChunks(ctx, upload, first, isEnd, body, sizeHint, digest)
 	if err != nil {
 		return entry, nil, err
 	}
-	return object.Entry{Size: extent.Size, MD5: [md5.Size]byte(digest.Sum(nil)), Extents: []object.Extent{extent}}, nil, nil
+	return object.Entry{Size: size, MD5: [md5.Size]byte(digest.Sum(nil)), Extents: upload.extents}, nil, nil
 }
 
 // DescribeInlineBody returns an entry with the Size, Checksum and MD5 of body, which has at most object.MaxInlineSize bytes.
@@ -57,23 +73,31 @@ func DescribeInlineBody(body []byte) object.Entry {
 
 // uploadChunks uploads chunk and then the rest of body. It overlaps reading, hashing into digest (which may be nil)
 // and sending.
-func (d *Dispatcher) uploadChunks(ctx context.Context, bucket, key string, chunk ChunkData, isEnd bool, body io.Reader, sizeHint int64, digest hash.Hash) (extent object.Extent, err error) {
-	_, _ = rand.Read(extent.Blob[:]) // It never fails.
-	finishRenewals := d.StartRenewals(ctx, bucket, key, extent.Blob)
-	defer func() { finishRenewals(err) }()
-	ctx, cancel := context.WithCancel(ctx)
+func (d *Dispatcher) uploadChunks(ctx context.Context, upload *blobUpload, chunk ChunkData, isEnd bool, body io.Reader, sizeHint int64, digest hash.Hash) (size int64, err error) {
+	defer func() { upload.finishUpload(err) }()
+	cancelableCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	uploads, uploadCtx := errgroup.WithContext(ctx)
+	uploads, uploadCtx := errgroup.WithContext(cancelableCtx)
 	uploads.SetLimit(uploadConcurrency)
 	var hashing errgroup.Group
 	hashing.SetLimit(1) // One at a time keeps the chunks in order.
 
 	var readErr error
-	for index := uint32(0); len(chunk.Bytes) > 0 && readErr == nil; index++ {
-		current, id := chunk, object.ChunkID{Blob: extent.Blob, Index: index}
-		extent.Size += int64(len(current.Bytes))
-		sent := current.Share()
-		uploads.Go(func() error { return d.PutChunk(uploadCtx, bucket, key, id, sent) })
+	for len(chunk.Bytes) > 0 && readErr == nil {
+		current := chunk
+		token, tokenErr := upload.addChunk(uploadCtx, ctx, current.Bytes, isEnd)
+		if tokenErr != nil {
+			current.Buffer.Release()
+			uploads.Go(func() error { return tokenErr }) // The error of a chunk that has cancelled uploadCtx comes first.
+			break
+		}
+		size += int64(len(current.Bytes))
+		sent, tokenDuration := current.Share(), upload.tokenDuration
+		upload.chunksInFlight.Add(1)
+		uploads.Go(func() error {
+			defer upload.chunksInFlight.Done()
+			return d.putChunkWithToken(uploadCtx, upload.bucket, upload.key, token, tokenDuration, sent)
+		})
 		hashing.Go(func() error {
 			if digest != nil {
 				digest.Write(current.Bytes)
@@ -82,18 +106,18 @@ func (d *Dispatcher) uploadChunks(ctx context.Context, bucket, key string, chunk
 			return nil
 		})
 		switch {
-		case extent.Size > object.MaxObjectSize:
+		case size > object.MaxObjectSize:
 			readErr = wire.NewError(wire.CodeInvalid, "body exceeds the limit of %d bytes", int64(object.MaxObjectSize))
 		case isEnd:
 			chunk = ChunkData{}
 		case uploadCtx.Err() != nil:
 			_ = hashing.Wait() // A hash never fails.
 			if err := uploads.Wait(); err != nil {
-				return object.Extent{}, err
+				return 0, err
 			}
-			return object.Extent{}, wire.NewError(wire.CodeUnavailable, "upload to bucket %q: %v", bucket, ctx.Err())
-		case sizeHint >= extent.Size:
-			chunk, isEnd, readErr = readChunk(body, sizeHint-extent.Size)
+			return 0, wire.NewError(wire.CodeUnavailable, "upload to bucket %q: %v", upload.bucket, ctx.Err())
+		case sizeHint >= size:
+			chunk, isEnd, readErr = readChunk(body, sizeHint-size)
 		default:
 			chunk, isEnd, readErr = readChunk(body, object.ChunkSize)
 		}
@@ -103,16 +127,20 @@ func (d *Dispatcher) uploadChunks(ctx context.Context, bucket, key string, chunk
 	}
 	_ = hashing.Wait() // A hash never fails.
 	if err := uploads.Wait(); readErr == nil {
-		return extent, err
+		return size, err
 	}
-	return object.Extent{}, readErr
+	return 0, readErr
 }
 
 // PutChunk stores a chunk of key on a quorum, and takes over the reference chunk.Buffer. Sends may outlast the call, so nobody
-// may modify chunk.Bytes afterwards.
+// may modify chunk.Bytes afterwards. Only a peer may call it, and never with two bodies for one id.
 func (d *Dispatcher) PutChunk(ctx context.Context, bucket, key string, id object.ChunkID, chunk ChunkData) error {
-	c := createPutChunkCall(&wire.PutChunkRequest{Chunk: id, Checksum: object.ComputeChecksum(chunk.Bytes), Key: key}, chunk.Bytes)
-	c.bucketName, c.deadline, c.buffer = bucket, d.computeDeadline(ctx), chunk.Buffer
+	return d.putChunkWithToken(ctx, bucket, key, wire.ChunkToken{Chunk: id}, 0, chunk)
+}
+
+func (d *Dispatcher) putChunkWithToken(ctx context.Context, bucket, key string, token wire.ChunkToken, tokenDuration time.Duration, chunk ChunkData) error {
+	c := createPutChunkCall(&wire.PutChunkRequest{Chunk: token.Chunk, Checksum: object.ComputeChecksum(chunk.Bytes), Key: key, MAC: token.MAC}, chunk.Bytes)
+	c.bucketName, c.deadline, c.buffer = bucket, d.computeDeadlineSince(ctx, time.Now().Add(-tokenDuration)), chunk.Buffer
 	defer c.buffer.Release()
 	_, err := d.executeUploadStep(ctx, c)
 	return err

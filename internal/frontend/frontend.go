@@ -46,6 +46,7 @@ type Frontend struct {
 	balancer       *hotcache.Balancer
 	refreshLimiter *rate.Limiter
 	slowReports    slowReports
+	openBlobs      openBlobTable
 }
 
 // New returns a Frontend.
@@ -70,6 +71,7 @@ func (f *Frontend) Register(mux *wire.Mux) {
 	wire.Register(mux, wire.MethodGet, resolveTarget(f, f.serveGet))
 	mux.RegisterNonBlocking(wire.MethodGet, f.tryServeGet)
 	wire.Register(mux, wire.MethodGetChunk, resolveTarget(f, f.serveGetChunk))
+	wire.Register(mux, wire.MethodChunkToken, f.serveChunkToken)
 	wire.Register(mux, wire.MethodPutChunk, f.servePutChunk)
 	wire.Register(mux, wire.MethodRenewBlob, f.serveRenewBlob)
 	wire.Register(mux, wire.MethodToken, resolveTarget(f, f.serveToken))

@@ -124,13 +124,14 @@ func TestFrontend(t *testing.T) {
 			request           wire.Message
 			expectedForReader wire.Code
 		}{
-			wire.MethodLookup:   {&wire.LookupRequest{PartitionID: f.config.PartitionID}, wire.CodeOK},
-			wire.MethodGet:      {&wire.GetRequest{Target: forwardable, Key: "key"}, wire.CodeOK},
-			wire.MethodGetChunk: {&wire.GetChunkRequest{Target: forwardable, Key: "key"}, wire.CodeMissingChunk},
-			wire.MethodList:     {&wire.ListRequest{Target: forwardable, Limit: 1}, wire.CodeOK},
-			wire.MethodToken:    {&wire.TokenRequest{Target: forwardable, Key: "key"}, wire.CodeDenied},
-			wire.MethodPut:      {&wire.PutRequest{Target: forwardable, Entry: entry}, wire.CodeDenied},
-			wire.MethodPutChunk: {&wire.PutChunkRequest{Target: forwardable, Key: "key", Checksum: object.ComputeChecksum(chunk)}, wire.CodeDenied},
+			wire.MethodLookup:     {&wire.LookupRequest{PartitionID: f.config.PartitionID}, wire.CodeOK},
+			wire.MethodGet:        {&wire.GetRequest{Target: forwardable, Key: "key"}, wire.CodeOK},
+			wire.MethodGetChunk:   {&wire.GetChunkRequest{Target: forwardable, Key: "key"}, wire.CodeMissingChunk},
+			wire.MethodList:       {&wire.ListRequest{Target: forwardable, Limit: 1}, wire.CodeOK},
+			wire.MethodToken:      {&wire.TokenRequest{Target: forwardable, Key: "key"}, wire.CodeDenied},
+			wire.MethodPut:        {&wire.PutRequest{Target: forwardable, Entry: entry}, wire.CodeDenied},
+			wire.MethodPutChunk:   {&wire.PutChunkRequest{Target: forwardable, Key: "key", Checksum: object.ComputeChecksum(chunk)}, wire.CodeDenied},
+			wire.MethodChunkToken: {&wire.ChunkTokenRequest{Target: forwardable, Key: "key"}, wire.CodeDenied},
 		} {
 			for _, address := range []string{f.source, f.forwarder} {
 				require.Equal(t, test.expectedForReader, sendRequest(t, reader, address, method, test.request, chunk).Code, "method %d", method)

@@ -158,6 +158,11 @@ func (f *Frontend) serveOrForward(ctx context.Context, call *rpc.Call, request w
 	if err != nil {
 		return reply, err
 	}
+	if chunk, isChunk := request.(*wire.PutChunkRequest); isChunk {
+		if err := f.checkChunkToken(call.Principal, chunk, call.Body); err != nil {
+			return reply, err
+		}
+	}
 	execute := func() (err error) {
 		if admitted.isForwarded {
 			reply.Message, err = f.options.Dispatcher.Forward(ctx, admitted.config, request, call.Body)

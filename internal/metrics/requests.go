@@ -43,20 +43,21 @@ var clientMethods = [...]struct {
 	name string
 	kind kind
 }{
-	0:                    {"unknown", kindOther},
-	wire.MethodLookup:    {"lookup", kindOther},
-	wire.MethodGet:       {"get", kindRead},
-	wire.MethodGetChunk:  {"get_chunk", kindRead},
-	wire.MethodPutChunk:  {"put_chunk", kindWrite},
-	wire.MethodToken:     {"token", kindOther},
-	wire.MethodPut:       {"put", kindWrite},
-	wire.MethodList:      {"list", kindRead},
-	wire.MethodInspect:   {"inspect", kindOther},
-	wire.MethodAdmin:     {"admin", kindOther},
-	wire.MethodGetBatch:  {"get_batch", kindRead},
-	wire.MethodPing:      {"ping", kindOther},
-	wire.MethodPrefetch:  {"prefetch", kindOther},
-	wire.MethodRenewBlob: {"renew_blob", kindOther},
+	0:                     {"unknown", kindOther},
+	wire.MethodLookup:     {"lookup", kindOther},
+	wire.MethodGet:        {"get", kindRead},
+	wire.MethodGetChunk:   {"get_chunk", kindRead},
+	wire.MethodPutChunk:   {"put_chunk", kindWrite},
+	wire.MethodToken:      {"token", kindOther},
+	wire.MethodPut:        {"put", kindWrite},
+	wire.MethodList:       {"list", kindRead},
+	wire.MethodInspect:    {"inspect", kindOther},
+	wire.MethodAdmin:      {"admin", kindOther},
+	wire.MethodGetBatch:   {"get_batch", kindRead},
+	wire.MethodPing:       {"ping", kindOther},
+	wire.MethodPrefetch:   {"prefetch", kindOther},
+	wire.MethodRenewBlob:  {"renew_blob", kindOther},
+	wire.MethodChunkToken: {"chunk_token", kindOther},
 }
 
 // latencyBounds run from 50 µs to 13 s.

@@ -71,7 +71,7 @@ func FormatWriteVersion(version Version, overwrittenWriterID uint64) string {
 	return version.String()
 }
 
-// BlobID names an immutable sequence of chunks within one bucket. The uploader draws it at random.
+// BlobID names an immutable sequence of chunks within one bucket. A node draws it at random.
 type BlobID [16]byte
 
 // ChunkID names the bytes of a blob from Index*ChunkSize on. Only a blob's last chunk is shorter than ChunkSize.

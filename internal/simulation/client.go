@@ -214,11 +214,11 @@ func (c *client) uploadContent(ctx context.Context, w write) (entry object.Entry
 	}
 	entry = object.Entry{Size: int64(len(w.content.body)), MD5: w.content.md5}
 	for _, half := range w.content.splitBody() {
-		extent, err := c.dispatcher.UploadBlob(ctx, w.bucket, w.key, bytes.NewReader(half))
+		extents, err := c.dispatcher.UploadExtents(ctx, w.bucket, w.key, bytes.NewReader(half))
 		if err != nil {
 			return entry, nil, err
 		}
-		entry.Extents = append(entry.Extents, extent)
+		entry.Extents = append(entry.Extents, extents...)
 	}
 	return entry, nil, nil
 }

@@ -93,6 +93,7 @@ var methodTypes = map[rpc.Method]methodType{
 	wire.MethodGet:              describeMethod[wire.GetRequest, wire.GetReply]("Get"),
 	wire.MethodGetChunk:         describeMethod[wire.GetChunkRequest, struct{}]("GetChunk"),
 	wire.MethodPutChunk:         describeMethod[wire.PutChunkRequest, struct{}]("PutChunk"),
+	wire.MethodChunkToken:       describeMethod[wire.ChunkTokenRequest, wire.ChunkToken]("ChunkToken"),
 	wire.MethodToken:            describeMethod[wire.TokenRequest, wire.Token]("Token"),
 	wire.MethodPut:              describeMethod[wire.PutRequest, struct{}]("Put"),
 	wire.MethodList:             describeMethod[wire.ListRequest, wire.ListReply]("List"),

@@ -67,7 +67,8 @@ type PutChunkRequest struct {
 	Target
 	Chunk    object.ChunkID
 	Checksum uint32
-	Key      string // Of the object (R15).
+	Key      string   // Of the object (R15).
+	MAC      [16]byte // Of the ChunkToken. A peer needs none.
 }
 
 // ConditionKind selects the test of a conditional write.

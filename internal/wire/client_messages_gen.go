@@ -1177,8 +1177,8 @@ func (z *Progress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PutChunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Target.PartitionID.MarshalMsg(o)
@@ -1195,6 +1195,7 @@ func (z *PutChunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, z.Checksum)
 	o = msgp.AppendString(o, z.Key)
+	o = msgp.AppendBytes(o, (z.MAC)[:])
 	return
 }
 
@@ -1273,6 +1274,14 @@ func (z *PutChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = msgp.ReadExactBytes(bts, (z.MAC)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "MAC")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1287,7 +1296,7 @@ func (z *PutChunkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PutChunkRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Chunk.Msgsize() + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Key)
+	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.Chunk.Msgsize() + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Key) + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
 	return
 }
 

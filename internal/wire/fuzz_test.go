@@ -24,7 +24,7 @@ func newMessages() []Message {
 		new(FetchedEntry), new(InstancePaxosReply), new(InstancePaxosRequest), new(ReplicateChunkRequest),
 		new(ReplicateRequest), new(ScanReply), new(ScanRequest), new(VersionAnswer), new(VersionQuery),
 		new(VersionsReply), new(VersionsRequest), new(Vote), new(Code), new(Hints), new(Status),
-		new(BlobRenewal), new(RenewBlobRequest), new(ReplicateRenewalRequest),
+		new(BlobRenewal), new(RenewBlobRequest), new(ReplicateRenewalRequest), new(ChunkTokenRequest), new(ChunkToken),
 	}
 }
 

@@ -16,7 +16,8 @@ const (
 	MethodGetBatch // Only nodes call it, on behalf of clients. Its header starts with a Target too.
 	MethodPing     // Has no header. Any answer but CodeUnavailable shows that the node is worth waiting for.
 	MethodPrefetch
-	MethodRenewBlob // Its header starts with a Target too.
+	MethodRenewBlob  // Its header starts with a Target too.
+	MethodChunkToken // Its header starts with a Target too.
 )
 
 // Methods for peers, on the path of a client's request or of a config change.

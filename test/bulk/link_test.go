@@ -91,6 +91,10 @@ func (c *cluster) serveZeros(call *rpc.Call) {
 		reply.Message, reply.Body = &wire.GetReply{Entry: entry, BodyChecksum: entry.Checksum}, zeros[:inlineSize]
 	case wire.MethodToken:
 		reply.Message = &wire.Token{Version: object.Version{Timestamp: 1}}
+	case wire.MethodChunkToken:
+		var request wire.ChunkTokenRequest
+		_, err = request.UnmarshalMsg(call.Header)
+		reply.Message = &wire.ChunkToken{Chunk: request.Next}
 	case wire.MethodGetChunk:
 		var request wire.GetChunkRequest
 		_, err = request.UnmarshalMsg(call.Header)

@@ -21,7 +21,7 @@ func uploadZeros(ctx context.Context, client *dispatch.Dispatcher, size int) err
 	for ; size > 0; size -= len(zeros) {
 		chunks = append(chunks, bytes.NewReader(zeros[:min(size, len(zeros))]))
 	}
-	_, err := client.UploadBlob(ctx, bucketName, "key", io.MultiReader(chunks...))
+	_, err := client.UploadExtents(ctx, bucketName, "key", io.MultiReader(chunks...))
 	return err
 }
 
