@@ -1,11 +1,16 @@
-# A recovering node refuses a stale client without a config
+# A recovering node refused a stale client without a config
 
-**Found by** a review. **Open.**
+Found by a review.
 
-**Symptom.** A source with a replaced disk answers a stale client "unknown bucket" and attaches no config, although it holds a newer one.
-It accepts nothing, and the client tries another node.
+**How it showed.** A source with a replaced disk answered a stale client "unknown bucket" and attached no config, although it held a newer one.
+It accepted nothing, and the client tried another node.
 
-**Cause.** Until a config names its new incarnation, the node cannot rule out that its disk was rolled back, so `Coordinator.AdmitClient`
-shows no config. It does not tell a config that it has just received from one that was on the disk.
+**Cause.** Until a config names its new incarnation, the node cannot rule out that its disk was rolled back, so `Coordinator.AdmitClient` showed no config.
+But a rolled-back disk also holds only chosen configs, and a client's cache only advances.
 
-**Test.** `TestRecoveringNodeGivesStaleClientItsConfig` in `internal/simulation`, an expected failure.
+**Fix.** The node redirects with the newer of its own config and the directory's, if that is above the client's. It answers "unknown bucket" only if it knows none.
+The simulation no longer omits redirects without a config from its history.
+
+**Cost.** None.
+
+**Test.** `TestRecoveringNodeGivesStaleClientItsConfig`.

@@ -16,7 +16,7 @@ A review of the history up to `2fac5f8` listed 18 tests and checkers that were w
 | B10 | Availability in `test/promises` | **Added:** an error that no fault justifies is a violation, also in a download or a listing. `TestMovesAndSplitsFailNoRequest` allows no failed request or command without faults. Under faults there is still no minimum success rate. |
 | B11 | `TestOneCopyAcceptsNoWrite` | **Restored.** |
 | B12 | `hangTimeout` under `-race` | **Not done,** for lack of time to measure the slowest run. It is 3 minutes without `-race`. |
-| B13 | Redirects without a config | See [its bug](bug-recovering-node-refuses-without-config.md). |
+| B13 | Redirects without a config | Restored: the simulation records every redirect. See [its bug](bug-recovering-node-refuses-without-config.md). |
 | B14 | Revocation, and bucket cycles | **Replaced.** Every put with a revoked key must be refused, and none is in flight during the reboot. Cycles pause for the health check, but resume before the disk is lost. |
 | B15 | `min_success_rate` of overloads, and "not tested" | **Not done.** The share that succeeds depends on the machine, so a bound needs a threshold relative to the measured capacity. |
 | B16 | Mixed versions in the rolling upgrade | **Not possible:** no release has the current wire version. `test/upgrade` covers their disks. |

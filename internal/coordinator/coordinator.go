@@ -62,8 +62,14 @@ func (c *Coordinator) AdmitClient(ctx context.Context, target wire.Target) (*rou
 	case config.Status == routing.StatusDeleted:
 		return nil, checkStatus(config)
 	case source != nil && source.Incarnation != c.Replicas.GetIncarnation():
-		// The disk may have been rolled back, so the node answers as one with an empty disk does, and shows no config.
-		return nil, wire.NewError(wire.CodeUnknownBucket, "node %s is recovering and has no current config of the bucket", c.Caller.NodeID)
+		// The disk may have been rolled back, so its config may be outdated. Any chosen config advances a client that is behind it.
+		if known := c.GetKnownConfig(target.PartitionID); known.GetVersion() > config.Version {
+			config = known
+		}
+		if config.Version > target.ConfigVersion {
+			return nil, &wire.Status{Code: wire.CodeRedirect, Config: config}
+		}
+		return nil, wire.NewError(wire.CodeUnknownBucket, "node %s is recovering and knows no config above version %d", c.Caller.NodeID, target.ConfigVersion)
 	case source == nil || !source.ServesClients() || local == nil:
 		return nil, &wire.Status{Code: wire.CodeRedirect, Config: config}
 	}

@@ -51,8 +51,7 @@ func (c *client) recordAttempt(attempt dispatch.Attempt) {
 		replyPartitionID = status.Config.PartitionID
 		monitor.observeConfig(status.Config)
 	}
-	// A recovering source may redirect without a config, which the history's checker cannot tell from a violation.
-	isStored, isRedirected := attempt.Method == wire.MethodPut && status.Code == wire.CodeOK, status.Code == wire.CodeRedirect && status.Config != nil
+	isStored, isRedirected := attempt.Method == wire.MethodPut && status.Code == wire.CodeOK, status.Code == wire.CodeRedirect
 	if isStored || isRedirected && (attempt.Method == wire.MethodPut || attempt.Method == wire.MethodToken) {
 		monitor.updateHistory(func(recorded *history.History) {
 			recorded.Attempts = append(recorded.Attempts, history.Attempt{PartitionID: attempt.PartitionID, Address: attempt.Address, Key: attempt.Key, ReplyPartitionID: replyPartitionID,

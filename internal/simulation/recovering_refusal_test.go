@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -23,9 +22,11 @@ func TestRecoveringNodeGivesStaleClientItsConfig(t *testing.T) {
 			return s.getReplica("a") != nil && s.getReplica("a").GetConfig().Version == newest.Version
 		})
 		err = s.readWithKey(accessKey, "a", stale)
-		require.Contains(s.t, []wire.Code{wire.CodeUnknownBucket, wire.CodeRedirect}, wire.GetCode(err), "%v", err)
-		knownbug.ExpectFailure(s.t, "A recovering node refuses a stale client without a config", func(t require.TestingT) {
-			require.Equal(t, newest.Version, wire.GetStatus(err).Config.GetVersion(), "%v", err)
-		})
+		require.Equal(s.t, wire.CodeRedirect, wire.GetCode(err), "%v", err)
+		require.Equal(s.t, newest.Version, wire.GetStatus(err).Config.GetVersion(), "%v", err)
+		require.Equal(s.t, wire.CodeUnknownBucket, wire.GetCode(s.readWithKey(accessKey, "a", newest)))
+		err = s.readWithKey(s.createKey("other", adminapi.RightRead).AccessKey, "a", stale)
+		require.Equal(s.t, wire.CodeDenied, wire.GetCode(err), "%v", err)
+		require.Nil(s.t, wire.GetStatus(err).Config)
 	})
 }
