@@ -13,6 +13,7 @@ its version is that of its token in one case, and a position before the later wr
 return no version, and are unchanged. The command line formats the version as the Go client does. A put that a timestamped entry has overwritten sorts
 directly before that entry.
 
-**Cost.** An overwritten put fails with `ErrOutcomeUnknown` if a restart or a config change has erased the result of its instance.
+**Cost.** An overwritten put fails with `ErrOutcomeUnknown` if one of its attempts may have been stored, and a restart, a config change or tens of thousands of
+later writes on its nodes have erased the result of its instance.
 
 **Tests.** `TestOverwrittenPutReturnsNoVersionOfAnotherWrite`. Every simulation now checks that a put and the reads of its body agree on the version.

@@ -66,7 +66,9 @@ func (c *Coordinator) AdmitClient(ctx context.Context, target wire.Target) (*rou
 		if known := c.GetKnownConfig(target.PartitionID); known.GetVersion() > config.Version {
 			config = known
 		}
-		if config.Version > target.ConfigVersion {
+		if config.Status == routing.StatusDeleted {
+			return nil, checkStatus(config)
+		} else if config.Version > target.ConfigVersion {
 			return nil, &wire.Status{Code: wire.CodeRedirect, Config: config}
 		}
 		return nil, wire.NewError(wire.CodeUnknownBucket, "node %s is recovering and knows no config above version %d", c.Caller.NodeID, target.ConfigVersion)

@@ -57,7 +57,7 @@ type WriteResult struct {
 // Write stores entry, whose body is inline or its already uploaded extents, or a tombstone (R5, R7). entry must have
 // its Key, Size and Checksum set; its Version, ModifiedAt and WriterID are ignored.
 func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Entry, inline []byte, options WriteOptions) (WriteResult, error) {
-	deadline := d.computeDeadline(ctx)
+	start, deadline := time.Now(), d.computeDeadline(ctx)
 	options.InlineBody = inline
 	var first wire.Token
 	for conflictCount := 0; ; conflictCount++ {
@@ -78,6 +78,9 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 		// Only these codes prove that the token can never take effect, so nothing else may lead to a new one. putEntry
 		// returns CodeSuperseded only if none of its attempts can have been executed.
 		result, err := d.putEntry(ctx, bucket, &wire.PutRequest{Token: token.Token, Entry: *entry}, inline, &token, deadline)
+		if token.putDeadline.After(deadline) && time.Since(start) < maxPacedDuration {
+			deadline = token.putDeadline
+		}
 		if wire.GetCode(err) == wire.CodeOutcomeUnknown && d.checkSharedBlobs(bucket, entry, options) != nil {
 			result, err = d.repeatWithCopiedBlobs(ctx, bucket, token.Token, entry, options, err)
 			deadline = d.computeDeadline(ctx)
@@ -108,6 +111,8 @@ type issuedToken struct {
 	wire.Token
 	configVersion uint64
 	issuer        *server
+	// putDeadline is the deadline with which the token's put ended. A slow link or a write limit extends it.
+	putDeadline time.Time
 }
 
 // createResult acknowledges the write of overwritten on the evidence of t.
@@ -194,7 +199,7 @@ func (d *Dispatcher) putEntry(ctx context.Context, bucket string, request *wire.
 		execute = d.executeUploadStep
 	}
 	configVersion, err := execute(ctx, c)
-	if err != nil {
+	if issued.putDeadline = c.deadline; err != nil {
 		return WriteResult{}, err
 	}
 	return WriteResult{Version: request.Token.Version, ModifiedAt: request.Token.ModifiedAt, ConfigVersion: configVersion}, nil
