@@ -30,6 +30,9 @@ type WriteOptions struct {
 	// BlobSourceKey names another key of the bucket whose blobs the entry shares. If a split separates the two keys, the
 	// write has no effect and fails with CodeMissingChunk (R15), or copies the blobs if it may have had one.
 	BlobSourceKey string
+	// NeedsVersion makes a write that has been overwritten fail with CodeOutcomeUnknown if it may have been stored first. Its
+	// version is then unknown too.
+	NeedsVersion bool
 	// InlineBody is the body to which CreateToken binds the token. Write ignores it.
 	InlineBody []byte
 }
@@ -47,14 +50,14 @@ type WriteResult struct {
 	ModifiedAt    int64
 	ConfigVersion uint64 // Of the config under which the write was served.
 	// OverwrittenWriterID is not 0 if the write was acknowledged as overwritten. Version is then that of another write, after
-	// which this one is ordered.
+	// which this one is ordered. With WriteOptions.NeedsVersion, such a write was never stored.
 	OverwrittenWriterID uint64
 }
 
 // Write stores entry, whose body is inline or its already uploaded extents, or a tombstone (R5, R7). entry must have
 // its Key, Size and Checksum set; its Version, ModifiedAt and WriterID are ignored.
 func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Entry, inline []byte, options WriteOptions) (WriteResult, error) {
-	deadline := d.computeDeadline(ctx)
+	start, deadline := time.Now(), d.computeDeadline(ctx)
 	options.InlineBody = inline
 	var first wire.Token
 	for conflictCount := 0; ; conflictCount++ {
@@ -75,12 +78,15 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 		// Only these codes prove that the token can never take effect, so nothing else may lead to a new one. putEntry
 		// returns CodeSuperseded only if none of its attempts can have been executed.
 		result, err := d.putEntry(ctx, bucket, &wire.PutRequest{Token: token.Token, Entry: *entry}, inline, &token, deadline)
+		if token.putDeadline.After(deadline) && time.Since(start) < maxPacedDuration {
+			deadline = token.putDeadline
+		}
 		if wire.GetCode(err) == wire.CodeOutcomeUnknown && d.checkSharedBlobs(bucket, entry, options) != nil {
 			result, err = d.repeatWithCopiedBlobs(ctx, bucket, token.Token, entry, options, err)
 			deadline = d.computeDeadline(ctx)
 		}
 		switch code := wire.GetCode(err); {
-		case code == wire.CodeOutcomeUnknown && object.IsBlindWriter(token.WriterID):
+		case code == wire.CodeOutcomeUnknown && object.IsBlindWriter(token.WriterID) && !options.NeedsVersion:
 			if probe, probeErr := d.probeKey(ctx, bucket, entry.Key, deadline); probeErr == nil && token.IsOverwritten(&probe.Token, true) {
 				return probe.createResult(&token.Token), nil
 			}
@@ -105,13 +111,16 @@ type issuedToken struct {
 	wire.Token
 	configVersion uint64
 	issuer        *server
+	// putDeadline is the deadline with which the token's put ended. A slow link or a write limit extends it.
+	putDeadline time.Time
 }
 
 // createResult acknowledges the write of overwritten on the evidence of t.
 func (t *issuedToken) createResult(overwritten *wire.Token) WriteResult {
-	result := WriteResult{Version: overwritten.Version, ModifiedAt: overwritten.ModifiedAt, ConfigVersion: t.configVersion,
-		OverwrittenWriterID: overwritten.WriterID}
-	if t.ReadWriterID != 0 { // The write is ordered directly before the one that t has read.
+	// The write is ordered directly before the one that has overwritten it, which is timestamped unless t has read it.
+	result := WriteResult{Version: object.Version{Timestamp: t.ReadVersion.Timestamp}, ModifiedAt: overwritten.ModifiedAt,
+		ConfigVersion: t.configVersion, OverwrittenWriterID: overwritten.WriterID}
+	if object.HasConfirmedBase(t.ReadWriterID) {
 		result.Version = t.ReadVersion
 		result.Version.CASCount--
 	}
@@ -190,7 +199,7 @@ func (d *Dispatcher) putEntry(ctx context.Context, bucket string, request *wire.
 		execute = d.executeUploadStep
 	}
 	configVersion, err := execute(ctx, c)
-	if err != nil {
+	if issued.putDeadline = c.deadline; err != nil {
 		return WriteResult{}, err
 	}
 	return WriteResult{Version: request.Token.Version, ModifiedAt: request.Token.ModifiedAt, ConfigVersion: configVersion}, nil
