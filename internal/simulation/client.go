@@ -51,8 +51,7 @@ func (c *client) recordAttempt(attempt dispatch.Attempt) {
 		replyPartitionID = status.Config.PartitionID
 		monitor.observeConfig(status.Config)
 	}
-	// A recovering source may redirect without a config, which the history's checker cannot tell from a violation.
-	isStored, isRedirected := attempt.Method == wire.MethodPut && status.Code == wire.CodeOK, status.Code == wire.CodeRedirect && status.Config != nil
+	isStored, isRedirected := attempt.Method == wire.MethodPut && status.Code == wire.CodeOK, status.Code == wire.CodeRedirect
 	if isStored || isRedirected && (attempt.Method == wire.MethodPut || attempt.Method == wire.MethodToken) {
 		monitor.updateHistory(func(recorded *history.History) {
 			recorded.Attempts = append(recorded.Attempts, history.Attempt{PartitionID: attempt.PartitionID, Address: attempt.Address, Key: attempt.Key, ReplyPartitionID: replyPartitionID,
@@ -92,6 +91,7 @@ func (c *client) getObject(bucket, key string, options dispatch.GetOptions) (*co
 	expected := c.cluster.contents.findContent(&found.Entry)
 	if operation.IsCorrupt = expected == nil; expected != nil {
 		operation.Value = expected.value
+		c.checkVersion(expected, found.Entry.Version.String())
 	}
 	c.endOperation(operation, nil)
 	c.cluster.monitor.confirmVersion(bucket, found.ConfigVersion, key, found.Entry.Version, time.Unix(0, operation.Start))
@@ -106,6 +106,13 @@ func (c *client) getObject(bucket, key string, options dispatch.GetOptions) (*co
 		c.cluster.monitor.reportViolation("%s received wrong bytes for range %v of %s/%s, value %x", c.name, options.Range, bucket, key, expected.value)
 	}
 	return expected, err
+}
+
+// checkVersion reports a violation unless the put and all reads of returned agree on its version.
+func (c *client) checkVersion(returned *content, version string) {
+	if returned.version.CompareAndSwap(nil, &version); *returned.version.Load() != version {
+		c.cluster.monitor.reportViolation("value %x of key %s has versions %s and %s", returned.value, returned.key, *returned.version.Load(), version)
+	}
 }
 
 // write describes a put, or a delete if content is nil.
@@ -124,7 +131,7 @@ type write struct {
 }
 
 func (w *write) getOptions() dispatch.WriteOptions {
-	options := dispatch.WriteOptions{Condition: w.getCondition(), ShouldReserve: w.shouldReserve}
+	options := dispatch.WriteOptions{Condition: w.getCondition(), ShouldReserve: w.shouldReserve, NeedsVersion: !w.shouldReserve && w.content != nil}
 	if w.delay > 0 {
 		options.BeforeStore = func() error {
 			time.Sleep(w.delay)
@@ -171,6 +178,9 @@ func (c *client) writeObject(w write) error {
 	result, err := c.dispatcher.Write(ctx, w.bucket, &entry, inline, w.getOptions())
 	if c.endOperation(operation, err); err == nil {
 		c.cluster.monitor.confirmVersion(w.bucket, result.ConfigVersion, w.key, result.Version, time.Unix(0, operation.Start))
+		if w.getOptions().NeedsVersion {
+			c.checkVersion(w.content, object.FormatWriteVersion(result.Version, result.OverwrittenWriterID))
+		}
 		if !entry.IsInline() {
 			c.cluster.monitor.countEvent("chunked put succeeded")
 		}
@@ -203,11 +213,11 @@ func (c *client) uploadContent(ctx context.Context, w write) (entry object.Entry
 	}
 	entry = object.Entry{Size: int64(len(w.content.body)), MD5: w.content.md5}
 	for _, half := range w.content.splitBody() {
-		extent, err := c.dispatcher.UploadBlob(ctx, w.bucket, w.key, bytes.NewReader(half))
+		extents, err := c.dispatcher.UploadExtents(ctx, w.bucket, w.key, bytes.NewReader(half))
 		if err != nil {
 			return entry, nil, err
 		}
-		entry.Extents = append(entry.Extents, extent)
+		entry.Extents = append(entry.Extents, extents...)
 	}
 	return entry, nil, nil
 }
