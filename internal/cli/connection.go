@@ -11,6 +11,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/clusterfile"
 	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/server"
 )
 
 // getClusterPath returns the path of the cluster file, and whether --cluster or the environment named it.
@@ -29,11 +30,19 @@ func loadClusterFile(cmd *cobra.Command) (*clusterfile.File, error) {
 	return file, err
 }
 
-// openPool returns a transport with the credential of the cluster file, and that file. The caller closes the pool.
+// openPool returns a transport with the credential of the cluster file or with --secret-file, and the cluster file. The
+// caller closes the pool.
 func openPool(cmd *cobra.Command) (*rpc.Pool, *clusterfile.File, error) {
 	file, err := loadClusterFile(cmd)
 	if err != nil {
 		return nil, nil, err
+	}
+	if secretPath, _ := cmd.Flags().GetString("secret-file"); secretPath != "" {
+		secret, err := server.ReadSecretFile(secretPath)
+		if err != nil {
+			return nil, nil, err
+		}
+		return rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewPeerCredentials(secret), IsPlaintext: file.IsPlaintext, Dial: rpc.DialPriorityTCP}), file, nil
 	}
 	pool, err := newPool(file)
 	return pool, file, err
@@ -53,7 +62,7 @@ type adminAction func(cmd *cobra.Command, admin *adminapi.Client, arguments []st
 
 // newAdminCommand returns a command that connects to the cluster and runs action.
 func newAdminCommand(usage, summary string, action adminAction) *cobra.Command {
-	return newCommand(usage, summary, func(cmd *cobra.Command, arguments []string) error {
+	cmd := newCommand(usage, summary, func(cmd *cobra.Command, arguments []string) error {
 		pool, file, err := openPool(cmd)
 		if err != nil {
 			return err
@@ -61,4 +70,10 @@ func newAdminCommand(usage, summary string, action adminAction) *cobra.Command {
 		defer pool.Close()
 		return action(cmd, adminapi.NewClient(pool, file.ListAddresses()), arguments)
 	})
+	addSecretFileFlag(cmd)
+	return cmd
+}
+
+func addSecretFileFlag(cmd *cobra.Command) {
+	cmd.Flags().String("secret-file", "", "authenticate with the cluster secret in `file`, for a node that can confirm no access key")
 }

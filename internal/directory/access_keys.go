@@ -113,9 +113,24 @@ func (d *Directory) LookupAccessKey(ctx context.Context, id string) (*AccessKey,
 	return key, nil
 }
 
-// LookupOperatorKey is LookupAccessKey, but relies on this node's copy if no other node answers promptly. It serves the
-// handshakes and the commands by which an operator inspects an isolated node.
+// LookupOperatorKey is LookupHandshakeKey for the commands by which an operator inspects an isolated node. It returns
+// CodeUnavailable for an unconfirmed key if a restore may have undone its revocation.
 func (d *Directory) LookupOperatorKey(ctx context.Context, id string) (*AccessKey, error) {
+	key, err := d.LookupHandshakeKey(ctx, id)
+	if key == nil || d.HasRefreshedInIncarnation() {
+		return key, err
+	}
+	key, isConfirmed := d.GetAccessKey(id)
+	if !isConfirmed {
+		return nil, wire.NewError(wire.CodeUnavailable, "the disk of node %s may have been restored, and no other node confirms access key %s; "+
+			"start another node, or pass the cluster secret with --secret-file", d.options.Caller.NodeID, id)
+	}
+	return key, nil
+}
+
+// LookupHandshakeKey is LookupAccessKey, but relies on this node's copy if no other node answers promptly. It only
+// identifies a caller, and grants no right.
+func (d *Directory) LookupHandshakeKey(ctx context.Context, id string) (*AccessKey, error) {
 	if key, err := d.AccessKeys.Lookup(ctx, id); key == nil {
 		return nil, err
 	}

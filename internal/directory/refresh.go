@@ -29,7 +29,7 @@ func (d *Directory) Refresh(ctx context.Context) error {
 	if err == nil {
 		d.refreshedThrough = ticket
 		d.keys.followedAt.Store(&startedAt)
-		d.keys.hasRefreshed.Store(true)
+		d.recordRefresh()
 	}
 	return err
 }

@@ -86,7 +86,9 @@ func (n *Node) IsRegistered() bool {
 
 // LookupAccessSecret implements that option of an rpc.Server. It may block for a read of the directory.
 func (n *Node) LookupAccessSecret(accessKey string) (secret string, isFound bool, err error) {
-	key, err := n.LookupAccessKey(accessKey)
+	ctx, cancel := context.WithTimeout(n.ctx, keyLookupTimeout)
+	defer cancel()
+	key, err := n.Directory.LookupHandshakeKey(ctx, accessKey)
 	if key == nil {
 		return "", false, err
 	}

@@ -87,7 +87,6 @@ type Node struct {
 
 	identity         *wire.Identity
 	isClusterIDSaved atomic.Bool
-	wasRegistered    bool // At the start.
 	isReady          atomic.Bool
 	isServing        atomic.Bool
 	addresses        *addressbook.Book
@@ -167,7 +166,6 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	if err != nil {
 		return nil, err
 	}
-	n.wasRegistered = n.IsRegistered()
 	n.repairer.Store(replication.NewRepairer(n.Puller, n.advanceConfig))
 	n.Reconfigurer = reconfig.New(reconfig.Options{Address: options.Address, Zone: options.Zone, Caller: caller, Replicas: n.Replicas, Coordinator: quorums,
 		Puller: n.Puller, Directory: n.Directory, Clock: options.Clock, Logger: options.Logger,

@@ -2,6 +2,7 @@ package reconfig
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
@@ -22,6 +23,7 @@ const directoryCheckDelay = 25 * time.Millisecond
 type resumption struct {
 	*Reconfigurer
 	startedAt            time.Time
+	timedOutAt           atomic.Pointer[time.Time]             // Of the last installRecordedConfig that got no answer.
 	checks, systemChecks *workqueue.Queue[routing.PartitionID] // The checks of other buckets may wait for the system bucket.
 }
 
@@ -61,8 +63,8 @@ func (s *resumption) resumeSource(ctx context.Context, partitionID routing.Parti
 }
 
 // confirmConfig reports whether the other sources or the directory confirm config. A silent source does not delay the directory's answer.
-func (s *resumption) confirmConfig(ctx context.Context, local *replica.Replica, config *routing.Config) bool {
-	ctx, cancel := context.WithCancel(ctx)
+func (s *resumption) confirmConfig(parent context.Context, local *replica.Replica, config *routing.Config) bool {
+	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	isConfirmedByPeers, probeDone := false, make(chan struct{})
 	go func() {
@@ -79,7 +81,9 @@ func (s *resumption) confirmConfig(ctx context.Context, local *replica.Replica, 
 	if isConfirmedByDirectory {
 		cancel()
 	}
-	<-probeDone
+	if <-probeDone; isConfirmedByPeers && !isConfirmedByDirectory {
+		s.installRecordedConfig(parent, config)
+	}
 	return isConfirmedByPeers || isConfirmedByDirectory
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -135,39 +136,73 @@ func TestIsolatedRestoredNodeRefusesRevokedKeyForCommands(t *testing.T) {
 	})
 }
 
-// The node registers its new incarnation without the directory's feed, which names its buckets.
+// The only feed that a reaches is that of f, which has its new registration but has missed the creation of a bucket.
 func TestRestartDuringCopyOfDirectoryIsNotReady(t *testing.T) {
 	runScenario(t, func(s *scenario) {
+		missed := s.network.rejectMessages(matchRequests(wire.MethodReplicate, wire.MethodInstancePaxos), matchReceiver("f"))
+		config, err := s.createBucket("e", "second", []string{"a", "b", "c"})
+		require.NoError(s.t, err)
+		missed.releaseMessages()
 		host := s.getMachine("a")
 		host.wipeDisk()
-		s.blockDirectoryFeed("a")
+		s.network.rejectMessages(matchRequests(wire.MethodFeed), matchSender("a"), matchReceiver("g", "h"))
 		s.startMachines("a")
 		s.waitForCondition("a has registered", host.getNode().IsRegistered)
-		time.Sleep(time.Second)
+		time.Sleep(observationTime)
 		host.crashProcess()
 		s.startMachines("a")
 		time.Sleep(observationTime)
+		require.Nil(s.t, host.getNode().Replicas.GetReplica(config.PartitionID))
 		require.ErrorContains(s.t, host.getNode().CheckReadiness(), "copying the directory")
 		s.removeFaults()
 		s.waitForCheck(host.getNode().CheckReadiness)
-		require.True(s.t, s.getReplica("a").IsVoter())
+		require.True(s.t, host.getNode().Replicas.GetReplica(config.PartitionID).IsVoter())
 	})
 }
 
-// returnToOutdatedDisk runs a on a copy of its disk, as on another machine, and has a and c acknowledge a write while b is down.
-// It then stops a and c, starts b, and gives a its first disk and mark again. Only the directory knows the later configs.
-func (s *scenario) returnToOutdatedDisk() {
+// returnToOutdatedDisk runs a on a copy of its disk, as on another machine, where a and c acknowledge a write. b keeps
+// running but is isolated meanwhile. It then stops a and c, and gives a its first disk and mark again.
+func (s *scenario) returnToOutdatedDisk() (acknowledged *content) {
 	s.putOn("a", "b", "c")
+	isolation := s.isolateMachines("b")
+	s.blockDirectoryFeed("a", "b")
 	host := s.getMachine("a")
-	s.crashMachines("a", "b")
+	host.crashProcess()
 	disk, mark := host.takeSnapshot(), host.mark
 	host.cutPower()
 	s.startMachines("a")
 	require.NoError(s.t, s.confirmDisk("a"))
 	s.waitForVoter("a")
-	s.putOn("a", "c")
+	acknowledged = s.putOn("a", "c")
 	time.Sleep(2 * observationTime) // The sources record the config.
 	s.crashMachines("a", "c")
 	host.restoreDisk(disk)
 	host.mark = mark
+	isolation.releaseMessages()
+	return acknowledged
+}
+
+func TestOutdatedDiskAsksDirectoryAlthoughAnotherSourceVotes(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		acknowledged := s.returnToOutdatedDisk()
+		s.startMachines("a")
+		time.Sleep(observationTime)
+		s.requireReadRefused("a", "b")
+		s.healCluster()
+		s.requireRead(acknowledged)
+	})
+}
+
+// a and b are in the states that a crash of a would have left, after which they must serve without c and the directory.
+func TestOutdatedDiskDoesNotVoteWhileDirectoryIsUnreachable(t *testing.T) {
+	var isVoter bool
+	runScenario(t, func(s *scenario) {
+		s.returnToOutdatedDisk()
+		s.cutOffFromDirectory("a")
+		s.startMachines("a")
+		time.Sleep(observationTime)
+		isVoter = s.getReplica("a").IsVoter()
+		s.getMachine("a").cutPower()
+	})
+	knownbug.ExpectFailure(t, "An outdated disk can vote after its node ran elsewhere", func(t require.TestingT) { require.False(t, isVoter) })
 }

@@ -1,0 +1,39 @@
+package directory
+
+import (
+	"bytes"
+
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// refreshedKey is the record of the last incarnation under which a Refresh has succeeded.
+const refreshedKey = "refreshed-incarnation"
+
+// HasRefreshedInIncarnation is HasRefreshed, but also counts the earlier processes of this incarnation. Until then the copy
+// may be an empty or a restored one, and lack buckets and revocations that the node has acknowledged.
+func (d *Directory) HasRefreshedInIncarnation() bool {
+	if d.HasRefreshed() {
+		return true
+	}
+	var isRecorded bool
+	err := d.options.Store.ScanRecords(refreshedKey, func(_ string, value []byte) error {
+		isRecorded = bytes.Equal(value, wire.Encode(d.options.Replicas.GetIncarnation()))
+		return nil
+	})
+	return err == nil && isRecorded
+}
+
+// recordRefresh follows each Refresh that has succeeded.
+func (d *Directory) recordRefresh() {
+	if !d.HasRefreshedInIncarnation() {
+		err := d.options.Store.Update(func(transaction *storage.Transaction) error {
+			transaction.PutRecord(refreshedKey, wire.Encode(d.options.Replicas.GetIncarnation()))
+			return nil
+		})
+		if err != nil {
+			d.options.Logger.Warn("the refresh of the directory was not recorded", "error", err)
+		}
+	}
+	d.keys.hasRefreshed.Store(true)
+}
