@@ -61,7 +61,7 @@ func printMoves(cmd *cobra.Command, started *adminapi.Change, schedule string) e
 	for _, config := range started.Partitions {
 		result.Partitions = append(result.Partitions, partitionMove{config.Start, config.End, config.Move})
 	}
-	return printResult(cmd, result, func(w io.Writer) {
+	return printChange(cmd, result, func(w io.Writer) {
 		for _, config := range started.Partitions {
 			description := describeMove(config.Move)
 			if config.Move.State == adminapi.MoveRunning {
@@ -101,7 +101,7 @@ func abortMove(cmd *cobra.Command, admin *adminapi.Client, arguments []string) e
 	if err != nil {
 		return err
 	}
-	return printResult(cmd, aborted, func(w io.Writer) {
+	return printChange(cmd, aborted, func(w io.Writer) {
 		if len(aborted.Partitions) == 0 {
 			fmt.Fprintf(w, "cancelled the requested splits of bucket %s\n", aborted.Name)
 		}

@@ -26,7 +26,7 @@ func newForceRecoverCommand() *cobra.Command {
 					return err
 				}
 			}
-			err = printResult(cmd, reply, func(w io.Writer) { printRecoveries(w, reply.Partitions) })
+			err = selectPrinter(reply.IsStarted)(cmd, reply, func(w io.Writer) { printRecoveries(w, reply.Partitions) })
 			if !reply.IsStarted {
 				return errors.New("nothing was changed; repeat the command with --yes to accept the loss")
 			}

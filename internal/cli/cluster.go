@@ -97,7 +97,7 @@ func newRebalanceCommand() *cobra.Command {
 		case request.ShouldCancel:
 			return printConfirmation(cmd, map[string]any{"cancelled": true}, "cancelled the rebalance")
 		}
-		if err := printResult(cmd, plan, func(w io.Writer) { printPlan(w, plan, &request) }); err != nil {
+		if err := selectPrinter(!request.IsDryRun)(cmd, plan, func(w io.Writer) { printPlan(w, plan, &request) }); err != nil {
 			return err
 		}
 		if request.IsDryRun || shouldNotWait {

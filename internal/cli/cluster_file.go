@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -78,7 +77,7 @@ func recoverKey(cmd *cobra.Command, addresses []string, options *initOptions) er
 	file := &clusterfile.File{AccessKey: key.AccessKey, SecretKey: key.SecretKey, CACertificate: secret.GetCACertificate(), IsPlaintext: options.isPlaintext}
 	server.SetNodes(file, nodes)
 	if err := file.Save(path); err != nil {
-		return fmt.Errorf("access key %s was created, but not saved: %w", key.AccessKey, err)
+		return revokeUndeliveredKey(cmd, admin, key, err)
 	}
 	return printConfirmation(cmd, map[string]any{"cluster_file": path, "access_key": key.AccessKey},
 		"wrote the new admin key %s to %s; revoke the lost one with `reelstore key revoke`", key.AccessKey, path)

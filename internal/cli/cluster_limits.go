@@ -15,7 +15,7 @@ func newLimitsCommand() *cobra.Command {
 	var values adminapi.Limits
 	var shouldSplit, shouldMove bool
 	cmd := newAdminCommand("limits", "Show or change the limits on moves and automatic splits, also while they run", func(cmd *cobra.Command, admin *adminapi.Client, _ []string) error {
-		limits, err := admin.UpdateLimits(cmd.Context(), adminapi.LimitsRequest{
+		request := adminapi.LimitsRequest{
 			MovesPerNode:         getIfChanged(cmd, "moves-per-node", values.MovesPerNode),
 			BytesPerSecond:       getIfChanged(cmd, "bandwidth", values.BytesPerSecond),
 			AreSplitsDisabled:    getIfChanged(cmd, "auto-split", !shouldSplit),
@@ -23,11 +23,12 @@ func newLimitsCommand() *cobra.Command {
 			SplitBytes:           getIfChanged(cmd, "split-bytes", values.SplitBytes),
 			SplitObjects:         getIfChanged(cmd, "split-objects", values.SplitObjects),
 			SplitLoad:            getIfChanged(cmd, "split-load", values.SplitLoad),
-		})
+		}
+		limits, err := admin.UpdateLimits(cmd.Context(), request)
 		if err != nil {
 			return err
 		}
-		return printResult(cmd, limits, func(w io.Writer) { printLimits(w, limits) })
+		return selectPrinter(request != adminapi.LimitsRequest{})(cmd, limits, func(w io.Writer) { printLimits(w, limits) })
 	})
 	flags := cmd.Flags()
 	flags.IntVar(&values.MovesPerNode, "moves-per-node", 0, "`count` of concurrent automatic moves and splits per node; 0 pauses them")

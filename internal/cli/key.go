@@ -46,13 +46,10 @@ func newKeyCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			err = printResult(cmd, key, func(w io.Writer) {
-				fmt.Fprintf(w, "access key:\t%s\nsecret key:\t%s\nrights:\t%s\n", key.AccessKey, key.SecretKey, describeRights(key))
-			})
-			if err == nil && outputPath != "" {
-				err = saveClientFile(cmd, key, outputPath)
+			if err := deliverKey(cmd, key, outputPath); err != nil {
+				return revokeUndeliveredKey(cmd, admin, key, err)
 			}
-			return err
+			return nil
 		})
 	for _, right := range rightsInOrder {
 		cmd.Flags().StringSlice(string(right), nil, "grant "+string(right)+" rights on these `buckets`, or on all with '*'")
@@ -60,6 +57,33 @@ func newKeyCreateCommand() *cobra.Command {
 	cmd.Flags().StringVar(&description, "description", "", "`text` that says who uses the key")
 	cmd.Flags().StringVar(&outputPath, "output", "", "also write a new cluster `file` that uses the key")
 	return cmd
+}
+
+// deliverKey saves key at outputPath unless that is "", and prints it. The secret never goes to standard error, which
+// is often logged, so a failure to print it is an error unless the file has it.
+func deliverKey(cmd *cobra.Command, key *adminapi.Key, outputPath string) error {
+	if outputPath != "" {
+		if err := saveClientFile(cmd, key, outputPath); err != nil {
+			return err
+		}
+	}
+	defer catchBrokenPipes()()
+	err := printResult(cmd, key, func(w io.Writer) {
+		fmt.Fprintf(w, "access key:\t%s\nsecret key:\t%s\nrights:\t%s\n", key.AccessKey, key.SecretKey, describeRights(key))
+	})
+	if err != nil && outputPath != "" {
+		printNote(cmd, "wrote access key %s to %s, but it could not be printed: %v", key.AccessKey, outputPath, err)
+		return nil
+	}
+	return err
+}
+
+// revokeUndeliveredKey undoes the creation of a key whose secret could not be written, and returns the command's error.
+func revokeUndeliveredKey(cmd *cobra.Command, admin *adminapi.Client, key *adminapi.Key, cause error) error {
+	if err := admin.RevokeKey(cmd.Context(), key.AccessKey); err != nil {
+		return fmt.Errorf("the secret of the new access key could not be written: %w; run `reelstore key revoke %s`, which has failed: %w", cause, key.AccessKey, err)
+	}
+	return fmt.Errorf("the secret of the new access key %s could not be written, so the key is revoked: %w", key.AccessKey, cause)
 }
 
 // saveClientFile writes a cluster file with key, and only those facts about the nodes that a client needs.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,9 +10,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/reelhouse/reelstore/internal/knownbug"
 )
+
+func openBrokenPipe(t *testing.T) *os.File {
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = writer.Close() })
+	require.NoError(t, reader.Close())
+	return writer
+}
 
 func TestObjectCommandsWithUnusualStandardOutput(t *testing.T) {
 	t.Parallel()
@@ -24,10 +31,7 @@ func TestObjectCommandsWithUnusualStandardOutput(t *testing.T) {
 		require.NoError(t, process.Run(), "%v: %s", arguments, &stderr)
 		return stderr.String()
 	}
-	reader, brokenPipe, err := os.Pipe()
-	require.NoError(t, err)
-	defer brokenPipe.Close()
-	require.NoError(t, reader.Close())
+	brokenPipe := openBrokenPipe(t)
 	path := filepath.Join(t.TempDir(), "output")
 	require.Contains(t, runProcess(brokenPipe, "put", "clips/a", "-"), "stored clips/a")
 	require.Contains(t, runProcess(brokenPipe, "get", "clips/a", path), "wrote 5 B")
@@ -42,14 +46,42 @@ func TestObjectCommandsWithUnusualStandardOutput(t *testing.T) {
 
 	require.Contains(t, runProcess(brokenPipe, "rm", "clips/a"), "deleted clips/a")
 	require.Contains(t, runProcess(brokenPipe, "bucket", "delete", "clips"), "deleted bucket clips")
+}
 
-	t.Run("several lines", func(t *testing.T) {
-		process := exec.CommandContext(t.Context(), binaryPath, "cluster", "limits", "--moves-per-node", "77", "--cluster", r.clusterPath)
-		process.Stdout = brokenPipe
-		err := process.Run()
-		require.Contains(t, r.requireSuccess("cluster", "limits"), "77")
-		knownbug.ExpectFailure(t, "A command can fail although only its output did", func(t require.TestingT) { require.NoError(t, err) })
-	})
+func TestExitCodeReportsTheChangeWhenOutputFails(t *testing.T) {
+	t.Parallel()
+	cluster, r := startLocalCluster(t, 4)
+	nodes := cluster.GetFile().Nodes
+	r.requireSuccess("bucket", "create", "clips", "--nodes", nodes[0].ID+","+nodes[1].ID+","+nodes[2].ID)
+	brokenPipe := openBrokenPipe(t)
+	runProcess := func(stderr io.Writer, arguments ...string) error {
+		process := exec.CommandContext(t.Context(), binaryPath, append(arguments, "--cluster", r.clusterPath)...)
+		process.Stdout, process.Stderr = brokenPipe, stderr
+		return process.Run()
+	}
+	requireChange := func(expectedText string, arguments ...string) string {
+		var stderr bytes.Buffer
+		require.NoError(t, runProcess(&stderr, arguments...), "%v: %s", arguments, &stderr)
+		require.Contains(t, stderr.String(), expectedText)
+		return stderr.String()
+	}
+	requireChange("77", "cluster", "limits", "--moves-per-node", "77")
+	require.Contains(t, r.requireSuccess("cluster", "limits"), "77")
+	requireChange("running", "bucket", "move", "clips", "--from", nodes[0].ID, "--at", "+1h", "--no-wait", "--json")
+	requireChange("aborted the move", "bucket", "abort-move", "clips")
+	require.NoError(t, runProcess(brokenPipe, "bucket", "move", "clips", "--from", nodes[0].ID), "standard error is closed too")
+	requireChange("plan:", "cluster", "rebalance")
+
+	// The output is the only effect of these.
+	require.Error(t, runProcess(nil, "cluster", "limits"))
+	require.Error(t, runProcess(nil, "cluster", "rebalance", "--dry-run"))
+
+	keys, reader := r.requireSuccess("key", "list"), commandRunner{t: t, clusterPath: filepath.Join(t.TempDir(), "reader.json")}
+	require.Error(t, runProcess(nil, "key", "create", "--read", "clips"))
+	r.requireFailure("is revoked", "key", "create", "--read", "clips", "--output", filepath.Join(r.clusterPath, "below-a-file.json"))
+	require.Equal(t, keys, r.requireSuccess("key", "list"))
+	require.NotContains(t, requireChange("wrote access key", "key", "create", "--read", "clips", "--output", reader.clusterPath), "secret")
+	reader.requireSuccess("ls", "clips")
 }
 
 func TestServerCheckReadsTheSecretFile(t *testing.T) {

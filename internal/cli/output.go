@@ -34,7 +34,11 @@ func printResult(cmd *cobra.Command, value any, printText func(w io.Writer)) err
 		encoder.SetEscapeHTML(false)
 		return encoder.Encode(value)
 	}
-	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	return printTable(cmd.OutOrStdout(), printText)
+}
+
+func printTable(output io.Writer, printText func(w io.Writer)) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	printText(table)
 	return table.Flush()
 }
@@ -44,16 +48,35 @@ func printMessage(cmd *cobra.Command, value any, format string, arguments ...any
 	return printResult(cmd, value, func(w io.Writer) { fmt.Fprintf(w, format+"\n", arguments...) })
 }
 
-// printConfirmation is printMessage for a change that has taken effect. If standard output fails, the line goes to
-// standard error and the result is still nil, because exit code 1 would report the change as refused.
-func printConfirmation(cmd *cobra.Command, value any, format string, arguments ...any) error { //nolint:unparam // A command returns the result.
-	brokenPipes := make(chan os.Signal, 1)
-	signal.Notify(brokenPipes, syscall.SIGPIPE) // A write to a closed pipe then fails without ending the process.
-	defer signal.Stop(brokenPipes)
-	if err := printMessage(cmd, value, format, arguments...); err != nil {
-		printNote(cmd, "%s; the result could not be printed: %v", fmt.Sprintf(format, arguments...), err)
+// printChange is printResult for a change that has taken effect. If standard output fails, the text goes to standard
+// error and the result is still nil, because exit code 1 would report the change as refused.
+func printChange(cmd *cobra.Command, value any, printText func(w io.Writer)) error { //nolint:unparam // A command returns the result.
+	defer catchBrokenPipes()()
+	if err := printResult(cmd, value, printText); err != nil {
+		_ = printTable(cmd.ErrOrStderr(), printText) // No other stream remains.
+		printNote(cmd, "the change took effect, but its result could not be printed: %v", err)
 	}
 	return nil
+}
+
+// selectPrinter returns the printer of a command that changes the cluster only with some flags.
+func selectPrinter(isChange bool) func(cmd *cobra.Command, value any, printText func(w io.Writer)) error {
+	if isChange {
+		return printChange
+	}
+	return printResult
+}
+
+// printConfirmation is printChange for one formatted line.
+func printConfirmation(cmd *cobra.Command, value any, format string, arguments ...any) error {
+	return printChange(cmd, value, func(w io.Writer) { fmt.Fprintf(w, format+"\n", arguments...) })
+}
+
+// catchBrokenPipes makes a write to a closed standard stream fail without ending the process, until stop is called.
+func catchBrokenPipes() (stop func()) {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGPIPE)
+	return func() { signal.Stop(signals) }
 }
 
 func isTerminal(stream any) bool {
@@ -113,7 +136,8 @@ func joinNames[Name ~string](names []Name) string {
 	return strings.Join(texts, ",")
 }
 
-// printNote writes one line to standard error, where it does not mix with the result.
+// printNote writes one line to standard error, where it does not mix with the result. A failure does not end the command.
 func printNote(cmd *cobra.Command, format string, arguments ...any) {
+	defer catchBrokenPipes()()
 	fmt.Fprintln(cmd.ErrOrStderr(), escapeMessage(fmt.Sprintf(format, arguments...)))
 }
