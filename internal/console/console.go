@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -20,6 +21,7 @@ const (
 	maxRequestSize = 16 << 10
 	bucketPageSize = 50
 	historyLimit   = 40
+	replyTimeout   = time.Minute
 	// contentSecurityPolicy allows no inline script or style, so that markup in a user's text could not run.
 	contentSecurityPolicy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
 		"require-trusted-types-for 'script'"
@@ -107,7 +109,12 @@ func registerAction[Request, Reply any](c *Console, mux *http.ServeMux, name str
 			writeReply(w, nil, err)
 			return
 		}
+		// A move waits for as long as a split takes, so the write timeout covers only the reply. If the connection has
+		// failed, so do these calls and the reply.
+		controller := http.NewResponseController(w)
+		_ = controller.SetWriteDeadline(time.Time{})
 		reply, err := action(r.Context(), request)
+		_ = controller.SetWriteDeadline(time.Now().Add(replyTimeout))
 		c.options.Logger.Info("console action", "action", name, "access_key", accessKey, "request", request, "result", wire.GetCode(err).String())
 		writeReply(w, reply, err)
 	}))

@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"log/slog"
+	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
@@ -13,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
@@ -59,10 +59,22 @@ func (c *changingCluster) GetStatus(ctx context.Context, _ adminapi.StatusReques
 }
 
 func openPage(t *testing.T, fragment, selector string) (*changingCluster, *browser) {
+	return openPageWithTimeout(t, fragment, selector, 0)
+}
+
+// openPageWithTimeout gives the request of a move the ReadTimeout and WriteTimeout timeout, unless that is 0.
+func openPageWithTimeout(t *testing.T, fragment, selector string, timeout time.Duration) (*changingCluster, *browser) {
 	t.Parallel()
 	cluster := new(changingCluster)
-	server := httptest.NewServer(New(Options{Admin: cluster, Logger: slog.New(slog.DiscardHandler),
-		LookupAdminSecret: func(string) (string, bool, error) { return adminSecretKey, true, nil }}))
+	site := New(Options{Admin: cluster, Logger: slog.New(slog.DiscardHandler),
+		LookupAdminSecret: func(string) (string, bool, error) { return adminSecretKey, true, nil }})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if controller := http.NewResponseController(w); timeout > 0 && r.URL.Path == "/api/move" {
+			assert.NoError(t, controller.SetReadDeadline(time.Now().Add(timeout)))
+			assert.NoError(t, controller.SetWriteDeadline(time.Now().Add(timeout)))
+		}
+		site.ServeHTTP(w, r)
+	}))
 	t.Cleanup(server.Close)
 	b := startBrowser(t)
 	b.runSteps(chromedp.Navigate(server.URL + "/" + fragment))
@@ -70,6 +82,10 @@ func openPage(t *testing.T, fragment, selector string) (*changingCluster, *brows
 	b.submitLogin(adminSecretKey)
 	b.waitForElement(selector)
 	return cluster, b
+}
+
+func (b *browser) waitForChanges() {
+	require.Eventually(b.t, func() bool { return b.countElements("#action-progress[hidden]") == 1 }, time.Minute, 10*time.Millisecond)
 }
 
 func (b *browser) getValue(fieldName string) string {
@@ -155,5 +171,21 @@ func TestMoveWaitsForSplitBeyondRequestTimeout(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 	cluster.isPaused.Store(false)
 	require.Eventually(t, func() bool { return cluster.waitingMoveCount.Load() == 0 }, time.Minute, time.Millisecond)
-	knownbug.AllowFailure(t, "A console move can time out halfway", func(t require.TestingT) { require.Len(t, cluster.listRequests(), 1) })
+	require.Len(t, cluster.listRequests(), 1)
+	b.waitForChanges()
+}
+
+func TestMoveOutlastsTimeoutsOfServer(t *testing.T) {
+	const timeout = time.Second
+	cluster, b := openPageWithTimeout(t, "#/bucket/clips", "#move-form", timeout)
+	cluster.isPaused.Store(true)
+	defer cluster.isPaused.Store(false)
+	evaluateScript[bool](b, `document.querySelector("[name=from]").selectedIndex = 1, document.getElementById("move-form").requestSubmit(), true`)
+	require.Eventually(t, func() bool { return cluster.waitingMoveCount.Load() == 1 }, time.Minute, time.Millisecond)
+	assert.Zero(t, b.countElements("#action-progress[hidden]"))
+	time.Sleep(timeout + timeout/4)
+	cluster.isPaused.Store(false)
+	b.waitForChanges()
+	assert.Equal(t, 1, b.countElements("#action-error[hidden]"))
+	assert.Len(t, cluster.listRequests(), 1, "a browser repeats a request whose reply is lost")
 }

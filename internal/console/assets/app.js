@@ -13,17 +13,30 @@ const REQUEST_TIMEOUT_MS = 30000;
 const STALE_TIMEOUT_MS = 3000;
 
 /** Sends a GET, or a POST if body is given, and returns the reply. A refused token ends the session. */
-async function callAPI(path, body) {
+async function callAPI(path, body, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS)) {
   const response = await fetch(`api/${path}`, {
     method: body ? "POST" : "GET",
     headers: { "Content-Type": "application/json", "X-Reelstore-Session": sessionStorage.getItem("token") ?? "" },
     body: body && JSON.stringify(body),
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    signal,
   });
   if (response.status === 401) sessionStorage.removeItem("token");
   const reply = await response.json();
   if (!response.ok) throw new Error(reply.error);
   return reply;
+}
+
+let pendingChangeCount = 0;
+
+function addPendingChanges(count) {
+  pendingChangeCount += count;
+  document.getElementById("action-progress").hidden = pendingChangeCount === 0;
+}
+
+/** Is callAPI without a timeout, which would end a change halfway. A move waits for as long as a split takes. */
+function requestChange(path, body) {
+  addPendingChanges(1);
+  return callAPI(path, body, null).finally(() => addPendingChanges(-1));
 }
 
 function renderLoginPage() {
@@ -86,12 +99,12 @@ const actions = {
   openBucket(_, { name }) {
     location.hash = `#/bucket/${encodeURIComponent(name)}`;
   },
-  startMove: (name, { from, to, at }) => callAPI("move", { name, from, to, at: parseSchedule(at) }),
+  startMove: (name, { from, to, at }) => requestChange("move", { name, from, to, at: parseSchedule(at) }),
   startSplit: (name, { key, parts }) =>
-    confirm(`Split ${name}? Partitions do not merge again.`) && callAPI("split", { name, key, parts: Number(parts) }),
-  abortMove: (name) => confirm(`Abort all moves and splits of ${name}?`) && callAPI("abort-move", { name }),
-  startDrain: (nodeID, { at }) => confirm(`Move every copy off ${nodeID}?`) && callAPI("drain", { node_id: nodeID, at: parseSchedule(at) }),
-  cancelDrain: (nodeID) => confirm(`Cancel the drain of ${nodeID}?`) && callAPI("drain", { node_id: nodeID, cancel: true }),
+    confirm(`Split ${name}? Partitions do not merge again.`) && requestChange("split", { name, key, parts: Number(parts) }),
+  abortMove: (name) => confirm(`Abort all moves and splits of ${name}?`) && requestChange("abort-move", { name }),
+  startDrain: (nodeID, { at }) => confirm(`Move every copy off ${nodeID}?`) && requestChange("drain", { node_id: nodeID, at: parseSchedule(at) }),
+  cancelDrain: (nodeID) => confirm(`Cancel the drain of ${nodeID}?`) && requestChange("drain", { node_id: nodeID, cancel: true }),
 };
 
 async function runAction({ action, subject }, fields) {

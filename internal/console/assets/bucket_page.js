@@ -52,7 +52,7 @@ function renderMoveControls(bucket, partition, isSplit) {
     return h("p", { id: "move-progress" }, `From ${partition.move.from} to ${partition.move.to} `,
       ui.renderProgress(partition.move_progress ?? 0), " ", ui.renderAbortButton(partition.name));
   }
-  // A move covers all partitions, and would wait for those that split beyond the request's timeout.
+  // A move covers all partitions, and would wait for those that split.
   if ([partition, ...bucket.partitions].some((candidate) => candidate.split?.state === "running")) {
     return h("p", { class: "muted" }, "A move can start once the split has ended.");
   }
