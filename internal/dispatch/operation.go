@@ -283,11 +283,11 @@ func (o *operation) startRefresh(ctx context.Context) {
 	}
 	ctx, o.stopRefresh = context.WithCancel(ctx)
 	o.isRefreshing = true
-	go func(stale *route, cancel context.CancelFunc) {
+	go func(stale *route, deadline time.Time, cancel context.CancelFunc) { // A slow link moves o.call.deadline.
 		defer cancel()
-		o.dispatcher.refreshRoute(ctx, stale, o.routingKey, o.call.deadline)
+		o.dispatcher.refreshRoute(ctx, stale, o.routingKey, deadline)
 		o.results <- &attemptResult{}
-	}(o.route, o.stopRefresh)
+	}(o.route, o.call.deadline, o.stopRefresh)
 }
 
 // removeOutstanding records the end of result's refresh or attempt, and returns the index that the attempt had.
