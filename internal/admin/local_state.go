@@ -84,7 +84,7 @@ func (l *localState) readReplica(local *replica.Replica) (monitor.CopyReport, *r
 		Phase: progress.Phase, WaitReason: progress.WaitReason, BackfillSource: progress.BackfillSource,
 		ObjectCount: summary.ObjectCount, ByteCount: summary.ByteCount, UnreferencedBytes: local.GetUnreferencedBytes(),
 		RequestCount: progress.RequestCount, StaleRequestCount: progress.StaleRequestCount, Lag: l.readLag(local),
-		HasUnrepairedDamage: l.hasUnrepairedDamage(local.GetSourceID())}, config
+		HasUnrepairedDamage: l.hasUnrepairedDamage(local.GetSourceID()), PartBytes: l.store.GetPartBytes(local.GetSourceID())}, config
 }
 
 // readLag returns the lag of local, or zero if that is below the threshold.

@@ -45,7 +45,5 @@ func TestMoveCountsPartsOfOpenUploads(t *testing.T) {
 		_, moveError = s.newAdminVia("e").MoveBucket(s.t.Context(), adminapi.MoveRequest{Name: mainBucket, From: "c", To: "d"})
 	})
 	require.Equal(t, wire.CodeDiskFull, wire.GetCode(moveError), "%v", moveError)
-	knownbug.AllowFailure(t, "A move does not count open multipart uploads", func(t require.TestingT) {
-		require.NotContains(t, moveError.Error(), "needs 0 B", "the size that the move compares with the destination's space")
-	})
+	require.ErrorContains(t, moveError, "needs 64 KiB", "the size that the move compares with the destination's space")
 }

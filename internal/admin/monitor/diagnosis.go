@@ -100,7 +100,7 @@ func computeMoveShare(incoming *CopyReport, load Load) float64 {
 		return 1
 	}
 	copied := Load{ObjectCount: incoming.ObjectCount, ByteCount: incoming.ByteCount + incoming.UnreferencedBytes}
-	return min(float64(copied.EstimateDiskBytes()+1)/float64(load.EstimateDiskBytes()+1), maxIncompleteShare)
+	return min(float64(copied.EstimateDiskBytes()+1)/float64(load.EstimateObjectBytes()+1), maxIncompleteShare)
 }
 
 func (v View) describeNonVoter(config *routing.Config, source *routing.Source) string {

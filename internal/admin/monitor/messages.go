@@ -122,6 +122,7 @@ type CopyReport struct {
 	Lag                             Lag
 	UnreferencedBytes               int64
 	HasUnrepairedDamage             bool
+	PartBytes                       int64 // Of open multipart uploads.
 }
 
 // PhaseScheduled is the phase of a pending source that has caught up and waits for its window.

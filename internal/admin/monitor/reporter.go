@@ -164,11 +164,13 @@ func (r *Reporter) sampleCopies(isExact bool) {
 }
 
 func (c *CopyReport) estimateDiskBytes() int64 {
-	return Load{ObjectCount: c.ObjectCount, ByteCount: c.ByteCount}.EstimateDiskBytes()
+	return Load{ObjectCount: c.ObjectCount, ByteCount: c.ByteCount, HiddenBytes: c.getHiddenBytes()}.EstimateDiskBytes()
 }
+
+func (c *CopyReport) getHiddenBytes() int64 { return c.PartBytes + c.UnreferencedBytes }
 
 func omitCounts(report CopyReport) CopyReport {
 	report.ObjectCount, report.ByteCount, report.RequestCount, report.StaleRequestCount, report.UnreferencedBytes = 0, 0, 0, 0, 0
-	report.RequestRate, report.StaleRequestRate = 0, 0
+	report.RequestRate, report.StaleRequestRate, report.PartBytes = 0, 0, 0
 	return report
 }

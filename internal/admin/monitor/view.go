@@ -98,20 +98,25 @@ func (n *NodeView) applyFailure(since time.Time, err error) *NodeView {
 type Load struct {
 	ObjectCount, ByteCount        int64   // Of the largest copy.
 	RequestRate, StaleRequestRate float64 // Of all sources together.
+	// HiddenBytes is the size of the parts of open uploads and of the unreferenced chunks, which a move copies too.
+	HiddenBytes int64
 }
 
 // GetLoad returns the load of a bucket according to its sources.
 func (v View) GetLoad(config *routing.Config) Load {
 	var load Load
+	var totalBytes int64 // A copy that lags holds as parts or chunks what the others hold as objects.
 	for index := range config.Sources {
 		node := v.GetNode(config.Sources[index].NodeID)
 		report := node.Copies[config.PartitionID]
 		load.ObjectCount, load.ByteCount = max(load.ObjectCount, report.ObjectCount), max(load.ByteCount, report.ByteCount)
+		totalBytes = max(totalBytes, report.ByteCount+report.getHiddenBytes())
 		if !node.IsDown() {
 			load.RequestRate += float64(report.RequestRate)
 			load.StaleRequestRate += float64(report.StaleRequestRate)
 		}
 	}
+	load.HiddenBytes = totalBytes - load.ByteCount
 	return load
 }
 
@@ -119,7 +124,10 @@ func (v View) GetLoad(config *routing.Config) Load {
 const objectOverheadBytes = 256
 
 // EstimateDiskBytes returns the disk space that one copy needs.
-func (l Load) EstimateDiskBytes() int64 { return l.ByteCount + l.ObjectCount*objectOverheadBytes }
+func (l Load) EstimateDiskBytes() int64 { return l.EstimateObjectBytes() + l.HiddenBytes }
+
+// EstimateObjectBytes returns the part of EstimateDiskBytes that the objects take.
+func (l Load) EstimateObjectBytes() int64 { return l.ByteCount + l.ObjectCount*objectOverheadBytes }
 
 // GetStaleShare returns the fraction of recent requests that named an old config.
 func (l Load) GetStaleShare() float64 {
