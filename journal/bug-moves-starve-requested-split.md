@@ -13,3 +13,17 @@ and not settled, the move waits as it does for a running split. It does not wait
 **Cost.** Such a move starts after the split.
 
 **Tests.** `TestNewMoveYieldsOnlyToARequestedSplitThatCanStart`.
+
+## On saturated nodes
+
+With its load restored, the same test again exceeded 60 s. A trace of the placer, with seven `-race` servers on three cores, showed these causes.
+
+| Cause | Fix | Test |
+|---|---|---|
+| The proposal gave up at any later config version, in case that was a cancellation. Each change of the bucket's ACL is one. | At a later version, it reads the request again. | `TestRequestedSplitStartsWhileSettingsChange`, `TestSplitThatIsCancelledDuringThePassDoesNotStart` |
+| A pass ignored all requests if the system bucket took over 1 s. | It waits for 5 s, as for a proposal. | `TestRequestedSplitStartsWhileSystemBucketIsSlow` |
+| After such a pass, moves did not yield. By the code, they also did not after a failed proposal, or on a node that does not lead. | The move polls the nodes and asks the system bucket itself. | `TestMoveYieldsToSplitWhateverTheLastPassDid` |
+
+**Cost.** While a split is requested and the system bucket is silent, a pass and a move of that partition take up to 5 s longer.
+
+**Open.** In that trace, a split stayed pending for 43 s and 14 config versions. Each version restarts the collection of its evidence.

@@ -41,7 +41,7 @@ func (s *Service) moveBucket(ctx context.Context, _ caller, request *adminapi.Mo
 			// An unchanged successor fences the proposal of an abandoned command.
 			rescheduled, err := placer.PlanReschedule(current.Move, switchAt, now)(current)
 			return cmp.Or(rescheduled, current.CreateSuccessor()), err
-		case s.placer.ShouldYieldToSplit(current):
+		case s.placer.ShouldYieldToSplit(ctx, current, pollNodes):
 			yielded.Store(current.PartitionID, true)
 			return nil, nil
 		}

@@ -81,7 +81,7 @@ func NewService(options Options) *Service {
 	s.collector.Addresses = options.Addresses
 	s.splits = directory.NewTable[placer.SplitRecord](options.Directory, "splits")
 	s.placer = placer.New(placer.Options{Nodes: drainCheckingTable{options.Directory.Nodes, s.checkDrainIsPossible}, Propose: options.Reconfigurer.Propose,
-		Splits: s.splits, RefreshDirectory: s.refreshDirectory,
+		Splits: s.splits, RefreshDirectory: options.Directory.Refresh,
 		Limits:       directory.NewTable[adminapi.Limits](options.Directory, "limits"),
 		Rebalances:   directory.NewTable[placer.RebalanceRecord](options.Directory, "rebalance"),
 		Sampler:      keysample.Client{Transport: options.Transport, Addresses: options.Addresses},

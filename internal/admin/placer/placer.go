@@ -43,8 +43,8 @@ type Options struct {
 	Limits     Table[adminapi.Limits]
 	Rebalances Table[RebalanceRecord]
 	Splits     SplitTable
-	// RefreshDirectory brings the tables up to date, and reports whether the system bucket has answered.
-	RefreshDirectory func(context.Context) bool
+	// RefreshDirectory is Directory.Refresh, which brings the tables up to date.
+	RefreshDirectory func(context.Context) error
 	// Propose is Reconfigurer.Propose.
 	Propose func(context.Context, routing.PartitionID, func(*routing.Config) (*routing.Config, error)) (*routing.Config, error)
 	// TakeSnapshot returns this node's copy of the directory with the last load reports. It does not block, and the
@@ -119,7 +119,8 @@ func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
 	hasWork = decisions.planEvacuations()
 	p.splitWaitReasons = map[routing.PartitionID]string{}
 	for _, record := range splitRecords {
-		p.splitWaitReasons[record.BucketID], hasWork = decisions.planRequestedSplits(record), true
+		isRequested := func() bool { return p.refreshDirectory(ctx) && p.isUnchanged(record) }
+		p.splitWaitReasons[record.BucketID], hasWork = decisions.planRequestedSplits(record, isRequested), true
 	}
 	if current != nil {
 		decisions.planRebalance(current)

@@ -84,18 +84,28 @@ func (p *Placer) takeSnapshotWithSplits(ctx context.Context) (*monitor.Snapshot,
 		return p.TakeSnapshot(), nil
 	}
 	records, snapshot := p.options.Splits.List(), p.TakeSnapshot()
-	if len(records) == 0 || !p.options.RefreshDirectory(ctx) {
+	if len(records) == 0 || !p.refreshDirectory(ctx) {
 		return snapshot, nil
 	}
-	return snapshot, slices.DeleteFunc(records, func(record *SplitRecord) bool {
-		current, isFound := p.options.Splits.Get(record.BucketID.String())
-		return !isFound || current.Revision != record.Revision
-	})
+	return snapshot, slices.DeleteFunc(records, func(record *SplitRecord) bool { return !p.isUnchanged(record) })
+}
+
+// refreshDirectory reports whether the system bucket has answered within the timeout of a proposal.
+func (p *Placer) refreshDirectory(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
+	defer cancel()
+	return p.options.RefreshDirectory(ctx) == nil
+}
+
+// isUnchanged reports whether this node's copy of the directory still holds record.
+func (p *Placer) isUnchanged(record *SplitRecord) bool {
+	current, isFound := p.options.Splits.Get(record.BucketID.String())
+	return isFound && current.Revision == record.Revision
 }
 
 // planRequestedSplits splits each partition at the middle one of its points, so that parent and child then continue in
-// parallel. It returns why a partition waits, if one does.
-func (p *pass) planRequestedSplits(record *SplitRecord) (waitReason string) {
+// parallel. It returns why a partition waits, if one does. isRequested reads record again from the system bucket.
+func (p *pass) planRequestedSplits(record *SplitRecord, isRequested func() bool) (waitReason string) {
 	p.countMoves()
 	var partitions []*routing.Config
 	for _, config := range p.Configs {
@@ -108,7 +118,7 @@ func (p *pass) planRequestedSplits(record *SplitRecord) (waitReason string) {
 		return cmp.Or(cmp.Compare(len(record.listInnerPoints(right)), len(record.listInnerPoints(left))), cmp.Compare(left.Interval.Start, right.Interval.Start))
 	})
 	for _, config := range partitions {
-		if reason := p.startRequestedSplit(config, record.listInnerPoints(config)); reason != "" && waitReason == "" {
+		if reason := p.startRequestedSplit(config, record.listInnerPoints(config), isRequested); reason != "" && waitReason == "" {
 			waitReason = adminapi.DescribePartition(config.Name, config.Interval) + ": " + reason
 		}
 	}
@@ -116,7 +126,7 @@ func (p *pass) planRequestedSplits(record *SplitRecord) (waitReason string) {
 }
 
 // startRequestedSplit returns the reason for a wait, unless that ends by itself shortly.
-func (p *pass) startRequestedSplit(config *routing.Config, points []string) (waitReason string) {
+func (p *pass) startRequestedSplit(config *routing.Config, points []string, isRequested func() bool) (waitReason string) {
 	child := config.GetChildView()
 	switch {
 	case p.GetHealth(config) == adminapi.HealthWaiting || config.IsMoving() || child != nil && p.SelectDown(child) != 0:
@@ -143,7 +153,8 @@ func (p *pass) startRequestedSplit(config *routing.Config, points []string) (wai
 	p.occupySplitNodes(config, destinations)
 	p.isTaken[config.PartitionID] = true
 	p.actions = append(p.actions, action{partitionID: config.PartitionID, plan: func(current *routing.Config) (*routing.Config, error) {
-		if current.Version != config.Version { // See takeSnapshotWithSplits.
+		// A later version may be that of a cancellation (see takeSnapshotWithSplits), or only of new settings.
+		if !canStartPlannedSplit(current, config) || current.Version != config.Version && !isRequested() {
 			return nil, nil
 		}
 		return current.StartSplit(points[middle], destinations, p.Now.UnixNano())

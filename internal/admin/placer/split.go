@@ -44,7 +44,7 @@ func computeSizeLimit(view monitor.View, limits adminapi.Limits) sizeLimit {
 
 // computeFill returns the size of load as a multiple of the limit.
 func (l sizeLimit) computeFill(load monitor.Load) float64 {
-	return max(float64(load.EstimateDiskBytes())/float64(l.byteCount), float64(load.ObjectCount)/float64(l.objectCount))
+	return max(float64(load.EstimateObjectBytes())/float64(l.byteCount), float64(load.ObjectCount)/float64(l.objectCount))
 }
 
 // planSizeSplits splits the partitions above the size limit, the largest first.
@@ -145,11 +145,16 @@ func (p *pass) startSplit(query pointQuery, point string, child placement.Child)
 	}
 	p.memory.dropSearch(query)
 	p.actions = append(p.actions, action{partitionID: config.PartitionID, reason: reason, plan: func(current *routing.Config) (*routing.Config, error) {
-		if !hasSameSources(current, config) || current.Interval != config.Interval || current.GetSplitStep() != routing.SplitNone {
+		if !canStartPlannedSplit(current, config) {
 			return nil, nil
 		}
 		return current.StartSplit(point, destinations, now)
 	}})
+}
+
+// canStartPlannedSplit reports whether a split that was planned for the config planned also applies to current.
+func canStartPlannedSplit(current, planned *routing.Config) bool {
+	return hasSameSources(current, planned) && current.Interval == planned.Interval && current.GetSplitStep() == routing.SplitNone
 }
 
 func (p *pass) getSiblingCounts(bucketID routing.PartitionID) map[routing.NodeID]int {
