@@ -14,13 +14,14 @@ Found by independent model-run tests of the Go client.
 | A download failed beside an upload at 4 Mbit/s and 200 ms. | The upload's pacing closed its connections, and it spent its timeout on handshakes. | A drop restarts the deadline in both directions. |
 | Beside paced downloads, a `Stat` without a quorum took 33 s (a regression). | Any paced chunk made a timeout count as the link's. | Only slow responses on ordinary connections do, and never for a `Stat`. |
 | An idle cluster was reported as overloaded (a regression). | A repeated read lost its window slot. | It frees the slot first. |
+| With dials of 0.9 s, a transfer still failed beside one in the other direction. | After a drop, the new handshakes counted as idle time, so the link never looked busy enough for pacing. | The observation starts with the first bytes after a drop. |
+| A download failed while an upload's chunk was on each of its connections, and the reverse. | Its request, or the upload's acknowledgement, waited behind that chunk for the whole timeout. | The timeout does not run during that wait. |
 
 **Cost.** A read of up to 256 KiB spends its `Timeout` before it is paced, and may then take longer than `Timeout`. Pacing closes the
 congested connections, so their other requests are sent again.
 
-**Open.** With dials of 0.9 s, an upload and a download at 4 Mbit/s still failed in 1 of 13 runs of `TestPacingOfUploadDoesNotFailDownload`,
-against 3 of 3 before. The remaining cause has not been examined.
+With 3 rates, dials of 0.2 to 1.2 s and 6 offsets, 81 of 576 pairs of transfers failed before the last two fixes, and 0 of 2,160 after them.
 
 **Tests.** `TestTransfersSucceedOnLimitedLink` in `test/bulk`, `TestDropBulkConnectionsFailsCallsThatAwaitAHandshake` in
 `internal/rpc`, and `TestShortChunksEndTheSlowState` in `internal/dispatch`. For the later rows: `TestManyInlineBodiesCrossASaturatedLink`,
-`TestPacingOfUploadDoesNotFailDownload`, `TestTimeoutBoundsReadBesidePacedDownload` and `TestRestartedReadFreesItsWindowSlot`.
+`TestPacingOfUploadDoesNotFailDownload`, `TestOppositeTransfersShareOneSlowConnection`, `TestTimeoutBoundsReadBesidePacedDownload` and `TestRestartedReadFreesItsWindowSlot`.

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,7 @@ const (
 type linkState struct {
 	observer                      rpc.BulkObserver
 	isUpload                      bool
+	opposite                      *linkState
 	chunkLimit                    atomic.Int64 // 0 unless the link is slow.
 	inFlightCount, completedCount atomic.Int64
 	slots                         *semaphore.Weighted
@@ -56,6 +58,7 @@ func createLinks(options *Options) map[rpc.Method]*linkState {
 	}
 	download := &linkState{observer: observer, bulkDropCount: new(atomic.Int64), slots: semaphore.NewWeighted(linkSlotCount)}
 	upload := &linkState{observer: observer, isUpload: true, bulkDropCount: download.bulkDropCount, slots: semaphore.NewWeighted(linkSlotCount)}
+	download.opposite, upload.opposite = upload, download
 	return map[rpc.Method]*linkState{
 		wire.MethodPutChunk: upload, wire.MethodPut: upload,
 		wire.MethodGetChunk: download, wire.MethodList: download, wire.MethodGet: download,
@@ -71,6 +74,7 @@ type linkUse struct {
 	isInlinePut          bool
 	busyDuration         time.Duration
 	knownDropCount       int64
+	isReconnecting       bool // The link has carried nothing in this direction since a drop.
 }
 
 // beginLinkUse returns nil unless c is a bulk transfer or a large inline put of a client.
@@ -99,24 +103,39 @@ func (o *operation) observeLink(ctx context.Context, now time.Time) time.Time {
 	use := o.link
 	if dropCount := use.bulkDropCount.Load(); dropCount != use.knownDropCount && o.call.isBulk { // The pacing of the other direction drops this attempt too.
 		use.knownDropCount, use.startCount, use.startedAt, use.busyDuration = dropCount, use.completedCount.Load(), use.sampledAt, 0
-		o.call.deadline = o.dispatcher.computeDeadline(ctx)
+		o.call.deadline, use.isReconnecting = o.dispatcher.computeDeadline(ctx), true
 	}
 	isExpired := !now.Before(o.call.deadline)
 	if elapsed := now.Sub(use.sampledAt); ctx.Err() == nil && (elapsed >= linkSampleInterval || isExpired) {
 		use.sampledAt = now
 		if age := now.Sub(use.startedAt); use.observer.IsTransferring(use.isUpload) || !o.call.isBulk && use.observer.IsSendingRequests() {
+			use.isReconnecting = false
 			if use.busyDuration += elapsed; (isExpired || age >= lateChunkDelay) && use.busyDuration > age/2 {
 				use.lowerChunkLimit(now)
 			}
 			if use.pacedLimit > 0 && len(o.outstanding) > 0 && age < maxPacedDuration {
 				o.call.deadline, o.nextAttemptAt = o.dispatcher.computeDeadline(ctx), now.Add(pacedHedgeDelay)
 			}
+		} else if use.isReconnecting { // The time of the new handshakes does not show that the link is idle.
+			use.startedAt = now
+		}
+		if now.Sub(use.startedAt) < maxPacedDuration && o.isBehindOppositeTransfer() {
+			o.call.deadline = o.dispatcher.computeDeadline(ctx)
 		}
 	}
 	if limit := use.chunkLimit.Load(); limit == 0 || limit >= use.pacedLimit && use.pacedLimit > 0 {
 		return now
 	}
 	return o.waitForLink(ctx)
+}
+
+// isBehindOppositeTransfer reports whether an attempt shares its connection with a chunk in transit in the other direction,
+// which is slow. The request of a download, or the acknowledgement of an upload, then waits for that chunk.
+func (o *operation) isBehindOppositeTransfer() bool {
+	opposite := o.link.opposite
+	return o.call.isBulk && opposite.chunkLimit.Load() > 0 && slices.ContainsFunc(o.outstanding, func(target *server) bool {
+		return opposite.observer.IsTransferringWith(target.address, opposite.isUpload)
+	})
 }
 
 // waitForLink restarts the operation once it is its turn, and returns that time.

@@ -69,6 +69,8 @@ func (l *limitedLink) IsTransferring(bool) bool {
 
 func (*limitedLink) IsSendingRequests() bool { return false }
 
+func (*limitedLink) IsTransferringWith(string, bool) bool { return false }
+
 func (*limitedLink) DropSlowRequests() {}
 
 func (*limitedLink) DropSlowResponses() bool { return false }

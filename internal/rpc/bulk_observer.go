@@ -16,6 +16,8 @@ var errSlowLink = errors.New("closed by the caller to relieve a slow link")
 type BulkObserver interface {
 	// IsTransferring reports whether a bulk request (if isUpload) or response is in transit to or from a live server.
 	IsTransferring(isUpload bool) bool
+	// IsTransferringWith is IsTransferring for the server at address.
+	IsTransferringWith(address string, isUpload bool) bool
 	// DropSlowResponses closes the ordinary connections on which responses arrive slowly, and reports whether there was one.
 	DropSlowResponses() (hasDropped bool)
 	// IsSendingRequests reports whether an ordinary connection to a live server has a backlog of requests.
@@ -34,6 +36,14 @@ func (p *Pool) IsTransferring(isUpload bool) bool {
 		}
 	}
 	return false
+}
+
+// IsTransferringWith implements BulkObserver.
+func (p *Pool) IsTransferringWith(address string, isUpload bool) bool {
+	p.mutex.RLock()
+	connection := p.connections[route{address, true}]
+	p.mutex.RUnlock()
+	return connection != nil && connection.isTransferring(isUpload)
 }
 
 // DropSlowResponses implements BulkObserver.
