@@ -41,13 +41,15 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 func (c *Client) ListBuckets(ctx context.Context) ([]BucketInfo, error) {
 	bound, release := c.bindContext(ctx)
 	defer release()
-	summaries, err := c.admin.ListBuckets(bound)
+	configs, err := c.admin.ListConfigs(bound, "") // ListBuckets would wait for the load reports of silent nodes.
 	if err != nil {
 		return nil, wrapError(ctx, "list buckets", "", "", err)
 	}
-	buckets := make([]BucketInfo, len(summaries))
-	for index := range summaries {
-		buckets[index] = BucketInfo{Name: summaries[index].Name, CreatedAt: summaries[index].CreatedAt}
+	buckets := []BucketInfo{}
+	for _, config := range configs {
+		if config.IsRoot() {
+			buckets = append(buckets, BucketInfo{Name: config.Name, CreatedAt: adminapi.DecodeTime(config.Settings.CreatedAt)})
+		}
 	}
 	return buckets, nil
 }

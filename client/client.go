@@ -89,7 +89,7 @@ func New(options Options) (*Client, error) {
 	pool, addresses := rpc.NewPool(poolOptions), file.ListAddresses()
 	c := &Client{pool: pool, admin: adminapi.NewClient(pool, addresses), dispatcher: dispatch.New(dispatch.Options{
 		Transport: pool, Seeds: addresses, Timeout: options.Timeout, ConnectionLimit: poolOptions.MaxConnections})}
-	c.admin.ListKnownAddresses = c.dispatcher.ListKnownAddresses
+	c.admin.ListKnownAddresses, c.admin.Timeout = c.dispatcher.ListKnownAddresses, cmp.Or(options.Timeout, dispatch.DefaultTimeout)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	return c, nil
 }

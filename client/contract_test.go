@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/client"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 )
 
 // openSilentClient returns a client whose only node accepts connections and never answers, and that node's listener.
@@ -64,13 +63,29 @@ func TestCloseFailsRequestsInFlight(t *testing.T) {
 
 func TestTimeoutBoundsBucketCalls(t *testing.T) {
 	store, _ := openSilentClient(t, 50*time.Millisecond)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	_, err := store.ListBuckets(ctx)
-	require.ErrorIs(t, err, client.ErrUnavailable)
-	knownbug.AllowFailure(t, "Bucket calls ignore the client's timeout", func(t require.TestingT) {
+	for _, call := range []func(context.Context, string) error{store.CreateBucket, store.DeleteBucket,
+		func(ctx context.Context, _ string) error { _, err := store.ListBuckets(ctx); return err }} {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		err := call(ctx, "clips")
+		cancel()
+		require.ErrorIs(t, err, client.ErrUnavailable)
 		require.NotErrorIs(t, err, context.DeadlineExceeded, "the call outlasted 20 times its Timeout")
-	})
+	}
+}
+
+func TestBucketCallsSucceedBesidePausedNode(t *testing.T) {
+	store := openClient(t, func(options *client.Options) { options.Timeout = 0 })
+	for _, node := range cluster.GetFile().Nodes[:2] {
+		func() {
+			require.NoError(t, store.CreateBucket(t.Context(), "beside-paused"))
+			require.NoError(t, cluster.PauseNode(node.ID))
+			defer func() { require.NoError(t, cluster.ResumeNode(node.ID)) }()
+			buckets, err := store.ListBuckets(t.Context())
+			require.NoError(t, err)
+			require.Contains(t, fmt.Sprint(buckets), "beside-paused")
+			require.NoError(t, store.DeleteBucket(t.Context(), "beside-paused"))
+		}()
+	}
 }
 
 func TestBucketCallsUseLearnedNodes(t *testing.T) {

@@ -1,17 +1,22 @@
-# Bucket calls ignore the client's timeout (open)
+# Bucket calls ignored the client's timeout
 
 **Found by** an independent model-run test of the Go client.
 
 **How it showed.** With two or more nodes paused, `CreateBucket`, `DeleteBucket` and `ListBuckets` took 23 to 47 s at a `Timeout` of 3 s.
-`ls --source` ignores `--timeout` in the same way.
+`ls --source` ignored `--timeout` in the same way.
 
-**Cause.** Only the dispatcher receives `Timeout`. The administrative client allows 15 s for each attempt, in two passes over its nodes.
+**Cause.** Only the dispatcher received `Timeout`. The administrative client allows 15 s for each attempt, in two passes over its nodes.
 
-**Failed attempt.** With `Timeout` as the bound of each administrative request, 1 of 3 calls of `DeleteBucket` failed at 3 s while only one
-of four nodes was paused, in its `bucket.show` request. The handlers wait for silent nodes with fixed timeouts of up to 3 s. Failing beside a healthy
-quorum is worse than failing late, so the bound was removed. A fix must first fit those waits to the request's timeout.
+**Fix.** `Timeout` bounds each administrative request. Two earlier attempts with that bound failed beside one paused node, so no step may spend it on one:
 
-A second attempt selected the node by a hedged ping, and read only the directory. `ListBuckets` still timed out beside one paused node on a busy
-machine, so it was reverted too.
+| Wait | Now |
+|---|---|
+| 1 s for the ping of each silent node | Pings are hedged after 100 ms. |
+| The whole timeout, at a node that answers its ping and then falls silent | The client keeps pinging it, and turns to another node after a third of the timeout. |
+| The leader's poll of all nodes, in `ListBuckets` | It reads only the directory. |
+| 3 s in a refresh of the directory, at a source that answers the probe and then falls silent | After 300 ms the refresh also pulls from the next source. |
 
-**Test.** `TestTimeoutBoundsBucketCalls`, an expected failure.
+**Cost.** A deletion that needs longer than `Timeout`, as that of a bucket with very many partitions can, fails or has an unknown outcome.
+Each request starts with a ping.
+
+**Tests.** `TestTimeoutBoundsBucketCalls` and `TestBucketCallsSucceedBesidePausedNode` in `client`, and `bucket_timeout_test.go` in `internal/simulation`.

@@ -48,6 +48,7 @@ func newObjectCommand(usage, summary string, action objectAction) *cobra.Command
 		}
 		defer pool.Close()
 		session.transport, session.admin = pool, adminapi.NewClient(pool, file.ListAddresses())
+		session.admin.Timeout = session.timeout
 		session.Dispatcher = dispatch.New(dispatch.Options{Transport: pool, Seeds: file.ListAddresses(), Timeout: session.timeout})
 		if err := action(cmd, &session, arguments[1:]); err != nil {
 			return fmt.Errorf("%s %s: %w", cmd.Name(), escapeText(arguments[0]), err)

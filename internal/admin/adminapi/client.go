@@ -35,6 +35,8 @@ const (
 type Client struct {
 	// ListKnownAddresses, unless nil, returns further nodes to try. Set it before the first call.
 	ListKnownAddresses func() []string
+	// Timeout, unless 0, bounds each request with its retries. Set it before the first call.
+	Timeout time.Duration
 
 	transport rpc.Transport
 	addresses []string
@@ -110,8 +112,7 @@ func callOperation[Reply any](ctx context.Context, client *Client, operation str
 // and then the seeds among a random sample of the others.
 func (c *Client) orderAddresses(lastAddress string) []string {
 	if c.ListKnownAddresses == nil {
-		first := max(slices.Index(c.addresses, lastAddress), 0)
-		return slices.Concat(c.addresses[first:], c.addresses[:first])
+		return rotateAddresses(c.addresses, max(slices.Index(c.addresses, lastAddress), 0))
 	}
 	addresses := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.addresses, c.ListKnownAddresses()))))
 	rand.Shuffle(len(addresses), func(first, second int) { addresses[first], addresses[second] = addresses[second], addresses[first] })
@@ -141,11 +142,21 @@ func (c *Client) callWithFailover(ctx context.Context, operation string, request
 	failure := wire.NewError(wire.CodeInvalid, "no node address is configured")
 	last, refusalCount := c.current.Load(), 0
 	addresses := c.orderAddresses(last.address)
+	if c.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.Timeout)
+		defer cancel()
+	}
 	for attempt := 0; attempt-refusalCount < passCount*len(addresses) && refusalCount < maxRefusalCount; attempt++ {
 		address := addresses[attempt%len(addresses)]
 		// The ping keeps a paused node from consuming the operation's timeout. Later passes omit it, for slow networks.
 		shouldPing := attempt < len(addresses) && (attempt > 0 || time.Since(last.receivedAt) > livenessPeriod)
-		isSent, err := c.sendAttempt(ctx, address, shouldPing, operation, request, reply)
+		var isSent bool
+		if c.Timeout > 0 {
+			address, isSent, err = c.sendToResponsiveNode(ctx, rotateAddresses(addresses, attempt), operation, request, reply)
+		} else {
+			isSent, err = c.sendAttempt(ctx, address, shouldPing, operation, request, reply)
+		}
 		status, isStatus := errors.AsType[*wire.Status](err)
 		switch {
 		case err == nil || isStatus && !isRetryable(status.Code):
@@ -173,12 +184,20 @@ func (c *Client) callWithFailover(ctx context.Context, operation string, request
 
 func (c *Client) sendAttempt(ctx context.Context, address string, shouldPing bool, operation string, request, reply any) (isSent bool, err error) {
 	if shouldPing {
-		if err := Send(ctx, c.transport, address, pingTimeout, Envelope{Operation: OperationPing}, struct{}{}, nil); err != nil {
+		if err := c.pingNode(ctx, address, pingTimeout); err != nil {
 			return false, err
 		}
 	}
-	err = Send(ctx, c.transport, address, GetTimeout(operation), Envelope{Operation: operation}, request, reply)
+	timeout := GetTimeout(operation)
+	if deadline, _ := ctx.Deadline(); c.Timeout > 0 {
+		timeout = min(timeout, time.Until(deadline))
+	}
+	err = Send(ctx, c.transport, address, timeout, Envelope{Operation: operation}, request, reply)
 	return !errors.Is(err, rpc.ErrNotSent) && !errors.Is(err, rpc.ErrUnauthenticated), err
+}
+
+func (c *Client) pingNode(ctx context.Context, address string, timeout time.Duration) error {
+	return Send(ctx, c.transport, address, timeout, Envelope{Operation: OperationPing}, struct{}{}, nil)
 }
 
 // GetTimeout returns the timeout of one attempt of operation.

@@ -128,7 +128,7 @@ func (c *Client) listCopy(ctx context.Context, cursor *copyCursor, request wire.
 	for attempt := 0; ; attempt++ {
 		reply := new(wire.InspectReply)
 		response, err := wire.Call(ctx, c.transport, cursor.address,
-			rpc.Request{Method: wire.MethodInspect, Header: wire.Encode(&request), Timeout: inspectTimeout, IsBulk: request.Limit > 1})
+			rpc.Request{Method: wire.MethodInspect, Header: wire.Encode(&request), Timeout: cmp.Or(c.Timeout, inspectTimeout), IsBulk: request.Limit > 1})
 		if err != nil {
 			return nil, err
 		}
