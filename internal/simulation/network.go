@@ -31,6 +31,7 @@ type network struct {
 	trace        *trace
 	faults       atomic.Pointer[linkFaults]
 	messageCount atomic.Uint64
+	arrivalCount atomic.Uint64 // It rises only while the simulated clock runs.
 	interceptors atomic.Pointer[[]*interceptor]
 	getPathDelay func(*message) time.Duration // Adds to the random delay. It may be set before the first message.
 	onDelivery   func(*message)               // Adds the message to the trace, unless it is replaced before the first one.
@@ -170,7 +171,10 @@ func (e *endpoint) sendMessage(m *message, deliver func()) {
 	if n.getPathDelay != nil {
 		delay += n.getPathDelay(m)
 	}
-	time.AfterFunc(delay, func() { n.deliverMessage(m, deliver) })
+	time.AfterFunc(delay, func() {
+		n.arrivalCount.Add(1)
+		n.deliverMessage(m, deliver)
+	})
 }
 
 func (n *network) deliverMessage(m *message, deliver func()) {

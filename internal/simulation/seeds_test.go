@@ -30,8 +30,10 @@ var (
 
 const searchMemoryLimit = 1 << 30
 
-// hangTimeout is in real time. It ends a run whose simulated clock has stopped, because a goroutine spins or waits for a mutex.
-// The race detector slows a run about tenfold.
+// stallTimeout is in real time. It ends a run whose simulated clock has stopped, because a goroutine spins or waits for a mutex.
+const stallTimeout = 3 * time.Minute
+
+// hangTimeout bounds the real time of a whole run. The race detector slows that about tenfold.
 var hangTimeout = func() time.Duration {
 	if info, _ := debug.ReadBuildInfo(); info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		return 25 * time.Minute
@@ -43,13 +45,14 @@ var hangTimeout = func() time.Duration {
 // promises. It saves the trace if the test has failed.
 func runInBubble(t *testing.T, simulate func(t *testing.T, setCluster func(*cluster))) (simulated *cluster) {
 	var started atomic.Pointer[cluster]
-	watchdog := time.AfterFunc(hangTimeout, func() {
+	abortRun := func(reason string, timeout time.Duration) {
 		if hung := started.Load(); hung != nil {
 			saveTrace(t, hung)
 		}
 		debug.SetTraceback("all")
-		panic(fmt.Sprintf("%s has not ended after %v", t.Name(), hangTimeout))
-	})
+		panic(fmt.Sprintf("%s has %s after %v", t.Name(), reason, timeout))
+	}
+	watchdog := time.AfterFunc(hangTimeout, func() { abortRun("not ended", hangTimeout) })
 	defer watchdog.Stop()
 	defer func() {
 		if err := errors.Join(simulated.checkPromises(), simulated.monitor.checkAbandonedOrder()); err != nil {
@@ -59,6 +62,12 @@ func runInBubble(t *testing.T, simulate func(t *testing.T, setCluster func(*clus
 			saveTrace(t, simulated)
 		}
 	}()
+	defer watchProgress(func() uint64 {
+		if running := started.Load(); running != nil {
+			return running.network.arrivalCount.Load()
+		}
+		return 0
+	}, func() { abortRun("delivered no further message", stallTimeout) })()
 	synctest.Test(t, func(t *testing.T) {
 		defer func() { simulated.close() }()
 		simulate(t, func(c *cluster) {
