@@ -113,7 +113,10 @@ func (c *Cluster) signalNode(nodeID string, signal syscall.Signal) error {
 		if !n.process.isRunning() {
 			return fmt.Errorf("%s is not running", nodeID)
 		}
-		return n.process.handle.Signal(signal)
+		if err := n.process.handle.Signal(signal); err != nil || signal != syscall.SIGSTOP {
+			return err
+		}
+		return waitUntilStopped(n.process.handle.Pid)
 	})
 }
 

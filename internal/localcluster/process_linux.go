@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"errors"
 	"fmt"
 	"syscall"
 
@@ -25,4 +26,13 @@ func setThreadAffinity(cpus []int) error {
 		return fmt.Errorf("pin to CPUs %v: %w", cpus, err)
 	}
 	return nil
+}
+
+// waitUntilStopped returns once all threads of the child pid have stopped. They run until one of them handles SIGSTOP.
+func waitUntilStopped(pid int) error {
+	for {
+		if err := unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
 }

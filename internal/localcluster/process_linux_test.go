@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -50,4 +51,21 @@ func TestNodesDieWithAKilledParent(t *testing.T) {
 	markDirectory, err := prepareMarkDirectory(directory)
 	require.NoError(t, err)
 	require.NoError(t, os.RemoveAll(markDirectory))
+}
+
+func TestPausedNodeHasNoRunningThread(t *testing.T) {
+	cluster := startCluster(t, Options{NodeCount: 3})
+	node := cluster.File.Nodes[0]
+	for range 200 {
+		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", node.PID))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		require.NoError(t, cluster.PauseNode(node.ID))
+		for _, path := range paths {
+			if status, err := os.ReadFile(path); err == nil { // A thread may have exited.
+				require.Contains(t, string(status), "T (stopped)")
+			}
+		}
+		require.NoError(t, cluster.ResumeNode(node.ID))
+	}
 }

@@ -16,3 +16,6 @@ func setThreadAffinity(cpus []int) error {
 	}
 	return nil
 }
+
+// waitUntilStopped does not wait, because only Linux has a binding of waitid.
+func waitUntilStopped(int) error { return nil }
