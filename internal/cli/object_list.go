@@ -39,6 +39,7 @@ func newListCommand() *cobra.Command {
 	cmd.Flags().StringVar(&delimiter, "delimiter", "", "group the keys that have this `text` after the prefix, as / does for directories")
 	cmd.Flags().StringVar(&sourceNodeID, "source", "", "list only the copies on this `NODE_ID`, without a quorum")
 	cmd.Flags().BoolVarP(&isLong, "long", "l", false, "also print the time, the size and the ETag")
+	addSecretFileFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("delimiter", "source")
 	return cmd
 }

@@ -129,7 +129,8 @@ func TestIsolatedRestoredNodeRefusesRevokedKeyForCommands(t *testing.T) {
 			require.NoError(s.t, err)
 			_, err = wire.DecodeResponse(response, new(wire.InspectReply))
 			require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err), "%v", err)
-			_, err = s.newAdminVia("a").GetStatus(s.t.Context(), adminapi.StatusRequest{})
+			peerTransport := &endpoint{network: s.network, name: "admin", principal: rpc.Principal{IsPeer: true}}
+			_, err = adminapi.NewClient(peerTransport, []string{"a"}).GetStatus(s.t.Context(), adminapi.StatusRequest{})
 			require.NoError(s.t, err, "a holder of the cluster secret needs no confirmation")
 			s.getMachine("a").crashProcess()
 		}
