@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -74,4 +75,19 @@ func TestListingPassesManyUnsyncedTombstones(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestListingBehindManyUnsyncedTombstonesEndsInTime(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		defer s.blockSyncs("c", "a", "b").releaseMessages()
+		s.addFillerRows("a", "b")
+		defer s.isolateMachines("b").releaseMessages()
+		s.getMachine("c").diskFaults.extraLatency.Store(int64(100 * time.Millisecond))
+		defer s.getMachine("c").diskFaults.extraLatency.Store(0)
+		_, err := s.newClientVia(3*time.Second, "a").listObjects(mainBucket, dispatch.ListOptions{})
+		if err != nil {
+			require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err), "%v", err)
+		}
+		knownbug.ExpectFailure(s.t, "A listing can time out behind many tombstones", func(t require.TestingT) { require.NoError(t, err) })
+	})
 }
