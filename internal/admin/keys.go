@@ -30,9 +30,6 @@ func (s *Service) createKey(ctx context.Context, _ caller, request *adminapi.Cre
 		return nil, err
 	}
 	key := &directory.AccessKey{Description: request.Description, CreatedAt: s.options.Clock().UnixNano(), Rights: rights}
-	if err := s.bindRights(ctx, key); err != nil {
-		return nil, err
-	}
 	if key.ID, key.Secret = auth.GenerateAccessKey(); request.RequestID != "" {
 		key.ID = auth.DeriveAccessKeyID(request.RequestID)
 	}
@@ -58,7 +55,7 @@ func (s *Service) storeKeyOnce(ctx context.Context, key *directory.AccessKey) (s
 			return nil, err
 		}
 		stored = key
-		return key, nil
+		return key, s.bindRights(ctx, key) // Update has waited for the names that a forced recovery has lost.
 	})
 	return stored, err
 }

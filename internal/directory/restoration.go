@@ -151,7 +151,7 @@ func (d *Directory) runRestorations(ctx context.Context) {
 // restoreEntries writes back what this node knows and the system bucket lacks, unless it has done so in this epoch.
 func (d *Directory) restoreEntries(ctx context.Context) error {
 	system := d.GetSystemConfig()
-	if !system.WasForced() || d.restoration.restoredEpoch.Load() >= system.Epoch {
+	if !system.WasForced() || d.hasRestoredEntries(system.Epoch) {
 		return nil
 	}
 	select {
@@ -160,7 +160,7 @@ func (d *Directory) restoreEntries(ctx context.Context) error {
 	case <-ctx.Done():
 		return wire.NewError(wire.CodeUnavailable, "node %s is restoring the directory after a forced recovery", d.options.Caller.NodeID)
 	}
-	if d.restoration.restoredEpoch.Load() >= system.Epoch {
+	if d.hasRestoredEntries(system.Epoch) {
 		return nil
 	}
 	versions, err := d.scanVersions(ctx)
@@ -173,6 +173,9 @@ func (d *Directory) restoreEntries(ctx context.Context) error {
 	if err == nil {
 		err = d.restoreBuckets(ctx, versions)
 	}
+	if err == nil {
+		err = d.recordRestoration(ctx, d.options.Caller.NodeID, system.Epoch)
+	}
 	if err != nil {
 		return wire.NewError(wire.CodeUnavailable, "node %s has not restored the directory after a forced recovery: %v", d.options.Caller.NodeID, err)
 	}
@@ -181,6 +184,10 @@ func (d *Directory) restoreEntries(ctx context.Context) error {
 		transaction.OnCommit(func() { d.restoration.restoredEpoch.Store(system.Epoch) })
 		return nil
 	})
+}
+
+func (d *Directory) hasRestoredEntries(epoch uint64) bool {
+	return d.restoration.restoredEpoch.Load() >= epoch && d.isRestorationRecorded(d.options.Caller.NodeID, epoch)
 }
 
 // scanVersions returns the version of each intact entry on one active source of the system bucket, by key.
@@ -253,7 +260,7 @@ func (d *Directory) restoreBuckets(ctx context.Context, versions map[string]obje
 			}
 		}
 		if !hasName {
-			if err := d.restoreName(ctx, config); err != nil {
+			if err := d.AssignName(ctx, config.Name, config); err != nil {
 				return err
 			}
 		}
@@ -276,9 +283,9 @@ func (d *Directory) readCopiedName(name string, versions map[string]object.Versi
 	return nil
 }
 
-// restoreName gives root its name again, unless a later bucket has it.
-func (d *Directory) restoreName(ctx context.Context, root *routing.Config) error {
-	current, err := d.readItem(ctx, nameTable+root.Name)
+// AssignName stores root, a chosen config, as the owner of name, unless a later bucket has that name.
+func (d *Directory) AssignName(ctx context.Context, name string, root *routing.Config) error {
+	current, err := d.readItem(ctx, nameTable+name)
 	if err != nil {
 		return err
 	}
@@ -287,15 +294,15 @@ func (d *Directory) restoreName(ctx context.Context, root *routing.Config) error
 			return err
 		}
 	}
-	err = d.replaceItem(ctx, current.Entry.Version, newItem(nameTable+root.Name, wire.Encode(root)))
+	err = d.replaceItem(ctx, current.Entry.Version, newItem(nameTable+name, wire.Encode(root)))
 	if code := wire.GetCode(err); code == wire.CodeConflict || code == wire.CodeSuperseded || code == wire.CodePreconditionFailed {
-		return d.restoreName(ctx, root) // Another node has written the name.
+		return d.AssignName(ctx, name, root) // Another node has written the name.
 	}
 	return err
 }
 
 // IsSuperseded reports whether root is live although a bucket has taken its name after a forced recovery of the system
-// bucket. That happens only if no node that knew root was reachable.
+// bucket. That happens only if each node that knew root was unreachable, and also unregistered, draining or abandoned.
 func (d *Directory) IsSuperseded(root *routing.Config) bool {
 	system, named := d.GetSystemConfig(), d.GetConfigByName(root.Name)
 	return system.WasForced() && root.IsRoot() && isLive(root) && named != nil &&

@@ -35,6 +35,9 @@ func (f *Frontend) admitRequest(ctx context.Context, principal rpc.Principal, re
 	if revealed == nil {
 		return admitted, err
 	}
+	if revealed.PartitionID == target.PartitionID && revealed.WasRenamedSince(target.ConfigVersion) { // The client must look its name up again (R13).
+		return admitted, wire.NewError(wire.CodeNoSuchBucket, "bucket ID %s no longer has the name of config version %d", revealed.GetBucketID(), target.ConfigVersion)
+	}
 	if admitted.routingKey = request.ComputeRoutingKey(revealed.Interval); err == nil && admitted.isForwarded {
 		admitted.config = f.getNewestConfig(admitted)
 		revealed = admitted.config

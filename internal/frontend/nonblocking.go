@@ -53,7 +53,7 @@ func (g *startedGet) HandleRead(isConfirmed bool) {
 // tryAdmitRequest returns a nil replica unless this node has the named config, or a newer one, and principal has right.
 func (f *Frontend) tryAdmitRequest(principal rpc.Principal, target wire.Target, right directory.Right) (*replica.Replica, admittedRequest) {
 	if local := f.options.Replicas.GetReplica(target.PartitionID); local != nil {
-		if config := local.GetConfig(); config.Version >= target.ConfigVersion && f.hasKnownRight(principal, config, right) {
+		if config := local.GetConfig(); config.Version >= target.ConfigVersion && !config.WasRenamedSince(target.ConfigVersion) && f.hasKnownRight(principal, config, right) {
 			return local, admittedRequest{config: config, namedVersion: target.ConfigVersion}
 		}
 	}

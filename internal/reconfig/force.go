@@ -3,7 +3,6 @@ package reconfig
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/requester"
@@ -66,6 +65,9 @@ func (r *Reconfigurer) ForceRecover(ctx context.Context, partitionID routing.Par
 		return forced, err
 	}
 	r.tryRecordConfig(ctx, forced) // An abandoned source that starts again looks for it there.
+	if partitionID == routing.SystemBucketID {
+		r.Directory.WaiveRestorations(ctx, config, forced)
+	}
 	return forced, nil
 }
 
@@ -87,22 +89,4 @@ func (r *Reconfigurer) includeCommittedChild(ctx context.Context, config *routin
 		return config, err
 	}
 	return config.IncludeChild(child), r.Directory.RecordConfig(ctx, child)
-}
-
-// sealSuperseded seals a bucket that has lost its name, which would otherwise go on serving the clients that hold its
-// config. It deletes the bucket only if that is empty (R13).
-func (t *task) sealSuperseded(ctx context.Context) (time.Duration, error) {
-	if t.config.Status == routing.StatusOpen {
-		return t.proposeSuccessor(ctx, t.config.ChangeStatus(routing.StatusSealed))
-	} else if err := t.PropagateState(ctx, t.config); err != nil {
-		return 0, err
-	}
-	successor, err := t.decideDeletion(ctx, t.config)
-	if err != nil {
-		return 0, err
-	} else if successor.Status == routing.StatusDeleted {
-		return t.proposeSuccessor(ctx, successor)
-	}
-	t.Logger.Error("a bucket with objects stays sealed, because its name was reused after a forced recovery of the system bucket", "config", t.config.String())
-	return 0, nil
 }

@@ -160,7 +160,7 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 	case source.State == routing.StateActive && !config.IsRoot() && config.LacksState(r.Directory.GetConfig(config.RootID)):
 		return phaseWatch, (*task).adoptState
 	case r.Directory.IsSuperseded(config):
-		return "seal", (*task).sealSuperseded
+		return "seal", (*task).renameSuperseded
 	case config.Status == routing.StatusSealed && config.IsRoot():
 		return "delete", (*task).resumeDeletion
 	case source.State == routing.StatePending:

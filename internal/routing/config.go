@@ -155,7 +155,7 @@ type Config struct {
 	Settings     Settings
 	Move         MoveRecord
 	RootID       PartitionID // The bucket's ID, or 0 in the root, whose own ID that is.
-	FirstVersion uint64      // The version of the bucket's first config.
+	FirstVersion uint64      // The version of the bucket's first config, or the partition's first with a new Name.
 	StateVersion uint64      // The root's version at the last change of Status or Settings (R17).
 	Interval     Interval
 	Split        *Split  // nil if the partition has never started one.

@@ -1,6 +1,6 @@
 package routing
 
-// The state of a bucket is its status and its settings. Only the root changes it, and its other partitions adopt it (R17).
+// The state of a bucket is its name, its status and its settings. Only the root changes it, and its other partitions adopt it (R17).
 
 // GetBucketID returns the ID of the bucket, which is that of the partition with its lowest keys.
 func (c *Config) GetBucketID() PartitionID {
@@ -33,7 +33,9 @@ func (c *Config) AdoptState(root *Config) *Config {
 	if !c.LacksState(root) {
 		return nil
 	}
-	return c.changeState(root.Status, root.Settings, root.StateVersion)
+	successor := c.changeState(root.Status, root.Settings, root.StateVersion)
+	successor.setName(root.Name)
+	return successor
 }
 
 func (c *Config) changeState(status Status, settings Settings, stateVersion uint64) *Config {

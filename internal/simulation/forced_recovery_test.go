@@ -97,6 +97,7 @@ func TestForcedSystemRecoveryRestoresEntriesFromCopies(t *testing.T) {
 func TestBucketWhoseNameWasLostYieldsToLaterBucket(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		var lost *routing.Config
+		s.waitForRegistration()
 		s.loseDirectoryWrites(func() {
 			s.crashMachines("d", "e")
 			var err error
@@ -106,6 +107,7 @@ func TestBucketWhoseNameWasLostYieldsToLaterBucket(t *testing.T) {
 		s.crashMachines("a", "b", "c")
 		s.startMachines("d", "e")
 		s.forceSystemRecovery()
+		s.markDraining("a", "b", "c")
 		time.Sleep(nameChangeDelay)
 		later, err := s.createBucket("h", lostBucket, []string{"d", "e", "h"})
 		require.NoError(t, err)

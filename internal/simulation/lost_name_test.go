@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"context"
+	"crypto/md5"
 	"testing"
 	"time"
 
@@ -8,7 +10,8 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/directory"
-	"github.com/reelhouse/reelstore/internal/knownbug"
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/node"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -20,6 +23,7 @@ const nameChangeDelay = 20 * time.Second
 
 // loseBucketName forces a recovery of the system bucket while only a, b and c, which are down, know a bucket with one object.
 func (s *scenario) loseBucketName() (lost *routing.Config) {
+	s.waitForRegistration()
 	s.loseDirectoryWrites(func() {
 		s.crashMachines("d", "e")
 		var err error
@@ -57,33 +61,11 @@ func TestNameIsNotFreeRightAfterForcedSystemRecovery(t *testing.T) {
 	})
 }
 
-func TestBucketWhoseNameWasTakenKeepsItsObjects(t *testing.T) {
-	var named, lost *routing.Config
-	runScenario(t, func(s *scenario) {
-		lost = s.loseBucketName()
-		time.Sleep(nameChangeDelay)
-		_, err := s.createBucket("h", lostBucket, []string{"d", "e", "h"})
-		require.NoError(s.t, err)
-		s.startMachines("a", "b", "c")
-		time.Sleep(time.Minute)
-		for _, name := range []string{"a", "b", "c"} {
-			local := s.getMachine(name).getNode().Replicas.GetReplica(lost.PartitionID)
-			require.Equal(s.t, routing.StatusSealed, local.GetConfig().Status)
-			require.EqualValues(s.t, 1, local.GetSummary().ObjectCount)
-		}
-		named = s.getMachine("h").getNode().Directory.GetConfigByName(lostBucket)
-	})
-	if !t.Failed() {
-		knownbug.ExpectFailure(t, "A bucket can lose its name after a forced recovery of the system bucket", func(t require.TestingT) {
-			require.Equal(t, lost.PartitionID, named.PartitionID)
-		})
-	}
-}
-
 func TestRightsOnLostBucketDoNotPassToReusedName(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		earlierKey := s.createKey(lostBucket, adminapi.RightWrite)
 		lost := s.loseBucketName()
+		s.markDraining("a", "b", "c")
 		time.Sleep(nameChangeDelay)
 		laterKey := s.issueKey(lostBucket, adminapi.RightWrite)
 		later, err := s.createBucket("h", lostBucket, []string{"d", "e", "h"})
@@ -93,5 +75,118 @@ func TestRightsOnLostBucketDoNotPassToReusedName(t *testing.T) {
 			require.NoError(s.t, err)
 			require.Equal(s.t, expected, []bool{key.HasRight(lost, directory.RightRead), key.HasRight(later, directory.RightRead)})
 		}
+	})
+}
+
+// markDraining gives nodes up, as a drain does, but schedules their moves for a time after the scenario.
+func (s *scenario) markDraining(names ...string) {
+	s.t.Helper()
+	for _, name := range names {
+		s.waitForCheck(func() error {
+			return s.runCommand("h", func(ctx context.Context, running *node.Node) error {
+				return running.Directory.Nodes.Update(ctx, name, func(record *directory.NodeRecord) (*directory.NodeRecord, error) {
+					record.IsDraining, record.DrainAt = true, time.Now().Add(time.Hour).UnixNano()
+					return record, nil
+				})
+			})
+		})
+	}
+	_, err := s.newAdminVia("h").UpdateLimits(s.t.Context(), adminapi.LimitsRequest{MovesPerNode: new(0)})
+	require.NoError(s.t, err)
+}
+
+func TestBucketKeepsItsNameWhileItsNodesAreDown(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		lost := s.loseBucketName()
+		time.Sleep(nameChangeDelay)
+		_, err := s.createBucket("h", lostBucket, []string{"d", "e", "h"})
+		require.ErrorContains(s.t, err, "nodes [a b c] have not restored the directory")
+		s.startMachines("a", "b", "c")
+		time.Sleep(observationTime)
+		for _, name := range []string{"a", "b", "c"} {
+			local := s.getMachine(name).getNode().Replicas.GetReplica(lost.PartitionID)
+			require.Equal(s.t, routing.StatusOpen, local.GetConfig().Status)
+			require.EqualValues(s.t, 1, local.GetSummary().ObjectCount)
+		}
+		require.Equal(s.t, lost.PartitionID, s.getMachine("h").getNode().Directory.GetConfigByName(lostBucket).PartitionID)
+		s.crashMachines("a") // It has restored its entries.
+		_, err = s.createBucket("h", secondBucket, []string{"d", "e", "h"})
+		require.NoError(s.t, err)
+	})
+}
+
+func TestCreationDoesNotWaitForAbandonedSystemSources(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		s.crashMachines("f", "g")
+		_, err := s.runConfigCommand("h", func(ctx context.Context, running *node.Node) (*routing.Config, error) {
+			return running.Reconfigurer.ForceRecover(ctx, routing.SystemBucketID, s.getMachine("h").getDestination(), s.listDestinations([]string{"d", "e"}))
+		})
+		require.NoError(s.t, err)
+		time.Sleep(nameChangeDelay)
+		_, err = s.createBucket("h", secondBucket, []string{"a", "b", "c"})
+		require.NoError(s.t, err)
+	})
+}
+
+// The key is requested before any node has written the name back.
+func TestNewKeyHasRightOnRestoredName(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		lost := s.loseBucketName()
+		scans := s.network.rejectMessages(matchRequests(wire.MethodScan), matchSender("a", "b", "c"))
+		s.startMachines("a", "b", "c")
+		time.AfterFunc(100*time.Millisecond, scans.releaseMessages)
+		held := s.network.holdMessages(matchRequests(wire.MethodRestoreDirectory))
+		time.AfterFunc(200*time.Millisecond, held.releaseMessages)
+		key, err := s.getMachine("e").getNode().Directory.LookupAccessKey(s.t.Context(), s.issueKey(lostBucket, adminapi.RightWrite).AccessKey)
+		require.NoError(s.t, err)
+		require.True(s.t, key.HasRight(lost, directory.RightWrite), "generations %v", key.Generations)
+	})
+}
+
+// R13: an operator has given up the nodes of a split bucket, its name is taken, and they return.
+func TestBucketWhoseNameWasTakenIsRenamed(t *testing.T) {
+	runSplitScenario(t, func(s *scenario) {
+		var lost *routing.Config
+		stale := map[string]*dispatch.Dispatcher{} // By key.
+		holders, keys := []string{"a", "b", "c", "i", "j", "k"}, []string{lowerKey, testKey}
+		s.waitForRegistration()
+		s.loseDirectoryWrites(func() {
+			s.crashMachines("d", "e", "l")
+			var err error
+			lost, err = s.createBucket("a", lostBucket, holders[:3])
+			require.NoError(s.t, err)
+			_, err = s.startSplit("a", lost.PartitionID, splitPoint, holders[3:])
+			require.NoError(s.t, err)
+			time.Sleep(observationTime)
+			for _, key := range keys {
+				stale[key] = s.newClientVia(time.Second).dispatcher
+				_, err := stale[key].Write(s.t.Context(), lostBucket, &object.Entry{Key: key, MD5: md5.Sum(nil)}, nil, dispatch.WriteOptions{})
+				require.NoError(s.t, err)
+			}
+		})
+		s.crashMachines(holders...)
+		s.startMachines("d", "e", "l")
+		s.forceSystemRecovery()
+		s.markDraining(holders...)
+		time.Sleep(nameChangeDelay)
+		_, err := s.createBucket("h", lostBucket, []string{"d", "e", "h"})
+		require.NoError(s.t, err)
+		s.startMachines(holders...)
+		newName := lost.DeriveRecoveredName()
+		s.waitForEveryDirectory("both partitions have the new name", func(copied *directory.Directory) bool {
+			child := copied.FindPartition(lost.PartitionID, testKey)
+			return child != nil && !child.IsRoot() && child.Name == newName
+		})
+		s.healCluster()
+		fresh := s.newClientVia(time.Second).dispatcher
+		for _, key := range keys {
+			_, err = fresh.Get(s.t.Context(), newName, key, dispatch.GetOptions{})
+			require.NoError(s.t, err)
+			_, err = stale[key].Get(s.t.Context(), lostBucket, key, dispatch.GetOptions{})
+			require.Equal(s.t, wire.CodeNotFound, wire.GetCode(err), "the old name must lead to the later bucket: %v", err)
+		}
+		_, err = s.createBucket("h", newName, []string{"d", "e", "h"})
+		require.Equal(s.t, wire.CodeAlreadyExists, wire.GetCode(err), "%v", err)
 	})
 }

@@ -1,0 +1,30 @@
+package reconfig
+
+import (
+	"context"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+)
+
+// renameSuperseded runs on the sources of a root whose name a later bucket has taken. It seals the bucket, and then deletes
+// it if it is empty, or reopens it under another name (R13).
+func (t *task) renameSuperseded(ctx context.Context) (time.Duration, error) {
+	if t.config.Status == routing.StatusOpen {
+		return t.proposeSuccessor(ctx, t.config.ChangeStatus(routing.StatusSealed))
+	} else if err := t.PropagateState(ctx, t.config); err != nil {
+		return 0, err
+	}
+	successor, err := t.decideDeletion(ctx, t.config)
+	if err != nil {
+		return 0, err
+	}
+	if successor.Status != routing.StatusDeleted {
+		successor = t.config.ReopenAs(t.config.DeriveRecoveredName())
+		if err := t.Directory.AssignName(ctx, successor.Name, t.config); err != nil {
+			return 0, err
+		}
+		t.Logger.Warn("renaming a bucket whose name was reused after a forced recovery of the system bucket", "bucket", t.config.Name, "new_name", successor.Name)
+	}
+	return t.proposeSuccessor(ctx, successor)
+}
