@@ -33,6 +33,10 @@ func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.
 		return nil, err
 	}
 	recoveries, candidates := make([]recovery, len(partitions)), snapshot.ListLiveCandidates()
+	quorumCheck, err := s.checkNoQuorumElsewhere(ctx, partitions, candidates)
+	if err != nil {
+		return nil, err
+	}
 	if request.Name == routing.SystemBucketName {
 		candidates = append(candidates, s.listUnregisteredNodes(ctx)...)
 	}
@@ -48,7 +52,11 @@ func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.
 		}
 	}
 	_ = group.Wait() // Each recovery holds its own error.
-	return summarizeRecoveries(recoveries)
+	reply, err := summarizeRecoveries(recoveries)
+	if err == nil && !request.IsConfirmed {
+		reply.QuorumCheck = quorumCheck
+	}
+	return reply, err
 }
 
 // checkRecoveryRequest returns an error if request cannot apply to partitions, which are those without a quorum.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/hmac"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -43,8 +44,9 @@ func (s *Service) revokeKey(ctx context.Context, _ caller, request *adminapi.Rev
 	if err != nil {
 		return nil, err
 	}
-	nodes := s.resolveDestinations(s.listNodeRecords())
-	confirmed, unconfirmed := splitNodes(nodes, s.pushRevocation(ctx, nodes, &pushRevocationRequest{Revocation: revocation}))
+	// A removed node may still run. It need not confirm, because it is usually destroyed.
+	confirmedIDs := s.pushRevocation(ctx, s.resolveDestinations(s.options.Directory.Nodes.List()), &pushRevocationRequest{Revocation: revocation})
+	confirmed, unconfirmed := splitNodes(s.resolveDestinations(s.listNodeRecords()), confirmedIDs)
 	if len(unconfirmed) > 0 {
 		rand.Shuffle(len(confirmed), func(first, second int) { confirmed[first], confirmed[second] = confirmed[second], confirmed[first] })
 		relays := confirmed[:min(len(confirmed), pushRelayCount)]
@@ -52,9 +54,20 @@ func (s *Service) revokeKey(ctx context.Context, _ caller, request *adminapi.Rev
 	}
 	reply := new(adminapi.RevokeKeyReply)
 	for _, node := range unconfirmed {
-		reply.Unconfirmed = append(reply.Unconfirmed, node.NodeID)
+		reply.Unconfirmed, reply.Addresses = append(reply.Unconfirmed, node.NodeID), append(reply.Addresses, node.Address)
+	}
+	if len(unconfirmed) > 0 {
+		reply.Revocation = &adminapi.SignedRevocation{Tombstone: revocation, MAC: s.options.Directory.SignRevocation(revocation)}
 	}
 	return reply, nil
+}
+
+// serveDeliveredRevocation checks the MAC, because a client could otherwise revoke the last admin key on this node.
+func (s *Service) serveDeliveredRevocation(_ context.Context, _ caller, request *adminapi.SignedRevocation) (routing.NodeID, error) {
+	if !hmac.Equal(request.MAC, s.options.Directory.SignRevocation(request.Tombstone)) {
+		return "", wire.NewError(wire.CodeInvalid, "the revocation was not issued by this cluster")
+	}
+	return s.options.Self.NodeID, s.options.Directory.ApplyRevocation(request.Tombstone)
 }
 
 // deleteKey does nothing if the key does not exist.

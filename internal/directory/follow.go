@@ -56,6 +56,7 @@ func (d *Directory) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { d.runRestorations(ctx) })
+	background.Go(func() { d.runTakeovers(ctx) })
 	f := &follower{Directory: d, pollCount: rand.N(routing.MaxSourceCount) * pollsPerSource}
 	for startedAt := time.Now(); ; {
 		if err := f.pollFeed(ctx); err != nil {

@@ -2,6 +2,8 @@ package directory
 
 import (
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
 	"strings"
 
 	"github.com/reelhouse/reelstore/internal/object"
@@ -22,6 +24,13 @@ func (d *Directory) ReadRevocation(ctx context.Context, id string) ([]byte, erro
 		}
 	}
 	return nil, wire.NewError(wire.CodeNotFound, "access key %q does not exist", id)
+}
+
+// SignRevocation returns the MAC of a result of ReadRevocation. No bucket name has a slash, so it is no MAC of deriveBucketID.
+func (d *Directory) SignRevocation(revocation []byte) []byte {
+	mac := hmac.New(sha256.New, d.options.BucketIDKey)
+	mac.Write(append([]byte(keyTable), revocation...))
+	return mac.Sum(nil)
 }
 
 // ApplyRevocation stores a result of ReadRevocation in this node's copy, durably, and without the system bucket.

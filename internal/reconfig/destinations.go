@@ -15,35 +15,42 @@ import (
 // draining or removed. Whoever has started the move or the split may have seen the node's record long ago.
 //
 // A rebuild has no pending step and cannot be aborted. Its commit fails instead, until the placer has replaced that source.
-func (r *Reconfigurer) checkDestinations(ctx context.Context, config, successor *routing.Config) (*routing.Config, error) {
+func (t *task) checkDestinations(ctx context.Context, successor *routing.Config) (*routing.Config, error) {
+	config := t.config.GetChosen()
 	if config.IsRebuilding() && !successor.IsJoint() && successor.Status != routing.StatusDeleted {
-		return successor, r.confirmNotDraining(ctx, config, listNodeIDs(config, routing.StateJoining))
+		return successor, t.confirmRebuild(ctx)
 	}
 	pending := cmp.Or(config.GetChildView(), config)
 	if pending.IsJoint() || !cmp.Or(successor.GetChildView(), successor).IsJoint() {
 		return successor, nil
 	}
-	err := r.confirmNotDraining(ctx, config, listNodeIDs(pending, routing.StatePending))
+	err := t.confirmNotDraining(ctx, config, listNodeIDs(pending, routing.StatePending))
 	rejection, isRejected := errors.AsType[*directory.DestinationError](err)
 	switch {
 	case isRejected && config.IsSplitting():
-		return config.AbortSplit(wire.GetStatus(rejection).Message, r.getTime())
+		return config.AbortSplit(wire.GetStatus(rejection).Message, t.getTime())
 	case isRejected:
-		return config.AbortMove(wire.GetStatus(rejection).Message, r.getTime())
+		return config.AbortMove(wire.GetStatus(rejection).Message, t.getTime())
 	}
 	return successor, err
+}
+
+// confirmRebuild is confirmNotDraining for the destinations of a rebuild. One success suffices, because a later drain sees the config.
+func (t *task) confirmRebuild(ctx context.Context) (err error) {
+	if !t.isRebuildConfirmed {
+		err = t.confirmNotDraining(ctx, t.config, listNodeIDs(t.config, routing.StateJoining))
+		t.isRebuildConfirmed = err == nil
+	}
+	return err
 }
 
 // confirmNotDraining records config before it reads the records of nodeIDs. A drain writes the record before it reads the
 // configs, so at least one of the two sees the other. It returns an error while the system bucket is down.
 func (r *Reconfigurer) confirmNotDraining(ctx context.Context, config *routing.Config, nodeIDs []routing.NodeID) error {
-	var recordErr error
-	if !r.Directory.IsRecorded(config) {
-		recordContext, cancel := context.WithTimeout(ctx, peer.DefaultTimeout)
-		defer cancel()
-		recordErr = r.Directory.RecordConfig(recordContext, config)
-	}
-	ctx, cancel := context.WithTimeout(ctx, peer.DefaultTimeout)
+	recordContext, cancel := context.WithTimeout(ctx, peer.DefaultTimeout)
+	defer cancel()
+	recordErr := r.Directory.RecordConfig(recordContext, config) // This node's copy may have it from a single source.
+	ctx, cancel = context.WithTimeout(ctx, peer.DefaultTimeout)
 	defer cancel()
 	return cmp.Or(r.Directory.CheckNotDraining(ctx, nodeIDs), recordErr)
 }

@@ -49,6 +49,9 @@ func (t *task) backfillSource(ctx context.Context) (time.Duration, error) {
 
 // commitMove runs on a joining source: it collects the evidence of R9 at this version and proposes the new set.
 func (t *task) commitMove(ctx context.Context) (time.Duration, error) {
+	if t.config.IsRebuilding() && t.failureCount == 0 {
+		_ = t.confirmRebuild(ctx) // The system bucket may fail during the copy. After an error, the proposal checks again.
+	}
 	record, err := t.collectCommitEvidence(ctx, t.config.Move)
 	if err != nil {
 		return 0, err

@@ -79,6 +79,7 @@ type task struct {
 	discardableSince    time.Time
 	longestEvidenceWait time.Duration
 	trimPosition        string
+	isRebuildConfirmed  bool
 
 	verifyLock    chan struct{}
 	verifications map[int]replication.Verification // By source index. Guarded by verifyLock.
@@ -236,7 +237,7 @@ func (t *task) setPhase(phase string) {
 
 // proposeSuccessor ends a step with a proposal. Whichever successor is chosen, its install schedules the next step.
 func (t *task) proposeSuccessor(ctx context.Context, successor *routing.Config) (time.Duration, error) {
-	successor, err := t.checkDestinations(ctx, t.config.GetChosen(), successor)
+	successor, err := t.checkDestinations(ctx, successor)
 	if err == nil {
 		_, err = t.chooseSuccessor(ctx, t.config.GetChosen(), successor)
 	}

@@ -84,12 +84,19 @@ func (s *resumption) confirmConfig(ctx context.Context, local *replica.Replica, 
 }
 
 // confirmWithPeers reports whether another source votes under config or has a confirmed disk, or all have installed no later one.
+// A source with a new incarnation cannot vouch for that: it may be the survivor, and have lost the forced config with its disk.
 func (s *resumption) confirmWithPeers(ctx context.Context, config *routing.Config) bool {
 	ctx, cancel := context.WithTimeout(ctx, peerRecoveryTimeout)
 	defer cancel()
 	others := config.GetMembers() &^ routing.NewSet(config.FindIndex(s.Caller.NodeID))
 	replies, err := s.Caller.Probe(ctx, config, others, func(replies *peer.Replies[wire.Vote]) bool { return replies.Voters|replies.Acceptors != 0 })
-	return err == nil || replies.Responders|selectSuspended(config, replies) == others
+	intact := selectSuspended(config, replies)
+	for index := range replies.Responders.All() {
+		if replies.Messages[index].Standing.Incarnation == config.Sources[index].Incarnation {
+			intact |= routing.NewSet(index)
+		}
+	}
+	return err == nil || intact == others
 }
 
 // selectSuspended returns the voters of config that have refused a probe because they are suspended.

@@ -133,6 +133,7 @@ func TestDataPathWorksWhileSystemBucketIsDown(t *testing.T) {
 		s.beginMove("b", "e")
 		time.Sleep(observationTime)
 		require.Equal(s.t, routing.StatePending, s.getConfig().FindSource("e").State)
+		s.requireHolder("e", written)
 		s.requireRead(s.putOn("b", "c"))
 		s.healCluster()
 		s.waitForSources("cde")

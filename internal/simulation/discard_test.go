@@ -39,6 +39,8 @@ func TestMoveBackKeepsRemovedCopy(t *testing.T) {
 		s.crashMachines("a")
 		s.startMachines("a")
 		require.True(t, hasRemovedCopy())
+		s.requireHolder("a", written)
+		require.Equal(t, routing.StatePending, s.getConfig().FindSource("a").State) // Its switch would record the removal.
 		s.healCluster()
 		s.waitForSources("bca")
 		require.False(t, hasRemovedCopy())

@@ -11,6 +11,8 @@ import (
 	"github.com/reelhouse/reelstore/internal/directory"
 	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/node"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 func TestNodesThatBothMissedRevocationRefuseKey(t *testing.T) {
@@ -29,5 +31,39 @@ func TestNodesThatBothMissedRevocationRefuseKey(t *testing.T) {
 	})
 	knownbug.AllowFailure(t, "A cut-off group of nodes accepts a revoked key", func(t require.TestingT) {
 		require.True(t, accepted == nil, "node d accepts the revoked key")
+	})
+}
+
+func (s *scenario) requireRevokedOn(accessKey string, names ...string) {
+	s.t.Helper()
+	for _, name := range names {
+		_, isFound := s.getMachine(name).getNode().Directory.AccessKeys.Get(accessKey)
+		require.False(s.t, isFound, "node %s has the revoked key", name)
+	}
+}
+
+func TestClientDeliversRevocationToCutOffNodes(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		accessKey := s.createKey(mainBucket, adminapi.RightWrite).AccessKey
+		s.isolateMachines("c", "d")
+		transport := s.newKeyTransport(accessKeyID)
+		forged := adminapi.SignedRevocation{Tombstone: wire.Encode(&object.Entry{Key: "key/" + accessKey, IsTombstone: true, Version: object.Version{Timestamp: 1 << 62}})}
+		err := adminapi.Send(s.t.Context(), transport, "d", time.Second, adminapi.Envelope{Operation: adminapi.OperationDeliverRevocation}, forged, nil)
+		require.ErrorContains(s.t, err, "not issued by this cluster")
+		require.NoError(s.t, adminapi.NewClient(transport, []string{"f"}).RevokeKey(s.t.Context(), accessKey))
+		s.requireRevokedOn(accessKey, "c", "d")
+	})
+}
+
+func TestRevocationReachesRemovedNode(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		firstKey, secondKey := s.createKey(mainBucket, adminapi.RightWrite).AccessKey, s.createKey(mainBucket, adminapi.RightRead).AccessKey
+		s.requireDrained("d")
+		require.NoError(s.t, s.newAdminVia("f").RemoveNode(s.t.Context(), "d"))
+		s.blockDirectoryFeed("d")
+		require.NoError(s.t, s.newAdminVia("f").RevokeKey(s.t.Context(), firstKey))
+		s.requireRevokedOn(firstKey, "d")
+		s.crashMachines("d")
+		require.NoError(s.t, s.newAdminVia("f").RevokeKey(s.t.Context(), secondKey))
 	})
 }

@@ -86,3 +86,41 @@ func TestBucketOnRemovedNodesIsNotHealthy(t *testing.T) {
 		require.Equal(s.t, []adminapi.Health{adminapi.HealthWaiting, adminapi.HealthWaiting}, []adminapi.Health{bucket.Health, status.Health})
 	})
 }
+
+// The destination's copy of the directory has the pending config from f, but a drain could read g and h.
+func TestMoveSwitchesOnlyOnceQuorumHasRecordedIt(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.network.rejectMessages(matchRequests(wire.MethodReplicate), matchBucket(routing.SystemBucketID), matchReceiver("g", "h"))
+		s.network.rejectMessages(matchRequests(wire.MethodReplicate), matchBucket(routing.SystemBucketID), matchSender("g", "h"))
+		pending := s.beginMove("a", "d")
+		s.waitForCondition("d has seen the record", func() bool { return s.getMachine("d").getNode().Directory.IsRecorded(pending) })
+		time.Sleep(observationTime)
+		require.Equal(s.t, routing.StatePending, s.getConfig().FindSource("d").State)
+		s.healCluster()
+		s.waitForSources("bcd")
+	})
+}
+
+func TestRebuildCommitsAfterLaterFault(t *testing.T) {
+	for name, injectFault := range map[string]func(*scenario){
+		"the system bucket fails":               func(s *scenario) { s.crashMachines(systemNames...) },
+		"a drain of a destination is scheduled": func(s *scenario) { s.markDraining("d") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.waitForRegistration()
+				written := s.putOn("a", "b", "c")
+				s.crashMachines("a", "b")
+				verification := s.network.rejectMessages(matchRequests(wire.MethodVerify))
+				require.NoError(s.t, s.forceRecovery("c", "d", "e"))
+				s.waitForCapture(verification)
+				time.Sleep(time.Second)
+				injectFault(s)
+				verification.releaseMessages()
+				s.waitForSources("cde")
+				s.crashMachines("c")
+				s.requireRead(written, "d")
+			})
+		})
+	}
+}

@@ -36,6 +36,7 @@ type runOptions struct {
 	isBoundExceeded bool
 	splitRate       float64 // The share of the seeds whose buckets split.
 	hasFullFaults   bool    // The seeds with splits have all kinds of fault, at their full length.
+	hasDrains       bool
 }
 
 func newRun(seed uint64, options runOptions) *run {
@@ -44,7 +45,7 @@ func newRun(seed uint64, options runOptions) *run {
 	if stream := streams.deriveStream(); stream.Float64() < options.splitRate {
 		profile.addSplits(stream, options.hasFullFaults)
 	}
-	profile.isBoundExceeded = options.isBoundExceeded
+	profile.isBoundExceeded, profile.hasDrains = options.isBoundExceeded, options.hasDrains
 	c := newCluster(^seed, profile.machineCount, profile.timing)
 	c.areBucketsHashed = profile.isHashed
 	c.trace.addEvent("profile: %+v", profile)
@@ -76,6 +77,10 @@ func (r *run) simulateSeed() error {
 	}
 	commander := newOperator(r)
 	actors = append(actors, commander.issueCommands)
+	if r.profile.hasDrains {
+		stream := r.random.deriveStream()
+		actors = append(actors, func(deadline time.Time) { r.drainNodes(stream, deadline) })
+	}
 	injector, deadline := newFaultInjector(r), time.Now().Add(r.profile.duration)
 	r.monitor.setConfigCallback(func(config *routing.Config) {
 		r.wakeClient()

@@ -25,6 +25,7 @@ var (
 	shouldExceedBound = flag.Bool("exceed-bound", false, "let TestSeedRange wipe any number of disks, and check safety only")
 	splitRate         = flag.Float64("split-rate", .5, "the `share` of the seeds of TestSeedRange whose buckets split")
 	hasFullFaults     = flag.Bool("full-faults", false, "let the seeds of TestSeedRange with splits have all kinds of fault, at their full length")
+	hasDrains         = flag.Bool("drains", false, "let the seeds of TestSeedRange drain nodes")
 	traceDirectory    = flag.String("traces", os.Getenv("SIMULATION_TRACES"), "`directory` for the traces of failed runs (default $SIMULATION_TRACES, or the temporary one)")
 )
 
@@ -167,6 +168,12 @@ func TestSplitsCommitUnderFullFaults(t *testing.T) {
 	}
 }
 
+func TestFixedSeedsWithDrains(t *testing.T) {
+	seeds, err := parseSeeds("1-30", "")
+	require.NoError(t, err)
+	require.Positive(t, runSeeds(t, seeds, runOptions{splitRate: .5, hasDrains: true})["node drained"])
+}
+
 func TestWipesBeyondFaultBoundBlockButAreSafe(t *testing.T) {
 	seeds, err := parseSeeds("1-20", "")
 	require.NoError(t, err)
@@ -192,7 +199,7 @@ func TestSeedRange(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(searchMemoryLimit))
 	start := time.Now()
-	totals := runSeeds(t, seeds, runOptions{isBoundExceeded: *shouldExceedBound, splitRate: *splitRate, hasFullFaults: *hasFullFaults})
+	totals := runSeeds(t, seeds, runOptions{isBoundExceeded: *shouldExceedBound, splitRate: *splitRate, hasFullFaults: *hasFullFaults, hasDrains: *hasDrains})
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		fmt.Printf("count %9d %s\n", totals[name], name)
 	}

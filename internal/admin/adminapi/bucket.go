@@ -262,9 +262,24 @@ type ForceRecoverReply struct {
 	Recovery
 	Partitions []Recovery `json:"partitions"`
 	Config     *Change    `json:"config,omitempty"` // The forced configs, if IsStarted. Pass it to WaitForMove.
+	// QuorumCheck names the sources that the cluster does not reach. Client.ForceRecover runs it and removes it.
+	QuorumCheck *QuorumCheck `json:"quorum_check,omitempty"`
 }
 
-// ForceRecover fails with CodePreconditionFailed if every partition has a quorum, or if none of the others can be recovered.
+// ForceRecover fails with CodePreconditionFailed if every partition has a quorum, if none of the others can be recovered,
+// or if one of those has a quorum that is only cut off from the cluster, and that this client reaches.
 func (c *Client) ForceRecover(ctx context.Context, request ForceRecoverRequest) (*ForceRecoverReply, error) {
+	dryRun := request
+	dryRun.IsConfirmed = false
+	reply, err := callOperation[ForceRecoverReply](ctx, c, OperationForceRecover, dryRun)
+	if err == nil && reply.QuorumCheck != nil {
+		err, reply.QuorumCheck = reply.QuorumCheck.CheckNoQuorum(ctx, c.transport), nil
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case !request.IsConfirmed:
+		return reply, nil
+	}
 	return callOperation[ForceRecoverReply](ctx, c, OperationForceRecover, request)
 }

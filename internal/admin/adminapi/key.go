@@ -3,7 +3,10 @@ package adminapi
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -49,6 +52,34 @@ type RevokeKeyRequest struct {
 // RevokeKeyReply lists the nodes that may still accept the key.
 type RevokeKeyReply struct {
 	Unconfirmed []routing.NodeID `json:"unconfirmed,omitempty"`
+	// The client delivers Revocation to the Addresses of those nodes, because it may reach nodes that no other node does.
+	Addresses  []string          `json:"addresses,omitempty"`
+	Revocation *SignedRevocation `json:"revocation,omitempty"`
+}
+
+// SignedRevocation is the request of OperationDeliverRevocation, whose reply is the ID of the node that has stored it.
+type SignedRevocation struct {
+	Tombstone []byte `json:"tombstone"`
+	MAC       []byte `json:"mac"`
+}
+
+const (
+	deliveryTimeout     = 2 * time.Second
+	deliveryConcurrency = 256
+)
+
+// deliverRevocation removes the nodes that store the revocation from reply.Unconfirmed.
+func (c *Client) deliverRevocation(ctx context.Context, reply *RevokeKeyReply) {
+	var group errgroup.Group
+	group.SetLimit(deliveryConcurrency)
+	confirmedIDs := make([]routing.NodeID, len(reply.Addresses))
+	for index, address := range reply.Addresses {
+		group.Go(func() error {
+			return Send(ctx, c.transport, address, deliveryTimeout, Envelope{Operation: OperationDeliverRevocation}, reply.Revocation, &confirmedIDs[index])
+		})
+	}
+	_ = group.Wait() // A node that has failed stays unconfirmed.
+	reply.Unconfirmed = slices.DeleteFunc(reply.Unconfirmed, func(nodeID routing.NodeID) bool { return slices.Contains(confirmedIDs, nodeID) })
 }
 
 // CreateKey creates an access key and returns it with its secret, which no other operation reveals.
@@ -70,9 +101,12 @@ func (c *Client) ListKeys(ctx context.Context) ([]Key, error) {
 // last key that administers the cluster.
 func (c *Client) RevokeKey(ctx context.Context, accessKey string) error {
 	reply, err := callOperation[RevokeKeyReply](ctx, c, OperationRevokeKey, RevokeKeyRequest{AccessKey: accessKey})
-	if err == nil && len(reply.Unconfirmed) > 0 {
+	if err != nil {
+		return err
+	}
+	if c.deliverRevocation(ctx, reply); len(reply.Unconfirmed) > 0 {
 		return wire.NewError(wire.CodeUnavailable, "access key %s is revoked, but nodes %v have not confirmed that, and may accept the key until they reach "+
 			"the directory; repeat the command once they are reachable or removed", accessKey, reply.Unconfirmed)
 	}
-	return err
+	return nil
 }
