@@ -15,9 +15,20 @@ one of those returns or an operator runs `node confirm-disk`.
 
 **Tests.** `TestAbandonedSourcesDoNotServeAfterRestart`, `TestRestartedSourcesResume`.
 
+## A wiped survivor resumed them
+
+A review suspected this, and `TestWipedSurvivorDoesNotResumeAbandonedSources` showed it. The survivor, with an empty disk, learned the old
+config from the abandoned sources and reported it back, which counted as "all other sources report that config". Only a source that has
+the config's incarnation counts now. The cost: while the system bucket is down, two restarted sources also wait if the third has rebooted.
+
+## The command abandoned a quorum that could be reached
+
+It judged the quorum from one node. It now asks 16 other nodes, and the client asks the silent sources themselves. If any of them reaches
+a quorum, the command is refused (`TestForcedRecoveryRefusesQuorumThatIsOnlyCutOff`). With silent sources that adds up to 4 s.
+
 ## What remains
 
-Two sources that keep running behind a partition go on serving (`TestAbandonedSourcesBehindPartitionLoseTheirQuorum`, an
+Two sources that keep running behind a partition, out of reach of those nodes and of the operator, go on serving (`TestAbandonedSourcesBehindPartitionLoseTheirQuorum`, an
 expected failure). They receive exactly the messages that they would if the third source and the system bucket were down and
 nobody had forced a recovery. There they must serve for any length of time, so no rule on their side can stop them, and the
 other side cannot reach them. A lease would end that promise, and make safety depend on clocks.

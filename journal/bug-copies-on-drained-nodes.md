@@ -30,4 +30,14 @@ The pending copy is filled meanwhile, and a move that was confirmed earlier comm
 that read, the commit repeats the check and waits until the placer has replaced the drained node. Until then that node receives data,
 but the survivor is in every quorum, so no write depends on it.
 
-**Tests.** `drained_node_test.go` and `removed_source_test.go` in `internal/simulation`.
+**A review of that change** found two faults.
+
+- A rebuild checked its destinations only at its end, so an outage of the system bucket, or a drain that was scheduled meanwhile, left the survivor
+  in every quorum. It now checks at its start, and one success suffices (`TestRebuildCommitsAfterLaterFault`).
+- The proposer did not record a config that its copy of the directory held. That copy can have it from a single source, which the drain's
+  quorum may omit. It now always records it (`TestMoveSwitchesOnlyOnceQuorumHasRecordedIt`), at one more write of the directory per move.
+
+No promise says that a move switches while the system bucket is down, and one says that a drained node can be destroyed.
+
+**Tests.** `drained_node_test.go` and `removed_source_test.go` in `internal/simulation`, and the seeds with `-drains`. Without the check of
+the destinations, 3 of the first 100 seeds failed.

@@ -17,7 +17,12 @@ delay the answer to a challenge.
 **Cost.** While the system bucket is down, a node sends up to 16 requests per active key every 3 s. The first request of an idle key then
 waits up to 0.45 s if some of those nodes are silent.
 
-**Left open.** A node that reaches only nodes that have also missed the revocation accepts the key. It cannot tell that from an outage
-of the system bucket. `key revoke` fails and names those nodes. `TestNodesThatBothMissedRevocationRefuseKey` is the expected failure.
+**Nodes that the command skipped.** A review found that `key revoke` did not tell a removed node that still runs. It now does, without
+requiring an answer, which costs 2 s if a removed node's address is silent (`TestRevocationReachesRemovedNode`). The client also delivers
+the revocation, under a MAC, to each node that no other node reaches (`TestClientDeliversRevocationToCutOffNodes`).
+
+**Left open, with no possible fix.** A group of nodes that neither the other nodes nor the operator reach accepts the key. It receives
+exactly the messages that it would if all other nodes, the system bucket's among them, were down and nobody had revoked anything. There it
+must serve existing keys for any length of time. `key revoke` fails and names those nodes. `TestNodesThatBothMissedRevocationRefuseKey` is the expected failure.
 
 **Tests.** `internal/simulation/revoked_key_test.go`.
