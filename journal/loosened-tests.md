@@ -15,18 +15,17 @@ A review of the history up to `2fac5f8` listed 18 tests and checkers that were w
 | B9 | `TestMoveAndRepairFinishUnderOverload` | **Not done.** In parallel, the package passed twice. Nothing has removed the earlier cause, though: its 1,600 clients starve the other tests' clients in the same process. |
 | B10 | Availability in `test/promises` | **Added:** an error that no fault justifies is a violation, also in a download or a listing. `TestMovesAndSplitsFailNoRequest` allows no failed request or command without faults. Under faults there is still no minimum success rate. |
 | B11 | `TestOneCopyAcceptsNoWrite` | **Restored.** |
-| B12 | `hangTimeout` under `-race` | **Not done,** for lack of time to measure the slowest run. It is 3 minutes without `-race`. |
+| B12 | `hangTimeout` under `-race` | **Replaced:** a run whose simulated clock stops ends after 3 minutes, also under `-race`. The 25 minutes bound only a run that keeps delivering messages. |
 | B13 | Redirects without a config | Restored: the simulation records every redirect. See [its bug](bug-recovering-node-refuses-without-config.md). |
 | B14 | Revocation, and bucket cycles | **Replaced.** Every put with a revoked key must be refused, and none is in flight during the reboot. Cycles pause for the health check, but resume before the disk is lost. |
-| B15 | `min_success_rate` of overloads, and "not tested" | **Not done.** The share that succeeds depends on the machine, so a bound needs a threshold relative to the measured capacity. |
+| B15 | `min_success_rate` of overloads, and "not tested" | **Partly restored,** but **not run:** each overload must keep a goodput of half its base rate, which is below the recorded runs of `overload-pinned.toml` except the one that collapsed. A promise without records still passes as "not tested". |
 | B16 | Mixed versions in the rolling upgrade | **Not possible:** no release has the current wire version. `test/upgrade` covers their disks. |
 | B17 | Four unit tests | **Restored,** and they pass. |
 | B18 | Skips | **Partly restored.** CI installs the programs, and fails without one. The dial filter's test skips only without IPv6. The packages under `-race` and the seed counts are unchanged, for CI's time. |
 
 ## Open: a requested split can take over a minute on saturated nodes
 
-The restored B1 showed this in 1 of its first 2 runs with `-race -server-cores 4`, at a load average of 35. Moves of the same bucket committed meanwhile; by
-their sizes, they were of its other partition. The cause is not established, and no fix has been tried. The test now prints the partition's state. It still checks
-the whole history, and that every bucket settles within 60 s after the load.
+The restored B1 showed this in 1 of its first 2 runs with `-race -server-cores 4`, at a load average of 35. [Its bug](bug-moves-starve-requested-split.md)
+has the four causes that are fixed, and the one that remains. The test still checks the whole history, and that every bucket settles within 60 s after the load.
 
 `TestMoveEndsUnderWritesThatOutpaceIt` now runs only without `-race`. With three rounds per native write, it passed under `-race` in 21 minutes.

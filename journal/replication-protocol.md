@@ -35,8 +35,8 @@ fetches that entry when an instance has gone.
 
 **Evidence is collected at one config version.** The model keeps R9 and R11 evidence across versions, with
 `joint_version` and incarnation checks to void it. Here it is a local variable of one step, and a new version starts the
-step again. Cursors make the repeat cheap. Only verification is repeated in full, and only if a source reboots during the
-joint phase.
+step again. Cursors make the repeat cheap. Verification continues across versions with the same sources, so it is repeated in full
+only if a source reboots during the joint phase.
 
 **`lost` is derived, not stored per bucket.** The store remembers the incarnations since its disk was last lost. A source
 is lost if its config says so or names an incarnation outside that list. A flag per replica would have marked a new,

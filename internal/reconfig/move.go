@@ -99,33 +99,26 @@ func (t *task) catchUpForCommit(ctx context.Context) (total replication.Verifica
 		return total, err
 	}
 	select {
-	case t.verifyLock <- struct{}{}:
-		defer func() { <-t.verifyLock }()
+	case t.transfer.verifyLock <- struct{}{}:
+		defer func() { <-t.transfer.verifyLock }()
 	case <-ctx.Done():
 		return total, ctx.Err()
 	}
 	t.setPhase("verify")
 	var group errgroup.Group
-	results, isVerified := make([]replication.Verification, len(t.config.Sources)), make([]bool, len(t.config.Sources))
+	verifications := t.transfer.verifications
 	for index := range (evidence.Voters & t.config.GetOldSet()).All() {
-		if _, isDone := t.verifications[index]; !isDone {
-			group.Go(func() (err error) {
-				results[index], err = t.Puller.Verify(ctx, t.local, t.config, index)
-				isVerified[index] = err == nil
-				return err
-			})
+		verification := cmp.Or(verifications[index], new(replication.Verification))
+		if verifications[index] = verification; !verification.IsDone {
+			group.Go(func() error { return t.Puller.Verify(ctx, t.local, t.config, index, verification) })
 		}
 	}
 	err = group.Wait()
-	for index, result := range results {
-		if t.gapCount += result.GapCount; isVerified[index] {
-			t.verifications[index] = result
+	for _, result := range verifications {
+		if total.GapCount += result.GapCount; result.IsDone {
+			total.EntryCount, total.Fingerprint = total.EntryCount+result.EntryCount, result.Fingerprint
 		}
 	}
-	for _, result := range t.verifications {
-		total.EntryCount, total.Fingerprint = total.EntryCount+result.EntryCount, result.Fingerprint
-	}
-	total.GapCount = t.gapCount
 	return total, err
 }
 
@@ -137,14 +130,14 @@ func (t *task) watchMove(ctx context.Context) (time.Duration, error) {
 		timeout = t.AbortTimeout
 	}
 	interval := clock.AddJitter(min(timeout, t.AbortTimeout) / watchCount)
-	if time.Since(t.startedAt) < interval/2 {
+	if time.Since(t.transfer.startedAt) < interval/2 {
 		return interval, nil
 	}
 	err := t.probeIncomingSources(ctx, moving)
 	if err == nil {
-		t.lastIncomingAt = time.Now()
+		t.transfer.lastIncomingAt = time.Now()
 	}
-	if err == nil || time.Since(t.lastIncomingAt) < timeout {
+	if err == nil || time.Since(t.transfer.lastIncomingAt) < timeout {
 		return interval, nil
 	}
 	if config.IsSplitting() {

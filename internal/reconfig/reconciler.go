@@ -75,14 +75,11 @@ type task struct {
 
 	// Used by the bucket's step only.
 	failureCount        int
-	lastIncomingAt      time.Time // When the incoming source last answered.
 	discardableSince    time.Time
 	longestEvidenceWait time.Duration
 	trimPosition        string
 
-	verifyLock    chan struct{}
-	verifications map[int]replication.Verification // By source index. Guarded by verifyLock.
-	gapCount      uint64                           // Guarded by verifyLock.
+	transfer *transferState
 }
 
 // New returns a Reconfigurer that serves MethodSync on mux.
@@ -188,7 +185,7 @@ func (r *Reconfigurer) getTask(local *replica.Replica, config *routing.Config) *
 		return current
 	}
 	created := &task{Reconfigurer: r, local: local, config: config, ownIndex: config.FindIndex(r.Caller.NodeID), startedAt: time.Now(),
-		lastIncomingAt: time.Now(), verifyLock: make(chan struct{}, 1), verifications: map[int]replication.Verification{}}
+		transfer: selectTransferState(current, config)}
 	if current == nil || current.config.Version < config.Version {
 		r.tasks[config.PartitionID] = created
 	}

@@ -71,6 +71,9 @@ func (t *task) isFirstChildSource() bool { return t.ownIndex == len(t.config.Par
 // has recorded the split, so that a forced recovery knows where to look for the child.
 func (t *task) backfillChild(ctx context.Context) (time.Duration, error) {
 	view := t.config
+	if t.transfer.isReadyForJoint {
+		return t.proposeSuccessor(ctx, view.Parent.EnterJointSplit())
+	}
 	if _, err := t.catchUpForCommit(ctx); err != nil || !t.isFirstChildSource() {
 		return scheduledSyncInterval, err
 	}
@@ -84,6 +87,7 @@ func (t *task) backfillChild(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
+	t.transfer.isReadyForJoint = true
 	return t.proposeSuccessor(ctx, view.Parent.EnterJointSplit())
 }
 

@@ -17,23 +17,24 @@ import (
 
 const verifyPageRows = 2048
 
-// Verification is the result of comparing a joining source with one other source.
+// Verification is the state of the comparison of a joining source with one other source.
 type Verification struct {
 	EntryCount  uint64
 	GapCount    uint64
 	Fingerprint uint64
+	IsDone      bool
+	position    string // The last key that has been compared.
 }
 
 // Verify scans the source at index and local in key order, independently of the feed, compares keys, versions and
-// checksums, and fetches what local lacks (R9).
-func (p *Puller) Verify(ctx context.Context, local *replica.Replica, config *routing.Config, index int) (Verification, error) {
-	var result Verification
+// checksums, and fetches what local lacks (R9). It continues and updates result, also if it fails.
+func (p *Puller) Verify(ctx context.Context, local *replica.Replica, config *routing.Config, index int, result *Verification) error {
 	regulator, stopRegulator := p.startRegulator(ctx, config)
 	defer stopRegulator()
 	t := p.newBackfill(local, config, index, regulator)
-	for position, isTruncated := "", true; isTruncated; {
+	for !result.IsDone {
 		cursor := local.GetCursor(config.Sources[index].ID)
-		request := &wire.ScanRequest{Fence: wire.NewFence(config), StartAfter: position, Limit: verifyPageRows, IncludeAll: true}
+		request := &wire.ScanRequest{Fence: wire.NewFence(config), StartAfter: result.position, Limit: verifyPageRows, IncludeAll: true}
 		var remote, stored *wire.ScanReply
 		var group errgroup.Group
 		group.Go(func() (err error) {
@@ -45,22 +46,25 @@ func (p *Puller) Verify(ctx context.Context, local *replica.Replica, config *rou
 			return err
 		})
 		if err := group.Wait(); err != nil {
-			return result, err
+			return err
 		}
 		if !config.IsVoter(index, remote.Standing) {
-			return result, wire.NewError(wire.CodeUnavailable, "node %s is not a voter", remote.NodeID)
+			return wire.NewError(wire.CodeUnavailable, "node %s is not a voter", remote.NodeID)
 		}
-		if err := t.verifyPage(ctx, remote.Rows, stored.Rows, cursor, &result); err != nil {
-			return result, err
+		if err := t.verifyPage(ctx, remote.Rows, stored.Rows, cursor, result); err != nil {
+			return err
 		}
-		if isTruncated = remote.IsTruncated; isTruncated {
-			position = remote.Rows[len(remote.Rows)-1].Key
+		for position := range remote.Rows {
+			result.EntryCount, result.Fingerprint = result.EntryCount+1, result.Fingerprint+hashRow(&remote.Rows[position])
+		}
+		if result.IsDone = !remote.IsTruncated; !result.IsDone {
+			result.position = remote.Rows[len(remote.Rows)-1].Key
 			if err := t.yieldForWork(ctx, int64(len(remote.Rows))*comparedRowBytes); err != nil {
-				return result, err
+				return err
 			}
 		}
 	}
-	return result, nil
+	return nil
 }
 
 func (t transfer) verifyPage(ctx context.Context, remote, stored []wire.Row, cursor wire.Cursor, result *Verification) error {
@@ -70,8 +74,6 @@ func (t transfer) verifyPage(ctx context.Context, remote, stored []wire.Row, cur
 	for position := range remote {
 		row := &remote[position]
 		t.regulator.recordProgress(1, row.Size)
-		result.EntryCount++
-		result.Fingerprint += hashRow(row)
 		for len(stored) > 0 && stored[0].Key < row.Key {
 			stored = stored[1:]
 		}
