@@ -21,6 +21,11 @@ A first version let the sources of a lost chunk trigger one another's repairs wi
 fix found that. After a failed repair, a source now waits 5 s (`TestRepairsOfLostChunkDoNotTriggerEachOther`).
 
 That version also let moves and splits pass such an entry, and so lost data: after read errors of 3 s on all three sources, a split committed without the bodies,
-and the parent then removed the intact ones. The same test found it. Only a recovery passes one now (`TestTransferDoesNotCommitWithoutBody`). So a move
-or a split stalls until the key is written or deleted (`TestMoveEndsAlthoughEveryCopyOfObjectIsCorrupt`, an expected failure). To end that safely, a
-damaged row must say whether its body was read and found wrong.
+and the parent then removed the intact ones. The same test found it. For a time only a recovery passed one, so a move or a split stalled until the key was written or deleted.
+
+Now the destination has every source of the old set read the body again. It passes the entry if all find the inline body, or the same chunk, wrong or gone, rather
+than unreadable, and 30 s after it first met such an entry. A source that does not answer may have the body, so the transfer still waits for it.
+Tests: `TestTransferEndsAlthoughEveryCopyOfObjectIsCorrupt`, `TestTransferWaitsForUnreadableBody` and `TestTransferDoesNotCommitWithoutBody`.
+
+After an overwrite, the failing repair of the old object's chunk kept the bucket `degraded` until the chunk expired. A chunk that no entry refers to no longer counts
+(`TestBucketIsHealthySoonAfterOverwriteOfLostChunkedObject`).

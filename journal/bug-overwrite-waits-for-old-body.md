@@ -12,6 +12,17 @@ base's own instance, and learns it there. With that change alone, the model of t
 abandoned one, two versions above its own base, for a concurrent write, and was acknowledged as overwritten. So the writer's ID tells whether its base
 was confirmed, and only such a write counts. The model then passed 4 million schedules.
 
-**Limit.** A timestamped base has no instance. So the first overwrite of an object that an earlier release wrote without a condition still waits.
+**A preempted write** read the key before its next round, and so still waited for the base's chunks, or failed on a base that was damaged everywhere. Found by a
+review and reproduced in the simulation. It now asks for the versions first, and reads only if the base has a successor, which costs a losing write one more
+round trip (`TestPreemptedOverwriteDoesNotWaitForChunksOfOldObject`, `TestPreemptedPutReplacesLostEntry`).
+
+**Open.** While one source is down and another lacks the chunks, an overwrite waits for their copy in two cases. `TestOverwriteDoesNotWaitForChunksOfUnsettledObject`
+shows both as expected failures, and that the write succeeds after the copy. No fix was written.
+
+- A timestamped base, which an earlier release wrote without a condition, has no instance from which a later write could learn it.
+- An abandoned write whose value one source has accepted may have been chosen, so the next proposer must have it accepted by a quorum.
+
+Two designs were rejected on paper. Skipping the value lets an abandoned overwrite sort above a later write that has missed that value. Storing it without its body
+replaces a readable, acknowledged version by one whose body is on one disk.
 
 **Tests.** `TestS3OverwriteDoesNotWaitForChunksOfOldObject`, and `TestAbandonedWriteOnUnconfirmedBaseDoesNotOverwriteLaterWrite` for the model's case.

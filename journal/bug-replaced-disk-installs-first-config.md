@@ -8,6 +8,7 @@ with 503 until another restart, at health `ok`.
 **Cause.** The directory's name entry holds a bucket's first config. When one batch held that and the newest, `Registry.Install` kept the
 first, which names the node, and skipped the newest, because the node had no state for that bucket yet. The recovery then waited for removed nodes.
 
-**Fix.** A partition counts as known once an earlier config of the same call is selected.
+**Fix.** A partition counts as known if any config of the same call involves the node. A first version looked only at earlier configs of the call, and so
+failed if the newest came first; a review found that.
 
 **Test.** `TestInstallOfOutdatedAndNewestConfigKeepsTheNewest`.

@@ -208,6 +208,7 @@ That one was deleted already, so the node reported success, and the current buck
 
 A deletion now reads the name from the system bucket. A client whose retried deletion finds another bucket under the name reports an
 unknown outcome. The fault test's message now includes a read of the object, which will tell loss from a false success; its condition is unchanged.
+`TestPutAndDeletionOfItsBucketNeverBothSucceed` runs a whole deletion at each step of a put, and has found no other cause.
 
 On `e6cfdfe`, which has the server's fix, its author repeated the fault test and the cache-node test with `-rounds 5`: 100 faults,
 780 bucket cycles, no violation. A throwaway variant with 16 concurrent bucket cycles was inconclusive on both the old and the new code:

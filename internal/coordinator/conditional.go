@@ -65,15 +65,24 @@ func (w *conditionalWrite) resolveInstance(ctx context.Context, config *routing.
 		if err == nil {
 			return chosen.Entry.WriterID, w.coordinator.writeBack(ctx, config, *chosen, 0)
 		}
+		isPreempted := errors.Is(err, peer.ErrPreempted)
 		// Leave the other proposer about as long as a round takes. A source that holds a higher version damaged
 		// refuses every round until it is repaired.
-		if errors.Is(err, peer.ErrPreempted) || attempt > 0 && errors.Is(err, errSuperseded) {
+		if isPreempted || attempt > 0 && errors.Is(err, errSuperseded) {
 			err = clock.Sleep(ctx, paxos.ComputeBackoff(attempt, time.Since(start), maxRoundBackoff))
 			if err != nil {
 				return 0, peer.ErrPreempted
 			}
 		} else if !errors.Is(err, errSuperseded) {
 			return 0, err
+		}
+		// A read of the base itself would wait for its chunks, or fail if it is damaged.
+		if isPreempted {
+			if versions, err := w.coordinator.queryVersions(ctx, config, w.own.Entry.Key, wire.WriteNothing); err != nil {
+				return 0, err
+			} else if versions.Highest.IsBelow(successorVersion) {
+				continue
+			}
 		}
 		current, _, err := w.coordinator.readKey(ctx, config, &wire.GetRequest{Key: w.own.Entry.Key, IsHeadOnly: true})
 		switch {

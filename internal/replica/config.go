@@ -20,18 +20,23 @@ const installBatchSize = 128
 func (r *Registry) Install(configs ...*routing.Config) error {
 	var newer []*routing.Config
 	var conflict error
-	isSelected := map[routing.PartitionID]bool{}
-	for _, config := range listWithChildren(configs) {
+	isInvolved := map[routing.PartitionID]bool{}
+	configs = listWithChildren(configs)
+	for _, config := range configs {
 		if err := config.Validate(); err != nil {
 			return wire.NewError(wire.CodeInvalid, "%v", err)
 		}
-		isKnown := isSelected[config.PartitionID] || r.replicas.Load(config.PartitionID) != nil
+		if config.FindIndex(r.nodeID) >= 0 || r.isChildSource(config) {
+			isInvolved[config.PartitionID] = true
+		}
+	}
+	for _, config := range configs {
 		if replica := r.GetReplica(config.PartitionID); replica != nil && replica.GetConfig().Version >= config.Version {
 			if err := r.checkAgreement(replica.GetConfig(), config); err != nil {
 				conflict = err
 			}
-		} else if isKnown || config.FindIndex(r.nodeID) >= 0 || r.isChildSource(config) {
-			newer, isSelected[config.PartitionID] = append(newer, config), true
+		} else if isInvolved[config.PartitionID] || r.replicas.Load(config.PartitionID) != nil {
+			newer = append(newer, config)
 		}
 	}
 	for batch := range slices.Chunk(newer, installBatchSize) {

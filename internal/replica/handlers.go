@@ -116,6 +116,7 @@ func (r *Registry) Register(mux *wire.Mux, fetchChunks ChunkFetcher) {
 	RegisterFenced(r, mux, wire.MethodBackfill, serveFetch)
 	RegisterFenced(r, mux, wire.MethodFetchChunk, serveFetchChunk)
 	RegisterFenced(r, mux, wire.MethodBackfillChunk, serveFetchChunk)
+	RegisterFenced(r, mux, wire.MethodLostBody, serveLostBody)
 }
 
 // tryServeReplicate is the common case of wire.MethodReplicate, as a wire.NonBlockingHandler. The group commit responds.

@@ -2,6 +2,8 @@ package replication
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/peer"
@@ -10,19 +12,29 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-// importDamagedEntry lets a sync pass a row that a majority of the old set holds damaged, and the rest not at all. That
-// write may have been acknowledged, so it is not rolled back. The sink stores it as damaged: reads of its key are refused,
-// and a body that becomes readable again repairs every copy.
+// lostBodyDelay is how long a move or a split waits for disks that return wrong bytes, in case they share a passing fault.
+const lostBodyDelay = 30 * time.Second
+
+// importDamagedEntry lets a sync pass a row that the old set holds damaged or not at all, if that write may have been
+// acknowledged and so is not rolled back. The sink stores it as damaged: reads of its key are refused, and a body that
+// becomes readable again repairs every copy.
 func (t transfer) importDamagedEntry(ctx context.Context, row *wire.FeedRow) (isImported bool, err error) {
 	local, isReplica := t.sink.(*replica.Replica)
 	if !isReplica || t.batchSlots == nil { // A repair has other remedies.
 		return false, nil
 	}
-	// The body may only be unreadable for a while. A move or a split would go on to remove copies that have it.
 	oldSet := t.config.GetOldSet()
+	// A move or a split would go on to remove copies whose body may only be unreadable for a while.
 	if isRebuild := oldSet.Count() < routing.CopyCount; t.config.IsView() || !isRebuild && !oldSet.Contains(t.config.FindIndex(t.caller.NodeID)) {
-		return false, nil
+		if isLost, err := t.isBodyLost(ctx, row); err != nil || !isLost {
+			return false, err
+		}
+		if lostAt, _ := t.bodyLostAt.LoadOrStore(local.GetSourceID(), time.Now()); time.Since(lostAt.(time.Time)) < lostBodyDelay {
+			return false, nil
+		}
 	}
+	// A source drops its accepted value only for the entry, so in this order no query misses both.
+	acceptedWriters, isComplete := t.listAcceptedWriters(ctx, local, row)
 	var damaged *object.Entry
 	var holders routing.Set
 	for index := range oldSet.All() {
@@ -36,12 +48,60 @@ func (t transfer) importDamagedEntry(ctx context.Context, row *wire.FeedRow) (is
 			damaged, holders = &fetched.Entry, holders|routing.NewSet(index)
 		}
 	}
-	if !holders.HasMajorityOf(oldSet) {
+	// A majority has accepted the value of an entry that R7 has chosen. If no acceptor has it, a disk has lost writes.
+	isForgotten := isComplete && damaged != nil && isChosen(damaged) && !slices.Contains(acceptedWriters, damaged.WriterID)
+	if !isForgotten && !holders.HasMajorityOf(oldSet) {
 		return false, nil
 	}
 	t.logger.Error("no source holds an object undamaged; reads of its key are refused until it is written or deleted",
 		"bucket", t.config.Name, "key", row.Key, "version", row.Version.String())
 	return true, local.ApplyDamaged(t.config.Version, damaged)
+}
+
+// isChosen reports whether entry is the successor that an R7 instance has chosen.
+func isChosen(entry *object.Entry) bool {
+	_, _, isInstance := replica.ParseInstanceKey(entry.Key)
+	return entry.WriterID != 0 && !isInstance
+}
+
+// formatChoosingInstanceKey returns the key of the instance that chooses version of key.
+func formatChoosingInstanceKey(key string, version object.Version) string {
+	version.CASCount--
+	return replica.FormatInstanceKey(key, version)
+}
+
+// listAcceptedWriters returns the writers of the values that the old set has accepted for the version of row. isComplete
+// is false if a source has not answered.
+func (t transfer) listAcceptedWriters(ctx context.Context, local *replica.Replica, row *wire.FeedRow) (writerIDs []uint64, isComplete bool) {
+	for index := range t.config.GetOldSet().All() {
+		accepted, err := t.fetchEntryState(ctx, local, index, formatChoosingInstanceKey(row.Key, row.Version))
+		if err != nil {
+			return nil, false
+		}
+		writerIDs = append(writerIDs, accepted.Entry.WriterID)
+	}
+	return writerIDs, true
+}
+
+// isBodyLost reports whether every source of the old set has lost the inline body of row, or the same chunk of it.
+func (t transfer) isBodyLost(ctx context.Context, row *wire.FeedRow) (bool, error) {
+	var common *wire.LostBodyReply
+	request := &wire.LostBodyRequest{Fence: wire.NewFence(t.config), Key: row.Key, Version: row.Version}
+	for index := range t.config.GetOldSet().All() {
+		reply, _, err := peer.Call[wire.LostBodyReply](ctx, t.caller, index, t.newRequest(t.config, index, wire.MethodLostBody, request))
+		if peer.GetNewerConfig(t.config, err) != nil {
+			return false, err
+		} else if err != nil {
+			return false, nil //nolint:nilerr // That source may hold the body. The caller's error names the key.
+		}
+		if common != nil {
+			reply.LostChunks = slices.DeleteFunc(reply.LostChunks, func(chunk object.ChunkID) bool { return !slices.Contains(common.LostChunks, chunk) })
+		}
+		if common = reply; !reply.IsInlineBodyLost && len(reply.LostChunks) == 0 {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 func (t transfer) fetchEntryState(ctx context.Context, local *replica.Replica, index int, key string) (wire.FetchedEntry, error) {

@@ -61,6 +61,8 @@ type Puller struct {
 	deleteCursors sync.Map // Of wire.Cursor, by deleteCursorKey.
 	// awaitedBlobs holds an *awaitedBlobs by routing.PartitionID, from which an interrupted Sync resumes.
 	awaitedBlobs sync.Map
+	// bodyLostAt holds, by routing.SourceID, the time.Time at which the filling of that source first met a lost body.
+	bodyLostAt sync.Map
 }
 
 // NewPuller returns a Puller that calls yield before each large transfer, to leave room for clients' requests.

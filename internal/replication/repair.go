@@ -132,7 +132,12 @@ func (r *Repairer) runRepair(ctx context.Context, damage damageKey) time.Duratio
 func (r *Repairer) repairDamage(ctx context.Context, local *replica.Replica, config *routing.Config, damage damageKey) error {
 	repair := r.puller.newRepair(local, config, wire.MethodBackfillChunk)
 	if damage.key == "" {
-		return repair.importChunk(ctx, damage.chunk)
+		err := repair.importChunk(ctx, damage.chunk)
+		// The loss of a chunk that no entry refers to affects no object. scanDamage repeats its repair until it expires.
+		if isPinned, pinErr := local.IsBlobPinned(damage.chunk.Blob); pinErr == nil && !isPinned {
+			return nil
+		}
+		return err
 	}
 	if !config.HoldsKey(damage.key) { // The source removes the keys that a split has taken.
 		return nil

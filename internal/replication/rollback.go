@@ -11,20 +11,18 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-// repairSoleCopy handles a damaged entry that no other source has supplied. A conditional write has been chosen, and
-// nodes may have copied it into their directories, so it is rebuilt from the value that the acceptors hold (R7).
+// repairSoleCopy handles a damaged entry that no other source has supplied. An entry that R7 has chosen is never
+// rolled back, which would free its version for another content. It is rebuilt from the value that the acceptors hold.
 func (r *Repairer) repairSoleCopy(ctx context.Context, local *replica.Replica, config *routing.Config, damaged *storage.Stored) error {
-	if _, _, isInstance := replica.ParseInstanceKey(damaged.Key); damaged.WriterID == 0 || isInstance {
+	if !isChosen(&damaged.Entry) {
 		return r.rollBackEntry(ctx, local, config, damaged)
 	}
-	base := damaged.Version
-	base.CASCount--
-	accepted, err := r.fetchHighestEntry(ctx, config, replica.FormatInstanceKey(damaged.Key, base))
+	accepted, err := r.fetchHighestEntry(ctx, local, config, formatChoosingInstanceKey(damaged.Key, damaged.Version))
 	if err != nil {
 		return err
 	}
 	if accepted.Entry.WriterID != damaged.WriterID {
-		return r.rollBackEntry(ctx, local, config, damaged)
+		return wire.NewError(wire.CodeUnavailable, "no acceptor holds the value of key %q at version %s", damaged.Key, damaged.Version)
 	}
 	return r.puller.newRepair(local, config, wire.MethodBackfillChunk).storeWithChunks(ctx, func() error {
 		return local.Apply(config.Version, replica.Item{Entry: &damaged.Entry, Body: accepted.Body})
@@ -37,7 +35,7 @@ func (r *Repairer) repairSoleCopy(ctx context.Context, local *replica.Replica, c
 // This source's vote for the write may still be in flight. So the other sources are asked again under a new config
 // version, where that vote no longer counts (R3).
 func (r *Repairer) rollBackEntry(ctx context.Context, local *replica.Replica, config *routing.Config, damaged *storage.Stored) error {
-	if _, err := r.fetchLowerEntry(ctx, config, damaged); err != nil {
+	if _, err := r.fetchLowerEntry(ctx, local, config, damaged); err != nil {
 		return err
 	}
 	fenced, err := r.advanceConfig(ctx, config.GetChosen().PartitionID)
@@ -47,7 +45,7 @@ func (r *Repairer) rollBackEntry(ctx context.Context, local *replica.Replica, co
 	if err != nil || fenced == nil || fenced.PartitionID != config.PartitionID || !fenced.HoldsKey(damaged.Key) {
 		return cmp.Or(err, error(wire.NewError(wire.CodeUnavailable, "the split of bucket %s has ended during the repair", config.Name)))
 	}
-	replacement, err := r.fetchLowerEntry(ctx, fenced, damaged)
+	replacement, err := r.fetchLowerEntry(ctx, local, fenced, damaged)
 	if err != nil {
 		return err
 	}
@@ -58,8 +56,8 @@ func (r *Repairer) rollBackEntry(ctx context.Context, local *replica.Replica, co
 }
 
 // fetchLowerEntry is fetchHighestEntry, but returns an error unless the result is below damaged.
-func (r *Repairer) fetchLowerEntry(ctx context.Context, config *routing.Config, damaged *storage.Stored) (replica.Item, error) {
-	highest, err := r.fetchHighestEntry(ctx, config, damaged.Key)
+func (r *Repairer) fetchLowerEntry(ctx context.Context, local *replica.Replica, config *routing.Config, damaged *storage.Stored) (replica.Item, error) {
+	highest, err := r.fetchHighestEntry(ctx, local, config, damaged.Key)
 	if err == nil && !highest.Entry.Version.IsBelow(damaged.Version) {
 		err = wire.NewError(wire.CodeUnavailable, "another source holds key %q at version %s, but its import failed", damaged.Key, highest.Entry.Version)
 	}
@@ -68,15 +66,17 @@ func (r *Repairer) fetchLowerEntry(ctx context.Context, config *routing.Config, 
 
 // fetchHighestEntry returns the highest entry of the other sources, whose version is zero if they have none. It returns
 // an error unless their replies would suffice for this source to recover from a lost disk (R11).
-func (r *Repairer) fetchHighestEntry(ctx context.Context, config *routing.Config, key string) (highest replica.Item, err error) {
+func (r *Repairer) fetchHighestEntry(ctx context.Context, local *replica.Replica, config *routing.Config, key string) (highest replica.Item, err error) {
 	own := routing.NewSet(config.FindIndex(r.puller.caller.NodeID))
 	request := peer.Request{Config: config, Targets: config.GetMembers() &^ own, Method: wire.MethodBackfill,
 		Message: &wire.FetchRequest{Fence: wire.NewFence(config), Keys: []string{key}}}
 	for index := range request.Targets.All() {
 		request.Timeout = max(request.Timeout, r.puller.caller.GetTransferTimeout(config.Sources[index].Address))
 	}
+	var evidence routing.SyncEvidence
+	isCovered := func() bool { return evidence.CoversSet(config.GetOldSet()) && evidence.CoversSet(config.GetNewSet()) }
 	_, err = peer.Gather(ctx, r.puller.caller, request, func(replies *peer.Replies[wire.FetchReply]) bool {
-		evidence := routing.SyncEvidence{Synced: own, Lost: own}
+		evidence = routing.SyncEvidence{Synced: own, Lost: own}
 		for index := range replies.Responders.All() {
 			if items, err := replica.SplitFetched(replies.Messages[index], replies.Bodies[index]); err == nil && items[0].Entry != nil {
 				evidence.Add(config, index, replies.Messages[index].Standing)
@@ -85,7 +85,14 @@ func (r *Repairer) fetchHighestEntry(ctx context.Context, config *routing.Config
 				}
 			}
 		}
-		return evidence.CoversSet(config.GetOldSet()) && evidence.CoversSet(config.GetNewSet())
+		return isCovered()
 	})
+	if err != nil || config.HasQuorum(evidence.Voters) {
+		return highest, err
+	}
+	restored, err := r.puller.findRestoredSources(ctx, local, config, evidence.Synced)
+	if evidence.Lost |= restored; err == nil && !isCovered() {
+		err = wire.NewError(wire.CodeUnavailable, "a source whose disk was restored may have held key %q", key)
+	}
 	return highest, err
 }

@@ -22,6 +22,7 @@ type diskFaults struct {
 	extraLatency   atomic.Int64 // Nanoseconds added to each fsync of the log, at most.
 	isFull         atomic.Bool
 	isReserveUsed  atomic.Bool // Only the ballast is available.
+	isUnreadable   atomic.Bool // Reads of the log fail.
 	shouldFailSync atomic.Bool // The next fsync of the log fails.
 }
 
@@ -45,6 +46,15 @@ func (d *disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, option
 	return &logFile{file, d}, nil
 }
 
+// Open implements vfs.FS.
+func (d *disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.MemFS.Open(name, options...)
+	if err != nil || !strings.HasPrefix(name, dataDirectory+"/log/") {
+		return file, err
+	}
+	return &logFile{file, d}, nil
+}
+
 // GetDiskUsage implements vfs.FS.
 func (d *disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	const totalBytes, reserveBytes = 1 << 40, 64 << 20
@@ -60,6 +70,14 @@ func (d *disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 type logFile struct {
 	vfs.File
 	disk *disk
+}
+
+// ReadAt implements vfs.File.
+func (f *logFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.disk.faults.isUnreadable.Load() {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(buffer, offset)
 }
 
 // SyncData implements vfs.File. The data become durable at the end of the delay, so a crash can interrupt it.

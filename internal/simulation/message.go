@@ -115,6 +115,7 @@ var methodTypes = map[rpc.Method]methodType{
 	wire.MethodFeed:             describeMethod[wire.FeedRequest, wire.FeedReply]("Feed"),
 	wire.MethodBackfill:         describeMethod[wire.FetchRequest, wire.FetchReply]("Backfill"),
 	wire.MethodBackfillChunk:    describeMethod[wire.FetchChunkRequest, wire.FetchChunkReply]("BackfillChunk"),
+	wire.MethodLostBody:         describeMethod[wire.LostBodyRequest, wire.LostBodyReply]("LostBody"),
 	wire.MethodVerify:           describeMethod[wire.ScanRequest, wire.ScanReply]("Verify"),
 	wire.MethodRestoreDirectory: describeMethod[routing.Config, struct{}]("RestoreDirectory"),
 	wire.MethodFenceChild:       describeMethod[wire.FenceChildRequest, wire.ExchangeConfigReply]("FenceChild"),

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -105,11 +106,15 @@ func TestInstallOfOutdatedAndNewestConfigKeepsTheNewest(t *testing.T) {
 		first := *s.getConfig()
 		s.moveSource("a", "d")
 		newest := *s.getConfig()
-		first.PartitionID++ // Node a has no state for this ID, as after the replacement of its disk.
-		newest.PartitionID++
 		s.isolateMachines("a")
 		replicas := s.getMachine("a").getNode().Replicas
-		require.NoError(s.t, replicas.Install(&first, &newest))
-		require.Equal(s.t, newest.Version, replicas.GetReplica(newest.PartitionID).GetConfig().Version)
+		for index, batch := range [][]routing.Config{{first, newest}, {newest, first}} {
+			first.PartitionID++ // Node a has no state for this ID, as after the replacement of its disk.
+			for position := range batch {
+				batch[position].PartitionID, batch[position].Name = first.PartitionID, fmt.Sprint("other-", index)
+			}
+			require.NoError(s.t, replicas.Install(&batch[0], &batch[1]))
+			require.Equal(s.t, newest.Version, replicas.GetReplica(first.PartitionID).GetConfig().Version)
+		}
 	})
 }

@@ -32,14 +32,35 @@ func (o *operation) getRetainedBody() *operation {
 	return &original
 }
 
+// getBodyRow returns the durable row of key, or of chunk if key is empty.
+func (s *Store) getBodyRow(source routing.SourceID, key string, chunk object.ChunkID) (*operation, error) {
+	if key == "" {
+		return s.getDurableChunk(source, chunk)
+	}
+	row := new(operation)
+	_, err := s.getDurableEntry(source, key, row)
+	return row, err
+}
+
+// isRetainedBodyLost reports whether the body of a result of getRetainedBody is wrong or gone, rather than intact or unreadable.
+func (s *Store) isRetainedBodyLost(original *operation) bool {
+	_, err := s.readBody(original, object.Range{}, nil)
+	return errors.Is(err, ErrDamaged) && !seglog.IsUnreadable(err)
+}
+
+// IsBodyLost reports whether the entry of key, or chunk if key is empty, is damaged beyond the reach of RereadBody.
+func (s *Store) IsBodyLost(source routing.SourceID, key string, chunk object.ChunkID) (bool, error) {
+	row, err := s.getBodyRow(source, key, chunk)
+	if err != nil || !row.IsDamaged {
+		return false, err
+	}
+	original := row.getRetainedBody()
+	return original == nil || s.isRetainedBodyLost(original), nil
+}
+
 // RereadBody repairs the damaged entry of key, or chunk if key is empty, if its body has become readable again.
 func (s *Store) RereadBody(source routing.SourceID, key string, chunk object.ChunkID) (isRepaired bool, err error) {
-	row := new(operation)
-	if key == "" {
-		row, err = s.getDurableChunk(source, chunk)
-	} else {
-		_, err = s.getDurableEntry(source, key, row)
-	}
+	row, err := s.getBodyRow(source, key, chunk)
 	original := row.getRetainedBody()
 	if err != nil || original == nil {
 		return false, err
@@ -76,8 +97,7 @@ func (s *Store) listRetainedSegments(candidates []segmentUsage) (map[seglog.Segm
 		}
 		segment := original.Position.GetSegment()
 		if isKnown, isCandidate := isRetained[segment]; isCandidate && !isKnown {
-			_, err := s.readBody(original, object.Range{}, nil)
-			isRetained[segment] = !errors.Is(err, ErrDamaged) || seglog.IsUnreadable(err)
+			isRetained[segment] = !s.isRetainedBodyLost(original)
 		}
 		return nil
 	})

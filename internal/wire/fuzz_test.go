@@ -25,6 +25,7 @@ func newMessages() []Message {
 		new(ReplicateRequest), new(ScanReply), new(ScanRequest), new(VersionAnswer), new(VersionQuery),
 		new(VersionsReply), new(VersionsRequest), new(Vote), new(Code), new(Hints), new(Status),
 		new(BlobRenewal), new(RenewBlobRequest), new(ReplicateRenewalRequest), new(ChunkTokenRequest), new(ChunkToken),
+		new(LostBodyRequest), new(LostBodyReply),
 	}
 }
 

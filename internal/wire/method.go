@@ -54,6 +54,7 @@ const (
 	MethodBackfillChunk
 	MethodVerify
 	MethodRelay // Its header is defined by package directory.
+	MethodLostBody
 )
 
 const (
