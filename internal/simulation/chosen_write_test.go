@@ -95,11 +95,15 @@ func TestWriteIsNotRolledBackOnWordOfRestoredSource(t *testing.T) {
 				b.restoreDisk(snapshot)
 				b.cutPower()
 				isolation.releaseMessages()
+				s.blockSyncs("b", "a", "c")
 				s.startMachines("b")
 				s.requireReadRefused("a")
 				time.Sleep(observationTime) // No feed is pulled, so only the repair can show c's cursor to b.
 				s.network.removeFaults()
-				time.Sleep(time.Minute)
+				if time.Sleep(time.Minute); !isTimestamped {
+					s.waitForVoter("b") // The entry does not stall the feed of a.
+					s.requireReadRefused("b")
+				}
 				a.diskFaults.isUnreadable.Store(false)
 				s.healCluster()
 				s.requireRead(written)
