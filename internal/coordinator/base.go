@@ -15,7 +15,7 @@ const baseWriteBackTimeout = 100 * time.Millisecond
 
 // readBase returns the entry that the write of request succeeds (R7), and whether a quorum holds it. A blind write does
 // not need that of a base which R7 has chosen: a later write that misses the base learns it from the base's own instance.
-func (c *Coordinator) readBase(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (base *object.Entry, isConfirmed bool, err error) {
+func (c *Coordinator) readBase(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (base *object.Entry, isConfirmed bool, preceding wire.PrecedingWrites, err error) {
 	isBlind, isConfirmed := request.Condition.Kind == wire.Unconditional, true
 	writeBack := func(ctx context.Context, config *routing.Config, item replica.Item, holders routing.Set) error {
 		if !isBlind || request.Write == wire.WriteNothing || item.Entry.IsInline() || item.Entry.WriterID == 0 {
@@ -29,6 +29,15 @@ func (c *Coordinator) readBase(ctx context.Context, config *routing.Config, requ
 		isConfirmed = false
 		return nil
 	}
-	base, _, err = c.readEntry(ctx, config, &wire.GetRequest{Key: request.Key, IsHeadOnly: true}, isBlind, writeBack)
-	return base, isConfirmed, err
+	options := &readOptions{acceptsDamage: isBlind}
+	if request.Write != wire.WriteNothing && !object.IsHiddenKey(request.Key) && config.PartitionID != routing.SystemBucketID {
+		options.token = request
+	}
+	base, _, err = c.readEntry(ctx, config, &wire.GetRequest{Key: request.Key, IsHeadOnly: true}, options, writeBack)
+	return base, isConfirmed, options.preceding, err
+}
+
+// computeSuccessor returns the version of the write that succeeds base (R7).
+func computeSuccessor(config *routing.Config, base *object.Entry) object.Version {
+	return base.Version.GetInstanceBase(uint64(config.GetBucketID()), config.Epoch).GetSuccessor()
 }

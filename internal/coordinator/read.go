@@ -36,17 +36,30 @@ func isLocalCopyConfirmed(round *peer.VersionRound, versions *peer.Versions) boo
 
 // readKey implements R4 under one config version.
 func (c *Coordinator) readKey(ctx context.Context, config *routing.Config, request *wire.GetRequest) (*object.Entry, []byte, error) {
-	return c.readEntry(ctx, config, request, false, c.writeBack)
+	return c.readEntry(ctx, config, request, new(readOptions), c.writeBack)
 }
 
 // writeBackFunc has the signature of Coordinator.writeBack.
 type writeBackFunc func(ctx context.Context, config *routing.Config, item replica.Item, holders routing.Set) error
 
-// readEntry is readKey. With acceptsDamage, an entry that a quorum holds damaged is returned with only its key, version
-// and time, so that a blind write can replace it.
-func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, request *wire.GetRequest, acceptsDamage bool, writeBack writeBackFunc) (*object.Entry, []byte, error) {
+// readOptions modify readEntry.
+type readOptions struct {
+	// acceptsDamage returns an entry that a quorum holds damaged with only its key, version and time, so that a blind
+	// write can replace it.
+	acceptsDamage bool
+	// token is the request for which an object's base is read, or nil. preceding then receives the quorum's report.
+	token     *wire.TokenRequest
+	preceding wire.PrecedingWrites
+}
+
+// readEntry is readKey with options.
+func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, request *wire.GetRequest, options *readOptions, writeBack writeBackFunc) (*object.Entry, []byte, error) {
 	for attempt := 1; ; attempt++ {
-		round := &peer.VersionRound{Config: config, Key: request.Key, IsRead: true, AcceptsDamage: acceptsDamage}
+		round := &peer.VersionRound{Config: config, Key: request.Key, IsRead: true, AcceptsDamage: options.acceptsDamage}
+		if options.token != nil {
+			round.IsForToken, round.PriorityMillis = true, options.token.PriorityMillis
+			round.Known.Preceding = c.Replicas.AnswerQuery(new(round.GetQuery())).Preceding
+		}
 		stored, body, err := c.readLocalCopy(round, request)
 		if err != nil {
 			return nil, nil, err
@@ -56,6 +69,7 @@ func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, req
 		if c.releaseWaitingBody(body); err != nil {
 			return nil, nil, err
 		}
+		options.preceding = versions.Preceding
 		if isLocalCopyConfirmed(round, &versions) || versions.Highest.IsZero() && stored.Version.IsZero() {
 			if !isHeld {
 				body, isHeld = c.reloadBody(config, request, stored.Version)
@@ -64,7 +78,7 @@ func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, req
 				return &stored.Entry, body, nil
 			}
 		}
-		if acceptsDamage && versions.Holders == 0 {
+		if options.acceptsDamage && versions.Holders == 0 {
 			return &object.Entry{Key: request.Key, Version: versions.Highest, ModifiedAt: versions.ModifiedAt}, nil, nil
 		}
 		item, holders, err := c.fetchHighest(ctx, config, request.Key, versions, attempt)

@@ -19,7 +19,7 @@ import (
 // set the times of all later writes of a key.
 const maxAdoptedClockLead = 15 * time.Minute
 
-// CreateToken fixes the version of a write (R5), or tests its condition and pins the base (R7). It stores nothing new.
+// CreateToken fixes the version of a write (R5), or tests its condition and pins the base (R7). It stores nothing of that write.
 // It returns CodeDiskFull if no quorum has space for the write.
 func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (wire.Token, error) {
 	var token wire.Token
@@ -28,13 +28,22 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 		if isTimestamped(request) {
 			return c.pickTimestamp(ctx, config, request, &token)
 		}
-		base, isConfirmed, err := c.readBase(ctx, config, request)
+		base, isConfirmed, preceding, err := c.readBase(ctx, config, request)
+		if err == nil && preceding&wire.PrecedingUpload != 0 {
+			if err := c.writeDecidedUpload(ctx, config, request.Key, base); peer.GetNewerConfig(config, err) != nil {
+				return err
+			}
+			base, isConfirmed, preceding, err = c.readBase(ctx, config, request)
+		}
 		if err != nil {
+			return err
+		}
+		if err := c.storeUploadReceipt(ctx, config, base); err != nil {
 			return err
 		}
 		token.WriterID, token.ReadVersion, token.ReadWriterID = token.Version.OperationID, base.Version, base.WriterID
 		token.ReadModifiedAt = base.ModifiedAt
-		token.Version = base.Version.GetInstanceBase(uint64(config.GetBucketID()), config.Epoch).GetSuccessor()
+		token.Version = computeSuccessor(config, base)
 		earliest := object.ComputeEarliestModifiedAt(base.ModifiedAt, token.ModifiedAt)
 		token.ModifiedAt = object.EncodeModifiedAt(max(token.ModifiedAt, earliest), base.ModifiedAt)
 		if !isConfirmed { // A read may still miss base, so no write may be acknowledged as overwritten by it.
@@ -44,6 +53,7 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 			token.WriterID = object.CreateBlindWriterID(token.WriterID, isConfirmed)
 			return c.checkFreeSpace(ctx, config, request.Key, request.Write)
 		}
+		token.ShouldYield = preceding&wire.PrecedingBlindWrite != 0
 		if err := CheckCondition(request.Condition, base); err != nil {
 			return err
 		}

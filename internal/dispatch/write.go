@@ -32,6 +32,8 @@ type WriteOptions struct {
 	BlobSourceKey string
 	// InlineBody is the body to which CreateToken binds the token. Write ignores it.
 	InlineBody []byte
+	// PriorityDuration is for CreateToken after a lost race; see ComputePriorityDuration. Write sets it by itself.
+	PriorityDuration time.Duration
 }
 
 func (o *WriteOptions) checkOverwrite(token *wire.Token) error {
@@ -58,6 +60,7 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 	options.InlineBody = inline
 	var first wire.Token
 	for conflictCount := 0; ; conflictCount++ {
+		attemptedAt := time.Now()
 		token, err := d.createToken(ctx, bucket, entry, options, deadline)
 		if err != nil {
 			return WriteResult{}, err
@@ -90,6 +93,7 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 		case code != wire.CodeConflict && code != wire.CodeSuperseded:
 			return result, err
 		}
+		options.PriorityDuration = ComputePriorityDuration(&token.Token, time.Since(attemptedAt))
 		_ = clock.Sleep(ctx, clock.ComputeBackoff(conflictCount, time.Millisecond, 50*time.Millisecond)) // createToken checks ctx.
 	}
 }
@@ -152,8 +156,8 @@ func (d *Dispatcher) requestToken(ctx context.Context, bucket string, request *w
 }
 
 func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions, deadline time.Time) (issuedToken, error) {
-	token, err := d.requestToken(ctx, bucket, &wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(options.InlineBody), Condition: options.Condition,
-		ShouldReserve: options.ShouldReserve, Write: wire.GetWriteKind(entry)}, deadline)
+	token, err := d.requestTokenInTurn(ctx, bucket, wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(options.InlineBody), Condition: options.Condition,
+		ShouldReserve: options.ShouldReserve, Write: wire.GetWriteKind(entry), PriorityMillis: uint32(options.PriorityDuration.Milliseconds())}, deadline)
 	if err == nil { // The token's reply has brought the newest config.
 		err = d.checkSharedBlobs(bucket, entry, options)
 	}

@@ -55,6 +55,7 @@ func (s *Service) Complete(ctx context.Context, name Name, references []PartRefe
 	var upload *Upload // nil if the record must be read.
 	var own ownTokens
 	var isDecided bool // In the last record that this call has seen.
+	var attemptedAt time.Time
 	var err error
 	for startedAt := time.Now(); err == nil; {
 		switch {
@@ -63,7 +64,10 @@ func (s *Service) Complete(ctx context.Context, name Name, references []PartRefe
 		case upload.getState() == stateOpen && len(own) >= minLostRaceCount && time.Since(startedAt) >= raceTimeout:
 			return Result{}, wire.NewError(wire.CodeOverloaded, "other writes of key %q won %d races in a row; upload %s is still open", name.Key, len(own), name.ID)
 		case upload.getState() == stateOpen:
-			isDecided = false
+			if len(own) > 0 {
+				options.Write.PriorityDuration = dispatch.ComputePriorityDuration(&own[len(own)-1], time.Since(attemptedAt))
+			}
+			isDecided, attemptedAt = false, time.Now()
 			upload, err = s.decideUpload(ctx, upload, references, combinedMD5, options, &own)
 		case upload.getState() == stateDecided:
 			isDecided = true
@@ -135,6 +139,9 @@ func (s *Service) assembleEntry(ctx context.Context, upload *Upload, references 
 			return nil, err
 		}
 		entry.Attributes = append(entry.Attributes, attributes...)
+	}
+	if upload.supportsReceipt() {
+		entry.Attributes = append(entry.Attributes, object.Attribute{Name: object.UploadIDAttribute, Value: upload.ID})
 	}
 	if err := entry.ValidateContent(nil); err != nil {
 		return nil, wire.NewError(wire.CodeInvalid, "%v", err)

@@ -2,20 +2,12 @@ package multipart
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"time"
 
-	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/wire"
-)
-
-const (
-	// deciderTimeout is how long another call waits for the deciding one to change the record.
-	deciderTimeout     = time.Second
-	recordPollInterval = 20 * time.Millisecond
 )
 
 // ownTokens are the tokens that one call of Complete has obtained for the object, oldest first.
@@ -31,7 +23,7 @@ const (
 	outcomeStored                          // It has taken effect.
 	outcomeOverwritten                     // It may be acknowledged; see wire.Token.IsOverwritten.
 	outcomeVoid                            // No attempt has had or will have an effect.
-	outcomeHidden                          // It can no longer take effect, and nobody can tell whether it did.
+	outcomeHidden                          // It can no longer take effect, and its release kept no receipt that tells whether it did.
 )
 
 func createUnfinishedError(name Name, cause error) error {
@@ -52,20 +44,9 @@ func (s *Service) finishDecision(ctx context.Context, upload *Upload, own ownTok
 }
 
 func (s *Service) advanceDecision(ctx context.Context, upload *Upload, own ownTokens) (*Upload, error) {
-	entry, token, err := upload.getDecision()
+	entry, token, err := wire.DecodeUploadDecision(upload.Key, &upload.record)
 	if err != nil {
 		return nil, err
-	}
-	isOwn := own.hasToken(token)
-	if !isOwn && !upload.isShared() {
-		// While the record is unchanged, the deciding call knows of every attempt with the token, and so can keep the
-		// parts if it loses a race.
-		if s.Clock().Sub(time.Unix(0, upload.record.ModifiedAt)) < decisionGrace && s.waitForChange(ctx, upload) {
-			return nil, nil
-		}
-		if upload, err = s.replaceRecord(ctx, upload, upload.createSharedRecord()); upload == nil {
-			return nil, err
-		}
 	}
 	outcome := outcomeStored
 	if _, err = s.Dispatcher.WriteWithToken(ctx, upload.Bucket, token, entry, nil); err != nil {
@@ -75,15 +56,8 @@ func (s *Service) advanceDecision(ctx context.Context, upload *Upload, own ownTo
 	case outcomeStored, outcomeOverwritten:
 		return s.completeRecord(ctx, upload, outcome)
 	case outcomeVoid:
-		if isOwn || !object.IsBlindWriter(token.WriterID) {
-			return s.replaceRecord(ctx, upload, upload.createReopenedRecord())
-		}
-		// A retry of an interrupted Complete must not overwrite the winner, which may be a later write.
-		if s.waitForChange(ctx, upload) {
-			return nil, nil
-		}
-		_, err = s.discardUpload(ctx, upload)
-		return nil, err
+		// The winner's token did not follow the decision, so the upload is as it would be after a crash before that.
+		return s.replaceRecord(ctx, upload, upload.createReopenedRecord())
 	case outcomeHidden:
 		// A new token could write the object twice, and so resurrect it. After a failure, the next attempt arrives here again.
 		if isDiscarded, discardErr := s.discardUpload(ctx, upload); !isDiscarded && discardErr == nil {
@@ -99,15 +73,8 @@ func (s *Service) classifyWrite(ctx context.Context, upload *Upload, token wire.
 	if code == wire.CodeNoSuchBucket {
 		return outcomePending
 	}
-	isVoid := code == wire.CodeConflict || code == wire.CodeSuperseded && !upload.isShared()
+	isVoid := code == wire.CodeConflict
 	probe, err := s.Dispatcher.ProbeKey(ctx, upload.Bucket, upload.Key)
-	if isVoid && own.hasToken(token) {
-		// The first token counts, so that a stream of other writes cannot starve the call.
-		if err == nil && own[0].IsOverwritten(&probe, false) {
-			return outcomeOverwritten
-		}
-		return outcomeVoid
-	}
 	switch {
 	case token.WriterID == 0:
 		// A timestamped token dates from disk format 1 or 2, so it precedes every blind write.
@@ -115,6 +82,9 @@ func (s *Service) classifyWrite(ctx context.Context, upload *Upload, token wire.
 			return outcomeOverwritten
 		}
 	case err == nil && token.IsOverwritten(&probe, true):
+		return outcomeOverwritten
+	case err == nil && own.hasToken(token) && own[0].IsOverwritten(&probe, false):
+		// The first token counts, so that a stream of other writes cannot starve the call.
 		return outcomeOverwritten
 	case isVoid:
 		return outcomeVoid
@@ -125,7 +95,23 @@ func (s *Service) classifyWrite(ctx context.Context, upload *Upload, token wire.
 	case probe.ReadVersion == token.Version && probe.ReadWriterID != 0:
 		return outcomeVoid
 	case token.Version.IsBelow(probe.ReadVersion) || token.Version.GetEpoch() < probe.Version.GetEpoch():
+		return s.readReceipt(ctx, upload)
+	}
+	return outcomePending
+}
+
+// readReceipt returns the outcome of a decision whose version has been replaced. If the object was stored, the token of the
+// write that replaced it was issued only after a quorum held the receipt.
+func (s *Service) readReceipt(ctx context.Context, upload *Upload) writeOutcome {
+	if upload.record.GetAttribute(object.UploadIDAttribute) == "" {
 		return outcomeHidden
+	}
+	_, err := s.Dispatcher.Get(ctx, upload.Bucket, object.FormatReceiptKey(upload.Key, upload.ID), dispatch.GetOptions{IsHeadOnly: true})
+	switch wire.GetCode(err) {
+	case wire.CodeOK:
+		return outcomeStored
+	case wire.CodeNotFound:
+		return outcomeVoid
 	}
 	return outcomePending
 }
@@ -141,15 +127,4 @@ func (s *Service) completeRecord(ctx context.Context, upload *Upload, outcome wr
 		return nil, err // Another call may reopen the upload instead.
 	}
 	return completed, nil
-}
-
-// waitForChange reports whether the record of upload has changed within deciderTimeout.
-func (s *Service) waitForChange(ctx context.Context, upload *Upload) bool {
-	for deadline := time.Now().Add(deciderTimeout); time.Now().Before(deadline) && clock.Sleep(ctx, recordPollInterval) == nil; {
-		current, err := s.readUpload(ctx, upload.Name)
-		if errors.Is(err, ErrNoSuchUpload) || err == nil && current.record.Version != upload.record.Version {
-			return true
-		}
-	}
-	return false
 }

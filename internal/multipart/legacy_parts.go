@@ -16,7 +16,7 @@ import (
 // takes the upload. This file moves those parts to their present keys. Nothing writes a legacy part.
 
 // uploadedAtAttribute preserves the ModifiedAt of a migrated part.
-const uploadedAtAttribute = reservedPrefix + "uploaded-at"
+const uploadedAtAttribute = object.ReservedAttributePrefix + "uploaded-at"
 
 func (n Name) isLegacy() bool { return len(n.ID) == legacyIDLength }
 

@@ -2,6 +2,7 @@ package multipart
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -78,7 +79,7 @@ func (s *Service) ListUploads(ctx context.Context, bucket string, options ListOp
 		for _, item := range page.Items {
 			scan.StartAfter = item.Key
 			name, isValid := parseHiddenKey(bucket, item.Key)
-			if !isValid || state(item.PartCount) != stateOpen || !strings.HasPrefix(name.Key, options.Prefix) {
+			if !isValid || !strings.HasPrefix(name.Key, options.Prefix) || s.hasEnded(ctx, name, state(item.PartCount)) {
 				continue
 			}
 			if commonPrefix := options.findCommonPrefix(name.Key); commonPrefix != "" {
@@ -97,6 +98,15 @@ func (s *Service) ListUploads(ctx context.Context, bucket string, options ListOp
 		}
 	}
 	return names, false, nil
+}
+
+// hasEnded reports whether an upload that was listed in state listed can no longer accept parts.
+func (s *Service) hasEnded(ctx context.Context, name Name, listed state) bool {
+	if listed != stateDecided {
+		return listed == stateCompleted
+	}
+	_, err := s.GetUpload(ctx, name)
+	return errors.Is(err, ErrNoSuchUpload)
 }
 
 // findCommonPrefix returns key up to the first delimiter after the prefix, or "".

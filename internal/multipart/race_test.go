@@ -27,18 +27,32 @@ func (f *fixture) putObject(key, content string, options dispatch.WriteOptions) 
 	require.NoError(f, err)
 }
 
-// racingDispatcher calls race before each write of a decided object.
+// racingDispatcher calls race after each token of an object has been issued, and so before the decision.
 type racingDispatcher struct {
 	Dispatcher
 	race func()
 }
 
-func (d *racingDispatcher) WriteWithToken(ctx context.Context, bucket string, token wire.Token, entry *object.Entry, inline []byte) (dispatch.WriteResult, error) {
-	d.race()
+func (d *racingDispatcher) CreateToken(ctx context.Context, bucket string, entry *object.Entry, options dispatch.WriteOptions) (wire.Token, error) {
+	token, err := d.Dispatcher.CreateToken(ctx, bucket, entry, options)
+	if err == nil {
+		d.race()
+	}
+	return token, err
+}
+
+// pausingDispatcher calls pause between each decision and the write of its object.
+type pausingDispatcher struct {
+	Dispatcher
+	pause func()
+}
+
+func (d *pausingDispatcher) WriteWithToken(ctx context.Context, bucket string, token wire.Token, entry *object.Entry, inline []byte) (dispatch.WriteResult, error) {
+	d.pause()
 	return d.Dispatcher.WriteWithToken(ctx, bucket, token, entry, inline)
 }
 
-// racingWrites are the writes that come between the decision of a Complete and its write.
+// racingWrites are the writes that overlap a Complete.
 var racingWrites = map[string][]dispatch.WriteOptions{
 	"native put": {{}}, "S3 put": {blind.Write}, "two S3 puts": {blind.Write, blind.Write}, "creation": {ifAbsent.Write},
 }
@@ -73,8 +87,7 @@ func TestConcurrentCallDoesNotDiscardUploadThatLosesRace(t *testing.T) {
 		upload, parts := f.createUpload("key", "a", "b")
 		var calls sync.WaitGroup
 		var concurrentErr error
-		service := &Service{Clock: f.Clock, Dispatcher: &racingDispatcher{f.Dispatcher, func() {
-			f.putObject("key", "put", dispatch.WriteOptions{})
+		service := &Service{Clock: f.Clock, Dispatcher: &pausingDispatcher{f.createRacingService("key", racingWrites["native put"]).Dispatcher, func() {
 			calls.Go(func() { _, concurrentErr = f.GetUpload(f.Context(), upload.Name) })
 			time.Sleep(200 * time.Millisecond)
 		}}}
@@ -107,13 +120,19 @@ func TestInterruptedCompleteNeverOverwritesLaterWrite(t *testing.T) {
 				_, err := f.createCrashingService(1).Complete(f.Context(), upload.Name, parts, blind)
 				require.Equal(f, wire.CodeOutcomeUnknown, wire.GetCode(err))
 				for _, options := range writes {
+					if options.Condition.Kind == wire.IfAbsent { // The Complete has won, so the key exists.
+						_, err := f.Dispatcher.Write(f.Context(), testBucket, &object.Entry{Key: key}, nil, options)
+						require.Equal(f, wire.CodePreconditionFailed, wire.GetCode(err), "%v", err)
+						options.Condition.Kind = wire.IfPresent
+					}
 					f.putObject(key, "later", options)
 				}
 				if isSwept {
 					sweep(2 * decisionGrace)
 				}
 				for range 2 {
-					_, _ = f.Complete(f.Context(), upload.Name, parts, blind)
+					_, err = f.Complete(f.Context(), upload.Name, parts, blind)
+					require.NoError(f, err, key)
 					require.Equal(f, "later", f.readObject(key), key)
 				}
 				require.Zero(f, f.countEntries(object.PartPrefix), key)

@@ -19,23 +19,19 @@ import (
 //
 //	open -> aborted
 //	open -> decided -> completed
-//	        decided -> open       another write won the object's base
-//	        decided -> aborted    a later write has made the decision obsolete, or hides its outcome
+//	        decided -> open       another write won the object's base, so the decision has had no effect
 type state uint32
 
 const (
-	stateOpen      state = iota
-	stateDecided         // The record has the object's Size, MD5, Extents, attributes and write token.
-	stateCompleted       // The object was written. The record remains, without Extents, to answer a retried Complete.
+	stateOpen      state = 0
+	stateDecided   state = object.DecidedUploadState // The record has the object's Size, MD5, Extents, attributes and write token.
+	stateCompleted state = 2                         // The object was written. The record remains, without Extents, to answer a retried Complete.
 )
 
 // Attributes of a record. The colon keeps them apart from the object's, which are HTTP header names.
 const (
-	reservedPrefix        = ":"
-	tokenAttribute        = ":token"
 	eTagAttribute         = ":etag"
 	createdCountAttribute = ":created-count" // How many of the object's attributes date from Create.
-	sharedAttribute       = ":shared"        // A call other than the deciding one may have used the token.
 )
 
 const (
@@ -72,14 +68,18 @@ func (n Name) GetCreationTime() time.Time {
 
 // The hidden keys of an upload embed its object's key, so they are in the partition of the object (R15).
 func (n Name) formatHiddenKey(namespace string) string {
-	key := n.Key
 	if !n.isLegacy() && strings.HasSuffix(n.ID, idSuffix) {
-		key = object.EscapeKey(key)
+		return object.FormatUploadKey(namespace, n.Key, n.ID)
 	}
-	return namespace + key + object.KeySeparator + n.ID
+	return namespace + n.Key + object.KeySeparator + n.ID
 }
 
 func (n Name) getRecordKey() string { return n.formatHiddenKey(object.UploadPrefix) }
+
+// supportsReceipt is false only for an upload of disk format 1 or 2 whose key contains object.KeySeparator.
+func (n Name) supportsReceipt() bool {
+	return n.getRecordKey() == object.FormatUploadKey(object.UploadPrefix, n.Key, n.ID)
+}
 
 func (n Name) getPartPrefix() string { return n.formatHiddenKey(object.PartPrefix) + "/" }
 
@@ -105,14 +105,10 @@ type Upload struct {
 
 func (u *Upload) getState() state { return state(u.record.PartCount) }
 
-// GetAttributes returns the attributes of the future object.
+// GetAttributes returns the attributes that the upload's client has given the future object.
 func (u *Upload) GetAttributes() []object.Attribute {
-	return removeReservedAttributes(u.record.Attributes)
-}
-
-func removeReservedAttributes(attributes []object.Attribute) []object.Attribute {
-	return slices.DeleteFunc(slices.Clone(attributes), func(attribute object.Attribute) bool {
-		return strings.HasPrefix(attribute.Name, reservedPrefix)
+	return slices.DeleteFunc(object.RemoveReservedAttributes(u.record.Attributes), func(attribute object.Attribute) bool {
+		return attribute.Name == object.UploadIDAttribute
 	})
 }
 
@@ -122,28 +118,7 @@ func (u *Upload) createDecidedRecord(entry *object.Entry, token wire.Token) obje
 		Attributes: append(slices.Clone(entry.Attributes),
 			object.Attribute{Name: eTagAttribute, Value: entry.GetETag()},
 			object.Attribute{Name: createdCountAttribute, Value: strconv.Itoa(len(u.record.Attributes))},
-			object.Attribute{Name: tokenAttribute, Value: base64.StdEncoding.EncodeToString(wire.Encode(&token))})}
-}
-
-// getDecision is the inverse of createDecidedRecord.
-func (u *Upload) getDecision() (entry *object.Entry, token wire.Token, err error) {
-	encoded, err := base64.StdEncoding.DecodeString(u.record.GetAttribute(tokenAttribute))
-	if err == nil {
-		_, err = token.UnmarshalMsg(encoded)
-	}
-	if err != nil {
-		return nil, token, wire.NewError(wire.CodeInternal, "upload %s has a malformed token: %v", u.ID, err)
-	}
-	return &object.Entry{Key: u.Key, Size: u.record.Size, MD5: u.record.MD5, PartCount: uint32(len(u.record.Extents)),
-		Extents: u.record.Extents, Attributes: u.GetAttributes()}, token, nil
-}
-
-func (u *Upload) isShared() bool { return u.record.GetAttribute(sharedAttribute) != "" }
-
-func (u *Upload) createSharedRecord() object.Entry {
-	record := u.record
-	record.Attributes = append(slices.Clone(record.Attributes), object.Attribute{Name: sharedAttribute, Value: "true"})
-	return record
+			object.Attribute{Name: object.UploadTokenAttribute, Value: base64.StdEncoding.EncodeToString(wire.Encode(&token))})}
 }
 
 func (u *Upload) createReopenedRecord() object.Entry {

@@ -138,7 +138,7 @@ func (s *Service) readParts(ctx context.Context, name Name, numbers []int) ([]Pa
 		if err == nil && len(found.Entry.Extents) == 1 {
 			entry := &found.Entry
 			parts[index] = Part{Number: numbers[index], Extent: entry.Extents[0], MD5: entry.MD5,
-				Attributes: removeReservedAttributes(entry.Attributes), ModifiedAt: getPartTime(entry)}
+				Attributes: object.RemoveReservedAttributes(entry.Attributes), ModifiedAt: getPartTime(entry)}
 		}
 		if wire.GetCode(err) == wire.CodeNotFound {
 			return nil
@@ -178,7 +178,7 @@ func (s *Service) deleteParts(ctx context.Context, name Name) error {
 }
 
 func (s *Service) deletePartEntries(ctx context.Context, bucket, prefix string) error {
-	numbers, _, err := s.listPartNumbers(ctx, bucket, prefix, 0, MaxPartNumber)
+	numbers, _, err := s.listPartNumbers(ctx, bucket, prefix, -1, MaxPartNumber) // Part 0 is the receipt.
 	if err != nil {
 		return err
 	}

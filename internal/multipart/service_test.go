@@ -91,15 +91,9 @@ func TestInterruptedCompleteNeverResurrectsObject(t *testing.T) {
 					if isSwept {
 						sweep(2 * decisionGrace)
 					}
-					if options.Write.Condition.Kind == wire.IfAbsent && writeCount == 1 { // The delete has won the instance, which reopens the upload.
-						require.Equal(f, absent, f.readObject(key), key)
+					for range 2 {
 						_, err := f.Complete(f.Context(), upload.Name, parts, options)
 						require.NoError(f, err, key)
-						require.Equal(f, "ab", f.readObject(key), key)
-						require.NoError(f, f.deleteEntry(f.Context(), testBucket, key))
-					}
-					for range 2 {
-						_, _ = f.Complete(f.Context(), upload.Name, parts, options)
 						require.Equal(f, absent, f.readObject(key), key)
 					}
 				}

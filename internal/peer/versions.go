@@ -35,7 +35,8 @@ type Versions struct {
 	Reporters routing.Set
 	// ModifiedAt is the latest of the voters' entries.
 	ModifiedAt int64
-	full       routing.Set // The voters that lack space for the round's Write.
+	Preceding  wire.PrecedingWrites // As any voter has reported them.
+	full       routing.Set          // The voters that lack space for the round's Write.
 	// intactVoters and highestIntact leave out the voters whose entry is damaged.
 	intactVoters  routing.Set
 	highestIntact object.Version
@@ -45,6 +46,7 @@ type Versions struct {
 func (v *Versions) Add(index int, answer *wire.VersionAnswer) {
 	v.Voters |= routing.NewSet(index)
 	v.ModifiedAt = max(v.ModifiedAt, answer.ModifiedAt)
+	v.Preceding |= answer.Preceding
 	if answer.LacksSpace {
 		v.full |= routing.NewSet(index)
 	}
@@ -83,13 +85,16 @@ type VersionRound struct {
 	AcceptsDamage bool
 	IsRead        bool
 	Write         wire.WriteKind
+	// See wire.VersionQuery.
+	IsForToken     bool
+	PriorityMillis uint32
 	// Known holds this node's own answer, if the caller has read it since the client's request arrived.
 	Known Versions
 }
 
 // GetQuery returns the query that each source receives.
 func (r *VersionRound) GetQuery() wire.VersionQuery {
-	return wire.VersionQuery{Fence: wire.NewFence(r.Config), Key: r.Key, Write: r.Write}
+	return wire.VersionQuery{Fence: wire.NewFence(r.Config), Key: r.Key, Write: r.Write, IsForToken: r.IsForToken, PriorityMillis: r.PriorityMillis}
 }
 
 type versionResult struct {

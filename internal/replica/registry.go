@@ -30,6 +30,7 @@ type Registry struct {
 	restoredCount atomic.Int64 // The length of the part of the lineage that precedes the last known restore of the disk.
 	replicas      idmap.Map[routing.PartitionID, Replica]
 	closed        closedInstanceTable
+	priorities    priorityTable
 	origins       originTable
 	importedSlots *semaphore.Weighted // The budget of all importedSets.
 

@@ -25,7 +25,11 @@ func (r *Registry) answerQuery(query *wire.VersionQuery, mayBlock bool) (answer 
 	if replica == nil {
 		return wire.VersionAnswer{Code: wire.CodeUnknownBucket}, true
 	}
+	if query.IsForToken && !mayBlock {
+		return answer, false
+	}
 	var stored storage.Stored
+	var preceding wire.PrecedingWrites
 	err := replica.readFenced(query.ConfigVersion, func(sourceID routing.SourceID) (err error) {
 		if err := checkKey(replica.GetConfig(), query.Key); err != nil {
 			return err
@@ -34,6 +38,9 @@ func (r *Registry) answerQuery(query *wire.VersionQuery, mayBlock bool) (answer 
 			stored, err = r.store.GetEntry(sourceID, query.Key)
 		} else {
 			stored, isKnown, err = r.store.TryGetEntry(sourceID, query.Key)
+		}
+		if err == nil && query.IsForToken {
+			preceding, err = r.findPrecedingWrites(sourceID, query, &stored.Entry)
 		}
 		return err
 	})
@@ -44,7 +51,8 @@ func (r *Registry) answerQuery(query *wire.VersionQuery, mayBlock bool) (answer 
 	case !mayBlock && !isKnown:
 		return answer, false
 	}
-	return wire.VersionAnswer{Version: stored.Version, IsDamaged: stored.IsDamaged, ModifiedAt: stored.ModifiedAt, LacksSpace: r.lacksSpace(query, &stored)}, true
+	return wire.VersionAnswer{Version: stored.Version, IsDamaged: stored.IsDamaged, ModifiedAt: stored.ModifiedAt,
+		LacksSpace: r.lacksSpace(query, &stored), Preceding: preceding}, true
 }
 
 func (r *Registry) createVersionsReply(answers []wire.VersionAnswer) wire.VersionsReply {

@@ -99,6 +99,8 @@ type TokenRequest struct {
 	// its position in the key's order: even if it is abandoned, it cannot overwrite a later write.
 	ShouldReserve bool
 	Write         WriteKind // The token is refused unless a quorum has space for such a write.
+	// PriorityMillis makes conditional writes of the key yield for that long, or until a blind write has been stored (R7).
+	PriorityMillis uint32
 }
 
 // Token fixes the version of one write. Every retry and hedge of that write reuses it.
@@ -112,6 +114,8 @@ type Token struct {
 	ReadVersion    object.Version
 	ReadWriterID   uint64
 	ReadModifiedAt int64
+	// ShouldYield advises a conditional write to take a new token later, because a blind write has priority. MAC does not cover it.
+	ShouldYield bool
 }
 
 // PutRequest writes Entry, whose inline body is the request body, or a tombstone. The server takes the entry's Version,

@@ -50,7 +50,19 @@ type VersionQuery struct {
 	Fence
 	Key   string
 	Write WriteKind // Of the write that will follow.
+	// IsForToken asks for VersionAnswer.Preceding, because the token of an object will follow.
+	IsForToken     bool
+	PriorityMillis uint32 // See TokenRequest.
 }
+
+// PrecedingWrites is a set of the kinds of unfinished writes that a new write of their key should follow.
+type PrecedingWrites uint8
+
+// Members of PrecedingWrites.
+const (
+	PrecedingUpload     PrecedingWrites = 1 << iota // A decided multipart upload (R6).
+	PrecedingBlindWrite                             // A blind write with priority over conditional ones (R7).
+)
 
 // VersionsRequest is a batch of queries across keys and buckets.
 type VersionsRequest struct {
@@ -66,6 +78,7 @@ type VersionAnswer struct {
 	// ModifiedAt is that of the entry or tombstone.
 	ModifiedAt int64
 	LacksSpace bool // For the query's Write.
+	Preceding  PrecedingWrites
 }
 
 // VersionsReply answers each query, in order.

@@ -2284,6 +2284,34 @@ func (z *InstancePaxosRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z PrecedingWrites) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PrecedingWrites) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = PrecedingWrites(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PrecedingWrites) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ReplicateChunkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -2888,8 +2916,8 @@ func (z *ScanRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VersionAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Code.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Code")
@@ -2912,6 +2940,7 @@ func (z *VersionAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsDamaged)
 	o = msgp.AppendInt64(o, z.ModifiedAt)
 	o = msgp.AppendBool(o, z.LacksSpace)
+	o = msgp.AppendUint8(o, uint8(z.Preceding))
 	return
 }
 
@@ -2983,6 +3012,18 @@ func (z *VersionAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Preceding")
+				return
+			}
+			z.Preceding = PrecedingWrites(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3003,15 +3044,15 @@ func (z *VersionAnswer) Msgsize() (s int) {
 	} else {
 		s += z.Config.Msgsize()
 	}
-	s += z.Version.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
+	s += z.Version.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *VersionQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Fence.PartitionID.MarshalMsg(o)
@@ -3031,6 +3072,8 @@ func (z *VersionQuery) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Write")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsForToken)
+	o = msgp.AppendUint32(o, z.PriorityMillis)
 	return
 }
 
@@ -3101,6 +3144,22 @@ func (z *VersionQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsForToken, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsForToken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PriorityMillis, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PriorityMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3115,7 +3174,7 @@ func (z *VersionQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VersionQuery) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Key) + z.Write.Msgsize()
+	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Key) + z.Write.Msgsize() + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
@@ -3232,25 +3291,9 @@ func (z *VersionsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Queries)))
 	for za0001 := range z.Queries {
-		// array header, size 3
-		o = append(o, 0x93)
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Queries[za0001].Fence.PartitionID.MarshalMsg(o)
+		o, err = z.Queries[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001, "Fence", "PartitionID")
-			return
-		}
-		o = msgp.AppendUint64(o, z.Queries[za0001].Fence.ConfigVersion)
-		o, err = z.Queries[za0001].Fence.ChildID.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001, "Fence", "ChildID")
-			return
-		}
-		o = msgp.AppendString(o, z.Queries[za0001].Key)
-		o, err = z.Queries[za0001].Write.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001, "Write")
+			err = msgp.WrapError(err, "Queries", za0001)
 			return
 		}
 	}
@@ -3282,78 +3325,10 @@ func (z *VersionsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Queries = make([]VersionQuery, zb0002)
 		}
 		for za0001 := range z.Queries {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Queries[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Queries", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Queries", za0001, "Fence")
-					return
-				}
-				for zb0004 > 0 {
-					bts, err = z.Queries[za0001].Fence.PartitionID.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Queries", za0001, "Fence", "PartitionID")
-						return
-					}
-					if zb0004--; zb0004 == 0 {
-						break
-					}
-					z.Queries[za0001].Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Queries", za0001, "Fence", "ConfigVersion")
-						return
-					}
-					if zb0004--; zb0004 == 0 {
-						break
-					}
-					bts, err = z.Queries[za0001].Fence.ChildID.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Queries", za0001, "Fence", "ChildID")
-						return
-					}
-					if zb0004--; zb0004 == 0 {
-						break
-					}
-					for ; zb0004 > 0; zb0004-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Queries[za0001].Key, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Queries", za0001, "Key")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Queries[za0001].Write.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Queries", za0001, "Write")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -3375,7 +3350,7 @@ func (z *VersionsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *VersionsRequest) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Queries {
-		s += 1 + 1 + z.Queries[za0001].Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Queries[za0001].Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Queries[za0001].Key) + z.Queries[za0001].Write.Msgsize()
+		s += z.Queries[za0001].Msgsize()
 	}
 	return
 }

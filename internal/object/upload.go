@@ -1,0 +1,54 @@
+package object
+
+import (
+	"encoding/hex"
+	"slices"
+	"strings"
+)
+
+// maxUploadIDLength keeps the hidden keys of an upload within the limit of a stored key.
+const maxUploadIDLength = 34
+
+// UploadIDAttribute names the multipart upload that has created an entry.
+const UploadIDAttribute = "x-reelstore-upload-id"
+
+// IsValidUploadID reports whether id may be part of a hidden key. A native client can store any attribute.
+func IsValidUploadID(id string) bool {
+	_, err := hex.DecodeString(id)
+	return err == nil && id != "" && len(id) <= maxUploadIDLength
+}
+
+// FormatUploadKey returns the hidden key in namespace of upload id of key.
+func FormatUploadKey(namespace, key, id string) string {
+	return namespace + EscapeKey(key) + KeySeparator + id
+}
+
+// FormatReceiptKey returns the key of the entry which proves that the object of an upload has been stored (R6). It is that of
+// part 0, so it is deleted with the parts.
+func FormatReceiptKey(key, id string) string { return FormatUploadKey(PartPrefix, key, id) + "/00000" }
+
+// The part of the format of an upload's record that coordinators read; see package multipart.
+const (
+	// DecidedUploadState is the PartCount of a record that has fixed the object and its write token.
+	DecidedUploadState = 1
+	// UploadTokenAttribute holds the base64 of that token.
+	UploadTokenAttribute = ReservedAttributePrefix + "token"
+	// ReservedAttributePrefix keeps a record's own attributes apart from the object's, which are HTTP header names.
+	ReservedAttributePrefix = ":"
+)
+
+// IsDecidedUpload reports whether the record with recordKey and partCount is that of a decided upload of key.
+func IsDecidedUpload(key, recordKey string, partCount uint32) bool {
+	if partCount != DecidedUploadState {
+		return false
+	}
+	owner, _ := GetObjectKey(recordKey)
+	return owner == key
+}
+
+// RemoveReservedAttributes returns those attributes of an upload's record or part that describe the object.
+func RemoveReservedAttributes(attributes []Attribute) []Attribute {
+	return slices.DeleteFunc(slices.Clone(attributes), func(attribute Attribute) bool {
+		return strings.HasPrefix(attribute.Name, ReservedAttributePrefix)
+	})
+}
