@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -24,9 +25,11 @@ type WriteOptions struct {
 	ShouldReserve bool
 	// BeforeStore runs after each token has been obtained, and while blobs are copied. An error cancels the write, and is returned as it is.
 	BeforeStore func() error
-	// BeforeOverwrite follows BeforeStore if an R7 token would replace an entry or tombstone, and receives the time of that.
+	// BeforeOverwrite follows BeforeStore if an R7 token would replace an entry or tombstone, and receives the version and time of that.
 	// Its duration does not count toward the timeout. An error cancels the write, and is returned as it is.
-	BeforeOverwrite func(modifiedAt time.Time) error
+	BeforeOverwrite func(version object.Version, modifiedAt time.Time) error
+	// EarlierToken is an unused token that CreateToken has issued for this write, or nil. Write counts it as its first one.
+	EarlierToken *wire.Token
 	// BlobSourceKey names another key of the bucket whose blobs the entry shares. If a split separates the two keys, the
 	// write has no effect and fails with CodeMissingChunk (R15), or copies the blobs if it may have had one.
 	BlobSourceKey string
@@ -40,7 +43,7 @@ func (o *WriteOptions) checkOverwrite(token *wire.Token) error {
 	if o.BeforeOverwrite == nil || token.ReadVersion == (object.Version{}) {
 		return nil
 	}
-	return o.BeforeOverwrite(time.Unix(0, token.ReadModifiedAt))
+	return o.BeforeOverwrite(token.ReadVersion, time.Unix(0, token.ReadModifiedAt))
 }
 
 // WriteResult describes an acknowledged write.
@@ -66,8 +69,9 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 			return WriteResult{}, err
 		}
 		if conflictCount == 0 {
-			first = token.Token
-		} else if first.IsOverwritten(&token.Token, false) {
+			first = *cmp.Or(options.EarlierToken, &token.Token)
+		}
+		if first.IsOverwritten(&token.Token, false) {
 			return token.createResult(&first), nil
 		}
 		checkedAt := time.Now()

@@ -41,6 +41,8 @@ func (r *request) serveCopy(run func(*request) (*xmlDocument, error)) error {
 		}
 		return r.writeDocument(result.document)
 	case <-time.After(interval):
+		// No probe can follow, so this one covers the writes before now, and checkDelay the later ones. A failure persists.
+		_ = r.probeClient()
 		r.http.SetContentType("application/xml")
 		r.http.SetBodyStream(&copyStream{request: &detached, connection: r.connection, interval: interval, results: results, unread: []byte(xmlDeclaration)}, -1)
 		return nil

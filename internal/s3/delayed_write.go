@@ -5,9 +5,13 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/s3/httpconn"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
+
+var errContendedRequest = s3error.New(s3error.ServiceUnavailable, "other requests have overtaken this one four times, and it might undo them; send it again")
 
 var errDelayedRequest = s3error.New(s3error.ServiceUnavailable, "the request has waited for more than %v, and might undo a later one; send it again", minClientTimeout)
 
@@ -29,7 +33,15 @@ func (r *request) getDelayedArrival() time.Time {
 
 // checkOverwrite runs between the token and the storing of a write that replaces one of modifiedAt. The client may have
 // made that write after it gave up this request, and the network or a proxy may hide its close. It is safe for concurrent use.
-func (r *request) checkOverwrite(modifiedAt time.Time) error {
+func (r *request) checkOverwrite(version object.Version, modifiedAt time.Time) error {
+	if err := r.checkDelay(version, modifiedAt); err != nil {
+		return err
+	}
+	return r.probeClient()
+}
+
+// checkDelay is checkOverwrite for a write whose client is probed by other means.
+func (r *request) checkDelay(_ object.Version, modifiedAt time.Time) error {
 	arrivedAt := r.delayedSince
 	if arrivedAt.IsZero() {
 		arrivedAt = r.getDelayedArrival()
@@ -37,13 +49,23 @@ func (r *request) checkOverwrite(modifiedAt time.Time) error {
 	if !arrivedAt.IsZero() && !modifiedAt.Before(arrivedAt) {
 		return errDelayedRequest
 	}
-	return r.probeClient()
+	return nil
 }
 
-// checkDelete is checkOverwrite for a delete of key, which undoes nothing if it replaces another delete.
-func (r *request) checkDelete(key string, modifiedAt time.Time) error {
-	err := r.checkOverwrite(modifiedAt)
-	if errors.Is(err, errDelayedRequest) {
+// mightUndoLaterRequest reports whether err is the refusal of a request whose client may still wait.
+func mightUndoLaterRequest(err error) bool {
+	return errors.Is(err, errDelayedRequest) || errors.Is(err, errContendedRequest)
+}
+
+// checkDelete is checkOverwrite for a delete of key, which undoes nothing if it replaces another delete. probed is nil, or a
+// token of key after which the client has been probed.
+func (r *request) checkDelete(key string, probed *wire.Token, version object.Version, modifiedAt time.Time) error {
+	check := r.checkOverwrite
+	if probed != nil && probed.ReadVersion == version {
+		check = r.checkDelay
+	}
+	err := check(version, modifiedAt)
+	if mightUndoLaterRequest(err) {
 		if _, err := r.server.options.Dispatcher.Get(r.ctx, r.bucket, key, dispatch.GetOptions{IsHeadOnly: true}); wire.GetCode(err) == wire.CodeNotFound {
 			return nil
 		}
@@ -53,8 +75,15 @@ func (r *request) checkDelete(key string, modifiedAt time.Time) error {
 
 // probeClient is checkClientConnected for a close that has not arrived. It takes a round trip, and is safe for concurrent use.
 func (r *request) probeClient() error {
-	if !r.connection.ProbeClient(r.releaseAdmission) {
-		return errClientDisconnected
+	return convertProbeError(r.connection.ProbeClient(r.releaseAdmission), errClientDisconnected)
+}
+
+// convertProbeError returns the response to a result of ProbeClient.
+func convertProbeError(err, closedErr error) error {
+	if errors.Is(err, httpconn.ErrProbeLimit) {
+		return errContendedRequest
+	} else if err != nil {
+		return closedErr
 	}
 	return nil
 }

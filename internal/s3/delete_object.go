@@ -3,10 +3,11 @@ package s3
 import (
 	"cmp"
 	"encoding/xml"
-	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/s3/message"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
@@ -18,9 +19,23 @@ const (
 	deleteConcurrency = 64
 )
 
-// deleteKey succeeds on an absent key unless the condition has If-Match, as in S3. It is safe for concurrent use.
-func (r *request) deleteKey(key string, condition writeCondition) (configVersion uint64, err error) {
-	result, err := r.writeEntry(&object.Entry{Key: key, IsTombstone: true}, nil, condition, "")
+// deleteKey succeeds on an absent key unless the condition has If-Match, as in S3. probed is that of checkDelete. It is safe for
+// concurrent use.
+func (r *request) deleteKey(key string, condition writeCondition, probed *wire.Token) (configVersion uint64, err error) {
+	var result dispatch.WriteResult
+	err = r.writeConditionally(key, condition, func(options dispatch.WriteOptions, violation error) (err error) {
+		if violation != nil {
+			return violation
+		}
+		if options.Condition.Kind == wire.Unconditional {
+			options.EarlierToken = probed
+		}
+		options.BeforeOverwrite = func(version object.Version, modifiedAt time.Time) error {
+			return r.checkDelete(key, probed, version, modifiedAt)
+		}
+		result, err = r.server.options.Dispatcher.Write(r.ctx, r.bucket, &object.Entry{Key: key, IsTombstone: true}, nil, options)
+		return err
+	})
 	if wire.GetCode(err) == wire.CodeNotFound && !condition.hasIfMatch {
 		return 0, nil
 	}
@@ -32,7 +47,7 @@ func (r *request) deleteObject() error {
 	if err != nil {
 		return err
 	}
-	if r.configVersion, err = r.deleteKey(r.key, condition); err != nil {
+	if r.configVersion, err = r.deleteKey(r.key, condition, nil); err != nil {
 		return err
 	}
 	return r.writeNoContent()
@@ -71,6 +86,35 @@ func (t *deleteTarget) parseCondition() (writeCondition, error) {
 	return condition, cmp.Or(validateKey(t.Key), err)
 }
 
+// affectsEveryKey reports whether the failure of one key could repeat for the others. An SDK retries only a request that fails as a whole.
+func affectsEveryKey(err error) bool {
+	return wire.GetCode(err) == wire.CodeNoSuchBucket || wire.GetCode(err) == wire.CodeUnavailable || mightUndoLaterRequest(err)
+}
+
+// probeForTargets takes a token for each target, and then probes the client once for all. A target without a token has nil.
+func (r *request) probeForTargets(targets []deleteTarget) ([]*wire.Token, error) {
+	tokens := make([]*wire.Token, len(targets))
+	reads, readCtx := errgroup.WithContext(r.ctx)
+	reads.SetLimit(deleteConcurrency)
+	for index, target := range targets {
+		reads.Go(func() error {
+			if _, err := target.parseCondition(); err == nil && readCtx.Err() == nil {
+				token, err := r.server.options.Dispatcher.CreateToken(r.ctx, r.bucket, &object.Entry{Key: target.Key, IsTombstone: true}, dispatch.WriteOptions{})
+				if err == nil {
+					tokens[index] = &token
+				} else if affectsEveryKey(err) {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	return tokens, r.probeClient()
+}
+
 func (r *request) deleteObjects() error {
 	var input deleteDocument
 	if err := r.readXML(maxListXMLSize, &input); err != nil {
@@ -79,6 +123,10 @@ func (r *request) deleteObjects() error {
 	if count := len(input.Objects); count == 0 || count > maxDeleteKeyCount {
 		return s3error.New(s3error.MalformedXML, "the request names %d objects, expected 1 to %d", count, maxDeleteKeyCount)
 	}
+	tokens, err := r.probeForTargets(input.Objects)
+	if err != nil {
+		return err
+	}
 	failures, configVersions := make([]error, len(input.Objects)), make([]uint64, len(input.Objects))
 	deletes, deleteCtx := errgroup.WithContext(r.ctx)
 	deletes.SetLimit(deleteConcurrency)
@@ -86,10 +134,9 @@ func (r *request) deleteObjects() error {
 		deletes.Go(func() error {
 			condition, err := target.parseCondition()
 			if failures[index] = err; err == nil && deleteCtx.Err() == nil {
-				configVersions[index], failures[index] = r.deleteKey(target.Key, condition)
+				configVersions[index], failures[index] = r.deleteKey(target.Key, condition, tokens[index])
 			}
-			// Such a failure could repeat for every key, and an SDK retries only a request that fails as a whole.
-			if code := wire.GetCode(failures[index]); code == wire.CodeNoSuchBucket || code == wire.CodeUnavailable || errors.Is(failures[index], errDelayedRequest) {
+			if affectsEveryKey(failures[index]) {
 				return failures[index]
 			}
 			return nil

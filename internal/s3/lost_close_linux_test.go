@@ -3,20 +3,25 @@ package s3
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	miniosigner "github.com/minio/minio-go/v7/pkg/signer"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/reelhouse/reelstore/internal/directory"
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -49,7 +54,13 @@ func (*pausingNode) GetConfigByName(string) *routing.Config { return nil }
 // startServerWithoutFIN starts a server whose kernel drops every segment with a FIN, as a network may.
 func startServerWithoutFIN(t *testing.T, pause func() time.Time) (address string, results <-chan error) {
 	node := &pausingNode{pause: pause, results: make(chan error, 1)}
-	node.write = func(options dispatch.WriteOptions) error { return node.reportResult(options.BeforeOverwrite(pause())) }
+	node.write = func(options dispatch.WriteOptions) error {
+		return node.reportResult(options.BeforeOverwrite(object.Version{}, pause()))
+	}
+	return serveWithoutFIN(t, node), node.results
+}
+
+func serveWithoutFIN(t *testing.T, node *pausingNode) (address string) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	const flagsOffset, finFlag = 13, 1
@@ -67,7 +78,7 @@ func startServerWithoutFIN(t *testing.T, pause func() time.Time) (address string
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	go func() { _ = NewServer(Options{Dispatcher: node, Directory: node, Admin: node}).Serve(listener) }()
-	return listener.Addr().String(), node.results
+	return listener.Addr().String()
 }
 
 func TestRequestIsCancelledAlthoughItsCloseIsLost(t *testing.T) {
@@ -101,15 +112,13 @@ func TestProbesLeaveResponsesIntact(t *testing.T) {
 	message := strings.Repeat("x", writeBufferSize+100) // The end of such a response stays buffered while a pipelined request runs.
 	address := startServer(t, &mockNode{write: func(options dispatch.WriteOptions) error {
 		for range probeCount {
-			if err := options.BeforeOverwrite(time.Unix(1, 0)); err != nil {
+			if err := options.BeforeOverwrite(object.Version{}, time.Unix(1, 0)); err != nil && !errors.Is(err, errContendedRequest) {
 				return err
 			}
 		}
 		return wire.NewError(wire.CodeInvalid, "%s", message)
 	}}, Options{}, nil)
-	unsigned, err := http.NewRequest(http.MethodPut, "http://localhost/bucket/key", nil)
-	require.NoError(t, err)
-	request := fmt.Sprintf("PUT %s HTTP/1.1\r\nHost: localhost\r\n%s", miniosigner.PreSignV4(*unsigned, "key", "secret", "", region, 600).URL.RequestURI(), formatBody(0))
+	request := formatEmptyPut(t)
 	connection, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	defer connection.Close()
@@ -125,4 +134,78 @@ func TestProbesLeaveResponsesIntact(t *testing.T) {
 			require.Contains(t, string(body), message+"</Message>")
 		}
 	}
+}
+
+func formatEmptyPut(t *testing.T) string {
+	unsigned, err := http.NewRequest(http.MethodPut, "http://localhost/bucket/key", nil)
+	require.NoError(t, err)
+	return fmt.Sprintf("PUT %s HTTP/1.1\r\nHost: localhost\r\n%s", miniosigner.PreSignV4(*unsigned, "key", "secret", "", region, 600).URL.RequestURI(), formatBody(0))
+}
+
+// closeWithFIN reads the input that has arrived, since a close would answer that with a reset, and then closes connection.
+func closeWithFIN(t *testing.T, connection net.Conn) {
+	require.NoError(t, connection.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
+	_, _ = io.Copy(io.Discard, connection)
+	require.NoError(t, connection.Close())
+}
+
+func TestLostCloseIsNoticedInPipelinedRequestAndAfterManyChecks(t *testing.T) {
+	for name, test := range map[string]struct{ requestCount, checkCount int }{"pipelined": {2, 0}, "fifth check": {1, 4}} {
+		t.Run(name, func(t *testing.T) {
+			var writeCount atomic.Int64
+			paused, closed, node := make(chan struct{}), make(chan struct{}), &pausingNode{results: make(chan error, 1)}
+			node.write = func(options dispatch.WriteOptions) error {
+				if writeCount.Add(1) < int64(test.requestCount) {
+					return nil
+				}
+				for range test.checkCount {
+					assert.NoError(t, options.BeforeOverwrite(object.Version{}, time.Unix(1, 0)))
+				}
+				close(paused)
+				<-closed
+				return node.reportResult(options.BeforeOverwrite(object.Version{}, time.Unix(1, 0)))
+			}
+			connection, err := net.Dial("tcp", serveWithoutFIN(t, node))
+			require.NoError(t, err)
+			_, err = io.WriteString(connection, strings.Repeat(formatEmptyPut(t), test.requestCount))
+			require.NoError(t, err)
+			<-paused
+			closeWithFIN(t, connection)
+			close(closed)
+			require.Error(t, <-node.results)
+		})
+	}
+}
+
+// CreateToken reports that the key has the zero version.
+func (*pausingNode) CreateToken(context.Context, string, *object.Entry, dispatch.WriteOptions) (wire.Token, error) {
+	return wire.Token{}, nil
+}
+
+// Get reports that the key is live.
+func (*pausingNode) Get(context.Context, string, string, dispatch.GetOptions) (*dispatch.Object, error) {
+	return new(dispatch.Object), nil
+}
+
+func TestDeleteObjectsWithLostCloseSparesLaterWrite(t *testing.T) {
+	const keyCount = 20
+	var writeCount atomic.Int64
+	var unchanged sync.WaitGroup
+	unchanged.Add(keyCount - 1)
+	closed, node := make(chan struct{}), &pausingNode{results: make(chan error, 1)}
+	node.write = func(options dispatch.WriteOptions) error {
+		if writeCount.Add(1) < keyCount {
+			defer unchanged.Done()
+			assert.NoError(t, options.BeforeOverwrite(object.Version{}, time.Unix(1, 0)))
+			return nil
+		}
+		<-closed
+		return node.reportResult(options.BeforeOverwrite(object.Version{CASCount: 1}, time.Unix(1, 0)))
+	}
+	body := "<Delete>" + strings.Repeat("<Object><Key>key</Key></Object>", keyCount) + "</Delete>"
+	connection := startRequest(t, serveWithoutFIN(t, node), http.MethodPost, "/bucket?delete", fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(body), body))
+	unchanged.Wait()
+	closeWithFIN(t, connection)
+	close(closed)
+	require.ErrorContains(t, <-node.results, "the client closed")
 }

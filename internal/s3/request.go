@@ -88,6 +88,7 @@ func (s *Server) serveExpectation(httpCtx *fasthttp.RequestCtx) (statusCode int)
 		r.finishResponse(err, startedAt)
 		return httpCtx.Response.StatusCode()
 	}
+	_ = r.connection.SetWriteDeadline(time.Now().Add(s.options.ClientTimeout)) // On a closed connection, the write fails too.
 	return http.StatusContinue
 }
 
@@ -208,6 +209,8 @@ func (r *request) finishResponse(err error, startedAt time.Time) {
 		r.setHeaderBytes(ConfigVersionHeader, strconv.AppendUint(r.scratch[:0], cmp.Or(r.configVersion, r.config.Version), 10))
 	}
 	r.addCORSHeaders()
+	// With a deadline, fasthttp flushes the response although a pipelined request follows, whose probes must not overtake it.
+	_ = r.http.SetWriteDeadline(time.Now().Add(r.server.options.ClientTimeout)) // On a closed connection, the write fails too.
 	if r.server.countExcessConnections() > 0 {
 		r.http.SetConnectionClose()
 	}

@@ -3,7 +3,6 @@ package s3
 import (
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/object"
@@ -110,9 +109,6 @@ func (r *request) writeEntry(entry *object.Entry, inline []byte, condition write
 			return violation
 		}
 		options.BlobSourceKey = blobSourceKey
-		if entry.IsTombstone {
-			options.BeforeOverwrite = func(modifiedAt time.Time) error { return r.checkDelete(entry.Key, modifiedAt) }
-		}
 		result, err = r.server.options.Dispatcher.Write(r.ctx, r.bucket, entry, inline, options)
 		return err
 	})

@@ -220,9 +220,6 @@ func (c *cluster) checkPromises() error {
 	for _, violation := range c.monitor.violations {
 		failures = append(failures, errors.New(violation))
 	}
-	for lost := range c.monitor.lostUploads.Range {
-		failures = append(failures, lost.(*upload).checkLoss(c.monitor.history.Operations))
-	}
 	return errors.Join(append(failures, history.Check(&c.monitor.history, history.Options{}).GetError())...)
 }
 

@@ -14,8 +14,7 @@ import (
 // monitor checks the safety invariants while the cluster runs, and collects the history that is checked afterwards.
 // It sees each node's installed configs before any message leaves that node.
 type monitor struct {
-	cluster     *cluster
-	lostUploads sync.Map // Each *upload that has a missingError.
+	cluster *cluster
 
 	mutex      sync.Mutex
 	onConfig   func(*routing.Config) // Called on a new goroutine for each new config. May be nil.

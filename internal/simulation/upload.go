@@ -5,11 +5,9 @@ import (
 	"context"
 	"crypto/md5"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/history"
@@ -29,9 +27,7 @@ type upload struct {
 	operation              *history.Operation // Nil until Complete is called.
 	isCompleted, isAborted bool
 	hasAbortStarted        bool
-	wasInterrupted         bool  // A Complete has ended with an unknown outcome.
 	missingError           error // Of a Complete that missed the record or a part although no Abort had started.
-	missingAt              int64 // When missingError was first set, in Unix nanoseconds.
 }
 
 func (c *client) newUploadService() *multipart.Service {
@@ -83,9 +79,8 @@ func (u *upload) completeUpload(gateway *client) error {
 	u.client.cluster.trace.addEvent("client: Complete of value %x by %s: %v", u.write.content.value, gateway.name, err)
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.wasInterrupted = u.wasInterrupted || wire.GetCode(err) == wire.CodeOutcomeUnknown
 	if (errors.Is(err, multipart.ErrInvalidPart) || errors.Is(err, multipart.ErrNoSuchUpload)) && !u.hasAbortStarted && u.missingError == nil {
-		u.missingError, u.missingAt = err, time.Now().UnixNano()
+		u.missingError = err
 	}
 	if err == nil && !u.isCompleted {
 		u.isCompleted = true
@@ -114,7 +109,7 @@ func (u *upload) abortUpload(gateway *client) error {
 // recordOutcome is called after the last Complete and Abort have returned.
 func (u *upload) recordOutcome() {
 	if u.missingError != nil && u.name.Bucket == mainBucket {
-		u.client.cluster.monitor.lostUploads.Store(u, true)
+		u.client.cluster.monitor.reportViolation("the upload of value %x has lost its record or a part: %v", u.write.content.value, u.missingError)
 	}
 	switch {
 	case u.isCompleted && u.isAborted:
@@ -125,17 +120,4 @@ func (u *upload) recordOutcome() {
 	default:
 		u.client.endOperation(*u.operation, errors.New("no Complete succeeded"))
 	}
-}
-
-// checkLoss returns an error unless a Complete was interrupted and another write of the key may have overtaken it.
-// Apart from an Abort, nothing else takes the parts of an upload. operations must be the history of the whole run.
-func (u *upload) checkLoss(operations []history.Operation) error {
-	if u.wasInterrupted && slices.ContainsFunc(operations, func(other history.Operation) bool {
-		isOtherWrite := other.Kind != history.KindGet && other.Bucket == u.name.Bucket && other.Key == u.name.Key && other.Value != u.operation.Value
-		return isOtherWrite && other.Start <= u.missingAt &&
-			(other.Outcome == history.OutcomeUnknown || other.Outcome == history.OutcomeOK && other.End >= u.operation.Start)
-	}) {
-		return nil
-	}
-	return fmt.Errorf("the upload of value %x has lost its record or a part: %w", u.write.content.value, u.missingError)
 }

@@ -58,12 +58,6 @@ func (c *Connection) IsTLS() bool { return c.isTLS }
 // DeferNextWrite lets the next Write share a system call with the one after it, which the caller must guarantee.
 func (c *Connection) DeferNextWrite() { c.defersWrite = true }
 
-// Read implements net.Conn.
-func (c *Connection) Read(buffer []byte) (int, error) {
-	c.probes.isPipelined = false
-	return c.Conn.Read(buffer)
-}
-
 // Write passes several TLS records to the kernel at once, whereas crypto/tls makes a system call for each.
 func (c *Connection) Write(data []byte) (int, error) {
 	if c.isTLS && !c.socket.hasInput {

@@ -41,10 +41,8 @@ const (
 // SetServing records whether a request is in progress, from its first byte to the end of its response.
 func (c *Connection) SetServing(isServing bool) {
 	if isServing {
-		c.probes.mayHaveUnsentResponse = c.probes.isPipelined
 		c.activity.Store(activityServing)
 	} else {
-		c.probes.isPipelined = true
 		c.activity.Store(activityIdle)
 	}
 }

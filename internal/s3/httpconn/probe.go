@@ -1,6 +1,7 @@
 package httpconn
 
 import (
+	"errors"
 	"io"
 	"sync"
 	"time"
@@ -18,39 +19,46 @@ const (
 	maxProbePollInterval = 50 * time.Millisecond
 )
 
+// Errors of ProbeClient.
+var (
+	ErrClientClosed = errors.New("the client has closed the connection")
+	ErrProbeLimit   = errors.New("the response has no room for another probe")
+)
+
 // probeState belongs to the request in progress.
 type probeState struct {
-	// isPipelined is set from the end of a response until the next Read.
-	isPipelined bool
-	// mayHaveUnsentResponse is set for a pipelined request: the server may have buffered the end of the previous response.
-	mayHaveUnsentResponse bool
-
 	mutex                sync.Mutex // Also guards the connection's output while isAllowed.
 	isAllowed, hasFailed bool
 	sentCount            int // Bytes of responsePrefix that the next Write must omit.
 }
 
 // AllowProbes starts or ends the period in which the server writes nothing and sets no write deadline, and after which it
-// writes a status line. It waits for a probe in progress.
+// writes a status line. The previous response must have been flushed. It waits for a probe in progress.
 func (c *Connection) AllowProbes(isAllowed bool) {
 	c.probes.mutex.Lock()
 	defer c.probes.mutex.Unlock()
-	c.probes.isAllowed = isAllowed && !c.probes.mayHaveUnsentResponse
+	c.probes.isAllowed = isAllowed
 }
 
-// ProbeClient reports whether the client's socket was open at some time during the call. The absence of a FIN does not show
+// ProbeClient returns nil if the client's socket was open at some time during the call. The absence of a FIN does not show
 // that, because TCP can retransmit a request without it. So it sends the first bytes of the response, which an open socket
 // acknowledges and a closed one answers with a reset (RFC 1122, section 4.2.2.13).
 //
-// After four probes of a request, and while probes are not allowed, it only looks for a close that has arrived. It is safe
-// for concurrent use. It calls onDelay, never concurrently, while the client is slow to answer.
-func (c *Connection) ProbeClient(onDelay func()) (isOpen bool) {
+// A request has four probes; after them the result is ErrProbeLimit. While probes are not allowed, it only looks for a close
+// that has arrived. It is safe for concurrent use. It calls onDelay, never concurrently, while the client is slow to answer.
+func (c *Connection) ProbeClient(onDelay func()) error {
 	c.probes.mutex.Lock()
 	defer c.probes.mutex.Unlock()
-	if c.probes.isAllowed && !c.probes.hasFailed && c.probes.sentCount+segmentsPerProbe <= len(responsePrefix) {
+	if c.probes.isAllowed && !c.probes.hasFailed {
+		if c.probes.sentCount+segmentsPerProbe > len(responsePrefix) {
+			return ErrProbeLimit
+		}
 		c.probes.hasFailed = !c.sendProbe() || !c.waitForAcknowledgement(onDelay)
 	}
-	return !c.probes.hasFailed && !c.IsClosedByClient()
+	if c.probes.hasFailed || c.IsClosedByClient() {
+		return ErrClientClosed
+	}
+	return nil
 }
 
 func (c *Connection) sendProbe() (isSent bool) {
