@@ -61,8 +61,11 @@ func startServerWithoutFIN(t *testing.T, pause func() time.Time) (address string
 }
 
 func serveWithoutFIN(t *testing.T, node *pausingNode) (address string) {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	var config net.ListenConfig
+	config.SetMultipathTCP(false) // Such a listener takes no socket filter.
+	opened, err := config.Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
+	listener := opened.(*net.TCPListener)
 	const flagsOffset, finFlag = 13, 1
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsOffset},
@@ -175,11 +178,6 @@ func TestLostCloseIsNoticedInPipelinedRequestAndAfterManyChecks(t *testing.T) {
 			require.Error(t, <-node.results)
 		})
 	}
-}
-
-// CreateToken reports that the key has the zero version.
-func (*pausingNode) CreateToken(context.Context, string, *object.Entry, dispatch.WriteOptions) (wire.Token, error) {
-	return wire.Token{}, nil
 }
 
 // Get reports that the key is live.

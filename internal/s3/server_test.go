@@ -22,6 +22,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 const waitTimeout = 30 * time.Second
@@ -57,6 +58,11 @@ func (*mockNode) GetLoad() uint8 { return 0 }
 
 func (m *mockNode) Write(_ context.Context, _ string, _ *object.Entry, _ []byte, options dispatch.WriteOptions) (dispatch.WriteResult, error) {
 	return dispatch.WriteResult{}, m.write(options)
+}
+
+// CreateToken reports that the key has the zero version.
+func (*mockNode) CreateToken(context.Context, string, *object.Entry, dispatch.WriteOptions) (wire.Token, error) {
+	return wire.Token{}, nil
 }
 
 func startServer(t *testing.T, node *mockNode, options Options, tlsConfig *tls.Config) (address string) {
