@@ -11,11 +11,18 @@ segment, so the request arrives alone. It is also new to the gateway's kernel, s
 **Fix.** After the token of a write that replaces an entry or tombstone, and before a bucket change, Complete or Abort, the gateway sends two
 bytes of the status line and waits for their acknowledgement. A closed socket answers with RST. Two segments avoid a delayed ACK.
 
-**Cost.** One round trip to the client for such a request; the throughput was not measured. The status line has room for four probes. Later checks of
-a request, and pipelined requests, rely on the FIN and the request's age.
+**Cost.** One round trip to the client for such a request; the throughput was not measured. The status line has room for four probes, and a request
+that needs a fifth gets 503. DeleteObjects first takes a token of every key and probes once for all, which costs a second quorum read per key.
+Every response is flushed, so that a pipelined request can be probed. A long copy probes once before its response starts.
+
+Interim responses would allow any number of probes. They were not tried, because a proxy or client that mishandles one would hang.
+
+**Slow requests.** The check of a request's age also refuses one that is merely slow, or whose probes are, but only if its key has changed since it arrived.
+The gateway cannot tell that from a request whose proxy hides a close.
 
 **What cannot be fixed.** A proxy that delays a request and hides the close acknowledges the probe itself. Compare two histories. In one, a client signs
 a DELETE, gives up, and puts the key, and the proxy then delivers the DELETE. In the other, the PUT comes first, and a client whose clock is behind by that
 delay, or that uses a presigned URL, then sends the DELETE and waits. The gateway receives the same bytes at the same times, and must execute the second.
 
-**Tests.** `TestRequestIsCancelledAlthoughItsCloseIsLost` drops the FIN with a socket filter. `TestWriteDelayedInTransitDoesNotUndoLaterOne` is an expected failure for the proxy.
+**Tests.** `TestRequestIsCancelledAlthoughItsCloseIsLost` drops the FIN with a socket filter, as do `TestLostCloseIsNoticedInPipelinedRequestAndAfterManyChecks`
+and `TestDeleteObjectsWithLostCloseSparesLaterWrite`. `TestWriteDelayedInTransitDoesNotUndoLaterOne` is an expected failure for the proxy.

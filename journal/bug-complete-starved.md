@@ -1,16 +1,19 @@
-# Conditional writes can starve a Complete (open)
+# Conditional writes starved a Complete or a slow put
 
-**Found by** an independent model-run test of the change that orders S3 writes by R7. It is a regression of that change.
+Found by an independent model-run test of the change that orders S3 writes by R7. It was a regression of that change.
 
-**How it showed.** One client repeated a metadata self-copy of a key without a pause, and each fsync took 5 ms. 3 of 3 unconditional
-Completes of that key had no response after 10 s. No data was lost.
+**Symptom.** One client repeated a metadata self-copy of a key without a pause, and each fsync took 5 ms. 3 of 3 unconditional
+Completes of that key had no response after 10 s, and later returned 503. No data was lost.
 
-**Cause.** Complete stores its decision between the object's token and the object's write, so the other client always wins that instance.
-A loser may be acknowledged only below a write that ignored its predecessor, which a conditional write does not. Complete therefore
-reopened the upload and decided it again, without a bound.
+**Cause.** Complete stores its decision between the object's token and the object's write, and a distant client needs a round trip there. So the other client
+always won the instance. A loser may be acknowledged only below a write that ignored its predecessor, which a conditional write does not.
 
-**Partial fix.** After four lost races and 5 s, Complete returns 503 and leaves the upload open. It still cannot succeed until the
-other client pauses. Acknowledging the loser is not linearizable, and a write with a token that the record lacks could be repeated
-after a crash. A full fix needs a protocol that holds the instance while the decision is stored.
+**Fix.** A token that follows the decision [writes the object first](bug-interrupted-complete-discards-upload.md). And a blind write that has lost asks for
+priority with its next token. A quorum notes that in memory, and tokens of conditional writes then advise their clients to wait. The blind
+write wins with its second or third token.
 
-**Tests.** `TestStarvedCompleteIsRefusedAndKeepsParts`, and the expected failure `TestUnconditionalCompleteSucceedsDuringConditionalWrites`.
+**Cost.** A conditional write waits for about two attempts of the blind one, and at most for half of its timeout. A Complete that is itself conditional has
+no priority, and returns 503 with its upload open after four lost races.
+
+**Tests.** `TestSlowBlindWritesSucceedDuringConditionalWrites`, `TestUnconditionalCompleteSucceedsDuringConditionalWrites` and
+`TestStarvedCompleteIsRefusedAndKeepsParts`.
