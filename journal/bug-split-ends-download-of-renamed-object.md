@@ -10,9 +10,10 @@ deleted key. If that key went to the child, the split did not copy the blob. If 
 
 **Fix.** A blob records until when downloads of a replaced object may need it, even while other entries pin it. Until then a
 split copies it, and a release does not remove it. The expiry clock runs for that time.
+A fetched entry carries the rest of that time, so a new source learns it although it has never held the replaced object.
 
 **Cost.** A split also copies the blobs of objects renamed in the last 5 minutes, and an index row has 8 more bytes per blob.
-The time is not carried to a new source, so a rename, moves of the sources and a split within the same 5 minutes can still end a download.
+A fetch of a chunked entry reads the rows of its blobs.
 
 **Tests.** `TestSplitDoesNotEndDownloadOfRenamedObject` in `internal/simulation`, and `blob_download_test.go` in `internal/storage`.
-`TestMovesAndSplitDoNotEndDownloadOfRenamedObject` is an expected failure for the open case.
+`TestMovesAndSplitDoNotEndDownloadOfRenamedObject` covers new sources.

@@ -12,8 +12,9 @@ import (
 
 // Item is an entry with its whole inline body.
 type Item struct {
-	Entry *object.Entry
-	Body  []byte
+	Entry     *object.Entry
+	Body      []byte
+	Retention time.Duration // See wire.FetchedEntry.
 }
 
 // ErrHeldDamaged means that the source has a higher version of the key, but damaged, so it holds neither.
@@ -107,6 +108,7 @@ func (r *Replica) applyItem(transaction *storage.Transaction, sourceID routing.S
 		return err
 	}
 	if isApplied {
+		transaction.RetainBlobs(sourceID, item.Entry, item.Retention)
 		return r.dropInstances(transaction, sourceID, item.Entry)
 	}
 	held, err := transaction.GetEntry(sourceID, item.Entry.Key)
@@ -268,6 +270,9 @@ func (r *Replica) Fetch(request *wire.FetchRequest) (*wire.FetchReply, [][]byte,
 	reply := &wire.FetchReply{Entries: make([]wire.FetchedEntry, len(entries)), Origin: origin}
 	for index := range entries {
 		reply.Entries[index] = wire.FetchedEntry{Entry: entries[index].Entry, IsDamaged: entries[index].IsDamaged}
+		if reply.Entries[index].Retention, err = r.registry.store.GetRetention(origin.SourceID, &entries[index].Entry); err != nil {
+			return nil, nil, err
+		}
 		reply.Origin.Sequence = max(reply.Origin.Sequence, entries[index].Sequence)
 	}
 	return reply, bodies, nil
@@ -284,7 +289,7 @@ func SplitFetched(reply *wire.FetchReply, bodies []byte) ([]Item, error) {
 		if fetched.IsDamaged {
 			continue
 		}
-		items[index].Entry = &fetched.Entry
+		items[index].Entry, items[index].Retention = &fetched.Entry, fetched.Retention
 		if fetched.Entry.IsInline() {
 			size := min(max(fetched.Entry.Size, 0), int64(len(bodies)))
 			items[index].Body, bodies = bodies[:size:size], bodies[size:]

@@ -78,7 +78,7 @@ func (r *Registry) Register(mux *wire.Mux, fetchChunks ChunkFetcher) {
 			return nil, nil, wire.WrapInvalid(err)
 		}
 		return new(wire.Vote), nil, fetchChunks(ctx, call.Replica, call.Config, getPushClass(request), func() error {
-			return call.Replica.applyItems(request.ConfigVersion, wire.Cursor{}, []Item{{&request.Entry, call.Body}},
+			return call.Replica.applyItems(request.ConfigVersion, wire.Cursor{}, []Item{{Entry: &request.Entry, Body: call.Body}},
 				func(*routing.Config, string) storage.WriteClass { return getPushClass(request) })
 		})
 	})
@@ -128,7 +128,7 @@ func (r *Registry) tryServeReplicate(call *rpc.Call, _ func(*rpc.Call)) (isTaken
 	if err != nil || request.Entry.ValidateSizes(call.Body) != nil || getPushClass(&request) != storage.ClassBody && r.store.IsNearlyFull() {
 		return false
 	}
-	return replica.TryApplyAsync(request.ConfigVersion, Item{&request.Entry, call.Body}, func(err error) {
+	return replica.TryApplyAsync(request.ConfigVersion, Item{Entry: &request.Entry, Body: call.Body}, func(err error) {
 		call.ReleasePayload()
 		call.Respond(wire.EncodeResponse(&wire.Reply{Message: new(replica.GetVote(config))}, err))
 	})

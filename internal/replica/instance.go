@@ -130,7 +130,7 @@ func (r *Replica) VoteOnInstance(request *wire.InstancePaxosRequest, body []byte
 			accepted := *request.Value
 			accepted.Key, accepted.Version = instanceKey, object.Version{
 				Timestamp: request.Ballot.ConfigVersion, OperationID: request.Ballot.Round, CASCount: request.Ballot.Nonce}
-			acceptError = r.applyItem(transaction, sourceID, Item{&accepted, body})
+			acceptError = r.applyItem(transaction, sourceID, Item{Entry: &accepted, Body: body})
 			transaction.OnCommit(r.markChanged)
 		}
 		return nil

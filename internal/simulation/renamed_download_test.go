@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/object"
 )
 
@@ -32,9 +31,7 @@ func TestMovesAndSplitDoNotEndDownloadOfRenamedObject(t *testing.T) {
 		download := dispatcher.OpenBody(s.t.Context(), found, object.Range{})
 		defer download.Close()
 		received, err := io.ReadAll(download)
-		knownbug.ExpectFailure(s.t, "Moves and a split can end the download of a renamed object", func(t require.TestingT) {
-			require.NoError(t, err)
-			require.True(t, bytes.Equal(body, received))
-		})
+		require.NoError(s.t, err)
+		require.True(s.t, bytes.Equal(body, received))
 	})
 }

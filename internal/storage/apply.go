@@ -5,7 +5,7 @@ package storage
 
 // applyOperation replaces previous, the current row of the key of o, by o. encoded is the encoding of o.
 func (t *Transaction) applyOperation(o *operation, encoded []byte, previous *operation) {
-	if o.Kind == kindBlobExpiry {
+	if o.isBlobDeadline() {
 		t.applyBlobExpiry(o)
 		return
 	}

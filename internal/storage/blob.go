@@ -149,8 +149,44 @@ func (t *Transaction) setBlobLifetime(source routing.SourceID, id object.BlobID,
 func (t *Transaction) applyBlobExpiry(o *operation) {
 	// The unreferenced bytes of the source do not change.
 	t.changeBlob(o, object.BlobID([]byte(o.Entry.Key)), new(sourceState), func(blob *blobState) {
-		blob.expiresAt = max(o.getExpiry(), 1)
+		if o.Kind == kindBlobExpiry {
+			blob.expiresAt = max(o.getExpiry(), 1)
+		} else {
+			blob.readableUntil = max(blob.readableUntil, o.getExpiry())
+		}
 	})
+	if o.Kind == kindBlobRetention {
+		t.runExpiryClockUntil(o.getExpiry(), o)
+	}
+}
+
+// GetRetention returns how long downloads of a replaced object may still need a blob of entry, or 0.
+func (s *Store) GetRetention(source routing.SourceID, entry *object.Entry) (time.Duration, error) {
+	var readableUntil uint64
+	for _, extent := range entry.Extents {
+		value, err := s.getDurableValue(buildBlobKey(s.getSourceState(source).keyspace, extent.Blob))
+		if err != nil {
+			return 0, err
+		}
+		readableUntil = max(readableUntil, decodeBlobState(value).readableUntil)
+	}
+	if readableUntil == 0 {
+		return 0, nil
+	}
+	now, err := readExpiryClock(s.getDurableRow)
+	return max(time.Duration(readableUntil-now), 0), err
+}
+
+// RetainBlobs applies retention, a result of GetRetention on another node, to the blobs of entry, which source must hold.
+func (t *Transaction) RetainBlobs(source routing.SourceID, entry *object.Entry, retention time.Duration) {
+	if retention <= 0 {
+		return
+	}
+	keyspace, deadline := t.getSourceState(source).keyspace, t.computeExpiry(min(retention, t.store.options.BlobLifetime))
+	for _, extent := range entry.Extents {
+		t.appendOperation(&operation{Kind: kindBlobRetention, Source: source, Keyspace: keyspace,
+			Entry: object.Entry{Key: string(extent.Blob[:]), ModifiedAt: int64(deadline)}}, nil, absentRow)
+	}
 }
 
 // GetBlobLifetime returns the lifetime for a copy of the blob on another node: a positive one, with which that copy does

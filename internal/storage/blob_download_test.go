@@ -43,3 +43,21 @@ func TestReleaseKeepsBlobForDownloadOfReplacedObject(t *testing.T) {
 		f.requireChunkAfter(70*time.Second, false)
 	})
 }
+
+func TestImportedRetentionSurvivesRebuildAndEnds(t *testing.T) {
+	runBlobTest(t, func(t *testing.T, f *fixture) {
+		f.pinTestChunk("new")
+		stored, err := f.GetEntry(testSource, "new")
+		require.NoError(t, err)
+		f.runUpdate(func(t *Transaction) error { t.RetainBlobs(testSource, &stored.Entry, 3*time.Minute); return nil })
+		f.rebuildIndex()
+		time.Sleep(2 * time.Minute)
+		retention, err := f.GetRetention(testSource, &stored.Entry)
+		require.NoError(t, err)
+		require.InDelta(t, 60, retention.Seconds(), 10)
+		f.requireNeededWithoutEntry(true)
+		time.Sleep(70 * time.Second)
+		f.requireNeededWithoutEntry(false)
+		f.requireChunkAfter(time.Hour, true)
+	})
+}

@@ -25,6 +25,8 @@ const (
 	kindSource // Only as a removal.
 	// kindBlobExpiry sets the deadline of the blob whose ID is Entry.Key. It has no row, so compaction drops it.
 	kindBlobExpiry
+	// kindBlobRetention is like kindBlobExpiry, but raises the time until which downloads may need the blob.
+	kindBlobRetention
 )
 
 // operation is one change in a frame's metadata. The index row of an entry, chunk or record is a copy of its latest
@@ -54,8 +56,12 @@ type operation struct {
 
 func (o *operation) isRemoval() bool { return o.RemovalSegment != 0 }
 
-// getExpiry returns the deadline, on the expiry clock, that a chunk or a kindBlobExpiry gives its blob.
+// getExpiry returns the deadline, on the expiry clock, that a chunk, a kindBlobExpiry or a kindBlobRetention gives its blob.
 func (o *operation) getExpiry() uint64 { return uint64(o.Entry.ModifiedAt) }
+
+func (o *operation) isBlobDeadline() bool {
+	return o.Kind == kindBlobExpiry || o.Kind == kindBlobRetention
+}
 
 // exists is false for the zero operation, which stands for an absent row.
 func (o *operation) exists() bool { return o.Kind != 0 }
@@ -111,11 +117,11 @@ func decodeOperations(metadata []byte) (operations []*operation, err error) {
 func (o *operation) validate() error {
 	bodySize := o.getBodySize()
 	switch {
-	case o.Kind < kindEntry || o.Kind > kindBlobExpiry || o.Kind == kindSource && !o.isRemoval():
+	case o.Kind < kindEntry || o.Kind > kindBlobRetention || o.Kind == kindSource && !o.isRemoval():
 		return fmt.Errorf("operation has the unknown kind %d", o.Kind)
 	case o.Kind == kindChunk && len(o.Entry.Key) != chunkKeyLength:
 		return fmt.Errorf("chunk key has %d bytes, expected %d", len(o.Entry.Key), chunkKeyLength)
-	case o.Kind == kindBlobExpiry && len(o.Entry.Key) != len(object.BlobID{}):
+	case o.isBlobDeadline() && len(o.Entry.Key) != len(object.BlobID{}):
 		return fmt.Errorf("blob ID has %d bytes, expected %d", len(o.Entry.Key), len(object.BlobID{}))
 	case bodySize < 0 || bodySize > object.ChunkSize:
 		return fmt.Errorf("body size is %d, expected 0 to %d", bodySize, object.ChunkSize)

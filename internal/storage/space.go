@@ -46,7 +46,7 @@ func classifyOperation(o, previous *operation) WriteClass {
 	switch {
 	case o.isRemoval() || o.IsDamaged:
 		return ClassReclaim
-	case o.Kind == kindRecord || o.Kind == kindBlobExpiry:
+	case o.Kind == kindRecord || o.isBlobDeadline():
 		return ClassControl
 	case previous.IsDamaged && !o.Entry.IsTombstone:
 		return ClassQuorum

@@ -113,6 +113,8 @@ type FetchRequest struct {
 type FetchedEntry struct {
 	Entry     object.Entry
 	IsDamaged bool // The response body omits this entry.
+	// Retention is how long downloads of a replaced object may still need the blobs of Entry.
+	Retention time.Duration
 }
 
 // FetchReply answers a non-empty prefix of the keys. The response body is the concatenation of the inline bodies.

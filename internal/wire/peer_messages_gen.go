@@ -1659,14 +1659,15 @@ func (z *FetchReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Entries[za0001].Entry.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Entries", za0001, "Entry")
 			return
 		}
 		o = msgp.AppendBool(o, z.Entries[za0001].IsDamaged)
+		o = msgp.AppendDuration(o, z.Entries[za0001].Retention)
 	}
 	o, err = z.Origin.MarshalMsg(o)
 	if err != nil {
@@ -1758,6 +1759,14 @@ func (z *FetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0004--; zb0004 == 0 {
 					break
 				}
+				z.Entries[za0001].Retention, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Entries", za0001, "Retention")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
 				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -1794,7 +1803,7 @@ func (z *FetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *FetchReply) Msgsize() (s int) {
 	s = 1 + 1 + z.Vote.NodeID.Msgsize() + z.Vote.Standing.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Entries {
-		s += 1 + z.Entries[za0001].Entry.Msgsize() + msgp.BoolSize
+		s += 1 + z.Entries[za0001].Entry.Msgsize() + msgp.BoolSize + msgp.DurationSize
 	}
 	s += z.Origin.Msgsize()
 	return
@@ -1925,14 +1934,15 @@ func (z *FetchRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FetchedEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Entry.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Entry")
 		return
 	}
 	o = msgp.AppendBool(o, z.IsDamaged)
+	o = msgp.AppendDuration(o, z.Retention)
 	return
 }
 
@@ -1961,6 +1971,14 @@ func (z *FetchedEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Retention, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Retention")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1975,7 +1993,7 @@ func (z *FetchedEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchedEntry) Msgsize() (s int) {
-	s = 1 + z.Entry.Msgsize() + msgp.BoolSize
+	s = 1 + z.Entry.Msgsize() + msgp.BoolSize + msgp.DurationSize
 	return
 }
 
