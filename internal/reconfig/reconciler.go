@@ -75,14 +75,12 @@ type task struct {
 
 	// Used by the bucket's step only.
 	failureCount        int
-	lastIncomingAt      time.Time // When the incoming source last answered.
 	discardableSince    time.Time
 	longestEvidenceWait time.Duration
 	trimPosition        string
+	isRebuildConfirmed  bool
 
-	verifyLock    chan struct{}
-	verifications map[int]replication.Verification // By source index. Guarded by verifyLock.
-	gapCount      uint64                           // Guarded by verifyLock.
+	transfer *transferState
 }
 
 // New returns a Reconfigurer that serves MethodSync on mux.
@@ -160,7 +158,7 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 	case source.State == routing.StateActive && !config.IsRoot() && config.LacksState(r.Directory.GetConfig(config.RootID)):
 		return phaseWatch, (*task).adoptState
 	case r.Directory.IsSuperseded(config):
-		return "seal", (*task).sealSuperseded
+		return "seal", (*task).renameSuperseded
 	case config.Status == routing.StatusSealed && config.IsRoot():
 		return "delete", (*task).resumeDeletion
 	case source.State == routing.StatePending:
@@ -188,7 +186,7 @@ func (r *Reconfigurer) getTask(local *replica.Replica, config *routing.Config) *
 		return current
 	}
 	created := &task{Reconfigurer: r, local: local, config: config, ownIndex: config.FindIndex(r.Caller.NodeID), startedAt: time.Now(),
-		lastIncomingAt: time.Now(), verifyLock: make(chan struct{}, 1), verifications: map[int]replication.Verification{}}
+		transfer: selectTransferState(current, config)}
 	if current == nil || current.config.Version < config.Version {
 		r.tasks[config.PartitionID] = created
 	}
@@ -236,7 +234,7 @@ func (t *task) setPhase(phase string) {
 
 // proposeSuccessor ends a step with a proposal. Whichever successor is chosen, its install schedules the next step.
 func (t *task) proposeSuccessor(ctx context.Context, successor *routing.Config) (time.Duration, error) {
-	successor, err := t.checkDestinations(ctx, t.config.GetChosen(), successor)
+	successor, err := t.checkDestinations(ctx, successor)
 	if err == nil {
 		_, err = t.chooseSuccessor(ctx, t.config.GetChosen(), successor)
 	}
