@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -24,9 +25,11 @@ type WriteOptions struct {
 	ShouldReserve bool
 	// BeforeStore runs after each token has been obtained, and while blobs are copied. An error cancels the write, and is returned as it is.
 	BeforeStore func() error
-	// BeforeOverwrite follows BeforeStore if an R7 token would replace an entry or tombstone, and receives the time of that.
+	// BeforeOverwrite follows BeforeStore if an R7 token would replace an entry or tombstone, and receives the version and time of that.
 	// Its duration does not count toward the timeout. An error cancels the write, and is returned as it is.
-	BeforeOverwrite func(modifiedAt time.Time) error
+	BeforeOverwrite func(version object.Version, modifiedAt time.Time) error
+	// EarlierToken is an unused token that CreateToken has issued for this write, or nil. Write counts it as its first one.
+	EarlierToken *wire.Token
 	// BlobSourceKey names another key of the bucket whose blobs the entry shares. If a split separates the two keys, the
 	// write has no effect and fails with CodeMissingChunk (R15), or copies the blobs if it may have had one.
 	BlobSourceKey string
@@ -35,13 +38,15 @@ type WriteOptions struct {
 	NeedsVersion bool
 	// InlineBody is the body to which CreateToken binds the token. Write ignores it.
 	InlineBody []byte
+	// PriorityDuration is for CreateToken after a lost race; see ComputePriorityDuration. Write sets it by itself.
+	PriorityDuration time.Duration
 }
 
 func (o *WriteOptions) checkOverwrite(token *wire.Token) error {
 	if o.BeforeOverwrite == nil || token.ReadVersion == (object.Version{}) {
 		return nil
 	}
-	return o.BeforeOverwrite(time.Unix(0, token.ReadModifiedAt))
+	return o.BeforeOverwrite(token.ReadVersion, time.Unix(0, token.ReadModifiedAt))
 }
 
 // WriteResult describes an acknowledged write.
@@ -61,13 +66,15 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 	options.InlineBody = inline
 	var first wire.Token
 	for conflictCount := 0; ; conflictCount++ {
+		attemptedAt := time.Now()
 		token, err := d.createToken(ctx, bucket, entry, options, deadline)
 		if err != nil {
 			return WriteResult{}, err
 		}
 		if conflictCount == 0 {
-			first = token.Token
-		} else if first.IsOverwritten(&token.Token, false) {
+			first = *cmp.Or(options.EarlierToken, &token.Token)
+		}
+		if first.IsOverwritten(&token.Token, false) {
 			return token.createResult(&first), nil
 		}
 		checkedAt := time.Now()
@@ -96,6 +103,7 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 		case code != wire.CodeConflict && code != wire.CodeSuperseded:
 			return result, err
 		}
+		options.PriorityDuration = ComputePriorityDuration(&token.Token, time.Since(attemptedAt))
 		_ = clock.Sleep(ctx, clock.ComputeBackoff(conflictCount, time.Millisecond, 50*time.Millisecond)) // createToken checks ctx.
 	}
 }
@@ -161,8 +169,8 @@ func (d *Dispatcher) requestToken(ctx context.Context, bucket string, request *w
 }
 
 func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions, deadline time.Time) (issuedToken, error) {
-	token, err := d.requestToken(ctx, bucket, &wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(options.InlineBody), Condition: options.Condition,
-		ShouldReserve: options.ShouldReserve, Write: wire.GetWriteKind(entry)}, deadline)
+	token, err := d.requestTokenInTurn(ctx, bucket, wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(options.InlineBody), Condition: options.Condition,
+		ShouldReserve: options.ShouldReserve, Write: wire.GetWriteKind(entry), PriorityMillis: uint32(options.PriorityDuration.Milliseconds())}, deadline)
 	if err == nil { // The token's reply has brought the newest config.
 		err = d.checkSharedBlobs(bucket, entry, options)
 	}
