@@ -78,7 +78,7 @@ func (r *Registry) Register(mux *wire.Mux, fetchChunks ChunkFetcher) {
 			return nil, nil, wire.WrapInvalid(err)
 		}
 		return new(wire.Vote), nil, fetchChunks(ctx, call.Replica, call.Config, getPushClass(request), func() error {
-			return call.Replica.applyItems(request.ConfigVersion, wire.Cursor{}, []Item{{&request.Entry, call.Body}},
+			return call.Replica.applyItems(request.ConfigVersion, wire.Cursor{}, []Item{{Entry: &request.Entry, Body: call.Body}},
 				func(*routing.Config, string) storage.WriteClass { return getPushClass(request) })
 		})
 	})
@@ -116,6 +116,7 @@ func (r *Registry) Register(mux *wire.Mux, fetchChunks ChunkFetcher) {
 	RegisterFenced(r, mux, wire.MethodBackfill, serveFetch)
 	RegisterFenced(r, mux, wire.MethodFetchChunk, serveFetchChunk)
 	RegisterFenced(r, mux, wire.MethodBackfillChunk, serveFetchChunk)
+	RegisterFenced(r, mux, wire.MethodLostBody, serveLostBody)
 }
 
 // tryServeReplicate is the common case of wire.MethodReplicate, as a wire.NonBlockingHandler. The group commit responds.
@@ -128,7 +129,7 @@ func (r *Registry) tryServeReplicate(call *rpc.Call, _ func(*rpc.Call)) (isTaken
 	if err != nil || request.Entry.ValidateSizes(call.Body) != nil || getPushClass(&request) != storage.ClassBody && r.store.IsNearlyFull() {
 		return false
 	}
-	return replica.TryApplyAsync(request.ConfigVersion, Item{&request.Entry, call.Body}, func(err error) {
+	return replica.TryApplyAsync(request.ConfigVersion, Item{Entry: &request.Entry, Body: call.Body}, func(err error) {
 		call.ReleasePayload()
 		call.Respond(wire.EncodeResponse(&wire.Reply{Message: new(replica.GetVote(config))}, err))
 	})
