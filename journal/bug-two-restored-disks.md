@@ -14,7 +14,11 @@ can wait for one and not for the other. A machine that is restored together with
 it when a peer shows a sequence beyond its log was tried and dropped: the case still returned 404, presumably because the node first imports
 from that peer, which reuses those sequences.
 
-**Cost.** Three more requests for each source that recovers after a power cut. With two restored disks, every bucket that they share waits,
+**A second cause,** found by a review and shown in the simulation: cursors are saved every 10 s, so a power cut of the third source erased
+the evidence. Each node now stores the highest feed position of each peer as soon as an announcement or a page shows it. Positions are per
+node, so a change in any shared bucket is evidence for all. A nearly full disk relies on its cursors alone.
+
+**Cost.** A record of under 200 bytes for each announcement or page that shows a higher position; it joins the next commit. Three more requests for each source that recovers after a power cut. With two restored disks, every bucket that they share waits,
 even one that has lost nothing.
 
-**Tests.** `TestTwoRestoredDisksBlockBucket`. `TestTwoRestoredDisksWithoutWitnessBlockBucket` is an expected failure.
+**Tests.** `TestTwoRestoredDisksBlockBucket` and `TestWitnessOfTwoRestoredDisksSurvivesPowerCut`. `TestTwoRestoredDisksWithoutWitnessBlockBucket` is an expected failure.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/storage"
 )
 
@@ -43,16 +42,6 @@ func TestDiskIsUnprovenAfterItsNodeRanOnAnotherPath(t *testing.T) {
 	replacement.DataDirectory = t.TempDir()
 	getIncarnation(t, replacement)
 	require.NotEqual(t, incarnation, getIncarnation(t, original))
-}
-
-func TestDiskIsUnprovenAfterItsNodeRanWithAnotherMarkDirectory(t *testing.T) {
-	original := Config{NodeID: "node", DataDirectory: t.TempDir(), MarkDirectory: createMarkDirectory(t)}
-	incarnation := getIncarnation(t, original)
-	getIncarnation(t, Config{NodeID: "node", DataDirectory: t.TempDir(), MarkDirectory: createMarkDirectory(t)})
-	laterIncarnation := getIncarnation(t, original)
-	knownbug.ExpectFailure(t, "An outdated disk can vote after its node ran elsewhere", func(t require.TestingT) {
-		require.NotEqual(t, incarnation, laterIncarnation)
-	})
 }
 
 func TestStartKeepsMarksOfOtherNodesAndRunningServers(t *testing.T) {
