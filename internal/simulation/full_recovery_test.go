@@ -76,6 +76,8 @@ func TestFullSourcesRecoverWriteThatOnePeerHolds(t *testing.T) {
 		s.waitForVoter("a")
 		s.waitForVoter("b")
 		s.isolateMachines("c")
+		s.freeReserves() // The read writes back to a source that has skipped the entry.
+		time.Sleep(2 * time.Second)
 		s.requireRead(expected, "a", "b")
 	})
 }

@@ -165,6 +165,7 @@ func TestRestartDuringCopyOfDirectoryIsNotReady(t *testing.T) {
 // running but is isolated meanwhile. It then stops a and c, and gives a its first disk and mark again.
 func (s *scenario) returnToOutdatedDisk() (acknowledged *content) {
 	s.putOn("a", "b", "c")
+	s.waitForCheck(s.getMachine("a").getNode().CheckReadiness) // Its disk knows the system bucket.
 	isolation := s.isolateMachines("b")
 	s.blockDirectoryFeed("a", "b")
 	host := s.getMachine("a")
