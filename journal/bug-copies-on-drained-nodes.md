@@ -37,6 +37,9 @@ but the survivor is in every quorum, so no write depends on it.
 - The proposer did not record a config that its copy of the directory held. That copy can have it from a single source, which the drain's
   quorum may omit. It now always records it (`TestMoveSwitchesOnlyOnceQuorumHasRecordedIt`), at one more write of the directory per move.
 
+An independent model-run test then drained the survivor and a destination during a rebuild, which never ended: the placer considered only the
+survivor, which cannot leave before the commit. It now replaces the destination first (`TestRebuildEndsWhileSurvivorAndDestinationDrain`).
+
 No promise says that a move switches while the system bucket is down, and one says that a drained node can be destroyed.
 
 **Tests.** `drained_node_test.go` and `removed_source_test.go` in `internal/simulation`, and the seeds with `-drains`. Without the check of

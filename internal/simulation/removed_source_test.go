@@ -124,3 +124,23 @@ func TestRebuildCommitsAfterLaterFault(t *testing.T) {
 		})
 	}
 }
+
+// The survivor c and the destination d drain before the rebuild has confirmed d. The survivor cannot leave before the commit.
+func TestRebuildEndsWhileSurvivorAndDestinationDrain(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		written := s.putOn("a", "b", "c")
+		s.crashMachines("a", "b")
+		confirmations := s.network.rejectMessages(matchBucket(routing.SystemBucketID), matchSender("c", "d", "e"))
+		_, err := s.forceRecoveryVia("f", "c", []string{"d", "e"})
+		require.NoError(s.t, err)
+		for _, nodeID := range []routing.NodeID{"c", "d"} {
+			_, err := s.newAdminVia("f").DrainNode(s.t.Context(), adminapi.DrainRequest{NodeID: nodeID})
+			require.NoError(s.t, err)
+		}
+		confirmations.releaseMessages()
+		s.requireDrained("d")
+		s.requireDrained("c")
+		s.requireRead(written, "e")
+	})
+}

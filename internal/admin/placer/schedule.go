@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -200,6 +201,9 @@ func (p *pass) findWorstSource(config *routing.Config, shouldCheckStalls bool) (
 			continue
 		case rank <= p.Now.UnixNano() && p.GetNode(source.NodeID).IsDown():
 			rank = -1
+		}
+		if !isIncoming && config.IsRebuilding() { // The survivor leaves after the commit, which a draining destination may block.
+			rank = math.MaxInt64
 		}
 		if worst == nil || rank < worstRank {
 			worst, worstReason, worstRank = source, reason, rank
