@@ -192,8 +192,10 @@ func (s *Store) runTransaction(fn func(*Transaction) error, done func(error)) (*
 	a.dropPublishedGroups()
 	open := a.getOpenGroup()
 	startBytes := open.getChargedBytes()
+	s.counters.transactionStartedAt.Store(new(time.Now()))
 	err := a.transaction.runUpdate(fn)
 	s.chargeSpace(open.getChargedBytes() - startBytes)
+	s.counters.transactionStartedAt.Store(nil)
 	if done != nil {
 		open.completions = append(open.completions, completion{done, err})
 	}

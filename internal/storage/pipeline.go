@@ -86,12 +86,14 @@ func (p *commitPipeline) runWriter() {
 	}
 }
 
-// GetCommitDuration returns how long the commit in progress has taken so far, or 0 if there is none. It does not block.
-func (s *Store) GetCommitDuration() time.Duration {
-	if startedAt := s.counters.commitStartedAt.Load(); startedAt != nil {
-		return time.Since(*startedAt)
+// GetCommitDuration returns how long the commit or transaction in progress has taken so far, or 0 if there is none. It does not block.
+func (s *Store) GetCommitDuration() (duration time.Duration) {
+	for _, startedAt := range []*time.Time{s.counters.commitStartedAt.Load(), s.counters.transactionStartedAt.Load()} {
+		if startedAt != nil {
+			duration = max(duration, time.Since(*startedAt))
+		}
 	}
-	return 0
+	return duration
 }
 
 // delayCommit keeps the open group open until it has reached the pacer's target or the commit interval has passed.

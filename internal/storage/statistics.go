@@ -37,6 +37,7 @@ type counters struct {
 	isIndexCorrupt                                     atomic.Bool
 	hasReplayed                                        bool
 	commitStartedAt                                    atomic.Pointer[time.Time] // nil unless the writer is busy with a group.
+	transactionStartedAt                               atomic.Pointer[time.Time] // nil unless a transaction runs, which may read the index.
 
 	space atomic.Pointer[spaceSample]
 }
