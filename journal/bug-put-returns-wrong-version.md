@@ -13,7 +13,10 @@ its version is that of its token in one case, and a position before the later wr
 return no version, and are unchanged. The command line formats the version as the Go client does. A put that a timestamped entry has overwritten sorts
 directly before that entry.
 
-**Cost.** An overwritten put fails with `ErrOutcomeUnknown` if one of its attempts may have been stored, and a restart, a config change or tens of thousands of
-later writes on its nodes have erased the result of its instance.
+That alone gave such a put an unknown outcome after a mere move, because a closed instance was valid under one config version. A source that stores the chosen entry
+now remembers its writer under all versions, which also resolves conditional writes.
 
-**Tests.** `TestOverwrittenPutReturnsNoVersionOfAnotherWrite`. Every simulation now checks that a put and the reads of its body agree on the version.
+**Cost.** An overwritten put fails with `ErrOutcomeUnknown` if one of its attempts may have been stored and no source remembers the winner: after restarts, a split,
+or tens of thousands of later writes on its nodes.
+
+**Test.** `TestOverwrittenPutReturnsNoVersionOfAnotherWrite`. Every simulation now checks that a put and the reads of its body agree on the version.

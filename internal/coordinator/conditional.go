@@ -32,8 +32,9 @@ type conditionalWrite struct {
 	coordinator *Coordinator
 	own         replica.Item
 	proposer    paxos.Proposer[replica.Item]
-	isRepeated  bool // Another attempt may have offered own.
-	isOffered   bool // own has been sent in an accept phase, so it may be chosen.
+	isRepeated  bool   // Another attempt may have offered own.
+	isOffered   bool   // own has been sent in an accept phase, so it may be chosen.
+	winnerID    uint64 // Not 0 once a source has reported the winner of the closed instance.
 }
 
 // writeConditionally resolves only the instance that the token pins. It returns CodeConflict if another value won.
@@ -108,7 +109,9 @@ func (w *conditionalWrite) resolveClosedInstance(ctx context.Context, config *ro
 	for attempt, refusalCount := 0, 0; ; attempt++ {
 		start := time.Now()
 		chosen, err := w.runRound(ctx, config, &replica.Item{Entry: new(object.Entry)}, true)
-		if err == nil {
+		if w.winnerID != 0 {
+			return w.winnerID, nil
+		} else if err == nil {
 			return chosen.Entry.WriterID, nil
 		}
 		if errors.Is(err, errSuperseded) {
@@ -144,6 +147,9 @@ func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config,
 	replies, err := peer.Gather(ctx, w.coordinator.Caller, request, func(replies *peer.Replies[wire.InstancePaxosReply]) bool {
 		for index := range replies.Voters.All() {
 			switch reply := replies.Messages[index]; {
+			case reply.WinnerID != 0:
+				w.winnerID, refusal = reply.WinnerID, errSuperseded
+				return true
 			case reply.IsSuperseded:
 				superseded |= routing.NewSet(index)
 			case reply.Acceptor.Promised != ballot:

@@ -118,8 +118,8 @@ type issuedToken struct {
 // createResult acknowledges the write of overwritten on the evidence of t.
 func (t *issuedToken) createResult(overwritten *wire.Token) WriteResult {
 	// The write is ordered directly before the one that has overwritten it, which is timestamped unless t has read it.
-	result := WriteResult{Version: object.Version{Timestamp: t.ReadVersion.Timestamp}, ModifiedAt: overwritten.ModifiedAt,
-		ConfigVersion: t.configVersion, OverwrittenWriterID: overwritten.WriterID}
+	result := WriteResult{Version: object.Version{Timestamp: t.ReadVersion.Timestamp}, ConfigVersion: t.configVersion,
+		ModifiedAt: object.ComputeOverwrittenModifiedAt(overwritten.ModifiedAt, t.ReadModifiedAt), OverwrittenWriterID: overwritten.WriterID}
 	if object.HasConfirmedBase(t.ReadWriterID) {
 		result.Version = t.ReadVersion
 		result.Version.CASCount--

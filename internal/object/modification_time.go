@@ -41,5 +41,14 @@ func EncodeModifiedAt(writtenAt, previous int64) int64 {
 	return modifiedAt
 }
 
+// ComputeOverwrittenModifiedAt returns the time of a write at writtenAt that is ordered directly before the entry with the
+// time next, although that entry does not know of it. The result is not after next, and its date does not validate that entry.
+func ComputeOverwrittenModifiedAt(writtenAt, next int64) int64 {
+	if !(&Entry{ModifiedAt: next}).HasAmbiguousDate() { // Its stored predecessor is in an earlier second.
+		next -= next%second + 1
+	}
+	return min(writtenAt, next)
+}
+
 // HasAmbiguousDate reports whether the previous entry of the key was modified in the same second.
 func (e *Entry) HasAmbiguousDate() bool { return e.ModifiedAt%microsecond == sharedSecondNanoseconds }

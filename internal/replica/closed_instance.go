@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/reelhouse/reelstore/internal/object"
@@ -12,7 +13,8 @@ import (
 
 // A version above its base closes an R7 instance. The acceptor then continues in memory, with a writer's ID as its value,
 // so that a proposer can still learn whether it has won. An acceptor that has lost this state refuses for good, which
-// Paxos permits. The feed does not carry the state, so it is valid under one config version only.
+// Paxos permits. The feed does not carry the state, so it is valid under one config version only. A source that stores the chosen
+// entry itself keeps only its writer's ID, which is valid under every config version.
 
 const (
 	// closedGenerationBytes bounds each of the two generations of a closedInstanceTable.
@@ -22,7 +24,7 @@ const (
 
 type closedInstanceKey struct {
 	partitionID   routing.PartitionID
-	configVersion uint64
+	configVersion uint64 // 0 for the record of a winner.
 	instanceKey   string
 }
 
@@ -48,6 +50,17 @@ func (t *closedInstanceTable) addInstance(key closedInstanceKey, instance *close
 	t.currentBytes += closedInstanceOverheadBytes + len(key.instanceKey)
 }
 
+// findInstance returns nil if the table lacks key. The caller holds the mutex.
+func (t *closedInstanceTable) findInstance(key closedInstanceKey) *closedInstance {
+	return cmp.Or(t.current[key], t.previous[key])
+}
+
+// recordWinner keeps the writer of the entry that an instance has chosen, and that transaction stores.
+func (r *Replica) recordWinner(transaction *storage.Transaction, instanceKey string, writerID uint64) {
+	key := closedInstanceKey{partitionID: r.partitionID, instanceKey: instanceKey}
+	transaction.OnCommit(func() { r.registry.closed.addInstance(key, &closedInstance{writerID: writerID}) })
+}
+
 // closeInstance keeps the state of an instance that transaction is about to remove, unless that state is unreadable.
 func (r *Replica) closeInstance(transaction *storage.Transaction, sourceID routing.SourceID, instanceKey string) {
 	accepted, err := transaction.GetEntry(sourceID, instanceKey)
@@ -71,10 +84,10 @@ func (r *Replica) voteOnClosedInstance(request *wire.InstancePaxosRequest) *wire
 	table, key := &r.registry.closed, closedInstanceKey{r.partitionID, request.ConfigVersion, FormatInstanceKey(request.Key, request.Base)}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	instance := table.current[key]
-	if instance == nil {
-		instance = table.previous[key]
+	if winner := table.findInstance(closedInstanceKey{partitionID: key.partitionID, instanceKey: key.instanceKey}); winner != nil {
+		return &wire.InstancePaxosReply{IsSuperseded: true, WinnerID: winner.writerID}
 	}
+	instance := table.findInstance(key)
 	if instance == nil {
 		return &wire.InstancePaxosReply{IsSuperseded: true}
 	}

@@ -90,7 +90,11 @@ func (r *Replica) dropInstances(transaction *storage.Transaction, sourceID routi
 			continue
 		}
 		instanceKey := FormatInstanceKey(entry.Key, base)
-		r.closeInstance(transaction, sourceID, instanceKey)
+		if entry.Version == base.GetSuccessor() && entry.WriterID != 0 {
+			r.recordWinner(transaction, instanceKey, entry.WriterID)
+		} else {
+			r.closeInstance(transaction, sourceID, instanceKey)
+		}
 		transaction.DeleteRecord(r.getPromiseKey(instanceKey))
 		if err := transaction.RemoveEntry(sourceID, instanceKey); err != nil {
 			return err

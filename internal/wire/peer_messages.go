@@ -165,6 +165,7 @@ type InstancePaxosReply struct {
 	IsSuperseded bool // The source refuses: it holds a version above the base or, with IsClosed, lacks the instance.
 	Acceptor     paxos.Acceptor
 	Value        *object.Entry // Set in the prepare phase only. Its inline body is the response body.
+	WinnerID     uint64        // With IsClosed: the writer of the chosen entry, if the source has stored that. It then refuses.
 }
 
 // ConfigPaxosRequest is one phase of the instance that chooses the successor of the fenced version (R2).

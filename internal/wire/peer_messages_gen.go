@@ -1982,8 +1982,8 @@ func (z *FetchedEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *InstancePaxosReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Vote.NodeID.MarshalMsg(o)
@@ -2011,6 +2011,7 @@ func (z *InstancePaxosReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.WinnerID)
 	return
 }
 
@@ -2092,6 +2093,14 @@ func (z *InstancePaxosReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WinnerID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WinnerID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2112,6 +2121,7 @@ func (z *InstancePaxosReply) Msgsize() (s int) {
 	} else {
 		s += z.Value.Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 
