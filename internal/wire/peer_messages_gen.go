@@ -1659,14 +1659,15 @@ func (z *FetchReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Entries[za0001].Entry.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Entries", za0001, "Entry")
 			return
 		}
 		o = msgp.AppendBool(o, z.Entries[za0001].IsDamaged)
+		o = msgp.AppendDuration(o, z.Entries[za0001].Retention)
 	}
 	o, err = z.Origin.MarshalMsg(o)
 	if err != nil {
@@ -1758,6 +1759,14 @@ func (z *FetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0004--; zb0004 == 0 {
 					break
 				}
+				z.Entries[za0001].Retention, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Entries", za0001, "Retention")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
 				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -1794,7 +1803,7 @@ func (z *FetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *FetchReply) Msgsize() (s int) {
 	s = 1 + 1 + z.Vote.NodeID.Msgsize() + z.Vote.Standing.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Entries {
-		s += 1 + z.Entries[za0001].Entry.Msgsize() + msgp.BoolSize
+		s += 1 + z.Entries[za0001].Entry.Msgsize() + msgp.BoolSize + msgp.DurationSize
 	}
 	s += z.Origin.Msgsize()
 	return
@@ -1925,14 +1934,15 @@ func (z *FetchRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FetchedEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Entry.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Entry")
 		return
 	}
 	o = msgp.AppendBool(o, z.IsDamaged)
+	o = msgp.AppendDuration(o, z.Retention)
 	return
 }
 
@@ -1961,6 +1971,14 @@ func (z *FetchedEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Retention, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Retention")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1975,7 +1993,7 @@ func (z *FetchedEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchedEntry) Msgsize() (s int) {
-	s = 1 + z.Entry.Msgsize() + msgp.BoolSize
+	s = 1 + z.Entry.Msgsize() + msgp.BoolSize + msgp.DurationSize
 	return
 }
 
@@ -2290,6 +2308,34 @@ func (z *InstancePaxosRequest) Msgsize() (s int) {
 		s += z.Value.Msgsize()
 	}
 	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z PrecedingWrites) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PrecedingWrites) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = PrecedingWrites(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PrecedingWrites) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
@@ -2898,8 +2944,8 @@ func (z *ScanRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VersionAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Code.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Code")
@@ -2922,6 +2968,7 @@ func (z *VersionAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsDamaged)
 	o = msgp.AppendInt64(o, z.ModifiedAt)
 	o = msgp.AppendBool(o, z.LacksSpace)
+	o = msgp.AppendUint8(o, uint8(z.Preceding))
 	return
 }
 
@@ -2993,6 +3040,18 @@ func (z *VersionAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Preceding")
+				return
+			}
+			z.Preceding = PrecedingWrites(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3013,15 +3072,15 @@ func (z *VersionAnswer) Msgsize() (s int) {
 	} else {
 		s += z.Config.Msgsize()
 	}
-	s += z.Version.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
+	s += z.Version.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *VersionQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Fence.PartitionID.MarshalMsg(o)
@@ -3041,6 +3100,8 @@ func (z *VersionQuery) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Write")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsForToken)
+	o = msgp.AppendUint32(o, z.PriorityMillis)
 	return
 }
 
@@ -3111,6 +3172,22 @@ func (z *VersionQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsForToken, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsForToken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PriorityMillis, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PriorityMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3125,7 +3202,7 @@ func (z *VersionQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VersionQuery) Msgsize() (s int) {
-	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Key) + z.Write.Msgsize()
+	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Key) + z.Write.Msgsize() + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
@@ -3242,25 +3319,9 @@ func (z *VersionsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Queries)))
 	for za0001 := range z.Queries {
-		// array header, size 3
-		o = append(o, 0x93)
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Queries[za0001].Fence.PartitionID.MarshalMsg(o)
+		o, err = z.Queries[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001, "Fence", "PartitionID")
-			return
-		}
-		o = msgp.AppendUint64(o, z.Queries[za0001].Fence.ConfigVersion)
-		o, err = z.Queries[za0001].Fence.ChildID.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001, "Fence", "ChildID")
-			return
-		}
-		o = msgp.AppendString(o, z.Queries[za0001].Key)
-		o, err = z.Queries[za0001].Write.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001, "Write")
+			err = msgp.WrapError(err, "Queries", za0001)
 			return
 		}
 	}
@@ -3292,78 +3353,10 @@ func (z *VersionsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Queries = make([]VersionQuery, zb0002)
 		}
 		for za0001 := range z.Queries {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Queries[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Queries", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Queries", za0001, "Fence")
-					return
-				}
-				for zb0004 > 0 {
-					bts, err = z.Queries[za0001].Fence.PartitionID.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Queries", za0001, "Fence", "PartitionID")
-						return
-					}
-					if zb0004--; zb0004 == 0 {
-						break
-					}
-					z.Queries[za0001].Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Queries", za0001, "Fence", "ConfigVersion")
-						return
-					}
-					if zb0004--; zb0004 == 0 {
-						break
-					}
-					bts, err = z.Queries[za0001].Fence.ChildID.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Queries", za0001, "Fence", "ChildID")
-						return
-					}
-					if zb0004--; zb0004 == 0 {
-						break
-					}
-					for ; zb0004 > 0; zb0004-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Queries[za0001].Key, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Queries", za0001, "Key")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Queries[za0001].Write.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Queries", za0001, "Write")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -3385,7 +3378,7 @@ func (z *VersionsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *VersionsRequest) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Queries {
-		s += 1 + 1 + z.Queries[za0001].Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Queries[za0001].Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Queries[za0001].Key) + z.Queries[za0001].Write.Msgsize()
+		s += z.Queries[za0001].Msgsize()
 	}
 	return
 }
