@@ -27,10 +27,13 @@ func (d *Directory) HasRefreshedInIncarnation() bool {
 // recordRefresh follows each Refresh that has succeeded.
 func (d *Directory) recordRefresh() {
 	if !d.HasRefreshedInIncarnation() {
-		err := d.options.Store.Update(func(transaction *storage.Transaction) error {
-			transaction.PutRecord(refreshedKey, wire.Encode(d.options.Replicas.GetIncarnation()))
-			return nil
-		})
+		err := d.mirror.saveCursors() // It holds the system config, without which a restarted node cannot read the directory.
+		if err == nil {
+			err = d.options.Store.Update(func(transaction *storage.Transaction) error {
+				transaction.PutRecord(refreshedKey, wire.Encode(d.options.Replicas.GetIncarnation()))
+				return nil
+			})
+		}
 		if err != nil {
 			d.options.Logger.Warn("the refresh of the directory was not recorded", "error", err)
 		}
