@@ -1,6 +1,6 @@
 # A retransmitted S3 write undoes a later one
 
-Found by an independent model-run test of the S3 gateway. Fixed, except behind a proxy that delays the request.
+Found by an independent model-run test of the S3 gateway. Fixed, except behind a proxy that delays the request, and for some requests of browsers.
 
 **How it showed.** A link dropped all packets for 4.5 s, and the client's read timeout was 3 s. The client closed its socket, repeated a
 DELETE on a new connection, and put the key again. Its kernel then retransmitted the first DELETE, which the gateway executed.
@@ -15,7 +15,7 @@ bytes of the status line and waits for their acknowledgement. A closed socket an
 that needs a fifth gets 503. DeleteObjects first takes a token of every key and probes once for all, which costs a second quorum read per key.
 Every response is flushed, so that a pipelined request can be probed. A long copy probes once before its response starts.
 
-Interim responses would allow any number of probes. They were not tried, because a proxy or client that mishandles one would hang.
+Interim responses would allow any number of probes. They [failed with Chromium and nginx](bug-truncated-probe-is-success.md).
 
 **Slow requests.** The check of a request's age also refuses one that is merely slow, or whose probes are, but only if its key has changed since it arrived.
 The gateway cannot tell that from a request whose proxy hides a close.

@@ -26,6 +26,7 @@ type WriteOptions struct {
 	// BeforeStore runs after each token has been obtained, and while blobs are copied. An error cancels the write, and is returned as it is.
 	BeforeStore func() error
 	// BeforeOverwrite follows BeforeStore if an R7 token would replace an entry or tombstone, and receives the version and time of that.
+	// The creation of a bucket whose name was used before counts as a delete of every key, with the zero version.
 	// Its duration does not count toward the timeout. An error cancels the write, and is returned as it is.
 	BeforeOverwrite func(version object.Version, modifiedAt time.Time) error
 	// EarlierToken is an unused token that CreateToken has issued for this write, or nil. Write counts it as its first one.
@@ -42,11 +43,18 @@ type WriteOptions struct {
 	PriorityDuration time.Duration
 }
 
-func (o *WriteOptions) checkOverwrite(token *wire.Token) error {
-	if o.BeforeOverwrite == nil || token.ReadVersion == (object.Version{}) {
+func (d *Dispatcher) checkOverwrite(bucket string, token *wire.Token, options *WriteOptions) error {
+	if options.BeforeOverwrite == nil {
 		return nil
 	}
-	return o.BeforeOverwrite(token.ReadVersion, time.Unix(0, token.ReadModifiedAt))
+	if token.ReadVersion != (object.Version{}) {
+		return options.BeforeOverwrite(token.ReadVersion, time.Unix(0, token.ReadModifiedAt))
+	}
+	// The token's reply has brought the newest config. A re-created bucket lacks the tombstones of the earlier one (R13).
+	if found := d.findBucket(bucket); found != nil && found.state.Load().FirstVersion > 1 {
+		return options.BeforeOverwrite(object.Version{}, time.Unix(0, found.state.Load().Settings.CreatedAt))
+	}
+	return nil
 }
 
 // WriteResult describes an acknowledged write.
@@ -78,7 +86,7 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 			return token.createResult(&first), nil
 		}
 		checkedAt := time.Now()
-		if err := options.checkOverwrite(&token.Token); err != nil {
+		if err := d.checkOverwrite(bucket, &token.Token, &options); err != nil {
 			return WriteResult{}, err
 		}
 		deadline = deadline.Add(time.Since(checkedAt))
@@ -149,7 +157,7 @@ func (d *Dispatcher) probeKey(ctx context.Context, bucket, key string, deadline 
 func (d *Dispatcher) CreateToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions) (wire.Token, error) {
 	token, err := d.createToken(ctx, bucket, entry, options, d.computeDeadline(ctx))
 	if err == nil {
-		err = options.checkOverwrite(&token.Token)
+		err = d.checkOverwrite(bucket, &token.Token, &options)
 	}
 	return token.Token, err
 }

@@ -24,7 +24,7 @@ func (r *request) beginCommand() context.Context {
 		if time.Now().After(deadline) && (!isKnownInTime || directory.GetConfigByName(bucket).GetVersion() != knownVersion) {
 			return s3error.New(s3error.ServiceUnavailable, "the request has waited for more than %v, and might undo a later change of bucket %q; send it again", minClientTimeout, bucket)
 		}
-		return convertProbeError(connection.ProbeClient(func() {}),
+		return convertProbeError(connection.ProbeClient(func(time.Duration) {}),
 			s3error.New(s3error.RequestTimeout, "the client closed its connection before the bucket was changed"))
 	})
 }

@@ -11,6 +11,12 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
+const (
+	// slowProbeDuration exceeds the round trip within a data centre, and stalledProbeDuration that of most links.
+	slowProbeDuration    = 2 * time.Millisecond
+	stalledProbeDuration = time.Second
+)
+
 var errContendedRequest = s3error.New(s3error.ServiceUnavailable, "other requests have overtaken this one four times, and it might undo them; send it again")
 
 var errDelayedRequest = s3error.New(s3error.ServiceUnavailable, "the request has waited for more than %v, and might undo a later one; send it again", minClientTimeout)
@@ -75,7 +81,32 @@ func (r *request) checkDelete(key string, probed *wire.Token, version object.Ver
 
 // probeClient is checkClientConnected for a close that has not arrived. It takes a round trip, and is safe for concurrent use.
 func (r *request) probeClient() error {
-	return convertProbeError(r.connection.ProbeClient(r.releaseAdmission), errClientDisconnected)
+	return convertProbeError(r.connection.ProbeClient(r.yieldToOthers), errClientDisconnected)
+}
+
+// mayProbeClient is false for a browser, which sends Origin with every write: it takes a truncated response for status 200, and
+// a TCP proxy may turn the reset of a crash into a close. A CORS request fails on such a response, which lacks the CORS headers.
+func (r *request) mayProbeClient() bool {
+	site := r.Headers.Get("sec-fetch-site")
+	return !r.Headers.Has("origin") || r.Headers.Get("sec-fetch-mode") == "cors" && (site == "cross-site" || site == "same-site")
+}
+
+// yieldToOthers gives up what other requests may wait for, once a probe has taken elapsed. The request's memory then
+// counts as that of a stalled connection, which may be closed to free it.
+func (r *request) yieldToOthers(elapsed time.Duration) {
+	if elapsed >= slowProbeDuration {
+		r.releaseAdmission()
+	}
+	if elapsed < stalledProbeDuration || r.hasEvictableMemory {
+		return
+	}
+	byteCount := r.documentBytes
+	if r.releaseDocumentMemory(); r.upload != nil {
+		byteCount += r.upload.Release()
+	}
+	if r.hasEvictableMemory = byteCount > 0; r.hasEvictableMemory {
+		r.connection.ChargeRequestMemory(byteCount)
+	}
 }
 
 // convertProbeError returns the response to a result of ProbeClient.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/directory"
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -60,6 +62,15 @@ func startServerWithoutFIN(t *testing.T, pause func() time.Time) (address string
 	return serveWithoutFIN(t, node), node.results
 }
 
+func attachFilter(t *testing.T, socket syscall.Conn, filter []unix.SockFilter) {
+	raw, err := socket.SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, raw.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]})
+	}))
+	require.NoError(t, err)
+}
+
 func serveWithoutFIN(t *testing.T, node *pausingNode) (address string) {
 	var config net.ListenConfig
 	config.SetMultipathTCP(false) // Such a listener takes no socket filter.
@@ -73,12 +84,7 @@ func serveWithoutFIN(t *testing.T, node *pausingNode) (address string) {
 		{Code: unix.BPF_RET | unix.BPF_K},
 		{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 20},
 	}
-	raw, err := listener.SyscallConn()
-	require.NoError(t, err)
-	require.NoError(t, raw.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]})
-	}))
-	require.NoError(t, err)
+	attachFilter(t, listener, filter)
 	t.Cleanup(func() { listener.Close() })
 	go func() { _ = NewServer(Options{Dispatcher: node, Directory: node, Admin: node}).Serve(listener) }()
 	return listener.Addr().String()
@@ -206,4 +212,72 @@ func TestDeleteObjectsWithLostCloseSparesLaterWrite(t *testing.T) {
 	closeWithFIN(t, connection)
 	close(closed)
 	require.ErrorContains(t, <-node.results, "the client closed")
+}
+
+const (
+	sameOriginHeaders  = "Origin: http://localhost\r\nSec-Fetch-Mode: cors\r\nSec-Fetch-Site: same-origin\r\n"
+	crossOriginHeaders = "Origin: https://example.com\r\nSec-Fetch-Mode: cors\r\nSec-Fetch-Site: cross-site\r\n"
+)
+
+// GetNewestState provides the CORS rules.
+func (*pausingNode) GetNewestState(known *routing.Config) *routing.Config { return known }
+
+func TestLostCloseOfBrowserIsNoticed(t *testing.T) {
+	abandonPut := func(headers string) error {
+		closed := make(chan struct{})
+		address, results := startServerWithoutFIN(t, func() time.Time { <-closed; return time.Unix(1, 0) })
+		require.NoError(t, startRequest(t, address, http.MethodPut, "/bucket/key", headers+formatBody(0)).Close())
+		close(closed)
+		return <-results
+	}
+	require.ErrorContains(t, abandonPut(crossOriginHeaders), "the client closed")
+	err := abandonPut(sameOriginHeaders)
+	knownbug.ExpectFailure(t, "An abandoned S3 request can undo a later one", func(t require.TestingT) { require.Error(t, err) })
+}
+
+// A browser takes a response that a crash has truncated for status 200, even an interim one.
+func TestBrowserGetsNoBytesBeforeOutcomeIsKnown(t *testing.T) {
+	for _, headers := range []string{sameOriginHeaders, "Origin: null\r\n", strings.Replace(crossOriginHeaders, "cors", "navigate", 1)} {
+		probed, checked := make(chan error, 1), make(chan struct{})
+		address := startServer(t, &mockNode{Dispatcher: new(pausingNode), write: func(options dispatch.WriteOptions) error {
+			probed <- options.BeforeOverwrite(object.Version{}, time.Unix(1, 0))
+			<-checked
+			return nil
+		}}, Options{}, nil)
+		connection := startRequest(t, address, http.MethodPut, "/bucket/key", headers+formatBody(0))
+		assert.NoError(t, <-probed) // So the client's kernel holds whatever has been sent.
+		assert.NoError(t, connection.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
+		early, _ := io.ReadAll(connection)
+		close(checked)
+		require.Empty(t, string(early), headers)
+	}
+}
+
+func TestUnansweredProbesDoNotHoldUploadMemory(t *testing.T) {
+	const silentCount, size = 4, 250_000 // Together they fill the memory for complete chunks.
+	var waiting sync.WaitGroup
+	waiting.Add(silentCount)
+	var writeCount atomic.Int64
+	silenced := make(chan struct{})
+	address := startServer(t, &mockNode{Dispatcher: new(pausingNode), write: func(options dispatch.WriteOptions) error {
+		if writeCount.Add(1) <= silentCount {
+			waiting.Done()
+			<-silenced
+		}
+		return options.BeforeOverwrite(object.Version{}, time.Unix(1, 0))
+	}}, Options{TransferMemory: 4 << 20}, nil)
+	var connections []*net.TCPConn
+	for range silentCount {
+		connections = append(connections, startRequest(t, address, http.MethodPut, "/bucket/key", formatBody(size)).(*net.TCPConn))
+	}
+	waiting.Wait()
+	for _, connection := range connections {
+		attachFilter(t, connection, []unix.SockFilter{{Code: unix.BPF_RET | unix.BPF_K}}) // It drops every segment.
+	}
+	close(silenced)
+	response, body := readResponse(t, startRequest(t, address, http.MethodPut, "/bucket/key", formatBody(size)))
+	for _, connection := range connections {
+		require.NoError(t, connection.SetLinger(0)) // The reset ends the probe.
+	}
+	require.Equal(t, http.StatusOK, response.StatusCode, body)
 }

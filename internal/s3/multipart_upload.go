@@ -42,7 +42,7 @@ func (r *request) createUpload() error {
 	} else if checksumType != "" {
 		return s3error.New(s3error.InvalidRequest, "%s requires %s", payload.TypeHeader, payload.AlgorithmHeader)
 	}
-	name, err := r.server.uploads.Create(r.createWaitContext(r.checkClientConnected), r.bucket, r.key, attributes)
+	name, err := r.server.uploads.Create(r.createWaitContext(r.probeClient), r.bucket, r.key, attributes)
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,8 @@ func (r *request) storeObject(body *payload.Reader, attributes []object.Attribut
 		return object.Entry{}, err
 	}
 	defer upload.Release()
+	r.upload = &upload
+	defer func() { r.upload = nil }()
 	upload.Entry.Attributes = appendChecksum(attributes, body.GetChecksum())
 	entry, err := r.writeObject(upload.Entry, upload.Inline, condition, "")
 	r.releaseIfRefused(&upload, err)

@@ -21,6 +21,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/s3/message"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/s3/signature"
+	"github.com/reelhouse/reelstore/internal/s3/transfer"
 )
 
 // request is the state of one request. It is pooled; its strings stay valid afterwards, its slices do not.
@@ -39,17 +40,19 @@ type request struct {
 	bucket, key string
 	hostBucket  string // Equal to bucket with virtual-host addressing, and "" otherwise.
 
-	claim         signature.Claim
-	accessKey     *directory.AccessKey // nil if the request is anonymous.
-	config        *routing.Config      // nil unless the bucket has been looked up.
-	configVersion uint64
-	slot          limiter.Slot
-	hasSlot       bool
-	endAdmission  func()
-	body          clientReader
-	documentBytes int64    // Reserved of Server.documentMemory.
-	entryBytes    int64    // Held by a download, besides its buffers.
-	scratch       [64]byte // For formatting header values.
+	claim              signature.Claim
+	accessKey          *directory.AccessKey // nil if the request is anonymous.
+	config             *routing.Config      // nil unless the bucket has been looked up.
+	configVersion      uint64
+	slot               limiter.Slot
+	hasSlot            bool
+	endAdmission       func()
+	body               clientReader
+	documentBytes      int64            // Reserved of Server.documentMemory.
+	upload             *transfer.Upload // Of an object that is being written, or nil.
+	hasEvictableMemory bool             // See yieldToOthers.
+	entryBytes         int64            // Held by a download, besides its buffers.
+	scratch            [64]byte         // For formatting header values.
 }
 
 func (s *Server) acquireRequest(httpCtx *fasthttp.RequestCtx) *request {
@@ -64,12 +67,12 @@ func (s *Server) acquireRequest(httpCtx *fasthttp.RequestCtx) *request {
 func (s *Server) serveRequest(httpCtx *fasthttp.RequestCtx) {
 	r, startedAt := s.acquireRequest(httpCtx), time.Now()
 	r.recordInputDelay()
-	r.connection.AllowProbes(true)
 	err := r.runRecovering(func() error {
 		// serveExpectation has already admitted a request that waited for 100 Continue.
 		if err := r.prepareOperation(!httpCtx.Request.MayContinue()); err != nil {
 			return err
 		}
+		r.connection.AllowProbes(r.mayProbeClient())
 		if r.operation.isListing {
 			return r.serveListing()
 		}
@@ -116,6 +119,9 @@ func (r *request) runRecovering(run func() error) (err error) {
 	defer func() {
 		r.releaseAdmission()
 		r.releaseDocumentMemory()
+		if r.hasEvictableMemory {
+			r.connection.ChargeRequestMemory(0)
+		}
 		if cause := recover(); cause != nil {
 			r.server.options.Logger.Error("S3 handler panicked", "operation", r.operation.name, "cause", cause, "stack", string(debug.Stack()))
 			err = s3error.New(s3error.InternalError, "the request failed unexpectedly")

@@ -99,6 +99,7 @@ func countAttributes(text []byte) (count int) {
 func (r *request) releaseDocumentMemory() {
 	if r.documentBytes > 0 {
 		r.server.documentMemory.Release(r.documentBytes)
+		r.documentBytes = 0
 	}
 }
 

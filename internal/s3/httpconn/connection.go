@@ -71,7 +71,9 @@ func (c *Connection) Write(data []byte) (int, error) {
 	c.probes.sentCount -= sentCount
 	count, err := c.Conn.Write(data[sentCount:])
 	if c.socket.isCorked = false; err == nil && !isDeferred {
-		err = c.socket.flushOutput()
+		if err = c.socket.flushOutput(); err == nil {
+			err = c.setAbortiveClose(false)
+		}
 	}
 	return sentCount + count, err
 }

@@ -3,6 +3,7 @@ package httpconn
 import (
 	"errors"
 	"io"
+	"net"
 	"sync"
 	"time"
 )
@@ -12,8 +13,6 @@ const (
 	responsePrefix = "HTTP/1.1"
 	// segmentsPerProbe avoids the client's delayed acknowledgement, which applies to a single segment.
 	segmentsPerProbe = 2
-	// slowProbeDuration exceeds the round trip within a data centre.
-	slowProbeDuration = 2 * time.Millisecond
 	// The kernel has no event for an acknowledgement, so a probe polls at a quarter of its duration, within these bounds.
 	minProbePollInterval = 50 * time.Microsecond
 	maxProbePollInterval = 50 * time.Millisecond
@@ -29,7 +28,8 @@ var (
 type probeState struct {
 	mutex                sync.Mutex // Also guards the connection's output while isAllowed.
 	isAllowed, hasFailed bool
-	sentCount            int // Bytes of responsePrefix that the next Write must omit.
+	sentCount            int  // Bytes of responsePrefix that the next Write must omit.
+	isAbortive           bool // A close sends a reset.
 }
 
 // AllowProbes starts or ends the period in which the server writes nothing and sets no write deadline, and after which it
@@ -42,18 +42,19 @@ func (c *Connection) AllowProbes(isAllowed bool) {
 
 // ProbeClient returns nil if the client's socket was open at some time during the call. The absence of a FIN does not show
 // that, because TCP can retransmit a request without it. So it sends the first bytes of the response, which an open socket
-// acknowledges and a closed one answers with a reset (RFC 1122, section 4.2.2.13).
+// acknowledges and a closed one answers with a reset (RFC 1122, section 4.2.2.13). A lenient parser would take those bytes for
+// status 200 if the connection ended there, so until the response follows, a close or a crash sends a reset.
 //
 // A request has four probes; after them the result is ErrProbeLimit. While probes are not allowed, it only looks for a close
-// that has arrived. It is safe for concurrent use. It calls onDelay, never concurrently, while the client is slow to answer.
-func (c *Connection) ProbeClient(onDelay func()) error {
+// that has arrived. It is safe for concurrent use. While it waits, it calls onWait with the time so far, never concurrently.
+func (c *Connection) ProbeClient(onWait func(time.Duration)) error {
 	c.probes.mutex.Lock()
 	defer c.probes.mutex.Unlock()
 	if c.probes.isAllowed && !c.probes.hasFailed {
 		if c.probes.sentCount+segmentsPerProbe > len(responsePrefix) {
 			return ErrProbeLimit
 		}
-		c.probes.hasFailed = !c.sendProbe() || !c.waitForAcknowledgement(onDelay)
+		c.probes.hasFailed = c.sendProbe() != nil || !c.waitForAcknowledgement(onWait)
 	}
 	if c.probes.hasFailed || c.IsClosedByClient() {
 		return ErrClientClosed
@@ -61,26 +62,40 @@ func (c *Connection) ProbeClient(onDelay func()) error {
 	return nil
 }
 
-func (c *Connection) sendProbe() (isSent bool) {
+func (c *Connection) sendProbe() error {
 	_ = c.SetWriteDeadline(time.Now().Add(c.socket.stallTimeout)) // On a closed connection, the write fails too.
+	if err := c.setAbortiveClose(true); err != nil {
+		return err
+	}
 	for range segmentsPerProbe {
 		if _, err := io.WriteString(c.Conn, responsePrefix[c.probes.sentCount:][:1]); err != nil {
-			return false
+			return err
 		}
 		c.probes.sentCount++
 	}
-	return true
+	return nil
 }
 
-func (c *Connection) waitForAcknowledgement(onDelay func()) (isAcknowledged bool) {
+// setAbortiveClose selects whether the kernel resets the connection when it is closed, also by the end of the process.
+func (c *Connection) setAbortiveClose(isAbortive bool) error {
+	if c.probes.isAbortive == isAbortive {
+		return nil
+	}
+	lingerSeconds := -1
+	if c.probes.isAbortive = isAbortive; isAbortive {
+		lingerSeconds = 0
+	}
+	return c.socket.Conn.(*net.TCPConn).SetLinger(lingerSeconds)
+}
+
+func (c *Connection) waitForAcknowledgement(onWait func(time.Duration)) (isAcknowledged bool) {
 	for startedAt := time.Now(); !c.IsClosedByClient(); {
 		_ = c.socket.raw.Control(func(descriptor uintptr) { isAcknowledged = countUnacknowledgedBytes(descriptor) == 0 }) // It fails only on a closed socket.
 		elapsed := time.Since(startedAt)
 		if isAcknowledged || elapsed >= c.socket.stallTimeout {
 			break
-		} else if elapsed >= slowProbeDuration {
-			onDelay()
 		}
+		onWait(elapsed)
 		time.Sleep(min(max(elapsed/4, minProbePollInterval), maxProbePollInterval))
 	}
 	return isAcknowledged

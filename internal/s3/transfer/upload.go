@@ -40,8 +40,12 @@ type Upload struct {
 	inlineChunk chunk
 }
 
-// Release ends the accounting of Inline.
-func (u *Upload) Release() { u.inlineChunk.releaseReservation() }
+// Release ends the accounting of Inline, and returns the bytes that it has freed. It may be repeated.
+func (u *Upload) Release() (byteCount int64) {
+	u.inlineChunk.releaseReservation()
+	byteCount, u.inlineChunk = u.inlineChunk.reservedSize, chunk{}
+	return byteCount
+}
 
 // chunk is up to object.ChunkSize bytes of a body, and their share of sendingMemory.
 type chunk struct {
