@@ -16,12 +16,15 @@ Found by independent model-run tests of the Go client.
 | An idle cluster was reported as overloaded (a regression). | A repeated read lost its window slot. | It frees the slot first. |
 | With dials of 0.9 s, a transfer still failed beside one in the other direction. | After a drop, the new handshakes counted as idle time, so the link never looked busy enough for pacing. | The observation starts with the first bytes after a drop. |
 | A download failed while an upload's chunk was on each of its connections, and the reverse. | Its request, or the upload's acknowledgement, waited behind that chunk for the whole timeout. | The timeout does not run during that wait. |
+| 24 loops of gets or puts of 200 KB failed as overloaded at 32 Mbit/s. | The bucket's window took the link's queue for congestion, and its oldest waiters starved. | While the link is slow and no source is saturated, that wait does not count. |
+| A new client's 32 puts of 250 KB failed at 8 Mbit/s and 300 ms. | Token requests waited behind the bodies, lost their connections to the pacing, and spent their timeout on handshakes. | A request that times out within a timeout of such a backlog gets a new one, at most twice. |
 
 **Cost.** A read of up to 256 KiB spends its `Timeout` before it is paced, and may then take longer than `Timeout`. Pacing closes the
-congested connections, so their other requests are sent again.
+congested connections, so their other requests are sent again. Beside inline bodies on a slow link, silent sources are reported after up to three timeouts.
 
 With 3 rates, dials of 0.2 to 1.2 s and 6 offsets, 81 of 576 pairs of transfers failed before the last two fixes, and 0 of 2,160 after them.
 
 **Tests.** `TestTransfersSucceedOnLimitedLink` in `test/bulk`, `TestDropBulkConnectionsFailsCallsThatAwaitAHandshake` in
 `internal/rpc`, and `TestShortChunksEndTheSlowState` in `internal/dispatch`. For the later rows: `TestManyInlineBodiesCrossASaturatedLink`,
-`TestPacingOfUploadDoesNotFailDownload`, `TestOppositeTransfersShareOneSlowConnection`, `TestTimeoutBoundsReadBesidePacedDownload` and `TestRestartedReadFreesItsWindowSlot`.
+`TestPacingOfUploadDoesNotFailDownload`, `TestOppositeTransfersShareOneSlowConnection`,
+`small_transfers_test.go`, `TestSlowLinkDelaysTheReportOfAnOutageWithinBounds`, `TestTimeoutBoundsReadBesidePacedDownload` and `TestRestartedReadFreesItsWindowSlot`.

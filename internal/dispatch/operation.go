@@ -73,24 +73,26 @@ func (h *rawHeader) UnmarshalMsg(encoded []byte) ([]byte, error) {
 
 // operation drives one call to its result, on the caller's goroutine. This file holds its I/O, and retry.go its decisions.
 type operation struct {
-	dispatcher        *Dispatcher
-	call              *call
-	route             *route          // nil for a lookup, and for a request by the bucket's name.
-	partition         *partitionState // That of route.
-	routingKey        string
-	cacheNodes        []*server // Preferred to the sources.
-	usesAllCacheNodes bool      // Rather than the first of them.
-	isBusyClient      bool
-	avoidsDialing     bool
-	results           chan *attemptResult // Has room for every outstanding attempt and one refresh.
-	outstanding       []*server           // In the order of sending.
-	dialed            []*server           // The attempts to these needed a handshake.
-	attemptCount      int
-	awaitsForwarder   bool // The last attempt did not go to a source.
-	isHedgePostponed  bool
-	isRefreshing      bool
-	link              *linkUse // nil unless the call is a bulk transfer of a client.
-	stopRefresh       context.CancelFunc
+	dispatcher           *Dispatcher
+	call                 *call
+	route                *route          // nil for a lookup, and for a request by the bucket's name.
+	partition            *partitionState // That of route.
+	routingKey           string
+	cacheNodes           []*server // Preferred to the sources.
+	usesAllCacheNodes    bool      // Rather than the first of them.
+	isBusyClient         bool
+	avoidsDialing        bool
+	results              chan *attemptResult // Has room for every outstanding attempt and one refresh.
+	outstanding          []*server           // In the order of sending.
+	dialed               []*server           // The attempts to these needed a handshake.
+	attemptCount         int
+	hasNodeFailedRequest bool
+	renewalCount         int
+	awaitsForwarder      bool // The last attempt did not go to a source.
+	isHedgePostponed     bool
+	isRefreshing         bool
+	link                 *linkUse // nil unless the call is a bulk transfer of a client.
+	stopRefresh          context.CancelFunc
 	retryState
 }
 
@@ -168,6 +170,9 @@ func (o *operation) runAttempts(ctx context.Context, now time.Time) (uint64, *wi
 			now = o.observeLink(ctx, now)
 		} else if !now.Before(o.call.deadline) && ctx.Err() == nil && o.dropSlowResponses() {
 			now = o.restartAsBulk(ctx, now)
+		}
+		if !now.Before(o.call.deadline) {
+			o.renewDeadline(ctx, now)
 		}
 		if ctx.Err() != nil || !now.Before(o.call.deadline) {
 			return 0, o.describeTimeout(ctx)
@@ -333,6 +338,7 @@ func (o *operation) handleResult(result *attemptResult, now time.Time) (configVe
 	if o.route == nil && o.call.request != nil && result.status != nil && status.Code != wire.CodeOverloaded {
 		return configVersion, status, true // executeCall decides whether to look the name up.
 	}
+	o.hasNodeFailedRequest = o.hasNodeFailedRequest || result.status != nil && status.Code != wire.CodeRedirect
 	failure = o.handleFailure(result, status, now)
 	return configVersion, failure, failure != nil
 }

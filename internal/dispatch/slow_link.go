@@ -46,6 +46,8 @@ type linkState struct {
 	slots                         *semaphore.Weighted
 	bulkDropCount                 *atomic.Int64 // Calls of DropBulkConnections, for either direction.
 
+	backloggedUntil atomicTime // One timeout after inline puts last held up an ordinary connection.
+
 	dropMutex sync.Mutex
 	droppedAt time.Time // When slow responses were last dropped, which affects every read then in flight.
 }
@@ -109,7 +111,9 @@ func (o *operation) observeLink(ctx context.Context, now time.Time) time.Time {
 	if elapsed := now.Sub(use.sampledAt); ctx.Err() == nil && (elapsed >= linkSampleInterval || isExpired) {
 		use.sampledAt = now
 		if age := now.Sub(use.startedAt); use.observer.IsTransferring(use.isUpload) || !o.call.isBulk && use.observer.IsSendingRequests() {
-			use.isReconnecting = false
+			if use.isReconnecting = false; !o.call.isBulk && use.observer.IsSendingRequests() {
+				use.backloggedUntil.store(now.Add(o.dispatcher.options.Timeout))
+			}
 			if use.busyDuration += elapsed; (isExpired || age >= lateChunkDelay) && use.busyDuration > age/2 {
 				use.lowerChunkLimit(now)
 			}
@@ -142,6 +146,7 @@ func (o *operation) isBehindOppositeTransfer() bool {
 func (o *operation) waitForLink(ctx context.Context) time.Time {
 	link, mayHaveExecuted := o.link.linkState, o.mayHaveExecuted || len(o.outstanding) > 0
 	if !o.call.isBulk && len(o.outstanding) > 0 {
+		link.backloggedUntil.store(time.Now().Add(o.dispatcher.options.Timeout))
 		link.observer.DropSlowRequests()
 	}
 	o.call.isBulk = true

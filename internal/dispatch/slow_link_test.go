@@ -67,6 +67,8 @@ func (l *limitedLink) IsTransferring(bool) bool {
 	return len(l.transits) > 0
 }
 
+func (*limitedLink) HasSlowResponseWithin(time.Duration) bool { return false }
+
 func (*limitedLink) IsSendingRequests() bool { return false }
 
 func (*limitedLink) IsTransferringWith(string, bool) bool { return false }

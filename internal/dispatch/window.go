@@ -228,13 +228,18 @@ func (o *operation) enterWindow(ctx context.Context, now time.Time) (time.Time, 
 		allowance = max(allowance, o.call.deadline.Sub(now)/longQueueingDivisor)
 	}
 	o.slot = o.partition.window.acquireSlot(ctx, now, o.call.deadline, allowance, o.call.config != nil)
+	for o.slot.number == 0 && o.renewWindowDeadline(ctx) {
+		o.slot = o.partition.window.acquireSlot(ctx, time.Now(), o.call.deadline, allowance, false)
+	}
 	if o.slot.number == 0 && o.partition.window.isSilent() {
 		return now, wire.NewError(wire.CodeUnavailable, "the sources of bucket %q answer none of the requests in flight", o.call.bucketName)
 	}
 	if o.slot.number == 0 {
 		return now, wire.NewError(wire.CodeOverloaded, "the sources of bucket %q do not keep up with the requests in flight", o.call.bucketName)
 	}
-	o.windowWait = o.slot.startedAt.Sub(now)
+	if o.windowWait = o.slot.startedAt.Sub(now); o.windowWait > burstDuration && o.isWindowLimitedByLink(o.slot.startedAt) {
+		o.call.deadline = o.dispatcher.computeDeadline(ctx)
+	}
 	return o.slot.startedAt, nil
 }
 

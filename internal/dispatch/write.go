@@ -75,6 +75,9 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 			return WriteResult{}, err
 		}
 		deadline = deadline.Add(time.Since(checkedAt))
+		if token.isDelayedByLink && time.Since(start) < maxPacedDuration {
+			deadline = d.computeDeadline(ctx)
+		}
 		// Only these codes prove that the token can never take effect, so nothing else may lead to a new one. putEntry
 		// returns CodeSuperseded only if none of its attempts can have been executed.
 		result, err := d.putEntry(ctx, bucket, &wire.PutRequest{Token: token.Token, Entry: *entry}, inline, &token, deadline)
@@ -113,6 +116,8 @@ type issuedToken struct {
 	issuer        *server
 	// putDeadline is the deadline with which the token's put ended. A slow link or a write limit extends it.
 	putDeadline time.Time
+	// isDelayedByLink is set if a slow link has extended the deadline of the token's request.
+	isDelayedByLink bool
 }
 
 // createResult acknowledges the write of overwritten on the evidence of t.
@@ -156,7 +161,7 @@ func (d *Dispatcher) requestToken(ctx context.Context, bucket string, request *w
 	c := createTokenCall(request)
 	c.bucketName, c.deadline, c.decodeReply = bucket, deadline, createDecoder(&token.Token)
 	token.configVersion, err = d.executeCall(ctx, c)
-	token.issuer = c.servedBy
+	token.issuer, token.isDelayedByLink = c.servedBy, c.deadline.After(deadline)
 	return token, err
 }
 

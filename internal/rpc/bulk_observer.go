@@ -20,6 +20,8 @@ type BulkObserver interface {
 	IsTransferringWith(address string, isUpload bool) bool
 	// DropSlowResponses closes the ordinary connections on which responses arrive slowly, and reports whether there was one.
 	DropSlowResponses() (hasDropped bool)
+	// HasSlowResponseWithin reports whether such a response is arriving, or has ended within the last duration.
+	HasSlowResponseWithin(duration time.Duration) bool
 	// IsSendingRequests reports whether an ordinary connection to a live server has a backlog of requests.
 	IsSendingRequests() bool
 	// DropSlowRequests closes those connections.
@@ -49,12 +51,23 @@ func (p *Pool) IsTransferringWith(address string, isUpload bool) bool {
 // DropSlowResponses implements BulkObserver.
 func (p *Pool) DropSlowResponses() (hasDropped bool) {
 	for _, connection := range p.listConnections() {
-		if !connection.route.isBulk && connection.isTransferring(false) && connection.computePayloadExcess(getTimestamp()) > slowPayloadDuration {
+		if connection.hasSlowResponse() {
+			p.slowResponseAt.store(getTimestamp())
 			connection.close(errSlowLink)
 			hasDropped = true
 		}
 	}
 	return hasDropped
+}
+
+// HasSlowResponseWithin implements BulkObserver.
+func (p *Pool) HasSlowResponseWithin(duration time.Duration) bool {
+	endedAt := p.slowResponseAt.load()
+	return endedAt != 0 && getTimestamp()-endedAt < duration || slices.ContainsFunc(p.listConnections(), (*callerConnection).hasSlowResponse)
+}
+
+func (c *callerConnection) hasSlowResponse() bool {
+	return !c.route.isBulk && c.isTransferring(false) && c.computePayloadExcess(getTimestamp()) > slowPayloadDuration
 }
 
 // computePayloadExcess returns payloadExcess with the payload in progress, or 0 without one.

@@ -192,6 +192,9 @@ func (c *callerConnection) processInput() error {
 			c.payloadExcess.store(c.computePayloadExcess(c.link.socket.receivedAt.load()))
 			c.payloadEndedAt.store(c.link.socket.receivedAt.load())
 			c.payloadSince.store(0)
+			if !c.route.isBulk && c.payloadExcess.load() > slowPayloadDuration {
+				c.pool.slowResponseAt.store(c.payloadEndedAt.load())
+			}
 		}
 		response.Buffer = getResponseBuffer(response.Body)
 		if p.kind == kindHeartbeat {

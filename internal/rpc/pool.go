@@ -64,6 +64,7 @@ type Pool struct {
 	queuedBytes      atomic.Int64
 	establishedCount atomic.Int32
 	roundTrip        atomic.Int64
+	slowResponseAt   atomicTimestamp // When a slow response last ended on an ordinary connection.
 
 	mutex       sync.RWMutex
 	tlsConfig   *tls.Config // Created by the first connection.

@@ -1,0 +1,32 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// delayingLink always reports a recent slow response.
+type delayingLink struct{ *limitedLink }
+
+func (delayingLink) HasSlowResponseWithin(time.Duration) bool { return true }
+
+func TestSlowLinkDelaysTheReportOfAnOutageWithinBounds(t *testing.T) {
+	for expectedDuration, answer := range map[time.Duration]scriptedAnswer{
+		(1 + maxRenewalCount) * DefaultTimeout: {isSilent: true},
+		DefaultTimeout:                         refuseWith(wire.CodeUnavailable),
+	} {
+		runWithLink(t, 1e9, func(t *testing.T, cluster *fakeCluster, link *limitedLink, _ *Dispatcher) {
+			dispatcher := New(Options{Transport: delayingLink{link}, Seeds: []string{"h"}})
+			measureGet(t, dispatcher)
+			cluster.script = func(sentRequest) scriptedAnswer { return answer }
+			start := time.Now()
+			_, err := dispatcher.Get(t.Context(), testBucket, "key", GetOptions{IsHeadOnly: true})
+			require.Equal(t, wire.CodeUnavailable, wire.GetCode(err))
+			require.Equal(t, expectedDuration, time.Since(start))
+		})
+	}
+}

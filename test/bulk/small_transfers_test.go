@@ -1,0 +1,100 @@
+package bulk
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/rpc"
+)
+
+// relayWithLatency copies input to output through limiter, and delays each segment by latency. It closes both at the end.
+func relayWithLatency(input, output net.Conn, limiter *rate.Limiter, latency time.Duration) {
+	type segment struct {
+		data      []byte
+		arrivesAt time.Time
+	}
+	segments := make(chan segment, 256)
+	go func() {
+		defer output.Close()
+		for next := range segments {
+			time.Sleep(time.Until(next.arrivesAt))
+			if _, err := output.Write(next.data); err != nil {
+				input.Close() // As a reset would.
+			}
+		}
+	}()
+	defer input.Close()
+	defer close(segments)
+	for err := error(nil); err == nil; {
+		data, count := make([]byte, segmentSize), 0
+		count, err = io.ReadAtLeast(input, data, 1)
+		waitForTransit(limiter, count)
+		segments <- segment{data[:count], time.Now().Add(latency)}
+	}
+}
+
+// createClientWithLatency is createLimitedClient with a round trip that also delays requests and handshakes.
+func (c *cluster) createClientWithLatency(bytesPerSecond int, roundTrip time.Duration) *dispatch.Dispatcher {
+	shared := link{rate.NewLimiter(rate.Limit(bytesPerSecond), dialSize), rate.NewLimiter(rate.Limit(bytesPerSecond), dialSize)}
+	return c.createDispatcherWithDialer(dispatch.Options{ConnectionLimit: 256, Seeds: sourceAddresses}, func(ctx context.Context, address string) (net.Conn, error) {
+		time.Sleep(2 * roundTrip) // TCP and TLS.
+		far, err := c.dialSource(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		near, relayed := net.Pipe()
+		go relayWithLatency(relayed, far, shared.upstream, roundTrip/2)
+		go relayWithLatency(far, relayed, shared.downstream, roundTrip/2)
+		return near, nil
+	})
+}
+
+// countFailures repeats transfer in count goroutines for duration, at least once. It returns the count of each error.
+func countFailures(ctx context.Context, client *dispatch.Dispatcher, transfer transferFunc, count int, duration time.Duration) map[string]int {
+	var workers sync.WaitGroup
+	var mutex sync.Mutex
+	failureCounts, start := map[string]int{}, time.Now()
+	for range count {
+		workers.Go(func() {
+			for isFirst := true; isFirst || time.Since(start) < duration; isFirst = false {
+				if err := transfer(ctx, client, inlineSize); err != nil {
+					mutex.Lock()
+					failureCounts[err.Error()]++
+					mutex.Unlock()
+				}
+			}
+		})
+	}
+	workers.Wait()
+	return failureCounts
+}
+
+func TestRepeatedInlineTransfersDoNotStarveInTheWindow(t *testing.T) {
+	for name, transfer := range map[string]transferFunc{"get": readInlineBody, "put": writeInlineBody} {
+		t.Run(name, func(t *testing.T) {
+			runWithIdleSources(t, rpc.ServerOptions{}, func(t *testing.T, c *cluster) {
+				client := c.createClientWithLatency(4e6, 10*time.Millisecond)
+				require.NoError(t, listPage(t.Context(), client, 1))
+				require.Empty(t, countFailures(t.Context(), client, transfer, 24, 10*time.Second))
+			})
+		})
+	}
+}
+
+func TestBurstOfNewClientCrossesADistantLink(t *testing.T) {
+	for name, transfer := range map[string]transferFunc{"get": readInlineBody, "put": writeInlineBody} {
+		t.Run(name, func(t *testing.T) {
+			runWithIdleSources(t, rpc.ServerOptions{}, func(t *testing.T, c *cluster) {
+				require.Empty(t, countFailures(t.Context(), c.createClientWithLatency(1e6, 300*time.Millisecond), transfer, 32, 0))
+			})
+		})
+	}
+}
