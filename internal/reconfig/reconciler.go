@@ -78,6 +78,7 @@ type task struct {
 	discardableSince    time.Time
 	longestEvidenceWait time.Duration
 	trimPosition        string
+	isRebuildConfirmed  bool
 
 	transfer *transferState
 }
@@ -157,7 +158,7 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 	case source.State == routing.StateActive && !config.IsRoot() && config.LacksState(r.Directory.GetConfig(config.RootID)):
 		return phaseWatch, (*task).adoptState
 	case r.Directory.IsSuperseded(config):
-		return "seal", (*task).sealSuperseded
+		return "seal", (*task).renameSuperseded
 	case config.Status == routing.StatusSealed && config.IsRoot():
 		return "delete", (*task).resumeDeletion
 	case source.State == routing.StatePending:
@@ -233,7 +234,7 @@ func (t *task) setPhase(phase string) {
 
 // proposeSuccessor ends a step with a proposal. Whichever successor is chosen, its install schedules the next step.
 func (t *task) proposeSuccessor(ctx context.Context, successor *routing.Config) (time.Duration, error) {
-	successor, err := t.checkDestinations(ctx, t.config.GetChosen(), successor)
+	successor, err := t.checkDestinations(ctx, successor)
 	if err == nil {
 		_, err = t.chooseSuccessor(ctx, t.config.GetChosen(), successor)
 	}
