@@ -8,4 +8,6 @@ Found by an independent model-run test of the S3 gateway. It was a regression of
 
 **Fix.** After 1 s of a probe, that share becomes the memory of a stalled connection, which is reset when others need it.
 
-**Test.** `TestUnansweredProbesDoNotHoldUploadMemory`.
+**Related.** After a probe had timed out, its connection refused every later overwrite, because the failure was never cleared. It now lasts for one request.
+
+**Tests.** `TestUnansweredProbesDoNotHoldUploadMemory` and `TestTimedOutProbeDoesNotFailNextRequest`.

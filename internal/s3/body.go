@@ -112,7 +112,7 @@ func (r *request) releaseIfRefused(upload *transfer.Upload, writeErr error) {
 	}
 }
 
-var errClientDisconnected = s3error.New(s3error.RequestTimeout, "the client closed the connection before the write was stored")
+var errClientDisconnected = s3error.New(s3error.RequestTimeout, "the client closed the connection or stopped responding before the write was stored")
 
 // checkClientConnected runs between a write's token and its storing (R5). A client that has given up may already have
 // retried and then written a newer value, which a token obtained after that would overwrite.

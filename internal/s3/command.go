@@ -25,6 +25,6 @@ func (r *request) beginCommand() context.Context {
 			return s3error.New(s3error.ServiceUnavailable, "the request has waited for more than %v, and might undo a later change of bucket %q; send it again", minClientTimeout, bucket)
 		}
 		return convertProbeError(connection.ProbeClient(func(time.Duration) {}),
-			s3error.New(s3error.RequestTimeout, "the client closed its connection before the bucket was changed"))
+			s3error.New(s3error.RequestTimeout, "the client closed its connection or stopped responding before the bucket was changed"))
 	})
 }

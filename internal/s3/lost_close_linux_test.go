@@ -281,3 +281,23 @@ func TestUnansweredProbesDoNotHoldUploadMemory(t *testing.T) {
 	}
 	require.Equal(t, http.StatusOK, response.StatusCode, body)
 }
+
+func TestTimedOutProbeDoesNotFailNextRequest(t *testing.T) {
+	const clientTimeout = 2 * time.Second
+	started, silenced, results := make(chan struct{}, 2), make(chan struct{}), make(chan error, 2)
+	address := startServer(t, &mockNode{write: func(options dispatch.WriteOptions) error {
+		started <- struct{}{}
+		<-silenced
+		results <- options.BeforeOverwrite(object.Version{}, time.Unix(1, 0))
+		return nil
+	}}, Options{ClientTimeout: clientTimeout}, nil)
+	connection := startRequest(t, address, http.MethodPut, "/bucket/key", formatBody(0)).(*net.TCPConn)
+	<-started
+	attachFilter(t, connection, []unix.SockFilter{{Code: unix.BPF_RET | unix.BPF_K}})
+	close(silenced)
+	require.Error(t, <-results)
+	attachFilter(t, connection, []unix.SockFilter{{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 20}})
+	_, err := io.WriteString(connection, formatEmptyPut(t))
+	require.NoError(t, err)
+	require.NoError(t, <-results)
+}

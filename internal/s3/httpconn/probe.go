@@ -37,7 +37,9 @@ type probeState struct {
 func (c *Connection) AllowProbes(isAllowed bool) {
 	c.probes.mutex.Lock()
 	defer c.probes.mutex.Unlock()
-	c.probes.isAllowed = isAllowed
+	if c.probes.isAllowed = isAllowed; isAllowed {
+		c.probes.hasFailed = false // A probe of the previous request may have timed out on a link that has since recovered.
+	}
 }
 
 // ProbeClient returns nil if the client's socket was open at some time during the call. The absence of a FIN does not show
