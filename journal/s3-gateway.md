@@ -57,8 +57,7 @@ Wrong guess: that the heap was the scarce resource. Each stalled download filled
 whole host's TCP above its pressure threshold. The socket option costs about 4% per core-second on loopback (five alternating runs:
 694 to 782 MB with it, 718 to 782 without).
 
-Extrapolated, 8,192 connections that all stall at once need about 440 MB of heap plus their stacks, which is beyond the node's
-memory budget.
+8,192 connections that all stall at once would exceed the node's memory budget, so [their memory is counted too](bug-memory-bound-exceeded.md).
 
 ## Overload
 

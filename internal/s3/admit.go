@@ -46,6 +46,15 @@ func (r *request) checkAdmission() error {
 	return nil
 }
 
+// beginTransfer precedes the streaming of a body, for which the request may wait on its client.
+func (r *request) beginTransfer(isUpload bool) error {
+	if !r.connection.BeginTransfer(isUpload) {
+		r.setRetryAfter(limiter.MaxWait)
+		return s3error.New(s3error.SlowDown, "the node has as many transfers in progress as its memory allows")
+	}
+	return nil
+}
+
 // releaseAdmission must precede any wait for the client.
 func (r *request) releaseAdmission() {
 	if r.endAdmission != nil {
@@ -67,6 +76,6 @@ func (s *Server) checkCongestion(isShedding bool) bool {
 	if isShedding {
 		s.limiter.PreferNewest(lifoDuration)
 	}
-	return s.CountConnections() >= int(s.connectionLimit.Load()) || s.limiter.GetLongestWait() >= maxWait ||
+	return s.CountConnections() >= int(s.connectionLimit.Load()) || s.connectionMemory.IsExhausted() || s.limiter.GetLongestWait() >= maxWait ||
 		s.options.Admission != nil && s.options.Admission.GetLoad() == math.MaxUint8
 }

@@ -113,6 +113,9 @@ func (r *request) setObjectBody(found *dispatch.Object, start, end int64) error 
 		r.http.Response.SetBodyRaw(found.Body)
 		r.http.SetUserValue("body", &bufferCloser{found.Buffer})
 	default:
+		if err := r.beginTransfer(false); err != nil {
+			return err
+		}
 		download, err := r.server.transfers.OpenDownload(r.ctx, found, start, end)
 		if err != nil {
 			return err

@@ -165,7 +165,16 @@ func (r *request) prepareOperation(shouldAdmit bool) error {
 		return nil
 	}
 	r.removeEmptyBodyChecksum()
-	return r.checkOptions()
+	if err := r.checkOptions(); err != nil || !r.hasStreamedBody() {
+		return err
+	}
+	return r.beginTransfer(true)
+}
+
+// hasStreamedBody reports whether the request's body may be longer than what fasthttp reads before it calls the handler.
+func (r *request) hasStreamedBody() bool {
+	size := r.http.Request.Header.ContentLength()
+	return size == -1 || size > prefetchSize
 }
 
 func (r *request) authenticateClient() (err error) {
@@ -205,7 +214,7 @@ func (r *request) finishResponse(err error, startedAt time.Time) {
 	isOverloaded := false
 	if err != nil {
 		isOverloaded = r.writeError(err) == s3error.SlowDown
-		if size := r.http.Request.Header.ContentLength(); size == -1 || size > prefetchSize {
+		if r.hasStreamedBody() {
 			r.connection.LingerOnClose()
 		}
 	}

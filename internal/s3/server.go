@@ -127,8 +127,9 @@ type Server struct {
 	corsCache corsCache
 	listings  *listingLimit
 	// documentMemory is held by requests that work on a large XML body.
-	documentMemory  *semaphore.Weighted
-	connectionLimit atomic.Int64
+	documentMemory   *semaphore.Weighted
+	connectionLimit  atomic.Int64
+	connectionMemory httpconn.ConnectionMemory
 	// hasAbandonedRequest is set when a client has closed its connection while its request waited.
 	hasAbandonedRequest atomic.Bool
 }
@@ -149,6 +150,7 @@ func NewServer(options Options) *Server {
 		uploads: multipart.Service{Dispatcher: options.Dispatcher, Clock: options.Clock, MinPartSize: multipart.DefaultMinPartSize},
 	}
 	s.documentMemory, s.listings = semaphore.NewWeighted(documentMemoryBytes), newListingLimit()
+	s.connectionMemory.LimitBytes = int64(max(options.MaxConnections, DefaultMaxConnections)) * httpconn.BaseConnectionBytes
 	s.requests.New = func() any { return &request{server: s} }
 	s.http = &fasthttp.Server{
 		Handler: s.serveRequest, ExpectHandler: s.serveExpectation, ErrorHandler: s.serveMalformedRequest,
@@ -166,7 +168,7 @@ func NewServer(options Options) *Server {
 // Serve accepts connections from listener until Shutdown. It then returns nil.
 func (s *Server) Serve(listener *net.TCPListener) error {
 	s.updateConnectionLimit()
-	paced := httpconn.NewListener(listener, httpconn.Options{TLS: s.options.TLS, CheckCongestion: s.checkCongestion,
+	paced := httpconn.NewListener(listener, httpconn.Options{TLS: s.options.TLS, CheckCongestion: s.checkCongestion, ConnectionMemory: &s.connectionMemory,
 		HasFreeDescriptor: s.hasFreeDescriptor, MemoryBytes: cmp.Or(s.options.WaitingMemory, DefaultWaitingMemory), StallTimeout: s.options.ClientTimeout})
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
@@ -202,7 +204,7 @@ func (s *Server) hasFreeDescriptor() bool {
 // countExcessConnections is positive if responses and idle connections should close. The last quarter of the limit then
 // circulates among the clients that have no connection, instead of idling.
 func (s *Server) countExcessConnections() int {
-	return s.CountConnections() - int(s.connectionLimit.Load())*3/4
+	return max(s.CountConnections()-int(s.connectionLimit.Load())*3/4, s.connectionMemory.CountExcessConnections())
 }
 
 // connectionLogger logs fasthttp's messages, which any client can provoke, at debug level.

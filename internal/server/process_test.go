@@ -193,18 +193,18 @@ func TestAdminPort(t *testing.T) {
 	}
 }
 
-func TestHTTPSUsesTheOperatorsCertificate(t *testing.T) {
+// restartWithHTTPS restarts the first node with a certificate that the returned client trusts.
+func (c *testCluster) restartWithHTTPS(t *testing.T) (*http.Client, *os.Process) {
 	issuer := httptest.NewTLSServer(nil) // It provides a certificate for 127.0.0.1, and a client that trusts it.
-	defer issuer.Close()
+	t.Cleanup(issuer.Close)
 	key, err := x509.MarshalPKCS8PrivateKey(issuer.TLS.Certificates[0].PrivateKey)
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "tls.pem")
 	require.NoError(t, os.WriteFile(path, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: issuer.Certificate().Raw}),
 		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
 
-	cluster := startCluster(t, localcluster.Options{})
-	node := cluster.File.Nodes[0]
-	require.NoError(t, cluster.StopNode(node.ID))
+	node := c.File.Nodes[0]
+	require.NoError(t, c.StopNode(node.ID))
 	process := exec.CommandContext(t.Context(), node.Command[0], append(node.Command[1:], "--tls-cert-file", path, "--tls-key-file", path)...)
 	require.NoError(t, process.Start())
 	t.Cleanup(func() { _ = process.Wait() })
@@ -212,8 +212,13 @@ func TestHTTPSUsesTheOperatorsCertificate(t *testing.T) {
 		response, err := issuer.Client().Get(strings.Replace(node.AdminEndpoint, "http:", "https:", 1) + "/readyz")
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	}, waitTimeout, 10*time.Millisecond)
+	return issuer.Client(), process.Process
+}
 
-	_, err = cluster.newS3Client(t, 0, issuer.Client().Transport).PutObject(t.Context(), bucketName, "key", strings.NewReader("x"), 1, minio.PutObjectOptions{})
+func TestHTTPSUsesTheOperatorsCertificate(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{})
+	client, _ := cluster.restartWithHTTPS(t)
+	_, err := cluster.newS3Client(t, 0, client.Transport).PutObject(t.Context(), bucketName, "key", strings.NewReader("x"), 1, minio.PutObjectOptions{})
 	require.NoError(t, err)
 	_, err = cluster.newS3Client(t, 0, nil).StatObject(t.Context(), bucketName, "key", minio.StatObjectOptions{})
 	require.Error(t, err, "plain HTTP is not served")

@@ -21,6 +21,7 @@ type Connection struct {
 	activity    atomic.Int32
 	listener    *Listener
 	probes      probeState
+	charge      connectionCharge
 }
 
 func (l *Listener) newConnection(accepted *net.TCPConn) *Connection {
@@ -36,6 +37,7 @@ func (l *Listener) newConnection(accepted *net.TCPConn) *Connection {
 // Close implements net.Conn.
 func (c *Connection) Close() error {
 	c.listener.connections.removeConnection(c)
+	c.releaseCharge()
 	if c.activity.CompareAndSwap(activityRefusing, activityServing) {
 		c.discardInput()
 	}

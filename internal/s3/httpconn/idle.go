@@ -43,6 +43,7 @@ func (c *Connection) SetServing(isServing bool) {
 	if isServing {
 		c.activity.Store(activityServing)
 	} else {
+		c.endTransfer()
 		c.activity.Store(activityIdle)
 	}
 }

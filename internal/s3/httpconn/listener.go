@@ -3,6 +3,7 @@ package httpconn
 import (
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"runtime"
 	"sync/atomic"
@@ -33,6 +34,8 @@ type Options struct {
 	HasFreeDescriptor func() bool
 	// MemoryBytes bounds the sum of ChargeRequestMemory and, for blocked writes, SetResponseMemory.
 	MemoryBytes int64
+	// ConnectionMemory is charged for each open connection. It may be nil.
+	ConnectionMemory *ConnectionMemory
 	// StallTimeout extends the deadline of a write until the client has received nothing for this long (Linux).
 	StallTimeout time.Duration
 }
@@ -54,6 +57,9 @@ type Listener struct {
 
 // NewListener returns a Listener that accepts from listener.
 func NewListener(listener *net.TCPListener, options Options) *Listener {
+	if options.ConnectionMemory == nil {
+		options.ConnectionMemory = &ConnectionMemory{LimitBytes: math.MaxInt64 / 8}
+	}
 	l := &Listener{TCPListener: listener, options: options, pacer: newPacer(runtime.GOMAXPROCS(0))}
 	l.connections.members, l.budget.limit = map[*Connection]struct{}{}, options.MemoryBytes
 	l.limiter = rate.NewLimiter(rate.Limit(l.pacer.rate), acceptBurst)
@@ -77,7 +83,8 @@ func (l *Listener) Accept() (net.Conn, error) {
 			l.updatePacing(now)
 		}
 		// Connections that their clients gave up in the accept queue must not take the turns of those behind them.
-		if l.pacer.isCautious(now) && connection.IsClosedByClient() || l.options.HasFreeDescriptor != nil && !l.options.HasFreeDescriptor() {
+		if l.pacer.isCautious(now) && connection.IsClosedByClient() || l.options.ConnectionMemory.IsExhausted() ||
+			l.options.HasFreeDescriptor != nil && !l.options.HasFreeDescriptor() {
 			accepted.Close()
 			continue
 		}
@@ -87,6 +94,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		l.pacer.acceptCount++
 		time.Sleep(l.limiter.ReserveN(now, 1).DelayFrom(now))
 		l.connections.addConnection(connection)
+		connection.chargeConnection()
 		return connection, nil
 	}
 }
