@@ -70,15 +70,17 @@ func formatChoosingInstanceKey(key string, version object.Version) string {
 	return replica.FormatInstanceKey(key, version)
 }
 
-// listAcceptedWriters returns the writers of the values that the old set has accepted for the version of row. isComplete
-// is false if a source has not answered.
+// listAcceptedWriters returns the writers of the intact values that the old set has accepted for the version of row.
+// isComplete is false if a source has not answered.
 func (t transfer) listAcceptedWriters(ctx context.Context, local *replica.Replica, row *wire.FeedRow) (writerIDs []uint64, isComplete bool) {
 	for index := range t.config.GetOldSet().All() {
 		accepted, err := t.fetchEntryState(ctx, local, index, formatChoosingInstanceKey(row.Key, row.Version))
 		if err != nil {
 			return nil, false
 		}
-		writerIDs = append(writerIDs, accepted.Entry.WriterID)
+		if !accepted.IsDamaged {
+			writerIDs = append(writerIDs, accepted.Entry.WriterID)
+		}
 	}
 	return writerIDs, true
 }

@@ -17,7 +17,7 @@ func (r *Repairer) repairSoleCopy(ctx context.Context, local *replica.Replica, c
 	if !isChosen(&damaged.Entry) {
 		return r.rollBackEntry(ctx, local, config, damaged)
 	}
-	accepted, err := r.fetchHighestEntry(ctx, local, config, formatChoosingInstanceKey(damaged.Key, damaged.Version))
+	accepted, _, err := r.fetchHighestEntry(ctx, local, config, formatChoosingInstanceKey(damaged.Key, damaged.Version))
 	if err != nil {
 		return err
 	}
@@ -55,21 +55,28 @@ func (r *Repairer) rollBackEntry(ctx context.Context, local *replica.Replica, co
 	})
 }
 
-// fetchLowerEntry is fetchHighestEntry, but returns an error unless the result is below damaged.
+// fetchLowerEntry is fetchHighestEntry, but returns an error unless the result is below damaged. An accepted value that a
+// source has dropped for a later entry may have been chosen.
 func (r *Repairer) fetchLowerEntry(ctx context.Context, local *replica.Replica, config *routing.Config, damaged *storage.Stored) (replica.Item, error) {
-	highest, err := r.fetchHighestEntry(ctx, local, config, damaged.Key)
-	if err == nil && !highest.Entry.Version.IsBelow(damaged.Version) {
-		err = wire.NewError(wire.CodeUnavailable, "another source holds key %q at version %s, but its import failed", damaged.Key, highest.Entry.Version)
+	highest, isSuperseded, err := r.fetchHighestEntry(ctx, local, config, damaged.Key)
+	if err == nil && (isSuperseded || !highest.Entry.Version.IsBelow(damaged.Version)) {
+		err = wire.NewError(wire.CodeUnavailable, "another source holds key %q at version %s or a successor, but its import failed", damaged.Key, damaged.Version)
 	}
 	return highest, err
 }
 
 // fetchHighestEntry returns the highest entry of the other sources, whose version is zero if they have none. It returns
-// an error unless their replies would suffice for this source to recover from a lost disk (R11).
-func (r *Repairer) fetchHighestEntry(ctx context.Context, local *replica.Replica, config *routing.Config, key string) (highest replica.Item, err error) {
+// an error unless their replies would suffice for this source to recover from a lost disk (R11). isSuperseded reports
+// that key is that of an R7 instance, and that one of them holds a version above its base.
+func (r *Repairer) fetchHighestEntry(ctx context.Context, local *replica.Replica, config *routing.Config, key string) (highest replica.Item, isSuperseded bool, err error) {
+	keys := []string{key}
+	objectKey, base, isInstance := replica.ParseInstanceKey(key)
+	if isInstance { // A source drops its accepted value only for the entry, so in this order no reply misses both.
+		keys = append(keys, objectKey)
+	}
 	own := routing.NewSet(config.FindIndex(r.puller.caller.NodeID))
 	request := peer.Request{Config: config, Targets: config.GetMembers() &^ own, Method: wire.MethodBackfill,
-		Message: &wire.FetchRequest{Fence: wire.NewFence(config), Keys: []string{key}}}
+		Message: &wire.FetchRequest{Fence: wire.NewFence(config), Keys: keys}}
 	for index := range request.Targets.All() {
 		request.Timeout = max(request.Timeout, r.puller.caller.GetTransferTimeout(config.Sources[index].Address))
 	}
@@ -78,7 +85,8 @@ func (r *Repairer) fetchHighestEntry(ctx context.Context, local *replica.Replica
 	_, err = peer.Gather(ctx, r.puller.caller, request, func(replies *peer.Replies[wire.FetchReply]) bool {
 		evidence = routing.SyncEvidence{Synced: own, Lost: own}
 		for index := range replies.Responders.All() {
-			if items, err := replica.SplitFetched(replies.Messages[index], replies.Bodies[index]); err == nil && items[0].Entry != nil {
+			if items, err := replica.SplitFetched(replies.Messages[index], replies.Bodies[index]); err == nil && len(items) == len(keys) && items[0].Entry != nil {
+				isSuperseded = isSuperseded || isInstance && base.IsBelow(replies.Messages[index].Entries[1].Entry.Version)
 				evidence.Add(config, index, replies.Messages[index].Standing)
 				if highest.Entry == nil || highest.Entry.Version.IsBelow(items[0].Entry.Version) {
 					highest = items[0]
@@ -88,11 +96,11 @@ func (r *Repairer) fetchHighestEntry(ctx context.Context, local *replica.Replica
 		return isCovered()
 	})
 	if err != nil || config.HasQuorum(evidence.Voters) {
-		return highest, err
+		return highest, isSuperseded, err
 	}
 	restored, err := r.puller.findRestoredSources(ctx, local, config, evidence.Synced)
 	if evidence.Lost |= restored; err == nil && !isCovered() {
 		err = wire.NewError(wire.CodeUnavailable, "a source whose disk was restored may have held key %q", key)
 	}
-	return highest, err
+	return highest, isSuperseded, err
 }

@@ -112,6 +112,42 @@ func TestWriteIsNotRolledBackOnWordOfRestoredSource(t *testing.T) {
 	}
 }
 
+// a and b choose a value, whose entry only b stores, which drops its instance. The accepted value of a is then damaged, and
+// a cannot import the entry. If a forgot its vote, it could choose another value with c.
+func TestAcceptedValueIsNotRolledBackAfterPeerHasStoredIt(t *testing.T) {
+	for name, isEntryDamaged := range map[string]bool{"failed import": false, "damaged entry": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				votes := s.network.dropMessages(matchRequests(wire.MethodInstancePaxos), matchReceiver("c"))
+				chosen := s.putOn("b")
+				votes.releaseMessages()
+				s.network.rejectMessages(matchRequests(wire.MethodBackfill), matchSender("a"), func(m *message) bool {
+					return m.decodeRequest().(*wire.FetchRequest).Keys[0] == testKey
+				})
+				s.crashMachines("a")
+				if isEntryDamaged {
+					s.corruptBody("b", chosen.body)
+				}
+				s.corruptBody("a", chosen.body)
+				require.NoError(s.t, s.getMachine("a").getNode().Store.Scrub(s.t.Context()))
+				time.Sleep(observationTime)
+				s.isolateMachines("b")
+				require.Error(s.t, s.newClientVia(time.Second, "a").writeObject(s.newPut(testKey)))
+				s.removeFaults()
+				for _, name := range []string{"a", "b", "c"} {
+					s.waitForCondition(name+" holds the chosen entry", func() bool {
+						stored, err := s.getReplica(name).GetEntry(s.getConfig().Version, testKey)
+						return err == nil && stored.MD5 == chosen.md5 && stored.IsDamaged == isEntryDamaged
+					})
+				}
+				overwrite := s.putOn("a", "b", "c")
+				s.healCluster()
+				s.requireRead(overwrite)
+			})
+		})
+	}
+}
+
 // R8: see TestSyncDeliversOverwrittenEntry. c accepts the overwrite, whose entry only b receives.
 func TestSyncDeliversEntryOverwrittenByChosenWrite(t *testing.T) {
 	runScenario(t, func(s *scenario) {
