@@ -54,9 +54,15 @@ func (n *Node) getDestination() routing.Destination {
 	return routing.Destination{NodeID: n.options.ID, Incarnation: n.Replicas.GetIncarnation(), Address: n.options.Address, Zone: n.options.Zone}
 }
 
-// listNodes returns the recorded address of every node that has not been removed.
+// listNodes returns the recorded address of every node that has not been removed. It includes the system bucket's sources,
+// because the node's copy of the directory may still be empty.
 func (n *Node) listNodes() map[routing.NodeID]string {
 	addresses := map[routing.NodeID]string{}
+	if config := n.Directory.GetSystemConfig(); config != nil {
+		for _, source := range config.Sources {
+			addresses[source.NodeID] = source.Address
+		}
+	}
 	for _, record := range n.Directory.Nodes.List() {
 		if !record.IsRemoved {
 			addresses[record.NodeID] = record.Address

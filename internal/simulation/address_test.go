@@ -104,6 +104,30 @@ func TestNodesFindEachOtherAtNewAddresses(t *testing.T) {
 	}
 }
 
+func TestNodeWithoutNodeRecordsFindsMovedSystemSources(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		feedBlock := s.blockDirectoryFeed("e")
+		s.getMachine("e").wipeDisk()
+		s.startMachines("e")
+		s.waitForCheck(func() error {
+			if s.getMachine("e").getNode().Directory.GetSystemConfig() == nil {
+				return errors.New("e has no system config")
+			}
+			return nil
+		})
+		time.Sleep(time.Second) // e saves that config.
+		s.getMachine("e").crashProcess()
+		feedBlock.releaseMessages()
+		s.seeds = nil
+		s.restartAt(map[string]string{"f": "g", "g": "h", "h": "f"})
+		time.Sleep(10 * time.Second) // The other nodes find those three, and stop searching.
+		s.restartAt(map[string]string{"e": "e2"})
+		s.waitForCheck(func() error {
+			return s.runCommand("e", func(ctx context.Context, running *node.Node) error { return running.Directory.Refresh(ctx) })
+		})
+	})
+}
+
 func TestAddressesChangeWhileTheSystemBucketIsDown(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		expected, cached := s.putOn("a", "b"), s.newCachedClient()
