@@ -17,6 +17,7 @@ each `chown -R` of a volume would then cost a read of the whole log.
 
 **Cost.** One `stat` for each segment when it is sealed and at each start. The first start of a restored or copied directory reads the whole
 log. So does a start after a reboot that has to rebuild the index, or that is the first of this release. Any other start after a reboot
-reads the segments that it replays, 512 MiB at most.
+reads the segments that it replays, 512 MiB at most. With 769 MiB of log, evicted from the page cache, a restored node was ready after
+1.2 s and a rebooted one, with a warm cache, after 0.4 s, in one run.
 
 **Tests.** `hot_copy_test.go` in `internal/storage`.
