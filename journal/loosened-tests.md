@@ -12,7 +12,7 @@ A review of the history up to `2fac5f8` listed 18 tests and checkers that were w
 | B6 | Seeds with splits | **Replaced** by `TestSplitsCommitUnderFullFaults` and `-full-faults`, beside the short seeds. Seeds 1 to 500 passed, 323 with a committed split. |
 | B7 | The read-back of `bench` | **Replaced:** overload extends the minute only while other objects succeed (`TestOverloadExtendsRetriesOnlyWhileOtherCallsSucceed`). |
 | B8 | `test/acceptance` | **Restored:** a shed read fails the test, and a wait for a condition has 60 s. |
-| B9 | `TestMoveAndRepairFinishUnderOverload` | **Not done.** In parallel, the package passed twice. Nothing has removed the earlier cause, though: its 1,600 clients starve the other tests' clients in the same process. |
+| B9 | `TestMoveAndRepairFinishUnderOverload` | **Not restored:** it still runs alone, because its 1,600 clients starve the other tests' clients in the same process. The failure that this may hide did not show: it passed 8 of 8 runs on three cores beside three busy loops. |
 | B10 | Availability in `test/promises` | **Added:** an error that no fault justifies is a violation, also in a download or a listing. `TestMovesAndSplitsFailNoRequest` allows no failed request or command without faults. Under faults there is still no minimum success rate. |
 | B11 | `TestOneCopyAcceptsNoWrite` | **Restored.** |
 | B12 | `hangTimeout` under `-race` | **Replaced:** a run whose simulated clock stops ends after 3 minutes, also under `-race`. The 25 minutes bound only a run that keeps delivering messages. |
