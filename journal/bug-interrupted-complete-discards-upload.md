@@ -15,6 +15,9 @@ ListMultipartUploads finishes a decided upload instead of hiding it. The mark fo
 
 Acknowledging a lost decision as overwritten was rejected: the winner may be conditional, or an earlier, abandoned write.
 
+An independent model-run test found that the first version of this fix acknowledged a Complete by its first token while the write of its second could still take
+effect. That now needs the current token to be void (`TestCompleteIsNotAcknowledgedWhileItsWriteIsPending`).
+
 **Cost.** A token scans the key's upload records on two sources, and an overwrite of a multipart object reads its record. Such an object has the attribute
 `x-reelstore-upload-id`. A decision that an earlier release has stored has no receipt, and is still discarded if its outcome is unknown.
 

@@ -73,7 +73,7 @@ func (s *Service) classifyWrite(ctx context.Context, upload *Upload, token wire.
 	if code == wire.CodeNoSuchBucket {
 		return outcomePending
 	}
-	isVoid := code == wire.CodeConflict
+	outcome := outcomePending
 	probe, err := s.Dispatcher.ProbeKey(ctx, upload.Bucket, upload.Key)
 	switch {
 	case token.WriterID == 0:
@@ -83,21 +83,22 @@ func (s *Service) classifyWrite(ctx context.Context, upload *Upload, token wire.
 		}
 	case err == nil && token.IsOverwritten(&probe, true):
 		return outcomeOverwritten
-	case err == nil && own.hasToken(token) && own[0].IsOverwritten(&probe, false):
-		// The first token counts, so that a stream of other writes cannot starve the call.
-		return outcomeOverwritten
-	case isVoid:
-		return outcomeVoid
+	case code == wire.CodeConflict:
+		outcome = outcomeVoid
 	case err != nil:
 		return outcomePending
 	case probe.ReadVersion == token.Version && probe.ReadWriterID == token.WriterID:
 		return outcomeStored
 	case probe.ReadVersion == token.Version && probe.ReadWriterID != 0:
-		return outcomeVoid
+		outcome = outcomeVoid
 	case token.Version.IsBelow(probe.ReadVersion) || token.Version.GetEpoch() < probe.Version.GetEpoch():
-		return s.readReceipt(ctx, upload)
+		outcome = s.readReceipt(ctx, upload)
 	}
-	return outcomePending
+	// The first token counts, so that a stream of other writes cannot starve the call, but only once the current one is void.
+	if outcome == outcomeVoid && err == nil && own.hasToken(token) && own[0].IsOverwritten(&probe, false) {
+		return outcomeOverwritten
+	}
+	return outcome
 }
 
 // readReceipt returns the outcome of a decision whose version has been replaced. If the object was stored, the token of the

@@ -72,3 +72,38 @@ func TestInterruptedCompleteSucceedsAfterItsObjectWasReplaced(t *testing.T) {
 		}
 	})
 }
+
+// stallingDispatcher lets one put win against the first token and makes another before the second, whose write times out.
+type stallingDispatcher struct {
+	Dispatcher
+	put        func()
+	tokenCount int
+}
+
+func (d *stallingDispatcher) CreateToken(ctx context.Context, bucket string, entry *object.Entry, options dispatch.WriteOptions) (wire.Token, error) {
+	if d.tokenCount++; d.tokenCount == 1 {
+		defer d.put()
+	} else {
+		d.put()
+	}
+	return d.Dispatcher.CreateToken(ctx, bucket, entry, options)
+}
+
+func (d *stallingDispatcher) WriteWithToken(ctx context.Context, bucket string, token wire.Token, entry *object.Entry, inline []byte) (dispatch.WriteResult, error) {
+	if d.tokenCount > 1 {
+		return dispatch.WriteResult{}, wire.NewError(wire.CodeOutcomeUnknown, "timeout")
+	}
+	return d.Dispatcher.WriteWithToken(ctx, bucket, token, entry, inline)
+}
+
+func TestCompleteIsNotAcknowledgedWhileItsWriteIsPending(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		upload, parts := f.createUpload("key", "a", "b")
+		stalling := &stallingDispatcher{Dispatcher: f.Dispatcher, put: func() { f.putObject("key", "put", blind.Write) }}
+		_, err := (&Service{Dispatcher: stalling, Clock: f.Clock}).Complete(f.Context(), upload.Name, parts, blind)
+		require.Equal(f, wire.CodeOutcomeUnknown, wire.GetCode(err), "%v", err)
+		_, err = f.Complete(f.Context(), upload.Name, parts, blind)
+		require.NoError(f, err)
+		require.Equal(f, "ab", f.readObject("key"))
+	})
+}
