@@ -19,7 +19,7 @@ Designs that lost: refusing a chunk that differs from the stored one does not he
 would have to be kept for good. Two entries could name one blob with two hashes. IDs derived from the content need an extent for each chunk, and 10,000 extents end at 10 GB.
 
 **Cost, for chunks.** A native upload takes one more round trip, starts at most one chunk per round trip, and is hashed once more by the client and by one node. It fails after losing
-its node 10,000 times. S3 uploads are unchanged.
+its node 10,000 times. S3 uploads are unchanged. With the client and six nodes on three cores of a busy machine, three puts of 200 MiB took 1.06 to 1.16 s, against 0.82 to 1.03 s.
 
 **Tests.** `TestTokenAcceptsOneInlineBody`, `TestDecidedUploadKeepsTokenOfDiskFormat2`, `TestChunkIDNamesOneBody`, `TestUploadStartsNewBlobOnlyAfterLosingItsIssuer` and
 `TestOpenBlobTableGrantsNoIDTwiceAndIsBounded`.
