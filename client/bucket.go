@@ -41,15 +41,13 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 func (c *Client) ListBuckets(ctx context.Context) ([]BucketInfo, error) {
 	bound, release := c.bindContext(ctx)
 	defer release()
-	configs, err := c.admin.ListConfigs(bound, "") // ListBuckets would wait for the load reports of silent nodes.
+	names, err := c.admin.ListBucketNames(bound)
 	if err != nil {
 		return nil, wrapError(ctx, "list buckets", "", "", err)
 	}
-	buckets := []BucketInfo{}
-	for _, config := range configs {
-		if config.IsRoot() {
-			buckets = append(buckets, BucketInfo{Name: config.Name, CreatedAt: adminapi.DecodeTime(config.Settings.CreatedAt)})
-		}
+	buckets := make([]BucketInfo, len(names))
+	for index, name := range names {
+		buckets[index] = BucketInfo(name)
 	}
 	return buckets, nil
 }

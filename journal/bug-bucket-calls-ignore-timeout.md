@@ -13,8 +13,12 @@
 |---|---|
 | 1 s for the ping of each silent node | Pings are hedged after 100 ms. |
 | The whole timeout, at a node that answers its ping and then falls silent | The client keeps pinging it, and turns to another node after a third of the timeout. |
-| The leader's poll of all nodes, in `ListBuckets` | It reads only the directory. |
+| The leader's poll of all nodes, in `ListBuckets` | It reads only the names in the directory. |
 | 3 s in a refresh of the directory, at a source that answers the probe and then falls silent | After 300 ms the refresh also pulls from the next source. |
+
+**A regression.** An independent model-run test found that `ListBuckets` first fetched whole configs, 2,000 to a page. With CORS rules that exceeded
+a frame, and at 2 Mbit/s the timeout. It now fetches names, in pages that start at 250 and grow while they are fast. Every
+administrative page also ends at 2 MiB (`TestPagesOfLargeItemsFitAFrame`, `TestPagesGrowOnlyWhileTheyArriveQuickly`).
 
 **Cost.** A deletion that needs longer than `Timeout`, as that of a bucket with very many partitions can, fails or has an unknown outcome.
 Each request starts with a ping.

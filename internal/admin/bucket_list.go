@@ -47,6 +47,16 @@ func (s *Service) listConfigs(ctx context.Context, principal caller, request *ad
 		func(config *routing.Config) []byte { return wire.Encode(config) }), nil
 }
 
+func (s *Service) listBucketNames(ctx context.Context, principal caller, request *adminapi.PageRequest) (*adminapi.Page[adminapi.BucketName], error) {
+	if err := s.options.Directory.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	roots := slices.DeleteFunc(s.options.Directory.ListPartitions(), func(config *routing.Config) bool { return !config.IsRoot() || !principal.canList(config) })
+	return selectPage(roots, request, func(root *routing.Config) string { return root.Name }, func(root *routing.Config) adminapi.BucketName {
+		return adminapi.BucketName{Name: root.Name, CreatedAt: adminapi.DecodeTime(root.Settings.CreatedAt)}
+	}), nil
+}
+
 // canList reports whether config is of a user's bucket that the caller may read.
 func (c caller) canList(config *routing.Config) bool {
 	return config.PartitionID != routing.SystemBucketID && c.hasRight(config, directory.RightRead)

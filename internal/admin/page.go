@@ -1,11 +1,16 @@
 package admin
 
 import (
+	"encoding/json"
 	"slices"
 	"strings"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/rpc"
 )
+
+// maxPageBytes ends a page early, so that it fits a frame whatever its items hold.
+const maxPageBytes = rpc.MaxFrameSize / 4
 
 // selectPage returns the items of request, converted. It sorts items by getKey.
 func selectPage[Item, Converted any](items []Item, request *adminapi.PageRequest, getKey func(Item) string, convert func(Item) Converted) *adminapi.Page[Converted] {
@@ -17,11 +22,14 @@ func selectPage[Item, Converted any](items []Item, request *adminapi.PageRequest
 	if limit <= 0 || limit > adminapi.MaxPageSize {
 		limit = adminapi.MaxPageSize
 	}
-	if len(items) > limit {
-		items, page.NextStartAfter = items[:limit], getKey(items[limit-1])
-	}
-	for _, item := range items {
-		page.Items = append(page.Items, convert(item))
+	for index, byteCount := 0, 0; index < len(items); index++ {
+		if index == limit || byteCount > maxPageBytes {
+			page.NextStartAfter = getKey(items[index-1])
+			break
+		}
+		converted := convert(items[index])
+		encoded, _ := json.Marshal(converted) // The encoding of the reply reports an error.
+		page.Items, byteCount = append(page.Items, converted), byteCount+len(encoded)
 	}
 	return page
 }

@@ -60,6 +60,7 @@ func (s *Service) listOperations() map[string]operation {
 		adminapi.OperationConfirmDisk:       newOperation(forClusterAdmins, onAnyNode, s.confirmDisk),
 		adminapi.OperationCreateBucket:      newOperation(forAnyKey, onAnyNode, s.serveCreateBucket),
 		adminapi.OperationListBuckets:       newOperation(forAnyKey, onLeader, s.listBuckets),
+		adminapi.OperationListNames:         newOperation(forAnyKey, onAnyNode, s.listBucketNames),
 		adminapi.OperationListConfigs:       newOperation(forAnyKey, onAnyNode, s.listConfigs),
 		adminapi.OperationShowBucket:        newOperation(forAnyKey, onAnyNode, s.showBucket),
 		adminapi.OperationDeleteBucket:      newOperation(forAnyKey, onAnyNode, s.serveDeleteBucket),

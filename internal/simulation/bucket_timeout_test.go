@@ -42,8 +42,8 @@ func TestBucketCallsSucceedWithinTimeoutWhenOneNodeFallsSilent(t *testing.T) {
 							return err
 						},
 						func(ctx context.Context, admin *adminapi.Client) error {
-							configs, err := admin.ListConfigs(ctx, name)
-							assert.True(s.t, err != nil || len(configs) == 1)
+							names, err := admin.ListBucketNames(ctx)
+							assert.True(s.t, err != nil || len(names) == 2 && names[0].Name == name)
 							return err
 						},
 						func(ctx context.Context, admin *adminapi.Client) error { return admin.DeleteBucket(ctx, name) },

@@ -160,6 +160,17 @@ func (c *Client) ListBuckets(ctx context.Context) ([]BucketSummary, error) {
 	return listAllPages[BucketSummary](ctx, c, OperationListBuckets, "")
 }
 
+// BucketName is a bucket without its state.
+type BucketName struct {
+	Name      string    `json:"name"`
+	CreatedAt time.Time `json:"created_at"`
+}
+
+// ListBucketNames is ListBuckets without the load reports, for which a silent node would delay it.
+func (c *Client) ListBucketNames(ctx context.Context) ([]BucketName, error) {
+	return listAllPages[BucketName](ctx, c, OperationListNames, "")
+}
+
 // ListConfigs returns the recorded configs of all partitions of those buckets of ListBuckets whose names start with
 // prefix, ordered by name and key. Any node answers from its copy of the directory, which it refreshes first,
 // so many clients may call it at the same time.

@@ -40,6 +40,7 @@ const (
 	OperationConfirmDisk       = "node.confirm-disk"
 	OperationCreateBucket      = "bucket.create"
 	OperationListBuckets       = "bucket.list"
+	OperationListNames         = "bucket.list-names"
 	OperationListConfigs       = "bucket.list-configs"
 	OperationShowBucket        = "bucket.show"
 	OperationDeleteBucket      = "bucket.delete"
