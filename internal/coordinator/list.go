@@ -17,7 +17,9 @@ const (
 	scanHedgeDelayPerRow = 2 * time.Microsecond
 	bulkScanRowCount     = 2000
 	minScanRowCount      = 16
+	maxExtraRowCount     = 1024
 	resolveConcurrency   = 64
+	scanGrowthFactor     = 4
 	maxListBytes         = rpc.MaxFrameSize / 2
 )
 
@@ -35,8 +37,9 @@ func (c *Coordinator) ListAtVersion(ctx context.Context, config *routing.Config,
 	from := request.ComputeRoutingKey(config.Interval)
 	config = config.SelectQuorums(from)
 	listing := newListing(request)
+	extraRowCount := 0 // A voter that has missed deletes fills its pages with their keys.
 	for !listing.isExhausted && len(listing.items) <= request.Limit && listing.byteCount <= maxListBytes {
-		limit := max(request.Limit+1-len(listing.items), minScanRowCount)
+		limit := max(request.Limit+1-len(listing.items), minScanRowCount, extraRowCount)
 		replies, err := c.scanQuorum(ctx, config, wire.ScanRequest{Fence: wire.NewFence(config), Prefix: request.Prefix,
 			Delimiter: request.Delimiter, StartAfter: listing.position, Limit: limit, From: from})
 		if err != nil {
@@ -47,15 +50,26 @@ func (c *Coordinator) ListAtVersion(ctx context.Context, config *routing.Config,
 			return nil, err
 		}
 		listing.addCandidates(candidates, isTruncated)
+		extraRowCount = min(scanGrowthFactor*countMissedDeletes(candidates), maxExtraRowCount)
 	}
 	reply := listing.createReply()
 	reply.End = config.GetIntervalFrom(from).End
 	return reply, nil
 }
 
+// countMissedDeletes returns how many of the resolved candidates are deleted although a voter lists them as live.
+func countMissedDeletes(candidates []candidate) (count int) {
+	for index := range candidates {
+		if candidates[index].hasLiveRow && !candidates[index].isLive {
+			count++
+		}
+	}
+	return count
+}
+
 // scanQuorum returns the pages of a quorum with their unsynced tombstones. If a voter fails between its two replies, it
 // starts again, so that another can replace it. It also tries once to replace a voter that lacks many tombstones, because
-// each of those costs a read.
+// each of those must be written back.
 func (c *Coordinator) scanQuorum(ctx context.Context, config *routing.Config, scan wire.ScanRequest) (*peer.Replies[wire.ScanReply], error) {
 	var currentVoters routing.Set
 	for attempt := 1; ; attempt++ {
@@ -89,8 +103,11 @@ func (c *Coordinator) scanQuorum(ctx context.Context, config *routing.Config, sc
 	}
 }
 
-// resolveCandidates reads each key on which the quorum disagrees.
+// resolveCandidates reads each key on which the quorum disagrees, unless resolveTombstones resolves it.
 func (c *Coordinator) resolveCandidates(ctx context.Context, config *routing.Config, candidates []candidate) error {
+	if err := c.resolveTombstones(ctx, config, candidates); err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(resolveConcurrency)
 	for index := range candidates {

@@ -12,6 +12,8 @@ type candidate struct {
 	wire.ListItem
 	isResolved, isLive bool
 	hasLiveRow         bool // Some voter lists the key as live.
+	isTombstone        bool // The highest listed version is a tombstone.
+	holderIndex        int  // Of a voter that lists the highest version.
 }
 
 // mergePages merges the voters' pages, only up to the smallest last key of the truncated ones. A candidate is resolved
@@ -29,6 +31,7 @@ func mergePages(config *routing.Config, voters routing.Set, pages []*wire.ScanRe
 	for {
 		var next *wire.Row
 		var holders routing.Set
+		var holderIndex int
 		for _, index := range indexes {
 			if len(remaining[index]) == 0 {
 				if pages[index].IsTruncated {
@@ -38,7 +41,7 @@ func mergePages(config *routing.Config, voters routing.Set, pages []*wire.ScanRe
 			}
 			row := &remaining[index][0]
 			if next == nil || row.Key < next.Key || row.Key == next.Key && next.Version.IsBelow(row.Version) {
-				next, holders = row, 0
+				next, holders, holderIndex = row, 0, index
 			}
 			if row.Key == next.Key && row.Version == next.Version {
 				holders |= routing.NewSet(index)
@@ -57,7 +60,8 @@ func mergePages(config *routing.Config, voters routing.Set, pages []*wire.ScanRe
 		if holders != knownQuorum && config.HasQuorum(holders) {
 			knownQuorum = holders
 		}
-		candidates = append(candidates, candidate{next.ListItem, holders == knownQuorum, holders == knownQuorum && !next.IsTombstone, hasLiveRow})
+		candidates = append(candidates, candidate{next.ListItem, holders == knownQuorum, holders == knownQuorum && !next.IsTombstone, hasLiveRow,
+			next.IsTombstone, holderIndex})
 	}
 }
 

@@ -38,12 +38,20 @@ func (c *Coordinator) checkConditionalSpace(ctx context.Context, config *routing
 }
 
 // writeBack sends item, which is decided, to the members outside holders until a quorum holds it or a higher version.
-// A nearly full source stores it in its reserve only if the quorum needs that source.
 func (c *Coordinator) writeBack(ctx context.Context, config *routing.Config, item replica.Item, holders routing.Set) error {
+	return c.replicateToQuorum(ctx, config, holders, func(holders routing.Set, mayUseReserve bool) peer.Request {
+		return createReplication(config, item, holders, mayUseReserve, getTimeout(ctx))
+	})
+}
+
+// replicateToQuorum sends the result of createRequest until its voters and holders form a quorum. A nearly full source
+// uses its reserve only if the quorum needs that source.
+func (c *Coordinator) replicateToQuorum(ctx context.Context, config *routing.Config, holders routing.Set,
+	createRequest func(holders routing.Set, mayUseReserve bool) peer.Request) error {
 	firstContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	isRefused := false
-	replies, err := peer.Gather(firstContext, c.Caller, createReplication(config, item, holders, false, getTimeout(ctx)), func(replies *peer.Replies[wire.Vote]) bool {
+	replies, err := peer.Gather(firstContext, c.Caller, createRequest(holders, false), func(replies *peer.Replies[wire.Vote]) bool {
 		for index := range replies.Failed.All() {
 			if !isRefused && wire.GetCode(replies.Errors[index]) == wire.CodeDiskFull {
 				isRefused = true
@@ -56,7 +64,7 @@ func (c *Coordinator) writeBack(ctx context.Context, config *routing.Config, ite
 		return err
 	}
 	holders |= replies.Voters
-	_, err = peer.Gather(ctx, c.Caller, createReplication(config, item, holders, true, getTimeout(ctx)),
+	_, err = peer.Gather(ctx, c.Caller, createRequest(holders, true),
 		func(replies *peer.Replies[wire.Vote]) bool { return config.HasQuorum(replies.Voters | holders) })
 	return err
 }

@@ -37,8 +37,9 @@ type writeLease struct {
 	writeCount, byteCount int // Since renewedAt.
 }
 
-// Register adds the handler of wire.MethodLimitWrites.
+// Register adds the handlers of wire.MethodReplicateTombstones and wire.MethodLimitWrites.
 func (c *Coordinator) Register(mux *wire.Mux) {
+	replica.RegisterFenced(c.Replicas, mux, wire.MethodReplicateTombstones, replica.ServeTombstones)
 	replica.RegisterFenced(c.Replicas, mux, wire.MethodLimitWrites,
 		func(_ context.Context, _ replica.FencedCall, request *wire.LimitWritesRequest) (replica.FencedReply, []byte, error) {
 			return c.writeLimits.renewLease(request), nil, nil

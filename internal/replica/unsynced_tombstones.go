@@ -13,7 +13,7 @@ import (
 
 const (
 	tombstonePageRows = 256
-	// maxUnsyncedTombstones truncates a reply. The coordinator may have to read each of its keys.
+	// maxUnsyncedTombstones truncates a reply. The coordinator may have to write all of them back.
 	maxUnsyncedTombstones = 1024
 )
 

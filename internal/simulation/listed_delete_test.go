@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -8,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/knownbug"
+	"github.com/reelhouse/reelstore/internal/node"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -63,8 +64,8 @@ func TestListingPassesManyUnsyncedTombstones(t *testing.T) {
 					require.NoError(s.t, s.getReplica(name).Apply(s.getConfig().Version, items...))
 				}
 				defer s.isolateMachines(isolated).releaseMessages()
-				if isolated != "b" { // Reading each key would fail.
-					defer s.network.rejectMessages(matchRequests(wire.MethodReplicate), matchReceiver("c")).releaseMessages()
+				if isolated != "b" { // A write-back would fail.
+					defer s.network.rejectMessages(matchRequests(wire.MethodReplicate, wire.MethodReplicateTombstones), matchReceiver("c")).releaseMessages()
 				}
 				listed, err := s.newClientVia(time.Minute, "c").listObjects(mainBucket, dispatch.ListOptions{})
 				require.NoError(s.t, err)
@@ -85,9 +86,60 @@ func TestListingBehindManyUnsyncedTombstonesEndsInTime(t *testing.T) {
 		s.getMachine("c").diskFaults.extraLatency.Store(int64(100 * time.Millisecond))
 		defer s.getMachine("c").diskFaults.extraLatency.Store(0)
 		_, err := s.newClientVia(3*time.Second, "a").listObjects(mainBucket, dispatch.ListOptions{})
-		if err != nil {
-			require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err), "%v", err)
-		}
-		knownbug.ExpectFailure(s.t, "A listing can time out behind many tombstones", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(s.t, err)
+	})
+}
+
+// c lists 3,200 deleted keys as live, so a scan with the listing's own limit would pass only a few of them.
+func TestShortListingBehindManyMissedDeletesEndsInTime(t *testing.T) {
+	for name, test := range map[string]struct{ keyFormat, delimiter string }{
+		"keys":              {"!%04d", ""},
+		"one common prefix": {"!/%04d", "/"},
+		"common prefixes":   {"!%04d/key", "/"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.putOn("a", "b", "c")
+				defer s.blockSyncs("c", "a", "b").releaseMessages()
+				objects, tombstones := make([]replica.Item, 3200), make([]replica.Item, 3200)
+				for index := range objects {
+					key := fmt.Sprintf(test.keyFormat, index)
+					objects[index].Entry = &object.Entry{Key: key, Version: object.Version{Timestamp: 1}}
+					tombstones[index].Entry = &object.Entry{Key: key, Version: object.Version{Timestamp: 2}, IsTombstone: true}
+				}
+				for _, name := range []string{"a", "b"} {
+					require.NoError(s.t, s.getReplica(name).Apply(s.getConfig().Version, tombstones...))
+				}
+				require.NoError(s.t, s.getReplica("c").Apply(s.getConfig().Version, objects...))
+				defer s.isolateMachines("b").releaseMessages()
+				s.getMachine("c").diskFaults.extraLatency.Store(int64(100 * time.Millisecond))
+				defer s.getMachine("c").diskFaults.extraLatency.Store(0)
+				require.NoError(s.t, s.runCommand("a", func(ctx context.Context, running *node.Node) error {
+					ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+					defer cancel()
+					reply, err := running.Reconfigurer.Coordinator.List(ctx, s.getConfig(), &wire.ListRequest{Limit: 1, Delimiter: test.delimiter})
+					if err == nil && (len(reply.Items) != 1 || reply.Items[0].Key != testKey) {
+						return fmt.Errorf("listed %v, expected only %q", reply.Items, testKey)
+					}
+					return err
+				}))
+			})
+		})
+	}
+}
+
+// A node of an earlier build refuses wire.MethodReplicateTombstones.
+func TestListingWritesTombstoneBackAfterFailedBatch(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putOn("a", "b", "c")
+		s.writeOn(write{bucket: mainBucket, key: testKey}, "a")
+		defer s.network.rejectMessages(matchRequests(wire.MethodReplicateTombstones)).releaseMessages()
+		defer s.isolateMachines("b").releaseMessages()
+		listed, err := s.newClientVia(3*time.Second, "a").listObjects(mainBucket, dispatch.ListOptions{})
+		require.NoError(s.t, err)
+		require.Empty(s.t, listed)
+		stored, err := s.getReplica("c").GetEntry(s.getConfig().Version, testKey)
+		require.NoError(s.t, err)
+		require.True(s.t, stored.IsTombstone)
 	})
 }

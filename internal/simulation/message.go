@@ -119,9 +119,11 @@ var methodTypes = map[rpc.Method]methodType{
 	wire.MethodVerify:           describeMethod[wire.ScanRequest, wire.ScanReply]("Verify"),
 	wire.MethodRestoreDirectory: describeMethod[routing.Config, struct{}]("RestoreDirectory"),
 	wire.MethodFenceChild:       describeMethod[wire.FenceChildRequest, wire.ExchangeConfigReply]("FenceChild"),
-	wire.MethodRelay:            describeMethod[struct{}, struct{}]("Relay"),
-	wire.MethodReportLoad:       describeMethod[struct{}, struct{}]("ReportLoad"),
-	wire.MethodAdmin:            describeMethod[struct{}, struct{}]("Admin"),
+
+	wire.MethodReplicateTombstones: describeMethod[wire.ReplicateTombstonesRequest, wire.Vote]("ReplicateTombstones"),
+	wire.MethodRelay:               describeMethod[struct{}, struct{}]("Relay"),
+	wire.MethodReportLoad:          describeMethod[struct{}, struct{}]("ReportLoad"),
+	wire.MethodAdmin:               describeMethod[struct{}, struct{}]("Admin"),
 }
 
 func getMethodType(method rpc.Method) methodType {

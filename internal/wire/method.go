@@ -44,6 +44,7 @@ const (
 	MethodFetchRevocation  // Its header is a GetRequest whose key is the ID of an access key.
 	MethodRestoreDirectory // Its header is the config of the system bucket.
 	MethodFenceChild
+	MethodReplicateTombstones
 )
 
 // Methods for peers that run in the background.
