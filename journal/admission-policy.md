@@ -234,6 +234,6 @@ the pause had lasted. An advertised receive window cannot shrink, and these requ
 
 **Peers and operators** mark their SYN with a DSCP. A second port would have changed every address and firewall rule, and a list of source addresses does not know the operators.
 
-**Open: the connection limit.** The first pinned run had 13,300 phones per node against a limit of 16,000, and a warm-up too short for all to connect. Slow handshakes made
+**The connection limit.** The first pinned run had 13,300 phones per node against a limit of 16,000, and a warm-up too short for all to connect. Slow handshakes made
 phones dial further nodes, which then evicted idle connections. In a traced repeat, the nodes stayed saturated at the base rate with 5,000 or more accepts a second
-in all and nearly empty queues, so admission saw no overload. The workload now has eight nodes and a longer warm-up; the cause is not fixed.
+in all and nearly empty queues, so admission saw no overload. The workload now has eight nodes and a longer warm-up. The cause was [fixed later](bug-connection-limit-churn.md), and measured with fewer phones.

@@ -10,8 +10,8 @@ the same way after two sources had rebooted, if the first token came from a cloc
 write is its base's successor, and so sorted below.
 
 **Fix.** Every S3 write is a blind R7 write, and the reservations are gone. A write that loses its instance takes a new token, and is
-acknowledged as overwritten once the key holds a blind write above its first token, so racing PUTs do not starve. After an interrupted Complete
-has lost its instance, the upload is discarded: a retry would otherwise overwrite the winner.
+acknowledged as overwritten once the key holds a blind write above its first token, so racing PUTs do not starve. An interrupted Complete
+that had lost its instance at first discarded its upload, which [a later fix](bug-interrupted-complete-discards-upload.md) ended.
 
 A randomized model of one key rejected the cheaper designs. Rewriting the base above the reservation, or raising the conditional write,
 erases a PUT that is acknowledged in between. A promise per key makes the sources refuse the late write, but the feed imports it.

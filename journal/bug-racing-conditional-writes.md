@@ -11,7 +11,9 @@ also had to assume that another call had used the token in its record, and disca
 the deciding one waits a second for it, and then marks the record before it uses the token. The deciding call can thus prove that its token had no effect, and reopens the upload.
 
 **Cost.** Up to 8 MiB of memory per node, and a second and one more conditional write to finish another call's Complete. The outcome stays unknown
-if two acceptors restart or the config changes in between.
+if two acceptors restart in between.
+
+**Later changes.** [Receipts](bug-interrupted-complete-discards-upload.md) replaced that second and the mark. A source now [remembers the winner](bug-put-returns-wrong-version.md) across configs.
 
 **Tests.** `TestSupersededConditionalWriteHasKnownOutcome`, `TestConditionalCompleteThatLosesRaceKeepsParts`,
 `TestConcurrentCallDoesNotDiscardUploadThatLosesRace`. `TestRacingWritesSucceedWithoutFault` showed that the

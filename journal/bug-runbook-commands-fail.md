@@ -8,12 +8,4 @@
 | `force-recover _system` asked for more nodes, and could not use them. | Destinations came from the node records, which need the system bucket. | An unregistered node announces itself to that bucket's sources once a second. | `TestForceRecoverRebuildsTheSystemBucketOnUnregisteredNodes` |
 | `node drain` did not replace a destination of a rebuild. | Only a dead or stalled one was replaced. | A draining one is too. | `TestDrainReplacesDestinationOfForcedRecovery` |
 
-## What remains
-
-`force-recover` of another bucket fails while the system bucket is down, although the runbook said that it works
-(`TestForcedRecoveryWorksWithoutSystemBucket`, an expected failure). The error and the runbook now say what to do.
-
-The command must know whether the survivor has missed a split. Asking every known node instead of the directory is not as safe.
-Let the survivor's side be cut off from a majority of the system bucket. On the other side three nodes join, the bucket splits to
-them, and the two other parent sources die. Nothing on the survivor's side differs from a run without that split, so a config
-forced there would override a healthy child and its acknowledged writes. Only a quorum of the directory tells the two runs apart.
+**Open.** `force-recover` of another bucket [needs the system bucket](bug-forced-recovery-needs-system-bucket.md).

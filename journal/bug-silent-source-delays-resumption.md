@@ -8,7 +8,9 @@
 
 **Fix.** The directory is asked after 25 ms, while the probe continues. Either answer ends the check, as before.
 
-**Cost.** A directory read for each copy whose peers take longer than 25 ms. The same test still measured 3.6 to 4.2 s, in one run: the
+**Cost.** A directory read for each copy whose peers take longer than 25 ms.
+
+**Open.** The same test still measured 3.6 to 4.2 s, in one run: the
 system bucket has the same sources there, and its own check waits for a survey of the silent node.
 
 **Test.** `TestSilentSourceDoesNotDelayResumption` in `internal/simulation`.

@@ -8,5 +8,6 @@
 | With two of its three copies intact and all sources up, the status advised `force-recover _system`. | It offered `confirm-disk` only while a source was down. | It offers that whenever a majority is intact. | `TestSystemBucketWithOneLostDiskNeedsNoForcedRecovery` |
 
 **Cost.** A degraded partition neither splits by itself nor takes part in a rebalance, until the damaged key is written again or deleted.
-An independent model-run test of the fix saw that state last for 328 s after a chunked object was deleted, until its chunk expired; that is open.
+An independent model-run test of the fix saw that state last for 328 s after a chunked object was deleted, until its chunk expired.
+A chunk that no entry refers to [no longer counts](bug-damaged-object-stalls-sync.md).
 Damage that no read and no scrub has met yet remains unknown.

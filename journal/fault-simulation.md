@@ -69,8 +69,8 @@ the scripted tests below are the real regression tests.
    - The first fix also rolled back conditional writes. But such a value has been chosen, and nodes may have copied it into
      their directories, so a second value could get its version. It is rebuilt from the acceptors instead.
      `TestDamagedConditionalWriteIsRebuiltFromAcceptors`.
-   - Still open: an entry on one copy only, whose damaged chunk has expired everywhere else, is not rolled back. No seed has
-     reached this; anti-entropy would have to fail for as long as the chunk lives (24 hours).
+   - An entry on one copy only, whose damaged chunk had expired everywhere else, was not rolled back. No seed reached this, and it was
+     [fixed later](bug-damaged-object-stalls-sync.md).
 3. **A leaving source coordinated a write** (seed 12563). The node was behind the client. Its catch-up joined one that was
    running for an older version, and it then served under the config that it had. The write reached a proper quorum, but
    promise 3 forbids the acceptance. Catch-ups are now keyed by version, and a node that is still behind refuses unless a

@@ -70,7 +70,7 @@ core. In the worst case it then uses two cores for half a core of work. A spinni
 
 **These gains shrink with the data.** 3,000 objects fit the body cache. With the benchmark's 50,000, measured only at the end,
 GET reached 95,000/s on one machine and 117,000 on another, and the mix 71,000 and 62,000. Per core, GET is where it was before
-this round, because spinning spends what the loop saved. Reads from the page cache on the first thread are the likely cause;
+these changes, because spinning spends what the loop saved. Reads from the page cache on the first thread are the likely cause;
 that was not profiled, and the code had other changes meanwhile.
 
 ### What failed

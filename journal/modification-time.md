@@ -18,10 +18,5 @@ A limit on the steps by the clock, such as 15 minutes ahead, would not end: a ho
 steps. So the steps are counted, in the digits below the second. The mark is there too, because a new field of the entry
 would have to be in the token and its MAC. One in 1,000 entries of earlier versions has the mark by chance.
 
-[bug-date-validates-changed-content.md](bug-date-validates-changed-content.md) later extended the mark to every condition on a date.
-
-## What remains
-
-An unconditional write whose token precedes a conditional write, and whose entry follows it, has the earlier time. R7 puts
-the conditional write directly above its base, so it cannot be dated below tokens that it does not know. Overlapping writes
-can also share a date unmarked, because neither has seen the other.
+That left overlapping writes, which could share an unmarked date or lower it. [Their fix](bug-date-validates-changed-content.md) orders every write
+by R7, and extends the mark to every condition on a date.

@@ -26,7 +26,6 @@ that could disagree with the config.
   disk and the split policy until they are gone, and all three child sources have verified them.
 - **A gateway decides public reads from the latest state that any partition has shown it,** not from one config per page of a listing.
   An acknowledged change is on every partition, and a later state is never less current.
-- **Reserved timestamps survive a split,** because their table is indexed by the key alone.
 - **The parent releases the child's chunks with their rows.** At first they expired after five minutes like any unpinned chunk, and
   so the parent's next split copied them again. A split still copies the chunks of recently overwritten objects, whatever their keys,
   because a download of such an object may have five minutes left.

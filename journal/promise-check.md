@@ -99,15 +99,13 @@ On six cores of a shared 32-core AMD EPYC machine; the last run on four. No run 
 The hot-key run on `d4dd6a8` made 1,564,712 reads, 916,161 of them answered by cache nodes, beside 805 increments, moves and
 24 pauses. Repeat the check after any change to the data path.
 
-## Known and not fixed
+## Found by this check, and fixed later
 
-- A client with a write right can store different bytes under one chunk ID on different sources, or craft two bodies with one
-  token. That can make the copies of its own bucket differ, and stall its moves. The Go client never does so.
-- An entry's chunks are looked up under the append lock, up to 5 million for a 5 TiB object, which delays the node's other
-  writes. Not measured.
-- A delayed attempt of `bucket move` or `abort-move` can still start or abort a later move. No data is at risk.
-- A put whose bucket is deleted and re-created between its token and its store is refused as invalid, not as "no such bucket".
-- An S3 gateway follows an ACL change from public to private only when its directory does, as s3.md states.
+- A client with a write right could store [two bodies under one chunk ID or token](bug-two-contents-under-one-version.md).
+- An entry's chunks were [looked up under the append lock](bug-large-commit.md).
+- A delayed attempt of `bucket move` or `abort-move` could [start or abort a later move](commands-and-rights.md#abandoned-commands).
+- A put whose bucket was re-created after its token was [refused as invalid](bug-put-into-recreated-bucket.md).
+- An S3 gateway followed an [ACL change from public to private](../docs/guarantees.md#commands-and-rights) only when its directory did.
 
 ## Repeat on `97a98d3`, after the last fixes
 
@@ -148,7 +146,7 @@ ran them. **No run had a violation.** `test/promises` and `bench` had none on `7
 |---|---|---|
 | `TestPromisesHoldThroughCacheNodesAndRelays` | All of the above, when reads are batched and writes forwarded | Eight nodes under the ten faults. The test announces the roles itself, to half of the nodes at a time, so they neither depend on the machine's speed nor agree. "Phones" open a new client for each call, which sends the bucket's name with the handshake. |
 | `TestPromisesHoldUnderOverload` | A write that is refused as overloaded is never stored | 2,000 callers that ignore throttles list one bucket and upload new keys, during kills, pauses and moves. Every key is read back. |
-| `TestDisksOfPreviousVersionOpenAfterCrash` | An upgrade loses nothing and needs no recovery | `43d52c3` writes small, large and multipart objects and deletes. All nodes are killed with a move pending, and must keep their incarnations. |
+| The predecessor of `TestClusterOfEarlierReleaseOpens` | An upgrade loses nothing and needs no recovery | `43d52c3` writes small, large and multipart objects and deletes. All nodes are killed with a move pending, and must keep their incarnations. |
 | `TestPromisesHoldDuringRollingUpgradeAndRollback` | Two versions can share a cluster | One node at a time, in both directions, under the mixed load and moves. |
 
 Each run had four or five cores of the shared machine. Operations are gets, puts and deletes, failed ones included.

@@ -129,9 +129,10 @@ differ too, so neither gain is measured apart.
 A step of 18 s at the scaled peak served 99.97%, so I ran the job at that rate, with no room to spare. The hottest bucket lost about an eighth of its requests from the
 moment its server went silent, and did not recover while its move lasted. S3 clients had 58% of all failures: their attempts time out after 500 ms, below the p99.
 
-**Open: whether a hot bucket's move ends under such load.** The hottest bucket's move committed 3.6 s after the load ended, and 3.1 s after it in the second round
+**A hot bucket's move ended only after the load.** The hottest bucket's move committed 3.6 s after the load ended, and 3.1 s after it in the second round
 at two thirds of the rate. In the first it was still pending when the load ended. A pending source must reach the end of a feed that grew by about 600 objects a second, and
 215,000 objects in 181 s is only twice that. On 100 machines, with a quarter of those writes, the move took 5.1 s under load.
+Moves now [gain on any rate of writes](move-under-load.md); this run was not repeated with that.
 
 **Power loss** took 34 s to full service at 20,000 operations a second, against 23 s at 13,250 before. It was not profiled.
 

@@ -65,7 +65,7 @@ goroutine schedule, so the number varies between runs. Seeds fail on safety unle
 | R12 | Any majority is a recovery quorum for Paxos | `TestRestoredAcceptorCannotChooseAgain` | 2 | none |
 | R12 | The directory is not read | `TestRecoveryQuorumConsultsDirectory` | 1 | none |
 | R12 | The system bucket does not ask other nodes | `TestSystemRecoveryQuorumConsultsOtherNodes` | 1 | none |
-| R12 | The system bucket accepts a lost participant | `TestSystemBucketWithLostDiskWaitsForConfirmation` | 1 | none |
+| R12 | The system bucket accepts a lost participant | The predecessor of `TestSystemBucketWithLostDiskWaitsForEveryNode` | 1 | none |
 | R13 | A sealed bucket serves clients | `TestSealRefusesWriteBeforeDeletion` | 1 | 64 |
 | R13 | The listing after the seal is ignored | `TestWriteBeforeSealReopensBucket` | 1 | 118 |
 | R13 | A creation writes the name unconditionally | `TestRacingCreationsHaveOneWinner` | 1 | none |
@@ -79,7 +79,7 @@ Three removals passed the first version of the suite.
 | removal | why | change |
 |---|---|---|
 | Version queries are not fenced | The first edit left the check that the config lists the node, and no test had a stale coordinator read from a removed source. | Removed the whole fence, and added `TestRemovedSourceDoesNotConfirmRead`. |
-| The system bucket accepts a lost participant | No test. | Added `TestSystemBucketWithLostDiskWaitsForConfirmation`. |
+| The system bucket accepts a lost participant | No test. | Added a test. [The rule has changed since](bug-system-bucket-waits.md), and `TestSystemBucketWithLostDiskWaitsForEveryNode` covers it. |
 | A damaged conditional write is discarded | The test flipped a bit in the accepted value, which precedes the entry in the log. | It now corrupts the last occurrence of the body. |
 
 The first round also showed that the random seeds were weak on moves; [fault-simulation.md](fault-simulation.md) has what
@@ -245,6 +245,5 @@ authorization of a public read. Two scripts were added for them, and two correct
 | The repair of a damaged entry in a discarded child source retried until a restart. | `TestDiscardOfChildSourceEndsItsRepairs` |
 | After an abort, the first child source waited out its evidence timeout, which doubles, before it discarded. | `TestParentAbortsSplitOfUnreachableChildSource` |
 
-One race is left, and was reasoned about but not run. The child's sources can install a commit that is still in flight after
-`force-recover` has asked them, and before they discard. The forced config then overrides that child, and the writes that the
-child has taken meanwhile are lost. It needs a delay of the commit from before the parent's sources died until the command.
+One race was found by reasoning: the child's sources could install a commit that was still in flight after `force-recover` had asked them,
+and the forced config then overrode that child. It was [reproduced and fixed later](bug-forced-recovery-discards-child.md).

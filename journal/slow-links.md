@@ -25,5 +25,5 @@ delay. One run each, on a busy machine. The last column is the size divided by t
 
 ## What remains
 
-- The upload of a body up to 256 KiB is not covered, and needs at least 85 KB/s.
-- Outside Linux the client does not see the kernel's send queue, so it may take an upload for finished too early.
+[Later fixes](bug-transfers-on-slow-links.md) pace at any rate, and cover bodies up to 256 KiB.
+Outside Linux the client does not see the kernel's send queue, so it may take an upload for finished too early.

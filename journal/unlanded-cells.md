@@ -1,6 +1,6 @@
 # Cells and flow control: built after `2fac5f8`, and not landed
 
-That work aimed at speed on one-core machines, and also moved most packages. CI refused it for a lint error before any test ran. It was
+That work aimed at speed on one-core machines, and also moved most packages. It failed the linter before any test ran, and was
 then dropped, because correctness came first. The figures are from its own journal, and were not measured again.
 
 | What it tried | What it measured |
