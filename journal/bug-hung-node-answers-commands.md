@@ -7,6 +7,7 @@ and `node remove` then refused the drained node.
 
 **Cause.** The node knew no placer, because it refused its polls. It still answered pings, so the command line stayed with it, and it ran each command itself.
 
-**Fix.** While it counts as down, it refuses pings and commands with that cause, and the client tries the next node.
+**Fix.** While it counts as down, it refuses pings and commands with that cause, and the client tries the next node. `/readyz` fails too: a second
+such test saw it pass while ListBuckets hung on that node.
 
 **Test.** `TestCommandsAvoidNodeWithHungDisk`.

@@ -33,6 +33,9 @@ func (s *Service) SetDemandSource(measureDemand func() monitor.Demand) {
 	s.local.measureDemand = measureDemand
 }
 
+// CheckDisk returns an error while the node counts as down because its disk hangs.
+func (s *Service) CheckDisk() error { return s.local.checkDisk() }
+
 // checkDisk returns an error while a commit has lasted hungDiskTimeout.
 func (l *localState) checkDisk() error {
 	if duration := l.store.GetCommitDuration(); duration >= hungDiskTimeout {

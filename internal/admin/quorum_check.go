@@ -23,7 +23,11 @@ func (s *Service) checkNoQuorumElsewhere(ctx context.Context, partitions []polle
 		config := partition.config
 		onSources.PartitionIDs = append(onSources.PartitionIDs, config.PartitionID)
 		for index := range (config.GetMembers() &^ partition.view.SelectVoters(config)).All() {
-			onSources.Addresses = append(onSources.Addresses, s.options.Addresses.Resolve(config.Sources[index].NodeID, config.Sources[index].Address))
+			source := &config.Sources[index]
+			address := s.options.Addresses.Resolve(source.NodeID, source.Address)
+			if onSources.Addresses = append(onSources.Addresses, address); partition.view.GetNode(source.NodeID).IsDown() {
+				onSources.CutOffAddresses = append(onSources.CutOffAddresses, address)
+			}
 		}
 	}
 	onSources.Addresses = slices.Compact(slices.Sorted(slices.Values(onSources.Addresses)))

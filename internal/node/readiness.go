@@ -6,10 +6,11 @@ import (
 )
 
 // CheckReadiness returns why the node is not ready. It is ready once it is a member of a cluster under its current
-// incarnation, and its sources vote at its current address, so that a rolling restart may stop the next node. It then stays ready.
+// incarnation, and its sources vote at its current address, so that a rolling restart may stop the next node.
+// It then stays ready, except while its disk hangs.
 func (n *Node) CheckReadiness() error {
 	if n.isReady.Load() {
-		return nil
+		return n.Admin.CheckDisk()
 	}
 	count, blockedCount, err := n.countRecoveries()
 	if err != nil {
@@ -21,14 +22,14 @@ func (n *Node) CheckReadiness() error {
 		return errors.New("the node has reached no other source of the system bucket")
 	}
 	n.isReady.Store(true)
-	return nil
+	return n.Admin.CheckDisk()
 }
 
 // CheckService is CheckReadiness without the sources that wait for another node or for an operator, so that a few
 // waiting buckets do not keep whole nodes out of a load balancer.
 func (n *Node) CheckService() error {
 	if n.isServing.Load() {
-		return nil
+		return n.Admin.CheckDisk()
 	}
 	count, blockedCount, err := n.countRecoveries()
 	if err != nil {
@@ -37,7 +38,7 @@ func (n *Node) CheckService() error {
 		return describeRecoveries(count, blockedCount)
 	}
 	n.isServing.Store(true)
-	return nil
+	return n.Admin.CheckDisk()
 }
 
 // countRecoveries fails until the node knows all of its sources. The end of one feed does not suffice for that: it may

@@ -64,6 +64,13 @@ var ErrBusy = errors.New("server is at its limit of connections or handshakes")
 // errKeyUnconfirmed ends a connection whose server has discarded its requests.
 var errKeyUnconfirmed = fmt.Errorf("%w: server does not know the access key, and cannot reach the directory to look it up", ErrNotSent)
 
+var errRejected = fmt.Errorf("%w: server rejected", ErrUnauthenticated)
+
+// IsKeyRefused reports whether err shows that a server has completed the handshake up to the caller's credentials, and has not accepted them.
+func IsKeyRefused(err error) bool {
+	return errors.Is(err, errRejected) || errors.Is(err, errKeyUnconfirmed)
+}
+
 func getMagic() [len(protocolMagic)]byte { return [len(protocolMagic)]byte([]byte(protocolMagic)) }
 
 // checkCompatibility returns an error unless the greeting lets the handshake continue.

@@ -106,7 +106,7 @@ func readAuthenticationResult(stream io.Reader, credentials Credentials) error {
 	if handshakeStatus(status[0]) == statusKeyUnconfirmed {
 		return errKeyUnconfirmed
 	} else if handshakeStatus(status[0]) != statusAccepted {
-		return fmt.Errorf("%w: server rejected the %s", ErrUnauthenticated, credentials)
+		return fmt.Errorf("%w the %s", errRejected, credentials)
 	}
 	return nil
 }

@@ -54,3 +54,23 @@ func TestForcedRecoveryRefusesQuorumThatIsOnlyCutOff(t *testing.T) {
 		})
 	}
 }
+
+// a and b are cut off from the cluster, but not from the client, whose key is newer than their copies of the directory.
+func TestForcedRecoveryRefusesSourcesThatDoNotKnowTheKey(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		s.isolateMachines("a", "b")
+		key, err := s.newAdminVia("e").CreateKey(s.t.Context(), "", map[string]adminapi.Right{adminapi.AllBuckets: adminapi.RightAdmin})
+		require.NoError(s.t, err)
+		time.Sleep(observationTime)
+		admin, request := adminapi.NewClient(s.newKeyTransport(key.AccessKey), []string{"f"}), adminapi.ForceRecoverRequest{Name: mainBucket, IsConfirmed: true}
+		_, err = admin.ForceRecover(s.t.Context(), request)
+		require.Equal(s.t, wire.CodePreconditionFailed, wire.GetCode(err), "%v", err)
+		require.ErrorContains(s.t, err, "nodes at [a b] are running")
+		require.False(s.t, s.getConfig().WasForced())
+		s.crashMachines("a", "b")
+		reply, err := admin.ForceRecover(s.t.Context(), request)
+		require.NoError(s.t, err)
+		require.True(s.t, reply.IsStarted)
+	})
+}
