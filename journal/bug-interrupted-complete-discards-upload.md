@@ -18,7 +18,8 @@ Acknowledging a lost decision as overwritten was rejected: the winner may be con
 An independent model-run test found that the first version of this fix acknowledged a Complete by its first token while the write of its second could still take
 effect. That now needs the current token to be void (`TestCompleteIsNotAcknowledgedWhileItsWriteIsPending`).
 
-**Cost.** A token scans the key's upload records on two sources, and an overwrite of a multipart object reads its record. Such an object has the attribute
+**Cost.** A token scans the key's upload records on two sources, and an overwrite of a multipart object reads its record. Small native uploads to three nodes
+fell from 802 (643 to 819) to 770 (721 to 787) per server core-second, at the same rate of about 9,700 a second (three runs each). Such an object has the attribute
 `x-reelstore-upload-id`. A decision that an earlier release has stored has no receipt, and is still discarded if its outcome is unknown.
 
 **Tests.** `interrupted_test.go`, `TestInterruptedCompleteNeverOverwritesLaterWrite` and `TestInterruptedCompleteNeverResurrectsObject` in
