@@ -11,6 +11,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/directory"
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/node"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/replica"
@@ -188,5 +189,23 @@ func TestBucketWhoseNameWasTakenIsRenamed(t *testing.T) {
 		}
 		_, err = s.createBucket("h", newName, []string{"d", "e", "h"})
 		require.Equal(s.t, wire.CodeAlreadyExists, wire.GetCode(err), "%v", err)
+	})
+}
+
+func TestSoleSourceOfBucketWhoseNameWasTakenCanBeRecovered(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		lost := s.loseBucketName()
+		s.markDraining("a", "b", "c")
+		time.Sleep(nameChangeDelay)
+		_, err := s.createBucket("h", lostBucket, []string{"d", "e", "h"})
+		require.NoError(s.t, err)
+		s.startMachines("a")
+		time.Sleep(nameChangeDelay)
+		require.EqualValues(s.t, 1, s.getMachine("a").getNode().Replicas.GetReplica(lost.PartitionID).GetSummary().ObjectCount)
+		_, err = s.newAdminVia("h").ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: lost.DeriveRecoveredName()})
+		if err != nil {
+			require.Equal(s.t, wire.CodeNoSuchBucket, wire.GetCode(err), "%v", err)
+		}
+		knownbug.ExpectFailure(s.t, "A bucket whose name was reused needs two of its sources to get a new one", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
