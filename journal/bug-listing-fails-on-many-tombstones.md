@@ -10,7 +10,13 @@ cursor relates the parent's sources to the child's.
 
 **Fix.** A reply ends after 1,024 tombstones, and the listing continues from there. After a truncated reply, the coordinator first tries a quorum without the lagging source.
 
-**Still open.** With no such quorum, each listing reads every one of those keys: three listings timed out before one succeeded. During that split a listing
-pages through all tombstones of its range, which took 0.4 s. Writing them back in batches was not tried.
+**Batches.** With no such quorum, each listing still read every one of those keys. The coordinator now fetches 256 tombstones from their holder, and writes them
+back in one message (`MethodReplicateTombstones`). The keys of a failed batch are read singly, as with a node that lacks this method. A voter that lists
+deleted keys as live filled each scan of a short listing with 16 of them, so the scan's limit now grows with their number, up to 1,024.
 
-**Tests.** `TestListingPassesManyUnsyncedTombstones`. `TestListingBehindManyUnsyncedTombstonesEndsInTime` is an expected failure.
+**Still open.** A listing takes one round, with one fsync, for each 1,024 unsynced tombstones, so a large enough backlog exceeds any timeout. During that split,
+100,000 took 0.4 s. The write-back also needs space: in the original test, the source of 64 MiB refuses some batches until it has compacted, and three
+listings still fail before one succeeds. Not tried: omitting the tombstones that the stopped source is known to have pulled.
+
+**Tests.** `TestListingPassesManyUnsyncedTombstones`, `TestListingBehindManyUnsyncedTombstonesEndsInTime`, `TestShortListingBehindManyMissedDeletesEndsInTime`
+and `TestListingWritesTombstoneBackAfterFailedBatch`. `TestListingBehindBacklogOfTombstonesOnSlowDiskEndsInTime` is an expected failure.

@@ -17,12 +17,19 @@ review and reproduced in the simulation. It now asks for the versions first, and
 round trip (`TestPreemptedOverwriteDoesNotWaitForChunksOfOldObject`, `TestPreemptedPutReplacesLostEntry`).
 
 **Open.** While one source is down and another lacks the chunks, an overwrite waits for their copy in two cases. `TestOverwriteDoesNotWaitForChunksOfUnsettledObject`
-shows both as expected failures, and that the write succeeds after the copy. No fix was written.
+shows both as expected failures, and that the write succeeds after the copy.
 
 - A timestamped base, which an earlier release wrote without a condition, has no instance from which a later write could learn it.
 - An abandoned write whose value one source has accepted may have been chosen, so the next proposer must have it accepted by a quorum.
 
-Two designs were rejected on paper. Skipping the value lets an abandoned overwrite sort above a later write that has missed that value. Storing it without its body
-replaces a readable, acknowledged version by one whose body is on one disk.
+**Failed attempts.** Each was implemented and removed the wait of its case. In the simulation, each let an abandoned write replace a later, acknowledged one.
+
+- The token waited only 100 ms for a timestamped base too. The base's only holder then lost its disk, and a later write took a lower version than the token
+  (`TestAbandonedWriteOnTimestampedBaseDoesNotOverwriteLaterWrite`).
+- A blind write gave up on the adopted value after 100 ms, and took the next instance. A later write won the skipped one, and so sorted below
+  (`TestAbandonedWriteBehindAcceptedValueDoesNotOverwriteLaterWrite`).
+
+**Not tried.** A quorum could store a lower bound for the key's later tokens before the write skips a value. The feed would have to carry it, and conditional
+writes would wait for the skipped body. Storing the value without its body would replace a readable, acknowledged version by one whose body is on one disk.
 
 **Tests.** `TestS3OverwriteDoesNotWaitForChunksOfOldObject`, and `TestAbandonedWriteOnUnconfirmedBaseDoesNotOverwriteLaterWrite` for the model's case.

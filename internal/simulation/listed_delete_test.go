@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/node"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/replica"
@@ -87,6 +88,26 @@ func TestListingBehindManyUnsyncedTombstonesEndsInTime(t *testing.T) {
 		defer s.getMachine("c").diskFaults.extraLatency.Store(0)
 		_, err := s.newClientVia(3*time.Second, "a").listObjects(mainBucket, dispatch.ListOptions{})
 		require.NoError(s.t, err)
+	})
+}
+
+// Each 1,024 tombstones cost one fsync of c.
+func TestListingBehindBacklogOfTombstonesOnSlowDiskEndsInTime(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		defer s.blockSyncs("c", "a", "b").releaseMessages()
+		items := make([]replica.Item, 16_500)
+		for index := range items {
+			items[index].Entry = &object.Entry{Key: fmt.Sprintf("!%05d", index), Version: object.Version{Timestamp: 1}, IsTombstone: true}
+		}
+		require.NoError(s.t, s.getReplica("a").Apply(s.getConfig().Version, items...))
+		defer s.isolateMachines("b").releaseMessages()
+		s.getMachine("c").diskFaults.extraLatency.Store(int64(300 * time.Millisecond))
+		defer s.getMachine("c").diskFaults.extraLatency.Store(0)
+		_, err := s.newClientVia(3*time.Second, "a").listObjects(mainBucket, dispatch.ListOptions{})
+		if err != nil {
+			require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err), "%v", err)
+		}
+		knownbug.ExpectFailure(s.t, "A listing can time out behind many tombstones", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
 
