@@ -13,6 +13,8 @@ cursor relates the parent's sources to the child's.
 **Batches.** With no such quorum, each listing still read every one of those keys. The coordinator now fetches 256 tombstones from their holder, and writes them
 back in one message (`MethodReplicateTombstones`). The keys of a failed batch are read singly, as with a node that lacks this method. A voter that lists
 deleted keys as live filled each scan of a short listing with 16 of them, so the scan's limit now grows with their number, up to 1,024.
+A listing that has found no other quorum does not look for one again. Behind 40,000 tombstones on a busy machine, in one run each, the first listing took 2.0 s,
+where it had timed out, and later ones 0.5 to 0.8 s instead of 0.9 to 2.2 s.
 
 **Still open.** A listing takes one round, with one fsync, for each 1,024 unsynced tombstones, so a large enough backlog exceeds any timeout. During that split,
 100,000 took 0.4 s. The write-back also needs space: in the original test, the source of 64 MiB refuses some batches until it has compacted, and three

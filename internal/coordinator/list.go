@@ -38,10 +38,11 @@ func (c *Coordinator) ListAtVersion(ctx context.Context, config *routing.Config,
 	config = config.SelectQuorums(from)
 	listing := newListing(request)
 	extraRowCount := 0 // A voter that has missed deletes fills its pages with their keys.
+	mayReplaceVoter := true
 	for !listing.isExhausted && len(listing.items) <= request.Limit && listing.byteCount <= maxListBytes {
 		limit := max(request.Limit+1-len(listing.items), minScanRowCount, extraRowCount)
 		replies, err := c.scanQuorum(ctx, config, wire.ScanRequest{Fence: wire.NewFence(config), Prefix: request.Prefix,
-			Delimiter: request.Delimiter, StartAfter: listing.position, Limit: limit, From: from})
+			Delimiter: request.Delimiter, StartAfter: listing.position, Limit: limit, From: from}, &mayReplaceVoter)
 		if err != nil {
 			return nil, err
 		}
@@ -69,8 +70,8 @@ func countMissedDeletes(candidates []candidate) (count int) {
 
 // scanQuorum returns the pages of a quorum with their unsynced tombstones. If a voter fails between its two replies, it
 // starts again, so that another can replace it. It also tries once to replace a voter that lacks many tombstones, because
-// each of those must be written back.
-func (c *Coordinator) scanQuorum(ctx context.Context, config *routing.Config, scan wire.ScanRequest) (*peer.Replies[wire.ScanReply], error) {
+// each of those must be written back. If no other voter answers, it clears *mayReplaceVoter, which spares later scans that attempt.
+func (c *Coordinator) scanQuorum(ctx context.Context, config *routing.Config, scan wire.ScanRequest, mayReplaceVoter *bool) (*peer.Replies[wire.ScanReply], error) {
 	var currentVoters routing.Set
 	for attempt := 1; ; attempt++ {
 		targets := c.Caller.SelectQuorum(config)
@@ -90,7 +91,10 @@ func (c *Coordinator) scanQuorum(ctx context.Context, config *routing.Config, sc
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		outdatedVoters, err := c.addUnsyncedTombstones(attemptContext, config, scan, replies)
 		cancel()
-		if others := config.GetPossibleVoters() &^ outdatedVoters; err == nil && attempt == 1 && outdatedVoters != 0 && config.HasQuorum(others) {
+		if attempt == 2 && currentVoters != 0 && !config.HasQuorum(replies.Voters&currentVoters) {
+			*mayReplaceVoter = false
+		}
+		if others := config.GetPossibleVoters() &^ outdatedVoters; err == nil && attempt == 1 && *mayReplaceVoter && outdatedVoters != 0 && config.HasQuorum(others) {
 			currentVoters = others
 			continue
 		}
