@@ -138,13 +138,14 @@ func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config,
 	message := &wire.InstancePaxosRequest{Fence: wire.NewFence(config), Key: w.own.Entry.Key, Base: w.own.Entry.Version, Ballot: ballot, IsClosed: isClosed}
 	message.Base.CASCount--
 	request := peer.Request{Config: config, Targets: config.GetPossibleVoters(), Method: wire.MethodInstancePaxos, Message: message, Timeout: getTimeout(ctx)}
+	isFirstOffer := value == &w.own && !w.isOffered
 	if value != nil {
 		message.Value, request.Body, request.IsBulk = value.Entry, value.Body, len(value.Body) >= bulkBodySize
 		w.isOffered = w.isOffered || value.Entry.WriterID == w.own.Entry.WriterID
 	}
 	var granted, superseded routing.Set
 	var refusal error
-	replies, err := peer.Gather(ctx, w.coordinator.Caller, request, func(replies *peer.Replies[wire.InstancePaxosReply]) bool {
+	isComplete := func(replies *peer.Replies[wire.InstancePaxosReply]) bool {
 		for index := range replies.Voters.All() {
 			switch reply := replies.Messages[index]; {
 			case reply.WinnerID != 0:
@@ -164,7 +165,17 @@ func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config,
 		}
 		// After a refusal the proposer does not wait for a source that may be silent.
 		return config.HasQuorum(granted) || refusal != nil && config.HasQuorum(replies.Voters)
-	})
+	}
+	replies, needsReserve, err := gatherWithoutReserve(ctx, w.coordinator.Caller, request, false, isComplete)
+	switch {
+	case !needsReserve:
+	case (isFirstOffer || value == nil) && selectFullSources(replies) == request.Targets:
+		w.isOffered = w.isOffered && !isFirstOffer
+		return nil, wire.NewError(wire.CodeDiskFull, "%v", err)
+	default: // A source may have accepted value, so only its completion gives the write a known outcome.
+		message.MayUseReserve = true
+		replies, err = peer.Gather(ctx, w.coordinator.Caller, request, isComplete)
+	}
 	var promises []paxos.Promise[replica.Item]
 	for index := range replies.Voters.All() {
 		reply := replies.Messages[index]

@@ -11,7 +11,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-// reserveUseDelay is how long the sources with space may take to complete a write-back that a full one has refused.
+// reserveUseDelay is how long the sources with space may take to complete an accept or a write-back that a full one has refused.
 const reserveUseDelay = 50 * time.Millisecond
 
 // checkFreeSpace returns an error unless a quorum has space for a write of kind. It asks only if no recent reply proves that.
@@ -40,23 +40,39 @@ func (c *Coordinator) checkConditionalSpace(ctx context.Context, config *routing
 // writeBack sends item, which is decided, to the members outside holders until a quorum holds it or a higher version.
 // A nearly full source stores it in its reserve only if the quorum needs that source.
 func (c *Coordinator) writeBack(ctx context.Context, config *routing.Config, item replica.Item, holders routing.Set) error {
-	firstContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	isRefused := false
-	replies, err := peer.Gather(firstContext, c.Caller, createReplication(config, item, holders, false, getTimeout(ctx)), func(replies *peer.Replies[wire.Vote]) bool {
-		for index := range replies.Failed.All() {
-			if !isRefused && wire.GetCode(replies.Errors[index]) == wire.CodeDiskFull {
-				isRefused = true
-				time.AfterFunc(reserveUseDelay, cancel)
-			}
-		}
-		return config.HasQuorum(replies.Voters | holders)
-	})
-	if !isRefused || wire.GetCode(err) != wire.CodeUnavailable {
+	replies, needsReserve, err := gatherWithoutReserve(ctx, c.Caller, createReplication(config, item, holders, false, getTimeout(ctx)), true,
+		func(replies *peer.Replies[wire.Vote]) bool { return config.HasQuorum(replies.Voters | holders) })
+	if !needsReserve {
 		return err
 	}
 	holders |= replies.Voters
 	_, err = peer.Gather(ctx, c.Caller, createReplication(config, item, holders, true, getTimeout(ctx)),
 		func(replies *peer.Replies[wire.Vote]) bool { return config.HasQuorum(replies.Voters | holders) })
 	return err
+}
+
+// gatherWithoutReserve is peer.Gather for a request that a nearly full source refuses. needsReserve reports that such a
+// refusal has left it incomplete. If isDecided, or once a source has complied, the others have reserveUseDelay to answer.
+func gatherWithoutReserve[Reply any, Pointer peer.ReplyPointer[Reply]](ctx context.Context, caller *peer.Caller, request peer.Request, isDecided bool,
+	isComplete func(*peer.Replies[Reply]) bool) (replies *peer.Replies[Reply], needsReserve bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var timer *time.Timer
+	replies, err = peer.Gather[Reply, Pointer](ctx, caller, request, func(replies *peer.Replies[Reply]) bool {
+		if timer == nil && selectFullSources(replies) != 0 && (isDecided || replies.Responders != 0) {
+			timer = time.AfterFunc(reserveUseDelay, cancel)
+		}
+		return isComplete(replies)
+	})
+	return replies, wire.GetCode(err) == wire.CodeUnavailable && selectFullSources(replies) != 0, err
+}
+
+// selectFullSources returns the sources that have answered CodeDiskFull.
+func selectFullSources[Reply any](replies *peer.Replies[Reply]) (full routing.Set) {
+	for index := range replies.Failed.All() {
+		if wire.GetCode(replies.Errors[index]) == wire.CodeDiskFull {
+			full |= routing.NewSet(index)
+		}
+	}
+	return full
 }

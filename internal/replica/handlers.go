@@ -95,7 +95,7 @@ func (r *Registry) Register(mux *wire.Mux, fetchChunks ChunkFetcher) {
 				return nil, nil, wire.WrapInvalid(err)
 			}
 		}
-		err = fetchChunks(ctx, call.Replica, call.Config, storage.ClassBody, func() (err error) {
+		err = fetchChunks(ctx, call.Replica, call.Config, getAcceptClass(request), func() (err error) {
 			reply, body, err = call.Replica.VoteOnInstance(request, call.Body)
 			return err
 		})

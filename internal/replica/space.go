@@ -22,6 +22,14 @@ func getPushClass(request *wire.ReplicateRequest) storage.WriteClass {
 	return storage.ClassBody
 }
 
+// getAcceptClass returns the least class of the chunks that a source fetches to accept the value of request.
+func getAcceptClass(request *wire.InstancePaxosRequest) storage.WriteClass {
+	if request.MayUseReserve {
+		return storage.ClassQuorum
+	}
+	return storage.ClassBody
+}
+
 // getImportClass returns the least class of the entry of key, or of a chunk if key is empty, that this node pulls from a feed.
 func (r *Registry) getImportClass(config *routing.Config, key string) storage.WriteClass {
 	if config.PartitionID == routing.SystemBucketID || strings.HasPrefix(key, object.HistoryPrefix) {
@@ -83,7 +91,7 @@ func (r *Registry) lacksSpace(query *wire.VersionQuery, held *storage.Stored) bo
 func checkVoteSpace(transaction *storage.Transaction, config *routing.Config, request *wire.InstancePaxosRequest) error {
 	if config.PartitionID == routing.SystemBucketID {
 		transaction.AllowClass(storage.ClassControl)
-	} else if request.Value != nil && (request.Value.IsTombstone || object.IsHiddenKey(request.Key)) {
+	} else if request.Value != nil && (request.MayUseReserve || request.Value.IsTombstone || object.IsHiddenKey(request.Key)) {
 		transaction.AllowClass(storage.ClassQuorum)
 	}
 	return transaction.CheckSpace(storage.ClassQuorum, 0)

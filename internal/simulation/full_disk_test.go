@@ -146,3 +146,38 @@ func TestMultipartUploadCanBeAbortedOnFullDisks(t *testing.T) {
 		require.NoError(t, started.abortUpload(gateway))
 	})
 }
+
+func TestPutHasKnownOutcomeIfDisksFillAfterItsToken(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		fullNames []string
+		isCrashed bool // c is down.
+		expected  wire.Code
+	}{
+		"all are full":             {fullNames: []string{"a", "b", "c"}, expected: wire.CodeDiskFull},
+		"two are full":             {fullNames: []string{"b", "c"}, expected: wire.CodeOK},
+		"one is full, one is down": {fullNames: []string{"b"}, isCrashed: true, expected: wire.CodeOK},
+	} {
+		for _, isChunked := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", chunked=", isChunked), func(t *testing.T) {
+				runScenario(t, func(s *scenario) {
+					if testCase.isCrashed {
+						s.getMachine("c").crashProcess()
+					}
+					w, writer := s.newPut(testKey), s.newClientVia(10*time.Second, "a")
+					w.isChunked = isChunked
+					held := s.network.holdMessages(matchRequests(wire.MethodPut), matchReceiver("a"))
+					wait := startCall(func() error { return writer.writeObject(w) })
+					s.waitForCapture(held)
+					s.fillDisks(testCase.fullNames...)
+					held.releaseMessages()
+					err := wait()
+					require.Equal(t, testCase.expected, wire.GetCode(err), "%v", err)
+					if err != nil {
+						w.content = nil
+					}
+					s.requireRead(w.content)
+				})
+			})
+		}
+	}
+}
