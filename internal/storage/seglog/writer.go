@@ -92,6 +92,8 @@ func (w *Writer) appendFrame(header *Header, bodies [][]byte, metadata []byte, i
 		return errors.Join(fmt.Errorf("fdatasync: %w", err), w.log.TruncateSegment(header.Position))
 	}
 	if header.IsLast {
+		// XFS keeps its speculative blocks beyond the end of a file that has had an fallocate. Only space depends on this call.
+		_ = w.log.TruncateSegment(NewPosition(header.Position.GetSegment(), w.fileSize))
 		return w.Close()
 	}
 	return nil
