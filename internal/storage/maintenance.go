@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
@@ -84,50 +83,4 @@ func (s *Store) reclaimSpace(ctx context.Context, isIdle bool) error {
 		return err
 	}
 	return errors.Join(s.compactIndexDeletions(ctx), s.compactSegments(ctx, isIdle))
-}
-
-// sweepDroppedKeyspaces subtracts the rows of dropped sources from the segment usage, and then deletes them. It changes
-// only the index: a replay of the drop starts it again.
-func (s *Store) sweepDroppedKeyspaces(ctx context.Context) error {
-	return s.scanPrefix([]byte{tableDropped}, func(key, value []byte) (err error) {
-		for cursor := slices.Clone(value); cursor != nil && err == nil; {
-			if err = ctx.Err(); err == nil {
-				cursor, err = s.sweepBatch(parseTableKey(key), cursor)
-			}
-		}
-		return err
-	})
-}
-
-// sweepBatch sweeps the rows of keyspace from cursor on. It returns the next cursor, or nil at the end.
-func (s *Store) sweepBatch(keyspace uint64, cursor []byte) (next []byte, err error) {
-	prefix := buildTableKey(tableKeyspace, keyspace)
-	var changes []usageChange
-	var damageKeys [][]byte
-	var row operation
-	slicer := timeSlicer{yield: s.tuning.yield, getPause: s.getReclamationPause}
-	err = s.scanRange(cursor, computePrefixEnd(prefix), func(key, value []byte) error {
-		if slicer.yieldIfDue(); len(changes) == sweepBatchSize {
-			next = slices.Clone(key)
-			return errStopScan
-		}
-		_, err := row.UnmarshalMsg(value)
-		if changes = append(changes, row.getUsageChange(-1)); row.IsDamaged {
-			damageKeys = append(damageKeys, buildDamageKey(&row))
-		}
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return next, s.Update(func(t *Transaction) error {
-		t.group.usageChanges = append(t.group.usageChanges, changes...)
-		for _, key := range damageKeys {
-			t.setRow(key, nil)
-		}
-		if t.setRow(buildTableKey(tableDropped, keyspace), next); next == nil {
-			t.group.deletedPrefixes = append(t.group.deletedPrefixes, prefix)
-		}
-		return nil
-	})
 }
