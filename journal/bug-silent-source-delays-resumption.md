@@ -12,3 +12,16 @@
 system bucket has the same sources there, and its own check waits for a survey of the silent node.
 
 **Test.** `TestSilentSourceDoesNotDelayResumption` in `internal/simulation`.
+
+## The system bucket's own check (open)
+
+**Measured** again on three processes with 4,000 buckets: the first read succeeded 3.3 s after the restart, and the last after 4.4 s.
+In the simulation, the two system sources resume after 2.06 s.
+
+**Cause.** The survey of R12 counts a node as unreachable only when its request has timed out, after 2 s. It matters only while the system
+bucket's quorum needs a restarted source, and no other source of it votes.
+
+**Not tried.** A shorter timeout. The silent node may be the survivor of a forced recovery, so one that answers between the new timeout and 2 s
+would be missed, and the two abandoned sources would serve.
+
+**Test.** `TestSilentSystemSourceDoesNotDelayResumption` in `internal/simulation`, an expected failure.
