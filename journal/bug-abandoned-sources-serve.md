@@ -35,3 +35,6 @@ other side cannot reach them. A lease would end that promise, and make safety de
 
 The same holds for a majority of the system bucket's sources that restarts and reaches no other node. They cannot tell that
 from a cluster whose other nodes are down, and have no directory to ask. If they reach any node with the forced config, they stop.
+
+**The wait is an outage.** Two sources that restart while the third and the system bucket are down cannot rule out a forced recovery, and do not serve.
+`TestRestartedQuorumServesWithoutThirdSourceAndSystemBucket` is an expected failure.

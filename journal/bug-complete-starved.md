@@ -17,3 +17,5 @@ no priority, and returns 503 with its upload open after four lost races.
 
 **Tests.** `TestSlowBlindWritesSucceedDuringConditionalWrites`, `TestUnconditionalCompleteSucceedsDuringConditionalWrites` and
 `TestStarvedCompleteIsRefusedAndKeepsParts`.
+
+**Still open.** An attempt that outlasts its priority can lose again and again. `TestCompleteThatOutlastsItsPrioritySucceeds` is an expected failure.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -42,6 +43,15 @@ func TestStarvedCompleteIsRefusedAndKeepsParts(t *testing.T) {
 		require.NoError(f, err)
 		require.Equal(f, "ab", f.readObject("key"))
 	})
+}
+
+func TestCompleteThatOutlastsItsPrioritySucceeds(t *testing.T) {
+	var err error
+	runWithCluster(t, func(f *fixture) {
+		upload, parts := f.createUpload("key", "a", "b")
+		err = f.completeDuringUpdates(upload, parts, func(update func()) Dispatcher { return &racingDispatcher{f.Dispatcher, update} })
+	})
+	knownbug.ExpectFailure(t, "Conditional writes can starve a very slow write", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func TestUnconditionalCompleteSucceedsDuringConditionalWrites(t *testing.T) {

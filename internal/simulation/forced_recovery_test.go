@@ -234,6 +234,17 @@ func TestConfirmedDiskEndsSuspension(t *testing.T) {
 	})
 }
 
+func TestRestartedQuorumServesWithoutThirdSourceAndSystemBucket(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putOn("a", "b")
+		s.crashMachines("a", "b", "c", "f", "g")
+		s.startMachines("a", "b")
+		time.Sleep(observationTime)
+		_, err := s.readVia("a", "b")
+		knownbug.ExpectFailure(s.t, "Two restarted sources wait while the third and the system bucket are down", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
 // a and b keep running behind a partition, which the operator has mistaken for their destruction.
 func TestAbandonedSourcesBehindPartitionLoseTheirQuorum(t *testing.T) {
 	var err error
