@@ -11,7 +11,7 @@ so even after a successful revocation.
 **Fix.** A key counts only if it was confirmed within 5 s. The feed confirms all keys, once the copy has been refreshed from a quorum
 since the start. Otherwise the node reads the key from the system bucket. Refusing keys while that is down would stop all buckets,
 so it then asks up to 16 other nodes for the tombstone, which a revocation has pushed to them. A node that reaches nobody answers
-clients with 503, but still accepts an operator's commands. A command checks its key again before each write, because its client can
+clients with 503, but accepts an operator's commands [unless it has rebooted](bug-restored-node-accepts-revoked-key.md). A command checks its key again before each write, because its client can
 delay the answer to a challenge.
 
 **Cost.** While the system bucket is down, a node sends up to 16 requests per active key every 3 s. The first request of an idle key then

@@ -6,4 +6,4 @@ Found by a review of the [fix of lost names](bug-forced-system-recovery-forks.md
 
 **Cause.** The new name is a change of the bucket's config, which needs a quorum, and `force-recover` finds a bucket only by its name.
 
-**Test.** `TestSoleSourceOfBucketWhoseNameWasTakenCanBeRecovered`, an expected failure.
+**Open.** `TestSoleSourceOfBucketWhoseNameWasTakenCanBeRecovered` is an expected failure.
