@@ -22,3 +22,21 @@ node, so a change in any shared bucket is evidence for all. A nearly full disk r
 even one that has lost nothing.
 
 **Tests.** `TestTwoRestoredDisksBlockBucket` and `TestWitnessOfTwoRestoredDisksSurvivesPowerCut`. `TestTwoRestoredDisksWithoutWitnessBlockBucket` is an expected failure.
+
+## A second reboot hid the restore
+
+Found by an independent model-run test of restores and restarts.
+
+**How it showed.** One of two restored nodes rebooted again before it had recovered. Acknowledged objects returned 404, and a system bucket that
+waited for `force-recover` recovered by itself without an acknowledged bucket.
+
+**Cause.** A recovering source counted as restored only under the first incarnation after the restore. Separately, eight more reboots of a peer
+displaced its stored feed position.
+
+**Fix.** A replica stores the incarnation that its source had before it began to recover, and compares that one with the restore. A node keeps a peer's
+older positions until the peer has recovered in every shared bucket. A source that stays recovering for longer than its lineage of 1,024 incarnations counts as restored.
+
+**Cost.** One more field in each replica's record. Records without it still decode (`TestStateWithoutSettledIncarnationDecodes`).
+
+**Tests.** `TestRestoredSystemDisksStayBlockedAfterReboots`, `TestRestoredDisksBlockBucketAfterReboots` and, against false waits,
+`TestRecoveredRestoresDoNotBlockBucketAfterPowerCuts`.

@@ -107,6 +107,8 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 				next.ReplacedIDs = append(slices.Clip(next.ReplacedIDs), next.SourceID)
 			}
 			next.SourceID, next.StoredEnd, next.DamageCount = source.ID, config.Interval.End, r.registry.identity.DamageCount
+		} else if previous := r.pending.Config.FindSource(r.registry.nodeID); previous != nil && source.IsRecovering {
+			next.SettledIncarnation = cmp.Or(r.pending.SettledIncarnation, previous.Incarnation)
 		}
 		if !config.IsView() {
 			r.recordHistory(transaction, source.ID, config)

@@ -57,12 +57,26 @@ func (r *Replica) CheckCursors(cursors []wire.Cursor) error {
 func (r *Replica) IsRestored(config *routing.Config) bool {
 	registry := r.registry
 	count, source := int(registry.restoredCount.Load()), config.FindSource(registry.nodeID)
-	if count == 0 || source == nil {
+	if source == nil {
 		return false
 	}
-	index := len(registry.identity.Lineage)
-	if source.Incarnation != registry.identity.Incarnation {
-		index = registry.findInLineage(source.Incarnation)
+	if source.IsRecovering && (count > 0 || !source.IsLost) {
+		// A lineage that no longer reaches back to the start of the recovery cannot be checked against any cursor.
+		if settled := r.durable.Load().SettledIncarnation; settled != 0 && registry.findIncarnation(settled) < count {
+			return true
+		}
 	}
+	if count == 0 {
+		return false
+	}
+	index := registry.findIncarnation(source.Incarnation)
 	return index < count || index == count && source.IsRecovering
+}
+
+// findIncarnation is findInLineage with the current incarnation as the last element.
+func (r *Registry) findIncarnation(incarnation routing.Incarnation) int {
+	if incarnation == r.identity.Incarnation {
+		return len(r.identity.Lineage)
+	}
+	return r.findInLineage(incarnation)
 }

@@ -31,6 +31,9 @@ type state struct {
 	Survivor routing.NodeID
 	// ReplacedIDs are the removed sources that had not been discarded when a config gave this node another one.
 	ReplacedIDs []routing.SourceID
+	// SettledIncarnation is the incarnation that the source had before it began to recover, however many configs have
+	// named since. It is 0 if the source is not recovering, or was recovering in its first recorded config.
+	SettledIncarnation routing.Incarnation
 }
 
 // cursorRecord holds a source's positions in its peers' feeds. It is valid only for the data that it was saved with.

@@ -100,8 +100,8 @@ func (z *cursorRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	if z.Config == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -144,6 +144,11 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ReplacedIDs", za0001)
 			return
 		}
+	}
+	o, err = z.SettledIncarnation.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SettledIncarnation")
+		return
 	}
 	return
 }
@@ -256,6 +261,14 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.SettledIncarnation.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SettledIncarnation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -286,5 +299,6 @@ func (z *state) Msgsize() (s int) {
 	for za0001 := range z.ReplacedIDs {
 		s += z.ReplacedIDs[za0001].Msgsize()
 	}
+	s += z.SettledIncarnation.Msgsize()
 	return
 }

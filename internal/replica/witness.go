@@ -13,8 +13,9 @@ import (
 
 const (
 	// witnessPrefix + node ID is a cursorRecord with the highest Head of that node's last incarnations, newest first.
-	witnessPrefix            = "witness/"
-	maxWitnessedIncarnations = 8
+	witnessPrefix = "witness/"
+	// A record grows beyond this count only while a source of the peer has not recovered under any incarnation within it.
+	recentIncarnationCount = 8
 )
 
 // RecordWitness stores that the feed of nodeID has reached head under incarnation. It does not wait for the fsync
@@ -35,7 +36,12 @@ func (r *Registry) RecordWitness(nodeID routing.NodeID, incarnation routing.Inca
 			return err
 		}
 		others := slices.DeleteFunc(record.Cursors, func(known wire.Cursor) bool { return known.Incarnation == incarnation })
-		record.Cursors = slices.Insert(others[:min(len(others), maxWitnessedIncarnations-1)], 0, wire.Cursor{Incarnation: incarnation, Head: head})
+		isNew := len(others) == len(record.Cursors)
+		record.Cursors = slices.Insert(others, 0, wire.Cursor{Incarnation: incarnation, Head: head})
+		if isNew && len(record.Cursors) > recentIncarnationCount && r.hasPeerRecovered(nodeID, record.Cursors[:recentIncarnationCount]) {
+			record.Cursors = record.Cursors[:recentIncarnationCount]
+		}
+		record.Cursors = record.Cursors[:min(len(record.Cursors), storage.MaxLineageLength+1)]
 		transaction.PutRecord(key, wire.Encode(&record))
 		return nil
 	}
@@ -47,6 +53,19 @@ func (r *Registry) RecordWitness(nodeID routing.NodeID, incarnation routing.Inca
 	if !r.store.TryUpdateAsync(update, logFailure) {
 		logFailure(r.store.Update(update))
 	}
+}
+
+// hasPeerRecovered reports whether, in every bucket that it shares with this node, nodeID has recovered under the
+// incarnation of one of recent.
+func (r *Registry) hasPeerRecovered(nodeID routing.NodeID, recent []wire.Cursor) bool {
+	return !slices.ContainsFunc(r.ListReplicas(), func(replica *Replica) bool {
+		config := replica.GetConfig()
+		source := config.FindSource(nodeID)
+		if source == nil || !replica.HasData() || config.FindIndex(r.nodeID) < 0 {
+			return false
+		}
+		return source.IsRecovering || !slices.ContainsFunc(recent, func(cursor wire.Cursor) bool { return cursor.Incarnation == source.Incarnation })
+	})
 }
 
 // ListWitnessedCursors returns every position that this node is known to have seen in the feeds of config's other sources.

@@ -22,7 +22,8 @@ import (
 const FormatVersion = 3
 
 const (
-	maxLineageLength   = 1024
+	// MaxLineageLength is the number of earlier incarnations that a disk remembers.
+	MaxLineageLength   = 1024
 	maxDamageIncrement = 1 << 48
 )
 
@@ -103,7 +104,7 @@ func (f *identityFile) startIncarnation(standing diskStanding, end checkpoint) {
 			f.EndPositions = map[routing.Incarnation]seglog.Position{}
 		}
 		f.EndPositions[f.Incarnation] = end.position
-		if f.Lineage = append(f.Lineage, IncarnationEnd{f.Incarnation, end.sequence}); len(f.Lineage) > maxLineageLength {
+		if f.Lineage = append(f.Lineage, IncarnationEnd{f.Incarnation, end.sequence}); len(f.Lineage) > MaxLineageLength {
 			delete(f.EndPositions, f.Lineage[0].Incarnation)
 			f.Lineage = f.Lineage[1:]
 		}
