@@ -89,9 +89,12 @@ func (r *Registry) lacksSpace(query *wire.VersionQuery, held *storage.Stored) bo
 // checkVoteSpace classifies one phase of R7. Deletes and the records of multipart uploads, whose abort frees space, must
 // get through on a nearly full disk. A promise does not know its value.
 func checkVoteSpace(transaction *storage.Transaction, config *routing.Config, request *wire.InstancePaxosRequest) error {
-	if config.PartitionID == routing.SystemBucketID {
+	switch {
+	case config.PartitionID == routing.SystemBucketID:
 		transaction.AllowClass(storage.ClassControl)
-	} else if request.Value != nil && (request.MayUseReserve || request.Value.IsTombstone || object.IsHiddenKey(request.Key)) {
+	case request.Value == nil || request.Value.IsTombstone:
+		transaction.AllowClass(storage.ClassDelete)
+	case request.MayUseReserve || object.IsHiddenKey(request.Key):
 		transaction.AllowClass(storage.ClassQuorum)
 	}
 	return transaction.CheckSpace(storage.ClassQuorum, 0)

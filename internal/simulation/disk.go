@@ -21,9 +21,10 @@ const (
 type diskFaults struct {
 	extraLatency   atomic.Int64 // Nanoseconds added to each fsync of the log, at most.
 	isFull         atomic.Bool
-	isReserveUsed  atomic.Bool // Only the ballast is available.
-	isUnreadable   atomic.Bool // Reads of the log fail.
-	shouldFailSync atomic.Bool // The next fsync of the log fails.
+	isReserveUsed  atomic.Bool  // Only the ballast is available.
+	deficitBytes   atomic.Int64 // With isReserveUsed, the part of the ballast that is not available either.
+	isUnreadable   atomic.Bool  // Reads of the log fail.
+	shouldFailSync atomic.Bool  // The next fsync of the log fails.
 }
 
 // disk is one process's view of its machine's filesystem.
@@ -59,7 +60,7 @@ func (d *disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 func (d *disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	const totalBytes, reserveBytes = 1 << 40, 64 << 20
 	if d.faults.isReserveUsed.Load() {
-		return vfs.DiskUsage{TotalBytes: totalBytes, UsedBytes: totalBytes}, nil
+		return vfs.DiskUsage{TotalBytes: totalBytes, UsedBytes: totalBytes, AvailBytes: uint64(-d.faults.deficitBytes.Load())}, nil
 	}
 	if d.faults.isFull.Load() {
 		return vfs.DiskUsage{TotalBytes: totalBytes, UsedBytes: totalBytes - reserveBytes, AvailBytes: reserveBytes}, nil

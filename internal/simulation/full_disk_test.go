@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -180,4 +181,29 @@ func TestPutHasKnownOutcomeIfDisksFillAfterItsToken(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestDeleteSucceedsBelowTheFloorOfWriteBacks(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putOn("a", "b", "c")
+		for index := range 16 { // The headroom grows with the store, up to four segments.
+			key := fmt.Sprint("filler", index)
+			s.writeOn(write{bucket: mainBucket, key: key, content: s.contents.createContent(key, 64<<10, false)}, "a", "b", "c")
+		}
+		time.Sleep(30 * time.Second) // Compaction and the directory's writes end.
+		for _, name := range []string{"a", "b", "c"} {
+			host := s.getMachine(name)
+			host.diskFaults.isReserveUsed.Store(true)
+			time.Sleep(2 * time.Second)
+			// ClassQuorum has no spare bytes at the whole headroom, and ClassDelete at 5/7 of it. Their floors are 7/8 and 5/8.
+			store := host.getNode().Store
+			headroomBytes := (store.GetSpareBytes(storage.ClassDelete) - store.GetSpareBytes(storage.ClassQuorum)) * 7 / 2
+			host.diskFaults.deficitBytes.Store(store.GetSpareBytes(storage.ClassQuorum) + headroomBytes/5)
+			time.Sleep(2 * time.Second)
+			require.Less(s.t, store.GetSpareBytes(storage.ClassQuorum), -headroomBytes/8)
+			require.True(s.t, store.HasSpace(storage.ClassDelete))
+		}
+		require.NoError(s.t, s.newClientVia(time.Second).writeObject(write{bucket: mainBucket, key: testKey}))
+		s.requireRead(nil)
+	})
 }
