@@ -16,12 +16,16 @@ import (
 
 func newRefreshCommand() *cobra.Command {
 	cmd := newCommand("refresh [ADDRESS]...", "Write the current addresses of all nodes to the cluster file", func(cmd *cobra.Command, addresses []string) error {
-		file, err := loadClusterFile(cmd)
-		if err = cmp.Or(validateAddresses(addresses), err); err != nil {
+		if err := validateAddresses(addresses); err != nil {
 			return err
 		}
+		pool, file, err := openPool(cmd)
+		if err != nil {
+			return err
+		}
+		defer pool.Close()
 		path, _ := getClusterPath(cmd)
-		if err := refreshFile(cmd, file, path, slices.Concat(addresses, file.ListAddresses())); err != nil {
+		if err := saveAddresses(cmd, pool, file, path, slices.Concat(addresses, file.ListAddresses())); err != nil {
 			return err
 		}
 		return printConfirmation(cmd, map[string]any{"cluster_file": path, "node_count": len(file.Nodes)}, "%s lists %d nodes", path, len(file.Nodes))
@@ -29,16 +33,22 @@ func newRefreshCommand() *cobra.Command {
 	cmd.Long = `Write the current addresses of all nodes to the cluster file, which keeps its access key. Any key may do this.
 
 If no node is still at an address in the file, pass the host:port address of one.`
+	addSecretFileFlag(cmd)
 	return cmd
 }
 
-// refreshFile asks the nodes at addresses for all nodes, with the key of file, and saves file at path if they have changed.
+// refreshFile is saveAddresses with the key of file.
 func refreshFile(cmd *cobra.Command, file *clusterfile.File, path string, addresses []string) error {
 	pool, err := newPool(file)
 	if err != nil {
 		return err
 	}
 	defer pool.Close()
+	return saveAddresses(cmd, pool, file, path, addresses)
+}
+
+// saveAddresses asks the nodes at addresses for all nodes, and saves file at path if they have changed.
+func saveAddresses(cmd *cobra.Command, pool *rpc.Pool, file *clusterfile.File, path string, addresses []string) error {
 	nodes, err := adminapi.NewClient(pool, addresses).ListAddresses(cmd.Context())
 	if err != nil || !server.SetNodes(file, nodes) {
 		return err

@@ -20,6 +20,7 @@ func TestClusterSecretReachesIsolatedRebootedNode(t *testing.T) {
 	r.requireFailure("pass the cluster secret with --secret-file", "node", "confirm-disk", "node-1")
 	secretFlag := "--secret-file=" + filepath.Join(filepath.Dir(cluster.FilePath), "cluster.secret")
 	require.Contains(t, r.requireSuccess("node", "list", secretFlag), "node-1")
+	require.Contains(t, r.requireSuccess("cluster", "refresh", secretFlag), "lists 3 nodes")
 	r.requireSuccess("ls", "clips", "--source=node-1", secretFlag)
 	r.requireSuccess("node", "confirm-disk", "node-1", secretFlag)
 	r.requireFailure("absent.secret", "node", "list", "--secret-file", filepath.Join(t.TempDir(), "absent.secret"))

@@ -25,7 +25,7 @@ const (
 	// keySurveyDelay is how long a confirmation waits for the system bucket before it asks keySurveySize other nodes.
 	keySurveyDelay = 50 * time.Millisecond
 	keySurveySize  = 16
-	// keySurveyTimeout is how long it waits for all of them. Afterwards one answer suffices.
+	// keySurveyTimeout is how long it waits for all of them. Afterwards it ends once the answers suffice.
 	keySurveyTimeout           = 400 * time.Millisecond
 	keyConfirmationConcurrency = 256
 )
@@ -193,7 +193,9 @@ func (d *Directory) fetchRevocations(ctx context.Context, id string) bool {
 	}
 }
 
-// surveyRevocation stores the revocation of id if one of a sample of the nodes has it, and reports whether one has answered.
+// surveyRevocation stores the revocation of id if one of a sample of the nodes has it. It reports whether their answers
+// suffice: one from a copy that cannot be a restored one, or one from any filled copy if this node's own cannot be, or the
+// filled copies of two nodes that share a bucket, of which the fault model allows only one to be restored.
 func (d *Directory) surveyRevocation(ctx context.Context, id string) (isAnswered bool) {
 	nodes := slices.DeleteFunc(d.listNodes(), func(node routing.Destination) bool {
 		return node.NodeID == "" || node.NodeID == d.options.Caller.NodeID
@@ -204,15 +206,30 @@ func (d *Directory) surveyRevocation(ctx context.Context, id string) (isAnswered
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results, deadline := make(chan error, len(nodes)), time.Now().Add(keySurveyTimeout)
+	type result struct {
+		nodeID routing.NodeID
+		err    error
+	}
+	results, deadline := make(chan result, len(nodes)), time.Now().Add(keySurveyTimeout)
+	unproven := map[routing.NodeID]bool{d.options.Caller.NodeID: d.hasRefreshedInLineage()}
 	for _, node := range nodes {
-		group.Go(func() { results <- d.fetchRevocation(ctx, node, id) })
+		group.Go(func() { results <- result{node.NodeID, d.fetchRevocation(ctx, node, id)} })
 	}
 	for range nodes {
-		if <-results == nil && !isAnswered {
+		answer := <-results
+		unproven[answer.nodeID] = wire.GetCode(answer.err) == wire.CodePreconditionFailed
+		if !isAnswered && (answer.err == nil || unproven[answer.nodeID] && (d.HasRefreshedInIncarnation() || d.hasSharedPartition(unproven))) {
 			isAnswered = true
 			time.AfterFunc(time.Until(deadline), cancel)
 		}
 	}
 	return isAnswered
+}
+
+// hasSharedPartition reports whether two of the nodes that isSelected maps to true are members of one partition.
+func (d *Directory) hasSharedPartition(isSelected map[routing.NodeID]bool) bool {
+	isShared := func(config *routing.Config) bool {
+		return config != nil && (config.GetOldSet()&config.SelectSources(func(source *routing.Source) bool { return isSelected[source.NodeID] })).Count() >= 2
+	}
+	return isShared(d.GetSystemConfig()) || slices.ContainsFunc(d.ListPartitions(), isShared)
 }

@@ -1,8 +1,7 @@
 package directory
 
 import (
-	"bytes"
-
+	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -13,15 +12,24 @@ const refreshedKey = "refreshed-incarnation"
 // HasRefreshedInIncarnation is HasRefreshed, but also counts the earlier processes of this incarnation. Until then the copy
 // may be an empty or a restored one, and lack buckets and revocations that the node has acknowledged.
 func (d *Directory) HasRefreshedInIncarnation() bool {
-	if d.HasRefreshed() {
-		return true
-	}
-	var isRecorded bool
+	return d.HasRefreshed() || d.readRefreshedIncarnation() == d.options.Replicas.GetIncarnation()
+}
+
+// hasRefreshedInLineage reports whether a Refresh has succeeded since the disk was last known to be empty or lost.
+func (d *Directory) hasRefreshedInLineage() bool {
+	return d.HasRefreshed() || d.options.Replicas.IsInLineage(d.readRefreshedIncarnation())
+}
+
+// readRefreshedIncarnation returns 0 if the record is missing or unreadable.
+func (d *Directory) readRefreshedIncarnation() (incarnation routing.Incarnation) {
 	err := d.options.Store.ScanRecords(refreshedKey, func(_ string, value []byte) error {
-		isRecorded = bytes.Equal(value, wire.Encode(d.options.Replicas.GetIncarnation()))
-		return nil
+		_, err := incarnation.UnmarshalMsg(value)
+		return err
 	})
-	return err == nil && isRecorded
+	if err != nil {
+		return 0
+	}
+	return incarnation
 }
 
 // recordRefresh follows each Refresh that has succeeded.

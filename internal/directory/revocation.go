@@ -55,10 +55,19 @@ func (d *Directory) fetchRevocation(ctx context.Context, node routing.Destinatio
 	return d.ApplyRevocation(response.Body)
 }
 
+// serveFetchRevocation denies a revocation only from a copy that cannot have lost it. It returns CodePreconditionFailed if the
+// copy may be a restored one, and CodeUnavailable if it has not been filled since the disk was empty or lost.
 func (d *Directory) serveFetchRevocation(_ context.Context, _ *rpc.Call, request *wire.GetRequest) (wire.Reply, error) {
 	stored, err := d.options.Store.GetEntry(routing.MirrorSourceID, keyTable+request.Key)
-	if err != nil || !stored.IsTombstone || stored.Version.IsZero() {
+	switch {
+	case err != nil:
 		return wire.Reply{}, err
+	case stored.IsTombstone && !stored.Version.IsZero():
+		return wire.Reply{Body: wire.Encode(&stored.Entry)}, nil
+	case d.HasRefreshedInIncarnation():
+		return wire.Reply{}, nil
+	case d.hasRefreshedInLineage():
+		return wire.Reply{}, wire.NewError(wire.CodePreconditionFailed, "the disk of node %s may have been restored", d.options.Caller.NodeID)
 	}
-	return wire.Reply{Body: wire.Encode(&stored.Entry)}, nil
+	return wire.Reply{}, wire.NewError(wire.CodeUnavailable, "node %s has not copied the directory", d.options.Caller.NodeID)
 }

@@ -120,8 +120,8 @@ func (r *Registry) ListReplicas() []*Replica {
 // GetIncarnation returns this node's incarnation, which is fixed while the process runs.
 func (r *Registry) GetIncarnation() routing.Incarnation { return r.identity.Incarnation }
 
-// isInLineage reports whether this disk has had incarnation since it was last lost.
-func (r *Registry) isInLineage(incarnation routing.Incarnation) bool {
+// IsInLineage reports whether this disk has had incarnation since it was last lost.
+func (r *Registry) IsInLineage(incarnation routing.Incarnation) bool {
 	return incarnation == r.identity.Incarnation ||
 		slices.ContainsFunc(r.identity.Lineage, func(end storage.IncarnationEnd) bool { return end.Incarnation == incarnation })
 }

@@ -73,7 +73,7 @@ func (r *Replica) GetVote(config *routing.Config) wire.Vote {
 	registry, source := r.registry, config.FindSource(r.registry.nodeID)
 	return wire.Vote{NodeID: registry.nodeID, Standing: routing.Standing{
 		Incarnation: registry.identity.Incarnation,
-		IsLost:      source != nil && (source.IsLost || !registry.isInLineage(source.Incarnation) || r.partitionID != routing.SystemBucketID && r.IsRestored(config)),
+		IsLost:      source != nil && (source.IsLost || !registry.IsInLineage(source.Incarnation) || r.partitionID != routing.SystemBucketID && r.IsRestored(config)),
 		IsConfirmed: registry.isConfirmed.Load() && !r.IsRestored(config),
 	}}
 }
