@@ -15,7 +15,7 @@ A review of the history up to `2fac5f8` listed 18 tests and checkers that were w
 | B9 | `TestMoveAndRepairFinishUnderOverload` | **Not restored:** it still runs alone, because its 1,600 clients starve the other tests' clients in the same process. The failure that this may hide did not show: it passed 8 of 8 runs on three cores beside three busy loops. |
 | B10 | Availability in `test/promises` | **Added:** an error that no fault justifies is a violation, also in a download or a listing. `TestMovesAndSplitsFailNoRequest` allows no failed request or command without faults. Under faults there is still no minimum success rate. |
 | B11 | `TestOneCopyAcceptsNoWrite` | **Restored.** |
-| B12 | `hangTimeout` under `-race` | **Replaced:** a run whose simulated clock stops ends after 3 minutes, also under `-race`. The 25 minutes bound only a run that keeps delivering messages. |
+| B12 | `hangTimeout` under `-race` | **Replaced:** a run whose simulated clock stops ends after 3 minutes, also under `-race`. The 25 minutes bound only a run that keeps delivering messages, or storing the rows of its set-up. |
 | B13 | Redirects without a config | Restored: the simulation records every redirect. See [its bug](bug-recovering-node-refuses-without-config.md). |
 | B14 | Revocation, and bucket cycles | **Replaced.** Every put with a revoked key must be refused, and none is in flight during the reboot. Cycles pause for the health check, but resume before the disk is lost. |
 | B15 | `min_success_rate` of overloads, and "not tested" | **Partly restored,** but **not run:** each overload must keep a goodput of half its base rate, which is below the recorded runs of `overload-pinned.toml` except the one that collapsed. A promise without records still passes as "not tested". |

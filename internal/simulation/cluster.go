@@ -50,6 +50,8 @@ type cluster struct {
 	areBucketsHashed bool
 
 	clientCount atomic.Uint32
+	// setUpWriteCount counts the batches that a test has stored without a message. The watchdog takes them for progress.
+	setUpWriteCount atomic.Uint64
 }
 
 // newCluster returns a cluster of stopped machines with empty disks, called a, b, c and so on.

@@ -22,6 +22,7 @@ func (s *scenario) addTombstones(prefix string, count int, names ...string) {
 	for _, name := range names {
 		require.NoError(s.t, s.getReplica(name).Apply(s.getConfig().Version, items...))
 	}
+	s.setUpWriteCount.Add(1)
 }
 
 // countFeedRows counts the rows of the main bucket's feed that source sends, until the next removal of all faults.

@@ -65,7 +65,7 @@ func runInBubble(t *testing.T, simulate func(t *testing.T, setCluster func(*clus
 	}()
 	defer watchProgress(func() uint64 {
 		if running := started.Load(); running != nil {
-			return running.network.arrivalCount.Load()
+			return running.network.arrivalCount.Load() + running.setUpWriteCount.Load()
 		}
 		return 0
 	}, func() { abortRun("delivered no further message", stallTimeout) })()
