@@ -167,14 +167,16 @@ func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config,
 		return config.HasQuorum(granted) || refusal != nil && config.HasQuorum(replies.Voters)
 	}
 	replies, needsReserve, err := gatherWithoutReserve(ctx, w.coordinator.Caller, request, false, isComplete)
-	switch {
-	case !needsReserve:
-	case (isFirstOffer || value == nil) && selectFullSources(replies) == request.Targets:
-		w.isOffered = w.isOffered && !isFirstOffer
-		return nil, wire.NewError(wire.CodeDiskFull, "%v", err)
-	default: // A source may have accepted value, so only its completion gives the write a known outcome.
+	// isUnstored holds while no source can have accepted value. Otherwise only its completion gives the write a known outcome.
+	isUnstored := needsReserve && (isFirstOffer || value == nil) && selectFullSources(replies) == request.Targets
+	// Deletes and the records of multipart uploads, whose abort frees space, must get through on nearly full disks.
+	if needsReserve && (!isUnstored || value == nil || value.Entry.IsTombstone || object.IsHiddenKey(message.Key)) {
 		message.MayUseReserve = true
 		replies, err = peer.Gather(ctx, w.coordinator.Caller, request, isComplete)
+	}
+	if isUnstored && selectFullSources(replies) == request.Targets {
+		w.isOffered = w.isOffered && !isFirstOffer
+		return nil, wire.NewError(wire.CodeDiskFull, "%v", err)
 	}
 	var promises []paxos.Promise[replica.Item]
 	for index := range replies.Voters.All() {

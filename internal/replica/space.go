@@ -86,16 +86,24 @@ func (r *Registry) lacksSpace(query *wire.VersionQuery, held *storage.Stored) bo
 		!r.store.HasSpace(storage.ClassifyWrite(query.Write, held.IsLive()))
 }
 
-// checkVoteSpace classifies one phase of R7. Deletes and the records of multipart uploads, whose abort frees space, must
-// get through on a nearly full disk. A promise does not know its value.
-func checkVoteSpace(transaction *storage.Transaction, config *routing.Config, request *wire.InstancePaxosRequest) error {
+// checkVoteSpace classifies one phase of R7. A vote may use the reserve only if its quorum needs it: only the key's entry
+// removes the instance, and a nearly full source may never store that. A promise does not know its value.
+func checkVoteSpace(transaction *storage.Transaction, sourceID routing.SourceID, config *routing.Config, request *wire.InstancePaxosRequest, bodySize int) error {
+	class := storage.ClassBody
 	switch {
 	case config.PartitionID == routing.SystemBucketID:
-		transaction.AllowClass(storage.ClassControl)
-	case request.Value == nil || request.Value.IsTombstone:
-		transaction.AllowClass(storage.ClassDelete)
-	case request.MayUseReserve || object.IsHiddenKey(request.Key):
-		transaction.AllowClass(storage.ClassQuorum)
+		class = storage.ClassControl
+	case request.MayUseReserve && (request.Value == nil || request.Value.IsTombstone):
+		class = storage.ClassDelete
+	case request.MayUseReserve:
+		class = storage.ClassQuorum
+	case request.Value != nil:
+		held, err := transaction.GetEntry(sourceID, request.Key)
+		if err != nil {
+			return err
+		}
+		class = storage.ClassifyWrite(wire.GetWriteKind(request.Value), held.IsLive())
 	}
-	return transaction.CheckSpace(storage.ClassQuorum, 0)
+	transaction.AllowClass(class)
+	return transaction.CheckSpace(class, int64(bodySize))
 }

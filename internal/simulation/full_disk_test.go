@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/history"
+	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -205,5 +206,27 @@ func TestDeleteSucceedsBelowTheFloorOfWriteBacks(t *testing.T) {
 		}
 		require.NoError(s.t, s.newClientVia(time.Second).writeObject(write{bucket: mainBucket, key: testKey}))
 		s.requireRead(nil)
+	})
+}
+
+func TestWritesThatAFullSourceRefusesLeaveNoInstanceOnIt(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putOn("a", "b", "c")
+		host := s.getMachine("c")
+		host.diskFaults.isReserveUsed.Store(true)
+		time.Sleep(2 * time.Second)
+		client := s.newClientVia(time.Second, "a")
+		for index := range 10 {
+			key := fmt.Sprint("new", index)
+			require.NoError(s.t, client.writeObject(write{bucket: mainBucket, key: key, content: s.contents.createContent(key, 100, false)}))
+			if index%2 == 0 {
+				require.NoError(s.t, client.writeObject(write{bucket: mainBucket, key: key}))
+			}
+		}
+		time.Sleep(time.Second)
+		require.NoError(s.t, host.getNode().Store.ScanRecords("", func(key string, _ []byte) error {
+			require.NotContains(s.t, key, s.partitionID.String()+object.InstancePrefix)
+			return nil
+		}))
 	})
 }

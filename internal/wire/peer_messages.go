@@ -172,7 +172,7 @@ type InstancePaxosRequest struct {
 	Value  *object.Entry // Nil in the prepare phase. Its inline body is the request body.
 	// IsClosed addresses an instance that a higher version has superseded. Its values have only a WriterID.
 	IsClosed bool
-	// MayUseReserve is set once a quorum needs a nearly full source for a Value that may be accepted elsewhere.
+	// MayUseReserve is set once a quorum needs the vote of a nearly full source.
 	MayUseReserve bool
 }
 
