@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/history"
-	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -224,9 +223,11 @@ func TestWritesThatAFullSourceRefusesLeaveNoInstanceOnIt(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Second)
-		require.NoError(s.t, host.getNode().Store.ScanRecords("", func(key string, _ []byte) error {
-			require.NotContains(s.t, key, s.partitionID.String()+object.InstancePrefix)
+		promiseCount := 0
+		require.NoError(s.t, host.getNode().Store.ScanRecords("promise/"+s.partitionID.String(), func(string, []byte) error {
+			promiseCount++
 			return nil
 		}))
+		require.Zero(s.t, promiseCount)
 	})
 }
