@@ -17,7 +17,7 @@ A listing that has found no other quorum does not look for one again. Behind 40,
 where it had timed out, and later ones 0.5 to 0.8 s instead of 0.9 to 2.2 s.
 
 **Still open.** A listing takes one round, with one fsync, for each 1,024 unsynced tombstones, so a large enough backlog exceeds any timeout: with 80,000 and a nearly full source, 15 listings in a row failed (before the change to one search for a quorum). During that split,
-100,000 took 0.4 s. The write-back also needs space: in the original test, the source of 64 MiB refuses some batches until it has compacted, and three
+100,000 took 0.4 s. The write-back also needs space: in the original test, the source of 64 MiB refuses some batches until it has compacted, and three (under load, 13 and all 16)
 listings still fail before one succeeds. Not tried: omitting the tombstones that the stopped source is known to have pulled.
 
 **Tests.** `TestListingPassesManyUnsyncedTombstones`, `TestListingBehindManyUnsyncedTombstonesEndsInTime`, `TestShortListingBehindManyMissedDeletesEndsInTime`

@@ -38,6 +38,12 @@ One process per core with `GOMAXPROCS=1`, ten processes, on an AMD EPYC, under b
 | focused (97a98d3), on 112 cores | 1 to 100,000 | 3, none a defect of the product (below) | 0.14 to 0.26 |
 | focused (5aee338, bd78d68, b05f029) | 6,300 from 200,001 | 0 | not recorded |
 | focused (75a3163, 5e3bf0e, 65f5936) | 7,200 from 210,001; 7,200 from 220,001; 7,600 from 230,001 | 0 | not recorded |
+| a quarter each with `-drains` and with `-split-rate 1 -full-faults` (35fe34e) | 48,400 from 200,000 | 0 | not recorded |
+| the same (f286b0d) | 56,400 from 400,000 | 1 (below) | not recorded |
+
+**Seed 432301** failed the check of promise 3. A client named a config that was chosen, but that no quorum had installed. The source that leaves in it
+asked a quorum, found nothing newer, and stored the write at a quorum of its own config, as `catchUp` allows. The checker assumes that a node has
+reached the version that a request names. The checker is unchanged, so this can recur.
 
 The three failures at 97a98d3:
 

@@ -162,7 +162,7 @@ func (f *faultInjector) cutLink(host *machine) {
 func (f *faultInjector) blockWrites(host *machine) {
 	f.trace.addEvent("fault: writes to %s are blocked", host.name)
 	f.scheduleUndo("blocked writes", pickValue(f.random, f.network.dropMessages, f.network.holdMessages, f.network.rejectMessages)(matchReceiver(host.name),
-		matchRequests(wire.MethodReplicate, wire.MethodReplicateChunk, wire.MethodInstancePaxos, wire.MethodPut)).releaseMessages)
+		matchRequests(wire.MethodReplicate, wire.MethodReplicateChunk, wire.MethodReplicateTombstones, wire.MethodInstancePaxos, wire.MethodPut)).releaseMessages)
 }
 
 // blockConfigs keeps pushed configs and the directory's feed from host, so that it misses steps of a split.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/rpc"
 )
 
@@ -97,4 +98,16 @@ func TestBurstOfNewClientCrossesADistantLink(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRepeatedThumbnailTransfersDoNotStarveInTheWindow(t *testing.T) {
+	var failureCounts map[string]int
+	runWithIdleSources(t, rpc.ServerOptions{}, func(t *testing.T, c *cluster) {
+		client := c.createClientWithLatency(250e3, 10*time.Millisecond)
+		require.NoError(t, listPage(t.Context(), client, 1))
+		failureCounts = countFailures(t.Context(), client, func(ctx context.Context, client *dispatch.Dispatcher, _ int) error {
+			return writeInlineBody(ctx, client, 7000)
+		}, 40, 15*time.Second)
+	})
+	knownbug.AllowFailure(t, "Many transfers below 16 KiB can fail on a slow link", func(t require.TestingT) { require.Empty(t, failureCounts) })
 }
