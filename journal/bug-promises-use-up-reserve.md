@@ -8,6 +8,10 @@ Found by an independent model-run test of the [floor of deletes](bug-delete-refu
 
 **Fix.** A vote first needs the space of an ordinary write. The coordinator repeats it with `MayUseReserve` only if the quorum needs a full source.
 
-**Cost.** A delete on full disks takes one more round trip, and 50 ms more if only one of its two running sources is full.
+**Two faults of that fix,** found by another such test. With two full sources, a delete waited for a silent third: the 50 ms before the repetition now start at the
+first refusal. Beside a slow source, the repeated promises of puts still took the space of deletes: only the promise of a delete may now.
 
-**Test.** `TestWritesThatAFullSourceRefusesLeaveNoInstanceOnIt`.
+**Cost.** A delete on full disks takes one more round trip, and 50 ms more while a source is silent. Beside a source that is slower than that, puts
+still use a full source's reserve, down to the floor of write-backs.
+
+**Tests.** `TestWritesThatAFullSourceRefusesLeaveNoInstanceOnIt`, `TestDeleteOnTwoFullSourcesDoesNotWaitForSilentThird` and `TestPromiseOfPutDoesNotTakeTheSpaceOfDeletes`.

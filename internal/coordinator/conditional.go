@@ -135,7 +135,8 @@ func (w *conditionalWrite) runRound(ctx context.Context, config *routing.Config,
 }
 
 func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config, ballot paxos.Ballot, value *replica.Item, isClosed bool) ([]paxos.Promise[replica.Item], error) {
-	message := &wire.InstancePaxosRequest{Fence: wire.NewFence(config), Key: w.own.Entry.Key, Base: w.own.Entry.Version, Ballot: ballot, IsClosed: isClosed}
+	message := &wire.InstancePaxosRequest{Fence: wire.NewFence(config), Key: w.own.Entry.Key, Base: w.own.Entry.Version, Ballot: ballot, IsClosed: isClosed,
+		IsDelete: w.own.Entry.IsTombstone}
 	message.Base.CASCount--
 	request := peer.Request{Config: config, Targets: config.GetPossibleVoters(), Method: wire.MethodInstancePaxos, Message: message, Timeout: getTimeout(ctx)}
 	isFirstOffer := value == &w.own && !w.isOffered
@@ -166,11 +167,12 @@ func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config,
 		// After a refusal the proposer does not wait for a source that may be silent.
 		return config.HasQuorum(granted) || refusal != nil && config.HasQuorum(replies.Voters)
 	}
-	replies, needsReserve, err := gatherWithoutReserve(ctx, w.coordinator.Caller, request, false, isComplete)
+	// Deletes and the records of multipart uploads, whose abort frees space, must get through on nearly full disks.
+	mustComplete := value == nil || value.Entry.IsTombstone || object.IsHiddenKey(message.Key)
+	replies, needsReserve, err := gatherWithoutReserve(ctx, w.coordinator.Caller, request, mustComplete, isComplete)
 	// isUnstored holds while no source can have accepted value. Otherwise only its completion gives the write a known outcome.
 	isUnstored := needsReserve && (isFirstOffer || value == nil) && selectFullSources(replies) == request.Targets
-	// Deletes and the records of multipart uploads, whose abort frees space, must get through on nearly full disks.
-	if needsReserve && (!isUnstored || value == nil || value.Entry.IsTombstone || object.IsHiddenKey(message.Key)) {
+	if needsReserve && (!isUnstored || mustComplete) {
 		message.MayUseReserve = true
 		replies, err = peer.Gather(ctx, w.coordinator.Caller, request, isComplete)
 	}

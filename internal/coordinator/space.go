@@ -60,14 +60,14 @@ func (c *Coordinator) replicateToQuorum(ctx context.Context, config *routing.Con
 }
 
 // gatherWithoutReserve is peer.Gather for a request that a nearly full source refuses. needsReserve reports that such a
-// refusal has left it incomplete. If isDecided, or once a source has complied, the others have reserveUseDelay to answer.
-func gatherWithoutReserve[Reply any, Pointer peer.ReplyPointer[Reply]](ctx context.Context, caller *peer.Caller, request peer.Request, isDecided bool,
+// refusal has left it incomplete. If mustComplete, or once a source has complied, the others have reserveUseDelay to answer.
+func gatherWithoutReserve[Reply any, Pointer peer.ReplyPointer[Reply]](ctx context.Context, caller *peer.Caller, request peer.Request, mustComplete bool,
 	isComplete func(*peer.Replies[Reply]) bool) (replies *peer.Replies[Reply], needsReserve bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var timer *time.Timer
 	replies, err = peer.Gather[Reply, Pointer](ctx, caller, request, func(replies *peer.Replies[Reply]) bool {
-		if timer == nil && selectFullSources(replies) != 0 && (isDecided || replies.Responders != 0) {
+		if timer == nil && selectFullSources(replies) != 0 && (mustComplete || replies.Responders != 0) {
 			timer = time.AfterFunc(reserveUseDelay, cancel)
 		}
 		return isComplete(replies)

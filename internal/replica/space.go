@@ -87,13 +87,13 @@ func (r *Registry) lacksSpace(query *wire.VersionQuery, held *storage.Stored) bo
 }
 
 // checkVoteSpace classifies one phase of R7. A vote may use the reserve only if its quorum needs it: only the key's entry
-// removes the instance, and a nearly full source may never store that. A promise does not know its value.
+// removes the instance, and a nearly full source may never store that.
 func checkVoteSpace(transaction *storage.Transaction, sourceID routing.SourceID, config *routing.Config, request *wire.InstancePaxosRequest, bodySize int) error {
 	class := storage.ClassBody
 	switch {
 	case config.PartitionID == routing.SystemBucketID:
 		class = storage.ClassControl
-	case request.MayUseReserve && (request.Value == nil || request.Value.IsTombstone):
+	case request.MayUseReserve && (request.Value == nil && request.IsDelete || request.Value != nil && request.Value.IsTombstone):
 		class = storage.ClassDelete
 	case request.MayUseReserve:
 		class = storage.ClassQuorum

@@ -183,26 +183,31 @@ func TestPutHasKnownOutcomeIfDisksFillAfterItsToken(t *testing.T) {
 	}
 }
 
+// fillDisksBelowFloorOfWriteBacks stores testKey, and leaves names space for deletes only.
+func (s *scenario) fillDisksBelowFloorOfWriteBacks(names ...string) {
+	s.putOn("a", "b", "c")
+	for index := range 16 { // The headroom grows with the store, up to four segments.
+		key := fmt.Sprint("filler", index)
+		s.writeOn(write{bucket: mainBucket, key: key, content: s.contents.createContent(key, 64<<10, false)}, "a", "b", "c")
+	}
+	time.Sleep(30 * time.Second) // Compaction and the directory's writes end.
+	for _, name := range names {
+		host := s.getMachine(name)
+		host.diskFaults.isReserveUsed.Store(true)
+		time.Sleep(2 * time.Second)
+		// ClassQuorum has no spare bytes at the whole headroom, and ClassDelete at 5/7 of it. Their floors are 7/8 and 5/8.
+		store := host.getNode().Store
+		headroomBytes := (store.GetSpareBytes(storage.ClassDelete) - store.GetSpareBytes(storage.ClassQuorum)) * 7 / 2
+		host.diskFaults.deficitBytes.Store(store.GetSpareBytes(storage.ClassQuorum) + headroomBytes/5)
+		time.Sleep(2 * time.Second)
+		require.Less(s.t, store.GetSpareBytes(storage.ClassQuorum), -headroomBytes/8)
+		require.True(s.t, store.HasSpace(storage.ClassDelete))
+	}
+}
+
 func TestDeleteSucceedsBelowTheFloorOfWriteBacks(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.putOn("a", "b", "c")
-		for index := range 16 { // The headroom grows with the store, up to four segments.
-			key := fmt.Sprint("filler", index)
-			s.writeOn(write{bucket: mainBucket, key: key, content: s.contents.createContent(key, 64<<10, false)}, "a", "b", "c")
-		}
-		time.Sleep(30 * time.Second) // Compaction and the directory's writes end.
-		for _, name := range []string{"a", "b", "c"} {
-			host := s.getMachine(name)
-			host.diskFaults.isReserveUsed.Store(true)
-			time.Sleep(2 * time.Second)
-			// ClassQuorum has no spare bytes at the whole headroom, and ClassDelete at 5/7 of it. Their floors are 7/8 and 5/8.
-			store := host.getNode().Store
-			headroomBytes := (store.GetSpareBytes(storage.ClassDelete) - store.GetSpareBytes(storage.ClassQuorum)) * 7 / 2
-			host.diskFaults.deficitBytes.Store(store.GetSpareBytes(storage.ClassQuorum) + headroomBytes/5)
-			time.Sleep(2 * time.Second)
-			require.Less(s.t, store.GetSpareBytes(storage.ClassQuorum), -headroomBytes/8)
-			require.True(s.t, store.HasSpace(storage.ClassDelete))
-		}
+		s.fillDisksBelowFloorOfWriteBacks("a", "b", "c")
 		require.NoError(s.t, s.newClientVia(time.Second).writeObject(write{bucket: mainBucket, key: testKey}))
 		s.requireRead(nil)
 	})
@@ -223,11 +228,34 @@ func TestWritesThatAFullSourceRefusesLeaveNoInstanceOnIt(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Second)
-		promiseCount := 0
-		require.NoError(s.t, host.getNode().Store.ScanRecords("promise/"+s.partitionID.String(), func(string, []byte) error {
-			promiseCount++
-			return nil
-		}))
-		require.Zero(s.t, promiseCount)
+		require.Zero(s.t, s.countPromises("c"))
 	})
+}
+
+func TestDeleteOnTwoFullSourcesDoesNotWaitForSilentThird(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putOn("a", "b", "c")
+		s.fillDisks("a", "b")
+		s.network.dropMessages(matchCrossing("c"))
+		require.NoError(s.t, s.newClientVia(time.Second, "a").writeObject(write{bucket: mainBucket, key: testKey}))
+		s.requireRead(nil, "a")
+	})
+}
+
+func TestPromiseOfPutDoesNotTakeTheSpaceOfDeletes(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.fillDisksBelowFloorOfWriteBacks("c")
+		s.delayMessages(func(*message) time.Duration { return 200 * time.Millisecond }, matchRequests(wire.MethodInstancePaxos), matchReceiver("b"))
+		require.NoError(s.t, s.newClientVia(3*time.Second, "a").writeObject(s.newPut("new")))
+		require.Zero(s.t, s.countPromises("c"))
+	})
+}
+
+// countPromises counts the R7 instances of the main bucket on name.
+func (s *scenario) countPromises(name string) (count int) {
+	require.NoError(s.t, s.getMachine(name).getNode().Store.ScanRecords("promise/"+s.partitionID.String(), func(string, []byte) error {
+		count++
+		return nil
+	}))
+	return count
 }

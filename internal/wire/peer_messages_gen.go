@@ -2146,8 +2146,8 @@ func (z *InstancePaxosReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *InstancePaxosRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Fence.PartitionID.MarshalMsg(o)
@@ -2183,6 +2183,7 @@ func (z *InstancePaxosRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsClosed)
 	o = msgp.AppendBool(o, z.MayUseReserve)
+	o = msgp.AppendBool(o, z.IsDelete)
 	return
 }
 
@@ -2296,6 +2297,14 @@ func (z *InstancePaxosRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsDelete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDelete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2316,7 +2325,7 @@ func (z *InstancePaxosRequest) Msgsize() (s int) {
 	} else {
 		s += z.Value.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
