@@ -108,7 +108,7 @@ func TestBucketWhoseNameWasLostYieldsToLaterBucket(t *testing.T) {
 		s.startMachines("d", "e")
 		s.forceSystemRecovery()
 		s.markDraining("a", "b", "c")
-		s.removeFaults() // Dropped announcements would raise their timeout above that of a step.
+		s.network.removeFaults() // Dropped announcements would raise their timeout above that of a step.
 		time.Sleep(nameChangeDelay)
 		later, err := s.createBucket("h", lostBucket, []string{"d", "e", "h"})
 		require.NoError(t, err)

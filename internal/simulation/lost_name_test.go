@@ -170,7 +170,7 @@ func TestBucketWhoseNameWasTakenIsRenamed(t *testing.T) {
 		s.startMachines("d", "e", "l")
 		s.forceSystemRecovery()
 		s.markDraining(holders...)
-		s.removeFaults() // Dropped announcements would raise their timeout above that of a step.
+		s.network.removeFaults() // Dropped announcements would raise their timeout above that of a step.
 		time.Sleep(nameChangeDelay)
 		_, err := s.createBucket("h", lostBucket, []string{"d", "e", "h"})
 		require.NoError(s.t, err)
