@@ -184,6 +184,6 @@ func (d *Directory) replaceItem(ctx context.Context, base object.Version, item r
 		return err
 	}
 	written := *entry
-	written.Version = token.Version
+	written.Version, written.ModifiedAt, written.WriterID = token.Version, token.ModifiedAt, token.WriterID
 	return d.applyItems(replica.Item{Entry: &written, Body: item.Body})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/directory"
 	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/node"
+	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -90,6 +91,29 @@ func TestForcedSystemRecoveryRestoresEntriesFromCopies(t *testing.T) {
 			return !isFound
 		})
 		s.healCluster()
+	})
+}
+
+// Only e, which wrote the entry, can write it back.
+func TestRestoredEntryKeepsItsTimeAndWriter(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		readEntry := func(name string) object.Entry {
+			running := s.getMachine(name).getNode()
+			stored, err := running.Store.GetEntry(running.Replicas.GetReplica(routing.SystemBucketID).GetSourceID(), "key/created")
+			require.NoError(s.t, err)
+			return stored.Entry
+		}
+		s.waitForRegistration()
+		var expected object.Entry
+		s.loseDirectoryWrites(func() {
+			s.crashMachines("a", "b", "c", "d")
+			s.updateAccessKey("e", "created", &directory.AccessKey{ID: "created"})
+			expected = readEntry("f")
+		})
+		s.forceSystemRecovery()
+		s.waitForCondition("h has the entry", func() bool { return readEntry("h").Version == expected.Version })
+		require.NotZero(s.t, expected.ModifiedAt)
+		require.Equal(s.t, []any{expected.ModifiedAt, expected.WriterID}, []any{readEntry("h").ModifiedAt, readEntry("h").WriterID})
 	})
 }
 

@@ -82,7 +82,7 @@ func TestRecoveredRestoresDoNotBlockBucketAfterPowerCuts(t *testing.T) {
 			restore()
 			s.startMachines(name)
 			s.waitForVoter(name)
-			require.NoError(s.t, s.syncCopy("c", name))
+			s.waitForCheck(func() error { return s.syncCopy("c", name) }) // c may not have the config that ended the recovery yet.
 		}
 		written := s.putOn("a", "b")
 		feeds := s.network.rejectMessages(matchRequests(wire.MethodFeed), matchBucket(s.partitionID))
