@@ -13,7 +13,7 @@ import (
 func (d *Directory) GetConfig(partitionID routing.PartitionID) *routing.Config {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	return d.configs[partitionID].config
+	return d.loadConfig(partitionID).config
 }
 
 // GetSystemConfig returns the newest config of the system bucket that this node has seen, or nil before it has joined.
@@ -23,14 +23,14 @@ func (d *Directory) GetSystemConfig() *routing.Config { return d.GetConfig(routi
 func (d *Directory) GetConfigByName(name string) *routing.Config {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	return d.names[name]
+	return d.loadNamedConfig(name)
 }
 
 // IsRecorded reports whether this node has seen config, or a newer one, in the system bucket.
 func (d *Directory) IsRecorded(config *routing.Config) bool {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	return d.configs[config.PartitionID].recordedVersion >= config.Version
+	return d.loadConfig(config.PartitionID).recordedVersion >= config.Version
 }
 
 // ListConfigs returns the configs of the system bucket and of the roots of all buckets that are not deleted, in no particular order.
@@ -69,7 +69,7 @@ func (d *Directory) advanceConfig(config *routing.Config, recordedVersion uint64
 	if child := config.GetCarriedChild(); child != nil {
 		d.advanceConfig(child, 0)
 	}
-	known := d.configs[config.PartitionID]
+	known := d.loadConfig(config.PartitionID)
 	if known.config == nil && config.PartitionID == routing.SystemBucketID {
 		d.systemConfigSet <- struct{}{} // Happens once, and the channel has room.
 	}
@@ -78,18 +78,20 @@ func (d *Directory) advanceConfig(config *routing.Config, recordedVersion uint64
 		d.removeOverriddenChildren(config)
 	}
 	known.recordedVersion = max(known.recordedVersion, recordedVersion)
+	d.livePartitions.Store(nil)
+	defer d.packIfDeleted(known)
 	if d.configs[config.PartitionID] = known; !config.IsRoot() {
 		d.addChild(known.config)
 		return
 	}
-	if previous := d.names[config.Name]; previous == nil || previous.PartitionID != config.PartitionID || previous.StateVersion < config.StateVersion {
+	if previous := d.loadNamedConfig(config.Name); previous == nil || previous.PartitionID != config.PartitionID || previous.StateVersion < config.StateVersion {
 		d.reportStateChange(config)
 	}
-	if d.names[config.Name] == nil && config.Version > 0 {
-		shard := wire.GetNameShard(config.Name)
-		d.shardedNames[shard] = append(d.shardedNames[shard], config.Name)
-	}
-	if d.names[config.Name].GetVersion() < config.Version {
+	if d.loadNamedConfig(config.Name).GetVersion() < config.Version {
+		if shard := wire.GetNameShard(config.Name); d.names[config.Name] == nil {
+			d.shardedNames[shard] = append(d.shardedNames[shard], config.Name)
+		}
+		delete(d.packedNames, config.Name)
 		d.names[config.Name] = config
 	}
 }

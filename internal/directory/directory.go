@@ -64,7 +64,10 @@ type Directory struct {
 	names    map[string]*routing.Config                                        // Of roots. A re-created name continues its versions, so the highest one is current.
 	tables   map[string]map[string]*record
 	// shardedNames holds the keys of names, by wire.GetNameShard.
-	shardedNames [wire.NameShardCount][]string
+	shardedNames   [wire.NameShardCount][]string
+	packedConfigs  map[routing.PartitionID]routing.PackedConfig // See deleted.go.
+	packedNames    map[string]routing.PackedConfig
+	livePartitions atomic.Pointer[[]*routing.Config] // The result of ListPartitions, until advanceConfig runs.
 
 	sortedTables    sync.Map      // Of []*record, by table.
 	nodeChangeCount atomic.Uint64 // Rises with each change of Nodes.
@@ -85,6 +88,7 @@ type knownConfig struct {
 // Open loads this node's copy of the directory.
 func Open(options Options) (*Directory, error) {
 	d := &Directory{options: options, configs: map[routing.PartitionID]knownConfig{}, names: map[string]*routing.Config{},
+		packedConfigs: map[routing.PartitionID]routing.PackedConfig{}, packedNames: map[string]routing.PackedConfig{},
 		children: map[routing.PartitionID]routing.PartitionMap[routing.PartitionID]{}, OnStateChange: func(routing.PartitionID) {},
 		tables: map[string]map[string]*record{}, refreshLock: make(chan struct{}, 1), systemConfigSet: make(chan struct{}, 1)}
 	d.Nodes, d.AccessKeys = NewTable[NodeRecord](d, nodeTable), NewTable[AccessKey](d, keyTable)
@@ -99,6 +103,7 @@ func Open(options Options) (*Directory, error) {
 	for _, local := range options.Replicas.ListReplicas() {
 		d.AdvanceConfig(local.GetConfig())
 	}
+	options.Replicas.VisitPackedConfigs(d.AdvanceConfig)
 	return d, nil
 }
 

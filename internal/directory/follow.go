@@ -112,6 +112,9 @@ func (d *Directory) listKnownConfigs() []*routing.Config {
 	for _, known := range d.configs {
 		configs = append(configs, known.config)
 	}
+	for _, packed := range d.packedConfigs {
+		configs = append(configs, packed.Unpack())
+	}
 	return configs
 }
 

@@ -68,7 +68,7 @@ func (d *Directory) listPendingCreations() (names []string) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	for name, intent := range d.tables[creationTable] {
-		if intent.version.Timestamp > d.names[name].GetVersion() {
+		if intent.version.Timestamp > d.loadNamedConfig(name).GetVersion() {
 			names = append(names, name)
 		}
 	}

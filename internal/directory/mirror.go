@@ -201,13 +201,21 @@ func (d *Directory) cacheItem(item replica.Item) (*routing.Config, error) {
 		if err != nil {
 			return nil, err
 		}
+		if local := d.options.Replicas.GetReplica(config.PartitionID); local != nil {
+			if installed := local.GetConfig(); installed.IsEqual(config) {
+				config = installed // Configs are immutable, so one allocation serves both.
+			}
+		}
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		d.advanceConfig(config, config.Version)
-		return d.configs[config.PartitionID].config, nil
+		return d.loadConfig(config.PartitionID).config, nil
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.isDroppedIntent(table, id, entry.Version.Timestamp) {
+		return nil, nil
+	}
 	if d.tables[table] == nil {
 		d.tables[table] = map[string]*record{}
 	}

@@ -1,6 +1,10 @@
 package directory
 
-import "github.com/reelhouse/reelstore/internal/routing"
+import (
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+)
 
 // The directory is the partition map of every bucket (R16).
 
@@ -22,12 +26,12 @@ func (d *Directory) FindNearestPartition(rootID routing.PartitionID, routingKey 
 }
 
 func (d *Directory) findNearestPartition(rootID routing.PartitionID, routingKey string) *routing.Config {
-	config := d.configs[rootID].config
+	config := d.loadConfig(rootID).config
 	if config != nil && config.Status == routing.StatusDeleted {
 		return config
 	}
 	if childID := d.children[rootID].Find(routingKey); childID != 0 {
-		config = d.configs[childID].config
+		config = d.loadConfig(childID).config
 	}
 	return config
 }
@@ -36,20 +40,24 @@ func (d *Directory) findNearestPartition(rootID routing.PartitionID, routingKey 
 func (d *Directory) ListPartitions() []*routing.Config {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
+	if cached := d.livePartitions.Load(); cached != nil {
+		return slices.Clone(*cached)
+	}
 	configs := make([]*routing.Config, 0, len(d.names))
 	for _, known := range d.configs {
 		if isLive(known.config) && d.isCurrent(known.config) {
 			configs = append(configs, known.config)
 		}
 	}
-	return configs
+	d.livePartitions.Store(&configs)
+	return slices.Clone(configs)
 }
 
 // isCurrent is false for an overridden child, and for a root that a stale copy knows only from before the deletion that has
 // freed its name.
 func (d *Directory) isCurrent(config *routing.Config) bool {
 	if config.IsRoot() {
-		return d.names[config.Name].PartitionID == config.PartitionID
+		return d.loadNamedConfig(config.Name).PartitionID == config.PartitionID
 	}
 	return d.children[config.RootID].Get(config.Interval.Start) == config.PartitionID
 }
@@ -65,7 +73,7 @@ func (d *Directory) ListBucketPartitions(root *routing.Config) []*routing.Config
 func (d *Directory) appendPartitions(configs []*routing.Config, root *routing.Config) []*routing.Config {
 	configs = append(configs, root)
 	for _, childID := range d.children[root.PartitionID].List() {
-		configs = append(configs, d.configs[childID].config)
+		configs = append(configs, d.loadConfig(childID).config)
 	}
 	return configs
 }
@@ -73,7 +81,7 @@ func (d *Directory) appendPartitions(configs []*routing.Config, root *routing.Co
 // addChild enters the partition of config into the map. Two partitions have one start only after a forced recovery.
 func (d *Directory) addChild(config *routing.Config) {
 	children := d.children[config.RootID]
-	if heldID := children.Get(config.Interval.Start); d.configs[heldID].config.GetVersion() < config.Version &&
+	if heldID := children.Get(config.Interval.Start); d.loadConfig(heldID).config.GetVersion() < config.Version &&
 		!d.findNearestPartition(config.RootID, config.Interval.Start).Overrides(config) {
 		d.children[config.RootID] = children.With(config.Interval.Start, config.PartitionID)
 	}
@@ -82,13 +90,13 @@ func (d *Directory) addChild(config *routing.Config) {
 // removeOverriddenChildren takes the partitions that config overrides out of the map.
 func (d *Directory) removeOverriddenChildren(config *routing.Config) {
 	if children, isSplit := d.children[config.GetBucketID()]; isSplit {
-		d.children[config.GetBucketID()] = children.WithoutOverridden(config, func(childID routing.PartitionID) *routing.Config { return d.configs[childID].config })
+		d.children[config.GetBucketID()] = children.WithoutOverridden(config, func(childID routing.PartitionID) *routing.Config { return d.loadConfig(childID).config })
 	}
 }
 
 func (d *Directory) reportStateChange(root *routing.Config) {
 	for _, childID := range d.children[root.PartitionID].List() {
-		if d.configs[childID].config.LacksState(root) {
+		if d.loadConfig(childID).config.LacksState(root) {
 			d.OnStateChange(childID)
 		}
 	}

@@ -245,7 +245,7 @@ func (d *Directory) restoreRecords(ctx context.Context, versions map[string]obje
 func (d *Directory) restoreBuckets(ctx context.Context, versions map[string]object.Version) error {
 	for _, config := range d.listKnownConfigs() {
 		d.mutex.RLock()
-		isCurrent, wasRecorded := d.isCurrent(config), d.configs[config.PartitionID].recordedVersion > 0
+		isCurrent, wasRecorded := d.isCurrent(config), d.loadConfig(config.PartitionID).recordedVersion > 0
 		d.mutex.RUnlock()
 		hasName, recordedVersion := true, versions[configTable+config.PartitionID.String()].Timestamp
 		if config.IsRoot() && config.PartitionID != routing.SystemBucketID && isCurrent {

@@ -39,6 +39,13 @@ type bucketState struct {
 	isDeleted  atomic.Bool
 }
 
+func newBucketState(state *routing.Config) *bucketState {
+	created := new(bucketState)
+	created.state.Store(state)
+	created.partitions.Store(new(routing.PartitionMap[*partitionState]))
+	return created
+}
+
 // findNearestRoute returns the route of the last known partition that starts at or before routingKey, or nil.
 func (b *bucketState) findNearestRoute(routingKey string) *route {
 	if partition := b.partitions.Load().Find(routingKey); partition != nil {
@@ -90,9 +97,10 @@ func (d *Dispatcher) getRoute(config *routing.Config) *route {
 }
 
 func (d *Dispatcher) findBucket(name string) *bucketState {
-	value, _ := d.buckets.Load(name)
-	bucket, _ := value.(*bucketState)
-	return bucket
+	if value, isFound := d.buckets.Load(name); isFound {
+		return value.(*bucketState)
+	}
+	return d.reloadEvictedBucket(name)
 }
 
 // findKeyRoute returns the cached route of key in the live bucket called name, or nil.
@@ -124,9 +132,7 @@ func (d *Dispatcher) getBucket(config *routing.Config) *bucketState {
 				return current
 			}
 		}
-		created := new(bucketState)
-		created.state.Store(config)
-		created.partitions.Store(new(routing.PartitionMap[*partitionState]))
+		created := newBucketState(config)
 		switch {
 		case order < 0:
 			created.isDeleted.Store(true)

@@ -43,6 +43,8 @@ type Options struct {
 	LocalAddress string
 	// Lookup replaces MethodLookup. Nodes set it.
 	Lookup func(context.Context, wire.LookupRequest) (*routing.Config, error)
+	// GetKnownRoot returns the newest root called name that Lookup knows, or nil, and does not block. Only EvictDeletedBuckets requires it.
+	GetKnownRoot func(name string) *routing.Config
 
 	// PinConfig returns the config from which a request starts, if that covers its key; redirects hold for that request only. Load tests use it
 	// to keep a client stale.

@@ -116,7 +116,7 @@ func Start(options Options) (*Node, error) {
 	if err := n.resumeWork(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
-	for _, task := range tasks {
+	for _, task := range append(tasks, n.sweepDeletedBuckets) {
 		n.tasks.Go(func() { task(n.ctx) })
 	}
 	return n, nil
@@ -175,7 +175,8 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 		n.Directory.AdvanceConfig(local.GetConfig())
 		n.Reconfigurer.Observe(local)
 	}
-	n.Dispatcher = dispatch.New(dispatch.Options{Transport: n.loopback, Clock: options.Clock, LocalAddress: options.Address, Lookup: n.Directory.Lookup})
+	n.Dispatcher = dispatch.New(dispatch.Options{Transport: n.loopback, Clock: options.Clock, LocalAddress: options.Address, Lookup: n.Directory.Lookup,
+		GetKnownRoot: n.Directory.GetConfigByName})
 	clients := frontend.New(frontend.Options{NodeID: options.ID, Logger: options.Logger, Coordinator: quorums, Directory: n.Directory, Replicas: n.Replicas,
 		Dispatcher: n.Dispatcher, Admission: n.Admission, Meter: n.meter, Health: caller.Health, CacheBytes: options.Store.CacheBytes / 4})
 	exchanger := &addressbook.Exchanger{Book: n.addresses, Identity: n.identity, Transport: n.loopback, Seeds: options.Seeds, Logger: options.Logger,

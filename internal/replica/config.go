@@ -35,7 +35,7 @@ func (r *Registry) Install(configs ...*routing.Config) error {
 			if err := r.checkAgreement(replica.GetConfig(), config); err != nil {
 				conflict = err
 			}
-		} else if isInvolved[config.PartitionID] || r.replicas.Load(config.PartitionID) != nil {
+		} else if isInvolved[config.PartitionID] || r.loadReplica(config.PartitionID) != nil {
 			newer = append(newer, config)
 		}
 	}
@@ -175,7 +175,7 @@ func (r *Replica) dropPromises(transaction *storage.Transaction, key string) {
 // caller must have established R10 or R14.
 func (r *Replica) Discard(version uint64) error {
 	return r.registry.store.Update(func(transaction *storage.Transaction) error {
-		if config := r.pending.Config; config.Version == version && (config.IsView() || config.FindIndex(r.registry.nodeID) < 0) {
+		if config := r.pending.Config; config.Version == version && !r.pending.isPackable() && (config.IsView() || config.FindIndex(r.registry.nodeID) < 0) {
 			transaction.AllowClass(storage.ClassReclaim)
 			r.dropData(transaction)
 			r.saveState(transaction, &state{Config: config, ReplacedIDs: r.pending.ReplacedIDs})

@@ -2,6 +2,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -29,6 +30,7 @@ type Registry struct {
 	isConfirmed   atomic.Bool
 	restoredCount atomic.Int64 // The length of the part of the lineage that precedes the last known restore of the disk.
 	replicas      idmap.Map[routing.PartitionID, Replica]
+	deleted       deletedTable
 	closed        closedInstanceTable
 	priorities    priorityTable
 	origins       originTable
@@ -51,6 +53,10 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 			loaded := new(state)
 			if _, err := loaded.UnmarshalMsg(value); err != nil {
 				return err
+			}
+			if loaded.isPackable() {
+				r.deleted.addConfig(loaded.Config)
+				return nil
 			}
 			replica := r.getOrCreateReplica(loaded.Config.PartitionID)
 			replica.setPending(loaded)
@@ -85,14 +91,14 @@ const partitionIDLength = 16
 // getOrCreateReplica runs in Open or under the append lock.
 func (r *Registry) getOrCreateReplica(partitionID routing.PartitionID) *Replica {
 	if r.replicas.Load(partitionID) == nil {
-		r.replicas.Store(partitionID, &Replica{registry: r, partitionID: partitionID})
+		r.replicas.Store(partitionID, cmp.Or(r.loadReplica(partitionID), &Replica{registry: r, partitionID: partitionID}))
 	}
 	return r.replicas.Load(partitionID)
 }
 
 // GetReplica returns the bucket's replica, or nil if this node has installed none of its configs.
 func (r *Registry) GetReplica(partitionID routing.PartitionID) *Replica {
-	if replica := r.replicas.Load(partitionID); replica != nil && replica.durable.Load() != nil {
+	if replica := r.loadReplica(partitionID); replica != nil && replica.durable.Load() != nil {
 		return replica
 	}
 	return nil
@@ -106,7 +112,7 @@ func (r *Registry) FindReplica(partitionID routing.PartitionID) (*Replica, error
 	return nil, wire.NewError(wire.CodeUnknownBucket, "node %s has no config of bucket %s", r.nodeID, partitionID)
 }
 
-// ListReplicas returns every replica, in no particular order.
+// ListReplicas returns every replica that is not packed (see PackDeletedReplicas), in no particular order.
 func (r *Registry) ListReplicas() []*Replica {
 	var replicas []*Replica
 	for _, replica := range r.replicas.All {

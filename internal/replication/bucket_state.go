@@ -27,6 +27,12 @@ func (p *Puller) getBucketState(partitionID routing.PartitionID) *bucketState {
 	return state.(*bucketState)
 }
 
+// EvictPartition frees the state of the transfers into a partition that has been deleted.
+func (p *Puller) EvictPartition(partitionID routing.PartitionID) {
+	p.buckets.Delete(partitionID)
+	p.awaitedBlobs.Delete(partitionID)
+}
+
 // tryAcquireLock takes the lock for anti-entropy, whose pull may never end under load. acquireLock calls cancel.
 func (s *bucketState) tryAcquireLock(cancel context.CancelFunc) (isAcquired bool) {
 	s.mutex.Lock()

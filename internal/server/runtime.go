@@ -21,6 +21,9 @@ const (
 	// collection little, and garbage in proportion to them would only cause page faults (journal/hot-path.md).
 	maxGarbagePercent = 400
 	minGarbageBytes   = 160 << 20
+	// The memory limit leaves the heap at least minGarbagePercent of the memory that the collector scans to grow by. A limit
+	// that live data has reached frees nothing, and makes the collector run continuously.
+	minGarbagePercent = 20
 	// minHugePageCacheBytes is the cache size from which huge pages gain more than they cost (journal/hot-path.md).
 	minHugePageCacheBytes = 1 << 30
 )
@@ -31,19 +34,46 @@ func ConfigureGarbageCollector(config *Config) {
 		requestHugePages(int64(config.CacheSize) + memoryHeadroom)
 	}
 	if os.Getenv("GOGC") == "" {
-		adjustGarbagePercent(struct{}{})
+		runAfterEachCollection(adjustGarbagePercent)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(config.CacheSize) + memoryHeadroom - storage.EstimateOffHeapBytes(config.getStoreCacheBytes()))
+		limitBytes := int64(config.CacheSize) + memoryHeadroom - storage.EstimateOffHeapBytes(config.getStoreCacheBytes())
+		runAfterEachCollection(func() { debug.SetMemoryLimit(max(limitBytes, computeMinMemoryLimit())) })
 	}
 }
 
-// adjustGarbagePercent sets the collector's percentage, now and after each collection.
-func adjustGarbagePercent(struct{}) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+// runAfterEachCollection also calls adjust once before it returns.
+func runAfterEachCollection(adjust func()) {
+	adjust()
+	runtime.AddCleanup(new(*byte), runAfterEachCollection, adjust)
+}
+
+// sumMetrics returns the sum of the runtime's metrics with the given names.
+func sumMetrics(names ...string) (sum uint64) {
+	samples := make([]metrics.Sample, len(names))
+	for index, name := range names {
+		samples[index].Name = name
+	}
 	metrics.Read(samples)
-	debug.SetGCPercent(computeGarbagePercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()))
-	runtime.AddCleanup(new(*byte), adjustGarbagePercent, struct{}{})
+	for _, sample := range samples {
+		sum += sample.Value.Uint64()
+	}
+	return sum
+}
+
+// measureLiveMemory returns the part of the runtime's memory that the last collection could not free.
+func measureLiveMemory() (byteCount int64) {
+	return int64(sumMetrics("/gc/heap/live:bytes", "/memory/classes/heap/unused:bytes", "/memory/classes/heap/stacks:bytes",
+		"/memory/classes/metadata/mspan/free:bytes", "/memory/classes/metadata/mspan/inuse:bytes", "/memory/classes/metadata/other:bytes",
+		"/memory/classes/profiling/buckets:bytes", "/memory/classes/other:bytes"))
+}
+
+func computeMinMemoryLimit() (byteCount int64) {
+	return measureLiveMemory() + int64(sumMetrics("/gc/scan/heap:bytes"))*minGarbagePercent/100
+}
+
+func adjustGarbagePercent() {
+	debug.SetGCPercent(computeGarbagePercent(sumMetrics("/gc/heap/live:bytes"), sumMetrics("/gc/scan/total:bytes")))
 }
 
 func computeGarbagePercent(liveBytes, scannedBytes uint64) int {

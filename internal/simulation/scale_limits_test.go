@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,21 +12,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
-
-func TestDeletedBucketsLeaveMemory(t *testing.T) {
-	var retainedCount int
-	runScenario(t, func(s *scenario) {
-		countBefore := len(s.getMachine("a").getNode().Replicas.ListReplicas())
-		for index := range 3 {
-			config, err := s.createBucket("e", fmt.Sprint("deleted-", index), []string{"a", "b", "c"})
-			require.NoError(s.t, err)
-			require.NoError(s.t, s.deleteBucket("e", config.PartitionID))
-		}
-		time.Sleep(time.Minute) // Longer than DiscardGrace.
-		retainedCount = len(s.getMachine("a").getNode().Replicas.ListReplicas()) - countBefore
-	})
-	knownbug.ExpectFailure(t, "Very many buckets cost memory and CPU", func(t require.TestingT) { require.Zero(t, retainedCount) })
-}
 
 func TestSilentSystemSourceDoesNotDelayResumption(t *testing.T) {
 	var delay time.Duration

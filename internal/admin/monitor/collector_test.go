@@ -127,6 +127,22 @@ func TestViewFollowsChangesRemovalsAndRestarts(t *testing.T) {
 	})
 }
 
+func TestViewDropsCopiesThatANodeOmits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCluster(t, 3)
+		poller, node, latePoller := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+		for id := range routing.PartitionID(10) {
+			node.copies[id+2] = monitor.CopyReport{PartitionID: id + 2, HasData: true}
+		}
+		require.Len(t, latePoller.pollExactly()[node.NodeID].Copies, 10)
+		for id := range routing.PartitionID(9) {
+			delete(node.copies, id+2)
+			require.Equal(t, node.copies, poller.pollExactly()[node.NodeID].Copies)
+		}
+		require.Equal(t, node.copies, latePoller.pollExactly()[node.NodeID].Copies)
+	})
+}
+
 func TestRatesConvergeAndDecayToZero(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newFakeCluster(t, 3).nodes[0]

@@ -34,7 +34,8 @@ const (
 type Local interface {
 	// ReadNode returns the node's report without RequestRate and LaggingCopyCount.
 	ReadNode() NodeReport
-	// ReadCopies yields, without rates, a report for every bucket of which the node has ever installed a config.
+	// ReadCopies yields, without rates, a report for every bucket of which the node has installed a config. It may omit
+	// those without data.
 	ReadCopies() iter.Seq[CopyReport]
 	// ReadCopy returns one of those reports and its config, which is nil if there is none.
 	ReadCopy(routing.PartitionID) (CopyReport, *routing.Config)
@@ -42,10 +43,10 @@ type Local interface {
 
 // Reporter produces a node's reports. It numbers the changes of copies, and so keeps no state per polling node.
 type Reporter struct {
-	local   Local
-	session uint64
+	local Local
 
 	mutex                         sync.Mutex
+	session, sampleCount          uint64
 	copies                        map[routing.PartitionID]*trackedCopy
 	sequence                      uint64
 	requestRate                   float64
@@ -57,6 +58,7 @@ type Reporter struct {
 type trackedCopy struct {
 	published                       CopyReport
 	sequence                        uint64
+	sampleCount                     uint64 // That of the Reporter when ReadCopies last yielded the copy.
 	requestCount, staleRequestCount uint64 // At ratesMeasuredAt.
 	requestRate, staleRequestRate   float32
 }
@@ -68,10 +70,10 @@ func NewReporter(local Local) *Reporter {
 
 // CreateReport answers request.
 func (r *Reporter) CreateReport(request *ReportRequest) *Report {
-	report := &Report{Node: r.local.ReadNode(), Session: r.session}
+	report := &Report{Node: r.local.ReadNode()}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if request.PartitionID != 0 {
+	if report.Session = r.session; request.PartitionID != 0 {
 		var current CopyReport
 		if current, report.Config = r.local.ReadCopy(request.PartitionID); report.Config != nil {
 			if tracked := r.copies[request.PartitionID]; tracked != nil {
@@ -84,7 +86,7 @@ func (r *Reporter) CreateReport(request *ReportRequest) *Report {
 	if request.IsExact || !time.Now().Before(r.nextSampleAt) {
 		r.sampleCopies(request.IsExact)
 	}
-	report.Node.RequestRate, report.Node.LaggingCopyCount, report.Sequence = r.requestRate, r.laggingCopyCount, r.sequence
+	report.Node.RequestRate, report.Node.LaggingCopyCount, report.Session, report.Sequence = r.requestRate, r.laggingCopyCount, r.session, r.sequence
 	changed := r.listChanges(request)
 	if len(changed) > maxCopiesPerReport {
 		slices.SortFunc(changed, func(left, right *trackedCopy) int { return cmp.Compare(left.sequence, right.sequence) })
@@ -125,7 +127,8 @@ func (r *Reporter) sampleCopies(isExact bool) {
 		return 0
 	}
 	interval := idleSampleInterval
-	r.laggingCopyCount = 0
+	r.laggingCopyCount, r.sampleCount = 0, r.sampleCount+1
+	copyCount := 0
 	for current := range r.local.ReadCopies() {
 		if current.Phase != "" {
 			interval = busySampleInterval
@@ -138,7 +141,7 @@ func (r *Reporter) sampleCopies(isExact bool) {
 			tracked = new(trackedCopy)
 			r.copies[current.PartitionID] = tracked
 		}
-		if shouldMeasure {
+		if tracked.sampleCount, copyCount = r.sampleCount, copyCount+1; shouldMeasure {
 			requestCount += current.RequestCount - tracked.requestCount
 			tracked.requestRate = average(tracked.requestRate, current.RequestCount-tracked.requestCount)
 			tracked.staleRequestRate = average(tracked.staleRequestRate, current.StaleRequestCount-tracked.staleRequestCount)
@@ -154,12 +157,34 @@ func (r *Reporter) sampleCopies(isExact bool) {
 			tracked.published, tracked.sequence = current, r.sequence
 		}
 	}
+	if copyCount < len(r.copies) {
+		r.removeOmittedCopies(copyCount)
+	}
 	r.nextSampleAt = now.Add(time.Duration(len(r.copies)) * interval)
 	if shouldMeasure {
 		r.ratesMeasuredAt, r.requestRate = now, float64(requestCount)/elapsed.Seconds()
 	}
 	if shouldSendCounts {
 		r.countsSentAt = now
+	}
+}
+
+// removeOmittedCopies reports the copies that the last sample of copyCount copies has omitted as without data. Once they
+// outnumber those, it drops them and starts a new session, in which each poller replaces its view.
+func (r *Reporter) removeOmittedCopies(copyCount int) {
+	shouldDrop := len(r.copies) > 2*copyCount
+	for partitionID, tracked := range r.copies {
+		switch {
+		case tracked.sampleCount == r.sampleCount:
+		case shouldDrop:
+			delete(r.copies, partitionID)
+		case tracked.published.HasData:
+			r.sequence++
+			*tracked = trackedCopy{published: CopyReport{PartitionID: partitionID}, sequence: r.sequence}
+		}
+	}
+	if shouldDrop {
+		r.session = routing.DrawID[uint64]()
 	}
 }
 

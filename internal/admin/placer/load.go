@@ -69,10 +69,13 @@ func (p *pass) planLoad(mayMove bool) {
 	if p.limits.SplitLoad == 0 && !p.hasBusyNode() {
 		return
 	}
-	p.countMoves()
-	nodes, isFollowUp := p.listOverloadedNodes(previous), p.Now.Sub(p.memory.relievedAt).Abs() < followUpPeriod
+	isFollowUp := p.Now.Sub(p.memory.relievedAt).Abs() < followUpPeriod
 	p.hasPolicyWork = p.hasPolicyWork || isFollowUp
-	for _, node := range nodes {
+	if len(p.SumPartitionLoads()) == 0 { // With many partitions, countMoves itself would keep this node busy.
+		return
+	}
+	p.countMoves()
+	for _, node := range p.listOverloadedNodes(previous) {
 		if p.moveCounts[node.NodeID] > 0 { // This pass has given it a transfer.
 			continue
 		}

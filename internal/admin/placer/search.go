@@ -61,7 +61,8 @@ type policyMemory struct {
 	overloadedSince map[routing.NodeID]time.Time
 	relievedAt      time.Time // Of the last split or move by load.
 	plannedAt       time.Time
-	hasWork         bool // At plannedAt.
+	hasWork         bool      // At plannedAt.
+	undersizedAt    time.Time // When every partition was last found within the size limit.
 }
 
 func (m *policyMemory) findSearch(query pointQuery) *pointSearch { return m.searches[query.getKey()] }

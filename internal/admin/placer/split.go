@@ -23,6 +23,8 @@ const (
 	minPartitionObjects = 100
 	// abortCooldown is how long the placer starts no split of a partition after one was aborted.
 	abortCooldown = time.Minute
+	// sizeCheckInterval, times the number of partitions, passes between checks that find none oversized. Checking one takes about 1 µs.
+	sizeCheckInterval = 100 * time.Microsecond
 )
 
 // sizeLimit is the size above which a partition splits.
@@ -49,7 +51,7 @@ func (l sizeLimit) computeFill(load monitor.Load) float64 {
 
 // planSizeSplits splits the partitions above the size limit, the largest first.
 func (p *pass) planSizeSplits() {
-	if p.limits.AreSplitsDisabled {
+	if p.limits.AreSplitsDisabled || p.Now.Sub(p.memory.undersizedAt).Abs() < time.Duration(len(p.Configs))*sizeCheckInterval {
 		return
 	}
 	type oversized struct {
@@ -61,6 +63,9 @@ func (p *pass) planSizeSplits() {
 		if load := p.GetLoad(config); load.ObjectCount > 1 && p.sizeLimit.computeFill(load) > 1 {
 			partitions = append(partitions, oversized{config, p.sizeLimit.computeFill(load)})
 		}
+	}
+	if len(partitions) == 0 {
+		p.memory.undersizedAt = p.Now
 	}
 	slices.SortFunc(partitions, func(left, right oversized) int { return cmp.Compare(right.fill, left.fill) })
 	for _, partition := range partitions[:min(len(partitions), maxFailedSearchCount)] {
