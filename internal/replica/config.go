@@ -96,11 +96,7 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 			next.Survivor = r.pending.Survivor
 		}
 	}
-	var pendingID routing.SourceID
 	if source := config.FindSource(r.registry.nodeID); source != nil {
-		if source.State == routing.StatePending {
-			pendingID = source.ID
-		}
 		if next.SourceID != source.ID {
 			if next.SourceID != 0 {
 				r.dropSourceRecords(transaction)
@@ -114,7 +110,7 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 			r.recordHistory(transaction, source.ID, config)
 		}
 	}
-	transaction.OnCommit(func() { r.imported.setSource(pendingID, r.registry.importedSlots) })
+	transaction.OnCommit(func() { r.trackImports(config) })
 	r.saveState(transaction, next)
 	transaction.OnCommit(func() {
 		r.markChanged()

@@ -13,17 +13,23 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-func TestPackedReplicaKeepsItsFence(t *testing.T) {
+var threeDestinations = []routing.Destination{{NodeID: "a", Address: "a:1", Incarnation: 1}, {NodeID: "b", Address: "b:1", Incarnation: 1}, {NodeID: "c", Address: "c:1", Incarnation: 1}}
+
+// openTestStore returns a function that loads a new Registry of node a from one store.
+func openTestStore(t *testing.T) (openRegistry func() *Registry) {
 	store, err := storage.Open(storage.Options{FS: vfs.NewMem(), Directory: "/data", NodeID: "a", IsSimulation: true})
 	require.NoError(t, err)
-	defer func() { require.NoError(t, store.Close()) }()
-	openRegistry := func() *Registry {
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	return func() *Registry {
 		registry, err := Open("a", store, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
 		return registry
 	}
-	destinations := []routing.Destination{{NodeID: "a", Address: "a:1", Incarnation: 1}, {NodeID: "b", Address: "b:1", Incarnation: 1}, {NodeID: "c", Address: "c:1", Incarnation: 1}}
-	first, err := routing.NewConfig(7, "clips", 1, destinations, 1)
+}
+
+func TestPackedReplicaKeepsItsFence(t *testing.T) {
+	openRegistry := openTestStore(t)
+	first, err := routing.NewConfig(7, "clips", 1, threeDestinations, 1)
 	require.NoError(t, err)
 	deleted := first.CreateSuccessor()
 	deleted.Status, deleted.Sources = routing.StatusDeleted, nil
@@ -46,7 +52,7 @@ func TestPackedReplicaKeepsItsFence(t *testing.T) {
 		require.True(t, deleted.IsEqual(opened.GetReplica(7).GetConfig()))
 	}
 
-	forced, err := routing.NewConfig(7, "clips", 1_000_000, destinations, 1)
+	forced, err := routing.NewConfig(7, "clips", 1_000_000, threeDestinations, 1)
 	require.NoError(t, err)
 	require.NoError(t, registry.Install(forced))
 	require.NoError(t, released.Discard(deleted.Version))

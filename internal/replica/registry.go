@@ -61,6 +61,7 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 			replica := r.getOrCreateReplica(loaded.Config.PartitionID)
 			replica.setPending(loaded)
 			replica.durable.Store(loaded)
+			replica.trackImports(loaded.Config)
 			byRecordID[suffix] = replica
 			return nil
 		}},

@@ -183,6 +183,9 @@ func (p *Puller) SyncUntil(ctx context.Context, local *replica.Replica, config *
 		local.UpdateProgress(func(progress *wire.Progress) { progress.BackfillSource = "" })
 		state.releaseLock()
 	}()
+	if err := local.LoadImportedSet(ctx); err != nil {
+		return evidence, err
+	}
 	errs := make([]error, len(config.Sources))
 	for untried := candidates &^ evidence.Synced; !isSufficient(evidence); {
 		if untried == 0 || ctx.Err() != nil {
