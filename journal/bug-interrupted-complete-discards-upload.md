@@ -20,7 +20,7 @@ effect. That now needs the current token to be void (`TestCompleteIsNotAcknowled
 
 **Cost.** A token scans the key's upload records on two sources, and an overwrite of a multipart object reads its record. Small native uploads to three nodes
 fell from 802 (643 to 819) to 770 (721 to 787) per server core-second, at the same rate of about 9,700 a second (three runs each). Such an object has the attribute
-`x-reelstore-upload-id`. A decision that an earlier release has stored has no receipt, and is still discarded if its outcome is unknown.
+`x-reelstore-upload-id`. A decision of an earlier release needed [another fix](bug-legacy-complete-loses-upload.md).
 
 **Tests.** `interrupted_test.go`, `TestInterruptedCompleteNeverOverwritesLaterWrite` and `TestInterruptedCompleteNeverResurrectsObject` in
 `internal/multipart`. Every simulated run now fails if an upload loses its record or a part without an Abort.

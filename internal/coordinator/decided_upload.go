@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/object"
@@ -17,6 +18,21 @@ const decidedUploadTimeout = time.Second
 func (c *Coordinator) writeDecidedUpload(ctx context.Context, config *routing.Config, key string, base *object.Entry) error {
 	ctx, cancel := context.WithTimeout(ctx, decidedUploadTimeout)
 	defer cancel()
+	return c.visitDecisions(ctx, config, key, func(string) bool { return true }, func(_ string, decision *wire.PutRequest) error {
+		if decision.Token.Version != computeSuccessor(config, base) { // The decision has lost its base.
+			return nil
+		}
+		write, err := c.prepareWrite(config, decision, nil)
+		if err != nil {
+			return err
+		}
+		return c.writeConditionally(ctx, config, write, true)
+	})
+}
+
+// visitDecisions calls visit, until it fails, with the write of each decided upload of key whose ID satisfies isSelected.
+func (c *Coordinator) visitDecisions(ctx context.Context, config *routing.Config, key string, isSelected func(id string) bool,
+	visit func(id string, decision *wire.PutRequest) error) error {
 	request := &wire.ListRequest{Prefix: object.FormatUploadKey(object.UploadPrefix, key, ""), Limit: wire.MaxListLimit}
 	for {
 		page, err := c.ListAtVersion(ctx, config, request)
@@ -24,7 +40,8 @@ func (c *Coordinator) writeDecidedUpload(ctx context.Context, config *routing.Co
 			return err
 		}
 		for _, item := range page.Items {
-			if request.StartAfter = item.Key; !object.IsDecidedUpload(key, item.Key, item.PartCount) {
+			id := strings.TrimPrefix(item.Key, request.Prefix)
+			if request.StartAfter = item.Key; !object.IsDecidedUpload(key, item.Key, item.PartCount) || !isSelected(id) {
 				continue
 			}
 			record, _, err := c.readKey(ctx, config, &wire.GetRequest{Key: item.Key, IsHeadOnly: true})
@@ -32,14 +49,12 @@ func (c *Coordinator) writeDecidedUpload(ctx context.Context, config *routing.Co
 				return err
 			}
 			entry, token, err := wire.DecodeUploadDecision(key, record)
-			if err != nil || len(entry.Extents) == 0 || token.Version != computeSuccessor(config, base) { // The record has changed, or has lost its base.
+			if err != nil || len(entry.Extents) == 0 { // The record has changed.
 				continue
 			}
-			write, err := c.prepareWrite(config, &wire.PutRequest{Token: token, Entry: *entry}, nil)
-			if err != nil {
+			if err := visit(id, &wire.PutRequest{Token: token, Entry: *entry}); err != nil {
 				return err
 			}
-			return c.writeConditionally(ctx, config, write, true)
 		}
 		if !page.IsTruncated {
 			return nil

@@ -29,11 +29,18 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 			return c.pickTimestamp(ctx, config, request, &token)
 		}
 		base, isConfirmed, preceding, err := c.readBase(ctx, config, request)
-		if err == nil && preceding&wire.PrecedingUpload != 0 {
+		hasDecidedUpload := preceding&wire.PrecedingUpload != 0
+		if err == nil && hasDecidedUpload {
 			if err := c.writeDecidedUpload(ctx, config, request.Key, base); peer.GetNewerConfig(config, err) != nil {
 				return err
 			}
+			if err := c.writeTimestampedUploads(ctx, config, request.Key, base); err != nil {
+				return err
+			}
 			base, isConfirmed, preceding, err = c.readBase(ctx, config, request)
+		}
+		if err == nil && hasDecidedUpload {
+			err = c.storeLegacyReceipts(ctx, config, request.Key, base)
 		}
 		if err != nil {
 			return err

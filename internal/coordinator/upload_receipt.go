@@ -24,5 +24,9 @@ func (c *Coordinator) storeUploadReceipt(ctx context.Context, config *routing.Co
 	if err != nil || len(record.Extents) == 0 { // Only a decided record has extents.
 		return err
 	}
-	return c.writeBack(ctx, config, replica.Item{Entry: &object.Entry{Key: object.FormatReceiptKey(base.Key, id), Version: receiptVersion}}, 0)
+	return c.storeReceipt(ctx, config, object.FormatReceiptKey(base.Key, id))
+}
+
+func (c *Coordinator) storeReceipt(ctx context.Context, config *routing.Config, receiptKey string) error {
+	return c.writeBack(ctx, config, replica.Item{Entry: &object.Entry{Key: receiptKey, Version: receiptVersion}}, 0)
 }

@@ -23,7 +23,7 @@ const (
 	outcomeStored                          // It has taken effect.
 	outcomeOverwritten                     // It may be acknowledged; see wire.Token.IsOverwritten.
 	outcomeVoid                            // No attempt has had or will have an effect.
-	outcomeHidden                          // It can no longer take effect, and its release kept no receipt that tells whether it did.
+	outcomeHidden                          // It can no longer take effect, and an earlier release has replaced its version without a receipt.
 )
 
 func createUnfinishedError(name Name, cause error) error {
@@ -94,6 +94,10 @@ func (s *Service) classifyWrite(ctx context.Context, upload *Upload, token wire.
 	case token.Version.IsBelow(probe.ReadVersion) || token.Version.GetEpoch() < probe.Version.GetEpoch():
 		outcome = s.readReceipt(ctx, upload)
 	}
+	// A decision that became readable only after its version was taken has never been written; see decideUpload.
+	if outcome == outcomeHidden && len(own) > 0 && !object.IsCurrentUploadID(upload.ID) && !own[len(own)-1].ReadVersion.IsBelow(token.Version) {
+		return outcomeVoid
+	}
 	// The first token counts, so that a stream of other writes cannot starve the call, but only once the current one is void.
 	if outcome == outcomeVoid && err == nil && own.hasToken(token) && own[0].IsOverwritten(&probe, false) {
 		return outcomeOverwritten
@@ -104,15 +108,21 @@ func (s *Service) classifyWrite(ctx context.Context, upload *Upload, token wire.
 // readReceipt returns the outcome of a decision whose version has been replaced. If the object was stored, the token of the
 // write that replaced it was issued only after a quorum held the receipt.
 func (s *Service) readReceipt(ctx context.Context, upload *Upload) writeOutcome {
-	if upload.record.GetAttribute(object.UploadIDAttribute) == "" {
-		return outcomeHidden
+	outcome := s.classifyReceipt(ctx, upload.Bucket, object.FormatReceiptKey(upload.Key, upload.ID), outcomeStored, outcomeVoid)
+	if outcome == outcomeVoid && upload.record.GetAttribute(object.UploadIDAttribute) == "" {
+		// An earlier release may have replaced the object, without a receipt.
+		return s.classifyReceipt(ctx, upload.Bucket, object.FormatLossReceiptKey(upload.Key, upload.ID), outcomeVoid, outcomeHidden)
 	}
-	_, err := s.Dispatcher.Get(ctx, upload.Bucket, object.FormatReceiptKey(upload.Key, upload.ID), dispatch.GetOptions{IsHeadOnly: true})
+	return outcome
+}
+
+func (s *Service) classifyReceipt(ctx context.Context, bucket, receiptKey string, ifPresent, ifAbsent writeOutcome) writeOutcome {
+	_, err := s.Dispatcher.Get(ctx, bucket, receiptKey, dispatch.GetOptions{IsHeadOnly: true})
 	switch wire.GetCode(err) {
 	case wire.CodeOK:
-		return outcomeStored
+		return ifPresent
 	case wire.CodeNotFound:
-		return outcomeVoid
+		return ifAbsent
 	}
 	return outcomePending
 }

@@ -18,8 +18,13 @@ const (
 	afterAllIDs = "\xfe"
 )
 
+// listPartNumbers includes the receipts, which are parts 0 and -1, if afterNumber is negative.
 func (s *Service) listPartNumbers(ctx context.Context, bucket, prefix string, afterNumber, limit int) (numbers []int, isTruncated bool, err error) {
-	page, err := s.Dispatcher.List(ctx, bucket, dispatch.ListOptions{Prefix: prefix, StartAfter: formatPartKey(prefix, afterNumber), Limit: limit})
+	options := dispatch.ListOptions{Prefix: prefix, Limit: limit}
+	if afterNumber >= 0 {
+		options.StartAfter = formatPartKey(prefix, afterNumber)
+	}
+	page, err := s.Dispatcher.List(ctx, bucket, options)
 	if err != nil {
 		return nil, false, err
 	}

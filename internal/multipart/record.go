@@ -34,21 +34,17 @@ const (
 	createdCountAttribute = ":created-count" // How many of the object's attributes date from Create.
 )
 
-const (
-	legacyIDLength = 32
-	// idSuffix distinguishes an upload ID from one of disk format 1, whose parts may need migrateParts, and from one of
-	// format 2, whose hidden keys have the object's key unescaped.
-	idSuffix = "03"
-)
+// legacyIDLength is that of an upload ID of disk format 1, whose parts may need migrateParts.
+const legacyIDLength = 32
 
 // createID returns an upload ID that sorts by, and reveals, its creation time.
 func createID(now time.Time) string {
-	return fmt.Sprintf("%016x%016x", uint64(max(now.UnixNano(), 0)), rand.Uint64()) + idSuffix
+	return fmt.Sprintf("%016x%016x", uint64(max(now.UnixNano(), 0)), rand.Uint64()) + object.UploadIDSuffix
 }
 
 // parseID returns the creation time in id.
 func parseID(id string) (createdAt time.Time, isValid bool) {
-	if _, err := hex.DecodeString(id); err != nil || len(id) != legacyIDLength && len(id) != legacyIDLength+len(idSuffix) {
+	if _, err := hex.DecodeString(id); err != nil || len(id) != legacyIDLength && len(id) != legacyIDLength+len(object.UploadIDSuffix) {
 		return time.Time{}, false
 	}
 	nanoseconds, err := strconv.ParseInt(id[:legacyIDLength/2], 16, 64)
@@ -66,9 +62,10 @@ func (n Name) GetCreationTime() time.Time {
 	return createdAt
 }
 
-// The hidden keys of an upload embed its object's key, so they are in the partition of the object (R15).
+// The hidden keys of an upload embed its object's key, so they are in the partition of the object (R15). Disk formats 1
+// and 2 did not escape it.
 func (n Name) formatHiddenKey(namespace string) string {
-	if !n.isLegacy() && strings.HasSuffix(n.ID, idSuffix) {
+	if object.IsCurrentUploadID(n.ID) {
 		return object.FormatUploadKey(namespace, n.Key, n.ID)
 	}
 	return namespace + n.Key + object.KeySeparator + n.ID

@@ -178,7 +178,7 @@ func (s *Service) deleteParts(ctx context.Context, name Name) error {
 }
 
 func (s *Service) deletePartEntries(ctx context.Context, bucket, prefix string) error {
-	numbers, _, err := s.listPartNumbers(ctx, bucket, prefix, -1, MaxPartNumber) // Part 0 is the receipt.
+	numbers, _, err := s.listPartNumbers(ctx, bucket, prefix, -1, MaxPartNumber)
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,14 @@ func IsValidUploadID(id string) bool {
 	return err == nil && id != "" && len(id) <= maxUploadIDLength
 }
 
+// UploadIDSuffix distinguishes an upload ID from the shorter one of disk format 1, and from that of format 2.
+const UploadIDSuffix = "03"
+
+// IsCurrentUploadID reports whether id belongs to an upload that was created with disk format 3.
+func IsCurrentUploadID(id string) bool {
+	return len(id) == maxUploadIDLength && strings.HasSuffix(id, UploadIDSuffix)
+}
+
 // FormatUploadKey returns the hidden key in namespace of upload id of key.
 func FormatUploadKey(namespace, key, id string) string {
 	return namespace + EscapeKey(key) + KeySeparator + id
@@ -26,6 +34,12 @@ func FormatUploadKey(namespace, key, id string) string {
 // FormatReceiptKey returns the key of the entry which proves that the object of an upload has been stored (R6). It is that of
 // part 0, so it is deleted with the parts.
 func FormatReceiptKey(key, id string) string { return FormatUploadKey(PartPrefix, key, id) + "/00000" }
+
+// FormatLossReceiptKey returns the key of the entry which proves that a decision of disk format 1 or 2 has lost its instance.
+// It is that of part -1.
+func FormatLossReceiptKey(key, id string) string {
+	return FormatUploadKey(PartPrefix, key, id) + "/-0001"
+}
 
 // The part of the format of an upload's record that coordinators read; see package multipart.
 const (

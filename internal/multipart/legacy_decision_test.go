@@ -1,0 +1,156 @@
+package multipart
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/knownbug"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/requester"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// signLegacyToken returns token with the MAC of disk format 2.
+func (f *fixture) signLegacyToken(token wire.Token, entry *object.Entry) wire.Token {
+	config, err := f.node.Dispatcher.GetConfig(f.Context(), testBucket)
+	require.NoError(f, err)
+	mac := hmac.New(sha256.New, f.node.Reconfigurer.Coordinator.TokenKey)
+	require.NoError(f, binary.Write(mac, binary.BigEndian, []uint64{uint64(config.GetBucketID()), entry.ComputeLegacyDigest(),
+		token.Version.Timestamp, token.Version.OperationID, token.Version.CASCount, token.WriterID, uint64(token.ModifiedAt)}))
+	mac.Write([]byte(entry.Key))
+	token.MAC = [16]byte(mac.Sum(nil))
+	return token
+}
+
+func (f *fixture) createConditionalToken() wire.Token {
+	token, err := f.Dispatcher.CreateToken(f.Context(), testBucket, &object.Entry{Key: "key"}, ifAbsent.Write)
+	require.NoError(f, err)
+	return token
+}
+
+func createTimestampedToken() wire.Token {
+	return wire.Token{Version: object.Version{Timestamp: uint64(time.Now().UnixNano()), OperationID: 1}}
+}
+
+// legacyComplete runs the steps of a Complete of disk format 2.
+type legacyComplete struct {
+	*fixture
+	upload *Upload
+	parts  []PartReference
+	entry  *object.Entry
+	token  wire.Token
+}
+
+// prepareLegacyComplete creates an open upload of "key" whose only part is "a".
+func (f *fixture) prepareLegacyComplete(token wire.Token) *legacyComplete {
+	name := Name{Bucket: testBucket, Key: "key", ID: createID(time.Now())[:legacyIDLength] + "02"}
+	_, err := f.Dispatcher.Write(f.Context(), testBucket, &object.Entry{Key: name.getRecordKey()}, nil, dispatch.WriteOptions{})
+	require.NoError(f, err)
+	upload, err := f.GetUpload(f.Context(), name)
+	require.NoError(f, err)
+	part, err := f.addPart(upload, 1, "a")
+	require.NoError(f, err)
+	entry, err := f.assembleEntry(f.Context(), upload, []PartReference{part}, CompleteOptions{})
+	require.NoError(f, err)
+	entry.MD5, entry.Attributes = md5.Sum(part.MD5[:]), nil
+	return &legacyComplete{f, upload, []PartReference{part}, entry, f.signLegacyToken(token, entry)}
+}
+
+func (c *legacyComplete) storeDecision() {
+	_, err := c.replaceRecord(c.Context(), c.upload, c.upload.createDecidedRecord(c.entry, c.token))
+	require.NoError(c, err)
+}
+
+func (c *legacyComplete) storeObject() {
+	_, err := c.Dispatcher.WriteWithToken(c.Context(), testBucket, c.token, c.entry, nil)
+	require.NoError(c, err)
+}
+
+// retryComplete runs against sources that have forgotten the instance of the decision.
+func (c *legacyComplete) retryComplete(ctx context.Context, options CompleteOptions) error {
+	_, err := (&Service{Dispatcher: &forgetfulDispatcher{Dispatcher: c.Dispatcher}, Clock: c.Clock}).Complete(ctx, c.upload.Name, c.parts, options)
+	return err
+}
+
+func TestLegacyDecisionPrecedesLaterWrite(t *testing.T) {
+	for name, test := range map[string]struct{ isConditional, isStored bool }{
+		"conditional": {true, false}, "conditional and stored": {true, true}, "timestamped": {false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(f *fixture) {
+				token := createTimestampedToken()
+				if test.isConditional {
+					token = f.createConditionalToken()
+				}
+				legacy := f.prepareLegacyComplete(token)
+				if legacy.storeDecision(); test.isStored {
+					legacy.storeObject()
+				}
+				f.putObject("key", "later", blind.Write)
+				if !test.isConditional {
+					f.createSweeper(f.Dispatcher, f.node.Store)(2 * decisionGrace)
+				}
+				require.NoError(f, legacy.retryComplete(f.Context(), ifAbsent))
+				require.Equal(f, "later", f.readObject("key"))
+				require.Zero(f, f.countEntries(object.PartPrefix))
+			})
+		})
+	}
+}
+
+// A decision that was only accepted (R7) becomes readable when the retry proposes its own.
+func TestLegacyDecisionThatHasLostKeepsParts(t *testing.T) {
+	for name, isOnlyAccepted := range map[string]bool{"stored": false, "accepted": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(f *fixture) {
+				legacy, ctx := f.prepareLegacyComplete(f.createConditionalToken()), f.Context()
+				f.putObject("key", "winner", ifAbsent.Write)
+				if isOnlyAccepted {
+					ctx = requester.WithWaitCheck(ctx, func(context.Context) error { legacy.storeDecision(); return nil })
+				} else {
+					legacy.storeDecision()
+				}
+				f.putObject("key", "later", blind.Write)
+				require.NoError(f, legacy.retryComplete(ctx, blind))
+				require.Equal(f, "a", f.readObject("key"))
+				require.Zero(f, f.countEntries(object.PartPrefix))
+			})
+		})
+	}
+}
+
+// The two histories leave the same data: the earlier release has deleted either the decision's object or that of another write.
+func TestLegacyDecisionBelowLegacyDelete(t *testing.T) {
+	for name, hasWon := range map[string]bool{"won": true, "lost": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(f *fixture) {
+				legacy := f.prepareLegacyComplete(f.createConditionalToken())
+				if hasWon {
+					legacy.storeDecision()
+					legacy.storeObject()
+				} else {
+					f.putObject("key", "winner", ifAbsent.Write)
+					legacy.storeDecision()
+				}
+				config, err := f.node.Dispatcher.GetConfig(f.Context(), testBucket)
+				require.NoError(f, err)
+				tombstone := &object.Entry{Key: "key", IsTombstone: true, Version: createTimestampedToken().Version}
+				require.NoError(f, f.node.Reconfigurer.Coordinator.WriteVersioned(f.Context(), config, replica.Item{Entry: tombstone}))
+				if err = legacy.retryComplete(f.Context(), ifAbsent); hasWon {
+					require.Equal(f, absent, f.readObject("key"))
+					return
+				}
+				knownbug.ExpectFailure(f.T, "A Complete that an earlier release left unfinished can lose its upload", func(t require.TestingT) { require.NoError(t, err) })
+			})
+		})
+	}
+}

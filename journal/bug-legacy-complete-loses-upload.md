@@ -1,0 +1,22 @@
+# A Complete that an earlier release left unfinished lost its upload
+
+Found by a review of the [receipts](bug-interrupted-complete-discards-upload.md). Fixed for writes that follow the upgrade.
+
+**Symptom.** A node of an earlier release stopped after a Complete had stored its decision. After the upgrade the key was written.
+If the Complete was conditional, its retry could get 500 and discard the parts. If it was unconditional, the sweeper overwrote the later, acknowledged write.
+
+**Cause.** A receipt was stored only for an object with `x-reelstore-upload-id`, which such a decision lacks. And a token followed only decisions
+in its own instance, whereas an unconditional one has a timestamp above every R7 successor of the old base.
+
+**Fix.** A token that meets a timestamped decision first writes its object, and fails if it cannot. A token that replaces the version of a conditional
+one first stores a receipt of its success or of its loss. A retry that read the upload as open after the version was taken needs no receipt.
+
+**Cost.** A token that meets any decided upload lists the key's uploads twice more.
+
+**What cannot be fixed.** The earlier release may itself have replaced the decision's version. Compare two histories. In one, the Complete stored its object,
+and a client deleted it. In the other, another creation won, and a client deleted that. Both leave the same record and tombstone. A retry must not
+write in the first, and must in the second. The upload is discarded with an unknown outcome, which never resurrects an object.
+
+**Not covered.** Tokens do not find the records of old uploads whose key contains a NUL byte, since those keys are not escaped.
+
+**Tests.** `legacy_decision_test.go` in `internal/multipart`. The second history of `TestLegacyDecisionBelowLegacyDelete` is an expected failure.
