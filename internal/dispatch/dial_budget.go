@@ -60,6 +60,8 @@ func (o *operation) mayDial(now time.Time) bool {
 		return false
 	case budget.isAvailable(now) || o.lastFailure != nil && !o.wasRefused && len(o.outstanding) == 0:
 		return true
+	case o.roundCount == 0 && now.Sub(o.lastAttemptAt) > o.computeStallDelay(now):
+		return true
 	}
 	mayBeOverloaded := !o.dispatcher.dialBudget.overloadedUntil.isBefore(now)
 	return !slices.ContainsFunc(o.dispatcher.connections.listServers(), func(listed *server) bool {

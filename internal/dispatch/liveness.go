@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/rpc"
@@ -53,7 +55,7 @@ func (o *operation) computeStartTime(chosen candidate, now time.Time) time.Time 
 	if chosen.isConnected && !o.isHot() {
 		maxWait = max(forbiddenHedgeDelay, hedgeDelayGrowth*o.getHedgeDelay()) // The forwarder's own link may be slow.
 	}
-	if latest := o.lastAttemptAt.Add(maxWait); startAt.After(latest) {
+	if latest := o.lastAttemptAt.Add(min(maxWait, o.computeStallDelay(now))); startAt.After(latest) {
 		startAt = latest
 	}
 	if isDial && !startAt.After(now) {
@@ -64,6 +66,26 @@ func (o *operation) computeStartTime(chosen candidate, now time.Time) time.Time 
 	return startAt
 }
 
+// computeStallDelay returns how long after its last attempt the operation is stalled. The awaited nodes may then be alive
+// but partitioned from the quorum, so their liveness holds back neither a hedge nor a dial. All attempts of a call share
+// one such wait, because a zone has too many nodes for one each. A sign of overload rules out a stall.
+func (o *operation) computeStallDelay(now time.Time) time.Duration {
+	if o.call.createdAt.IsZero() || len(o.outstanding) == 0 || !o.dispatcher.dialBudget.overloadedUntil.isBefore(now) || o.hasQueuedHandshake() {
+		return math.MaxInt64
+	}
+	startedAt := o.call.createdAt.Add(o.windowWait)
+	stalledAt := startedAt.Add(min(maxLiveNodeWait, o.call.deadline.Sub(startedAt)/2))
+	if !slices.Contains(o.outstanding, o.lastServer) {
+		return max(stalledAt.Sub(o.lastAttemptAt), 0)
+	}
+	return max(stalledAt.Sub(o.lastAttemptAt), longSilence)
+}
+
+func (o *operation) hasQueuedHandshake() bool {
+	observer, canObserve := o.dispatcher.options.Transport.(rpc.HandshakeObserver)
+	return canObserve && slices.ContainsFunc(o.outstanding, func(awaited *server) bool { return observer.IsHandshakeQueued(awaited.address) })
+}
+
 // isHot reports whether the operation goes to cache nodes, or belongs to the rounds of one.
 func (o *operation) isHot() bool {
 	return len(o.cacheNodes) > 0 || o.call.method == wire.MethodGetHotBatch || o.partition.findRoundSchedule(o.lastAttemptAt) != nil
@@ -71,16 +93,14 @@ func (o *operation) isHot() bool {
 
 // computeSilenceTime returns when every awaited node will have been silent for the duration silence, unless it answers.
 func (o *operation) computeSilenceTime(silence time.Duration, now time.Time) time.Time {
-	transport := o.dispatcher.options.Transport
-	observer, canObserve := transport.(rpc.HandshakeObserver)
+	if o.hasQueuedHandshake() {
+		return now.Add(slowHandshakeDelay)
+	}
 	pingInterval := o.getHedgeDelay()
 	if o.isQuietClient() {
 		pingInterval = max(pingInterval, quietPingInterval)
 	}
 	for _, awaited := range o.outstanding {
-		if canObserve && observer.IsHandshakeQueued(awaited.address) {
-			return now.Add(slowHandshakeDelay)
-		}
 		answeredAt := awaited.getAnswerTime()
 		checkAt := answeredAt.Add(max(pingInterval, pingBackoffFactor*answeredAt.Sub(o.firstAttemptAt)))
 		if answeredAt.After(o.firstAttemptAt) && checkAt.After(now) {
@@ -88,7 +108,7 @@ func (o *operation) computeSilenceTime(silence time.Duration, now time.Time) tim
 		}
 	}
 	awaited := o.outstanding[len(o.outstanding)-1]
-	if !transport.IsConnected(awaited.address) {
+	if !o.isConnected(awaited) {
 		return o.lastAttemptAt.Add(o.getHedgeDelay() + max(silence, handshakeSilence))
 	}
 	pingedAt := awaited.pingedAt.load()

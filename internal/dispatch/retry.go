@@ -45,6 +45,7 @@ type retryState struct {
 	roundCount        int
 	firstAttemptAt    time.Time
 	lastAttemptAt     time.Time
+	lastServer        *server // Of the last attempt.
 	nextAttemptAt     time.Time
 	needsBudget       bool
 	isFreeRetryUsed   bool
@@ -134,7 +135,7 @@ func (o *operation) startNextAttempt(ctx context.Context, now time.Time) *wire.S
 		o.dispatcher.dialBudget.recordDial(now, slices.ContainsFunc(o.outstanding, o.isConnected))
 	}
 	o.isFreeRetryUsed = o.isFreeRetryUsed || o.isHedgeScheduled
-	o.tried, o.lastAttemptAt = append(o.tried, chosen.server), now
+	o.tried, o.lastAttemptAt, o.lastServer = append(o.tried, chosen.server), now, chosen.server
 	o.sendAttempt(chosen, now)
 	o.scheduleHedge(chosen, now)
 	return nil
