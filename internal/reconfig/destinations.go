@@ -21,10 +21,11 @@ func (t *task) checkDestinations(ctx context.Context, successor *routing.Config)
 		return successor, t.confirmRebuild(ctx)
 	}
 	pending := cmp.Or(config.GetChildView(), config)
-	if pending.IsJoint() || !cmp.Or(successor.GetChildView(), successor).IsJoint() {
+	if pending.IsJoint() || !cmp.Or(successor.GetChildView(), successor).IsJoint() || t.transfer.checks.areDestinationsConfirmed {
 		return successor, nil
 	}
 	err := t.confirmNotDraining(ctx, config, listNodeIDs(pending, routing.StatePending))
+	t.transfer.checks.areDestinationsConfirmed = err == nil
 	rejection, isRejected := errors.AsType[*directory.DestinationError](err)
 	switch {
 	case isRejected && config.IsSplitting():
@@ -37,9 +38,9 @@ func (t *task) checkDestinations(ctx context.Context, successor *routing.Config)
 
 // confirmRebuild is confirmNotDraining for the destinations of a rebuild. One success suffices, because a later drain sees the config.
 func (t *task) confirmRebuild(ctx context.Context) (err error) {
-	if !t.isRebuildConfirmed {
+	if !t.transfer.isRebuildConfirmed {
 		err = t.confirmNotDraining(ctx, t.config, listNodeIDs(t.config, routing.StateJoining))
-		t.isRebuildConfirmed = err == nil
+		t.transfer.isRebuildConfirmed = err == nil
 	}
 	return err
 }

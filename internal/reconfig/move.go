@@ -6,11 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/peer"
-	"github.com/reelhouse/reelstore/internal/replication"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -30,24 +27,28 @@ const (
 // backfillSource runs on a pending source: it copies the bucket, waits for the window and proposes the joint config.
 func (t *task) backfillSource(ctx context.Context) (time.Duration, error) {
 	config := t.config
+	isDue := func(now int64) bool { return max(now, config.Move.RequestedAt) >= config.Move.ScheduledAt } // An immediate move waits for no clock.
+	if now := t.getTime(); isDue(now) && t.getEarlierCatchUp() != nil {
+		return t.proposeSuccessor(ctx, config.EnterJoint(now))
+	}
 	untilWindow := time.Duration(config.Sources[t.ownIndex].WriteFrom - t.getTime())
 	syncContext, cancel := context.WithTimeout(ctx, max(untilWindow, 0)+lateTolerance)
 	defer cancel()
-	_, err := t.Puller.SyncUntil(syncContext, t.local, config, config.GetOldSet(), config.HasCaughtUp)
+	_, err := t.catchUpForCommit(syncContext)
 	now := t.getTime()
 	switch {
 	case err != nil && ctx.Err() == nil && syncContext.Err() != nil:
 		return t.proposeSuccessor(ctx, config.ExtendWindow(now+max(int64(minExtension), 2*(now-config.Move.ScheduledAt))))
 	case err != nil:
 		return 0, err
-	case max(now, config.Move.RequestedAt) < config.Move.ScheduledAt: // An immediate move waits for no clock.
+	case !isDue(now):
 		t.setPhase("scheduled")
 		return min(time.Duration(config.Move.ScheduledAt-now), scheduledSyncInterval), nil
 	}
 	return t.proposeSuccessor(ctx, config.EnterJoint(now))
 }
 
-// commitMove runs on a joining source: it collects the evidence of R9 at this version and proposes the new set.
+// commitMove runs on a joining source: it collects the evidence of R9 and proposes the new set.
 func (t *task) commitMove(ctx context.Context) (time.Duration, error) {
 	if t.config.IsRebuilding() && t.failureCount == 0 {
 		_ = t.confirmRebuild(ctx) // The system bucket may fail during the copy. After an error, the proposal checks again.
@@ -60,12 +61,14 @@ func (t *task) commitMove(ctx context.Context) (time.Duration, error) {
 	return t.proposeSuccessor(ctx, t.config.CommitMove(record))
 }
 
-// collectCommitEvidence establishes R9 at this version, and returns record with the result.
+// collectCommitEvidence establishes R9, and returns record with the result.
 func (t *task) collectCommitEvidence(ctx context.Context, record routing.MoveRecord) (routing.MoveRecord, error) {
-	verification, err := t.catchUpForCommit(ctx)
+	verification, err := t.ensureCaughtUp(ctx)
 	if err == nil {
-		err = t.gatherSyncs(ctx, t.config.GetNewSet()&t.config.GetPossibleVoters(), func(replies *peer.Replies[wire.Vote]) bool {
-			return t.config.CanCommit(replies.Voters | routing.NewSet(t.ownIndex))
+		checks := &t.transfer.checks
+		err = t.gatherSyncs(ctx, t.config.GetNewSet()&t.config.GetPossibleVoters()&^checks.caughtUpSources, func(replies *peer.Replies[wire.Vote]) bool {
+			checks.caughtUpSources |= replies.Voters
+			return t.config.CanCommit(checks.caughtUpSources | routing.NewSet(t.ownIndex))
 		})
 	}
 	record.EndedAt, record.VerifiedCount, record.GapCount, record.Fingerprint = t.getTime(), verification.EntryCount, verification.GapCount, verification.Fingerprint
@@ -92,37 +95,6 @@ func (t *task) cancelIfSuperseded(ctx context.Context, cancel context.CancelFunc
 			cancel()
 		}
 	}
-}
-
-// catchUpForCommit establishes this source's part of R9: it syncs from voters that form a majority of the old set and,
-// if it is joining, verifies itself against those same sources.
-func (t *task) catchUpForCommit(ctx context.Context) (total replication.Verification, err error) {
-	evidence, err := t.Puller.SyncUntil(ctx, t.local, t.config, t.config.GetOldSet(), t.config.HasCaughtUp)
-	if err != nil || t.config.Sources[t.ownIndex].State != routing.StateJoining {
-		return total, err
-	}
-	select {
-	case t.transfer.verifyLock <- struct{}{}:
-		defer func() { <-t.transfer.verifyLock }()
-	case <-ctx.Done():
-		return total, ctx.Err()
-	}
-	t.setPhase("verify")
-	var group errgroup.Group
-	verifications := t.transfer.verifications
-	for index := range (evidence.Voters & t.config.GetOldSet()).All() {
-		verification := cmp.Or(verifications[index], new(replication.Verification))
-		if verifications[index] = verification; !verification.IsDone {
-			group.Go(func() error { return t.Puller.Verify(ctx, t.local, t.config, index, verification) })
-		}
-	}
-	err = group.Wait()
-	for _, result := range verifications {
-		if total.GapCount += result.GapCount; result.IsDone {
-			total.EntryCount, total.Fingerprint = total.EntryCount+result.EntryCount, result.Fingerprint
-		}
-	}
-	return total, err
 }
 
 // watchMove runs on the other sources: it aborts the move or the split if an incoming source stays unreachable.

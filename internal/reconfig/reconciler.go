@@ -78,7 +78,6 @@ type task struct {
 	discardableSince    time.Time
 	longestEvidenceWait time.Duration
 	trimPosition        string
-	isRebuildConfirmed  bool
 
 	transfer *transferState
 }
@@ -216,6 +215,7 @@ func (r *Reconfigurer) runStep(ctx context.Context, partitionID routing.Partitio
 		delay = time.Nanosecond
 	case err != nil:
 		t.failureCount++
+		t.transfer.discardEvidence()
 		waitReason, delay = err.Error(), minRetryDelay+clock.ComputeBackoff(t.failureCount, minRetryDelay, maxRetryDelay)
 		r.Logger.Debug("config step will retry", "config", config.String(), "phase", phase, "error", err)
 	case config.IsView(): // A parent config that omits the child installs no view, and so schedules nothing.
@@ -263,6 +263,6 @@ func (r *Reconfigurer) serveSync(ctx context.Context, call replica.FencedCall, _
 	if source.IsRecovering {
 		return new(wire.Vote), nil, t.syncForRecovery(ctx)
 	}
-	_, err := t.catchUpForCommit(ctx)
+	_, err := t.ensureCaughtUp(ctx)
 	return new(wire.Vote), nil, err
 }

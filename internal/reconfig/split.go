@@ -67,6 +67,12 @@ func abortIfDiskFull(next step) step {
 
 func (t *task) isFirstChildSource() bool { return t.ownIndex == len(t.config.Parent.Sources) }
 
+// followParent runs on the child's other sources, so that little is left to copy when the first asks for their evidence.
+func (t *task) followParent(ctx context.Context) (time.Duration, error) {
+	_, err := t.catchUpForCommit(ctx)
+	return scheduledSyncInterval, err
+}
+
 // backfillChild copies the child's keys. It proposes the joint config once all three sources have, and once the directory
 // has recorded the split, so that a forced recovery knows where to look for the child.
 func (t *task) backfillChild(ctx context.Context) (time.Duration, error) {
@@ -74,12 +80,16 @@ func (t *task) backfillChild(ctx context.Context) (time.Duration, error) {
 	if t.transfer.isReadyForJoint {
 		return t.proposeSuccessor(ctx, view.Parent.EnterJointSplit())
 	}
-	if _, err := t.catchUpForCommit(ctx); err != nil || !t.isFirstChildSource() {
-		return scheduledSyncInterval, err
+	if !t.isFirstChildSource() {
+		return t.followParent(ctx)
 	}
-	children := view.SelectStates(routing.StatePending)
-	err := t.gatherSyncs(ctx, children, func(replies *peer.Replies[wire.Vote]) bool {
-		return replies.Responders|routing.NewSet(t.ownIndex) == children
+	if _, err := t.ensureCaughtUp(ctx); err != nil {
+		return 0, err
+	}
+	children, checks := view.SelectStates(routing.StatePending), &t.transfer.checks
+	err := t.gatherSyncs(ctx, children&^checks.caughtUpSources, func(replies *peer.Replies[wire.Vote]) bool {
+		checks.caughtUpSources |= replies.Responders
+		return checks.caughtUpSources|routing.NewSet(t.ownIndex) == children
 	})
 	if err == nil {
 		err = t.Directory.RecordConfig(ctx, view.Parent)
@@ -95,8 +105,7 @@ func (t *task) backfillChild(ctx context.Context) (time.Duration, error) {
 func (t *task) commitSplit(ctx context.Context) (time.Duration, error) {
 	parent := t.config.Parent
 	if !t.isFirstChildSource() {
-		_, err := t.catchUpForCommit(ctx)
-		return scheduledSyncInterval, err
+		return t.followParent(ctx)
 	}
 	record, err := t.collectCommitEvidence(ctx, parent.Split.Record)
 	if err != nil {
@@ -140,21 +149,29 @@ func (t *task) resolveOmittedChild(ctx context.Context) (time.Duration, error) {
 
 // settleSplit runs on the parent's sources. It omits the child once that no longer depends on the parent's config.
 func (t *task) settleSplit(ctx context.Context) (time.Duration, error) {
-	if delay := t.computeRecoveryDelay(t.config) - time.Since(t.startedAt); delay > 0 {
+	if delay := t.computeRecoveryDelay(t.config) - time.Since(t.transfer.startedAt); delay > 0 {
 		return delay, nil
 	}
-	child := t.config.GetCarriedChild()
-	for _, config := range []*routing.Config{child, t.config} {
-		if err := t.Directory.RecordConfig(ctx, config); err != nil {
+	if child := t.config.GetCarriedChild(); t.transfer.checks.independentChildID != child.PartitionID {
+		if err := t.publishChild(ctx, child); err != nil {
 			return 0, err
 		}
-	}
-	if t.Directory.GetConfig(child.PartitionID).Version == child.Version {
-		if err := t.confirmInstalled(ctx, child); err != nil {
-			return 0, err
-		}
+		t.transfer.checks.independentChildID = child.PartitionID
 	}
 	return t.proposeSuccessor(ctx, t.config.SettleSplit())
+}
+
+// publishChild returns once the directory has recorded the commit, and a majority of child has installed a config of its own.
+func (t *task) publishChild(ctx context.Context, child *routing.Config) error {
+	for _, config := range []*routing.Config{child, t.config} {
+		if err := t.Directory.RecordConfig(ctx, config); err != nil {
+			return err
+		}
+	}
+	if t.Directory.GetConfig(child.PartitionID).Version != child.Version {
+		return nil
+	}
+	return t.confirmInstalled(ctx, child)
 }
 
 // settleSplitDuringMove is settleSplit beside a pending source, which may wait for its window for hours. It watches the

@@ -3,6 +3,7 @@ package reconfig
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/replication"
@@ -10,16 +11,40 @@ import (
 )
 
 // transferState is the progress of one step of a move or a split. The tasks of all config versions with the same sources
-// share it, so that changes of settings cannot restart the step forever. It holds no sync of R9.
+// share it, so that changes of settings cannot restart the step forever. Those versions have the same quorums, so evidence
+// from one of them is as good as evidence whose proposal was delayed (R9).
 type transferState struct {
 	startedAt time.Time
 
 	// Used by the bucket's step only.
-	lastIncomingAt  time.Time // When the incoming source last answered.
-	isReadyForJoint bool      // The child's sources have caught up, and the directory has recorded the split.
+	lastIncomingAt     time.Time // When the incoming source last answered.
+	isReadyForJoint    bool      // The child's sources have caught up, and the directory has recorded the split.
+	isRebuildConfirmed bool
+	checks             proposalChecks
+
+	syncedVoters atomic.Uint32                 // The routing.Set of a catch-up that a new version has interrupted.
+	catchUp      atomic.Pointer[catchUpResult] // The first success of catchUpForCommit since the last failure.
 
 	verifyLock    chan struct{}
 	verifications map[int]*replication.Verification // By source index. Guarded by verifyLock.
+}
+
+// proposalChecks holds what other nodes have confirmed for the step's proposal.
+type proposalChecks struct {
+	caughtUpSources          routing.Set
+	areDestinationsConfirmed bool
+	independentChildID       routing.PartitionID // The child that no longer depends on its parent's config (R14).
+}
+
+type catchUpResult struct {
+	configVersion uint64
+	verification  replication.Verification
+}
+
+// discardEvidence makes the next attempt of a failed step ask all nodes again, because they may have failed too.
+func (s *transferState) discardEvidence() {
+	s.checks = proposalChecks{}
+	s.catchUp.Store(nil)
 }
 
 // selectTransferState returns the state for a task of config. previous may be nil.

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/clock"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/node"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -83,7 +82,6 @@ func TestUnreachableDestinationIsAbortedWhileSettingsChange(t *testing.T) {
 
 // The syncs of the child's sources and the proposal each fit between two versions, but not together.
 func TestSplitAdvancesAcrossChangesOfSettings(t *testing.T) {
-	var isCommitted bool
 	isSlow := matchAll(matchSender("d"), matchRequests(wire.MethodSync, wire.MethodConfigPaxos), func(m *message) bool {
 		return m.request.Method == wire.MethodSync || m.isAccept()
 	})
@@ -91,8 +89,77 @@ func TestSplitAdvancesAcrossChangesOfSettings(t *testing.T) {
 		defer s.changeSettingsRepeatedly()()
 		s.beginSplit(splitPoint, "dei")
 		s.waitForSplitStep(routing.SplitJoint)
-		time.Sleep(stepTimeout)
-		isCommitted = !s.getOwner(splitPoint).IsRoot()
+		s.waitForCondition("the split has committed", func() bool { return !s.getOwner(splitPoint).IsRoot() })
 	})
-	knownbug.ExpectFailure(t, "A requested split can take over a minute on saturated nodes", func(t require.TestingT) { require.True(t, isCommitted) })
+}
+
+// Each case delays one prerequisite of a proposal, and the proposal. No two delayed requests in sequence fit between two versions.
+func TestEachStepOfTransferContinuesAcrossChangesOfSettings(t *testing.T) {
+	isOfSystemBucket := matchBucket(routing.SystemBucketID)
+	for prerequisite, isDelayed := range map[string]filter{
+		"feed":      matchAll(matchRequests(wire.MethodFeed), func(m *message) bool { return !isOfSystemBucket(m) }),
+		"evidence":  matchRequests(wire.MethodSync),
+		"directory": matchAll(matchSender("a", "b", "c", "d"), matchRequests(wire.MethodPut, wire.MethodReplicate), isOfSystemBucket),
+		"probe":     matchAll(matchSender("a", "b", "c"), matchRequests(wire.MethodProbe)),
+	} {
+		isSlow := func(m *message) bool {
+			return isDelayed(m) || matchAll(matchSender("a", "b", "c", "d"), matchRequests(wire.MethodConfigPaxos), (*message).isAccept)(m)
+		}
+		for name, transfer := range map[string]func(*scenario){
+			"move": func(s *scenario) {
+				s.beginMove("a", "d")
+				s.waitForSources("bcd")
+			},
+			"split": func(s *scenario) {
+				s.beginSplit(splitPoint, "dei")
+				for _, step := range []routing.SplitStep{routing.SplitJoint, routing.SplitCommitted, routing.SplitNone} {
+					s.waitForSplitStep(step)
+				}
+			},
+		} {
+			t.Run(name+" with slow "+prerequisite, func(t *testing.T) {
+				runWithSlowRequests(t, isSlow, func(s *scenario) {
+					expected := s.putOn("a", "b")
+					defer s.changeSettingsRepeatedly()()
+					transfer(s)
+					s.requireRead(expected)
+				})
+			})
+		}
+	}
+}
+
+// R9: the commit uses syncs from before a change of settings. A write under the later version is at a majority of the new set.
+func TestCommitWithEarlierEvidenceKeepsLaterWrite(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		commit := s.network.holdMessages(matchProposal(func(config *routing.Config) bool { return !config.IsMoving() }))
+		s.beginMove("a", "d")
+		s.waitForCapture(commit)
+		s.network.rejectMessages(matchRequests(wire.MethodFeed, wire.MethodSync), matchBucket(s.partitionID))
+		_, err := s.proposeLabel("f", "later")
+		require.NoError(s.t, err)
+		expected := s.putOn("b", "a", "d")
+		commit.releaseMessages()
+		s.waitForSources("bcd")
+		s.isolateMachines("a", "b")
+		s.requireRead(expected, "c", "d")
+	})
+}
+
+// R9: d has all evidence for one move, and next sees the joint config of another move between the same nodes.
+func TestEvidenceDoesNotSurviveUnseenAbort(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		commit := s.network.holdMessages(matchSender("d"), matchProposal(func(config *routing.Config) bool { return !config.IsMoving() }))
+		s.beginMove("a", "d")
+		s.waitForCapture(commit)
+		_, err := s.abortMove("e", s.partitionID)
+		require.NoError(s.t, err)
+		written := s.putOn("a", "b")
+		s.beginMove("a", "d")
+		_, err = s.proposeConfig("e", s.partitionID, func(current *routing.Config, now int64) (*routing.Config, error) { return current.EnterJoint(now), nil })
+		require.NoError(s.t, err)
+		commit.releaseMessages()
+		s.waitForSources("bcd")
+		s.requireHolder("d", written)
+	})
 }
