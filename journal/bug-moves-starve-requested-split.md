@@ -27,5 +27,22 @@ With its load restored, the same test again exceeded 60 s. A trace of the placer
 
 **Cost.** While a split is requested and the system bucket is silent, a pass and a move of that partition take up to 5 s longer.
 
-**Open.** The syncs of R9 and the commit must still fit between two versions. `TestSplitAdvancesAcrossChangesOfSettings` shows that as an expected
-failure. Not tried: keeping those syncs across versions with the same sources, which changes a safety rule.
+## Each proposal repeated its prerequisites
+
+**Cause.** The syncs of R9, the check of the destinations and the records before a split settles were void at each new version. All of them
+and the proposal had to fit between two changes of settings.
+
+**Fix.** Versions with the same sources share each finished sync, each reply to `MethodSync` and each of those checks. After a new version, only
+the interrupted request and the Paxos round are repeated. After any other failure the proposer asks all nodes again, as before.
+
+**Why R9 still holds.** A sync at a joint version covers every write that was acknowledged before the joint step. Every later write has a majority of
+the new set. Source IDs are never reused and a joining source never becomes pending, so equal sources imply that all versions between were joint with
+the same sets. A reboot or a lost disk changes an incarnation, and a forced recovery the epoch; both void the evidence. A proposal could always be
+delayed for any time after its evidence, so no rule relied on that being recent.
+
+**Cost.** The history entry of a version between the evidence and the commit can reach the new source only by anti-entropy, if that source skipped the version.
+
+**Limit.** One fenced request, and one Paxos round, must still fit between two versions (R3). A change of settings needs such a round too.
+
+**Tests.** `TestSplitAdvancesAcrossChangesOfSettings`, `TestEachStepOfTransferContinuesAcrossChangesOfSettings` and
+`TestCommitWithEarlierEvidenceKeepsLaterWrite` failed without the fix. `TestEvidenceDoesNotSurviveUnseenAbort` checks the comparison of the sources.

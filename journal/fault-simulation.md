@@ -42,8 +42,8 @@ One process per core with `GOMAXPROCS=1`, ten processes, on an AMD EPYC, under b
 | the same (f286b0d) | 56,400 from 400,000 | 1 (below) | not recorded |
 
 **Seed 432301** failed the check of promise 3. A client named a config that was chosen, but that no quorum had installed. The source that leaves in it
-asked a quorum, found nothing newer, and stored the write at a quorum of its own config, as `catchUp` allows. The checker assumes that a node has
-reached the version that a request names. The checker is unchanged, so this can recur.
+asked a quorum, found nothing newer, and stored the write at a quorum of its own config, as `catchUp` allowed. That was
+[a bug of the product](bug-outgoing-source-serves-newer-client.md), and the checker is unchanged.
 
 The three failures at 97a98d3:
 

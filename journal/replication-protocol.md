@@ -33,9 +33,9 @@ model does not have, because there the row carries its value: the source can dro
 the fetch, and the puller would then hold neither the accepted value nor the entry that superseded it. The puller now
 fetches that entry when an instance has gone.
 
-**Evidence is collected at one config version.** The model keeps R9 and R11 evidence across versions, with
-`joint_version` and incarnation checks to void it. Here it is a local variable of one step, and a new version starts the
-step again. Cursors make the repeat cheap. Verification continues across versions with the same sources, so it is repeated in full
+**Evidence is kept in memory.** The model keeps R9 and R11 evidence across versions, with
+`joint_version` and incarnation checks to void it. Here that of R11 is a local variable of one step, and a new version starts the
+step again. Cursors make the repeat cheap. That of R9 [continues](bug-moves-starve-requested-split.md) across versions with the same sources, so verification is repeated in full
 only if a source reboots during the joint phase.
 
 **`lost` is derived, not stored per bucket.** The store remembers the incarnations since its disk was last lost. A source

@@ -91,8 +91,8 @@ was changed.
   because data is lost. In a move of one source this clause of R9 is redundant: the joining source has every acknowledged
   write, and only one of that write's other holders leaves. It matters once a config replaces several sources of a full
   old set, which no command does.
-- **Evidence survives an abort, or a new incarnation.** The code collects all evidence at the version whose successor it
-  proposes, in the memory of the joining source, so there is nothing to remove. These two edits add a cache of evidence.
+- **Evidence survives an abort, or a new incarnation.** The code then collected all evidence at the version whose successor it
+  proposed, so these two edits added a cache of evidence. `TestEvidenceDoesNotSurviveUnseenAbort` covers the cache that it has now.
 - **Writes are not fenced.** The mutant accepts a write under a config that has no sources, and the seeds end in a panic
   rather than a verdict.
 - **R10 and the system bucket's R12.** Their tests assert the rule itself (the data is kept, the bucket waits), not a loss

@@ -78,8 +78,14 @@ func (c *Coordinator) AdmitClient(ctx context.Context, target wire.Target) (*rou
 	return config, checkStatus(config)
 }
 
+// mayLeave reports whether source, which may be nil, is the outgoing source of a move, or one that an abort would remove.
+func mayLeave(source *routing.Source) bool {
+	return source != nil && (source.WriteUntil != 0 || source.State == routing.StateJoining)
+}
+
 // catchUp asks the bucket's sources for the config that a client has named. A client's word installs nothing (R2).
-// It also succeeds if a quorum has nothing newer than this node, which then serves under the config that it has.
+// It also succeeds if a quorum has nothing newer than this node, which then serves under the config that it has, unless
+// a move is in progress that can take its source out of service in the next version.
 func (c *Coordinator) catchUp(ctx context.Context, target wire.Target) error {
 	config := c.GetKnownConfig(target.PartitionID)
 	if local := c.Replicas.GetReplica(target.PartitionID); local != nil && local.GetConfig().Version > config.GetVersion() {
@@ -102,6 +108,8 @@ func (c *Coordinator) catchUp(ctx context.Context, target wire.Target) error {
 			switch {
 			case peer.GetNewerConfig(config, err) != nil:
 				return err
+			case mayLeave(config.FindSource(c.Caller.NodeID)):
+				return wire.NewError(wire.CodeUnavailable, "its source may be leaving or removed after version %d", config.Version)
 			case config.HasQuorum(replies.Responders):
 				return nil
 			}

@@ -206,24 +206,50 @@ func TestImmediateMoveIgnoresClocks(t *testing.T) {
 	})
 }
 
+// preparePut gets a token from b, and returns a function that sends the put to one node and names configVersion.
+func (s *scenario) preparePut() (sendPut func(name string, configVersion uint64) error) {
+	put, writer := s.newPut(testKey), s.newClientVia(time.Second, "b")
+	entry := dispatch.DescribeInlineBody(put.content.body)
+	entry.Key = testKey
+	token, err := writer.dispatcher.CreateToken(s.t.Context(), mainBucket, &entry, dispatch.WriteOptions{InlineBody: put.content.body})
+	require.NoError(s.t, err)
+	return func(name string, configVersion uint64) error {
+		request := &wire.PutRequest{Target: wire.Target{PartitionID: s.partitionID, ConfigVersion: configVersion}, Token: token, Entry: entry}
+		response, err := wire.Call(s.t.Context(), &endpoint{network: s.network, name: "caller", principal: rpc.Principal{IsPeer: true}}, name,
+			rpc.Request{Method: wire.MethodPut, Header: wire.Encode(request), Body: put.content.body, Timeout: time.Second})
+		require.NoError(s.t, err)
+		_, err = wire.DecodeResponse(response, nil)
+		return err
+	}
+}
+
 // a has missed the move and cannot reach its peers in time. The client names the joint config, in which a is leaving.
 func TestSourceBehindClientDoesNotServe(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		put, writer := s.newPut(testKey), s.newClientVia(time.Second, "b")
-		entry := dispatch.DescribeInlineBody(put.content.body)
-		entry.Key = testKey
-		token, err := writer.dispatcher.CreateToken(s.t.Context(), mainBucket, &entry, dispatch.WriteOptions{InlineBody: put.content.body})
-		require.NoError(s.t, err)
+		sendPut := s.preparePut()
 		delayed := s.network.holdMessages(matchCrossing("a"), matchSender(s.names...), matchReceiver(s.names...))
 		s.network.holdMessages(matchRequests(wire.MethodSync))
 		s.beginMove("a", "d")
 		s.waitForCondition("the config is joint", func() bool { return s.getConfig().IsJoint() })
 		time.AfterFunc(500*time.Millisecond, delayed.releaseMessages)
-		request := &wire.PutRequest{Target: wire.Target{PartitionID: s.partitionID, ConfigVersion: s.getConfig().Version}, Token: token, Entry: entry}
-		response, err := wire.Call(s.t.Context(), &endpoint{network: s.network, name: "caller", principal: rpc.Principal{IsPeer: true}}, "a",
-			rpc.Request{Method: wire.MethodPut, Header: wire.Encode(request), Body: put.content.body, Timeout: time.Second})
-		require.NoError(s.t, err)
-		_, err = wire.DecodeResponse(response, nil)
+		err := sendPut("a", s.getConfig().Version)
 		require.Equal(s.t, wire.CodeUnknownBucket, wire.GetCode(err), "%v", err)
+	})
+}
+
+// The joint config is chosen, but only d has installed it. So a quorum confirms the config in which a is still active.
+func TestOutgoingSourceRefusesClientAheadOfQuorum(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		sendPut := s.preparePut()
+		joint := s.network.holdMessages(matchProposal((*routing.Config).IsJoint))
+		pending := s.beginMove("a", "d")
+		s.waitForCapture(joint)
+		s.network.rejectMessages(matchCrossing("d"), func(m *message) bool { return m.request.Method != wire.MethodConfigPaxos })
+		joint.releaseMessages()
+		s.waitForCondition("the config is joint", func() bool { return s.getConfig().IsJoint() })
+		err := sendPut("a", pending.Version+1)
+		require.Equal(s.t, wire.CodeUnknownBucket, wire.GetCode(err), "%v", err)
+		require.NoError(s.t, sendPut("b", pending.Version+1))
+		require.Equal(s.t, pending.Version, s.getReplica("b").GetConfig().Version)
 	})
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/node"
@@ -138,6 +139,19 @@ func (p *profile) addSplits(r random, hasFullFaults bool) {
 		p.keyCount = 2
 	} else if r.drawEvent(.3) {
 		p.writeRate = .5 // For more reads and listings.
+	}
+}
+
+// addMethodLosses gives a further loss rate to the methods that the category does not name. Tombstones and renewals are
+// lost like the entries and chunks that they stand for. Any other method is lossy in one seed of 20.
+func (p *profile) addMethodLosses(r random) {
+	rates := p.links.methodLossRates
+	rates[wire.MethodReplicateTombstones], rates[wire.MethodReplicateRenewal] = rates[wire.MethodReplicate], rates[wire.MethodReplicateChunk]
+	lossyShare := pickValue(r, 0, 0, 0, .2)
+	for method := range rpc.Method(math.MaxUint8) {
+		if _, isNamed := rates[method]; r.drawEvent(lossyShare) && !isNamed {
+			rates[method] = .3
+		}
 	}
 }
 

@@ -100,7 +100,6 @@ func TestEachStepOfTransferContinuesAcrossChangesOfSettings(t *testing.T) {
 		"feed":      matchAll(matchRequests(wire.MethodFeed), func(m *message) bool { return !isOfSystemBucket(m) }),
 		"evidence":  matchRequests(wire.MethodSync),
 		"directory": matchAll(matchSender("a", "b", "c", "d"), matchRequests(wire.MethodPut, wire.MethodReplicate), isOfSystemBucket),
-		"probe":     matchAll(matchSender("a", "b", "c"), matchRequests(wire.MethodProbe)),
 	} {
 		isSlow := func(m *message) bool {
 			return isDelayed(m) || matchAll(matchSender("a", "b", "c", "d"), matchRequests(wire.MethodConfigPaxos), (*message).isAccept)(m)
@@ -152,12 +151,14 @@ func TestEvidenceDoesNotSurviveUnseenAbort(t *testing.T) {
 		commit := s.network.holdMessages(matchSender("d"), matchProposal(func(config *routing.Config) bool { return !config.IsMoving() }))
 		s.beginMove("a", "d")
 		s.waitForCapture(commit)
+		isolation := s.isolateMachines("d")
 		_, err := s.abortMove("e", s.partitionID)
 		require.NoError(s.t, err)
 		written := s.putOn("a", "b")
 		s.beginMove("a", "d")
 		_, err = s.proposeConfig("e", s.partitionID, func(current *routing.Config, now int64) (*routing.Config, error) { return current.EnterJoint(now), nil })
 		require.NoError(s.t, err)
+		isolation.releaseMessages()
 		commit.releaseMessages()
 		s.waitForSources("bcd")
 		s.requireHolder("d", written)
