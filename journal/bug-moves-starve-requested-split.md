@@ -8,7 +8,7 @@ Found by CI, under `-race` on a busy machine.
 before the placer had seen the end of the previous one. That this failed the CI run is inferred from its log.
 
 **Fix.** Before a move starts, the placer plans the partition's requested split on trial. If that could start, or has committed within 10 s
-and not settled, the move waits as it does for a running split. It does not wait for a split that is paused, lacks nodes or was just aborted.
+and not settled, the move waits as it does for a running split. It does not wait for a split that is paused or lacks nodes.
 
 **Cost.** Such a move starts after the split.
 
@@ -46,3 +46,13 @@ delayed for any time after its evidence, so no rule relied on that being recent.
 
 **Tests.** `TestSplitAdvancesAcrossChangesOfSettings`, `TestEachStepOfTransferContinuesAcrossChangesOfSettings` and
 `TestCommitWithEarlierEvidenceKeepsLaterWrite` failed without the fix. `TestEvidenceDoesNotSurviveUnseenAbort` checks the comparison of the sources.
+
+## A move started between an abort and the repetition
+
+With that fixed, the test still failed 2 of 2 runs under `-race` on six shared cores, at a load average of about 100.
+
+**Cause.** The placer repeats an aborted split after 2 s, and moves did not yield during that delay. In both runs one started then, and took 16 s and 33 s.
+
+**Fix.** A move also yields during that delay. A node stops doing so after three aborts at one point, so that a split that always fails cannot starve moves.
+
+**Test.** `TestMoveYieldsToThreeRepetitionsOfAnAbortedSplit`.

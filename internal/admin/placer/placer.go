@@ -66,6 +66,7 @@ type Placer struct {
 	failures         map[routing.PartitionID]failure
 	waitReasons      map[routing.NodeID]string
 	splitWaitReasons map[routing.PartitionID]string // By bucket.
+	abortedChildIDs  map[splitPoint][]routing.PartitionID
 	passedAt         time.Time
 	drainTrackers    map[routing.NodeID]progressTracker
 	rebalance        *rebalance
@@ -84,7 +85,7 @@ type failure struct {
 func New(options Options) *Placer {
 	return &Placer{options: options, passLock: semaphore.NewWeighted(1), proposed: map[routing.PartitionID]*routing.Config{},
 		failures: map[routing.PartitionID]failure{}, drainTrackers: map[routing.NodeID]progressTracker{},
-		memory: policyMemory{searches: map[searchKey]*pointSearch{}}}
+		abortedChildIDs: map[splitPoint][]routing.PartitionID{}, memory: policyMemory{searches: map[searchKey]*pointSearch{}}}
 }
 
 // TakeSnapshot is Options.TakeSnapshot with the results of this placer's recent proposals.

@@ -107,3 +107,19 @@ func TestMoveYieldsToSplitWhateverTheLastPassDid(t *testing.T) {
 		assert.True(f, f.shouldMoveYield(), "the last proposal failed")
 	})
 }
+
+func TestMoveYieldsToThreeRepetitionsOfAnAbortedSplit(t *testing.T) {
+	runWithRequestedSplit(t, func(f *splitFixture) {
+		for abortCount := 1; abortCount <= 4; abortCount++ {
+			require.True(f, f.isSplittingAfterPass())
+			aborted, err := f.configs[f.bucketID].AbortSplit("a source of the child restarted", time.Now().UnixNano())
+			require.NoError(f, err)
+			f.configs[f.bucketID] = aborted
+			for range 2 {
+				require.False(f, f.isSplittingAfterPass())
+				require.Equal(f, abortCount <= 3, f.shouldMoveYield(), "after %d aborts", abortCount)
+				time.Sleep(time.Second)
+			}
+		}
+	})
+}
