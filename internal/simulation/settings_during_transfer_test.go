@@ -111,9 +111,10 @@ func TestEachStepOfTransferContinuesAcrossChangesOfSettings(t *testing.T) {
 			},
 			"split": func(s *scenario) {
 				s.beginSplit(splitPoint, "dei")
-				for _, step := range []routing.SplitStep{routing.SplitJoint, routing.SplitCommitted, routing.SplitNone} {
-					s.waitForSplitStep(step)
+				for _, step := range []routing.SplitStep{routing.SplitPending, routing.SplitJoint, routing.SplitCommitted} {
+					s.waitForCondition("the split is no longer "+step.String(), func() bool { return s.getConfig().GetSplitStep() != step })
 				}
+				require.Equal(s.t, "dei", formatSources(s.getOwner(testKey)))
 			},
 		} {
 			t.Run(name+" with slow "+prerequisite, func(t *testing.T) {

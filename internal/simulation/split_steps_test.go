@@ -365,11 +365,17 @@ func TestChildSourceWithFullDiskAbortsSplit(t *testing.T) {
 		for _, step := range []routing.SplitStep{routing.SplitJoint, routing.SplitCommitted} {
 			t.Run(name+" before "+step.String(), func(t *testing.T) {
 				runSplitScenario(t, func(s *scenario) {
-					_, block := s.stopSplitBefore(step)
+					precedingVersion := s.getConfig().Version + uint64(step-routing.SplitPending)
+					syncs := s.network.holdMessages(matchRequests(wire.MethodFeed), matchSender(name), matchReceiver("a", "b", "c"),
+						func(m *message) bool {
+							return m.getFence().ChildID != 0 && m.getFence().ConfigVersion == precedingVersion
+						})
+					s.beginSplit(splitPoint, childSourceNames)
+					s.waitForCapture(syncs)
 					s.fillDisks(name)
 					expected := s.putOn("a", "b", "i", "j", "k")
-					s.advanceVersion(s.partitionID) // The evidence so far is void.
-					block.releaseMessages()
+					require.Equal(s.t, step-1, s.getConfig().GetSplitStep())
+					syncs.releaseMessages()
 					s.requireSplitAborted("the disk of node " + name + " is nearly full")
 					s.healCluster()
 					s.requireRead(expected)
