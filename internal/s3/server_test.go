@@ -81,6 +81,14 @@ func startServer(t *testing.T, node *mockNode, options Options, tlsConfig *tls.C
 	return listener.Addr().String()
 }
 
+func createTLSConfigs() (serverConfig, clientConfig *tls.Config) {
+	certified := httptest.NewTLSServer(nil)
+	certified.Close()
+	clientConfig = certified.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+	clientConfig.ServerName = "127.0.0.1"
+	return certified.TLS, clientConfig
+}
+
 // startPut sends the head of a signed PUT on a new connection.
 func startPut(t *testing.T, address string, tlsConfig *tls.Config, headers string) net.Conn {
 	connection, err := net.Dial("tcp", address)
@@ -155,10 +163,7 @@ func TestClosedTLSConnectionCancelsWrite(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux reports a close behind an unread TLS alert")
 	}
-	certified := httptest.NewTLSServer(nil)
-	certified.Close()
-	clientConfig := certified.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
-	clientConfig.ServerName = "127.0.0.1"
+	serverConfig, clientConfig := createTLSConfigs()
 	writes, finished := make(chan dispatch.WriteOptions), make(chan struct{})
 	defer close(finished)
 	node := &mockNode{write: func(options dispatch.WriteOptions) error {
@@ -166,7 +171,7 @@ func TestClosedTLSConnectionCancelsWrite(t *testing.T) {
 		<-finished
 		return nil
 	}}
-	connection := startPut(t, startServer(t, node, Options{}, certified.TLS), clientConfig, "Content-Length: 0")
+	connection := startPut(t, startServer(t, node, Options{}, serverConfig), clientConfig, "Content-Length: 0")
 	options := <-writes
 	require.True(t, options.ShouldReserve)
 	require.NoError(t, options.BeforeStore())

@@ -3,12 +3,11 @@
 package httpconn
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"net"
 	"sync/atomic"
-
-	"github.com/reelhouse/reelstore/internal/rawio"
 )
 
 // Connection is a client's connection, with or without TLS. One goroutine uses it; another may close it while it is idle.
@@ -22,6 +21,7 @@ type Connection struct {
 	listener    *Listener
 	probes      probeState
 	charge      connectionCharge
+	readAhead   bytes.Buffer // Plaintext that IsClosedByClient has read and Read has not returned.
 }
 
 func (l *Listener) newConnection(accepted *net.TCPConn) *Connection {
@@ -67,6 +67,8 @@ func (c *Connection) Write(data []byte) (int, error) {
 		// accept loop, which a silent client would then block.
 		return 0, errors.New("write precedes the TLS handshake")
 	}
+	c.probes.mutex.Lock()
+	defer c.probes.mutex.Unlock()
 	isDeferred := c.defersWrite
 	c.defersWrite, c.socket.isCorked = false, isDeferred || c.isTLS
 	sentCount := min(c.probes.sentCount, len(data))
@@ -79,9 +81,6 @@ func (c *Connection) Write(data []byte) (int, error) {
 	}
 	return sentCount + count, err
 }
-
-// IsClosedByClient reports whether the client has closed the connection, even if only for writing.
-func (c *Connection) IsClosedByClient() bool { return rawio.IsClosed(c.socket.raw) }
 
 // LimitUnsentBytes bounds the kernel's TCP memory, which all sockets share, that the connection holds when its client
 // stalls. It does not limit the bytes in flight.

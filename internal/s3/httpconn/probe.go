@@ -26,7 +26,7 @@ var (
 
 // probeState belongs to the request in progress.
 type probeState struct {
-	mutex                sync.Mutex // Also guards the connection's output while isAllowed.
+	mutex                sync.Mutex // Also guards the connection's output, to which a read of the TLS session can add an alert.
 	isAllowed, hasFailed bool
 	sentCount            int  // Bytes of responsePrefix that the next Write must omit.
 	isAbortive           bool // A close sends a reset.
@@ -58,7 +58,7 @@ func (c *Connection) ProbeClient(onWait func(time.Duration)) error {
 		}
 		c.probes.hasFailed = c.sendProbe() != nil || !c.waitForAcknowledgement(onWait)
 	}
-	if c.probes.hasFailed || c.IsClosedByClient() {
+	if c.probes.hasFailed || c.isClosedByClientLocked() {
 		return ErrClientClosed
 	}
 	return nil
@@ -91,7 +91,7 @@ func (c *Connection) setAbortiveClose(isAbortive bool) error {
 }
 
 func (c *Connection) waitForAcknowledgement(onWait func(time.Duration)) (isAcknowledged bool) {
-	for startedAt := time.Now(); !c.IsClosedByClient(); {
+	for startedAt := time.Now(); !c.isClosedByClientLocked(); {
 		_ = c.socket.raw.Control(func(descriptor uintptr) { isAcknowledged = countUnacknowledgedBytes(descriptor) == 0 }) // It fails only on a closed socket.
 		elapsed := time.Since(startedAt)
 		if isAcknowledged || elapsed >= c.socket.stallTimeout {

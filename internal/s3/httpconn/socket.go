@@ -25,6 +25,7 @@ type socket struct {
 	raw                         syscall.RawConn
 	readDeadline, writeDeadline lazyDeadline
 	hasInput                    bool // A read has returned.
+	isNonblocking               bool // Read times out at once if no input has arrived.
 	maxWriteSize                int  // Per system call.
 	stallTimeout                time.Duration
 
@@ -58,8 +59,14 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		return 0, nil
 	}
 	s.destination = buffer
-	err := s.raw.Read(s.boundAttemptRead)
-	if s.readDeadline.extendIfEarly(err) {
+	var err error
+	if s.isNonblocking {
+		err = s.raw.Control(func(descriptor uintptr) { // Unlike Read, Control ignores an expired deadline.
+			if !s.attemptRead(descriptor) {
+				s.readErr = os.ErrDeadlineExceeded
+			}
+		})
+	} else if err = s.raw.Read(s.boundAttemptRead); s.readDeadline.extendIfEarly(err) {
 		err = s.raw.Read(s.boundAttemptRead)
 	}
 	switch s.destination = nil; {
