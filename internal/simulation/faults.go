@@ -39,6 +39,8 @@ func newFaultInjector(r *run) *faultInjector {
 	case category == categoryRecovery:
 		f.faults = append(drawActions(f.random, .6, f.wipeDisk, f.restoreDisk, f.restoreDisk, f.corruptDisk),
 			drawActions(f.random, .5, f.rebootMachine, f.cutAllPower, f.cutLink, f.partitionNetwork, f.blockWrites)...)
+	case category == categoryFullVoters:
+		f.faults = append(drawActions(f.random, .3, f.pauseProcess, f.cutLink, f.crashProcess, f.rebootMachine), f.fillDisk, f.fillDisk, f.fillDisk, f.fillDisk)
 	case category == categorySplits:
 		f.faults = drawActions(f.random, .4, f.cutLink, f.blockWrites, f.partitionNetwork, f.pauseProcess, f.crashProcess, f.rebootMachine, f.wipeDisk, f.restoreDisk,
 			f.blockConfigs, f.blockConfigs)

@@ -37,6 +37,7 @@ type runOptions struct {
 	splitRate       float64 // The share of the seeds whose buckets split.
 	hasFullFaults   bool    // The seeds with splits have all kinds of fault, at their full length.
 	hasDrains       bool
+	hasFullVoters   bool
 }
 
 func newRun(seed uint64, options runOptions) *run {
@@ -44,6 +45,9 @@ func newRun(seed uint64, options runOptions) *run {
 	profile := drawProfile(streams.deriveStream())
 	if stream := streams.deriveStream(); stream.Float64() < options.splitRate {
 		profile.addSplits(stream, options.hasFullFaults)
+	}
+	if options.hasFullVoters {
+		profile.applyFullVoters(streams.deriveStream())
 	}
 	profile.isBoundExceeded, profile.hasDrains = options.isBoundExceeded, options.hasDrains
 	c := newCluster(^seed, profile.machineCount, profile.timing)

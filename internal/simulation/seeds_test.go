@@ -26,6 +26,7 @@ var (
 	splitRate         = flag.Float64("split-rate", .5, "the `share` of the seeds of TestSeedRange whose buckets split")
 	hasFullFaults     = flag.Bool("full-faults", false, "let the seeds of TestSeedRange with splits have all kinds of fault, at their full length")
 	hasDrains         = flag.Bool("drains", false, "let the seeds of TestSeedRange drain nodes")
+	hasFullVoters     = flag.Bool("full-voters", false, "let the writes of TestSeedRange race on nearly full disks")
 	traceDirectory    = flag.String("traces", os.Getenv("SIMULATION_TRACES"), "`directory` for the traces of failed runs (default $SIMULATION_TRACES, or the temporary one)")
 )
 
@@ -183,6 +184,15 @@ func TestFixedSeedsWithDrains(t *testing.T) {
 	require.Positive(t, runSeeds(t, seeds, runOptions{splitRate: .5, hasDrains: true})["node drained"])
 }
 
+func TestFixedSeedsWithFullVoters(t *testing.T) {
+	seeds, err := parseSeeds("1-30", "")
+	require.NoError(t, err)
+	totals := runSeeds(t, seeds, runOptions{hasFullVoters: true})
+	for _, name := range []string{"fault: full disk", "conditional put succeeded", "conditional put failed its condition"} {
+		require.Positive(t, totals[name], "count of %q", name)
+	}
+}
+
 func TestWipesBeyondFaultBoundBlockButAreSafe(t *testing.T) {
 	seeds, err := parseSeeds("1-20", "")
 	require.NoError(t, err)
@@ -208,7 +218,8 @@ func TestSeedRange(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(searchMemoryLimit))
 	start := time.Now()
-	totals := runSeeds(t, seeds, runOptions{isBoundExceeded: *shouldExceedBound, splitRate: *splitRate, hasFullFaults: *hasFullFaults, hasDrains: *hasDrains})
+	totals := runSeeds(t, seeds, runOptions{isBoundExceeded: *shouldExceedBound, splitRate: *splitRate, hasFullFaults: *hasFullFaults, hasDrains: *hasDrains,
+		hasFullVoters: *hasFullVoters})
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		fmt.Printf("count %9d %s\n", totals[name], name)
 	}
