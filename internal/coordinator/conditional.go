@@ -144,28 +144,10 @@ func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config,
 		message.Value, request.Body, request.IsBulk = value.Entry, value.Body, len(value.Body) >= bulkBodySize
 		w.isOffered = w.isOffered || value.Entry.WriterID == w.own.Entry.WriterID
 	}
-	var granted, superseded routing.Set
-	var refusal error
 	isComplete := func(replies *peer.Replies[wire.InstancePaxosReply]) bool {
-		for index := range replies.Voters.All() {
-			switch reply := replies.Messages[index]; {
-			case reply.WinnerID != 0:
-				w.winnerID, refusal = reply.WinnerID, errSuperseded
-				return true
-			case reply.IsSuperseded:
-				superseded |= routing.NewSet(index)
-			case reply.Acceptor.Promised != ballot:
-				refusal = peer.ErrPreempted
-			default:
-				granted |= routing.NewSet(index)
-			}
-		}
-		// A source that has never opened the instance lacks it when closed, but the others may form a quorum.
-		if superseded != 0 && (!isClosed || !config.HasQuorum(config.GetMembers()&^superseded)) {
-			refusal = errSuperseded
-		}
+		votes := countVotes(config, message, replies)
 		// After a refusal the proposer does not wait for a source that may be silent.
-		return config.HasQuorum(granted) || refusal != nil && config.HasQuorum(replies.Voters)
+		return votes.winnerID != 0 || config.HasQuorum(votes.granted) || votes.refusal != nil && config.HasQuorum(replies.Voters)
 	}
 	// Deletes and the records of multipart uploads, whose abort frees space, must get through on nearly full disks.
 	mustComplete := value == nil || value.Entry.IsTombstone || object.IsHiddenKey(message.Key)
@@ -189,10 +171,41 @@ func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config,
 		}
 		promises = append(promises, promise)
 	}
-	if err == nil && !config.HasQuorum(granted) {
-		err = refusal
-	} else if isClosed && superseded != 0 && wire.GetCode(err) == wire.CodeUnavailable {
-		err = cmp.Or(refusal, error(errSuperseded))
+	votes := countVotes(config, message, replies)
+	w.winnerID = cmp.Or(w.winnerID, votes.winnerID)
+	if err == nil && !config.HasQuorum(votes.granted) {
+		err = votes.refusal
+	} else if isClosed && votes.superseded != 0 && wire.GetCode(err) == wire.CodeUnavailable {
+		err = cmp.Or(votes.refusal, error(errSuperseded))
 	}
 	return promises, err
+}
+
+// phaseVotes summarizes the replies to one message of a phase.
+type phaseVotes struct {
+	granted, superseded routing.Set
+	winnerID            uint64
+	refusal             error
+}
+
+// countVotes depends only on replies. A grant from an earlier message of the phase must not count toward the quorum,
+// because the proposer would miss the value that it reported.
+func countVotes(config *routing.Config, message *wire.InstancePaxosRequest, replies *peer.Replies[wire.InstancePaxosReply]) (votes phaseVotes) {
+	for index := range replies.Voters.All() {
+		switch reply := replies.Messages[index]; {
+		case reply.WinnerID != 0:
+			return phaseVotes{winnerID: reply.WinnerID, refusal: errSuperseded}
+		case reply.IsSuperseded:
+			votes.superseded |= routing.NewSet(index)
+		case reply.Acceptor.Promised != message.Ballot:
+			votes.refusal = peer.ErrPreempted
+		default:
+			votes.granted |= routing.NewSet(index)
+		}
+	}
+	// A source that has never opened the instance lacks it when closed, but the others may form a quorum.
+	if votes.superseded != 0 && (!message.IsClosed || !config.HasQuorum(config.GetMembers()&^votes.superseded)) {
+		votes.refusal = errSuperseded
+	}
+	return votes
 }
