@@ -46,10 +46,10 @@ func newRun(seed uint64, options runOptions) *run {
 	if stream := streams.deriveStream(); stream.Float64() < options.splitRate {
 		profile.addSplits(stream, options.hasFullFaults)
 	}
-	profile.addMethodLosses(streams.deriveStream())
 	if options.hasFullVoters {
 		profile.applyFullVoters(streams.deriveStream())
 	}
+	profile.addMethodLosses(streams.deriveStream())
 	profile.isBoundExceeded, profile.hasDrains = options.isBoundExceeded, options.hasDrains
 	c := newCluster(^seed, profile.machineCount, profile.timing)
 	c.areBucketsHashed = profile.isHashed

@@ -205,6 +205,7 @@ func TestWipesBeyondFaultBoundBlockButAreSafe(t *testing.T) {
 func TestSeedsThatHaveFailed(t *testing.T) {
 	runSeeds(t, []uint64{334, 387, 707, 716, 807, 4227, 9105, 12563, 18416, 47506, 72425, 78990, 95189, 116566}, runOptions{})
 	runSeeds(t, []uint64{785, 35752}, runOptions{splitRate: 1})
+	runSeeds(t, []uint64{178, 255, 414, 572}, runOptions{hasFullVoters: true})
 }
 
 // TestSeedRange is the long search. See docs/guarantees.md.
