@@ -87,21 +87,21 @@ func (r *Registry) lacksSpace(query *wire.VersionQuery, held *storage.Stored) bo
 }
 
 // checkVoteSpace classifies one phase of R7. A vote may use the reserve only if its quorum needs it: only the key's entry
-// removes the instance, and a nearly full source may never store that.
+// removes the instance, and a nearly full source may never store that. So the vote of a delete gets no more space than its tombstone.
 func checkVoteSpace(transaction *storage.Transaction, sourceID routing.SourceID, config *routing.Config, request *wire.InstancePaxosRequest, bodySize int) error {
+	held, err := transaction.GetEntry(sourceID, request.Key)
+	if err != nil {
+		return err
+	}
 	class := storage.ClassBody
 	switch {
 	case config.PartitionID == routing.SystemBucketID:
 		class = storage.ClassControl
-	case request.MayUseReserve && (request.Value == nil && request.IsDelete || request.Value != nil && request.Value.IsTombstone):
+	case request.MayUseReserve && held.IsLive() && (request.Value == nil && request.IsDelete || request.Value != nil && request.Value.IsTombstone):
 		class = storage.ClassDelete
 	case request.MayUseReserve:
 		class = storage.ClassQuorum
 	case request.Value != nil:
-		held, err := transaction.GetEntry(sourceID, request.Key)
-		if err != nil {
-			return err
-		}
 		class = storage.ClassifyWrite(wire.GetWriteKind(request.Value), held.IsLive())
 	}
 	transaction.AllowClass(class)

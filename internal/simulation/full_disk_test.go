@@ -251,6 +251,18 @@ func TestPromiseOfPutDoesNotTakeTheSpaceOfDeletes(t *testing.T) {
 	})
 }
 
+func TestDeleteOfKeyThatAFullSourceLacksDoesNotTakeItsSpaceOfDeletes(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.fillDisksBelowFloorOfWriteBacks("c")
+		s.delayMessages(func(*message) time.Duration { return 200 * time.Millisecond }, matchRequests(wire.MethodInstancePaxos), matchReceiver("b"))
+		writer := s.newClientVia(3*time.Second, "a")
+		require.NoError(s.t, writer.writeObject(s.newPut("new")))
+		require.NoError(s.t, writer.writeObject(write{bucket: mainBucket, key: "new"}))
+		time.Sleep(time.Second) // The requests that the acknowledgement did not wait for.
+		require.Zero(s.t, s.countPromises("c"))
+	})
+}
+
 // countPromises counts the R7 instances of the main bucket on name.
 func (s *scenario) countPromises(name string) (count int) {
 	require.NoError(s.t, s.getMachine(name).getNode().Store.ScanRecords("promise/"+s.partitionID.String(), func(string, []byte) error {
