@@ -29,6 +29,9 @@ type WriteOptions struct {
 	// The creation of a bucket whose name was used before counts as a delete of every key, with the zero version.
 	// Its duration does not count toward the timeout. An error cancels the write, and is returned as it is.
 	BeforeOverwrite func(version object.Version, modifiedAt time.Time) error
+	// IsCausedByRace is nil, or reports whether an error of BeforeOverwrite is due to other writes of the key. Write then
+	// succeeds nevertheless if those overwrite it soon.
+	IsCausedByRace func(error) bool
 	// EarlierToken is an unused token that CreateToken has issued for this write, or nil. Write counts it as its first one.
 	EarlierToken *wire.Token
 	// BlobSourceKey names another key of the bucket whose blobs the entry shares. If a split separates the two keys, the
@@ -87,6 +90,11 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 		}
 		checkedAt := time.Now()
 		if err := d.checkOverwrite(bucket, &token.Token, &options); err != nil {
+			if options.IsCausedByRace != nil && options.IsCausedByRace(err) {
+				if probe, isOverwritten := d.waitForOverwrite(ctx, bucket, entry.Key, &first, token, deadline); isOverwritten {
+					return probe.createResult(&first), nil
+				}
+			}
 			return WriteResult{}, err
 		}
 		deadline = deadline.Add(time.Since(checkedAt))

@@ -64,7 +64,8 @@ func parseGatewayCondition(headers message.Fields) (writeCondition, error) {
 
 // getWriteOptions returns the options that R7 requires of a client whose retries are new operations.
 func (r *request) getWriteOptions(condition wire.Condition) dispatch.WriteOptions {
-	return dispatch.WriteOptions{Condition: condition, ShouldReserve: true, BeforeStore: r.checkClientConnected, BeforeOverwrite: r.checkOverwrite}
+	return dispatch.WriteOptions{Condition: condition, ShouldReserve: true, BeforeStore: r.checkClientConnected, BeforeOverwrite: r.checkOverwrite,
+		IsCausedByRace: mightUndoLaterRequest}
 }
 
 // writeConditionally calls write, which writes key, with options that enforce condition. If violation is not nil, write
