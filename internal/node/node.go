@@ -167,8 +167,9 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 		return nil, err
 	}
 	n.repairer.Store(replication.NewRepairer(n.Puller, n.advanceConfig))
+	snapshots := replication.NewSnapshotDetector(caller, n.Replicas, options.Logger, mux)
 	n.Reconfigurer = reconfig.New(reconfig.Options{Address: options.Address, Zone: options.Zone, Caller: caller, Replicas: n.Replicas, Coordinator: quorums,
-		Puller: n.Puller, Directory: n.Directory, Clock: options.Clock, Logger: options.Logger,
+		Puller: n.Puller, Snapshots: snapshots, Directory: n.Directory, Clock: options.Clock, Logger: options.Logger,
 		DiscardGrace: options.Timing.DiscardGrace, AbortTimeout: options.Timing.AbortTimeout, DeadTimeout: options.Timing.DeadTimeout}, mux)
 	n.Replicas.OnAccept = n.Reconfigurer.WatchProposal
 	n.Replicas.OnInstall = func(local *replica.Replica) {
@@ -197,7 +198,9 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	keysample.Server{Meter: n.meter, Replicas: n.Replicas, Store: n.Store}.Register(mux)
 	wire.Register(mux, wire.MethodInspect, n.serveInspect)
 	reportUtilization := func(ctx context.Context) { n.reportUtilization(ctx, clients.GetBalancer()) }
-	return []func(context.Context){n.Directory.Run, exchanger.Run, antiEntropy.Run, clients.ExchangeSlowReports, n.registerSelf, n.Admin.Run, reportUtilization}, nil
+	detectSnapshots := func(ctx context.Context) { snapshots.Run(ctx, n.listWitnesses) }
+	return []func(context.Context){n.Directory.Run, exchanger.Run, antiEntropy.Run, clients.ExchangeSlowReports, n.registerSelf, n.Admin.Run, reportUtilization,
+		detectSnapshots}, nil
 }
 
 // advanceConfig has an unchanged successor chosen, which fences the requests of earlier versions.

@@ -40,6 +40,7 @@ type Options struct {
 	Replicas    *replica.Registry
 	Coordinator *coordinator.Coordinator
 	Puller      *replication.Puller
+	Snapshots   *replication.SnapshotDetector
 	Directory   *directory.Directory
 	Clock       clock.Clock
 	Logger      *slog.Logger

@@ -84,7 +84,11 @@ func (s *resumption) confirmConfig(parent context.Context, local *replica.Replic
 	if <-probeDone; isConfirmedByPeers && !isConfirmedByDirectory {
 		s.installRecordedConfig(parent, config)
 	}
-	return isConfirmedByPeers || isConfirmedByDirectory
+	if !isConfirmedByPeers && !isConfirmedByDirectory {
+		return false
+	}
+	s.Snapshots.CheckSources(parent, config)
+	return true
 }
 
 // confirmWithPeers reports whether another source votes under config or has a confirmed disk, or all have installed no later one.

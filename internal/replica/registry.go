@@ -34,6 +34,8 @@ type Registry struct {
 	origins       originTable
 	importedSlots *semaphore.Weighted // The budget of all importedSets.
 
+	isSnapshotRestored atomic.Bool // Suspends every source until the process has stopped.
+
 	changedMutex sync.Mutex
 	changed      []*Replica
 }

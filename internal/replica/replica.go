@@ -120,7 +120,7 @@ func (r *Replica) checkFence(current *state, version uint64) error {
 		return wire.NewError(wire.CodeUnknownBucket, "config version %d is installed, not %d", current.Config.Version, version)
 	case current.Config.FindIndex(r.registry.nodeID) < 0 || current.SourceID == 0:
 		return wire.NewError(wire.CodeInvalid, "config %s does not list node %s", current.Config, r.registry.nodeID)
-	case r.isSuspended.Load():
+	case r.IsSuspended():
 		return r.newSuspendedError(current.Config)
 	}
 	return nil

@@ -10,7 +10,9 @@ import (
 func (r *Replica) SetSuspended(isSuspended bool) { r.isSuspended.Store(isSuspended) }
 
 // IsSuspended reports whether the source refuses fenced requests: see SetSuspended.
-func (r *Replica) IsSuspended() bool { return r.isSuspended.Load() }
+func (r *Replica) IsSuspended() bool {
+	return r.isSuspended.Load() || r.registry.isSnapshotRestored.Load()
+}
 
 // newSuspendedError carries config, which shows the caller that the source knows no later one.
 func (r *Replica) newSuspendedError(config *routing.Config) error {

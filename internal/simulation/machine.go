@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/reelhouse/reelstore/internal/node"
+	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/storage"
@@ -36,6 +38,8 @@ type machine struct {
 	diskGeneration atomic.Int64
 	hasBitRot      atomic.Bool
 	hasFailedSync  atomic.Bool
+	// hasRestoredMark is set from a restore of the disk and the mark until the node has detected it.
+	hasRestoredMark atomic.Bool
 
 	mutex      sync.Mutex
 	filesystem *vfs.MemFS
@@ -136,7 +140,11 @@ func (m *machine) handleFailure(failed *process, err error) {
 		return
 	}
 	m.cluster.trace.addEvent("fault: %s fails: %v", m.name, err)
-	if !m.hasBitRot.Load() && !m.hasFailedSync.Load() {
+	if errors.Is(err, replica.ErrSnapshotRestored) {
+		if m.diskGeneration.Add(1); !m.hasRestoredMark.Swap(false) {
+			m.cluster.monitor.reportViolation("node %s reported a restore of its mark that has not happened: %v", m.name, err)
+		}
+	} else if !m.hasBitRot.Load() && !m.hasFailedSync.Load() {
 		m.cluster.monitor.reportViolation("node %s failed without a disk fault: %v", m.name, err)
 	}
 	m.stopLocked()

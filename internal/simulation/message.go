@@ -124,6 +124,8 @@ var methodTypes = map[rpc.Method]methodType{
 	wire.MethodRelay:               describeMethod[struct{}, struct{}]("Relay"),
 	wire.MethodReportLoad:          describeMethod[struct{}, struct{}]("ReportLoad"),
 	wire.MethodAdmin:               describeMethod[struct{}, struct{}]("Admin"),
+
+	wire.MethodExchangeCheckpoints: describeMethod[wire.CheckpointState, wire.CheckpointState]("ExchangeCheckpoints"),
 }
 
 func getMethodType(method rpc.Method) methodType {

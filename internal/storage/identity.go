@@ -177,9 +177,25 @@ func appendChecksumLine(line []byte) []byte {
 	return fmt.Appendf(line, "\n%08x\n", object.ComputeChecksum(line))
 }
 
-func (s *Store) saveIdentity() error {
-	s.identity.Generation++
-	line, err := json.Marshal(&s.identity)
+// DeclareLost fails the store with cause. The next Open treats the disk as lost.
+func (s *Store) DeclareLost(cause error) {
+	s.declareLostOnce.Do(func() {
+		if s.beginRead() != nil { // Another process may have the directory.
+			return
+		}
+		defer s.endRead()
+		next := s.identity
+		next.startIncarnation(diskContradicted, checkpoint{})
+		s.options.Mark.Reset(MarkValue{NodeIDHash: hashNodeID(next.NodeID)}) // It contradicts the disk even if the write fails.
+		s.recordFailure(errors.Join(cause, s.writeIdentity(&next)))
+	})
+}
+
+func (s *Store) saveIdentity() error { return s.writeIdentity(&s.identity) }
+
+func (s *Store) writeIdentity(identity *identityFile) error {
+	identity.Generation++
+	line, err := json.Marshal(identity)
 	for _, name := range identityFileNames {
 		if err == nil {
 			err = s.replaceFile(name, appendChecksumLine(slices.Clone(line)))

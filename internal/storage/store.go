@@ -71,6 +71,8 @@ type Store struct {
 	failure atomic.Pointer[error]
 	failed  chan struct{}
 
+	declareLostOnce sync.Once
+
 	maintenanceSignal chan struct{}
 	maintenanceSlot   *semaphore.Weighted // Serializes reclaimSpace.
 	removalCursor     []byte              // Of sweepRemovals. Guarded by maintenanceSlot.

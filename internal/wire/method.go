@@ -56,6 +56,7 @@ const (
 	MethodVerify
 	MethodRelay // Its header is defined by package directory.
 	MethodLostBody
+	MethodExchangeCheckpoints
 )
 
 const (

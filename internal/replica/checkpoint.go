@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// A machine that is restored with its memory keeps its mark and its incarnation, and soon assigns the lost feed sequences
+// again. But its checkpoint for a peer advances only with that peer's answer, so the peer's evidence does not expire (R11).
+
+// checkpointPrefix + node ID is the record of the wire.CheckpointState for that peer.
+const checkpointPrefix = "checkpoint/"
+
+// ErrSnapshotRestored is the failure of a node that has lost a part of the history of its current incarnation.
+var ErrSnapshotRestored = errors.New("this node was restored from a snapshot together with its memory or its mark")
+
+// UpdateCheckpoints applies the state that a peer has sent, and returns this node's durable state for that peer. received
+// may be outdated, or have only a NodeID. If it proves a restore, the node stops. A nearly full disk stores no change.
+func (r *Registry) UpdateCheckpoints(received *wire.CheckpointState) (*wire.CheckpointState, error) {
+	state, key, isNearlyFull := new(wire.CheckpointState), checkpointPrefix+string(received.NodeID), r.store.IsNearlyFull()
+	err := r.store.Update(func(transaction *storage.Transaction) error {
+		value, err := transaction.GetRecord(key)
+		if err == nil && len(value) > 0 {
+			_, err = state.UnmarshalMsg(value)
+		}
+		if err != nil {
+			return err
+		}
+		if state.Offered.Incarnation != r.identity.Incarnation {
+			*state = wire.CheckpointState{NodeID: r.nodeID, Offered: wire.Checkpoint{Incarnation: r.identity.Incarnation}, Witnessed: state.Witnessed}
+		}
+		if state.Excludes(received.Witnessed) {
+			r.isSnapshotRestored.Store(true)
+			return ErrSnapshotRestored
+		}
+		if next := advanceCheckpoints(*state, received, transaction.GetLastSequence()); next != *state && !isNearlyFull {
+			*state = next
+			transaction.PutRecord(key, wire.Encode(state))
+		}
+		return nil
+	})
+	if errors.Is(err, ErrSnapshotRestored) {
+		r.store.DeclareLost(fmt.Errorf("%w: node %s has seen a later state, at feed sequence %d. Requests that this node has served since the restore "+
+			"may have missed acknowledged writes. Start it again, so that it refills from its peers, and run `reelstore bucket verify` on its buckets",
+			err, received.NodeID, received.Witnessed.Sequence))
+	}
+	return state, err
+}
+
+// advanceCheckpoints returns the successor of state. lastSequence is that of this node's feed.
+func advanceCheckpoints(state wire.CheckpointState, received *wire.CheckpointState, lastSequence uint64) wire.CheckpointState {
+	if received.Witnessed == state.Offered {
+		state.ReturnedSequence = state.Offered.Sequence
+	}
+	if state.ReturnedSequence == state.Offered.Sequence && lastSequence > state.Offered.Sequence {
+		state.Offered.Sequence, state.Offered.Nonce = lastSequence, rand.Uint64()
+	}
+	// The reply that shows a restored peer the evidence may be lost, so its checkpoint must not replace that evidence.
+	if received.Offered.Sequence > 0 && !received.Excludes(state.Witnessed) {
+		state.Witnessed = received.Offered
+	}
+	return state
+}

@@ -1,0 +1,101 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/knownbug"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// checkpointDelay suffices for a node to offer a new checkpoint to each of its witnesses.
+const checkpointDelay = 10 * time.Second
+
+// restoreWithMark restores the disk and the mark of a, which undoes a write that only a and b hold. Both are down afterwards.
+// uninformed receive no checkpoint of a between the snapshot and the restore.
+func (s *scenario) restoreWithMark(uninformed ...string) (acknowledged *content) {
+	s.putOn("a", "b", "c")
+	host := s.getMachine("a")
+	host.crashProcess()
+	disk, mark := host.takeSnapshot(), host.mark.Clone()
+	isolation := s.network.rejectMessages(matchRequests(wire.MethodExchangeCheckpoints), matchCrossing(uninformed...))
+	s.startMachines("a")
+	s.waitForVoter("a")
+	acknowledged = s.putOn("a", "b")
+	time.Sleep(checkpointDelay)
+	s.crashMachines("a", "b")
+	host.restoreDisk(disk)
+	host.mark = mark
+	host.hasRestoredMark.Store(true)
+	isolation.releaseMessages()
+	return acknowledged
+}
+
+func (s *scenario) waitForSnapshotDetection() {
+	s.t.Helper()
+	host := s.getMachine("a")
+	s.waitForCondition("a has detected the restore and restarted", func() bool { return !host.hasRestoredMark.Load() && host.getNode() != nil })
+}
+
+func TestSourceWithRestoredMarkDoesNotResumeBesideWitness(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		acknowledged := s.restoreWithMark()
+		s.getMachine("a").startProcess()
+		s.requireReadRefused("c")
+		s.waitForSnapshotDetection()
+		require.True(s.t, s.getReplica("a").GetStanding().IsLost)
+		s.requireReadRefused("a", "c")
+		s.healCluster()
+		s.requireHolder("a", acknowledged)
+		s.requireRead(acknowledged)
+	})
+}
+
+func TestNodeWithoutSharedBucketProvesRestoredMark(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		acknowledged := s.restoreWithMark("c")
+		s.getMachine("a").startProcess()
+		s.waitForSnapshotDetection()
+		s.requireReadRefused("a", "c")
+		s.healCluster()
+		s.requireRead(acknowledged)
+	})
+}
+
+// Before b returns, a assigns the lost feed sequences again and restarts. The first replies of b are lost.
+func TestReturningSourceProvesRestoredMarkAndKeepsItsWrites(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		acknowledged := s.restoreWithMark("c", "d", "e", "f", "g", "h")
+		s.startMachines("a")
+		s.waitForVoter("a")
+		later := s.writeOn(s.newPut("later"), "a", "c")
+		s.addFillerRows("a")
+		s.crashMachines("a")
+		s.startMachines("a")
+		requests := s.network.dropMessages(matchSender("b"), matchReceiver("a"))
+		s.startMachines("b")
+		time.Sleep(checkpointDelay)
+		require.True(s.t, s.getMachine("a").hasRestoredMark.Load())
+		requests.releaseMessages()
+		s.waitForSnapshotDetection()
+		s.healCluster()
+		for _, name := range []string{"a", "b", "c"} {
+			s.requireHolder(name, acknowledged)
+			s.requireHolder(name, later)
+		}
+	})
+}
+
+// Every running node is in a state that a crash of a and b before the write would have left, after which a must vote.
+func TestSourceWithRestoredMarkDoesNotVoteWithoutWitness(t *testing.T) {
+	var isVoter bool
+	runScenario(t, func(s *scenario) {
+		s.restoreWithMark("c", "d", "e", "f", "g", "h")
+		s.startMachines("a")
+		time.Sleep(observationTime)
+		isVoter = s.getReplica("a").IsVoter()
+	})
+	knownbug.ExpectFailure(t, "A machine that is restored with its memory votes until it reaches a witness", func(t require.TestingT) { require.False(t, isVoter) })
+}
