@@ -54,6 +54,9 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 			if _, err := loaded.UnmarshalMsg(value); err != nil {
 				return err
 			}
+			if err := r.inferSettledIncarnation(loaded); err != nil {
+				return err
+			}
 			replica := r.getOrCreateReplica(loaded.Config.PartitionID)
 			replica.setPending(loaded)
 			replica.durable.Store(loaded)
