@@ -39,8 +39,18 @@ type repairFailure struct {
 	failedAt time.Time
 }
 
-// HasUnrepairedDamage reports whether a repair of the source has failed recently, and has not succeeded since.
+// HasUnrepairedDamage reports whether a repair of the source has failed recently, and the source still holds damage. A
+// recovery or a write may have replaced the data of that repair.
 func (r *Repairer) HasUnrepairedDamage(sourceID routing.SourceID) bool {
+	if !r.hasFailedRecently(sourceID) {
+		return false
+	}
+	page, _, err := r.puller.replicas.ListDamagePage(sourceID, nil, 1)
+	return err != nil || len(page) > 0
+}
+
+// hasFailedRecently reports whether a repair of the source has failed recently, and has not succeeded since.
+func (r *Repairer) hasFailedRecently(sourceID routing.SourceID) bool {
 	last, isFound := r.failures.Load(sourceID)
 	return isFound && time.Since(last.(repairFailure).failedAt) < repairFailureLifetime
 }
@@ -69,7 +79,7 @@ func NewRepairer(puller *Puller, advanceConfig func(context.Context, routing.Par
 // AddDamage schedules a repair. It does not block. It delays that of a source whose repairs fail, because each repair
 // fetches from the peers, and their damaged copies report the damage again.
 func (r *Repairer) AddDamage(damage storage.Damage) {
-	if r.HasUnrepairedDamage(damage.Source) {
+	if r.hasFailedRecently(damage.Source) {
 		r.queue.AddAfter(newDamageKey(damage), repairRetryInterval)
 	} else {
 		r.queue.Add(newDamageKey(damage))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -23,5 +24,27 @@ func TestRecoveryDoesNotEndWithRepairableDamage(t *testing.T) {
 		fetches.releaseMessages()
 		s.waitForVoter("a")
 		s.requireHolder("a", written)
+	})
+}
+
+// The repair of a chunk fails, and the recovery then replaces the chunk before the repair is repeated.
+func TestHealthIsOKOnceRecoveryHasReplacedDamage(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		put := s.newPut(testKey)
+		put.isChunked = true
+		s.writeOn(put, "a", "b", "c")
+		s.healCluster()
+		fetches := s.network.rejectMessages(matchRequests(wire.MethodBackfillChunk, wire.MethodFetchChunk), matchSender("a"))
+		s.corruptBody("a", put.content.splitBody()[0])
+		require.NoError(s.t, s.getMachine("a").getNode().Store.Scrub(s.t.Context()))
+		s.getMachine("a").cutPower()
+		s.startMachines("a")
+		time.Sleep(time.Second)
+		fetches.releaseMessages()
+		s.waitForVoter("a")
+		s.waitForCondition("the health is ok", func() bool {
+			shown, err := s.newAdminVia("e").ShowBucket(s.t.Context(), adminapi.ShowBucketRequest{Name: mainBucket})
+			return err == nil && shown.Health == adminapi.HealthOK
+		})
 	})
 }
