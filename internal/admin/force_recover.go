@@ -52,7 +52,7 @@ func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.
 		}
 	}
 	_ = group.Wait() // Each recovery holds its own error.
-	reply, err := summarizeRecoveries(recoveries)
+	reply, err := summarizeRecoveries(request.Name, recoveries)
 	if err == nil && !request.IsConfirmed {
 		reply.QuorumCheck = quorumCheck
 	}
@@ -118,8 +118,9 @@ func (r *recovery) plan(partition polledPartition, request *adminapi.ForceRecove
 	return nil
 }
 
-// summarizeRecoveries returns the first error if every recovery has failed.
-func summarizeRecoveries(recoveries []recovery) (*adminapi.ForceRecoverReply, error) {
+// summarizeRecoveries returns the first error if every recovery has failed. The configs of the reply have name, under
+// which the client follows the rebuild even if the bucket has yet to be renamed (R13).
+func summarizeRecoveries(name string, recoveries []recovery) (*adminapi.ForceRecoverReply, error) {
 	first := slices.IndexFunc(recoveries, func(current recovery) bool { return current.err == nil })
 	if first < 0 {
 		return nil, recoveries[0].err
@@ -130,7 +131,9 @@ func summarizeRecoveries(recoveries []recovery) (*adminapi.ForceRecoverReply, er
 		if current.err != nil {
 			current.statement.Error = current.err.Error()
 		} else if current.forced != nil {
-			current.statement.IsStarted, forced = true, append(forced, current.forced)
+			named := *current.forced
+			named.Name = name
+			current.statement.IsStarted, forced = true, append(forced, &named)
 		}
 		reply.Partitions = append(reply.Partitions, current.statement)
 	}

@@ -308,3 +308,22 @@ func (d *Directory) IsSuperseded(root *routing.Config) bool {
 	return system.WasForced() && root.IsRoot() && isLive(root) && named != nil &&
 		named.FirstVersion/routing.EpochVersionGap > root.Version/routing.EpochVersionGap
 }
+
+// FindSuperseded returns the superseded root that is to be called name but has not been renamed yet, or nil.
+func (d *Directory) FindSuperseded(name string) *routing.Config {
+	if !d.GetSystemConfig().WasForced() {
+		return nil
+	}
+	var found *routing.Config
+	d.mutex.RLock()
+	for _, known := range d.configs {
+		if root := known.config; isLive(root) && root.IsRoot() && !d.isCurrent(root) && root.DeriveRecoveredName() == name {
+			found = root
+		}
+	}
+	d.mutex.RUnlock()
+	if found == nil || !d.IsSuperseded(found) {
+		return nil
+	}
+	return found
+}

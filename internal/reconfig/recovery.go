@@ -47,6 +47,7 @@ func (t *task) waitForDirectory(ctx context.Context) (hasWaited bool) {
 // nameIncarnations is the first step of R11. One proposal names the new incarnation of every source that reports one
 // at this version. It also records a changed address or zone.
 func (t *task) nameIncarnations(ctx context.Context) (time.Duration, error) {
+	t.warnOfPendingRename()
 	config, own := t.config, routing.NewSet(t.ownIndex)
 	if err := t.Caller.Addresses.ReplaceAddress(config.Sources[t.ownIndex].Address, 0); err != nil {
 		return 0, err

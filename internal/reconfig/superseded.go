@@ -10,6 +10,7 @@ import (
 // renameSuperseded runs on the sources of a root whose name a later bucket has taken. It seals the bucket, and then deletes
 // it if it is empty, or reopens it under another name (R13).
 func (t *task) renameSuperseded(ctx context.Context) (time.Duration, error) {
+	t.warnOfPendingRename()
 	if t.config.Status == routing.StatusOpen {
 		return t.proposeSuccessor(ctx, t.config.ChangeStatus(routing.StatusSealed))
 	} else if err := t.PropagateState(ctx, t.config); err != nil {
@@ -27,4 +28,12 @@ func (t *task) renameSuperseded(ctx context.Context) (time.Duration, error) {
 		t.Logger.Warn("renaming a bucket whose name was reused after a forced recovery of the system bucket", "bucket", t.config.Name, "new_name", successor.Name)
 	}
 	return t.proposeSuccessor(ctx, successor)
+}
+
+// warnOfPendingRename logs the future name of a superseded bucket, once per config whose step has failed. No listing shows it.
+func (t *task) warnOfPendingRename() {
+	if t.failureCount == 1 && t.Directory.IsSuperseded(t.config) {
+		t.Logger.Warn("a bucket whose name was reused is not renamed yet; start its other sources or, if they are lost, run the command",
+			"bucket", t.config.Name, "command", "reelstore bucket force-recover "+t.config.DeriveRecoveredName())
+	}
 }

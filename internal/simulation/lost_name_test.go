@@ -11,7 +11,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/directory"
 	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/node"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/replica"
@@ -203,10 +202,30 @@ func TestSoleSourceOfBucketWhoseNameWasTakenCanBeRecovered(t *testing.T) {
 		s.startMachines("a")
 		time.Sleep(nameChangeDelay)
 		require.EqualValues(s.t, 1, s.getMachine("a").getNode().Replicas.GetReplica(lost.PartitionID).GetSummary().ObjectCount)
-		_, err = s.newAdminVia("h").ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: lost.DeriveRecoveredName()})
-		if err != nil {
-			require.Equal(s.t, wire.CodeNoSuchBucket, wire.GetCode(err), "%v", err)
-		}
-		knownbug.ExpectFailure(s.t, "A bucket whose name was reused needs two of its sources to get a new one", func(t require.TestingT) { require.NoError(t, err) })
+		operator, newName := s.newAdminVia("h"), lost.DeriveRecoveredName()
+		_, err = operator.ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: newName})
+		require.NoError(s.t, err)
+		reply, err := operator.ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: newName, IsConfirmed: true})
+		require.NoError(s.t, err)
+		ctx, cancel := context.WithTimeout(s.t.Context(), stepTimeout)
+		defer cancel()
+		_, err = operator.WaitForMove(ctx, reply.Config, nil)
+		require.NoError(s.t, err)
+		s.waitForCheck(func() error {
+			_, err := s.newClientVia(time.Second).dispatcher.Get(s.t.Context(), newName, testKey, dispatch.GetOptions{})
+			return err
+		})
+		_, err = s.newClientVia(time.Second).dispatcher.Get(s.t.Context(), lostBucket, testKey, dispatch.GetOptions{})
+		require.Equal(s.t, wire.CodeNotFound, wire.GetCode(err), "the old name must lead to the later bucket: %v", err)
+	})
+}
+
+func TestCreationThatWaitsForUnrestoredNodesIsRefused(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.loseBucketName()
+		time.Sleep(nameChangeDelay)
+		_, err := s.newAdminVia("h").CreateBucket(s.t.Context(), adminapi.CreateBucketRequest{Name: secondBucket})
+		require.ErrorContains(s.t, err, "have not restored the directory")
+		require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err), "%v", err)
 	})
 }

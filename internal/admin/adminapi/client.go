@@ -87,6 +87,9 @@ func exchangeCalls(ctx context.Context, transport rpc.Transport, address string,
 		if isRefused && answerCount > 1 {
 			return nil, wire.NewError(wire.CodeOutcomeUnknown, "%s at %s was interrupted after its first change: %v", envelope.Operation, address, err)
 		}
+		if answerCount == 0 && wire.GetCode(err) == wire.CodeUnavailable {
+			return nil, unexecutedError{err}
+		}
 		if err != nil || challenge.ID == 0 {
 			return response.Body, err
 		}
@@ -99,6 +102,11 @@ func exchangeCalls(ctx context.Context, transport rpc.Transport, address string,
 		envelope.ChallengeID, body = challenge.ID, nil
 	}
 }
+
+// unexecutedError is the failure of an attempt that has answered no challenge. A command changes nothing before that.
+type unexecutedError struct{ error }
+
+func (e unexecutedError) Unwrap() error { return e.error }
 
 func callOperation[Reply any](ctx context.Context, client *Client, operation string, request any) (*Reply, error) {
 	reply := new(Reply)
@@ -174,7 +182,8 @@ func (c *Client) callWithFailover(ctx context.Context, operation string, request
 		case refusalCount == 0 && failure.Code != wire.CodeDenied:
 			failure = wire.NewError(wire.CodeUnavailable, "no node answered %s; the last one tried was %s: %v", operation, address, err)
 		}
-		isRepeated = isRepeated || isSent && (!isStatus || status.Code != wire.CodeOverloaded)
+		_, isUnexecuted := errors.AsType[unexecutedError](err)
+		isRepeated = isRepeated || isSent && !isUnexecuted && (!isStatus || status.Code != wire.CodeOverloaded)
 		if ctx.Err() != nil {
 			break
 		}
