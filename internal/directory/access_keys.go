@@ -195,7 +195,8 @@ func (d *Directory) fetchRevocations(ctx context.Context, id string) bool {
 
 // surveyRevocation stores the revocation of id if one of a sample of the nodes has it. It reports whether their answers
 // suffice: one from a copy that cannot be a restored one, or one from any filled copy if this node's own cannot be, or the
-// filled copies of two nodes that share a bucket, of which the fault model allows only one to be restored.
+// filled copies of two nodes that share a bucket, of which the fault model allows only one to be restored. Two that both
+// show signs of a restore do not suffice.
 func (d *Directory) surveyRevocation(ctx context.Context, id string) (isAnswered bool) {
 	nodes := slices.DeleteFunc(d.listNodes(), func(node routing.Destination) bool {
 		return node.NodeID == "" || node.NodeID == d.options.Caller.NodeID
@@ -211,14 +212,14 @@ func (d *Directory) surveyRevocation(ctx context.Context, id string) (isAnswered
 		err    error
 	}
 	results, deadline := make(chan result, len(nodes)), time.Now().Add(keySurveyTimeout)
-	unproven := map[routing.NodeID]bool{d.options.Caller.NodeID: d.hasRefreshedInLineage()}
+	codes := map[routing.NodeID]wire.Code{d.options.Caller.NodeID: wire.GetCode(d.checkCopy())}
 	for _, node := range nodes {
 		group.Go(func() { results <- result{node.NodeID, d.fetchRevocation(ctx, node, id)} })
 	}
 	for range nodes {
 		answer := <-results
-		unproven[answer.nodeID] = wire.GetCode(answer.err) == wire.CodePreconditionFailed
-		if !isAnswered && (answer.err == nil || unproven[answer.nodeID] && (d.HasRefreshedInIncarnation() || d.hasSharedPartition(unproven))) {
+		codes[answer.nodeID] = wire.GetCode(answer.err)
+		if !isAnswered && (answer.err == nil || isUnprovenCopy(codes[answer.nodeID]) && (d.HasRefreshedInIncarnation() || d.hasSharedPartition(codes))) {
 			isAnswered = true
 			time.AfterFunc(time.Until(deadline), cancel)
 		}
@@ -226,10 +227,21 @@ func (d *Directory) surveyRevocation(ctx context.Context, id string) (isAnswered
 	return isAnswered
 }
 
-// hasSharedPartition reports whether two of the nodes that isSelected maps to true are members of one partition.
-func (d *Directory) hasSharedPartition(isSelected map[routing.NodeID]bool) bool {
+// isUnprovenCopy reports whether code, a result of checkCopy, is that of a filled copy which may have lost a revocation.
+func isUnprovenCopy(code wire.Code) bool {
+	return code == wire.CodePreconditionFailed || code == wire.CodeConflict
+}
+
+// hasSharedPartition reports whether two members of one partition have unproven copies, at least one of them without signs
+// of a restore. codes holds the results of checkCopy.
+func (d *Directory) hasSharedPartition(codes map[routing.NodeID]wire.Code) bool {
 	isShared := func(config *routing.Config) bool {
-		return config != nil && (config.GetOldSet()&config.SelectSources(func(source *routing.Source) bool { return isSelected[source.NodeID] })).Count() >= 2
+		if config == nil {
+			return false
+		}
+		unproven := config.GetOldSet() & config.SelectSources(func(source *routing.Source) bool { return isUnprovenCopy(codes[source.NodeID]) })
+		rebooted := config.SelectSources(func(source *routing.Source) bool { return codes[source.NodeID] == wire.CodePreconditionFailed })
+		return unproven.Count() >= 2 && unproven&rebooted != 0
 	}
 	return isShared(d.GetSystemConfig()) || slices.ContainsFunc(d.ListPartitions(), isShared)
 }

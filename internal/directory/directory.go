@@ -57,6 +57,7 @@ type Directory struct {
 	options     Options
 	mirror      *mirror
 	restoration restoration
+	isStoreCopy bool // storage.Store.IsCopy at the start of the process.
 
 	mutex    sync.RWMutex
 	configs  map[routing.PartitionID]knownConfig
@@ -95,6 +96,10 @@ func Open(options Options) (*Directory, error) {
 	}
 	if err := d.restoration.loadEpoch(options.Store); err != nil {
 		return nil, fmt.Errorf("load the restored epoch of the directory: %w", err)
+	}
+	var err error
+	if d.isStoreCopy, err = options.Store.IsCopy(); err != nil {
+		return nil, err
 	}
 	for _, local := range options.Replicas.ListReplicas() {
 		d.AdvanceConfig(local.GetConfig())

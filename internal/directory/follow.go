@@ -57,6 +57,7 @@ func (d *Directory) Run(ctx context.Context) {
 	defer background.Wait()
 	background.Go(func() { d.runRestorations(ctx) })
 	background.Go(func() { d.runTakeovers(ctx) })
+	background.Go(func() { d.fetchRevocationsAfterRecovery(ctx) })
 	f := &follower{Directory: d, pollCount: rand.N(routing.MaxSourceCount) * pollsPerSource}
 	for startedAt := time.Now(); ; {
 		if err := f.pollFeed(ctx); err != nil {

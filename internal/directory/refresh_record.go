@@ -34,6 +34,9 @@ func (d *Directory) readRefreshedIncarnation() (incarnation routing.Incarnation)
 
 // recordRefresh follows each Refresh that has succeeded.
 func (d *Directory) recordRefresh() {
+	if !d.HasRefreshed() {
+		d.renewStamp()
+	}
 	if !d.HasRefreshedInIncarnation() {
 		err := d.mirror.saveCursors() // It holds the system config, without which a restarted node cannot read the directory.
 		if err == nil {

@@ -39,7 +39,11 @@ func (d *Directory) ApplyRevocation(revocation []byte) error {
 	if _, err := entry.UnmarshalMsg(revocation); err != nil || !entry.IsTombstone || !strings.HasPrefix(entry.Key, keyTable) {
 		return wire.NewError(wire.CodeInvalid, "the revocation is not the tombstone of an access key")
 	}
-	return d.mirror.Apply(0, replica.Item{Entry: entry})
+	err := d.mirror.Apply(0, replica.Item{Entry: entry})
+	if err == nil && d.HasRefreshedInIncarnation() {
+		d.renewStamp()
+	}
+	return err
 }
 
 // fetchRevocation stores the tombstone of the access key called id, if the copy of node has one.
@@ -55,8 +59,7 @@ func (d *Directory) fetchRevocation(ctx context.Context, node routing.Destinatio
 	return d.ApplyRevocation(response.Body)
 }
 
-// serveFetchRevocation denies a revocation only from a copy that cannot have lost it. It returns CodePreconditionFailed if the
-// copy may be a restored one, and CodeUnavailable if it has not been filled since the disk was empty or lost.
+// serveFetchRevocation denies a revocation only from a copy that cannot have lost it: see checkCopy.
 func (d *Directory) serveFetchRevocation(_ context.Context, _ *rpc.Call, request *wire.GetRequest) (wire.Reply, error) {
 	stored, err := d.options.Store.GetEntry(routing.MirrorSourceID, keyTable+request.Key)
 	switch {
@@ -64,10 +67,6 @@ func (d *Directory) serveFetchRevocation(_ context.Context, _ *rpc.Call, request
 		return wire.Reply{}, err
 	case stored.IsTombstone && !stored.Version.IsZero():
 		return wire.Reply{Body: wire.Encode(&stored.Entry)}, nil
-	case d.HasRefreshedInIncarnation():
-		return wire.Reply{}, nil
-	case d.hasRefreshedInLineage():
-		return wire.Reply{}, wire.NewError(wire.CodePreconditionFailed, "the disk of node %s may have been restored", d.options.Caller.NodeID)
 	}
-	return wire.Reply{}, wire.NewError(wire.CodeUnavailable, "node %s has not copied the directory", d.options.Caller.NodeID)
+	return wire.Reply{}, d.checkCopy()
 }

@@ -62,7 +62,7 @@ func (r *Replica) IsRestored(config *routing.Config) bool {
 	}
 	if source.IsRecovering && (count > 0 || !source.IsLost) {
 		// A lineage that no longer reaches back to the start of the recovery cannot be checked against any cursor.
-		if settled := r.durable.Load().SettledIncarnation; settled != 0 && registry.findIncarnation(settled) < count {
+		if settled := r.durable.Load().SettledIncarnation; settled != 0 && registry.WasRestoredSince(settled) {
 			return true
 		}
 	}
@@ -71,6 +71,11 @@ func (r *Replica) IsRestored(config *routing.Config) bool {
 	}
 	index := registry.findIncarnation(source.Incarnation)
 	return index < count || index == count && source.IsRecovering
+}
+
+// WasRestoredSince reports whether a known restore has erased the end of incarnation, or that of a later one.
+func (r *Registry) WasRestoredSince(incarnation routing.Incarnation) bool {
+	return int64(r.findIncarnation(incarnation)) < r.restoredCount.Load()
 }
 
 // findIncarnation is findInLineage with the current incarnation as the last element.

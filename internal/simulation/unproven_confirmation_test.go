@@ -2,13 +2,17 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/node"
+	"github.com/reelhouse/reelstore/internal/storage/seglog"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -88,4 +92,76 @@ func TestTwoRestoredSourcesOfOneBucketRefuseRevokedKey(t *testing.T) {
 		clientError, _ = s.lookUpKey("a", accessKey)
 	})
 	knownbug.ExpectFailure(t, "Two restored disks can lose writes without notice", func(t require.TestingT) { require.Error(t, clientError) })
+}
+
+// takeFileBackups is takeBackups for a restore that writes each file again, as tar and cp do.
+func (s *scenario) takeFileBackups(names ...string) (restore func(names ...string)) {
+	backups := map[string]*vfs.MemFS{}
+	for _, name := range names {
+		backups[name] = s.getMachine(name).takeSnapshot()
+	}
+	return func(names ...string) {
+		for _, name := range names {
+			restored := vfs.NewCrashableMem()
+			_, err := vfs.Clone(backups[name], restored, dataDirectory, dataDirectory, vfs.CloneSync)
+			require.NoError(s.t, err)
+			require.NoError(s.t, seglog.SyncDirectory(restored, restored.PathDir(dataDirectory)))
+			s.getMachine(name).restoreDisk(restored)
+			s.getMachine(name).cutPower()
+		}
+	}
+}
+
+func TestTwoSourcesRestoredFromFilesRefuseRevokedKey(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		revokedKey, validKey := s.createCopiedKey("a", "b"), s.createCopiedKey("a", "b")
+		restore := s.takeFileBackups("a", "b")
+		require.NoError(s.t, s.newAdminVia("f").RevokeKey(s.t.Context(), revokedKey))
+		restore("a", "b")
+		isolation := s.isolateMachines("a", "b")
+		for range 2 { // The evidence outlasts a reboot.
+			s.getMachine("a").cutPower()
+			s.getMachine("b").cutPower()
+			s.startMachines("a", "b")
+			clientError, operatorError := s.lookUpKey("a", revokedKey)
+			require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(clientError))
+			require.ErrorContains(s.t, operatorError, "--secret-file")
+		}
+		isolation.releaseMessages()
+		s.waitForCheck(func() error { return errors.Join(s.lookUpKey("a", validKey)) })
+	})
+}
+
+func TestRebootedSourceAndSourceRestoredFromFilesConfirmKey(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		accessKey := s.createCopiedKey("a", "b")
+		s.takeFileBackups("a")("a")
+		s.getMachine("b").cutPower()
+		s.isolateMachines("a", "b")
+		s.startMachines("a", "b")
+		for _, name := range []string{"a", "b"} {
+			require.NoError(s.t, errors.Join(s.lookUpKey(name, accessKey)))
+		}
+	})
+}
+
+// a and b are restored one after the other while the system bucket is unreachable. c then stops before any key is used.
+func TestSourcesThatRecoveredWithoutSystemBucketKnowRevocations(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		revokedKey, validKey := s.createCopiedKey("a", "b", "c"), s.createCopiedKey("a", "b", "c")
+		restore := s.takeFileBackups("a", "b")
+		require.NoError(s.t, s.newAdminVia("f").RevokeKey(s.t.Context(), revokedKey))
+		s.removeFaults()
+		s.isolateMachines("a", "b", "c")
+		for _, name := range []string{"a", "b"} {
+			restore(name)
+			s.startMachines(name)
+			s.waitForVoter(name)
+			time.Sleep(observationTime)
+		}
+		s.crashMachines("c")
+		require.NoError(s.t, errors.Join(s.lookUpKey("a", validKey)))
+		key, err := s.getMachine("a").getNode().Directory.LookupAccessKey(s.t.Context(), revokedKey)
+		require.Nil(s.t, key, "error: %v", err)
+	})
 }

@@ -72,6 +72,7 @@ type Store struct {
 	failed  chan struct{}
 
 	declareLostOnce sync.Once
+	stampLock       chan struct{} // Serializes RenewStamp.
 
 	maintenanceSignal chan struct{}
 	maintenanceSlot   *semaphore.Weighted // Serializes reclaimSpace.
@@ -97,6 +98,7 @@ func Open(options Options) (*Store, error) {
 		bulkSlots:         semaphore.NewWeighted(maxBulkBytes),
 		readersFinished:   make(chan struct{}, 1),
 		failed:            make(chan struct{}),
+		stampLock:         make(chan struct{}, 1),
 		maintenanceSignal: make(chan struct{}, 1),
 		maintenanceSlot:   semaphore.NewWeighted(1),
 	}
