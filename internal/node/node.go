@@ -200,7 +200,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	reportUtilization := func(ctx context.Context) { n.reportUtilization(ctx, clients.GetBalancer()) }
 	detectSnapshots := func(ctx context.Context) { snapshots.Run(ctx, n.listWitnesses) }
 	return []func(context.Context){n.Directory.Run, exchanger.Run, antiEntropy.Run, clients.ExchangeSlowReports, n.registerSelf, n.Admin.Run, reportUtilization,
-		detectSnapshots}, nil
+		detectSnapshots, n.Reconfigurer.RepairForkedKeys}, nil
 }
 
 // advanceConfig has an unchanged successor chosen, which fences the requests of earlier versions.

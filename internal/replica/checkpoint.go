@@ -12,8 +12,12 @@ import (
 // A machine that is restored with its memory keeps its mark and its incarnation, and soon assigns the lost feed sequences
 // again. But its checkpoint for a peer advances only with that peer's answer, so the peer's evidence does not expire (R11).
 
-// checkpointPrefix + node ID is the record of the wire.CheckpointState for that peer.
-const checkpointPrefix = "checkpoint/"
+const (
+	// checkpointPrefix + node ID is the record of the wire.CheckpointState for that peer.
+	checkpointPrefix = "checkpoint/"
+	// forkRepairKey is a record that exists from the detection of a restore until EndForkRepair.
+	forkRepairKey = "fork-repair"
+)
 
 // ErrSnapshotRestored is the failure of a node that has lost a part of the history of its current incarnation.
 var ErrSnapshotRestored = errors.New("this node was restored from a snapshot together with its memory or its mark")
@@ -22,6 +26,7 @@ var ErrSnapshotRestored = errors.New("this node was restored from a snapshot tog
 // may be outdated, or have only a NodeID. If it proves a restore, the node stops. A nearly full disk stores no change.
 func (r *Registry) UpdateCheckpoints(received *wire.CheckpointState) (*wire.CheckpointState, error) {
 	state, key, isNearlyFull := new(wire.CheckpointState), checkpointPrefix+string(received.NodeID), r.store.IsNearlyFull()
+	var isRestored bool
 	err := r.store.Update(func(transaction *storage.Transaction) error {
 		value, err := transaction.GetRecord(key)
 		if err == nil && len(value) > 0 {
@@ -35,7 +40,9 @@ func (r *Registry) UpdateCheckpoints(received *wire.CheckpointState) (*wire.Chec
 		}
 		if state.Excludes(received.Witnessed) {
 			r.isSnapshotRestored.Store(true)
-			return ErrSnapshotRestored
+			transaction.PutRecord(forkRepairKey, wire.Encode(r.identity.Incarnation))
+			isRestored = true
+			return nil
 		}
 		if next := advanceCheckpoints(*state, received, transaction.GetLastSequence()); next != *state && !isNearlyFull {
 			*state = next
@@ -43,9 +50,10 @@ func (r *Registry) UpdateCheckpoints(received *wire.CheckpointState) (*wire.Chec
 		}
 		return nil
 	})
-	if errors.Is(err, ErrSnapshotRestored) {
+	if isRestored {
+		err = errors.Join(ErrSnapshotRestored, err)
 		r.store.DeclareLost(fmt.Errorf("%w: node %s has seen a later state, at feed sequence %d. Requests that this node has served since the restore "+
-			"may have missed acknowledged writes. Start it again, so that it refills from its peers, and run `reelstore bucket verify` on its buckets",
+			"may have missed acknowledged writes. Start it again, so that it refills from its peers",
 			err, received.NodeID, received.Witnessed.Sequence))
 	}
 	return state, err
@@ -64,4 +72,17 @@ func advanceCheckpoints(state wire.CheckpointState, received *wire.CheckpointSta
 		state.Witnessed = received.Offered
 	}
 	return state
+}
+
+// MayHaveForkedKeys reports whether an earlier process has detected a restore with the mark, and none has called EndForkRepair since.
+func (r *Registry) MayHaveForkedKeys() bool { return r.mayHaveForkedKeys }
+
+// EndForkRepair records that every source has been compared with its peers.
+func (r *Registry) EndForkRepair() error {
+	return r.store.Update(func(transaction *storage.Transaction) error {
+		if !r.isSnapshotRestored.Load() {
+			transaction.DeleteRecord(forkRepairKey)
+		}
+		return nil
+	})
 }

@@ -35,6 +35,7 @@ type Registry struct {
 	importedSlots *semaphore.Weighted // The budget of all importedSets.
 
 	isSnapshotRestored atomic.Bool // Suspends every source until the process has stopped.
+	mayHaveForkedKeys  bool
 
 	changedMutex sync.Mutex
 	changed      []*Replica
@@ -68,6 +69,10 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 			return byRecordID[suffix[:partitionIDLength]].loadInstance(suffix[partitionIDLength:])
 		}},
 		{restoredKey, func(_ string, value []byte) error { return r.loadRestore(value) }},
+		{forkRepairKey, func(string, []byte) error {
+			r.mayHaveForkedKeys = true
+			return nil
+		}},
 		{confirmedKey, func(_ string, value []byte) error {
 			var confirmed routing.Incarnation
 			_, err := confirmed.UnmarshalMsg(value)

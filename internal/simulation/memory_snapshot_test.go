@@ -10,12 +10,19 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
+const restoredMemoryIssue = "A machine that is restored with its memory votes until it reaches a witness"
+
 // checkpointDelay suffices for a node to offer a new checkpoint to each of its witnesses.
 const checkpointDelay = 10 * time.Second
 
 // restoreWithMark restores the disk and the mark of a, which undoes a write that only a and b hold. Both are down afterwards.
 // uninformed receive no checkpoint of a between the snapshot and the restore.
 func (s *scenario) restoreWithMark(uninformed ...string) (acknowledged *content) {
+	return s.undoWritesWithMark(1, uninformed...)
+}
+
+// undoWritesWithMark is restoreWithMark for writeCount writes of testKey. It returns the last one.
+func (s *scenario) undoWritesWithMark(writeCount int, uninformed ...string) (acknowledged *content) {
 	s.putOn("a", "b", "c")
 	host := s.getMachine("a")
 	host.crashProcess()
@@ -23,7 +30,9 @@ func (s *scenario) restoreWithMark(uninformed ...string) (acknowledged *content)
 	isolation := s.network.rejectMessages(matchRequests(wire.MethodExchangeCheckpoints), matchCrossing(uninformed...))
 	s.startMachines("a")
 	s.waitForVoter("a")
-	acknowledged = s.putOn("a", "b")
+	for range writeCount {
+		acknowledged = s.putOn("a", "b")
+	}
 	time.Sleep(checkpointDelay)
 	s.crashMachines("a", "b")
 	host.restoreDisk(disk)
@@ -88,6 +97,49 @@ func TestReturningSourceProvesRestoredMarkAndKeepsItsWrites(t *testing.T) {
 	})
 }
 
+// Before b returns, a and c choose a second successor of the version that the undone write has replaced.
+func TestKeyThatForkedAfterRestoredMarkConverges(t *testing.T) {
+	for name, isChunked := range map[string]bool{"inline": false, "chunked": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.restoreWithMark("c", "d", "e", "f", "g", "h")
+				s.startMachines("a")
+				s.waitForVoter("a")
+				put := s.newPut(testKey)
+				put.isChunked = isChunked
+				later := s.writeOn(put, "a", "c")
+				s.startMachines("b")
+				s.waitForSnapshotDetection()
+				s.healCluster()
+				time.Sleep(observationTime)
+				for _, name := range []string{"a", "b", "c"} {
+					s.requireHolder(name, later)
+				}
+			})
+		})
+	}
+}
+
+// Two undone writes have a higher version than the one that follows the restore.
+func TestWriteAfterRestoredMarkOutlastsTwoUndoneWrites(t *testing.T) {
+	var expected, actual [16]byte
+	runScenario(t, func(s *scenario) {
+		s.undoWritesWithMark(2, "c", "d", "e", "f", "g", "h")
+		s.startMachines("a")
+		s.waitForVoter("a")
+		expected = s.putOn("a", "c").md5
+		s.startMachines("b")
+		s.waitForSnapshotDetection()
+		s.healCluster()
+		time.Sleep(observationTime)
+		stored, err := s.getReplica("c").GetEntry(s.getConfig().Version, testKey)
+		require.NoError(s.t, err)
+		actual = stored.MD5
+		s.putOn("a", "b", "c") // The final reads of the scenario must not show the loss.
+	})
+	knownbug.ExpectFailure(t, restoredMemoryIssue, func(t require.TestingT) { require.Equal(t, expected, actual) })
+}
+
 // Every running node is in a state that a crash of a and b before the write would have left, after which a must vote.
 func TestSourceWithRestoredMarkDoesNotVoteWithoutWitness(t *testing.T) {
 	var isVoter bool
@@ -97,5 +149,5 @@ func TestSourceWithRestoredMarkDoesNotVoteWithoutWitness(t *testing.T) {
 		time.Sleep(observationTime)
 		isVoter = s.getReplica("a").IsVoter()
 	})
-	knownbug.ExpectFailure(t, "A machine that is restored with its memory votes until it reaches a witness", func(t require.TestingT) { require.False(t, isVoter) })
+	knownbug.ExpectFailure(t, restoredMemoryIssue, func(t require.TestingT) { require.False(t, isVoter) })
 }
