@@ -38,3 +38,6 @@ from a cluster whose other nodes are down, and have no directory to ask. If they
 
 **The wait is an outage.** Two sources that restart while the third and the system bucket are down cannot rule out a forced recovery, and do not serve.
 `TestRestartedQuorumServesWithoutThirdSourceAndSystemBucket` is an expected failure.
+
+Letting two restarted sources confirm each other was tried. That test then passed, and `TestAbandonedSourcesDoNotServeAfterRestart` read an overwritten object.
+No rule passes both: a forced recovery must work while the two are down, so it cannot change their disks, and in both runs they then reach no node that knows of it.

@@ -29,5 +29,23 @@ node, such copies count only as two of one bucket, which may include its own: th
 
 **Tests.** `TestEmptyOrRestoredNodeDoesNotConfirmRevokedKey` and, against false refusals, `TestRebootedSourcesOfOneBucketConfirmKey`.
 
-**Open.** Two restored nodes of one bucket that reach only each other are in the states of a power cut before the revocation, and accept the key
-(`TestTwoRestoredSourcesOfOneBucketRefuseRevokedKey`, an expected failure). To refuse it, every cluster would have to refuse all keys after a power cut until its system bucket is back.
+## Two restored nodes confirmed the key for each other
+
+Found by a review of that fix.
+
+**Cause.** Each restore was taken for a reboot, although a restore of files leaves a trace. Also, a source that recovered while the system bucket was down did not
+fetch the revocations, so two restores in sequence lost them.
+
+**Fix.** The store records the ctime of an empty file, which no copy can keep. Each revocation replaces the file, so a restore that skips unchanged files touches it too.
+Two copies do not confirm a key if each node has another ctime, or a restore that a peer has proved. A node with a recovered source is exempt, because its bucket must serve
+existing keys. It confirms all its keys with its peers within 0.5 s of that recovery.
+
+**Cost.** Three fsyncs for each start and each revocation. Two rebooted nodes whose files were also copied or given another owner, and that reach only each other, need `--secret-file`.
+
+**Tests.** `TestTwoSourcesRestoredFromFilesRefuseRevokedKey`, `TestSourcesThatRecoveredWithoutSystemBucketKnowRevocations`, `TestRestoreThatKeepsInodeAndModificationTimeIsCopy`
+and, against false refusals, `TestRebootedSourceAndSourceRestoredFromFilesConfirmKey`.
+
+**No fix keeps the promises if one of the two is restored from a disk image** (`TestTwoRestoredSourcesOfOneBucketRefuseRevokedKey`, an expected failure). That disk is then, bit for bit,
+what a power cut at the instant of the image would have left, and no node that knows more is reachable. In that run, which is within the fault bound, the key is valid,
+and `cluster status` and `node confirm-disk` must accept it without the system bucket (`TestRebootedSourcesOfOneBucketConfirmKey`). The two nodes cannot tell the runs apart, and a power
+cut can last any time, so they accept the key in both or in neither. None of their buckets serves until a disk is confirmed.

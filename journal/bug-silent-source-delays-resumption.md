@@ -23,7 +23,8 @@ In the simulation, the two system sources resume after 2.06 s.
 **Cause.** The survey of R12 counts a node as unreachable only when its request has timed out, after 2 s. It matters only while the system
 bucket's quorum needs a restarted source, and no other source of it votes.
 
-**Not tried.** A shorter timeout. The silent node may be the survivor of a forced recovery, so one that answers between the new timeout and 2 s
-would be missed, and the two abandoned sources would serve.
+**Tried and dropped.** With a timeout of 0.5 s for the survey, the sources resumed within 1 s. But two sources that a forced recovery had abandoned then voted while
+the other nodes took 1.5 s to answer, which forks the system bucket (`TestAbandonedSystemSourcesWaitForSlowNodes`). Until an answer arrives, the two receive the same
+messages whether the silent nodes are down or hold a forced config. So each second less of this wait is a second less of tolerated delay.
 
 **Test.** `TestSilentSystemSourceDoesNotDelayResumption` in `internal/simulation`, an expected failure.

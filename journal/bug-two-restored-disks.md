@@ -10,9 +10,7 @@ was `ok`.
 **Fix.** Such a cursor now proves the restore. A source checks the cursor of every feed request, and the members of a recovery quorum
 exchange their cursors before it counts. Two restored sources then count as lost, and the bucket waits for `force-recover`. Two cases
 remain. If no peer has read either feed since the backups, all disks are in the states that an earlier power cut would have left, so no rule
-can wait for one and not for the other. A machine that is restored together with its mark keeps its incarnation and votes at once. Stopping
-it when a peer shows a sequence beyond its log was tried and dropped: the case still returned 404, presumably because the node first imports
-from that peer, which reuses those sequences.
+can wait for one and not for the other. A machine that is restored together with its mark has [its own entry](bug-machine-restored-with-memory.md).
 
 **A second cause,** found by a review and shown in the simulation: cursors are saved every 10 s, so a power cut of the third source erased
 the evidence. Each node now stores the highest feed position of each peer as soon as an announcement or a page shows it. Positions are per
@@ -40,3 +38,11 @@ older positions until the peer has recovered in every shared bucket. A source th
 
 **Tests.** `TestRestoredSystemDisksStayBlockedAfterReboots`, `TestRestoredDisksBlockBucketAfterReboots` and, against false waits,
 `TestRecoveredRestoresDoNotBlockBucketAfterPowerCuts`.
+
+## An upgrade during the recovery hid the restore
+
+Found by a review, and reproduced by `TestRestoreIsKnownAfterUpgradeDuringRecovery` in `internal/replica`.
+
+**Cause.** A record of an earlier release lacks the incarnation from before the recovery, so the next reboot hid the restore as above.
+
+**Fix.** A start takes that incarnation from the source's config history. That costs one scan of the history for each such source.
