@@ -30,6 +30,8 @@ func (s *scenario) undoWritesWithMark(writeCount int, uninformed ...string) (ack
 	isolation := s.network.rejectMessages(matchRequests(wire.MethodExchangeCheckpoints), matchCrossing(uninformed...))
 	s.startMachines("a")
 	s.waitForVoter("a")
+	votes := s.network.dropMessages(matchRequests(wire.MethodInstancePaxos), matchReceiver("c"))
+	defer votes.releaseMessages()
 	for range writeCount {
 		acknowledged = s.putOn("a", "b")
 	}
