@@ -87,7 +87,7 @@ func exchangeCalls(ctx context.Context, transport rpc.Transport, address string,
 		if isRefused && answerCount > 1 {
 			return nil, wire.NewError(wire.CodeOutcomeUnknown, "%s at %s was interrupted after its first change: %v", envelope.Operation, address, err)
 		}
-		if answerCount == 0 && wire.GetCode(err) == wire.CodeUnavailable {
+		if answerCount == 0 && wire.GetCode(err) == wire.CodeUnavailable && envelope.Operation != OperationDeleteBucket {
 			return nil, unexecutedError{err}
 		}
 		if err != nil || challenge.ID == 0 {
@@ -103,7 +103,8 @@ func exchangeCalls(ctx context.Context, transport rpc.Transport, address string,
 	}
 }
 
-// unexecutedError is the failure of an attempt that has answered no challenge. A command changes nothing before that.
+// unexecutedError is the failure of an attempt that has answered no challenge. A command changes nothing before that,
+// except a deletion that finds its bucket sealed.
 type unexecutedError struct{ error }
 
 func (e unexecutedError) Unwrap() error { return e.error }
