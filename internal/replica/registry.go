@@ -34,6 +34,9 @@ type Registry struct {
 	origins       originTable
 	importedSlots *semaphore.Weighted // The budget of all importedSets.
 
+	isSnapshotRestored atomic.Bool // Suspends every source until the process has stopped.
+	mayHaveForkedKeys  bool
+
 	changedMutex sync.Mutex
 	changed      []*Replica
 }
@@ -52,6 +55,9 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 			if _, err := loaded.UnmarshalMsg(value); err != nil {
 				return err
 			}
+			if err := r.inferSettledIncarnation(loaded); err != nil {
+				return err
+			}
 			replica := r.getOrCreateReplica(loaded.Config.PartitionID)
 			replica.setPending(loaded)
 			replica.durable.Store(loaded)
@@ -63,6 +69,10 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 			return byRecordID[suffix[:partitionIDLength]].loadInstance(suffix[partitionIDLength:])
 		}},
 		{restoredKey, func(_ string, value []byte) error { return r.loadRestore(value) }},
+		{forkRepairKey, func(string, []byte) error {
+			r.mayHaveForkedKeys = true
+			return nil
+		}},
 		{confirmedKey, func(_ string, value []byte) error {
 			var confirmed routing.Incarnation
 			_, err := confirmed.UnmarshalMsg(value)
