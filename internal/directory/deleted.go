@@ -29,7 +29,10 @@ func (d *Directory) loadNamedConfig(name string) *routing.Config {
 // packIfDeleted also drops the intents that the deletion has made expire.
 func (d *Directory) packIfDeleted(known knownConfig) {
 	config := known.config
-	if config == nil || config.Status != routing.StatusDeleted || known.recordedVersion < config.Version {
+	if config == nil {
+		return
+	} else if config.Status != routing.StatusDeleted || known.recordedVersion < config.Version {
+		delete(d.packedConfigs, config.PartitionID) // A forced config can follow a deleted one.
 		return
 	}
 	packed, name := config.Pack()
