@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/membudget"
 	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -24,7 +25,8 @@ type Options struct {
 	OnRefusal func(method rpc.Method, header []byte)
 	// IsDisabled runs every request at once on a goroutine of its own, with no limit on memory. It gains nothing, and
 	// exists to reproduce the collapse under overload that journal/admission-policy.md describes.
-	IsDisabled bool
+	IsDisabled   bool
+	MemoryBudget *membudget.Budget // May be nil.
 }
 
 // Controller is an rpc.Handler and an rpc.Gate. It has no timer and no running goroutine while it is idle.
@@ -77,6 +79,9 @@ func NewController(options Options) *Controller {
 		rotation:       rotation{period: minPeriod, startedAt: time.Now()},
 	}
 	c.requeue = c.continueCall
+	for _, queue := range c.queues {
+		queue.memory = options.MemoryBudget
+	}
 	return c
 }
 

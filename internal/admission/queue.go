@@ -3,6 +3,7 @@ package admission
 import (
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/membudget"
 	"github.com/reelhouse/reelstore/internal/rpc"
 )
 
@@ -39,6 +40,7 @@ type capacity struct {
 // takes at most half, and a bucket whose requests hang leaves room for the others.
 type fairQueue struct {
 	capacity      capacity
+	memory        *membudget.Budget // Counts the queued bytes.
 	detector      *overloadDetector // Nil for a class that is refused only at its capacity.
 	flows         map[uint64]*flow
 	head, tail    *flow // The flows with queued tasks.
@@ -57,7 +59,7 @@ func (q *fairQueue) isFull(key uint64) bool {
 	if f := q.flows[key]; f != nil {
 		length, bytes = length+f.length, bytes+f.bytes
 	}
-	return length >= q.capacity.length || bytes >= q.capacity.bytes
+	return length >= q.capacity.length || int64(bytes) >= q.memory.ComputeLimit(int64(q.bytes), int64(q.capacity.bytes))
 }
 
 func (q *fairQueue) getFlowLength(key uint64) int {
@@ -83,6 +85,7 @@ func (q *fairQueue) pushRequest(key uint64, t *task) {
 	f.tail = t
 	f.length, f.bytes = f.length+1, f.bytes+t.size
 	q.length, q.bytes = q.length+1, q.bytes+t.size
+	q.memory.AddBytes(int64(t.size))
 }
 
 // popRequest removes the next task that may start and charges its slots, or returns nil.
@@ -101,6 +104,7 @@ func (q *fairQueue) popRequest() *task {
 		f.head, t.next = t.next, nil
 		f.length, f.bytes, f.usedSlots = f.length-1, f.bytes-t.size, f.usedSlots+t.slotCount
 		q.length, q.bytes, q.usedSlots = q.length-1, q.bytes-t.size, q.usedSlots+t.slotCount
+		q.memory.AddBytes(-int64(t.size))
 		if f.length > 0 {
 			q.appendFlow(f)
 		} else {
@@ -135,6 +139,7 @@ func (q *fairQueue) removeAll() (tasks []*task) {
 		}
 		f.head, f.tail, f.length, f.bytes = nil, nil, 0, 0
 	}
+	q.memory.AddBytes(-int64(q.bytes))
 	q.length, q.bytes = 0, 0
 	return tasks
 }

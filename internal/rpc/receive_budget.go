@@ -21,11 +21,13 @@ const (
 // delay no other request.
 type receiveBudget struct {
 	*semaphore.Weighted
+	capacity    int64
 	waiterCount atomic.Int32
 }
 
 func newReceiveBudget(byteCount int64) *receiveBudget {
-	return &receiveBudget{Weighted: semaphore.NewWeighted(max(byteCount, MaxFrameSize))}
+	capacity := max(byteCount, MaxFrameSize)
+	return &receiveBudget{Weighted: semaphore.NewWeighted(capacity), capacity: capacity}
 }
 
 func (s *Server) getReceiveBudget(session *session) *receiveBudget {

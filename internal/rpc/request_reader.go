@@ -41,6 +41,7 @@ type requestReader struct {
 	backlog       time.Duration
 	deadline      timestamp
 	budgetedBytes int64
+	budgetWeight  int64 // What budgetedBytes take of the receiveBudget.
 	awaitsBudget  atomic.Bool
 }
 
@@ -235,7 +236,10 @@ func (r *requestReader) filterRequest(p *prefix, headerPrefix []byte, now timest
 func (r *requestReader) acquireBudget(size int64) bool {
 	c, budget := r.connection, r.server.getReceiveBudget(r.session)
 	c.budgetOffset.Store(r.socket.receivedBytes.Load())
-	if r.budgetedBytes = size; budget.TryAcquire(size) {
+	memory := r.server.options.MemoryBudget
+	weight := memory.ComputeWeight(size, budget.capacity)
+	if r.budgetedBytes, r.budgetWeight = size, weight; budget.TryAcquire(weight) {
+		memory.AddBytes(size)
 		c.holdsBudget.Store(true)
 		return true
 	}
@@ -245,7 +249,10 @@ func (r *requestReader) acquireBudget(size int64) bool {
 		ctx, cancel := context.WithTimeout(c.ctx, maxBudgetWait)
 		defer cancel()
 		budget.waiterCount.Add(1)
-		err := budget.Acquire(ctx, size)
+		err := budget.Acquire(ctx, weight)
+		if err == nil {
+			memory.AddBytes(size)
+		}
 		budget.waiterCount.Add(-1)
 		if errors.Is(err, context.DeadlineExceeded) {
 			c.evictCaller(errors.New("no memory for the caller's request"))
@@ -261,7 +268,8 @@ func (r *requestReader) acquireBudget(size int64) bool {
 func (r *requestReader) releaseBudget() {
 	if r.connection.holdsBudget.Load() {
 		r.connection.holdsBudget.Store(false)
-		r.server.getReceiveBudget(r.session).Release(r.budgetedBytes)
+		r.server.getReceiveBudget(r.session).Release(r.budgetWeight)
+		r.server.options.MemoryBudget.AddBytes(-r.budgetedBytes)
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/auth"
 	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/membudget"
 )
 
 const (
@@ -55,7 +56,8 @@ type ServerOptions struct {
 	// MaxBufferedBytes bounds the memory that slow connections hold: two thirds of it for responses that wait for the
 	// kernel, a third for client requests that are partly received, and a further quarter for such chunks. Default 192 MiB.
 	MaxBufferedBytes int64
-	IdleTimeout      time.Duration // Default 5 minutes.
+	MemoryBudget     *membudget.Budget // May be nil.
+	IdleTimeout      time.Duration     // Default 5 minutes.
 	// StallTimeout closes a connection that takes longer to deliver one request, or accepts no output for as long.
 	// Default 30 s.
 	StallTimeout time.Duration
@@ -123,6 +125,7 @@ func NewServer(options ServerOptions) (*Server, error) {
 		memoryPressure:   make(chan struct{}, 1),
 		logLimiter:       rate.Sometimes{Interval: 10 * time.Second},
 	}
+	options.MemoryBudget.SetCounter(&s.queuedBytes)
 	s.gate, _ = options.Handler.(Gate)
 	if !options.IsPlaintext {
 		s.tlsConfig = options.Secret.NewServerTLSConfig()
@@ -197,7 +200,9 @@ func (s *Server) lookupAccessSecret(accessKey string) (secret string, isFound bo
 }
 
 // getResponseLimit returns the queued response bytes above which stalled connections are closed.
-func (s *Server) getResponseLimit() int64 { return s.options.MaxBufferedBytes / 3 * 2 }
+func (s *Server) getResponseLimit() int64 {
+	return s.options.MemoryBudget.ComputeLimit(s.queuedBytes.Load(), s.options.MaxBufferedBytes/3*2)
+}
 
 func (s *Server) recordHandshakeFailure(remote net.Addr, err error) {
 	if errors.Is(err, ErrBusy) {

@@ -48,7 +48,8 @@ type request struct {
 	hasSlot            bool
 	endAdmission       func()
 	body               clientReader
-	documentBytes      int64            // Reserved of Server.documentMemory.
+	documentBytes      int64
+	documentWeight     int64            // What documentBytes take of Server.documentMemory.
 	upload             *transfer.Upload // Of an object that is being written, or nil.
 	hasEvictableMemory bool             // See yieldToOthers.
 	entryBytes         int64            // Held by a download, besides its buffers.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/membudget"
 	"github.com/reelhouse/reelstore/internal/multipart"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/s3/httpconn"
@@ -102,6 +103,7 @@ type Options struct {
 	TransferMemory int64
 	// WaitingMemory bounds the bytes of partly received XML bodies and of responses that clients do not read.
 	WaitingMemory int64
+	MemoryBudget  *membudget.Budget // May be nil.
 	// SpillDirectory holds the partial chunks of slow uploads, in unlinked files. "" means os.TempDir.
 	SpillDirectory string
 	// GetSpillSpace returns the bytes that SpillDirectory can spare. nil means no limit.
@@ -146,11 +148,12 @@ func NewServer(options Options) *Server {
 	s := &Server{
 		options: options, limiter: limiter.New(slotsPerProcessor * runtime.GOMAXPROCS(0)),
 		transfers: transfer.NewManager(transfer.Options{Store: options.Dispatcher, SpillDirectory: options.SpillDirectory, GetSpillSpace: options.GetSpillSpace,
-			MemoryBytes: cmp.Or(options.TransferMemory, DefaultTransferMemory), MaxSpillFileCount: int64(options.MaxConnections+1) / 2}),
+			MemoryBytes: cmp.Or(options.TransferMemory, DefaultTransferMemory), MaxSpillFileCount: int64(options.MaxConnections+1) / 2, MemoryBudget: options.MemoryBudget}),
 		uploads: multipart.Service{Dispatcher: options.Dispatcher, Clock: options.Clock, MinPartSize: multipart.DefaultMinPartSize},
 	}
 	s.documentMemory, s.listings = semaphore.NewWeighted(documentMemoryBytes), newListingLimit()
 	s.connectionMemory.LimitBytes = int64(max(options.MaxConnections, DefaultMaxConnections)) * httpconn.BaseConnectionBytes
+	s.connectionMemory.Budget = options.MemoryBudget
 	s.requests.New = func() any { return &request{server: s} }
 	s.http = &fasthttp.Server{
 		Handler: s.serveRequest, ExpectHandler: s.serveExpectation, ErrorHandler: s.serveMalformedRequest,

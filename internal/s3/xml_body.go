@@ -69,10 +69,12 @@ func (r *request) reserveDocumentMemory(text []byte) error {
 		return s3error.New(s3error.MalformedXML, "the body has %d tags and attributes; the limit is %d", markupCount, maxMarkupCount)
 	}
 	byteCount := int64(cap(text) + 2*len(text) + markupCount*bytesPerMarkup) // The decoder buffers a text, and then copies it.
-	if !r.server.documentMemory.TryAcquire(byteCount) {
+	weight := r.server.options.MemoryBudget.ComputeWeight(byteCount, documentMemoryBytes)
+	if !r.server.documentMemory.TryAcquire(weight) {
 		return s3error.New(s3error.SlowDown, "the node has no memory for an XML body of %d bytes", len(text))
 	}
-	r.documentBytes += byteCount
+	r.documentBytes, r.documentWeight = r.documentBytes+byteCount, r.documentWeight+weight
+	r.server.options.MemoryBudget.AddBytes(byteCount)
 	return nil
 }
 
@@ -98,8 +100,9 @@ func countAttributes(text []byte) (count int) {
 
 func (r *request) releaseDocumentMemory() {
 	if r.documentBytes > 0 {
-		r.server.documentMemory.Release(r.documentBytes)
-		r.documentBytes = 0
+		r.server.documentMemory.Release(r.documentWeight)
+		r.server.options.MemoryBudget.AddBytes(-r.documentBytes)
+		r.documentBytes, r.documentWeight = 0, 0
 	}
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"runtime/metrics"
 	"strings"
 
+	"github.com/reelhouse/reelstore/internal/s3"
+	"github.com/reelhouse/reelstore/internal/s3/httpconn"
 	"github.com/reelhouse/reelstore/internal/storage"
 )
 
@@ -34,18 +37,29 @@ func ConfigureGarbageCollector(config *Config) {
 		requestHugePages(int64(config.CacheSize) + memoryHeadroom)
 	}
 	if os.Getenv("GOGC") == "" {
-		runAfterEachCollection(adjustGarbagePercent)
+		runAfterEachCollection(context.Background(), adjustGarbagePercent)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		limitBytes := int64(config.CacheSize) + memoryHeadroom - storage.EstimateOffHeapBytes(config.getStoreCacheBytes())
-		runAfterEachCollection(func() { debug.SetMemoryLimit(max(limitBytes, computeMinMemoryLimit())) })
+		limitBytes := config.computeMemoryLimit()
+		runAfterEachCollection(context.Background(), func() { debug.SetMemoryLimit(max(limitBytes, computeMinMemoryLimit())) })
 	}
 }
 
-// runAfterEachCollection also calls adjust once before it returns.
-func runAfterEachCollection(adjust func()) {
-	adjust()
-	runtime.AddCleanup(new(*byte), runAfterEachCollection, adjust)
+// computeMemoryLimit returns what the Go runtime may use.
+func (c *Config) computeMemoryLimit() (byteCount int64) {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return debug.SetMemoryLimit(-1)
+	}
+	connectionBytes := int64(max(c.MaxS3Connections-s3.DefaultMaxConnections, 0)) * httpconn.BaseConnectionBytes
+	return int64(c.CacheSize) + memoryHeadroom + connectionBytes - storage.EstimateOffHeapBytes(c.getStoreCacheBytes())
+}
+
+// runAfterEachCollection calls adjust now, and after each collection until ctx ends.
+func runAfterEachCollection(ctx context.Context, adjust func()) {
+	if ctx.Err() == nil {
+		adjust()
+		runtime.AddCleanup(new(*byte), func(adjust func()) { runAfterEachCollection(ctx, adjust) }, adjust)
+	}
 }
 
 // sumMetrics returns the sum of the runtime's metrics with the given names.

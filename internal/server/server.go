@@ -16,6 +16,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/admission"
 	"github.com/reelhouse/reelstore/internal/auth"
+	"github.com/reelhouse/reelstore/internal/membudget"
 	"github.com/reelhouse/reelstore/internal/metrics"
 	"github.com/reelhouse/reelstore/internal/node"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -32,6 +33,7 @@ type server struct {
 	logger *slog.Logger
 
 	descriptors *descriptorBudget
+	memory      membudget.Budget
 	eventLoop   *rpc.EventLoop
 	peerPool    *rpc.Pool
 	node        *node.Node
@@ -98,7 +100,7 @@ func (s *server) startServices() error {
 	s.calls = newCallHandler(s.node.Handler(), s.requests)
 	s.rpcServer, err = rpc.NewServer(rpc.ServerOptions{Secret: secret, LookupAccessSecret: s.node.LookupAccessSecret,
 		Handler: s.calls, EventLoop: s.eventLoop, GetLoad: s.node.Admission.GetLoad, ShouldLimitAccepts: s.node.Admission.IsLimitingClients,
-		GetConnectionLimit: s.descriptors.getNativeLimit, IsPlaintext: s.config.IsPlaintext, Logger: s.logger})
+		GetConnectionLimit: s.descriptors.getNativeLimit, MemoryBudget: &s.memory, IsPlaintext: s.config.IsPlaintext, Logger: s.logger})
 	if err != nil {
 		return err
 	}
@@ -108,6 +110,7 @@ func (s *server) startServices() error {
 		s.startS3(sockets.s3, sockets.s3TLS)
 	}
 	s.serveListener(sockets.native, s.rpcServer.Serve)
+	s.startTask(s.trackFreeMemory)
 	s.startTask(s.sweepUploads)
 	s.startTask(s.reportReadiness)
 	if sockets.admin != nil {
@@ -150,7 +153,7 @@ func (s *server) startNode(secret auth.Secret) (err error) {
 		Seeds: config.Seeds, Secret: secret, Transport: s.peerPool, EventLoop: s.eventLoop, Clock: time.Now, Logger: s.logger,
 		Store: storage.Options{Directory: config.DataDirectory, Mark: mark, CacheBytes: storeCacheBytes,
 			CapacityBytes: int64(config.DiskCapacity), MaxOpenFiles: s.descriptors.storeFileCount},
-		Admission: admission.Options{IsDisabled: config.IsAdmissionDisabled},
+		Admission: admission.Options{IsDisabled: config.IsAdmissionDisabled, MemoryBudget: &s.memory},
 		Timing:    node.Timing{DiscardGrace: config.DiscardGrace, AbortTimeout: config.AbortTimeout, DeadTimeout: config.DeadTimeout},
 	})
 	if err != nil {

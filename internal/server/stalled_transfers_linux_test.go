@@ -34,6 +34,14 @@ func readPeakMemory(t *testing.T, process *os.Process) (byteCount int64) {
 	return kibibytes << 10
 }
 
+func newStallingDialer() *net.Dialer {
+	return &net.Dialer{Timeout: waitTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(descriptor uintptr) {
+			_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4096) // It only spares the host's TCP memory.
+		})
+	}}
+}
+
 // stallTransfer starts a download or an upload of size bytes, and reports whether the node has accepted it.
 func stallTransfer(connection net.Conn, isUpload bool, target *url.URL, size int) (isAccepted bool) {
 	if isUpload {
@@ -51,6 +59,11 @@ func stallTransfer(connection net.Conn, isUpload bool, target *url.URL, size int
 }
 
 func TestStalledS3TransfersStayWithinMemoryBound(t *testing.T) {
+	checkStalledTransfers(t, func(context.Context, *testCluster) {})
+}
+
+// checkStalledTransfers calls addLoad while the first node holds stalled S3 transfers. Its load must end with its context.
+func checkStalledTransfers(t *testing.T, addLoad func(context.Context, *testCluster)) {
 	if testing.Short() {
 		t.Skip("the race detector multiplies a node's memory")
 	}
@@ -72,11 +85,7 @@ func TestStalledS3TransfersStayWithinMemoryBound(t *testing.T) {
 
 	config := httpClient.Transport.(*http.Transport).TLSClientConfig.Clone()
 	config.DynamicRecordSizingDisabled = true // Full records need the largest buffers.
-	dialer := tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: waitTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
-		return raw.Control(func(descriptor uintptr) {
-			_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4096) // It only spares the host's TCP memory.
-		})
-	}}}
+	dialer := tls.Dialer{Config: config, NetDialer: newStallingDialer()}
 	var limit syscall.Rlimit
 	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
 	clientCount := int(min(s3.DefaultMaxConnections, limit.Cur*32/100)) // A node takes one client for about three descriptors.
@@ -99,6 +108,7 @@ func TestStalledS3TransfersStayWithinMemoryBound(t *testing.T) {
 		})
 	}
 	require.NoError(t, clients.Wait())
+	addLoad(stalledCtx, cluster)
 	require.EventuallyWithT(t, putObject("small", 100), waitTimeout, 100*time.Millisecond)
 	peakBytes := readPeakMemory(t, process)
 	t.Logf("the node has accepted %d of %d transfers, and used %d MB", acceptedCount.Load(), clientCount, peakBytes/1e6)

@@ -3,6 +3,8 @@ package httpconn
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/reelhouse/reelstore/internal/membudget"
 )
 
 // Estimates of the buffers and the stack that a connection holds while it waits for its client (journal/bug-memory-bound-exceeded.md).
@@ -17,16 +19,24 @@ const (
 
 // ConnectionMemory accounts for the memory that connections hold outside any shared pool. It is safe for concurrent use.
 type ConnectionMemory struct {
-	LimitBytes int64
-	usedBytes  atomic.Int64
+	LimitBytes        int64
+	Budget            *membudget.Budget // Lowers LimitBytes and Options.MemoryBytes. It may be nil.
+	usedBytes         atomic.Int64
+	transferringBytes atomic.Int64 // The part of usedBytes that connections with a transfer hold.
+}
+
+// getLimit treats the connections without a transfer as a kind of their own, so that transfers cannot take their memory.
+func (m *ConnectionMemory) getLimit() int64 {
+	transferringBytes := m.transferringBytes.Load()
+	return min(transferringBytes+m.Budget.ComputeLimit(m.usedBytes.Load()-transferringBytes, m.LimitBytes), m.LimitBytes)
 }
 
 // IsExhausted reports whether a further connection would exceed the limit.
-func (m *ConnectionMemory) IsExhausted() bool { return m.usedBytes.Load() >= m.LimitBytes }
+func (m *ConnectionMemory) IsExhausted() bool { return m.usedBytes.Load() >= m.getLimit() }
 
 // CountExcessConnections returns how many idle connections must close for a quarter of the limit to be free.
 func (m *ConnectionMemory) CountExcessConnections() int {
-	return int((m.usedBytes.Load() - m.LimitBytes*3/4) / BaseConnectionBytes)
+	return int((m.usedBytes.Load() - m.getLimit()*3/4) / BaseConnectionBytes)
 }
 
 // connectionCharge is one connection's part of a ConnectionMemory.
@@ -40,6 +50,7 @@ type connectionCharge struct {
 func (c *Connection) addCharge(byteCount int64) {
 	c.charge.byteCount += byteCount
 	c.listener.options.ConnectionMemory.usedBytes.Add(byteCount)
+	c.listener.options.ConnectionMemory.Budget.AddBytes(byteCount)
 }
 
 func (c *Connection) chargeConnection() {
@@ -52,19 +63,20 @@ func (c *Connection) chargeConnection() {
 func (c *Connection) releaseCharge() {
 	c.charge.mutex.Lock()
 	defer c.charge.mutex.Unlock()
-	c.charge.hasTransfer = false
+	c.removeTransferCharge()
 	c.addCharge(-c.charge.byteCount)
 }
 
 // BeginTransfer charges the streaming of a body until the end of the request. It returns false if that would take the last
-// eighth of the ConnectionMemory, which is kept for other requests. It may be repeated.
+// eighth of the ConnectionMemory, which is kept for other requests, or if its Budget is short. It may be repeated.
 func (c *Connection) BeginTransfer(isUpload bool) bool {
 	c.charge.mutex.Lock()
 	defer c.charge.mutex.Unlock()
 	if c.charge.hasTransfer {
 		return true
 	}
-	if memory := c.listener.options.ConnectionMemory; memory.usedBytes.Load() >= memory.LimitBytes*7/8 {
+	memory := c.listener.options.ConnectionMemory
+	if usedBytes := memory.usedBytes.Load(); usedBytes >= memory.LimitBytes*7/8 || !memory.Budget.AllowsNewWork(usedBytes, memory.LimitBytes*7/8) {
 		return false
 	}
 	c.charge.hasTransfer = true
@@ -72,14 +84,21 @@ func (c *Connection) BeginTransfer(isUpload bool) bool {
 		c.charge.hasTLSUpload = true
 		c.addCharge(tlsUploadBytes)
 	}
+	memory.transferringBytes.Add(c.charge.byteCount)
 	return true
 }
 
 func (c *Connection) endTransfer() {
 	c.charge.mutex.Lock()
 	defer c.charge.mutex.Unlock()
+	c.removeTransferCharge()
+}
+
+// removeTransferCharge requires the mutex.
+func (c *Connection) removeTransferCharge() {
 	if c.charge.hasTransfer {
 		c.charge.hasTransfer = false
+		c.listener.options.ConnectionMemory.transferringBytes.Add(-c.charge.byteCount)
 		c.addCharge(-transferBytes)
 	}
 }

@@ -62,6 +62,7 @@ func NewListener(listener *net.TCPListener, options Options) *Listener {
 	}
 	l := &Listener{TCPListener: listener, options: options, pacer: newPacer(runtime.GOMAXPROCS(0))}
 	l.connections.members, l.budget.limit = map[*Connection]struct{}{}, options.MemoryBytes
+	l.budget.shared = options.ConnectionMemory.Budget
 	l.limiter = rate.NewLimiter(rate.Limit(l.pacer.rate), acceptBurst)
 	raw, _ := listener.SyscallConn()                                              // It fails only for a nil listener.
 	_ = raw.Control(func(descriptor uintptr) { l.usesBBR = usesBBR(descriptor) }) // Only speed depends on it.

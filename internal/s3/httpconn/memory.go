@@ -3,12 +3,15 @@ package httpconn
 import (
 	"container/list"
 	"sync"
+
+	"github.com/reelhouse/reelstore/internal/membudget"
 )
 
 // memoryBudget bounds the memory that connections hold while they wait for their clients. Above the limit it closes the
 // connections that have gone longest without progress, so stalled clients cannot keep the memory from others.
 type memoryBudget struct {
-	limit int64
+	limit  int64
+	shared *membudget.Budget
 
 	mutex   sync.Mutex
 	total   int64
@@ -29,12 +32,13 @@ func (b *memoryBudget) setCharge(holder *socket, byteCount int64) {
 	if byteCount == 0 {
 		return
 	}
-	for b.total+byteCount > b.limit && b.holders.Len() > 0 {
+	for b.total+byteCount > b.shared.ComputeLimit(b.total, b.limit) && b.holders.Len() > 0 {
 		evicted := b.holders.Front().Value.(*socket)
 		b.removeCharge(evicted)
 		go evicted.resetConnection() // Close waits for the socket's current call, which may need the mutex.
 	}
 	b.total += byteCount
+	b.shared.AddBytes(byteCount)
 	holder.charge = memoryCharge{byteCount, b.holders.PushBack(holder)}
 }
 
@@ -42,6 +46,7 @@ func (b *memoryBudget) removeCharge(holder *socket) {
 	if holder.charge.element != nil {
 		b.holders.Remove(holder.charge.element)
 		b.total -= holder.charge.byteCount
+		b.shared.AddBytes(-holder.charge.byteCount)
 		holder.charge = memoryCharge{}
 	}
 }

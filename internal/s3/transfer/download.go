@@ -58,7 +58,7 @@ func (m *Manager) OpenDownload(ctx context.Context, found *dispatch.Object, star
 func (d *Download) selectBuffer() []byte {
 	if d.offset < d.slowUntil {
 		d.releaseLargeBuffer()
-	} else if d.largeBuffer == nil && d.end-d.offset > smallBufferSize && d.manager.bufferMemory.TryAcquire(largeBufferSize) {
+	} else if d.largeBuffer == nil && d.end-d.offset > smallBufferSize && d.manager.tryAcquireMemory(d.manager.bufferMemory, largeBufferSize) {
 		d.largeBuffer = largeBuffers.Get().(*[largeBufferSize]byte)
 	}
 	if d.largeBuffer != nil {
@@ -82,7 +82,7 @@ func (d *Download) readNextBuffer() error {
 	}
 	buffer = buffer[:min(int64(len(buffer)), remaining)]
 	if size := min(remaining, maxReadAheadSize); d.readAhead == nil && d.offset >= d.slowUntil && remaining > largeBufferSize &&
-		d.manager.readAheadMemory.TryAcquire(size) {
+		d.manager.tryAcquireMemory(d.manager.readAheadMemory, size) {
 		d.readAhead, d.readAheadSize = d.manager.store.OpenBody(d.ctx, d.found, object.Range{Offset: d.offset, Length: remaining}), size
 	}
 	reader := d.readAhead
@@ -153,7 +153,7 @@ func (d *Download) closeReadAhead() {
 	if d.readAhead != nil {
 		d.readAhead.Close()
 		d.readAhead = nil
-		d.manager.readAheadMemory.Release(d.readAheadSize)
+		d.manager.releaseMemory(d.manager.readAheadMemory, d.readAheadSize)
 	}
 }
 
@@ -161,7 +161,7 @@ func (d *Download) releaseLargeBuffer() {
 	if d.largeBuffer != nil {
 		largeBuffers.Put(d.largeBuffer)
 		d.largeBuffer = nil
-		d.manager.bufferMemory.Release(largeBufferSize)
+		d.manager.releaseMemory(d.manager.bufferMemory, largeBufferSize)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/membudget"
 	"github.com/reelhouse/reelstore/internal/object"
 )
 
@@ -32,8 +33,9 @@ type localStore interface {
 
 // Options configure a Manager.
 type Options struct {
-	Store       ChunkStore
-	MemoryBytes int64
+	Store        ChunkStore
+	MemoryBytes  int64
+	MemoryBudget *membudget.Budget // May be nil.
 	// SpillDirectory holds unlinked files with at most one chunk each. "" means os.TempDir.
 	SpillDirectory    string
 	MaxSpillFileCount int64
@@ -47,6 +49,7 @@ type Manager struct {
 	spillDirectory    string
 	getSpillSpace     func() int64
 	maxSpillFileCount int64
+	budget            *membudget.Budget
 
 	spillFileCount  atomic.Int64
 	receivingMemory *semaphore.Weighted // Chunks that are arriving from clients.
@@ -62,6 +65,7 @@ func NewManager(options Options) *Manager {
 	eighth := options.MemoryBytes / 8
 	return &Manager{
 		store: options.Store, spillDirectory: options.SpillDirectory, getSpillSpace: options.GetSpillSpace, maxSpillFileCount: options.MaxSpillFileCount,
+		budget:          options.MemoryBudget,
 		receivingMemory: semaphore.NewWeighted(2 * eighth),
 		sendingMemory:   semaphore.NewWeighted(max(2*eighth, object.ChunkSize)),
 		uncheckedMemory: semaphore.NewWeighted(eighth),
@@ -69,4 +73,17 @@ func NewManager(options Options) *Manager {
 		bufferMemory:    semaphore.NewWeighted(eighth),
 		socketMemory:    semaphore.NewWeighted(4 * eighth),
 	}
+}
+
+// tryAcquireMemory takes size bytes of pool for a buffer without which a transfer can proceed.
+func (m *Manager) tryAcquireMemory(pool *semaphore.Weighted, size int64) (isAcquired bool) {
+	if isAcquired = m.budget.AllowsOptional(size) && pool.TryAcquire(size); isAcquired {
+		m.budget.AddBytes(size)
+	}
+	return isAcquired
+}
+
+func (m *Manager) releaseMemory(pool *semaphore.Weighted, size int64) {
+	pool.Release(size)
+	m.budget.AddBytes(-size)
 }

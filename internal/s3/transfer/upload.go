@@ -164,8 +164,8 @@ func (r *receiver) receiveChunk(ctx context.Context) (received chunk, err error)
 	startedAt := time.Now()
 	size, allocatedSize := int64(0), getAllocatedSize(capacity)
 	prefersDisk := r.isSlow && (r.spillFile != nil || r.manager.canHoldSpillFiles(r.manager.spillFileCount.Load()+1))
-	if !prefersDisk && r.manager.receivingMemory.TryAcquire(allocatedSize) {
-		defer r.manager.receivingMemory.Release(allocatedSize)
+	if !prefersDisk && r.manager.tryAcquireMemory(r.manager.receivingMemory, allocatedSize) {
+		defer r.manager.releaseMemory(r.manager.receivingMemory, allocatedSize)
 		received.data, received.isLast, err = fillBuffer(r.body, received.allocateData(capacity))
 		size = int64(len(received.data))
 	} else {
