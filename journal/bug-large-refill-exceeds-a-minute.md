@@ -1,22 +1,33 @@
-# The refill of a large bucket can take over 60 s after a fault (open)
+# The refill of a large bucket can take over 60 s after a fault
 
 **Found by** an independent model-run test: an interrupted refill of 3 million objects ended 81 s after the fault.
 
-**Measured.** An interrupted refill does not start again. Three processes on three cores held 500,000 objects of 100 bytes, and one was wiped.
-Each row is one run on a busy machine, and the killed node was started again at once. 3 million objects were not repeated.
+## Repeated work (fixed)
 
-| fault at half of the objects | whole refill |
-|---|---|
-| none | 10.5 s |
-| the node that it pulls from is killed | 8.9 s |
-| the refilling node is killed | 11.9 s |
-| the refilling node loses its mark too | 9.1 s |
+**Cause.** A refill whose peer fails continues with the other peer's feed, from its start. It looked up each row that it already held in the
+index, in feed order, which took as long as importing it. After its own restart it did the same for the rows since its last saved cursor.
+Only a move's destination had a set of hashes that spares these lookups, and only until it restarted.
 
-The object count never fell. After its own restart, the node added nothing for about 2 s: cursors are saved every 10 s, and it compares the rows since then again.
+**Fix.** A lost source has that set too, and both rebuild it after a restart by one scan in key order. No verification follows a refill, so a lost
+source stores two independent 64-bit hashes per entry. Damaged entries are not loaded into the set, and a sync still ends by fetching them (R11).
 
-**Cause.** The remaining time is the missing data divided by the rate of the disks, the network and the processors, here about 50,000 objects a second.
-No finite rate copies every bucket within the 60 s of promise 5.
+Three processes with two processors each held 3 million objects of 100 bytes, and one was wiped. Each figure is one run on a busy machine.
 
-**Not tried.** A higher rate, or saving cursors more often.
+| fault at half of the objects | from healing to the end: before | after | whole refill: before | after |
+|---|---|---|---|---|
+| none | | | 43 s | |
+| the node that it pulls from is down for 3 s | 44 s, the first 24 s without a new object | 19 s | 69 s | 45 s |
+| the refilling node is killed | 27 s | 23 s | 49 s | 43 s |
 
-**Test.** `TestInterruptedRefillContinuesAndEndsWithinAMinute` in `internal/simulation` requires that the refill continues. Its time limit is an expected failure.
+**Cost.** Up to 64 MiB while a node is refilled. That covers 3.3 million entries; further ones are looked up as before.
+
+**Test.** `TestLostSourceComparesRepeatedRowsWithoutLookups` in `internal/replica`.
+
+## The time of the copy itself (no fix exists)
+
+A wiped copy's listing matches only once it has received every missing key and version. Keys are arbitrary, so they cannot be compressed
+below their entropy. Over hardware that reads, sends or stores r bytes a second, any bucket with more than 60 r bytes of random keys takes longer than 60 s,
+whatever the protocol. Splits do not help, because all partitions of the wiped node share its link and its disk. Here 60 s are about 4 million objects.
+
+**Test.** `TestInterruptedRefillContinuesAndEndsWithinAMinute` in `internal/simulation` delivers one row in 12 ms, and 7,000 remain.
+It requires that the refill continues. Its time limit is an expected failure.

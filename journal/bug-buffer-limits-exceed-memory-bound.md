@@ -1,0 +1,22 @@
+# The limits of a node's buffers summed to more than its memory bound
+
+**Found by** a review of the documents. Stalled S3 transfers, together with native clients that neither finish their requests nor read
+their responses, then took a process with a cache of 1 MiB to 573 and 606 MB in two runs. The bound is 513 MB.
+
+**Cause.** Each kind of buffer had its own limit, and nothing spanned them.
+
+**Fix.** They also share a `membudget.Budget`. After each collection the server sets it to what the buffers hold plus the memory that is
+free below the soft limit. So it also makes room for what no buffer counts, such as buckets, native connections and backfills.
+[Deployment](../docs/deployment.md#memory) lists what gives way first. While memory is free, every limit is as before.
+
+Lower fixed limits were rejected: the S3 limits alone sum to 544 MiB, so each kind would have lost most of its memory even on an otherwise idle node.
+
+A first version let transfers take the memory of all S3 connections, and measured only when a collection happened. In one of two runs a small put
+then failed for 30 s. Connections without a transfer now have their own floor, and a node that is short of memory collects every 5 s.
+
+**Cost.** Near the bound, a node refuses new transfers and closes stalled connections earlier than each limit alone would.
+
+**Not covered.** Running requests, requests queued for peers and replication's transfers keep their fixed limits. Their memory shrinks the
+budget, but the budget does not shrink them.
+
+**Tests.** `TestStalledS3AndNativeClientsStayWithinMemoryBound` in `internal/server`, and `TestBuffersShareFreeMemory` in `internal/membudget`.
