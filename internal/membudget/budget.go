@@ -10,8 +10,9 @@ import (
 const (
 	// Buffers that only add speed leave optionalMarginBytes free, and new work leaves newWorkMarginBytes. So work that has
 	// started is the last to lose its memory.
-	optionalMarginBytes = 96 << 20
-	newWorkMarginBytes  = 48 << 20
+	optionalMarginBytes   = 96 << 20
+	pipeliningMarginBytes = 64 << 20
+	newWorkMarginBytes    = 48 << 20
 	// minLimitBytes keeps a process serving whose other data have taken all of its memory.
 	minLimitBytes = 128 << 20
 	// Each kind of buffer may always use its own limit divided by floorDivisor, so no kind starves another.
@@ -27,7 +28,7 @@ type Budget struct {
 
 // AddBytes records that buffers have grown by byteCount, which may be negative.
 func (b *Budget) AddBytes(byteCount int64) {
-	if b != nil {
+	if b != nil && byteCount != 0 {
 		b.usedBytes.Add(byteCount)
 	}
 }
@@ -78,6 +79,9 @@ func (b *Budget) ComputeWeight(byteCount, maxBytes int64) int64 {
 	}
 	return max(min(byteCount*floorDivisor, maxBytes), byteCount)
 }
+
+// AllowsPipelining reports whether a client may start a request beside one that is running.
+func (b *Budget) AllowsPipelining() bool { return b.getFreeBytes() >= pipeliningMarginBytes }
 
 // AllowsOptional reports whether byteCount may go to a buffer that only adds speed.
 func (b *Budget) AllowsOptional(byteCount int64) bool {

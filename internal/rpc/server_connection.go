@@ -16,6 +16,9 @@ const (
 	maxClientBulkCalls     = 32
 	maxResponseBacklog     = 2 << 20
 	maxPeerResponseBacklog = 16 << 20
+	// A pipelined call is charged presumedResponseBytes, unless its connection's last response was at most maxSmallResponseBytes.
+	presumedResponseBytes = 256 << 10
+	maxSmallResponseBytes = 32 << 10
 )
 
 // peerKeepAliveDelay paces the TCP probes that keep a network from forgetting the path between two idle peers.
@@ -32,17 +35,18 @@ type serverConnection struct {
 	cancel     context.CancelFunc
 	session    atomic.Pointer[session] // Nil during the handshake.
 
-	callCount       atomic.Int32    // Calls that await their response.
-	answeredAt      atomicTimestamp // socket.receivedAt when the last frame was queued.
-	receivingSince  atomicTimestamp // Set while a payload is partly read.
-	holdsBudget     atomic.Bool     // That payload is counted in a receiveBudget.
-	budgetOffset    atomic.Int64    // socket.receivedBytes when that payload started.
-	isSuspended     atomic.Bool     // The reader waits for something other than input.
-	resumeCount     atomic.Uint32
-	isThrottled     atomic.Bool           // The caller may hold a throttle.
-	hasSent         atomic.Bool           // A frame was queued since the last sweep.
-	pendingThrottle atomic.Pointer[frame] // It goes with the response to the call with its id.
-	pausedUntil     atomicTimestamp
+	callCount         atomic.Int32    // Calls that await their response.
+	answeredAt        atomicTimestamp // socket.receivedAt when the last frame was queued.
+	receivingSince    atomicTimestamp // Set while a payload is partly read.
+	holdsBudget       atomic.Bool     // That payload is counted in a receiveBudget.
+	budgetOffset      atomic.Int64    // socket.receivedBytes when that payload started.
+	isSuspended       atomic.Bool     // The reader waits for something other than input.
+	resumeCount       atomic.Uint32
+	hasSmallResponses atomic.Bool
+	isThrottled       atomic.Bool           // The caller may hold a throttle.
+	hasSent           atomic.Bool           // A frame was queued since the last sweep.
+	pendingThrottle   atomic.Pointer[frame] // It goes with the response to the call with its id.
+	pausedUntil       atomicTimestamp
 	// These belong to the sweeper.
 	awaitedSince, announcedPauseEnd timestamp
 }
@@ -167,6 +171,14 @@ func (c *serverConnection) sendFrame(f frame, isAlone bool) {
 	c.enqueueAndUnlock(f, isAlone)
 }
 
+// estimateNextCallBytes returns the charge of the next call while it runs. A read loads its body long before that is queued.
+func (c *serverConnection) estimateNextCallBytes(session *session) int64 {
+	if session.principal.IsPeer || session.isBulk || c.hasSmallResponses.Load() || c.callCount.Load() == 0 {
+		return 0
+	}
+	return presumedResponseBytes
+}
+
 // hasCapacity reports whether the next request may be read.
 func (c *serverConnection) hasCapacity(session *session) bool {
 	backlog, callCount := c.queuedBytes.Load(), c.callCount.Load()
@@ -178,6 +190,8 @@ func (c *serverConnection) hasCapacity(session *session) bool {
 		return false
 	case session.isBulk:
 		return backlog < maxResponseBacklog && callCount < maxClientBulkCalls
+	case c.estimateNextCallBytes(session) > 0 && !c.server.options.MemoryBudget.AllowsPipelining():
+		return false
 	}
 	return backlog < maxResponseBacklog && callCount < maxClientCalls
 }
