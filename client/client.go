@@ -30,7 +30,7 @@ type Options struct {
 	// CACertificate is the cluster's CA certificate in PEM form.
 	CACertificate string
 	// Timeout bounds each request, retries included. A large body is many requests of 1 MiB each, so use a context to
-	// bound a whole transfer. The time that one of those spends in transit on a slow link does not count. The default is 3 s.
+	// bound a whole transfer. On a slow link, the transit of this client's own bodies extends it. The default is 3 s.
 	Timeout time.Duration
 	// MaxConnections bounds the connection pool. With a full pool, a connected node forwards requests for the client.
 	// The default of 256 suits a server; 4 suits a phone.

@@ -1,9 +1,23 @@
-# Transfers below 16 KiB fail on a slow link
+# Transfers below 16 KiB failed on a slow link
 
-Found by an independent model-run test of the [fixes for slow links](bug-transfers-on-slow-links.md). Open; no fix has been tried.
+Found by an independent model-run test of the [fixes for slow links](bug-transfers-on-slow-links.md).
 
-**How it showed.** At 2 Mbit/s, 7% of 40 concurrent loops of 7,000-byte gets failed with `ErrOverloaded`, and 8 to 13% of such puts. With 20,000 bytes none failed.
+**How it showed.** At 2 Mbit/s, 7% of 40 concurrent loops of 7,000-byte gets failed with `ErrOverloaded`, and 8 to 13% of such puts. A burst of 120
+lost 25 to 56. With 20,000 bytes none failed.
 
-**Cause.** The client measures its link only on larger bodies. Its window therefore takes the link's queue for congestion, serves the newest request first, and the oldest starve.
+**Cause.** The client measured its link only on larger bodies. Its window therefore took the link's queue for congestion, served the newest request first, and the oldest starved.
 
-**Test.** `TestRepeatedThumbnailTransfersDoNotStarveInTheWindow`, an expected failure.
+**Fix.**
+
+- A small response arrives in one read, so its arrival shows nothing about the link. Every frame now carries its send time, in a field that only
+  requests and throttles used. The link is slow once 16 KiB of responses are 100 ms late, over more than 100 ms. A slow server's responses are not late by that measure.
+- Small puts are paced once those in flight total 16 KiB. They have their own slots, so they do not wait for a chunk's, and do not inflate the limit of chunks.
+- A paced get or small put that takes over 0.5 s also counts as a slow link, because a connection that is opened behind a queue sees no short transit to compare with.
+
+**Measured.** In virtual time, 180 combinations ran ten times each: 1 to 20 KB, 40 to 250 KB/s, round trips of 10 and 300 ms, 10 to 120 transfers. One run had
+failures, with puts at 40 KB/s and 300 ms. That relay hides up to 16 KiB of each connection's backlog from the sender. With 1,500 bytes instead, none of 600 runs at 40 KB/s failed.
+
+**Cost.** One clock reading for each batch of frames. Beside such transfers, silent sources are reported after up to three timeouts, as beside larger ones.
+
+**Tests.** `TestRepeatedThumbnailTransfersDoNotStarveInTheWindow` and `TestBurstOfThumbnailsOutlastsTheTimeout` in `test/bulk`, and
+`TestOnlyAQueueOnTheLinkIsAResponseBacklog` in `internal/rpc`.

@@ -24,9 +24,23 @@ func (d *Dispatcher) hasLinkDelayedRequests(now time.Time) bool {
 	return upload != nil && (!upload.backloggedUntil.isBefore(now) || upload.observer.HasSlowResponseWithin(d.options.Timeout))
 }
 
+// recordPacedInlineBody records that a paced get or put has crossed the link slowly. Others like it, which are not yet paced,
+// have shared the link with it.
+func (o *operation) recordPacedInlineBody() {
+	if use := o.link; use != nil && use.pacedLimit > 0 && (o.call.method == wire.MethodGet || o.call.isAmongSmallPuts) &&
+		time.Since(use.startedAt) > pacedTransitTime {
+		o.dispatcher.links[wire.MethodPut].backloggedUntil.store(time.Now().Add(o.dispatcher.options.Timeout))
+	}
+}
+
+// MayRenewTimeout reports whether a request that has timed out without an answer, after renewalCount renewals, gets another.
+func (d *Dispatcher) MayRenewTimeout(renewalCount int) bool {
+	return renewalCount < maxRenewalCount && d.hasLinkDelayedRequests(time.Now())
+}
+
 // renewDeadline gives the operation a new timeout if its link explains the expiry, and no node has answered with a failure.
-func (o *operation) renewDeadline(ctx context.Context, now time.Time) {
-	if ctx.Err() == nil && !o.hasNodeFailedRequest && o.renewalCount < maxRenewalCount && o.dispatcher.hasLinkDelayedRequests(now) {
+func (o *operation) renewDeadline(ctx context.Context) {
+	if ctx.Err() == nil && !o.hasNodeFailedRequest && o.dispatcher.MayRenewTimeout(o.renewalCount) {
 		o.renewalCount++
 		o.call.deadline = o.dispatcher.computeDeadline(ctx)
 	}
@@ -36,7 +50,7 @@ func (o *operation) renewDeadline(ctx context.Context, now time.Time) {
 func (o *operation) renewWindowDeadline(ctx context.Context) bool {
 	switch now := time.Now(); {
 	case o.partition.window.isSilent():
-		o.renewDeadline(ctx, now)
+		o.renewDeadline(ctx)
 	case o.isWindowLimitedByLink(now):
 		o.call.deadline = o.dispatcher.computeDeadline(ctx)
 	}
@@ -51,7 +65,7 @@ func (o *operation) isWindowLimitedByLink(now time.Time) bool {
 		slices.ContainsFunc(o.route.servers, func(source *server) bool { return source.getLoad(now) >= saturatedLoad }) {
 		return false
 	}
-	return o.dispatcher.hasLinkDelayedRequests(now) || upload.isPacing() || upload.opposite.isPacing()
+	return o.dispatcher.hasLinkDelayedRequests(now) || upload.isPacing() || upload.smallPuts.isPacing() || upload.opposite.isPacing()
 }
 
 func (l *linkState) isPacing() bool { return l.chunkLimit.Load() > 0 && l.inFlightCount.Load() > 0 }

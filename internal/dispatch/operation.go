@@ -33,10 +33,11 @@ type call struct {
 	// decodeReply checks and stores a successful reply. After an error, the request goes to another node. It may be nil.
 	decodeReply func(header, body []byte) error
 
-	extraHedgeDelay time.Duration // For a request that is larger than is usual in its class.
-	isRefresh       bool          // A lookup that should not always go to the same node.
-	isConditional   bool
-	isInRound       bool // The caller has waited for the bucket's next round.
+	extraHedgeDelay  time.Duration // For a request that is larger than is usual in its class.
+	isRefresh        bool          // A lookup that should not always go to the same node.
+	isConditional    bool
+	isAmongSmallPuts bool // A put whose body reaches minPacedBodySize only with those of the others in flight.
+	isInRound        bool // The caller has waited for the bucket's next round.
 	// config fixes the bucket ID and the oldest config to use. Without it, bucketName is resolved.
 	config *routing.Config
 	// isForwarded leaves most retries to the client on whose behalf the request is made.
@@ -148,8 +149,13 @@ func (d *Dispatcher) runOperation(ctx context.Context, c *call, start *route) (u
 		return 0, failure
 	}
 	o.scheduleAttempt(now, false)
+	c.isAmongSmallPuts = d.recordSmallPut(c, 1)
 	o.link = d.beginLinkUse(c, now)
 	configVersion, failure := o.runAttempts(ctx, now)
+	d.recordSmallPut(c, -1)
+	if failure == nil {
+		o.recordPacedInlineBody()
+	}
 	o.link.endUse(ctx, len(c.body)+c.replySize, failure != nil)
 	o.leaveWindow(failure)
 	if o.stopRefresh != nil {
@@ -172,7 +178,7 @@ func (o *operation) runAttempts(ctx context.Context, now time.Time) (uint64, *wi
 			now = o.restartAsBulk(ctx, now)
 		}
 		if !now.Before(o.call.deadline) {
-			o.renewDeadline(ctx, now)
+			o.renewDeadline(ctx)
 		}
 		if ctx.Err() != nil || !now.Before(o.call.deadline) {
 			return 0, o.describeTimeout(ctx)

@@ -33,6 +33,7 @@ const (
 	maxPacedDuration = 3 * maxTransitTime
 	pacedHedgeDelay  = time.Second
 	// An inline put counts as a chunk from minPacedBodySize. A smaller one and its hedges cross the slowest link in 1.5 s.
+	// Smaller puts are paced once their bodies in flight total that size.
 	minPacedBodySize = 16 << 10
 )
 
@@ -41,15 +42,29 @@ type linkState struct {
 	observer                      rpc.BulkObserver
 	isUpload                      bool
 	opposite                      *linkState
-	chunkLimit                    atomic.Int64 // 0 unless the link is slow.
+	smallPuts                     *smallPutLink // Set for the upload direction.
+	chunkLimit                    atomic.Int64  // 0 unless the link is slow.
 	inFlightCount, completedCount atomic.Int64
 	slots                         *semaphore.Weighted
 	bulkDropCount                 *atomic.Int64 // Calls of DropBulkConnections, for either direction.
 
-	backloggedUntil atomicTime // One timeout after inline puts last held up an ordinary connection.
+	backloggedUntil *atomicTime // One timeout after inline puts last held up an ordinary connection.
 
 	dropMutex sync.Mutex
 	droppedAt time.Time // When slow responses were last dropped, which affects every read then in flight.
+}
+
+// smallPutLink paces the puts below minPacedBodySize apart from chunks, so that they neither wait for a chunk's slot nor
+// count as a completed chunk.
+type smallPutLink struct {
+	linkState
+	byteCount atomic.Int64 // Of the bodies of those that have not ended.
+}
+
+// recordSmallPut adds direction, 1 or -1, times the body of c to the bytes in flight, and reports whether they need pacing.
+func (d *Dispatcher) recordSmallPut(c *call, direction int) (needsPacing bool) {
+	return c.method == wire.MethodPut && d.links != nil && len(c.body) > 0 && len(c.body) < minPacedBodySize &&
+		d.links[c.method].smallPuts.byteCount.Add(int64(direction*len(c.body))) >= minPacedBodySize
 }
 
 // createLinks returns the links by the method of their chunks. A node has none, because its chunks belong to many clients.
@@ -59,8 +74,11 @@ func createLinks(options *Options) map[rpc.Method]*linkState {
 		return nil
 	}
 	download := &linkState{observer: observer, bulkDropCount: new(atomic.Int64), slots: semaphore.NewWeighted(linkSlotCount)}
-	upload := &linkState{observer: observer, isUpload: true, bulkDropCount: download.bulkDropCount, slots: semaphore.NewWeighted(linkSlotCount)}
+	upload := &linkState{observer: observer, isUpload: true, bulkDropCount: download.bulkDropCount, backloggedUntil: new(atomicTime),
+		slots: semaphore.NewWeighted(linkSlotCount)}
 	download.opposite, upload.opposite = upload, download
+	upload.smallPuts = &smallPutLink{linkState: linkState{observer: observer, isUpload: true, opposite: download, backloggedUntil: upload.backloggedUntil,
+		bulkDropCount: download.bulkDropCount, slots: semaphore.NewWeighted(linkSlotCount)}}
 	return map[rpc.Method]*linkState{
 		wire.MethodPutChunk: upload, wire.MethodPut: upload,
 		wire.MethodGetChunk: download, wire.MethodList: download, wire.MethodGet: download,
@@ -79,12 +97,15 @@ type linkUse struct {
 	isReconnecting       bool // The link has carried nothing in this direction since a drop.
 }
 
-// beginLinkUse returns nil unless c is a bulk transfer or a large inline put of a client.
+// beginLinkUse returns nil unless c is a bulk transfer or an inline put of a client that may need pacing.
 func (d *Dispatcher) beginLinkUse(c *call, now time.Time) *linkUse {
-	if !c.isBulk && len(c.body) < minPacedBodySize || d.links[c.method] == nil {
+	if !c.isBulk && !c.isAmongSmallPuts && len(c.body) < minPacedBodySize || d.links[c.method] == nil {
 		return nil
 	}
 	link := d.links[c.method]
+	if c.isAmongSmallPuts {
+		link = &link.smallPuts.linkState
+	}
 	link.inFlightCount.Add(1)
 	return &linkUse{linkState: link, startedAt: now, sampledAt: now, startCount: link.completedCount.Load(),
 		isInlinePut: c.method == wire.MethodPut, knownDropCount: link.bulkDropCount.Load()}
@@ -110,11 +131,14 @@ func (o *operation) observeLink(ctx context.Context, now time.Time) time.Time {
 	isExpired := !now.Before(o.call.deadline)
 	if elapsed := now.Sub(use.sampledAt); ctx.Err() == nil && (elapsed >= linkSampleInterval || isExpired) {
 		use.sampledAt = now
-		if age := now.Sub(use.startedAt); use.observer.IsTransferring(use.isUpload) || !o.call.isBulk && use.observer.IsSendingRequests() {
-			if use.isReconnecting = false; !o.call.isBulk && use.observer.IsSendingRequests() {
+		sharesBulkLink := o.call.isBulk || !o.call.isAmongSmallPuts
+		if age := now.Sub(use.startedAt); sharesBulkLink && use.observer.IsTransferring(use.isUpload) || !o.call.isBulk && use.observer.IsSendingRequests() {
+			use.isReconnecting, use.busyDuration = false, use.busyDuration+elapsed
+			isMostlyBusy := use.busyDuration > max(age/2, elapsed) // One sample may also meet a backlog on a fast link.
+			if !o.call.isBulk && (sharesBulkLink || isMostlyBusy) && use.observer.IsSendingRequests() {
 				use.backloggedUntil.store(now.Add(o.dispatcher.options.Timeout))
 			}
-			if use.busyDuration += elapsed; (isExpired || age >= lateChunkDelay) && use.busyDuration > age/2 {
+			if (isExpired || age >= lateChunkDelay) && use.busyDuration > age/2 {
 				use.lowerChunkLimit(now)
 			}
 			if use.pacedLimit > 0 && len(o.outstanding) > 0 && age < maxPacedDuration {

@@ -67,7 +67,8 @@ func (p *Pool) HasSlowResponseWithin(duration time.Duration) bool {
 }
 
 func (c *callerConnection) hasSlowResponse() bool {
-	return !c.route.isBulk && c.isTransferring(false) && c.computePayloadExcess(getTimestamp()) > slowPayloadDuration
+	now := getTimestamp()
+	return c.hasResponseBacklog(now) || !c.route.isBulk && c.isTransferring(false) && c.computePayloadExcess(now) > slowPayloadDuration
 }
 
 // computePayloadExcess returns payloadExcess with the payload in progress, or 0 without one.
@@ -79,9 +80,14 @@ func (c *callerConnection) computePayloadExcess(now timestamp) time.Duration {
 	return min(max(c.payloadExcess.load()-(startedAt-c.payloadEndedAt.load()), 0)+now-startedAt, 2*slowPayloadDuration)
 }
 
-// IsSendingRequests implements BulkObserver.
+// IsSendingRequests implements BulkObserver. Concurrent puts share a sample, which takes a system call for each connection.
 func (p *Pool) IsSendingRequests() bool {
-	return slices.ContainsFunc(p.listConnections(), (*callerConnection).hasRequestBacklog)
+	const sampleLifetime = 10 * time.Millisecond
+	if now := getTimestamp(); now-p.requestsSampledAt.load() >= sampleLifetime {
+		p.hasRequestBacklog.Store(slices.ContainsFunc(p.listConnections(), (*callerConnection).hasRequestBacklog))
+		p.requestsSampledAt.store(now)
+	}
+	return p.hasRequestBacklog.Load()
 }
 
 // DropSlowRequests implements BulkObserver.
@@ -89,6 +95,7 @@ func (p *Pool) DropSlowRequests() {
 	for _, connection := range p.listConnections() {
 		if connection.hasRequestBacklog() {
 			connection.close(errSlowLink)
+			p.requestsSampledAt.store(0)
 		}
 	}
 }

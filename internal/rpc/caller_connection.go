@@ -51,9 +51,11 @@ type callerConnection struct {
 	route           route
 	cancelDial      context.CancelFunc
 	isEstablished   atomic.Bool
-	payloadSince    atomicTimestamp // Set while a payload above maxRecordSize is partly read.
-	payloadEndedAt  atomicTimestamp // Of the last such payload.
-	payloadExcess   atomicTimestamp // By how much the recent time within such payloads exceeds that between them.
+	payloadSince    atomicTimestamp  // Set while a payload above maxRecordSize is partly read.
+	payloadEndedAt  atomicTimestamp  // Of the last such payload.
+	payloadExcess   atomicTimestamp  // By how much the recent time within such payloads exceeds that between them.
+	transit         transitEstimator // Only processInput uses it.
+	lateResponseAt  atomicTimestamp
 	isGreeted       atomic.Bool     // The server has accepted the connection, and may be delaying its handshake.
 	pausedUntil     atomicTimestamp // The server has announced that it may be silent until then.
 
@@ -218,6 +220,7 @@ func (c *callerConnection) processInput() error {
 			c.throttles.addThrottle(&p, flow, response.Header, c.link.socket.receivedAt.load())
 		}
 		c.mutex.Unlock()
+		c.recordTransit(&p, call.sentAt)
 		if isOutstanding {
 			call.done(response, nil)
 		}

@@ -59,12 +59,15 @@ type PoolOptions struct {
 // Pool is a Transport over TCP. It holds up to two connections per address, one of them for bulk calls. A Pool without
 // connections has no goroutine and no timer.
 type Pool struct {
-	options          PoolOptions
-	goroutines       sync.WaitGroup
-	queuedBytes      atomic.Int64
-	establishedCount atomic.Int32
-	roundTrip        atomic.Int64
-	slowResponseAt   atomicTimestamp // When a slow response last ended on an ordinary connection.
+	options           PoolOptions
+	goroutines        sync.WaitGroup
+	queuedBytes       atomic.Int64
+	establishedCount  atomic.Int32
+	roundTrip         atomic.Int64
+	slowResponseAt    atomicTimestamp // When a slow response last ended on an ordinary connection.
+	backlog           responseBacklog
+	hasRequestBacklog atomic.Bool // At requestsSampledAt.
+	requestsSampledAt atomicTimestamp
 
 	mutex       sync.RWMutex
 	tlsConfig   *tls.Config // Created by the first connection.

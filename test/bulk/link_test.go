@@ -79,16 +79,21 @@ const (
 	listedSize = 40 // Of a key.
 )
 
-var zeros = make([]byte, object.ChunkSize)
+var (
+	zeros       = make([]byte, object.ChunkSize)
+	inlineEntry = dispatch.DescribeInlineBody(zeros[:inlineSize])
+)
 
 // serveZeros answers at once. Every chunk holds zeros, every key inlineSize zeros, and every page is full.
 func (c *cluster) serveZeros(call *rpc.Call) {
 	reply, err := new(wire.Reply), error(nil)
 	switch call.Method {
 	case wire.MethodGet:
-		entry := dispatch.DescribeInlineBody(zeros[:inlineSize])
-		entry.Key = "key"
-		reply.Message, reply.Body = &wire.GetReply{Entry: entry, BodyChecksum: entry.Checksum}, zeros[:inlineSize]
+		var request wire.GetRequest
+		_, err = request.UnmarshalMsg(call.Header)
+		entry := inlineEntry
+		entry.Key, reply.Body = "key", request.Range.Slice(zeros[:inlineSize])
+		reply.Message = &wire.GetReply{Entry: entry, BodyChecksum: object.ComputeChecksum(reply.Body)}
 	case wire.MethodToken:
 		reply.Message = &wire.Token{Version: object.Version{Timestamp: 1}}
 	case wire.MethodChunkToken:

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/knownbug"
+	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/rpc"
 )
 
@@ -100,14 +100,30 @@ func TestBurstOfNewClientCrossesADistantLink(t *testing.T) {
 	}
 }
 
+func readInlineRange(ctx context.Context, client *dispatch.Dispatcher, size int) error {
+	_, err := client.Get(ctx, bucketName, "key", dispatch.GetOptions{Range: object.Range{Length: int64(size)}})
+	return err
+}
+
+// requireThumbnailTransfers is countFailures for gets, and for puts, of 7,000 bytes at 2 Mbit/s.
+func requireThumbnailTransfers(t *testing.T, count int, duration time.Duration) {
+	for name, transfer := range map[string]transferFunc{"get": readInlineRange, "put": writeInlineBody} {
+		t.Run(name, func(t *testing.T) {
+			runWithIdleSources(t, rpc.ServerOptions{}, func(t *testing.T, c *cluster) {
+				client := c.createClientWithLatency(250e3, 10*time.Millisecond)
+				require.NoError(t, listPage(t.Context(), client, 1))
+				require.Empty(t, countFailures(t.Context(), client, func(ctx context.Context, client *dispatch.Dispatcher, _ int) error {
+					return transfer(ctx, client, 7000)
+				}, count, duration))
+			})
+		})
+	}
+}
+
 func TestRepeatedThumbnailTransfersDoNotStarveInTheWindow(t *testing.T) {
-	var failureCounts map[string]int
-	runWithIdleSources(t, rpc.ServerOptions{}, func(t *testing.T, c *cluster) {
-		client := c.createClientWithLatency(250e3, 10*time.Millisecond)
-		require.NoError(t, listPage(t.Context(), client, 1))
-		failureCounts = countFailures(t.Context(), client, func(ctx context.Context, client *dispatch.Dispatcher, _ int) error {
-			return writeInlineBody(ctx, client, 7000)
-		}, 40, 15*time.Second)
-	})
-	knownbug.AllowFailure(t, "Many transfers below 16 KiB can fail on a slow link", func(t require.TestingT) { require.Empty(t, failureCounts) })
+	requireThumbnailTransfers(t, 40, 15*time.Second)
+}
+
+func TestBurstOfThumbnailsOutlastsTheTimeout(t *testing.T) {
+	requireThumbnailTransfers(t, 400, 0)
 }
