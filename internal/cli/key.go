@@ -39,6 +39,9 @@ func newKeyCreateCommand() *cobra.Command {
 			if len(rights) == 0 {
 				return errors.New("a key needs a right: pass --read, --write or --admin with bucket names, or '*' for all")
 			}
+			if outputPath == "" && isSameFile(os.DevNull, cmd.OutOrStdout()) { // The Go runtime also opens it in place of a closed stream.
+				return errors.New("standard output is closed or discarded, so the secret would be lost: pass --output FILE")
+			}
 			if err := checkAbsent(outputPath); err != nil {
 				return err
 			}

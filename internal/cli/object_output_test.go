@@ -78,6 +78,11 @@ func TestExitCodeReportsTheChangeWhenOutputFails(t *testing.T) {
 
 	keys, reader := r.requireSuccess("key", "list"), commandRunner{t: t, clusterPath: filepath.Join(t.TempDir(), "reader.json")}
 	require.Error(t, runProcess(nil, "key", "create", "--read", "clips"))
+	for _, redirection := range []string{">&- 2>&-", ">/dev/null"} {
+		script := `exec "$0" key create --read clips --cluster "$1" ` + redirection
+		require.EqualError(t, exec.CommandContext(t.Context(), "sh", "-c", script, binaryPath, r.clusterPath).Run(), "exit status 1", redirection)
+	}
+	require.Error(t, runProcess(brokenPipe, "key", "create", "--read", "clips"))
 	r.requireFailure("is revoked", "key", "create", "--read", "clips", "--output", filepath.Join(r.clusterPath, "below-a-file.json"))
 	require.Equal(t, keys, r.requireSuccess("key", "list"))
 	require.NotContains(t, requireChange("wrote access key", "key", "create", "--read", "clips", "--output", reader.clusterPath), "secret")
