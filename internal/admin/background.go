@@ -23,6 +23,7 @@ func (s *Service) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { s.applyBandwidthLimit(ctx) })
 	group.Go(func() { s.runPlacer(ctx) })
+	group.Go(func() { s.runSplitStages(ctx) })
 	group.Go(func() { s.announceSelf(ctx) })
 	s.runLeader(ctx)
 	s.commands.close()

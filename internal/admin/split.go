@@ -42,22 +42,21 @@ func (s *Service) splitBucket(ctx context.Context, principal caller, request *ad
 	if !isFound {
 		previous = new(placer.SplitRecord)
 	}
-	points, err := s.chooseSplitPoints(ctx, request, partitions, previous.Points)
-	if err == nil {
-		err = placer.CheckSplitPoints(points)
+	next := previous
+	if request.Key != "" || request.PartitionCount > previous.PartitionCount {
+		if next, err = s.extendSplitRecord(ctx, request, partitions, previous); err != nil {
+			return nil, err
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	if len(points) > 0 { // Writing equal points fences an abandoned abort.
+	if len(next.Points) > 0 { // Writing an equal record fences an abandoned abort.
 		err = s.splits.Update(ctx, root.PartitionID.String(), func(current *placer.SplitRecord) (*placer.SplitRecord, error) {
 			if current != nil && current.Revision != previous.Revision {
 				return nil, wire.NewError(wire.CodeUnavailable, "another request has changed the splits of bucket %s", request.Name)
 			}
-			if current != nil && slices.Equal(points, current.Points) {
+			if current != nil && slices.Equal(next.Points, current.Points) && next.PartitionCount == current.PartitionCount {
 				return current, nil
 			}
-			return &placer.SplitRecord{BucketID: root.PartitionID, Revision: routing.DrawID[uint64](), Points: points}, nil
+			return &placer.SplitRecord{BucketID: root.PartitionID, Revision: routing.DrawID[uint64](), Points: next.Points, PartitionCount: next.PartitionCount}, nil
 		})
 		if err != nil {
 			return nil, err

@@ -20,6 +20,8 @@ type SplitRecord struct {
 	BucketID routing.PartitionID `json:"bucket_id"`
 	Revision uint64              `json:"revision"` // Drawn at random for each change.
 	Points   []string            `json:"points"`   // In key order.
+	// PartitionCount is 0 unless a request needs more points than a record holds. Further ones are added once Points serve.
+	PartitionCount int `json:"parts,omitempty"`
 }
 
 // SplitTable is the directory's table of SplitRecords.
@@ -67,8 +69,17 @@ func (r *SplitRecord) CountQueued(config *routing.Config) int {
 	return len(points)
 }
 
-// CountMissing returns how many of the record's points are not in starts, which is sorted.
-func (r *SplitRecord) CountMissing(starts []string) (missingCount int) {
+// CountMissing returns how many splits the record needs beyond starts, which is sorted.
+func (r *SplitRecord) CountMissing(starts []string) int {
+	return max(r.countMissingPoints(starts), r.PartitionCount-len(starts))
+}
+
+// NeedsPoints reports whether all points are in starts, which is sorted, and PartitionCount has not been reached.
+func (r *SplitRecord) NeedsPoints(starts []string) bool {
+	return len(starts) < r.PartitionCount && r.countMissingPoints(starts) == 0
+}
+
+func (r *SplitRecord) countMissingPoints(starts []string) (missingCount int) {
 	for _, point := range r.Points {
 		if _, isFound := slices.BinarySearch(starts, point); !isFound {
 			missingCount++

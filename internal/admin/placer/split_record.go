@@ -50,7 +50,7 @@ func (r *SplitRecord) UnmarshalJSON(document []byte) error {
 
 // CheckSplitPoints returns an error unless a SplitRecord can hold points.
 func CheckSplitPoints(points []string) error {
-	document, err := json.Marshal(&SplitRecord{BucketID: math.MaxUint64, Revision: math.MaxUint64, Points: points})
+	document, err := json.Marshal(&SplitRecord{BucketID: math.MaxUint64, Revision: math.MaxUint64, Points: points, PartitionCount: math.MaxInt})
 	if err == nil && len(document) > object.MaxInlineSize {
 		return wire.NewError(wire.CodeInvalid, "the %d outstanding split points take %d bytes when compressed, and the limit is %d; "+
 			"request fewer partitions, and more once those serve", len(points), len(document), object.MaxInlineSize)
