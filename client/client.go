@@ -90,6 +90,7 @@ func New(options Options) (*Client, error) {
 	c := &Client{pool: pool, admin: adminapi.NewClient(pool, addresses), dispatcher: dispatch.New(dispatch.Options{
 		Transport: pool, Seeds: addresses, Timeout: options.Timeout, ConnectionLimit: poolOptions.MaxConnections})}
 	c.admin.ListKnownAddresses, c.admin.Timeout = c.dispatcher.ListKnownAddresses, cmp.Or(options.Timeout, dispatch.DefaultTimeout)
+	c.admin.MayRenewTimeout = c.dispatcher.MayRenewTimeout
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	return c, nil
 }

@@ -21,3 +21,8 @@ failures, with puts at 40 KB/s and 300 ms. That relay hides up to 16 KiB of each
 
 **Tests.** `TestRepeatedThumbnailTransfersDoNotStarveInTheWindow` and `TestBurstOfThumbnailsOutlastsTheTimeout` in `test/bulk`, and
 `TestOnlyAQueueOnTheLinkIsAResponseBacklog` in `internal/rpc`.
+
+## Bucket calls
+
+`ListBuckets` failed after 3 s beside 12 downloads of 200 KB at 2 Mbit/s. The bucket calls share the connections of inline bodies, but lacked the
+renewal of the timeout that other small requests have. They now follow the same rule. Test: `TestOnlyAnUnansweredRequestRenewsItsTimeout`.

@@ -37,6 +37,9 @@ type Client struct {
 	ListKnownAddresses func() []string
 	// Timeout, unless 0, bounds each request with its retries. Set it before the first call.
 	Timeout time.Duration
+	// MayRenewTimeout, unless nil, reports whether a request that no node has answered gets another Timeout, after it has had
+	// renewalCount further ones. Set it before the first call.
+	MayRenewTimeout func(renewalCount int) bool
 
 	transport rpc.Transport
 	addresses []string
@@ -148,6 +151,17 @@ func (c *Client) orderAddresses(lastAddress string) []string {
 
 // callWithFailover tries the nodes in turn. isRepeated reports that an attempt before the last one may have been executed.
 func (c *Client) callWithFailover(ctx context.Context, operation string, request, reply any) (isRepeated bool, err error) {
+	for renewalCount := 0; ; renewalCount++ {
+		mayHaveExecuted, isAnswered, err := c.callWithinTimeout(ctx, operation, request, reply)
+		isRepeated = isRepeated || mayHaveExecuted
+		if isAnswered || ctx.Err() != nil || c.MayRenewTimeout == nil || !c.MayRenewTimeout(renewalCount) {
+			return isRepeated, err
+		}
+	}
+}
+
+// callWithinTimeout is callWithFailover without renewals. isAnswered reports that a node has returned a status.
+func (c *Client) callWithinTimeout(ctx context.Context, operation string, request, reply any) (isRepeated, isAnswered bool, err error) {
 	failure := wire.NewError(wire.CodeInvalid, "no node address is configured")
 	last, refusalCount := c.current.Load(), 0
 	addresses := c.orderAddresses(last.address)
@@ -170,7 +184,7 @@ func (c *Client) callWithFailover(ctx context.Context, operation string, request
 		switch {
 		case err == nil || isStatus && !isRetryable(status.Code):
 			c.current.Store(&answer{address, time.Now()})
-			return isRepeated, err
+			return isRepeated, true, err
 		case isStatus:
 			failure, refusalCount = status, refusalCount+1
 			delay := time.Duration(status.RetryAfterMicros)*time.Microsecond + clock.ComputeBackoff(refusalCount, 25*time.Millisecond, time.Second)
@@ -189,7 +203,7 @@ func (c *Client) callWithFailover(ctx context.Context, operation string, request
 			break
 		}
 	}
-	return isRepeated, failure
+	return isRepeated, refusalCount > 0, failure
 }
 
 func (c *Client) sendAttempt(ctx context.Context, address string, shouldPing bool, operation string, request, reply any) (isSent bool, err error) {
