@@ -63,12 +63,13 @@ func mightUndoLaterRequest(err error) bool {
 	return errors.Is(err, errDelayedRequest) || errors.Is(err, errContendedRequest)
 }
 
-// checkDelete is checkOverwrite for a delete of key, which undoes nothing if it replaces another delete. probed is nil, or a
-// token of key after which the client has been probed.
-func (r *request) checkDelete(key string, probed *wire.Token, version object.Version, modifiedAt time.Time) error {
+// checkDelete is checkOverwrite for a delete of key, which undoes nothing if it replaces another delete.
+func (r *request) checkDelete(key string, probed probedToken, version object.Version, modifiedAt time.Time) error {
 	check := r.checkOverwrite
-	if probed != nil && probed.ReadVersion == version {
+	if probed.Token != nil && probed.ReadVersion == version {
 		check = r.checkDelay
+	} else if probed.hasNextRound {
+		return errDeferredDelete
 	}
 	err := check(version, modifiedAt)
 	if mightUndoLaterRequest(err) {

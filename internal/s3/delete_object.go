@@ -3,6 +3,8 @@ package s3
 import (
 	"cmp"
 	"encoding/xml"
+	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,18 +19,28 @@ import (
 const (
 	maxDeleteKeyCount = 1000
 	deleteConcurrency = 64
+	// deleteRoundCount leaves one of a request's four probes for a key that changes during the last round.
+	deleteRoundCount = 3
 )
 
-// deleteKey succeeds on an absent key unless the condition has If-Match, as in S3. probed is that of checkDelete. It is safe for
-// concurrent use.
-func (r *request) deleteKey(key string, condition writeCondition, probed *wire.Token) (configVersion uint64, err error) {
+// errDeferredDelete cancels the delete of a key that has changed since its round's probe.
+var errDeferredDelete = errors.New("the delete is left to the next round")
+
+// probedToken is a token of a key after which the client has been probed. The zero value stands for none.
+type probedToken struct {
+	*wire.Token
+	hasNextRound bool
+}
+
+// deleteKey succeeds on an absent key unless the condition has If-Match, as in S3. It is safe for concurrent use.
+func (r *request) deleteKey(key string, condition writeCondition, probed probedToken) (configVersion uint64, err error) {
 	var result dispatch.WriteResult
 	err = r.writeConditionally(key, condition, func(options dispatch.WriteOptions, violation error) (err error) {
 		if violation != nil {
 			return violation
 		}
 		if options.Condition.Kind == wire.Unconditional {
-			options.EarlierToken = probed
+			options.EarlierToken = probed.Token
 		}
 		options.BeforeOverwrite = func(version object.Version, modifiedAt time.Time) error {
 			return r.checkDelete(key, probed, version, modifiedAt)
@@ -47,7 +59,7 @@ func (r *request) deleteObject() error {
 	if err != nil {
 		return err
 	}
-	if r.configVersion, err = r.deleteKey(r.key, condition, nil); err != nil {
+	if r.configVersion, err = r.deleteKey(r.key, condition, probedToken{}); err != nil {
 		return err
 	}
 	return r.writeNoContent()
@@ -56,7 +68,7 @@ func (r *request) deleteObject() error {
 type deleteDocument struct {
 	XMLName xml.Name `xml:"Delete"`
 	Quiet   bool
-	Objects []deleteTarget `xml:"Object"`
+	Objects []*deleteTarget `xml:"Object"`
 }
 
 // deleteTarget has nil for an absent element.
@@ -65,6 +77,9 @@ type deleteTarget struct {
 	VersionID                    *string `xml:"VersionId"`
 	ETag, LastModifiedTime, Size *string
 	Others                       []struct{ XMLName xml.Name } `xml:",any"`
+
+	configVersion uint64
+	failure       error
 }
 
 func (t *deleteTarget) parseCondition() (writeCondition, error) {
@@ -92,7 +107,7 @@ func affectsEveryKey(err error) bool {
 }
 
 // probeForTargets takes a token for each target, and then probes the client once for all. A target without a token has nil.
-func (r *request) probeForTargets(targets []deleteTarget) ([]*wire.Token, error) {
+func (r *request) probeForTargets(targets []*deleteTarget) ([]*wire.Token, error) {
 	tokens := make([]*wire.Token, len(targets))
 	reads, readCtx := errgroup.WithContext(r.ctx)
 	reads.SetLimit(deleteConcurrency)
@@ -115,6 +130,44 @@ func (r *request) probeForTargets(targets []deleteTarget) ([]*wire.Token, error)
 	return tokens, r.probeClient()
 }
 
+// deleteInRounds stores the result of each of pending in it. All keys that change during one round share the probe of the next.
+func (r *request) deleteInRounds(pending []*deleteTarget) error {
+	for round := 1; len(pending) > 0; round++ {
+		tokens, err := r.probeForTargets(pending)
+		if err == nil {
+			err = r.deleteTargets(pending, tokens, round < deleteRoundCount)
+		} else if round == 1 {
+			return err
+		}
+		if wire.GetCode(err) == wire.CodeNoSuchBucket {
+			return err
+		} else if err != nil {
+			return s3error.New(s3error.InternalError, "some objects may have been deleted: %v", err)
+		}
+		pending = slices.DeleteFunc(pending, func(target *deleteTarget) bool { return !errors.Is(target.failure, errDeferredDelete) })
+	}
+	return nil
+}
+
+// deleteTargets returns only a failure that affects every key.
+func (r *request) deleteTargets(targets []*deleteTarget, tokens []*wire.Token, hasNextRound bool) error {
+	deletes, deleteCtx := errgroup.WithContext(r.ctx)
+	deletes.SetLimit(deleteConcurrency)
+	for index, target := range targets {
+		deletes.Go(func() error {
+			condition, err := target.parseCondition()
+			if target.failure = err; err == nil && deleteCtx.Err() == nil {
+				target.configVersion, target.failure = r.deleteKey(target.Key, condition, probedToken{tokens[index], hasNextRound})
+			}
+			if affectsEveryKey(target.failure) {
+				return target.failure
+			}
+			return nil
+		})
+	}
+	return deletes.Wait()
+}
+
 func (r *request) deleteObjects() error {
 	var input deleteDocument
 	if err := r.readXML(maxListXMLSize, &input); err != nil {
@@ -123,36 +176,15 @@ func (r *request) deleteObjects() error {
 	if count := len(input.Objects); count == 0 || count > maxDeleteKeyCount {
 		return s3error.New(s3error.MalformedXML, "the request names %d objects, expected 1 to %d", count, maxDeleteKeyCount)
 	}
-	tokens, err := r.probeForTargets(input.Objects)
-	if err != nil {
+	if err := r.deleteInRounds(slices.Clone(input.Objects)); err != nil {
 		return err
-	}
-	failures, configVersions := make([]error, len(input.Objects)), make([]uint64, len(input.Objects))
-	deletes, deleteCtx := errgroup.WithContext(r.ctx)
-	deletes.SetLimit(deleteConcurrency)
-	for index, target := range input.Objects {
-		deletes.Go(func() error {
-			condition, err := target.parseCondition()
-			if failures[index] = err; err == nil && deleteCtx.Err() == nil {
-				configVersions[index], failures[index] = r.deleteKey(target.Key, condition, tokens[index])
-			}
-			if affectsEveryKey(failures[index]) {
-				return failures[index]
-			}
-			return nil
-		})
-	}
-	if err := deletes.Wait(); wire.GetCode(err) == wire.CodeNoSuchBucket {
-		return err
-	} else if err != nil {
-		return s3error.New(s3error.InternalError, "some objects may have been deleted: %v", err)
 	}
 
 	document := startDocument("DeleteResult")
-	for index, target := range input.Objects {
-		r.observeConfigVersion(configVersions[index])
+	for _, target := range input.Objects {
+		r.observeConfigVersion(target.configVersion)
 		element := "Deleted"
-		if failures[index] != nil {
+		if target.failure != nil {
 			element = "Error"
 		} else if input.Quiet {
 			continue
@@ -162,8 +194,8 @@ func (r *request) deleteObjects() error {
 		if target.VersionID != nil {
 			document.addText("VersionId", *target.VersionID)
 		}
-		if failures[index] != nil {
-			failure := convertError(failures[index])
+		if target.failure != nil {
+			failure := convertError(target.failure)
 			document.addText("Code", failure.Code.Name)
 			document.addText("Message", failure.Message)
 		}

@@ -35,6 +35,17 @@ type pausingNode struct {
 	Admin
 	pause   func() (modifiedAt time.Time)
 	results chan error
+	// isChanged gives every key changedVersion.
+	isChanged atomic.Bool
+}
+
+var changedVersion = object.Version{CASCount: 1}
+
+func (n *pausingNode) CreateToken(context.Context, string, *object.Entry, dispatch.WriteOptions) (token wire.Token, _ error) {
+	if n.isChanged.Load() {
+		token.ReadVersion = changedVersion
+	}
+	return token, nil
 }
 
 func (n *pausingNode) reportResult(err error) error {
@@ -85,8 +96,9 @@ func serveWithoutFIN(t *testing.T, node *pausingNode) (address string) {
 		{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 20},
 	}
 	attachFilter(t, listener, filter)
-	t.Cleanup(func() { listener.Close() })
-	go func() { _ = NewServer(Options{Dispatcher: node, Directory: node, Admin: node}).Serve(listener) }()
+	server := NewServer(Options{Dispatcher: node, Directory: node, Admin: node})
+	t.Cleanup(func() { require.NoError(t, server.Shutdown(context.Background())) }) // It waits for the assertions of node.
+	go func() { _ = server.Serve(listener) }()
 	return listener.Addr().String()
 }
 
@@ -204,14 +216,41 @@ func TestDeleteObjectsWithLostCloseSparesLaterWrite(t *testing.T) {
 			return nil
 		}
 		<-closed
-		return node.reportResult(options.BeforeOverwrite(object.Version{CASCount: 1}, time.Unix(1, 0)))
+		err := options.BeforeOverwrite(changedVersion, time.Unix(1, 0))
+		assert.Error(t, err, "the delete has replaced a write that followed the close")
+		if node.isChanged.Swap(true) {
+			return err
+		}
+		return node.reportResult(err)
 	}
-	body := "<Delete>" + strings.Repeat("<Object><Key>key</Key></Object>", keyCount) + "</Delete>"
-	connection := startRequest(t, serveWithoutFIN(t, node), http.MethodPost, "/bucket?delete", fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(body), body))
+	connection := startDeleteObjects(t, node, keyCount)
 	unchanged.Wait()
 	closeWithFIN(t, connection)
 	close(closed)
-	require.ErrorContains(t, <-node.results, "the client closed")
+	require.Error(t, <-node.results)
+}
+
+func startDeleteObjects(t *testing.T, node *pausingNode, keyCount int) net.Conn {
+	body := "<Delete>" + strings.Repeat("<Object><Key>key</Key></Object>", keyCount) + "</Delete>"
+	return startRequest(t, serveWithoutFIN(t, node), http.MethodPost, "/bucket?delete", fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(body), body))
+}
+
+func TestDeleteObjectsSucceedsAlthoughManyOfItsKeysChange(t *testing.T) {
+	const keyCount = 20
+	var deletedCount atomic.Int64
+	node := new(pausingNode)
+	node.write = func(options dispatch.WriteOptions) error {
+		node.isChanged.Store(true)
+		err := options.BeforeOverwrite(changedVersion, time.Unix(1, 0))
+		if err == nil {
+			deletedCount.Add(1)
+		}
+		return err
+	}
+	response, body := readResponse(t, startDeleteObjects(t, node, keyCount))
+	require.Equal(t, http.StatusOK, response.StatusCode, body)
+	require.Equal(t, keyCount, strings.Count(body, "<Deleted>"))
+	require.EqualValues(t, keyCount, deletedCount.Load())
 }
 
 const (
@@ -284,20 +323,23 @@ func TestUnansweredProbesDoNotHoldUploadMemory(t *testing.T) {
 
 func TestTimedOutProbeDoesNotFailNextRequest(t *testing.T) {
 	const clientTimeout = 2 * time.Second
-	started, silenced, results := make(chan struct{}, 2), make(chan struct{}), make(chan error, 2)
+	started, resumed, results := make(chan struct{}, 2), make(chan struct{}), make(chan error, 2)
+	defer close(resumed)
 	address := startServer(t, &mockNode{write: func(options dispatch.WriteOptions) error {
 		started <- struct{}{}
-		<-silenced
+		<-resumed
 		results <- options.BeforeOverwrite(object.Version{}, time.Unix(1, 0))
 		return nil
 	}}, Options{ClientTimeout: clientTimeout}, nil)
 	connection := startRequest(t, address, http.MethodPut, "/bucket/key", formatBody(0)).(*net.TCPConn)
 	<-started
 	attachFilter(t, connection, []unix.SockFilter{{Code: unix.BPF_RET | unix.BPF_K}})
-	close(silenced)
+	resumed <- struct{}{}
 	require.Error(t, <-results)
 	attachFilter(t, connection, []unix.SockFilter{{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 20}})
 	_, err := io.WriteString(connection, formatEmptyPut(t))
 	require.NoError(t, err)
+	readResponse(t, connection) // Until its retransmission, whose backoff can exceed clientTimeout, no probe is acknowledged.
+	resumed <- struct{}{}
 	require.NoError(t, <-results)
 }

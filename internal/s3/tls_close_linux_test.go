@@ -27,9 +27,9 @@ func startTLSPut(t *testing.T, write func(dispatch.WriteOptions) error) net.Conn
 func TestWriteIsCancelledByCloseNotify(t *testing.T) {
 	for name, pipelined := range map[string]string{"after the request": "", "behind a pipelined request": formatEmptyPut(t)} {
 		t.Run(name, func(t *testing.T) {
-			started, results := make(chan struct{}), make(chan error, 2)
+			started, results := make(chan struct{}, 2), make(chan error, 4) // For both requests.
 			connection := startTLSPut(t, func(options dispatch.WriteOptions) error {
-				close(started)
+				started <- struct{}{}
 				for deadline := time.Now().Add(waitTimeout); options.BeforeStore() == nil && time.Now().Before(deadline); {
 					time.Sleep(time.Millisecond)
 				}
