@@ -55,8 +55,8 @@ func (c *testCluster) startOverload(bucket string) (refusalCount *atomic.Int64, 
 }
 
 func TestMoveAndRepairFinishUnderOverload(t *testing.T) {
-	const objectCount = 1000
-	c, bucket := startExclusiveCluster(t, 6, "--dead-timeout", "3s"), formatBucketName(0)
+	const objectCount, maxThrottleDuration = 1000, 30 * time.Second
+	c, bucket := startCluster(t, 6, "--dead-timeout", "3s"), formatBucketName(0)
 	c.createBuckets(1, objectCount, "node-1", "node-2", "node-3")
 	refusalCount, stopOverload := c.startOverload(bucket)
 	defer stopOverload()
@@ -92,7 +92,7 @@ func TestMoveAndRepairFinishUnderOverload(t *testing.T) {
 
 	stopOverload()
 	require.Subset(t, nodeIDs, []routing.NodeID{"node-3", "node-7"}, "an overloaded node must not be replaced as dead")
-	c.requireContent(1, objectCount)
+	c.requireContentAfterOverload(1, objectCount, time.Now().Add(maxThrottleDuration))
 }
 
 func TestBucketWithoutAQuorumIsUnavailableAndNotOverloaded(t *testing.T) {
