@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/admin/monitor"
 	"github.com/reelhouse/reelstore/internal/directory"
 	"github.com/reelhouse/reelstore/internal/placement"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -78,19 +79,49 @@ func (p *Placer) UpdateDrain(ctx context.Context, request *adminapi.DrainRequest
 		delete(p.drainTrackers, request.NodeID)
 		p.mutex.Unlock()
 	}
+	return p.changeMoves(ctx, func(snapshot *monitor.Snapshot, config *routing.Config) []action {
+		return planDrainChange(snapshot, config, &previous, &updated)
+	})
+}
+
+// changeMoves proposes the result of planChange for each config, after a command has written its record.
+func (p *Placer) changeMoves(ctx context.Context, planChange func(*monitor.Snapshot, *routing.Config) []action) error {
+	isRefreshed := p.refreshDirectory(ctx) // Another placer may have started moves.
 	snapshot := p.TakeSnapshot()
-	now := snapshot.Now.UnixNano()
 	var actions []action
 	for _, config := range snapshot.Configs {
-		switch {
-		case !config.IsMoving() || config.Move.From != request.NodeID || config.IsRebuilding():
-		case request.ShouldCancel && !snapshot.IsDead(request.NodeID):
-			actions = append(actions, action{partitionID: config.PartitionID, nodeID: request.NodeID, plan: PlanAbort(config.Move, "the drain was cancelled", now)})
-		case updated.DrainAt > previous.DrainAt && config.Move.ScheduledAt == previous.DrainAt:
-			actions = append(actions, action{partitionID: config.PartitionID, nodeID: request.NodeID, plan: PlanReschedule(config.Move, updated.DrainAt, now)})
-		}
+		actions = append(actions, planChange(snapshot, config)...)
 	}
-	return p.proposeActions(ctx, actions)
+	err := p.proposeActions(ctx, actions)
+	if err == nil && !isRefreshed {
+		err = wire.NewError(wire.CodeUnavailable, "the command is recorded, but may have missed moves, because the system bucket did not answer within %v; repeat it", proposalTimeout)
+	}
+	return err
+}
+
+// planDrainChange returns the action, if any, that the change of a node's record requires for the move of config.
+func planDrainChange(snapshot *monitor.Snapshot, config *routing.Config, previous, updated *directory.NodeRecord) []action {
+	nodeID, now := updated.NodeID, snapshot.Now.UnixNano()
+	switch {
+	case !config.IsMoving() || config.Move.From != nodeID || config.IsRebuilding():
+	case !updated.IsDraining && !updated.IsRemoved && !snapshot.IsDead(nodeID):
+		return []action{{partitionID: config.PartitionID, nodeID: nodeID, plan: PlanAbort(config.Move, "the drain was cancelled", now)}}
+	case updated.DrainAt > previous.DrainAt && config.Move.ScheduledAt == previous.DrainAt:
+		return []action{{partitionID: config.PartitionID, nodeID: nodeID, plan: PlanReschedule(config.Move, updated.DrainAt, now)}}
+	}
+	return nil
+}
+
+// planRebalanceChange is planDrainChange for a new rebalance, or for a cancellation if record is nil.
+func planRebalanceChange(config *routing.Config, record *RebalanceRecord, now int64) []action {
+	switch {
+	case !isMovingForRebalance(config):
+	case record == nil:
+		return []action{{partitionID: config.PartitionID, plan: PlanAbort(config.Move, "the rebalance was cancelled", now)}}
+	case config.Move.ScheduledAt > config.Move.RequestedAt:
+		return []action{{partitionID: config.PartitionID, plan: PlanReschedule(config.Move, record.SwitchAt, now)}}
+	}
+	return nil
 }
 
 // StartRebalance plans a rebalance that switches at switchAt, records it in the directory, and returns the plan. The
@@ -106,13 +137,9 @@ func (p *Placer) StartRebalance(ctx context.Context, switchAt int64) (placement.
 		return plan, err
 	}
 	p.setRebalance(newRebalance(record, snapshot, plan))
-	var actions []action
-	for _, move := range listStartedMoves(snapshot) {
-		if move.started.Move.ScheduledAt > move.started.Move.RequestedAt {
-			actions = append(actions, action{partitionID: move.PartitionID, plan: PlanReschedule(move.started.Move, switchAt, snapshot.Now.UnixNano())})
-		}
-	}
-	return plan, p.proposeActions(ctx, actions)
+	return plan, p.changeMoves(ctx, func(snapshot *monitor.Snapshot, config *routing.Config) []action {
+		return planRebalanceChange(config, &record, snapshot.Now.UnixNano())
+	})
 }
 
 // CancelRebalance ends the rebalance, and aborts its running moves, whichever placer started them.
@@ -124,9 +151,7 @@ func (p *Placer) CancelRebalance(ctx context.Context, now int64) error {
 	if err := p.options.Rebalances.Update(ctx, singletonID, func(*RebalanceRecord) (*RebalanceRecord, error) { return nil, nil }); err != nil {
 		return err
 	}
-	var actions []action
-	for _, move := range listStartedMoves(p.TakeSnapshot()) {
-		actions = append(actions, action{partitionID: move.PartitionID, plan: PlanAbort(move.started.Move, "the rebalance was cancelled", now)})
-	}
-	return p.proposeActions(ctx, actions)
+	return p.changeMoves(ctx, func(_ *monitor.Snapshot, config *routing.Config) []action {
+		return planRebalanceChange(config, nil, now)
+	})
 }

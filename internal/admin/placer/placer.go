@@ -57,7 +57,7 @@ type Options struct {
 // Placer holds the state that one node's passes share.
 type Placer struct {
 	options Options
-	// passLock orders passes and cancellations, so that no move starts after its drain or rebalance was cancelled.
+	// passLock orders this node's passes and cancellations. proposeConfirmedActions covers those of other nodes.
 	passLock    *semaphore.Weighted
 	searchGroup sync.WaitGroup
 
@@ -120,8 +120,7 @@ func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
 	hasWork = decisions.planEvacuations()
 	p.splitWaitReasons = map[routing.PartitionID]string{}
 	for _, record := range splitRecords {
-		isRequested := func() bool { return p.refreshDirectory(ctx) && p.isUnchanged(record) }
-		p.splitWaitReasons[record.BucketID], hasWork = decisions.planRequestedSplits(record, isRequested), true
+		p.splitWaitReasons[record.BucketID], hasWork = decisions.planRequestedSplits(record), true
 	}
 	if current != nil {
 		decisions.planRebalance(current)
@@ -141,7 +140,7 @@ func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
 	p.waitReasons, p.passedAt = decisions.waitReasons, time.Now()
 	p.mutex.Unlock()
 
-	if err := p.proposeActions(ctx, decisions.actions); err != nil && ctx.Err() == nil {
+	if err := p.proposeConfirmedActions(ctx, decisions, current, len(splitRecords) > 0); err != nil && ctx.Err() == nil {
 		p.options.Logger.Warn("placer could not change a config", "error", err)
 	}
 	if current != nil && len(current.moves) == 0 {

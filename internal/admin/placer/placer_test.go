@@ -53,7 +53,7 @@ func newFixture(t *testing.T, nodeCount, movesPerNode int) *fixture {
 		f.view[nodeID] = &monitor.NodeView{Report: monitor.NodeReport{NodeID: nodeID, DiskFreeBytes: 1 << 40}, Copies: map[routing.PartitionID]monitor.CopyReport{}}
 	}
 	f.options = placer.Options{Nodes: f.nodes, Limits: memoryTable[adminapi.Limits]{}, Rebalances: memoryTable[placer.RebalanceRecord]{},
-		Propose: f.proposeConfig, TakeSnapshot: f.takeSnapshot, Logger: slog.New(slog.DiscardHandler)}
+		RefreshDirectory: func(context.Context) error { return nil }, Propose: f.proposeConfig, TakeSnapshot: f.takeSnapshot, Logger: slog.New(slog.DiscardHandler)}
 	f.Placer = placer.New(f.options)
 	f.setMovesPerNode(movesPerNode)
 	return f

@@ -104,8 +104,8 @@ func (p *Placer) isUnchanged(record *SplitRecord) bool {
 }
 
 // planRequestedSplits splits each partition at the middle one of its points, so that parent and child then continue in
-// parallel. It returns why a partition waits, if one does. isRequested reads record again from the system bucket.
-func (p *pass) planRequestedSplits(record *SplitRecord, isRequested func() bool) (waitReason string) {
+// parallel. It returns why a partition waits, if one does.
+func (p *pass) planRequestedSplits(record *SplitRecord) (waitReason string) {
 	p.countMoves()
 	var partitions []*routing.Config
 	for _, config := range p.Configs {
@@ -118,7 +118,7 @@ func (p *pass) planRequestedSplits(record *SplitRecord, isRequested func() bool)
 		return cmp.Or(cmp.Compare(len(record.listInnerPoints(right)), len(record.listInnerPoints(left))), cmp.Compare(left.Interval.Start, right.Interval.Start))
 	})
 	for _, config := range partitions {
-		if reason := p.startRequestedSplit(config, record.listInnerPoints(config), isRequested); reason != "" && waitReason == "" {
+		if reason := p.startRequestedSplit(config, record); reason != "" && waitReason == "" {
 			waitReason = adminapi.DescribePartition(config.Name, config.Interval) + ": " + reason
 		}
 	}
@@ -126,8 +126,8 @@ func (p *pass) planRequestedSplits(record *SplitRecord, isRequested func() bool)
 }
 
 // startRequestedSplit returns the reason for a wait, unless that ends by itself shortly.
-func (p *pass) startRequestedSplit(config *routing.Config, points []string, isRequested func() bool) (waitReason string) {
-	child := config.GetChildView()
+func (p *pass) startRequestedSplit(config *routing.Config, record *SplitRecord) (waitReason string) {
+	child, points := config.GetChildView(), record.listInnerPoints(config)
 	switch {
 	case p.GetHealth(config) == adminapi.HealthWaiting || config.IsMoving() || child != nil && p.SelectDown(child) != 0:
 		return p.DiagnoseBucket(config, p.Now, p.DeadTimeout).Reason
@@ -152,9 +152,8 @@ func (p *pass) startRequestedSplit(config *routing.Config, points []string, isRe
 	}
 	p.occupySplitNodes(config, destinations)
 	p.isTaken[config.PartitionID] = true
-	p.actions = append(p.actions, action{partitionID: config.PartitionID, plan: func(current *routing.Config) (*routing.Config, error) {
-		// A later version may be that of a cancellation (see takeSnapshotWithSplits), or only of new settings.
-		if !canStartPlannedSplit(current, config) || current.Version != config.Version && !isRequested() {
+	p.actions = append(p.actions, action{partitionID: config.PartitionID, splitRecord: record, plan: func(current *routing.Config) (*routing.Config, error) {
+		if !canStartPlannedSplit(current, config) {
 			return nil, nil
 		}
 		return current.StartSplit(points[middle], destinations, p.Now.UnixNano())

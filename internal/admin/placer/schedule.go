@@ -31,6 +31,7 @@ type action struct {
 	plan        func(current *routing.Config) (*routing.Config, error)
 	reason      string       // Logged, if neither a fault nor an operator requires the action.
 	planned     *plannedMove // Set for a rebalance.
+	splitRecord *SplitRecord // Set for a requested split.
 }
 
 // pass decides, without I/O, which moves and splits to start next. Dead nodes and stalled copies come first, then drains,

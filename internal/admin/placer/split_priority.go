@@ -29,16 +29,15 @@ func (p *Placer) ShouldYieldToSplit(ctx context.Context, config *routing.Config,
 	if !isFound {
 		return false
 	}
-	points := record.listInnerPoints(config)
-	if len(points) == 0 && (config.GetCarriedChild() == nil || !slices.Contains(record.Points, config.Split.Point)) {
+	if len(record.listInnerPoints(config)) == 0 && (config.GetCarriedChild() == nil || !slices.Contains(record.Points, config.Split.Point)) {
 		return false
 	}
 	pollNodes()
-	return p.canSplitAdvance(config, points) && p.refreshDirectory(ctx)
+	return p.canSplitAdvance(config, record) && p.refreshDirectory(ctx)
 }
 
-// canSplitAdvance plans the split of config at one of points on trial.
-func (p *Placer) canSplitAdvance(config *routing.Config, points []string) bool {
+// canSplitAdvance plans the split of config at one of the points of record on trial.
+func (p *Placer) canSplitAdvance(config *routing.Config, record *SplitRecord) bool {
 	snapshot := p.TakeSnapshot()
 	if index := slices.IndexFunc(snapshot.Configs, func(known *routing.Config) bool { return known.PartitionID == config.PartitionID }); index >= 0 {
 		snapshot.Configs[index] = config // The directory may still show the previous move.
@@ -58,7 +57,7 @@ func (p *Placer) canSplitAdvance(config *routing.Config, points []string) bool {
 	trial.planEvacuations()
 	trial.countMoves()
 	actionCount := len(trial.actions)
-	trial.startRequestedSplit(config, points, nil) // The action is not proposed.
+	trial.startRequestedSplit(config, record) // The action is not proposed.
 	return len(trial.actions) > actionCount
 }
 
