@@ -73,8 +73,8 @@ func (s *Service) describePlan(snapshot *monitor.Snapshot, plan placement.Plan) 
 
 func (s *Service) updateLimits(ctx context.Context, _ caller, request *adminapi.LimitsRequest) (*adminapi.Limits, error) {
 	if *request == (adminapi.LimitsRequest{}) {
-		s.refreshDirectory(ctx)
-		return new(s.placer.GetLimits()), nil
+		_, err := s.checkDirectoryCopy(ctx)
+		return new(s.placer.GetLimits()), err
 	}
 	defer s.workSignal.notifyWaiter()
 	return s.placer.UpdateLimits(ctx, request)

@@ -2,6 +2,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -113,7 +114,8 @@ func (s *Service) listNodeRecords() []*directory.NodeRecord {
 	return slices.DeleteFunc(s.options.Directory.Nodes.List(), func(record *directory.NodeRecord) bool { return record.IsRemoved })
 }
 
-// listPolledNodes includes a removed node while a config lists it, because a node that is not polled counts as up.
+// listPolledNodes includes a removed node while a config lists it, and a system source without a record, because a node
+// that is not polled counts as up.
 func (s *Service) listPolledNodes() ([]routing.Destination, *routing.Config) {
 	records, isUnused := s.options.Directory.Nodes.List(), map[routing.NodeID]bool{}
 	for _, record := range records {
@@ -129,7 +131,13 @@ func (s *Service) listPolledNodes() ([]routing.Destination, *routing.Config) {
 		}
 	}
 	records = slices.DeleteFunc(records, func(record *directory.NodeRecord) bool { return isUnused[record.NodeID] })
-	return s.resolveDestinations(records), s.options.Directory.GetSystemConfig()
+	systemConfig := s.options.Directory.GetSystemConfig()
+	for _, source := range cmp.Or(systemConfig, new(routing.Config)).Sources {
+		if !slices.ContainsFunc(records, func(record *directory.NodeRecord) bool { return record.NodeID == source.NodeID }) {
+			records = append(records, &directory.NodeRecord{Destination: routing.Destination{NodeID: source.NodeID, Address: source.Address}})
+		}
+	}
+	return s.resolveDestinations(records), systemConfig
 }
 
 func (s *Service) resolveDestinations(records []*directory.NodeRecord) (nodes []routing.Destination) {
@@ -153,12 +161,24 @@ func (s *Service) refreshDirectory(ctx context.Context) (isAvailable bool) {
 	return s.options.Directory.Refresh(ctx) == nil
 }
 
+// checkDirectoryCopy is refreshDirectory, but fails if this node then has no copy from which to describe the cluster.
+func (s *Service) checkDirectoryCopy(ctx context.Context) (isAvailable bool, err error) {
+	if s.options.Directory.GetSystemConfig() == nil {
+		err = s.options.Directory.Refresh(ctx) // Its error says what to do.
+		return err == nil, err
+	}
+	if isAvailable = s.refreshDirectory(ctx); !isAvailable && len(s.listNodeRecords()) == 0 {
+		return false, wire.NewError(wire.CodeUnavailable, "the system bucket does not answer, and node %s has no copy of the directory; "+
+			"ask a node with an intact disk", s.options.Self.NodeID)
+	}
+	return isAvailable, nil
+}
+
 // pollCluster returns a snapshot with a refreshed directory, if that is available, and current, exact load reports.
 func (s *Service) pollCluster(ctx context.Context) (snapshot *monitor.Snapshot, isDirectoryAvailable bool, err error) {
-	if s.options.Directory.GetSystemConfig() == nil {
-		return nil, false, s.options.Directory.Refresh(ctx) // Its error says what to do.
+	if isDirectoryAvailable, err = s.checkDirectoryCopy(ctx); err != nil {
+		return nil, false, err
 	}
-	isDirectoryAvailable = s.refreshDirectory(ctx)
 	s.collector.PollNodes(ctx, true)
 	return s.placer.TakeSnapshot(), isDirectoryAvailable, nil
 }

@@ -11,7 +11,7 @@ import (
 
 // GetHealth returns the health of a bucket.
 func (v View) GetHealth(config *routing.Config) adminapi.Health {
-	switch voters := v.SelectVoters(config); {
+	switch voters := v.SelectServing(config); {
 	case !config.HasQuorum(voters) || config.Status == routing.StatusSealed || v.isSplitBlocked(config):
 		return adminapi.HealthWaiting
 	case voters != config.GetMembers() || v.SelectLagging(config) != 0 || v.selectDamaged(config) != 0:
@@ -25,7 +25,7 @@ func (v View) GetHealth(config *routing.Config) adminapi.Health {
 // DiagnoseBucket returns the condition of a bucket: its health and load, what it waits for, and which command ends the wait.
 // now is the wall-clock time.
 func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout time.Duration) adminapi.Condition {
-	voters, load := v.SelectVoters(config), v.GetLoad(config)
+	voters, load := v.SelectServing(config), v.GetLoad(config)
 	condition := adminapi.Condition{Health: v.GetHealth(config), ObjectCount: load.ObjectCount, ByteCount: load.ByteCount,
 		RequestRate: load.RequestRate, StaleShare: load.GetStaleShare(), IsCountUnknown: v.isCountUnknown(config)}
 	var reasons []string
@@ -44,8 +44,11 @@ func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout 
 	}
 	down := v.SelectDown(config) & config.GetOldSet()
 	switch {
+	case !config.HasQuorum(voters) && config.HasQuorum(v.SelectVoters(config)):
+		resumptionStep, command := v.findResumptionStep(config, voters)
+		reasons, condition.Command = append(reasons, resumptionStep), command
 	case !config.HasQuorum(voters):
-		recoveryStep, command := v.findRecoveryStep(config, voters)
+		recoveryStep, command := v.findRecoveryStep(config, v.SelectVoters(config))
 		reasons, condition.Command = append(reasons, recoveryStep), command
 	case config.Status == routing.StatusSealed:
 		reasons = append(reasons, "a deletion has sealed the bucket and has not finished")
@@ -116,6 +119,8 @@ func (v View) describeNonVoter(config *routing.Config, source *routing.Source) s
 		description = fmt.Sprintf("%s is recovering", source.NodeID)
 	case node.hasMovedFrom(source):
 		description = fmt.Sprintf("%s is at %s, and the config still lists it at %s", source.NodeID, node.Report.Address, source.Address)
+	case report.IsSuspended:
+		description = fmt.Sprintf("%s has restarted and not yet ruled out a forced recovery", source.NodeID)
 	default:
 		description = fmt.Sprintf("%s restarted with a disk that is not proven current", source.NodeID)
 	}
@@ -123,6 +128,16 @@ func (v View) describeNonVoter(config *routing.Config, source *routing.Source) s
 		description += " (" + report.WaitReason + ")"
 	}
 	return description
+}
+
+// findResumptionStep is findRecoveryStep for a bucket whose suspended sources would complete a quorum.
+func (v View) findResumptionStep(config *routing.Config, serving routing.Set) (resumptionStep, command string) {
+	absent := listNodeIDs(config, config.GetMembers()&^v.SelectVoters(config))
+	if serving != 0 || len(absent) == 0 {
+		return "the sources that are up resume by themselves", ""
+	}
+	return fmt.Sprintf("they resume once the system bucket or an intact copy on %s answers, or after you confirm that no recovery was forced", strings.Join(absent, " and ")),
+		"reelstore node confirm-disk " + listNodeIDs(config, v.SelectVoters(config))[0]
 }
 
 // findRecoveryStep tells what gives a quorum back to a bucket that has none, and the command for it if there is one.

@@ -64,6 +64,7 @@ func (l *Leadership) ObserveRequest(request *ReportRequest) uint64 {
 }
 
 // UpdateRole takes or gives up the leadership, and reports whether this node leads. systemConfig may be nil.
+// A node whose copy of the directory lists no node does not take over.
 func (l *Leadership) UpdateRole(systemConfig *routing.Config, nodeCount int) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -76,7 +77,7 @@ func (l *Leadership) UpdateRole(systemConfig *routing.Config, nodeCount int) boo
 	}
 	if rank < 0 {
 		l.isLeader = false
-	} else if time.Since(l.leaderSeenAt) >= getLeaseDuration(nodeCount)+time.Duration(rank)*GetPollInterval(nodeCount) {
+	} else if nodeCount > 0 && time.Since(l.leaderSeenAt) >= getLeaseDuration(nodeCount)+time.Duration(rank)*GetPollInterval(nodeCount) {
 		l.isLeader = true
 	}
 	return l.isLeader

@@ -172,3 +172,10 @@ func (v View) SelectVoters(config *routing.Config) routing.Set {
 	}
 	return voters
 }
+
+// SelectServing is SelectVoters without the suspended sources (R11).
+func (v View) SelectServing(config *routing.Config) routing.Set {
+	return v.SelectVoters(config) &^ config.SelectSources(func(source *routing.Source) bool {
+		return v.GetNode(source.NodeID).Copies[config.PartitionID].IsSuspended
+	})
+}
