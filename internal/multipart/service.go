@@ -110,12 +110,15 @@ func (s *Service) GetUpload(ctx context.Context, name Name) (*Upload, error) {
 	return upload, err
 }
 
+// FormatPartKey returns the hidden key that AddPart writes for the part with number.
+func (n Name) FormatPartKey(number int) string { return formatPartKey(n.getPartPrefix(), number) }
+
 // AddPart makes part one of the upload's parts, in place of any with the same number.
 func (s *Service) AddPart(ctx context.Context, upload *Upload, part Part, options dispatch.WriteOptions) error {
 	if part.Number < 1 || part.Number > MaxPartNumber {
 		return fmt.Errorf("%w: number %d is outside 1 to %d", ErrInvalidPart, part.Number, MaxPartNumber)
 	}
-	entry := &object.Entry{Key: formatPartKey(upload.getPartPrefix(), part.Number), Size: part.Extent.Size, MD5: part.MD5,
+	entry := &object.Entry{Key: upload.FormatPartKey(part.Number), Size: part.Extent.Size, MD5: part.MD5,
 		Extents: []object.Extent{part.Extent}, Attributes: part.Attributes}
 	if _, err := s.Dispatcher.Write(ctx, upload.Bucket, entry, nil, options); err != nil {
 		return err
@@ -134,7 +137,7 @@ func (s *Service) AddPart(ctx context.Context, upload *Upload, part Part, option
 func (s *Service) readParts(ctx context.Context, name Name, numbers []int) ([]Part, error) {
 	parts := make([]Part, len(numbers))
 	return parts, runForEachPart(ctx, numbers, func(ctx context.Context, index int) error {
-		found, err := s.Dispatcher.Get(ctx, name.Bucket, formatPartKey(name.getPartPrefix(), numbers[index]), dispatch.GetOptions{IsHeadOnly: true})
+		found, err := s.Dispatcher.Get(ctx, name.Bucket, name.FormatPartKey(numbers[index]), dispatch.GetOptions{IsHeadOnly: true})
 		if err == nil && len(found.Entry.Extents) == 1 {
 			entry := &found.Entry
 			parts[index] = Part{Number: numbers[index], Extent: entry.Extents[0], MD5: entry.MD5,

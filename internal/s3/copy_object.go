@@ -92,7 +92,7 @@ func (r *request) selectCopyAttributes(source *dispatch.Object) ([]object.Attrib
 	}
 }
 
-func (r *request) copyObject() error { return r.serveCopy((*request).runObjectCopy) }
+func (r *request) copyObject() error { return r.serveCopy(r.key, (*request).runObjectCopy) }
 
 func (r *request) runObjectCopy() (*xmlDocument, error) {
 	condition, err := parseWriteCondition(r.Headers)
@@ -212,7 +212,13 @@ func createCopyDocument(root string, entry *object.Entry, checksum payload.Check
 	return document
 }
 
-func (r *request) copyPart() error { return r.serveCopy((*request).runPartCopy) }
+func (r *request) copyPart() error {
+	number, err := r.parsePartNumber()
+	if err != nil {
+		return err
+	}
+	return r.serveCopy(r.getUploadName().FormatPartKey(number), (*request).runPartCopy)
+}
 
 func (r *request) runPartCopy() (*xmlDocument, error) {
 	var selected object.Range

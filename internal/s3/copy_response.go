@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/s3/httpconn"
 )
 
@@ -18,12 +20,13 @@ type copyResult struct {
 	err      error
 }
 
-// serveCopy responds with the result of run. If that takes long, the response starts early with status 200 and white
+// serveCopy responds with the result of run, which writes key. If that takes long, the response starts early with status 200 and white
 // space, as in Amazon S3, so that the client's read timeout does not expire. Its body may then be an error.
-func (r *request) serveCopy(run func(*request) (*xmlDocument, error)) error {
+func (r *request) serveCopy(key string, run func(*request) (*xmlDocument, error)) error {
 	// The copy may outlive r and its fasthttp.RequestCtx, which are pooled. It takes over the admission.
 	detached, results := *r, make(chan copyResult, 1)
 	detached.Headers, detached.Query, detached.http = slices.Clone(r.Headers), slices.Clone(r.Query), nil
+	detached.probedVersion = new(atomic.Pointer[object.Version])
 	r.hasSlot, r.endAdmission = false, nil
 	go func() {
 		var result copyResult
@@ -41,8 +44,10 @@ func (r *request) serveCopy(run func(*request) (*xmlDocument, error)) error {
 		}
 		return r.writeDocument(result.document)
 	case <-time.After(interval):
-		// No probe can follow, so this one covers the writes before now, and checkDelay the later ones. A failure persists.
+		// No probe can follow, so the copy may replace only a version that precedes this one. A failure of the probe persists.
+		token, _ := r.readToken(key) // After an error, the copy replaces no version.
 		_ = r.probeClient()
+		detached.probedVersion.Store(&token.ReadVersion)
 		r.http.SetContentType("application/xml")
 		r.http.SetBodyStream(&copyStream{request: &detached, connection: r.connection, interval: interval, results: results, unread: []byte(xmlDeclaration)}, -1)
 		return nil

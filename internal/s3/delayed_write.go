@@ -43,7 +43,18 @@ func (r *request) checkOverwrite(version object.Version, modifiedAt time.Time) e
 	if err := r.checkDelay(version, modifiedAt); err != nil {
 		return err
 	}
-	return r.probeClient()
+	if err := r.probeClient(); err != nil || r.probedVersion == nil {
+		return err
+	}
+	if probed := r.probedVersion.Load(); probed != nil && probed.IsBelow(version) {
+		return errDelayedRequest
+	}
+	return nil
+}
+
+// readToken returns a token that names the current version of key, which may be that of a tombstone.
+func (r *request) readToken(key string) (wire.Token, error) {
+	return r.server.options.Dispatcher.CreateToken(r.ctx, r.bucket, &object.Entry{Key: key, IsTombstone: true}, dispatch.WriteOptions{})
 }
 
 // checkDelay is checkOverwrite for a write whose client is probed by other means.

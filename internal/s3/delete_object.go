@@ -114,7 +114,7 @@ func (r *request) probeForTargets(targets []*deleteTarget) ([]*wire.Token, error
 	for index, target := range targets {
 		reads.Go(func() error {
 			if _, err := target.parseCondition(); err == nil && readCtx.Err() == nil {
-				token, err := r.server.options.Dispatcher.CreateToken(r.ctx, r.bucket, &object.Entry{Key: target.Key, IsTombstone: true}, dispatch.WriteOptions{})
+				token, err := r.readToken(target.Key)
 				if err == nil {
 					tokens[index] = &token
 				} else if affectsEveryKey(err) {

@@ -343,3 +343,27 @@ func TestTimedOutProbeDoesNotFailNextRequest(t *testing.T) {
 	resumed <- struct{}{}
 	require.NoError(t, <-results)
 }
+
+// The later write has an earlier time than the copy, as it does if the gateway's clock is ahead.
+func TestLongCopyReplacesOnlyWritesBeforeItsLastProbe(t *testing.T) {
+	for expected, isWrittenBeforeProbe := range map[string]bool{"<CopyObjectResult": true, "<Code>ServiceUnavailable": false} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			node, responded := new(pausingNode), make(chan struct{})
+			node.Dispatcher = new(outageDispatcher)
+			node.isChanged.Store(isWrittenBeforeProbe)
+			node.write = func(options dispatch.WriteOptions) error {
+				<-responded
+				return options.BeforeOverwrite(changedVersion, time.Unix(1, 0))
+			}
+			address := startServer(t, &node.mockNode, Options{Dispatcher: node, ClientTimeout: 6 * time.Second}, nil)
+			connection := startRequest(t, address, http.MethodPut, "/healthy/key?x-amz-copy-source=healthy/source", "\r\n")
+			response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+			close(responded)
+			require.NoError(t, err)
+			body, err := io.ReadAll(response.Body)
+			require.NoError(t, err)
+			require.Contains(t, string(body), expected)
+		})
+	}
+}

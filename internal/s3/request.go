@@ -10,11 +10,13 @@ import (
 	"net/http"
 	"runtime/debug"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/s3/httpconn"
 	"github.com/reelhouse/reelstore/internal/s3/limiter"
@@ -53,6 +55,8 @@ type request struct {
 	hasEvictableMemory bool             // See yieldToOthers.
 	entryBytes         int64            // Held by a download, besides its buffers.
 	scratch            [64]byte         // For formatting header values.
+
+	probedVersion *atomic.Pointer[object.Version] // Only a copy has it. It is set after the last probe: see serveCopy.
 }
 
 func (s *Server) acquireRequest(httpCtx *fasthttp.RequestCtx) *request {

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -68,7 +69,7 @@ func (*mockNode) CreateToken(context.Context, string, *object.Entry, dispatch.Wr
 func startServer(t *testing.T, node *mockNode, options Options, tlsConfig *tls.Config) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	options.Dispatcher, options.Admission, options.TLS = node, node, tlsConfig
+	options.Dispatcher, options.Admission, options.TLS = cmp.Or[Dispatcher](options.Dispatcher, node), node, tlsConfig
 	if options.Directory == nil {
 		options.Directory = node
 	}
