@@ -51,11 +51,32 @@ func selectLaggingCursors(config *routing.Config, replies *peer.Replies[wire.Sca
 	for otherIndex := range replies.Voters.All() {
 		other := replies.Messages[otherIndex]
 		cursor := wire.FindCursor(other.Synced, sourceID)
+		// A tombstone that a quorum has stored is needed only to resolve a key that the other voter lists, which would cost a read.
+		if (cursor.Incarnation != head.Incarnation || cursor.Sequence < page.QuorumSequence) && page.QuorumSequence > 0 && !hasFurtherKeys(other, page) {
+			cursor = wire.Cursor{SourceID: sourceID, Incarnation: head.Incarnation, Sequence: page.QuorumSequence}
+		}
 		if other.Fingerprint != page.Fingerprint && (cursor.Incarnation != head.Incarnation || cursor.Sequence < head.Sequence) {
 			cursors, voters = append(cursors, cursor), voters|routing.NewSet(otherIndex)
 		}
 	}
 	return cursors, voters
+}
+
+// hasFurtherKeys reports whether other lists a key within the range of page that page does not list.
+func hasFurtherKeys(other, page *wire.ScanReply) bool {
+	rows := page.Rows
+	for index := range other.Rows {
+		key := other.Rows[index].Key
+		for len(rows) > 0 && rows[0].Key < key {
+			rows = rows[1:]
+		}
+		if len(rows) == 0 {
+			return !page.IsTruncated
+		} else if rows[0].Key != key {
+			return true
+		}
+	}
+	return false
 }
 
 // insertTombstones merges the rows of tombstones into page. Like a scan, it keeps no row of a common prefix of request

@@ -17,7 +17,7 @@ type candidate struct {
 }
 
 // mergePages merges the voters' pages, only up to the smallest last key of the truncated ones. A candidate is resolved
-// if a quorum lists the highest version.
+// if a quorum lists the highest version, or if that is a tombstone which a quorum is known to have stored.
 func mergePages(config *routing.Config, voters routing.Set, pages []*wire.ScanReply) (candidates []candidate, isTruncated bool) {
 	var remaining [routing.MaxSourceCount][]wire.Row
 	var indexes []int
@@ -60,8 +60,8 @@ func mergePages(config *routing.Config, voters routing.Set, pages []*wire.ScanRe
 		if holders != knownQuorum && config.HasQuorum(holders) {
 			knownQuorum = holders
 		}
-		candidates = append(candidates, candidate{next.ListItem, holders == knownQuorum, holders == knownQuorum && !next.IsTombstone, hasLiveRow,
-			next.IsTombstone, holderIndex})
+		isResolved := holders == knownQuorum || next.IsTombstone && next.Sequence > 0 && next.Sequence <= pages[holderIndex].QuorumSequence
+		candidates = append(candidates, candidate{next.ListItem, isResolved, isResolved && !next.IsTombstone, hasLiveRow, next.IsTombstone, holderIndex})
 	}
 }
 

@@ -30,7 +30,15 @@ func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
 	}
 	return reply, r.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) error {
 		reply.Cursor = wire.Cursor{SourceID: sourceID, Incarnation: r.registry.identity.Incarnation}
-		if summary := r.registry.store.GetSummary(sourceID); summary.Fingerprint == request.Fingerprint {
+		summary := r.registry.store.GetSummary(sourceID)
+		if len(request.Synced) > 0 { // The first is the puller's own head.
+			syncedSequence := getResumeSequence(wire.FindCursor(request.Synced, sourceID), sourceID, r.registry.identity)
+			if summary.Fingerprint == request.Fingerprint {
+				syncedSequence = summary.Head
+			}
+			r.RecordPeerSync(config, request.Synced[0], syncedSequence)
+		}
+		if summary.Fingerprint == request.Fingerprint {
 			reply.Cursor.Sequence, reply.Cursor.Head, reply.IsEnd = summary.Head, summary.Head, true
 			return nil
 		}

@@ -85,7 +85,7 @@ func (s *tombstoneSearch) readFeedPage() (isEnd bool, err error) {
 			return false, err
 		}
 		if stored.IsTombstone {
-			s.feedRows = append(s.feedRows, wire.Row{ListItem: wire.ListItem{Key: row.Key, Version: stored.Version}, IsTombstone: true})
+			s.feedRows = append(s.feedRows, wire.Row{ListItem: wire.ListItem{Key: row.Key, Version: stored.Version}, IsTombstone: true, Sequence: stored.Sequence})
 		}
 	}
 	return page.IsEnd, err

@@ -239,9 +239,14 @@ func (a *AntiEntropy) serveAnnounce(_ context.Context, _ *rpc.Call, request *wir
 			config.GetMembers().Contains(config.FindIndex(a.puller.caller.NodeID)) {
 			local.RecordAnnouncement(cursor)
 		}
+		summary := local.GetSummary()
+		isEqual := config.Version == announcement.ConfigVersion && summary.Fingerprint == announcement.Fingerprint
+		if isEqual {
+			local.RecordPeerSync(config, cursor, summary.Head)
+		}
 		switch {
 		case sender.State == routing.StatePending || local.GetCursor(sender.ID) == cursor:
-		case config.Version == announcement.ConfigVersion && local.GetSummary().Fingerprint == announcement.Fingerprint:
+		case isEqual:
 			local.SetCursor(config, cursor) // Both copies hold the same entries, so the feed has nothing to add.
 		case sender.IsLost: // It is being refilled from its peers. The config that ends this marks the bucket again.
 		default:

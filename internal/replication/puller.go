@@ -44,6 +44,7 @@ type Sink interface {
 type sourceSink interface {
 	Import(configVersion uint64, origin wire.Cursor, items ...replica.Item) error
 	ListSyncedCursors() []wire.Cursor
+	GetConfig() *routing.Config
 }
 
 // Puller runs a node's background transfers.
@@ -139,7 +140,9 @@ func (t transfer) importPage(ctx context.Context, page *wire.FeedReply) error {
 func (p *Puller) readPage(ctx context.Context, sink Sink, config *routing.Config, index int, cursor wire.Cursor) (*wire.FeedReply, error) {
 	request := &wire.FeedRequest{Fence: wire.NewFence(config), Cursor: cursor, Fingerprint: sink.GetSummary().Fingerprint}
 	if source, isSource := sink.(sourceSink); isSource {
-		request.Synced = source.ListSyncedCursors()
+		if request.Synced = source.ListSyncedCursors(); source.GetConfig().Version > config.Version {
+			request.Synced = nil // They may cover rows of a later config; see replica.Replica.RecordPeerSync.
+		}
 	}
 	page, _, err := peer.Call[wire.FeedReply](ctx, p.caller, index, p.newRequest(config, index, wire.MethodFeed, request))
 	if _, isReplica := sink.(*replica.Replica); isReplica && err == nil {

@@ -91,7 +91,65 @@ func TestListingBehindManyUnsyncedTombstonesEndsInTime(t *testing.T) {
 	})
 }
 
-// Each 1,024 tombstones cost one fsync of c.
+// a knows that b has stored the tombstones. c has no space for them, and lists heldCount of their keys as live.
+func TestListingDoesNotWriteBackTombstonesThatAQuorumHasStored(t *testing.T) {
+	for name, test := range map[string]struct {
+		heldCount int
+		inform    func(*scenario)
+	}{
+		"equal fingerprint": {0, func(s *scenario) { require.NoError(s.t, s.syncCopy("b", "a")) }},
+		"cursor and missed deletes": {1500, func(s *scenario) {
+			s.writeOn(write{bucket: mainBucket, key: "only on b"}, "b")
+			for range 2 {
+				require.NoError(s.t, s.syncCopy("b", "a"))
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.putOn("a", "b", "c")
+				defer s.blockSyncs("c", "a", "b").releaseMessages()
+				objects, tombstones := make([]replica.Item, 3000), make([]replica.Item, 3000)
+				for index := range objects {
+					key := fmt.Sprintf("!%04d", index)
+					objects[index].Entry = &object.Entry{Key: key, Version: object.Version{Timestamp: 1}}
+					tombstones[index].Entry = &object.Entry{Key: key, Version: object.Version{Timestamp: 2}, IsTombstone: true}
+				}
+				for _, name := range []string{"a", "b"} {
+					require.NoError(s.t, s.getReplica(name).Apply(s.getConfig().Version, tombstones...))
+				}
+				require.NoError(s.t, s.getReplica("c").Apply(s.getConfig().Version, objects[:test.heldCount]...))
+				test.inform(s)
+				defer s.isolateMachines("b").releaseMessages()
+				defer s.network.rejectMessages(matchRequests(wire.MethodReplicate, wire.MethodReplicateTombstones), matchReceiver("c")).releaseMessages()
+				listed, err := s.newClientVia(3*time.Second, "a").listObjects(mainBucket, dispatch.ListOptions{})
+				require.NoError(s.t, err)
+				require.Len(s.t, listed, 1)
+			})
+		})
+	}
+}
+
+// b has pulled from a before the delete, and asks again after it without importing it.
+func TestListingWritesBackTombstoneBeyondPeersCursor(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putOn("a", "b")
+		require.NoError(s.t, s.syncCopy("b", "a"))
+		s.writeOn(write{bucket: mainBucket, key: testKey}, "a")
+		fetches := s.network.rejectMessages(matchRequests(wire.MethodBackfill), matchSender("b"))
+		require.Error(s.t, s.syncCopy("b", "a"))
+		fetches.releaseMessages()
+		for _, isolated := range []string{"b", "a"} {
+			isolation := s.isolateMachines(isolated)
+			listed, err := s.newClientVia(3*time.Second, "c").listObjects(mainBucket, dispatch.ListOptions{})
+			isolation.releaseMessages()
+			require.NoError(s.t, err)
+			require.Empty(s.t, listed, "without %s", isolated)
+		}
+	})
+}
+
+// No source knows of a second holder, so each 1,024 tombstones cost one fsync of c.
 func TestListingBehindBacklogOfTombstonesOnSlowDiskEndsInTime(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		defer s.blockSyncs("c", "a", "b").releaseMessages()

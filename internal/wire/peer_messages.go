@@ -161,6 +161,8 @@ type ScanReply struct {
 	// Synced and Fingerprint are as in FeedRequest, and were read after Rows.
 	Synced      []Cursor
 	Fingerprint [2]uint64
+	// QuorumSequence is a position in the source's feed through which a quorum is known to have stored every row, or 0.
+	QuorumSequence uint64
 }
 
 // InstancePaxosRequest is one phase of the instance that chooses the successor of (Key, Base) (R7).
