@@ -76,7 +76,7 @@ func (c *Client) putObject(ctx context.Context, bucket, key string, body io.Read
 		return ObjectInfo{}, err
 	}
 	entry.Key, entry.Attributes = key, attributes
-	result, err := c.dispatcher.Write(ctx, bucket, &entry, inline, dispatch.WriteOptions{Condition: options.Condition.condition, NeedsVersion: true})
+	result, err := c.dispatcher.Write(ctx, bucket, &entry, inline, dispatch.WriteOptions{Condition: options.Condition.condition, NeedsVersion: true, MayStoreAsChunk: true})
 	if err != nil {
 		return ObjectInfo{}, err
 	}

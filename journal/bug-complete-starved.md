@@ -18,4 +18,11 @@ no priority, and returns 503 with its upload open after four lost races.
 **Tests.** `TestSlowBlindWritesSucceedDuringConditionalWrites`, `TestUnconditionalCompleteSucceedsDuringConditionalWrites` and
 `TestStarvedCompleteIsRefusedAndKeepsParts`.
 
-**Still open.** An attempt that outlasts its priority can lose again and again. `TestCompleteThatOutlastsItsPrioritySucceeds` is an expected failure.
+**Slow links.** A native put sends a body of up to 256 KiB after its token. With a transit of 2 s, beside conditional writes with a timeout of 1 s, it outlasted its priority until it
+timed out. The Go client now uploads a body of 4 KiB or more as a chunk once an attempt of over 225 ms has lost on such a key, so its next attempt takes only a round trip.
+The put's timeout then starts again, and each read of that object fetches the chunk (`TestPutWithSlowBodySucceedsDuringConditionalWrites`).
+
+**What cannot be fixed.** A round trip can itself outlast the priority. A write may replace only a version that was read before its client last showed that it waits, or an abandoned
+write would undo a later one. And it cannot be acknowledged below a conditional write, which depends on the predecessor that it read. So the key must not change for that round trip.
+If that exceeds the timeout of a conditional write, one of the two must fail. Conditional writes yield for half of their timeout, and need the rest themselves.
+`TestCompleteThatOutlastsItsPrioritySucceeds` is an expected failure.

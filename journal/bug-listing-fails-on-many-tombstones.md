@@ -16,9 +16,14 @@ deleted keys as live filled each scan of a short listing with 16 of them, so the
 A listing that has found no other quorum does not look for one again. Behind 40,000 tombstones on a busy machine, in one run each, the first listing took 2.0 s,
 where it had timed out, and later ones 0.5 to 0.8 s instead of 0.9 to 2.2 s.
 
-**Still open.** A listing takes one round, with one fsync, for each 1,024 unsynced tombstones, so a large enough backlog exceeds any timeout: with 80,000 and a nearly full source, 15 listings in a row failed (before the change to one search for a quorum). During that split,
-100,000 took 0.4 s. The write-back also needs space: in the original test, the source of 64 MiB refuses some batches until it has compacted, and three (under load, 13 and all 16)
-listings still fail before one succeeds. Not tried: omitting the tombstones that the stopped source is known to have pulled.
+**Known quorums.** A listing still took one fsync for each 1,024 tombstones, and space for them, although the stopped source held them too. A source now remembers the
+position in its feed through which a voter has shown that it holds everything, if the two form a quorum. Such a row is as durable as an acknowledged write. A listing does not write
+those tombstones back, and asks for them only if the lagging source lists further keys. Behind 80,000 tombstones, with a nearly full source, five listings in a row had failed.
+The first now took 0.02 and 0.19 s in two runs.
 
-**Tests.** `TestListingPassesManyUnsyncedTombstones`, `TestListingBehindManyUnsyncedTombstonesEndsInTime`, `TestShortListingBehindManyMissedDeletesEndsInTime`
+**Still open.** That position is in memory, and covers no bucket with five sources. So the write-back remains if the holder has restarted since the other source stopped. It cannot be
+omitted without such knowledge: the tombstone may be on one source only, and its key would return. The time then grows with the backlog. Storing the position was not tried.
+
+**Tests.** `TestListingDoesNotWriteBackTombstonesThatAQuorumHasStored`, `TestListingWritesBackTombstoneBeyondPeersCursor`,
+`TestListingPassesManyUnsyncedTombstones`, `TestListingBehindManyUnsyncedTombstonesEndsInTime`, `TestShortListingBehindManyMissedDeletesEndsInTime`
 and `TestListingWritesTombstoneBackAfterFailedBatch`. `TestListingBehindBacklogOfTombstonesOnSlowDiskEndsInTime` is an expected failure.

@@ -40,6 +40,8 @@ type WriteOptions struct {
 	// NeedsVersion makes a write that has been overwritten fail with CodeOutcomeUnknown if it may have been stored first. Its
 	// version is then unknown too.
 	NeedsVersion bool
+	// MayStoreAsChunk lets Write upload an inline body as a chunk if conditional writes overtake its transit.
+	MayStoreAsChunk bool
 	// InlineBody is the body to which CreateToken binds the token. Write ignores it.
 	InlineBody []byte
 	// PriorityDuration is for CreateToken after a lost race; see ComputePriorityDuration. Write sets it by itself.
@@ -123,6 +125,12 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 			return result, err
 		}
 		options.PriorityDuration = ComputePriorityDuration(&token.Token, time.Since(attemptedAt))
+		if options.MayStoreAsChunk && len(inline) >= minSlowBodySize && options.PriorityDuration > maxInlinePriorityDuration {
+			if entry, err = d.uploadInlineBody(ctx, bucket, *entry, inline); err != nil {
+				return WriteResult{}, err
+			}
+			inline, options.InlineBody, deadline = nil, nil, d.computeDeadline(ctx)
+		}
 		_ = clock.Sleep(ctx, clock.ComputeBackoff(conflictCount, time.Millisecond, 50*time.Millisecond)) // createToken checks ctx.
 	}
 }

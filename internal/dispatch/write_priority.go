@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -12,6 +13,10 @@ import (
 const (
 	minPriorityDuration = 50 * time.Millisecond
 	maxYieldInterval    = 50 * time.Millisecond
+	// A conditional write with a short timeout yields for about maxInlinePriorityDuration. A body of at least minSlowBodySize whose
+	// attempt needs more is uploaded before the next token.
+	maxInlinePriorityDuration = 500 * time.Millisecond
+	minSlowBodySize           = 4 << 10
 )
 
 // ComputePriorityDuration returns WriteOptions.PriorityDuration for the attempt after one that has lost with token and
@@ -21,6 +26,13 @@ func ComputePriorityDuration(token *wire.Token, attemptDuration time.Duration) t
 		return 0
 	}
 	return minPriorityDuration + 2*attemptDuration
+}
+
+// uploadInlineBody returns entry with inline as its chunk, so that the body's transit no longer follows the token.
+func (d *Dispatcher) uploadInlineBody(ctx context.Context, bucket string, entry object.Entry, inline []byte) (_ *object.Entry, err error) {
+	entry.Checksum = 0
+	entry.Extents, err = d.UploadExtents(ctx, bucket, entry.Key, bytes.NewReader(inline))
+	return &entry, err
 }
 
 // requestTokenInTurn is requestToken that yields to a blind write with priority, for at most half of the time until deadline.
