@@ -43,7 +43,18 @@ func (r *request) checkOverwrite(version object.Version, modifiedAt time.Time) e
 	if err := r.checkDelay(version, modifiedAt); err != nil {
 		return err
 	}
-	return r.probeClient()
+	if err := r.probeClient(); err != nil || r.probedVersion == nil {
+		return err
+	}
+	if probed := r.probedVersion.Load(); probed != nil && probed.IsBelow(version) {
+		return errDelayedRequest
+	}
+	return nil
+}
+
+// readToken returns a token that names the current version of key, which may be that of a tombstone.
+func (r *request) readToken(key string) (wire.Token, error) {
+	return r.server.options.Dispatcher.CreateToken(r.ctx, r.bucket, &object.Entry{Key: key, IsTombstone: true}, dispatch.WriteOptions{})
 }
 
 // checkDelay is checkOverwrite for a write whose client is probed by other means.
@@ -63,12 +74,13 @@ func mightUndoLaterRequest(err error) bool {
 	return errors.Is(err, errDelayedRequest) || errors.Is(err, errContendedRequest)
 }
 
-// checkDelete is checkOverwrite for a delete of key, which undoes nothing if it replaces another delete. probed is nil, or a
-// token of key after which the client has been probed.
-func (r *request) checkDelete(key string, probed *wire.Token, version object.Version, modifiedAt time.Time) error {
+// checkDelete is checkOverwrite for a delete of key, which undoes nothing if it replaces another delete.
+func (r *request) checkDelete(key string, probed probedToken, version object.Version, modifiedAt time.Time) error {
 	check := r.checkOverwrite
-	if probed != nil && probed.ReadVersion == version {
+	if probed.Token != nil && probed.ReadVersion == version {
 		check = r.checkDelay
+	} else if probed.hasNextRound {
+		return errDeferredDelete
 	}
 	err := check(version, modifiedAt)
 	if mightUndoLaterRequest(err) {
