@@ -102,6 +102,9 @@ func (f *File) Save(path string) error {
 	if err != nil {
 		return fmt.Errorf("encode cluster file: %w", err)
 	}
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
 	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
 	if err == nil {
 		defer func() { _ = pending.Cleanup() }() // It does nothing after the replacement.

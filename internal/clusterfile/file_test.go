@@ -42,3 +42,14 @@ func TestLoadNamesTheDefect(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestSaveReplacesTargetOfSymbolicLink(t *testing.T) {
+	link, target := filepath.Join(t.TempDir(), "link.json"), filepath.Join(t.TempDir(), "cluster.json")
+	require.NoError(t, os.WriteFile(target, nil, 0o600))
+	require.NoError(t, os.Symlink(target, link))
+	saved := &File{AccessKey: "id", SecretKey: "secret", Nodes: []Node{{ID: "node-1", Address: "127.0.0.1:7400"}}}
+	require.NoError(t, saved.Save(link))
+	loaded, err := Load(target)
+	require.NoError(t, err)
+	require.Equal(t, saved, loaded)
+}
