@@ -54,7 +54,7 @@ func (r *request) checkOverwrite(version object.Version, modifiedAt time.Time) e
 
 // readToken returns a token that names the current version of key, which may be that of a tombstone.
 func (r *request) readToken(key string) (wire.Token, error) {
-	return r.server.options.Dispatcher.CreateToken(r.ctx, r.bucket, &object.Entry{Key: key, IsTombstone: true}, dispatch.WriteOptions{})
+	return r.server.options.Dispatcher.CreateToken(r.ctx, r.bucket, &object.Entry{Key: key, IsTombstone: true}, dispatch.WriteOptions{ShouldReserve: true})
 }
 
 // checkDelay is checkOverwrite for a write whose client is probed by other means.

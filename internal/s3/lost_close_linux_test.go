@@ -41,8 +41,9 @@ type pausingNode struct {
 
 var changedVersion = object.Version{CASCount: 1}
 
-func (n *pausingNode) CreateToken(context.Context, string, *object.Entry, dispatch.WriteOptions) (token wire.Token, _ error) {
-	if n.isChanged.Load() {
+// CreateToken treats every key like that of a part, whose token names a version only with ShouldReserve.
+func (n *pausingNode) CreateToken(_ context.Context, _ string, _ *object.Entry, options dispatch.WriteOptions) (token wire.Token, _ error) {
+	if n.isChanged.Load() && options.ShouldReserve {
 		token.ReadVersion = changedVersion
 	}
 	return token, nil
