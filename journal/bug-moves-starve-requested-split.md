@@ -56,3 +56,14 @@ With that fixed, the test still failed 2 of 2 runs under `-race` on six shared c
 **Fix.** A move also yields during that delay. A node stops doing so after three aborts at one point, so that a split that always fails cannot starve moves.
 
 **Test.** `TestMoveYieldsToThreeRepetitionsOfAnAbortedSplit`.
+
+## Each version restarted the page of the feed
+
+In a further run, at a load average of about 150 on 32 cores, a split waited for a move of 73 MB that took 121 s while the bucket's ACL changed.
+
+**Cause.** A cursor advances by whole pages, and a new version failed the import of the page. So reading the page, comparing its rows and a fetch had to
+fit between two versions. A simulation shows this; that it slowed that move is inferred.
+
+**Fix.** An incoming source repeats only the failed batch, under the installed version, if that has the same sources.
+
+**Test.** The cases with a slow feed of `TestEachStepOfTransferContinuesAcrossChangesOfSettings`.

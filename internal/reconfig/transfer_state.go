@@ -1,8 +1,6 @@
 package reconfig
 
 import (
-	"cmp"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -49,15 +47,9 @@ func (s *transferState) discardEvidence() {
 
 // selectTransferState returns the state for a task of config. previous may be nil.
 func selectTransferState(previous *task, config *routing.Config) *transferState {
-	if previous != nil && isSameStep(previous.config, config) {
+	if previous != nil && previous.config.IsSameStep(config) {
 		return previous.transfer
 	}
 	now := time.Now()
 	return &transferState{startedAt: now, lastIncomingAt: now, verifyLock: make(chan struct{}, 1), verifications: map[int]*replication.Verification{}}
-}
-
-// isSameStep compares each source's ID, incarnation and state, which an abort, a restart or the next step changes.
-func isSameStep(first, second *routing.Config) bool {
-	first, second = cmp.Or(first.GetChildView(), first), cmp.Or(second.GetChildView(), second)
-	return first.Epoch == second.Epoch && slices.Equal(first.Sources, second.Sources)
 }

@@ -60,7 +60,7 @@ func (t transfer) importRows(ctx context.Context, rows []wire.FeedRow) ([]*wire.
 			group.Go(func() error {
 				defer t.batchSlots.Release(slotCount)
 				startedAt := time.Now()
-				imported, err := t.importBatch(groupContext, batch)
+				imported, err := t.importBatchAcrossVersions(groupContext, batch)
 				if err == nil {
 					t.regulator.recordBatch(batch, time.Since(startedAt))
 				}

@@ -1,5 +1,10 @@
 package routing
 
+import (
+	"cmp"
+	"slices"
+)
+
 // SyncEvidence lists the sources from which one source has synced (R8) at one config version.
 type SyncEvidence struct {
 	Synced Set
@@ -32,6 +37,13 @@ func (c *Config) HasCaughtUp(evidence SyncEvidence) bool {
 // CanCommit implements R9. caughtUp holds the voters that satisfy HasCaughtUp and, if joining, passed verification.
 func (c *Config) CanCommit(caughtUp Set) bool {
 	return caughtUp.HasMajorityOf(c.GetNewSet()) && c.SelectStates(StateJoining)&^caughtUp == 0
+}
+
+// IsSameStep reports whether the progress of a move or a split under c counts under other (R9). It compares each source's
+// ID, incarnation and state, which an abort, a restart or the next step changes.
+func (c *Config) IsSameStep(other *Config) bool {
+	first, second := cmp.Or(c.GetChildView(), c), cmp.Or(other.GetChildView(), other)
+	return first.Epoch == second.Epoch && slices.Equal(first.Sources, second.Sources)
 }
 
 // HasRecovered implements the second step of R11 for the source at index: for each of its sets it has synced from a

@@ -97,7 +97,7 @@ func TestSplitAdvancesAcrossChangesOfSettings(t *testing.T) {
 func TestEachStepOfTransferContinuesAcrossChangesOfSettings(t *testing.T) {
 	isOfSystemBucket := matchBucket(routing.SystemBucketID)
 	for prerequisite, isDelayed := range map[string]filter{
-		"feed":      matchAll(matchRequests(wire.MethodFeed), func(m *message) bool { return !isOfSystemBucket(m) }),
+		"feed":      matchAll(matchRequests(wire.MethodFeed, wire.MethodBackfill), func(m *message) bool { return !isOfSystemBucket(m) }),
 		"evidence":  matchRequests(wire.MethodSync),
 		"directory": matchAll(matchSender("a", "b", "c", "d"), matchRequests(wire.MethodPut, wire.MethodReplicate), isOfSystemBucket),
 	} {
