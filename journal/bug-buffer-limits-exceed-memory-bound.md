@@ -23,3 +23,16 @@ Near the bound, a node refuses new transfers, pipelines fewer large reads, and c
 budget, but the budget does not shrink them.
 
 **Tests.** `TestStalledS3AndNativeClientsStayWithinMemoryBound` in `internal/server`, and `TestBuffersShareFreeMemory` in `internal/membudget`.
+
+## Bursts of reads on established connections
+
+An independent model-run test added stalled XML bodies, and 100 clients that sent 24 reads of 256 KiB each after a ping. It measured 685 to 800 MB
+without the budget, and 484 to 590 MB with it, above the bound in 4 of 9 runs.
+
+**Cause.** After a small response, pipelined calls are not charged. Heap profiles showed up to 300 MB of bodies: loaded from the disk all at once, and then
+queued faster than the sweeper closed their connections.
+
+**Fix.** A store loads at most 16 MiB of inline bodies above 32 KiB at a time. From 16 MiB above the limit of queued responses, the goroutine that queues
+one closes a slow client itself. The same clients then took 437 to 466 MB in 12 runs. The cost in speed was not measured.
+
+**Tests.** `TestReadsThatWaitForTheDiskHoldFewBodies` in `internal/storage`, and `TestBurstOfResponsesIsBoundedWithoutTheSweeper` in `internal/rpc`.

@@ -12,13 +12,13 @@ A review of the history up to `2fac5f8` listed 18 tests and checkers that were w
 | B6 | Seeds with splits | **Replaced** by `TestSplitsCommitUnderFullFaults` and `-full-faults`, beside the short seeds. Seeds 1 to 500 passed, 323 with a committed split. |
 | B7 | The read-back of `bench` | **Replaced:** overload extends the minute only while other objects succeed (`TestOverloadExtendsRetriesOnlyWhileOtherCallsSucceed`). |
 | B8 | `test/acceptance` | **Restored:** a shed read fails the test, and a wait for a condition has 60 s. |
-| B9 | `TestMoveAndRepairFinishUnderOverload` | **Not restored:** it still runs alone, because its 1,600 clients starve the other tests' clients in the same process. The failure that this may hide did not show: it passed 8 of 8 runs on three cores beside three busy loops. |
+| B9 | `TestMoveAndRepairFinishUnderOverload` | **Restored:** it runs beside the other tests. It failed 1 of 10 runs on six busy cores, because its read-back was refused as overloaded just after the load. Throttles may last 30 s, so the read-back now repeats that refusal for that long. It then passed 20 runs in a row. |
 | B10 | Availability in `test/promises` | **Added:** an error that no fault justifies is a violation, also in a download or a listing. `TestMovesAndSplitsFailNoRequest` allows no failed request or command without faults. Under faults there is still no minimum success rate. |
 | B11 | `TestOneCopyAcceptsNoWrite` | **Restored.** |
 | B12 | `hangTimeout` under `-race` | **Replaced:** a run whose simulated clock stops ends after 3 minutes, also under `-race`. The 25 minutes bound only a run that keeps delivering messages, or storing the rows of its set-up. |
 | B13 | Redirects without a config | Restored: the simulation records every redirect. See [its bug](bug-recovering-node-refuses-without-config.md). |
 | B14 | Revocation, and bucket cycles | **Replaced.** Every put with a revoked key must be refused, and none is in flight during the reboot. Cycles pause for the health check, but resume before the disk is lost. |
-| B15 | `min_success_rate` of overloads, and "not tested" | **Partly restored,** but **not run:** each overload must keep a goodput of half its base rate, which is below the recorded runs of `overload-pinned.toml` except the one that collapsed. A promise without records still passes as "not tested". |
+| B15 | `min_success_rate` of overloads, and "not tested" | **Partly restored,** but **without a valid run:** each overload must keep a goodput of half its base rate, which is below the recorded runs of `overload-pinned.toml` except the one that collapsed. On six cores at a load average of about 100, the generator fell behind in all four runs. `overload.toml` and `overload-one-bucket.toml` reached 1.2% and 4.3% against their 5%, and 8.9% and 17.7% with `--rate 3000`. The other workloads need an idle machine. A promise without records still passes as "not tested". |
 | B16 | Mixed versions in the rolling upgrade | **Not possible:** no release has the current wire version. `test/upgrade` covers their disks. |
 | B17 | Four unit tests | **Restored,** and they pass. |
 | B18 | Skips | **Partly restored.** CI installs the programs, and fails without one. The dial filter's test skips only without IPv6. The packages under `-race` and the seed counts are unchanged, for CI's time. |

@@ -114,6 +114,7 @@ func (c *serverConnection) sendResponse(id uint32, method Method, response Respo
 	isAlone := c.callCount.Add(-1) == 0
 	c.sendFrame(frame{kind: kindResponse, method: method, id: id, header: response.Header, body: response.Body, buffer: response.Buffer}, isAlone)
 	c.server.checkMemoryPressure()
+	c.evictAboveHardLimit()
 }
 
 // sendPendingThrottle precedes the response to call id. The frame names the call in its body, so that it does not end it.

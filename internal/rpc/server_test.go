@@ -101,6 +101,26 @@ func TestSlowReadersCannotExceedTheResponseLimit(t *testing.T) {
 	require.Less(t, callCount.Load(), int64(readerCount*10), "back pressure must stop the reading of requests")
 }
 
+func TestBurstOfResponsesIsBoundedWithoutTheSweeper(t *testing.T) {
+	t.Parallel()
+	const callCount = 64
+	calls, body := make(chan *Call, callCount), make([]byte, 1<<20)
+	server := startServer(t, ServerOptions{MaxBufferedBytes: 3 * MaxFrameSize, StallTimeout: time.Hour, Handler: handlerFunc(func(call *Call) { calls <- call })})
+	slowReader := server.openRawLink(t, false)
+	for range callCount {
+		writeRaw(t, slowReader, encodeRequestPrefix(0, longTimeout))
+	}
+	waitUntil(t, "all calls run", func() bool { return len(calls) == callCount })
+	server.connections.mutex.Lock() // The sweeper cannot list the connections.
+	defer server.connections.mutex.Unlock()
+	go func() {
+		for range callCount {
+			(<-calls).Respond(Response{Body: body})
+		}
+	}()
+	waitUntil(t, "the reader is evicted", func() bool { return server.evictionCount.Load() > 0 })
+}
+
 func TestSlowSenderYieldsItsMemoryToOthers(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, ServerOptions{MaxBufferedBytes: 3 * MaxFrameSize, StallTimeout: time.Hour})

@@ -19,7 +19,11 @@ const (
 	clientHeartbeatDelay = 900 * time.Millisecond
 	// minReclaimInterval bounds the cost of scanning for slow readers.
 	minReclaimInterval = 5 * time.Millisecond
+	// maxResponseExcess is how far the queued responses may exceed their limit while evictSlowReaders waits for a processor.
+	maxResponseExcess = 16 << 20
 )
+
+var errResponseLimit = errors.New("queued responses exceed the server's limit")
 
 func (s *Server) runSweeper() {
 	ticker := time.NewTicker(sweepInterval)
@@ -127,6 +131,17 @@ func (s *Server) checkMemoryPressure() {
 	}
 }
 
+// evictAboveHardLimit closes a client whose output is blocked or above its backlog, if a burst of responses has outrun the sweeper.
+func (c *serverConnection) evictAboveHardLimit() {
+	if queuedBytes := c.server.queuedBytes.Load(); queuedBytes <= maxResponseExcess || queuedBytes-maxResponseExcess <= c.server.getResponseLimit() {
+		return
+	}
+	if session := c.session.Load(); !session.principal.IsPeer && c.ctx.Err() == nil &&
+		(session.link.socket.blockedSince.load() != 0 || c.queuedBytes.Load() > maxResponseBacklog) {
+		c.evictCaller(errResponseLimit)
+	}
+}
+
 // evictSlowReaders closes the connections whose output has been blocked longest, until the queued responses fit the
 // limit. Clients go before peers.
 func (s *Server) evictSlowReaders() {
@@ -155,6 +170,6 @@ func (s *Server) evictSlowReaders() {
 			return
 		}
 		excess -= slowest.connection.queuedBytes.Load()
-		slowest.connection.evictCaller(errors.New("queued responses exceed the server's limit"))
+		slowest.connection.evictCaller(errResponseLimit)
 	}
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,13 @@ import (
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
+)
+
+const (
+	// maxLoadingBodyBytes bounds the inline bodies above maxUncountedLoadBytes that are being read from the disk. Admission
+	// does not know the size of a read's body, and allows only for the smaller ones.
+	maxLoadingBodyBytes   = 16 << 20
+	maxUncountedLoadBytes = 32 << 10
 )
 
 // Stored is an entry as one source holds it. Its slices are shared and must not be modified.
@@ -82,7 +90,7 @@ func (s *Store) readCachedBody(row *operation, selected object.Range) ([]byte, e
 	if isHit {
 		return slices.Clip(selected.Slice(body)), nil
 	}
-	body, err := s.readBody(row, selected, nil)
+	body, err := s.loadInlineBody(row, selected)
 	if err == nil && int64(len(body)) == row.Entry.Size {
 		s.cacheBody(row, body)
 	}
@@ -118,6 +126,15 @@ func (s *Store) readBody(row *operation, selected object.Range, buffer []byte) (
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return nil, ErrDamaged
+}
+
+// loadInlineBody is readBody within maxLoadingBodyBytes.
+func (s *Store) loadInlineBody(row *operation, selected object.Range) ([]byte, error) {
+	if start, end := selected.Resolve(row.getBodySize()); end-start > maxUncountedLoadBytes {
+		_ = s.bodyLoadSlots.Acquire(context.Background(), end-start) // It waits only for other reads of the disk.
+		defer s.bodyLoadSlots.Release(end - start)
+	}
+	return s.readBody(row, selected, nil)
 }
 
 // ReadChunk returns the selected range of a chunk, ErrChunkNotFound or ErrDamaged.

@@ -61,6 +61,7 @@ type Store struct {
 	importing        importState
 	flushWaiterCount atomic.Int32
 	bulkSlots        *semaphore.Weighted
+	bodyLoadSlots    *semaphore.Weighted
 	counters         counters
 
 	// readerCount holds the number of reads in progress, plus closedFlag once Close has been called.
@@ -96,6 +97,7 @@ func Open(options Options) (*Store, error) {
 		bodyCache:         cache.New[[]byte](options.CacheBytes/4, int(bodyShardCount)),
 		emptyRanges:       emptyRangeTable{probes: make(chan []byte, probeQueueLength)},
 		bulkSlots:         semaphore.NewWeighted(maxBulkBytes),
+		bodyLoadSlots:     semaphore.NewWeighted(maxLoadingBodyBytes),
 		readersFinished:   make(chan struct{}, 1),
 		failed:            make(chan struct{}),
 		stampLock:         make(chan struct{}, 1),
