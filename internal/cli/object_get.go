@@ -70,18 +70,21 @@ func copyWithProgress(cmd *cobra.Command, output io.Writer, body io.Reader, size
 // replaceFile gives the file at path the content that writeContent writes, or leaves it as it was. A device or a pipe
 // cannot be replaced, and is written directly.
 func replaceFile(path string, writeContent func(io.Writer) error) error {
+	permissions := renameio.WithPermissions(0o666)
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
 		if err != nil {
 			return err
 		}
 		return errors.Join(writeContent(file), file.Close())
+	} else if err == nil {
+		permissions = renameio.WithStaticPermissions(info.Mode().Perm())
 	}
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
-	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)),
-		renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
+	// renameio adds a suffix to the name that it is given, and that of path may have the maximum length.
+	pending, err := renameio.NewPendingFile("reelstore-get-", renameio.WithTempDir(filepath.Dir(path)), permissions)
 	if err != nil {
 		return fmt.Errorf("create %s: %w", path, cmp.Or(errors.Unwrap(err), err)) // err names the temporary file.
 	}
@@ -89,5 +92,8 @@ func replaceFile(path string, writeContent func(io.Writer) error) error {
 	if err := writeContent(pending); err != nil {
 		return err
 	}
-	return pending.CloseAtomicallyReplace()
+	if err := errors.Join(pending.Sync(), pending.Close()); err != nil {
+		return err
+	}
+	return os.Rename(pending.Name(), path)
 }
