@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
+	"slices"
 
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -17,6 +19,8 @@ const (
 	checkpointPrefix = "checkpoint/"
 	// forkRepairKey is a record that exists from the detection of a restore until EndForkRepair.
 	forkRepairKey = "fork-repair"
+	// maxEarlierWitnessedCount is the number of reboots of a peer that its checkpoint outlasts.
+	maxEarlierWitnessedCount = 16
 )
 
 // ErrSnapshotRestored is the failure of a node that has lost a part of the history of its current incarnation.
@@ -36,15 +40,15 @@ func (r *Registry) UpdateCheckpoints(received *wire.CheckpointState) (*wire.Chec
 			return err
 		}
 		if state.Offered.Incarnation != r.identity.Incarnation {
-			*state = wire.CheckpointState{NodeID: r.nodeID, Offered: wire.Checkpoint{Incarnation: r.identity.Incarnation}, Witnessed: state.Witnessed}
+			state.NodeID, state.Offered, state.ReturnedSequence = r.nodeID, wire.Checkpoint{Incarnation: r.identity.Incarnation}, 0
 		}
-		if state.Excludes(received.Witnessed) {
+		if state.Excludes(received.Witnessed) || slices.ContainsFunc(received.EarlierWitnessed, state.Excludes) {
 			r.isSnapshotRestored.Store(true)
 			transaction.PutRecord(forkRepairKey, wire.Encode(r.identity.Incarnation))
 			isRestored = true
 			return nil
 		}
-		if next := advanceCheckpoints(*state, received, transaction.GetLastSequence()); next != *state && !isNearlyFull {
+		if next := advanceCheckpoints(*state, received, transaction.GetLastSequence()); !reflect.DeepEqual(next, *state) && !isNearlyFull {
 			*state = next
 			transaction.PutRecord(key, wire.Encode(state))
 		}
@@ -52,9 +56,9 @@ func (r *Registry) UpdateCheckpoints(received *wire.CheckpointState) (*wire.Chec
 	})
 	if isRestored {
 		err = errors.Join(ErrSnapshotRestored, err)
-		r.store.DeclareLost(fmt.Errorf("%w: node %s has seen a later state, at feed sequence %d. Requests that this node has served since the restore "+
+		r.store.DeclareLost(fmt.Errorf("%w: node %s has seen a later state. Requests that this node has served since the restore "+
 			"may have missed acknowledged writes. Start it again, so that it refills from its peers",
-			err, received.NodeID, received.Witnessed.Sequence))
+			err, received.NodeID))
 	}
 	return state, err
 }
@@ -68,7 +72,12 @@ func advanceCheckpoints(state wire.CheckpointState, received *wire.CheckpointSta
 		state.Offered.Sequence, state.Offered.Nonce = lastSequence, rand.Uint64()
 	}
 	// The reply that shows a restored peer the evidence may be lost, so its checkpoint must not replace that evidence.
-	if received.Offered.Sequence > 0 && !received.Excludes(state.Witnessed) {
+	if received.Offered.Sequence > 0 && !received.Excludes(state.Witnessed) && !slices.ContainsFunc(state.EarlierWitnessed, received.Excludes) {
+		if state.Witnessed.Sequence > 0 && state.Witnessed.Incarnation != received.Offered.Incarnation {
+			earlier := slices.DeleteFunc(append([]wire.Checkpoint{state.Witnessed}, state.EarlierWitnessed...),
+				func(checkpoint wire.Checkpoint) bool { return checkpoint.Incarnation == received.Offered.Incarnation })
+			state.EarlierWitnessed = earlier[:min(len(earlier), maxEarlierWitnessedCount)]
+		}
 		state.Witnessed = received.Offered
 	}
 	return state

@@ -81,7 +81,10 @@ func (t transfer) verifyPage(ctx context.Context, remote, stored []wire.Row, cur
 			stored = stored[1:]
 		}
 		if len(stored) > 0 && stored[0].Key == row.Key && !stored[0].Version.IsBelow(row.Version) {
-			if own := &stored[0]; own.Version == row.Version && hashRow(own) != hashRow(row) && !routing.IsConfigKey(config.PartitionID, row.Key) {
+			own := &stored[0]
+			// Rows omit metadata and chunk IDs, so two writes of one body differ only in their times.
+			isOtherWrite := result.ResolveFork != nil && own.ModifiedAt != row.ModifiedAt && !own.IsDamaged && !row.IsDamaged
+			if own.Version == row.Version && (isOtherWrite || hashRow(own) != hashRow(row)) && !routing.IsConfigKey(config.PartitionID, row.Key) {
 				if result.ResolveFork == nil {
 					return fmt.Errorf("key %q has two contents at version %s: checksum %08x here and %08x on node %s",
 						row.Key, row.Version, own.Checksum, row.Checksum, config.Sources[index].NodeID)

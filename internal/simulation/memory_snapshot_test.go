@@ -1,12 +1,15 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/knownbug"
+	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -152,4 +155,56 @@ func TestSourceWithRestoredMarkDoesNotVoteWithoutWitness(t *testing.T) {
 		isVoter = s.getReplica("a").IsVoter()
 	})
 	knownbug.ExpectFailure(t, restoredMemoryIssue, func(t require.TestingT) { require.False(t, isVoter) })
+}
+
+// No config names the incarnation of the reboot, because b and c are down.
+func TestWitnessesProveRestoredMarkAfterReboot(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putOn("a", "b", "c")
+		host := s.getMachine("a")
+		s.crashMachines("a", "c")
+		disk, mark := host.takeSnapshot(), host.mark.Clone()
+		s.startMachines("a")
+		s.waitForVoter("a")
+		acknowledged := s.putOn("a", "b")
+		time.Sleep(checkpointDelay)
+		s.crashMachines("b")
+		host.cutPower()
+		s.startMachines("a")
+		time.Sleep(checkpointDelay)
+		s.crashMachines("a")
+		host.restoreDisk(disk)
+		host.mark = mark
+		host.hasRestoredMark.Store(true)
+		host.startProcess()
+		s.waitForSnapshotDetection()
+		s.healCluster()
+		s.requireRead(acknowledged)
+	})
+}
+
+// A client that finds its upload missing repeats it with other metadata.
+func TestForkWithEqualBodiesConverges(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.restoreWithMark("c", "d", "e", "f", "g", "h")
+		isolation := s.isolateMachines("b")
+		s.startMachines("b")
+		undone, body, err := s.getMachine("b").getNode().Store.ReadEntry(s.getReplica("b").GetSourceID(), testKey, object.Range{})
+		require.NoError(s.t, err)
+		s.crashMachines("b")
+		isolation.releaseMessages()
+		s.startMachines("a")
+		s.waitForVoter("a")
+		later := &object.Entry{Key: testKey, Size: undone.Size, Checksum: undone.Checksum, MD5: undone.MD5,
+			Attributes: append(undone.Attributes, object.Attribute{Name: "x-amz-meta-attempt", Value: "2"})}
+		_, err = s.newClientVia(time.Second, "a").dispatcher.Write(s.t.Context(), mainBucket, later, body, dispatch.WriteOptions{})
+		require.NoError(s.t, err)
+		s.startMachines("b")
+		s.waitForSnapshotDetection()
+		s.healCluster()
+		s.waitForCondition("b has the later metadata", func() bool {
+			stored, err := s.getReplica("b").GetEntry(s.getConfig().Version, testKey)
+			return err == nil && slices.Equal(later.Attributes, stored.Attributes)
+		})
+	})
 }

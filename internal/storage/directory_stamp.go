@@ -13,48 +13,68 @@ import (
 
 // No program can set a file's ctime, so that of an empty file tells a directory from a copy of its files.
 const (
-	stampFileName = "STAMP"
-	stampKey      = "directory-stamp" // The record of that ctime.
+	stampFileName          = "STAMP"
+	alternateStampFileName = "STAMP.alternate"
+	stampKey               = "directory-stamp" // The record of that ctime.
 )
 
 // RenewStamp records that the directory is the original. It replaces the file, so that a restore which skips unchanged
-// files is detected too if its backup precedes this call. After a failure, IsCopy may report true.
+// files is detected too if its backup precedes this call. The two file names alternate, so that a crash leaves the recorded one.
 func (s *Store) RenewStamp() error {
 	s.stampLock <- struct{}{}
 	defer func() { <-s.stampLock }()
-	file, err := s.options.FS.Create(s.getPath(stampFileName), vfs.WriteCategoryUnspecified)
+	previousName, nextName := stampFileName, alternateStampFileName
+	if recordedName, _, err := s.findRecordedStamp(); err != nil {
+		return err
+	} else if recordedName == nextName {
+		previousName, nextName = nextName, previousName
+	}
+	file, err := s.options.FS.Create(s.getPath(nextName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	if err := errors.Join(file.Sync(), file.Close(), seglog.SyncDirectory(s.options.FS, s.options.Directory)); err != nil {
 		return err
 	}
-	stamp, err := s.readDirectoryStamp()
+	stamp, err := s.readDirectoryStamp(nextName)
 	if err != nil {
 		return err
 	}
-	return s.Update(func(transaction *Transaction) error {
+	err = s.Update(func(transaction *Transaction) error {
 		transaction.PutRecord(stampKey, stamp)
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return s.options.FS.RemoveAll(s.getPath(previousName))
 }
 
 // IsCopy reports whether the directory's files have been copied or restored since the last RenewStamp. A change of their
 // owner or mode counts as a copy, and the restore of a disk image does not.
-func (s *Store) IsCopy() (isCopy bool, err error) {
-	stamp, err := s.readDirectoryStamp()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, fmt.Errorf("read the stamp of the data directory: %w", err)
-	}
-	err = s.ScanRecords(stampKey, func(_ string, recorded []byte) error {
-		isCopy = !bytes.Equal(stamp, recorded)
-		return nil
-	})
-	return isCopy, err
+func (s *Store) IsCopy() (bool, error) {
+	name, hasRecord, err := s.findRecordedStamp()
+	return hasRecord && name == "", err
 }
 
-func (s *Store) readDirectoryStamp() ([]byte, error) {
-	info, err := s.options.FS.Stat(s.getPath(stampFileName))
+// findRecordedStamp returns the name of the file that has the recorded ctime, or "".
+func (s *Store) findRecordedStamp() (recordedName string, hasRecord bool, err error) {
+	err = s.ScanRecords(stampKey, func(_ string, recorded []byte) error {
+		hasRecord = true
+		for _, name := range []string{stampFileName, alternateStampFileName} {
+			if stamp, err := s.readDirectoryStamp(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("read the stamp of the data directory: %w", err)
+			} else if bytes.Equal(stamp, recorded) {
+				recordedName = name
+			}
+		}
+		return nil
+	})
+	return recordedName, hasRecord, err
+}
+
+func (s *Store) readDirectoryStamp(name string) ([]byte, error) {
+	info, err := s.options.FS.Stat(s.getPath(name))
 	if err != nil {
 		return nil, err
 	}

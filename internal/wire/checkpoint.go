@@ -20,6 +20,8 @@ type CheckpointState struct {
 	// ReturnedSequence is that of the last checkpoint of Offered.Incarnation that the peer has returned.
 	ReturnedSequence uint64
 	Witnessed        Checkpoint // The peer's last checkpoint.
+	// EarlierWitnessed holds the last checkpoints of the peer's other incarnations, newest first. A snapshot can restore any of them.
+	EarlierWitnessed []Checkpoint
 }
 
 // Excludes reports whether checkpoint has the incarnation of the state's node, but is not in the history that led to the state.

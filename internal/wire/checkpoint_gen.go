@@ -75,8 +75,8 @@ func (z *Checkpoint) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CheckpointState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.NodeID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "NodeID")
@@ -101,6 +101,18 @@ func (z *CheckpointState) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Witnessed.Sequence)
 	o = msgp.AppendUint64(o, z.Witnessed.Nonce)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierWitnessed)))
+	for za0001 := range z.EarlierWitnessed {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.EarlierWitnessed[za0001].Incarnation.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierWitnessed", za0001, "Incarnation")
+			return
+		}
+		o = msgp.AppendUint64(o, z.EarlierWitnessed[za0001].Sequence)
+		o = msgp.AppendUint64(o, z.EarlierWitnessed[za0001].Nonce)
+	}
 	return
 }
 
@@ -213,6 +225,61 @@ func (z *CheckpointState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierWitnessed")
+			return
+		}
+		if cap(z.EarlierWitnessed) >= int(zb0004) {
+			z.EarlierWitnessed = (z.EarlierWitnessed)[:zb0004]
+		} else {
+			z.EarlierWitnessed = make([]Checkpoint, zb0004)
+		}
+		for za0001 := range z.EarlierWitnessed {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierWitnessed", za0001)
+				return
+			}
+			for zb0005 > 0 {
+				bts, err = z.EarlierWitnessed[za0001].Incarnation.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EarlierWitnessed", za0001, "Incarnation")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.EarlierWitnessed[za0001].Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EarlierWitnessed", za0001, "Sequence")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.EarlierWitnessed[za0001].Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EarlierWitnessed", za0001, "Nonce")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -227,6 +294,9 @@ func (z *CheckpointState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CheckpointState) Msgsize() (s int) {
-	s = 1 + z.NodeID.Msgsize() + 1 + z.Offered.Incarnation.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + z.Witnessed.Incarnation.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.NodeID.Msgsize() + 1 + z.Offered.Incarnation.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + z.Witnessed.Incarnation.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.EarlierWitnessed {
+		s += 1 + z.EarlierWitnessed[za0001].Incarnation.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	}
 	return
 }
