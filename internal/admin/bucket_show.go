@@ -63,7 +63,13 @@ func (s *Service) showBucket(ctx context.Context, principal caller, request *adm
 }
 
 func (s *Service) describePartition(ctx context.Context, config *routing.Config, view monitor.View, historyLimit int) adminapi.Partition {
-	partition := adminapi.Partition{Config: adminapi.NewConfig(config), Condition: view.DiagnoseBucket(config, s.options.Clock(), s.options.DeadTimeout)}
+	named := *config
+	if root := s.options.Directory.GetConfig(config.GetBucketID()); root != nil { // config.Name may now be that of another bucket (R13).
+		if named.Name = root.Name; s.options.Directory.IsSuperseded(root) {
+			named.Name = root.DeriveRecoveredName()
+		}
+	}
+	partition := adminapi.Partition{Config: adminapi.NewConfig(config), Condition: view.DiagnoseBucket(&named, s.options.Clock(), s.options.DeadTimeout)}
 	for index := range partition.Sources {
 		partition.Sources[index].Copy = newCopy(view.GetNode(partition.Sources[index].NodeID), config.PartitionID)
 		partition.Sources[index].Copy.Lag = view.DescribeLag(config, index)

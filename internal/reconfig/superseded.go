@@ -7,20 +7,25 @@ import (
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
+// supersededSealTimeout is how long a partition that does not answer delays the renaming. It then counts as not empty.
+const supersededSealTimeout = 10 * time.Second
+
 // renameSuperseded runs on the sources of a root whose name a later bucket has taken. It seals the bucket, and then deletes
 // it if it is empty, or reopens it under another name (R13).
 func (t *task) renameSuperseded(ctx context.Context) (time.Duration, error) {
 	t.warnOfPendingRename()
 	if t.config.Status == routing.StatusOpen {
 		return t.proposeSuccessor(ctx, t.config.ChangeStatus(routing.StatusSealed))
-	} else if err := t.PropagateState(ctx, t.config); err != nil {
+	}
+	var successor *routing.Config
+	err := t.PropagateState(ctx, t.config)
+	if err == nil {
+		successor, err = t.decideDeletion(ctx, t.config)
+	}
+	if err != nil && (t.config.Interval.IsWhole() || time.Since(t.startedAt) < supersededSealTimeout) {
 		return 0, err
 	}
-	successor, err := t.decideDeletion(ctx, t.config)
-	if err != nil {
-		return 0, err
-	}
-	if successor.Status != routing.StatusDeleted {
+	if err != nil || successor.Status != routing.StatusDeleted {
 		successor = t.config.ReopenAs(t.config.DeriveRecoveredName())
 		if err := t.Directory.AssignName(ctx, successor.Name, t.config); err != nil {
 			return 0, err

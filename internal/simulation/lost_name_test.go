@@ -144,36 +144,42 @@ func TestNewKeyHasRightOnRestoredName(t *testing.T) {
 	})
 }
 
+// supersedeSplitBucket reuses the name of a bucket whose root, on a, b and c, and child, on i, j and k, are down. stale holds
+// the client that has written each key.
+func (s *scenario) supersedeSplitBucket() (lost *routing.Config, stale map[string]*dispatch.Dispatcher) {
+	stale = map[string]*dispatch.Dispatcher{}
+	holders, keys := []string{"a", "b", "c", "i", "j", "k"}, []string{lowerKey, testKey}
+	s.waitForRegistration()
+	s.loseDirectoryWrites(func() {
+		s.crashMachines("d", "e", "l")
+		var err error
+		lost, err = s.createBucket("a", lostBucket, holders[:3])
+		require.NoError(s.t, err)
+		_, err = s.startSplit("a", lost.PartitionID, splitPoint, holders[3:])
+		require.NoError(s.t, err)
+		time.Sleep(observationTime)
+		for _, key := range keys {
+			stale[key] = s.newClientVia(time.Second).dispatcher
+			_, err := stale[key].Write(s.t.Context(), lostBucket, &object.Entry{Key: key, MD5: md5.Sum(nil)}, nil, dispatch.WriteOptions{})
+			require.NoError(s.t, err)
+		}
+	})
+	s.crashMachines(holders...)
+	s.startMachines("d", "e", "l")
+	s.forceSystemRecovery()
+	s.markDraining(holders...)
+	s.network.removeFaults() // Dropped announcements would raise their timeout above that of a step.
+	time.Sleep(nameChangeDelay)
+	_, err := s.createBucket("h", lostBucket, []string{"d", "e", "h"})
+	require.NoError(s.t, err)
+	return lost, stale
+}
+
 // R13: an operator has given up the nodes of a split bucket, its name is taken, and they return.
 func TestBucketWhoseNameWasTakenIsRenamed(t *testing.T) {
 	runSplitScenario(t, func(s *scenario) {
-		var lost *routing.Config
-		stale := map[string]*dispatch.Dispatcher{} // By key.
-		holders, keys := []string{"a", "b", "c", "i", "j", "k"}, []string{lowerKey, testKey}
-		s.waitForRegistration()
-		s.loseDirectoryWrites(func() {
-			s.crashMachines("d", "e", "l")
-			var err error
-			lost, err = s.createBucket("a", lostBucket, holders[:3])
-			require.NoError(s.t, err)
-			_, err = s.startSplit("a", lost.PartitionID, splitPoint, holders[3:])
-			require.NoError(s.t, err)
-			time.Sleep(observationTime)
-			for _, key := range keys {
-				stale[key] = s.newClientVia(time.Second).dispatcher
-				_, err := stale[key].Write(s.t.Context(), lostBucket, &object.Entry{Key: key, MD5: md5.Sum(nil)}, nil, dispatch.WriteOptions{})
-				require.NoError(s.t, err)
-			}
-		})
-		s.crashMachines(holders...)
-		s.startMachines("d", "e", "l")
-		s.forceSystemRecovery()
-		s.markDraining(holders...)
-		s.network.removeFaults() // Dropped announcements would raise their timeout above that of a step.
-		time.Sleep(nameChangeDelay)
-		_, err := s.createBucket("h", lostBucket, []string{"d", "e", "h"})
-		require.NoError(s.t, err)
-		s.startMachines(holders...)
+		lost, stale := s.supersedeSplitBucket()
+		s.startMachines("a", "b", "c", "i", "j", "k")
 		newName := lost.DeriveRecoveredName()
 		s.waitForEveryDirectory("both partitions have the new name", func(copied *directory.Directory) bool {
 			child := copied.FindPartition(lost.PartitionID, testKey)
@@ -181,13 +187,13 @@ func TestBucketWhoseNameWasTakenIsRenamed(t *testing.T) {
 		})
 		s.healCluster()
 		fresh := s.newClientVia(time.Second).dispatcher
-		for _, key := range keys {
-			_, err = fresh.Get(s.t.Context(), newName, key, dispatch.GetOptions{})
+		for key := range stale {
+			_, err := fresh.Get(s.t.Context(), newName, key, dispatch.GetOptions{})
 			require.NoError(s.t, err)
 			_, err = stale[key].Get(s.t.Context(), lostBucket, key, dispatch.GetOptions{})
 			require.Equal(s.t, wire.CodeNotFound, wire.GetCode(err), "the old name must lead to the later bucket: %v", err)
 		}
-		_, err = s.createBucket("h", newName, []string{"d", "e", "h"})
+		_, err := s.createBucket("h", newName, []string{"d", "e", "h"})
 		require.Equal(s.t, wire.CodeAlreadyExists, wire.GetCode(err), "%v", err)
 	})
 }
@@ -203,6 +209,9 @@ func TestSoleSourceOfBucketWhoseNameWasTakenCanBeRecovered(t *testing.T) {
 		time.Sleep(nameChangeDelay)
 		require.EqualValues(s.t, 1, s.getMachine("a").getNode().Replicas.GetReplica(lost.PartitionID).GetSummary().ObjectCount)
 		operator, newName := s.newAdminVia("h"), lost.DeriveRecoveredName()
+		shown, err := operator.ShowBucket(s.t.Context(), newName, 0)
+		require.NoError(s.t, err)
+		require.Equal(s.t, "reelstore bucket force-recover "+newName, shown.Command)
 		_, err = operator.ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: newName})
 		require.NoError(s.t, err)
 		reply, err := operator.ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: newName, IsConfirmed: true})
@@ -227,5 +236,22 @@ func TestCreationThatWaitsForUnrestoredNodesIsRefused(t *testing.T) {
 		_, err := s.newAdminVia("h").CreateBucket(s.t.Context(), adminapi.CreateBucketRequest{Name: secondBucket})
 		require.ErrorContains(s.t, err, "have not restored the directory")
 		require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err), "%v", err)
+	})
+}
+
+func TestBucketWhoseNameWasTakenIsRenamedWithoutLostPartition(t *testing.T) {
+	runSplitScenario(t, func(s *scenario) {
+		lost, _ := s.supersedeSplitBucket()
+		s.startMachines("a", "b", "c")
+		time.Sleep(nameChangeDelay)
+		s.waitForCheck(func() error {
+			_, err := s.newClientVia(time.Second).dispatcher.Get(s.t.Context(), lost.DeriveRecoveredName(), lowerKey, dispatch.GetOptions{})
+			return err
+		})
+		s.startMachines("i", "j", "k")
+		s.waitForCheck(func() error {
+			_, err := s.newClientVia(time.Second).dispatcher.Get(s.t.Context(), lost.DeriveRecoveredName(), testKey, dispatch.GetOptions{})
+			return err
+		})
 	})
 }

@@ -103,11 +103,13 @@ func TestReturningSourceProvesRestoredMarkAndKeepsItsWrites(t *testing.T) {
 }
 
 // Before b returns, a and c choose a second successor of the version that the undone write has replaced.
-func TestKeyThatForkedAfterRestoredMarkConverges(t *testing.T) {
+func TestKeyThatForkedAfterRestoredMarkConverges(t *testing.T) { checkWriteAfterUndoneWrites(t, 1) }
+
+func checkWriteAfterUndoneWrites(t *testing.T, undoneCount int) {
 	for name, isChunked := range map[string]bool{"inline": false, "chunked": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
-				s.restoreWithMark("c", "d", "e", "f", "g", "h")
+				s.undoWritesWithMark(undoneCount, "c", "d", "e", "f", "g", "h")
 				s.startMachines("a")
 				s.waitForVoter("a")
 				put := s.newPut(testKey)
@@ -127,13 +129,25 @@ func TestKeyThatForkedAfterRestoredMarkConverges(t *testing.T) {
 
 // Two undone writes have a higher version than the one that follows the restore.
 func TestWriteAfterRestoredMarkOutlastsTwoUndoneWrites(t *testing.T) {
+	checkWriteAfterUndoneWrites(t, 2)
+}
+
+// a imports the second undone write before it detects the restore.
+func TestWriteAfterRestoredMarkOutlastsImportBeforeDetection(t *testing.T) {
 	var expected, actual [16]byte
 	runScenario(t, func(s *scenario) {
 		s.undoWritesWithMark(2, "c", "d", "e", "f", "g", "h")
 		s.startMachines("a")
 		s.waitForVoter("a")
 		expected = s.putOn("a", "c").md5
+		exchanges := s.network.rejectMessages(matchRequests(wire.MethodExchangeCheckpoints))
 		s.startMachines("b")
+		s.waitForVoter("b")
+		isolation := s.isolateMachines("c")
+		_, err := s.newClientVia(time.Second, "a").dispatcher.Get(s.t.Context(), mainBucket, testKey, dispatch.GetOptions{})
+		require.NoError(s.t, err)
+		isolation.releaseMessages()
+		exchanges.releaseMessages()
 		s.waitForSnapshotDetection()
 		s.healCluster()
 		time.Sleep(observationTime)

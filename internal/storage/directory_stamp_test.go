@@ -12,7 +12,7 @@ import (
 
 func TestInterruptedRenewalOfStampIsNoCopy(t *testing.T) {
 	remainingCount := -1 // Of the operations on stamp files before one fails.
-	filesystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	filesystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if strings.Contains(operation.Path, stampFileName) {
 			if remainingCount--; remainingCount == 0 {
 				return errorfs.ErrInjected
@@ -20,12 +20,12 @@ func TestInterruptedRenewalOfStampIsNoCopy(t *testing.T) {
 		}
 		return nil
 	}))
-	store, err := Open(Options{FS: filesystem, Directory: "/data", NodeID: "a", IsSimulation: true})
+	store, err := Open(Options{FS: filesystem, Directory: t.TempDir(), NodeID: "a", IsSimulation: true})
 	require.NoError(t, err)
 	defer func() { require.NoError(t, store.Close()) }()
 	require.NoError(t, store.RenewStamp())
 	for operationCount, isInterrupted := 1, true; isInterrupted; operationCount++ {
-		time.Sleep(time.Millisecond) // The next stamp must have another time.
+		time.Sleep(20 * time.Millisecond) // The next stamp must have another ctime.
 		remainingCount = operationCount
 		isInterrupted = store.RenewStamp() != nil
 		remainingCount = -1
