@@ -35,7 +35,7 @@ func (r *Registry) Install(configs ...*routing.Config) error {
 			if err := r.checkAgreement(replica.GetConfig(), config); err != nil {
 				conflict = err
 			}
-		} else if isInvolved[config.PartitionID] || r.replicas.Load(config.PartitionID) != nil {
+		} else if isInvolved[config.PartitionID] || r.loadReplica(config.PartitionID) != nil {
 			newer = append(newer, config)
 		}
 	}
@@ -96,11 +96,7 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 			next.Survivor = r.pending.Survivor
 		}
 	}
-	var pendingID routing.SourceID
 	if source := config.FindSource(r.registry.nodeID); source != nil {
-		if source.State == routing.StatePending {
-			pendingID = source.ID
-		}
 		if next.SourceID != source.ID {
 			if next.SourceID != 0 {
 				r.dropSourceRecords(transaction)
@@ -114,7 +110,7 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 			r.recordHistory(transaction, source.ID, config)
 		}
 	}
-	transaction.OnCommit(func() { r.imported.setSource(pendingID, r.registry.importedSlots) })
+	transaction.OnCommit(func() { r.trackImports(config) })
 	r.saveState(transaction, next)
 	transaction.OnCommit(func() {
 		r.markChanged()
@@ -175,7 +171,7 @@ func (r *Replica) dropPromises(transaction *storage.Transaction, key string) {
 // caller must have established R10 or R14.
 func (r *Replica) Discard(version uint64) error {
 	return r.registry.store.Update(func(transaction *storage.Transaction) error {
-		if config := r.pending.Config; config.Version == version && (config.IsView() || config.FindIndex(r.registry.nodeID) < 0) {
+		if config := r.pending.Config; config.Version == version && !r.pending.isPackable() && (config.IsView() || config.FindIndex(r.registry.nodeID) < 0) {
 			transaction.AllowClass(storage.ClassReclaim)
 			r.dropData(transaction)
 			r.saveState(transaction, &state{Config: config, ReplacedIDs: r.pending.ReplacedIDs})
