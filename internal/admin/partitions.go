@@ -35,7 +35,7 @@ func (s *Service) pollPartition(ctx context.Context, known *routing.Config) poll
 func (s *Service) pollRoot(ctx context.Context, name string) (polledPartition, error) {
 	for {
 		known, err := s.options.Directory.LookupName(ctx, name)
-		if wire.GetCode(err) == wire.CodeNoSuchBucket { // A renaming needs a quorum, and so may wait for a forced recovery.
+		if err != nil { // A renaming needs a quorum, and so may wait for a forced recovery.
 			if known = s.options.Directory.FindSuperseded(name); known != nil {
 				err = nil
 			}

@@ -175,7 +175,9 @@ func (d *Directory) readBucket(ctx context.Context, request wire.LookupRequest) 
 		if err := routing.ValidateBucketName(request.Name); err != nil {
 			return nil, wire.NewError(wire.CodeNoSuchBucket, "%v", err)
 		}
-		_, err = d.readItem(ctx, nameTable+request.Name)
+		if _, err = d.readItem(ctx, nameTable+request.Name); err == nil && d.getNamedConfig(request) == nil {
+			err = d.checkNamesRestored(ctx, request.Name)
+		}
 	case d.getNamedConfig(request) == nil:
 		err = d.Refresh(ctx)
 	}

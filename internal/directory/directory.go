@@ -129,7 +129,16 @@ func (d *Directory) getSystemConfig() (*routing.Config, error) {
 }
 
 // readItem reads key from the system bucket (R4), and advances the copy in memory.
-func (d *Directory) readItem(ctx context.Context, key string) (replica.Item, error) {
+func (d *Directory) readItem(ctx context.Context, key string) (item replica.Item, err error) {
+	err = d.runAfterCollection(ctx, func(ctx context.Context) (err error) {
+		item, err = d.readStoredItem(ctx, key)
+		return err
+	})
+	return item, err
+}
+
+// readStoredItem is readItem, but may miss an entry that a forced recovery has lost.
+func (d *Directory) readStoredItem(ctx context.Context, key string) (replica.Item, error) {
 	config, err := d.getSystemConfig()
 	if err != nil {
 		return replica.Item{}, err

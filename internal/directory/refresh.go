@@ -13,27 +13,52 @@ import (
 
 // Refresh returns once this node's copy holds every directory write that was acknowledged before the call.
 func (d *Directory) Refresh(ctx context.Context) error {
+	startedAt := time.Now()
+	err := d.runAfterCollection(ctx, d.pullStoredEntries)
+	if err == nil {
+		d.keys.followedAt.Store(&startedAt)
+		err = d.recordFirstRefresh(ctx)
+	}
+	return err
+}
+
+func (d *Directory) recordFirstRefresh(ctx context.Context) error {
+	if d.HasRefreshed() {
+		return nil
+	}
+	return d.runWithRefreshLock(ctx, func() error {
+		d.recordRefresh()
+		return nil
+	})
+}
+
+// pullStoredEntries is Refresh, but may miss the entries that a forced recovery has lost, and confirms no access key.
+func (d *Directory) pullStoredEntries(ctx context.Context) error {
 	ticket := d.refreshTicket.Add(1)
+	return d.runWithRefreshLock(ctx, func() error {
+		if d.refreshedThrough >= ticket {
+			return nil
+		}
+		ticket = d.refreshTicket.Load()
+		config, err := d.getSystemConfig()
+		if err == nil {
+			err = peer.RunOnNewest(config, func(config *routing.Config) error { return d.syncFromQuorum(ctx, config) })
+		}
+		if err == nil {
+			d.refreshedThrough = ticket
+		}
+		return err
+	})
+}
+
+func (d *Directory) runWithRefreshLock(ctx context.Context, run func() error) error {
 	select {
 	case d.refreshLock <- struct{}{}:
 		defer func() { <-d.refreshLock }()
+		return run()
 	case <-ctx.Done():
 		return wire.NewError(wire.CodeUnavailable, "the refresh of the directory timed out")
 	}
-	if d.refreshedThrough >= ticket {
-		return nil
-	}
-	ticket, startedAt := d.refreshTicket.Load(), time.Now()
-	config, err := d.getSystemConfig()
-	if err == nil {
-		err = peer.RunOnNewest(config, func(config *routing.Config) error { return d.syncFromQuorum(ctx, config) })
-	}
-	if err == nil {
-		d.refreshedThrough = ticket
-		d.keys.followedAt.Store(&startedAt)
-		d.recordRefresh()
-	}
-	return err
 }
 
 // syncHedgeDelay is how long a refresh waits for one source before it also pulls from the next.

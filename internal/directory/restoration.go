@@ -40,7 +40,7 @@ const (
 type restoration struct {
 	lock          chan struct{}
 	restoredEpoch atomic.Uint64
-	waitingSince  atomic.Pointer[time.Time] // When an update first had to wait for another node, or nil.
+	waitingSince  atomic.Pointer[time.Time] // When collectEntries first had to wait for another node, or nil.
 	epochStart    atomic.Pointer[epochStart]
 }
 
@@ -53,6 +53,7 @@ type epochStart struct {
 func (r *restoration) measureEpochAge(epoch uint64) time.Duration {
 	start := r.epochStart.Load()
 	if start == nil || start.epoch < epoch {
+		r.waitingSince.Store(nil)
 		r.epochStart.CompareAndSwap(start, &epochStart{epoch, time.Now()})
 		return 0
 	}
@@ -77,7 +78,7 @@ func (d *Directory) waitForRestoration(ctx context.Context, key string) error {
 	if err := d.restoreEntries(ctx); err != nil {
 		return err
 	}
-	if stored := NewTable[struct{}](d, restorationTable).getStored(restorationID); stored != nil && stored.version.Timestamp >= system.Epoch {
+	if d.hasEpochEntry(restorationTable, restorationID, system.Epoch) {
 		return nil
 	}
 	remainingDelay := nameRestorationDelay - d.restoration.measureEpochAge(system.Epoch)
@@ -85,17 +86,8 @@ func (d *Directory) waitForRestoration(ctx context.Context, key string) error {
 	if isRecent && strings.HasPrefix(key, nameTable) && clock.Sleep(ctx, remainingDelay) != nil {
 		return wire.NewError(wire.CodeUnavailable, "bucket names cannot change for %s after a forced recovery of the system bucket, while the nodes restore them", nameRestorationDelay)
 	}
-	for askedCount := -1; askedCount != d.countNodes(); { // The restored entries may include further nodes.
-		askedCount = d.countNodes()
-		if err := d.requestRestorations(ctx, system); err != nil {
-			d.restoration.waitingSince.CompareAndSwap(nil, new(time.Now()))
-			if since := d.restoration.waitingSince.Load(); since != nil && time.Since(*since) < restorationTimeout {
-				return err
-			}
-		}
-		if err := d.Refresh(ctx); err != nil {
-			return err
-		}
+	if err := d.collectEntries(ctx, system); err != nil {
+		return err
 	}
 	if isRecent {
 		return nil
@@ -136,13 +128,17 @@ func (d *Directory) serveRestoration(ctx context.Context, _ *rpc.Call, system *r
 	return wire.Reply{}, d.restoreEntries(ctx)
 }
 
-// runRestorations calls restoreEntries until ctx ends.
+// runRestorations calls restoreEntries and collectEntriesIfDue until ctx ends.
 func (d *Directory) runRestorations(ctx context.Context) {
 	for clock.Sleep(ctx, clock.AddJitter(restorationInterval)) == nil {
 		if system := d.GetSystemConfig(); system.WasForced() {
 			d.restoration.measureEpochAge(system.Epoch)
 		}
-		if err := d.restoreEntries(ctx); err != nil {
+		err := d.restoreEntries(ctx)
+		if err == nil {
+			err = d.collectEntriesIfDue(ctx)
+		}
+		if err != nil {
 			d.options.Logger.Debug("restoration will retry", "error", err)
 		}
 	}
@@ -165,7 +161,7 @@ func (d *Directory) restoreEntries(ctx context.Context) error {
 	}
 	versions, err := d.scanVersions(ctx)
 	if err == nil {
-		err = d.Refresh(ctx)
+		err = d.pullStoredEntries(ctx)
 	}
 	if err == nil {
 		err = d.restoreRecords(ctx, versions)
@@ -285,7 +281,7 @@ func (d *Directory) readCopiedName(name string, versions map[string]object.Versi
 
 // AssignName stores root, a chosen config, as the owner of name, unless a later bucket has that name.
 func (d *Directory) AssignName(ctx context.Context, name string, root *routing.Config) error {
-	current, err := d.readItem(ctx, nameTable+name)
+	current, err := d.readStoredItem(ctx, nameTable+name)
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // After a forced recovery of the system bucket, a name that looks free may belong to a bucket that only stopped nodes
-// know. So no bucket is created until each node has written its entries back, or an operator has given it up (R13).
+// know. So no bucket is created or reported missing until each node has written its entries back, or an operator has given it up (R13).
 
 const (
 	// An entry of restoredNodeTable has a node's ID, and as its timestamp the last epoch in which creations need not wait for it.
@@ -23,7 +23,12 @@ func (d *Directory) recordRestoration(ctx context.Context, nodeID routing.NodeID
 }
 
 func (d *Directory) isRestorationRecorded(nodeID routing.NodeID, epoch uint64) bool {
-	stored := NewTable[struct{}](d, restoredNodeTable).getStored(string(nodeID))
+	return d.hasEpochEntry(restoredNodeTable, string(nodeID), epoch)
+}
+
+// hasEpochEntry reports whether the entry id of table in this node's copy has a timestamp of at least epoch.
+func (d *Directory) hasEpochEntry(table, id string, epoch uint64) bool {
+	stored := NewTable[struct{}](d, table).getStored(id)
 	return stored != nil && stored.version.Timestamp >= epoch
 }
 

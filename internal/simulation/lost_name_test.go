@@ -209,7 +209,7 @@ func TestSoleSourceOfBucketWhoseNameWasTakenCanBeRecovered(t *testing.T) {
 		time.Sleep(nameChangeDelay)
 		require.EqualValues(s.t, 1, s.getMachine("a").getNode().Replicas.GetReplica(lost.PartitionID).GetSummary().ObjectCount)
 		operator, newName := s.newAdminVia("h"), lost.DeriveRecoveredName()
-		shown, err := operator.ShowBucket(s.t.Context(), newName, 0)
+		shown, err := operator.ShowBucket(s.t.Context(), adminapi.ShowBucketRequest{Name: newName})
 		require.NoError(s.t, err)
 		require.Equal(s.t, "reelstore bucket force-recover "+newName, shown.Command)
 		_, err = operator.ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: newName})
