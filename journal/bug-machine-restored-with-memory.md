@@ -19,15 +19,34 @@ resume, or 0.5 s if no other source answers. A cluster whose machines are all re
 
 **Tests.** `internal/simulation/memory_snapshot_test.go`. They restore the disk and the mark; none resumes a process image.
 
+## Further cases
+
+An independent model-run test of the fix found the first two. Each test failed without its fix.
+
+| case | cause | fix | test |
+|---|---|---|---|
+| After a reboot between snapshot and restore, the node voted beside its witnesses. | A checkpoint of the new incarnation replaced the evidence. | Witnesses keep and return the checkpoints of 16 earlier incarnations. | `TestWitnessesProveRestoredMarkAfterReboot` |
+| Forks with equal bodies stayed. | Rows have no metadata. | The repair also compares modification times. | `TestForkWithEqualBodiesConverges` |
+| Two undone writes replaced one later write. | They have the higher version. | A write's time is not below its base's, so a higher version with an earlier time is of another history. The recovering source keeps its own entry, and writes it again on the condition of that version. | `TestWriteAfterRestoredMarkOutlastsTwoUndoneWrites` |
+
+The last two run only on a node that has detected its restore.
+
 ## What remains
 
 **No fix exists without a witness** (`TestSourceWithRestoredMarkDoesNotVoteWithoutWitness`, an expected failure). Take two runs. In one, B fails and A pauses at the instant
 of the snapshot. In the other, A and B first acknowledge a write while their messages to all others are lost; B then fails, and A is restored. Every running node has
 the same memory and disk in both. In the first, A and C are a connected quorum and must serve. So they serve in the second, without the write.
 
-Two consequences have had no attempt:
+**The repair of higher undone versions is partial.** It fails if the restored node imports the undone write before the detection
+(`TestWriteAfterRestoredMarkOutlastsImportBeforeDetection`, an expected failure), if a slow clock gave the later write the earlier time, or if the
+process ends between its recovery and the rewrite. To cover the first, every node would have to distrust a higher version on the evidence of times alone,
+which a forced recovery also disorders. The system bucket is exempt, so that no revocation is overwritten.
+
+These have had no attempt:
 
 - A process image that resumes votes until its next exchange with a witness, which is 0.5 s if all answer. A witness's checkpoint is also up to one turn through its peers old.
   To close both, every vote would have to carry a checkpoint.
-- If the restore has undone more writes of a key than follow it before the detection, the undone ones have the higher version and win
-  (`TestWriteAfterRestoredMarkOutlastsTwoUndoneWrites`, an expected failure). Only clocks order the two histories. Forked configs and hidden entries are not repaired either.
+- Only the restored disk starts the repair. If it is wiped or replaced, or rebooted before the detection, the copies stay different and a move
+  of the bucket waits (`TestForkConvergesWithoutRestoredDisk`, an expected failure). The peers would need a notice of the detection: an outdated request
+  looks like a proof to a witness. They could then choose a content only by clocks, and that of a resumed machine may be behind.
+- Forked configs and hidden entries are not repaired.

@@ -222,3 +222,25 @@ func TestForkWithEqualBodiesConverges(t *testing.T) {
 		})
 	})
 }
+
+func TestForkConvergesWithoutRestoredDisk(t *testing.T) {
+	var expected, actual [16]byte
+	runScenario(t, func(s *scenario) {
+		s.restoreWithMark("c", "d", "e", "f", "g", "h")
+		s.startMachines("a")
+		s.waitForVoter("a")
+		expected = s.putOn("a", "c").md5
+		s.startMachines("b")
+		s.waitForSnapshotDetection()
+		s.getMachine("a").wipeDisk()
+		s.removeFaults()
+		s.startMachines("a")
+		s.waitForVoter("a")
+		time.Sleep(observationTime)
+		stored, err := s.getReplica("b").GetEntry(s.getConfig().Version, testKey)
+		require.NoError(s.t, err)
+		actual = stored.MD5
+		s.putOn("a", "b", "c") // The final reads of the scenario must not show the fork.
+	})
+	knownbug.ExpectFailure(t, restoredMemoryIssue, func(t require.TestingT) { require.Equal(t, expected, actual) })
+}
