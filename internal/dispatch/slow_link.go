@@ -90,6 +90,8 @@ type linkUse struct {
 	*linkState
 	pacedLimit           int64 // The chunkLimit for which the operation holds its share of the slots, or 0.
 	startedAt, sampledAt time.Time
+	backlogSeenAt        time.Time // When a small put first found a lasting backlog.
+	isBacklogConfirmed   bool      // A response or heartbeat has arrived since then, as none does in an outage.
 	startCount           int64
 	isInlinePut          bool
 	busyDuration         time.Duration
@@ -132,13 +134,20 @@ func (o *operation) observeLink(ctx context.Context, now time.Time) time.Time {
 	if elapsed := now.Sub(use.sampledAt); ctx.Err() == nil && (elapsed >= linkSampleInterval || isExpired) {
 		use.sampledAt = now
 		sharesBulkLink := o.call.isBulk || !o.call.isAmongSmallPuts
+		if !use.backlogSeenAt.IsZero() && !use.isBacklogConfirmed && use.observer.HasInputWithin(now.Sub(use.backlogSeenAt)) {
+			use.isBacklogConfirmed = true
+			use.backloggedUntil.store(now.Add(o.dispatcher.options.Timeout))
+		}
 		if age := now.Sub(use.startedAt); sharesBulkLink && use.observer.IsTransferring(use.isUpload) || !o.call.isBulk && use.observer.IsSendingRequests() {
 			use.isReconnecting, use.busyDuration = false, use.busyDuration+elapsed
 			isMostlyBusy := use.busyDuration > max(age/2, elapsed) // One sample may also meet a backlog on a fast link.
-			if !o.call.isBulk && (sharesBulkLink || isMostlyBusy) && use.observer.IsSendingRequests() {
+			if !sharesBulkLink && isMostlyBusy && use.backlogSeenAt.IsZero() {
+				use.backlogSeenAt = now
+			}
+			if !o.call.isBulk && (sharesBulkLink || isMostlyBusy && use.isBacklogConfirmed) && use.observer.IsSendingRequests() {
 				use.backloggedUntil.store(now.Add(o.dispatcher.options.Timeout))
 			}
-			if (isExpired || age >= lateChunkDelay) && use.busyDuration > age/2 {
+			if (isExpired || age >= lateChunkDelay) && use.busyDuration > age/2 && (sharesBulkLink || use.isBacklogConfirmed) {
 				use.lowerChunkLimit(now)
 			}
 			if use.pacedLimit > 0 && len(o.outstanding) > 0 && age < maxPacedDuration {

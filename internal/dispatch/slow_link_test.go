@@ -73,6 +73,8 @@ func (*limitedLink) IsSendingRequests() bool { return false }
 
 func (*limitedLink) IsTransferringWith(string, bool) bool { return false }
 
+func (*limitedLink) HasInputWithin(time.Duration) bool { return false }
+
 func (*limitedLink) DropSlowRequests() {}
 
 func (*limitedLink) DropSlowResponses() bool { return false }

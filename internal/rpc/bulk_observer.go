@@ -24,7 +24,9 @@ type BulkObserver interface {
 	HasSlowResponseWithin(duration time.Duration) bool
 	// IsSendingRequests reports whether an ordinary connection to a live server has a backlog of requests.
 	IsSendingRequests() bool
-	// DropSlowRequests closes those connections.
+	// HasInputWithin reports whether any connection has received input within the last duration.
+	HasInputWithin(duration time.Duration) bool
+	// DropSlowRequests closes the connections with such a backlog.
 	DropSlowRequests()
 	// DropBulkConnections fails the outstanding bulk calls, and so frees the link of their requests and responses.
 	DropBulkConnections()
@@ -88,6 +90,14 @@ func (p *Pool) IsSendingRequests() bool {
 		p.requestsSampledAt.store(now)
 	}
 	return p.hasRequestBacklog.Load()
+}
+
+// HasInputWithin implements BulkObserver.
+func (p *Pool) HasInputWithin(duration time.Duration) bool {
+	since := getTimestamp() - duration
+	return slices.ContainsFunc(p.listConnections(), func(c *callerConnection) bool {
+		return c.isEstablished.Load() && c.link.socket.receivedAt.load() > since
+	})
 }
 
 // DropSlowRequests implements BulkObserver.

@@ -1,0 +1,46 @@
+package bulk
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/rpc"
+)
+
+// outageConn blocks every write, until testEnded is closed, once the connections that share remainingBytes have written that many.
+type outageConn struct {
+	net.Conn
+	remainingBytes *atomic.Int64
+	testEnded      <-chan struct{}
+}
+
+func (c outageConn) Write(data []byte) (int, error) {
+	if c.remainingBytes.Add(-int64(len(data))) < 0 {
+		<-c.testEnded
+	}
+	return c.Conn.Write(data)
+}
+
+func TestOutageDoesNotExtendTheTimeoutOfSmallPuts(t *testing.T) {
+	runWithIdleSources(t, rpc.ServerOptions{}, func(t *testing.T, c *cluster) {
+		const putCount, bodySize = 100, 7000
+		var remainingBytes atomic.Int64
+		remainingBytes.Store(putCount * bodySize / 4)
+		client := c.createDispatcherWithDialer(dispatch.Options{ConnectionLimit: 256, Seeds: sourceAddresses}, func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := c.dialSource(ctx, address)
+			return outageConn{conn, &remainingBytes, t.Context().Done()}, err
+		})
+		require.NoError(t, listPage(t.Context(), client, 1))
+		start := time.Now()
+		require.NotEmpty(t, countFailures(t.Context(), client, func(ctx context.Context, client *dispatch.Dispatcher, _ int) error {
+			return writeInlineBody(ctx, client, bodySize)
+		}, putCount, 0))
+		require.InDelta(t, dispatch.DefaultTimeout.Seconds(), time.Since(start).Seconds(), 0.1)
+	})
+}
