@@ -8,4 +8,8 @@ Found by an independent model-run test of the S3 API. It was a regression of the
 
 **Fix.** The changed keys are left to a further round, with new tokens and one probe for all. There are up to three rounds.
 
+**Left open.** At a round trip of 300 ms, the first round takes over 0.9 s, and 17 of 20 requests still failed. The changed keys then fall under the
+[rule for hidden closes](bug-abandoned-write-behind-proxy.md): a proxy answers the probe, so the gateway cannot tell this request from an abandoned one.
+`TestSlowDeleteObjectsSucceedsBesideWriter` is an expected failure.
+
 **Tests.** `TestDeleteObjectsSucceedsAlthoughManyOfItsKeysChange`. `TestDeleteObjectsWithLostCloseSparesLaterWrite` now checks every round.

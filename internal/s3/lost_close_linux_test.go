@@ -254,6 +254,23 @@ func TestDeleteObjectsSucceedsAlthoughManyOfItsKeysChange(t *testing.T) {
 	require.EqualValues(t, keyCount, deletedCount.Load())
 }
 
+func TestSlowDeleteObjectsSucceedsBesideWriter(t *testing.T) {
+	t.Parallel()
+	node := new(pausingNode)
+	node.Dispatcher = new(outageDispatcher)
+	node.write = func(options dispatch.WriteOptions) error {
+		if !node.isChanged.Swap(true) {
+			time.Sleep(minClientTimeout + 50*time.Millisecond)
+		}
+		return options.BeforeOverwrite(changedVersion, time.Now())
+	}
+	response, body := readResponse(t, startDeleteObjects(t, node, 1))
+	if response.StatusCode != http.StatusOK {
+		require.Contains(t, body, "might undo a later one")
+	}
+	knownbug.ExpectFailure(t, "A slow DeleteObjects fails beside writers of its keys", func(t require.TestingT) { require.Contains(t, body, "<Deleted>") })
+}
+
 const (
 	sameOriginHeaders  = "Origin: http://localhost\r\nSec-Fetch-Mode: cors\r\nSec-Fetch-Site: same-origin\r\n"
 	crossOriginHeaders = "Origin: https://example.com\r\nSec-Fetch-Mode: cors\r\nSec-Fetch-Site: cross-site\r\n"
