@@ -224,11 +224,13 @@ func TestDeleteObjectsWithLostCloseSparesLaterWrite(t *testing.T) {
 		}
 		return node.reportResult(err)
 	}
+	// This runs after the server has ended the request. Only a failed probe keeps it from a second write of the changed key.
+	t.Cleanup(func() { require.EqualValues(t, keyCount, writeCount.Load()) })
 	connection := startDeleteObjects(t, node, keyCount)
 	unchanged.Wait()
 	closeWithFIN(t, connection)
 	close(closed)
-	require.Error(t, <-node.results)
+	require.ErrorIs(t, <-node.results, errDeferredDelete)
 }
 
 func startDeleteObjects(t *testing.T, node *pausingNode, keyCount int) net.Conn {
