@@ -23,6 +23,7 @@ type diskFaults struct {
 	isFull         atomic.Bool
 	isReserveUsed  atomic.Bool  // Only the ballast is available.
 	deficitBytes   atomic.Int64 // With isReserveUsed, the part of the ballast that is not available either.
+	capacityBytes  atomic.Int64 // The store's capacity from its next start, or 0 for the whole disk.
 	isUnreadable   atomic.Bool  // Reads of the log fail.
 	shouldFailSync atomic.Bool  // The next fsync of the log fails.
 }

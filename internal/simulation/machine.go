@@ -100,7 +100,7 @@ func (m *machine) startProcess() {
 		Clock: m.getTime, Timing: c.timing,
 		Logger: slog.New(slog.NewTextHandler(c.trace, nil)).With("node", m.name),
 		Store: storage.Options{FS: &disk{m.filesystem, &m.diskFaults, m.random, started.stopped}, Directory: dataDirectory,
-			Mark: m.mark, IsSimulation: true, ScrubInterval: m.scrubInterval}}
+			Mark: m.mark, IsSimulation: true, ScrubInterval: m.scrubInterval, CapacityBytes: m.diskFaults.capacityBytes.Load()}}
 	m.process.Store(started)
 	c.trace.addEvent("fault: %s starts", m.name)
 	c.processes.Go(func() {
