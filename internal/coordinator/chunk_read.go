@@ -36,6 +36,20 @@ func (c *Coordinator) ReadChunk(ctx context.Context, config *routing.Config, req
 	return nil, wire.NewError(wire.CodeMissingChunk, "%v; %v", localErr, err)
 }
 
+// findExpiredChunk returns CodeMissingChunk if every member lacks the first chunk of one of entry's blobs, and otherwise nil.
+func (c *Coordinator) findExpiredChunk(ctx context.Context, config *routing.Config, entry *object.Entry) error {
+	for _, extent := range entry.Extents {
+		if extent.Size == 0 || ctx.Err() != nil {
+			continue
+		}
+		request := &wire.GetChunkRequest{Chunk: object.ChunkID{Blob: extent.Blob}, Range: object.Range{Length: 1}, Key: entry.Key}
+		if _, err := c.ReadChunk(ctx, config, request, nil); wire.GetCode(err) == wire.CodeMissingChunk {
+			return err
+		}
+	}
+	return nil
+}
+
 // isChunkMissing reports whether err is the answer of a replica that lacks a chunk or holds it damaged.
 func isChunkMissing(err error) bool {
 	code := wire.GetCode(err)

@@ -162,6 +162,13 @@ func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config,
 		w.isOffered = w.isOffered && !isFirstOffer
 		return nil, wire.NewError(wire.CodeDiskFull, "%v", err)
 	}
+	// No source can hold or accept a value, from any attempt, without all its chunks (R6).
+	if missing := selectRefusingSources(replies, wire.CodeMissingChunk); value == &w.own && !config.HasQuorum(config.GetMembers()&^missing) {
+		if err := w.coordinator.findExpiredChunk(ctx, config, value.Entry); err != nil {
+			w.isOffered = false
+			return nil, err
+		}
+	}
 	var promises []paxos.Promise[replica.Item]
 	for index := range replies.Voters.All() {
 		reply := replies.Messages[index]

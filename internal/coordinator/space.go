@@ -76,11 +76,16 @@ func gatherWithoutReserve[Reply any, Pointer peer.ReplyPointer[Reply]](ctx conte
 }
 
 // selectFullSources returns the sources that have answered CodeDiskFull.
-func selectFullSources[Reply any](replies *peer.Replies[Reply]) (full routing.Set) {
+func selectFullSources[Reply any](replies *peer.Replies[Reply]) routing.Set {
+	return selectRefusingSources(replies, wire.CodeDiskFull)
+}
+
+// selectRefusingSources returns the sources that have answered with code.
+func selectRefusingSources[Reply any](replies *peer.Replies[Reply], code wire.Code) (refusing routing.Set) {
 	for index := range replies.Failed.All() {
-		if wire.GetCode(replies.Errors[index]) == wire.CodeDiskFull {
-			full |= routing.NewSet(index)
+		if wire.GetCode(replies.Errors[index]) == code {
+			refusing |= routing.NewSet(index)
 		}
 	}
-	return full
+	return refusing
 }

@@ -109,8 +109,9 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 		if token.putDeadline.After(deadline) && time.Since(start) < maxPacedDuration {
 			deadline = token.putDeadline
 		}
-		if wire.GetCode(err) == wire.CodeOutcomeUnknown && d.checkSharedBlobs(bucket, entry, options) != nil {
-			result, err = d.repeatWithCopiedBlobs(ctx, bucket, token.Token, entry, options, err)
+		if code := wire.GetCode(err); (code == wire.CodeOutcomeUnknown || code == wire.CodeMissingChunk) && d.checkSharedBlobs(bucket, entry, options) != nil {
+			unknownErr := wire.NewError(wire.CodeOutcomeUnknown, "a split has separated key %q from its blobs: %v", entry.Key, err)
+			result, err = d.repeatWithCopiedBlobs(ctx, bucket, token.Token, entry, options, unknownErr)
 			deadline = d.computeDeadline(ctx)
 		}
 		switch code := wire.GetCode(err); {
