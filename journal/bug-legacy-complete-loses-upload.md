@@ -9,14 +9,18 @@ If the Complete was conditional, its retry could get 500 and discard the parts. 
 in its own instance, whereas an unconditional one has a timestamp above every R7 successor of the old base.
 
 **Fix.** A token that meets a timestamped decision first writes its object, and fails if it cannot. A token that replaces the version of a conditional
-one first stores a receipt of its success or of its loss. A retry that read the upload as open after the version was taken needs no receipt.
+one first stores a receipt of its success or of its loss.
 
-**Cost.** A token that meets any decided upload lists the key's uploads twice more.
+**Accepted decisions.** An independent model-run test found that a crash can leave the decision accepted but not stored. The upload then looked open, a PUT passed it, and a later Abort
+committed it: 3 to 10 of 120 keys lost that PUT. The first token of the key now rewrites each such open record by R7, which commits the decision or rules it out.
+
+**Cost.** A token that meets any decided upload lists the key's uploads three more times. The first write of a key takes one more conditional write for each of its old open uploads.
 
 **What cannot be fixed.** The earlier release may itself have replaced the decision's version. Compare two histories. In one, the Complete stored its object,
 and a client deleted it. In the other, another creation won, and a client deleted that. Both leave the same record and tombstone. A retry must not
 write in the first, and must in the second. The upload is discarded with an unknown outcome, which never resurrects an object.
 
-**Not covered.** Tokens do not find the records of old uploads whose key contains a NUL byte, since those keys are not escaped.
+**Not covered.** Tokens do not find the records of old uploads whose key contains a NUL byte, since those keys are not escaped. Their timestamped decisions yield to an
+unconditional write that is already stored, but can overwrite a conditional one.
 
 **Tests.** `legacy_decision_test.go` in `internal/multipart`. The second history of `TestLegacyDecisionBelowLegacyDelete` is an expected failure.

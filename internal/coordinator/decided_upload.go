@@ -33,6 +33,20 @@ func (c *Coordinator) writeDecidedUpload(ctx context.Context, config *routing.Co
 // visitDecisions calls visit, until it fails, with the write of each decided upload of key whose ID satisfies isSelected.
 func (c *Coordinator) visitDecisions(ctx context.Context, config *routing.Config, key string, isSelected func(id string) bool,
 	visit func(id string, decision *wire.PutRequest) error) error {
+	prefix := object.FormatUploadKey(object.UploadPrefix, key, "")
+	return c.visitUploadRecords(ctx, config, key, func(item *wire.ListItem) bool {
+		return object.IsDecidedUpload(key, item.Key, item.PartCount) && isSelected(strings.TrimPrefix(item.Key, prefix))
+	}, func(record *object.Entry) error {
+		if entry, token, err := wire.DecodeUploadDecision(key, record); err == nil && len(entry.Extents) > 0 { // The record may have changed.
+			return visit(strings.TrimPrefix(record.Key, prefix), &wire.PutRequest{Token: token, Entry: *entry})
+		}
+		return nil
+	})
+}
+
+// visitUploadRecords calls visit, until it fails, with the current version of each upload record of key whose row satisfies isSelected.
+func (c *Coordinator) visitUploadRecords(ctx context.Context, config *routing.Config, key string, isSelected func(*wire.ListItem) bool,
+	visit func(record *object.Entry) error) error {
 	request := &wire.ListRequest{Prefix: object.FormatUploadKey(object.UploadPrefix, key, ""), Limit: wire.MaxListLimit}
 	for {
 		page, err := c.ListAtVersion(ctx, config, request)
@@ -40,19 +54,14 @@ func (c *Coordinator) visitDecisions(ctx context.Context, config *routing.Config
 			return err
 		}
 		for _, item := range page.Items {
-			id := strings.TrimPrefix(item.Key, request.Prefix)
-			if request.StartAfter = item.Key; !object.IsDecidedUpload(key, item.Key, item.PartCount) || !isSelected(id) {
+			if request.StartAfter = item.Key; !isSelected(&item) {
 				continue
 			}
 			record, _, err := c.readKey(ctx, config, &wire.GetRequest{Key: item.Key, IsHeadOnly: true})
+			if err == nil {
+				err = visit(record)
+			}
 			if err != nil {
-				return err
-			}
-			entry, token, err := wire.DecodeUploadDecision(key, record)
-			if err != nil || len(entry.Extents) == 0 { // The record has changed.
-				continue
-			}
-			if err := visit(id, &wire.PutRequest{Token: token, Entry: *entry}); err != nil {
 				return err
 			}
 		}

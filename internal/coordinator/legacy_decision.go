@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -12,6 +13,28 @@ import (
 // unless its Complete was conditional, and its object lacks object.UploadIDAttribute.
 
 func isLegacyUploadID(id string) bool { return !object.IsCurrentUploadID(id) }
+
+// fenceLegacyUploads rewrites each open record of key once, by R7. That either commits a decision which an earlier release has
+// left accepted, or rules it out.
+func (c *Coordinator) fenceLegacyUploads(ctx context.Context, config *routing.Config, key string) error {
+	return c.visitUploadRecords(ctx, config, key, func(item *wire.ListItem) bool {
+		return object.NeedsUploadFence(key, item.Key, item.PartCount, item.MD5)
+	}, func(record *object.Entry) error {
+		if !record.IsLive() || !object.NeedsUploadFence(key, record.Key, record.PartCount, record.MD5) {
+			return nil
+		}
+		fenced := *record
+		fenced.Version, fenced.WriterID, fenced.MD5 = computeSuccessor(config, record), c.createDraftToken().Version.OperationID, object.FencedUploadMD5
+		switch err := c.writeConditionally(ctx, config, replica.Item{Entry: &fenced}, false); wire.GetCode(err) {
+		case wire.CodeOK, wire.CodeConflict:
+			return nil
+		case wire.CodeOutcomeUnknown, wire.CodeSuperseded:
+			return wire.NewError(wire.CodeUnavailable, "upload record %q was not rewritten: %v", record.Key, err)
+		default:
+			return err
+		}
+	})
+}
 
 // writeTimestampedUploads writes the objects of the timestamped decisions above base. A token must not be issued after an
 // error: such an object would overwrite the token's write.

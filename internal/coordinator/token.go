@@ -29,8 +29,11 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 			return c.pickTimestamp(ctx, config, request, &token)
 		}
 		base, isConfirmed, preceding, err := c.readBase(ctx, config, request)
-		hasDecidedUpload := preceding&wire.PrecedingUpload != 0
-		if err == nil && hasDecidedUpload {
+		hasPrecedingUpload := preceding&wire.PrecedingUpload != 0
+		if err == nil && hasPrecedingUpload {
+			if err := c.fenceLegacyUploads(ctx, config, request.Key); err != nil {
+				return err
+			}
 			if err := c.writeDecidedUpload(ctx, config, request.Key, base); peer.GetNewerConfig(config, err) != nil {
 				return err
 			}
@@ -39,7 +42,7 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 			}
 			base, isConfirmed, preceding, err = c.readBase(ctx, config, request)
 		}
-		if err == nil && hasDecidedUpload {
+		if err == nil && hasPrecedingUpload {
 			err = c.storeLegacyReceipts(ctx, config, request.Key, base)
 		}
 		if err != nil {

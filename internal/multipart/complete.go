@@ -92,12 +92,6 @@ func (s *Service) decideUpload(ctx context.Context, upload *Upload, references [
 		entry.MD5 = combinedMD5
 		token, err = s.Dispatcher.CreateToken(ctx, upload.Bucket, entry, options.Write)
 	}
-	if err == nil && !object.IsCurrentUploadID(upload.ID) {
-		// This read proves that token precedes the write of a decision which an earlier release has left accepted (R7).
-		if current, err := s.readUpload(ctx, upload.Name); err != nil || current.record.Version != upload.record.Version {
-			return current, err
-		}
-	}
 	if err == nil {
 		*own = append(*own, token)
 		var decided *Upload

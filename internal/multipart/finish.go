@@ -48,6 +48,14 @@ func (s *Service) advanceDecision(ctx context.Context, upload *Upload, own ownTo
 	if err != nil {
 		return nil, err
 	}
+	if token.WriterID == 0 {
+		// A timestamped token dates from disk format 1 or 2, so it precedes every blind write.
+		if probe, err := s.Dispatcher.ProbeKey(ctx, upload.Bucket, upload.Key); err != nil {
+			return nil, err
+		} else if object.IsBlindWriter(probe.ReadWriterID) {
+			return s.completeRecord(ctx, upload, outcomeOverwritten)
+		}
+	}
 	outcome := outcomeStored
 	if _, err = s.Dispatcher.WriteWithToken(ctx, upload.Bucket, token, entry, nil); err != nil {
 		outcome = s.classifyWrite(ctx, upload, token, own, wire.GetCode(err))
@@ -70,17 +78,12 @@ func (s *Service) advanceDecision(ctx context.Context, upload *Upload, own ownTo
 
 // classifyWrite examines the object after the write of token has failed with code.
 func (s *Service) classifyWrite(ctx context.Context, upload *Upload, token wire.Token, own ownTokens, code wire.Code) writeOutcome {
-	if code == wire.CodeNoSuchBucket {
+	if code == wire.CodeNoSuchBucket || token.WriterID == 0 {
 		return outcomePending
 	}
 	outcome := outcomePending
 	probe, err := s.Dispatcher.ProbeKey(ctx, upload.Bucket, upload.Key)
 	switch {
-	case token.WriterID == 0:
-		// A timestamped token dates from disk format 1 or 2, so it precedes every blind write.
-		if err == nil && object.IsBlindWriter(probe.ReadWriterID) {
-			return outcomeOverwritten
-		}
 	case err == nil && token.IsOverwritten(&probe, true):
 		return outcomeOverwritten
 	case code == wire.CodeConflict:
@@ -93,10 +96,6 @@ func (s *Service) classifyWrite(ctx context.Context, upload *Upload, token wire.
 		outcome = outcomeVoid
 	case token.Version.IsBelow(probe.ReadVersion) || token.Version.GetEpoch() < probe.Version.GetEpoch():
 		outcome = s.readReceipt(ctx, upload)
-	}
-	// A decision that became readable only after its version was taken has never been written; see decideUpload.
-	if outcome == outcomeHidden && len(own) > 0 && !object.IsCurrentUploadID(upload.ID) && !own[len(own)-1].ReadVersion.IsBelow(token.Version) {
-		return outcomeVoid
 	}
 	// The first token counts, so that a stream of other writes cannot starve the call, but only once the current one is void.
 	if outcome == outcomeVoid && err == nil && own.hasToken(token) && own[0].IsOverwritten(&probe, false) {

@@ -1,7 +1,6 @@
 package multipart
 
 import (
-	"context"
 	"crypto/hmac"
 	"crypto/md5"
 	"crypto/sha256"
@@ -14,8 +13,8 @@ import (
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/paxos"
 	"github.com/reelhouse/reelstore/internal/replica"
-	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -52,7 +51,11 @@ type legacyComplete struct {
 
 // prepareLegacyComplete creates an open upload of "key" whose only part is "a".
 func (f *fixture) prepareLegacyComplete(token wire.Token) *legacyComplete {
-	name := Name{Bucket: testBucket, Key: "key", ID: createID(time.Now())[:legacyIDLength] + "02"}
+	return f.prepareLegacyCompleteOfKey("key", token)
+}
+
+func (f *fixture) prepareLegacyCompleteOfKey(key string, token wire.Token) *legacyComplete {
+	name := Name{Bucket: testBucket, Key: key, ID: createID(time.Now())[:legacyIDLength] + "02"}
 	_, err := f.Dispatcher.Write(f.Context(), testBucket, &object.Entry{Key: name.getRecordKey()}, nil, dispatch.WriteOptions{})
 	require.NoError(f, err)
 	upload, err := f.GetUpload(f.Context(), name)
@@ -66,8 +69,21 @@ func (f *fixture) prepareLegacyComplete(token wire.Token) *legacyComplete {
 }
 
 func (c *legacyComplete) storeDecision() {
-	_, err := c.replaceRecord(c.Context(), c.upload, c.upload.createDecidedRecord(c.entry, c.token))
+	decided, err := c.replaceRecord(c.Context(), c.upload, c.upload.createDecidedRecord(c.entry, c.token))
 	require.NoError(c, err)
+	require.NotNil(c, decided)
+}
+
+// acceptDecision leaves the decision accepted, but not stored (R7).
+func (c *legacyComplete) acceptDecision() {
+	config, err := c.node.Dispatcher.GetConfig(c.Context(), testBucket)
+	require.NoError(c, err)
+	record, base := c.upload.createDecidedRecord(c.entry, c.token), c.upload.record.Version.GetInstanceBase(uint64(config.GetBucketID()), config.Epoch)
+	record.Version, record.WriterID = base.GetSuccessor(), 1
+	_, _, err = c.node.Replicas.GetReplica(config.PartitionID).VoteOnInstance(&wire.InstancePaxosRequest{Fence: wire.NewFence(config),
+		Key: record.Key, Base: base, Ballot: paxos.Ballot{ConfigVersion: config.Version, Nonce: 1}, Value: &record}, nil)
+	require.NoError(c, err)
+	time.Sleep(2 * time.Second) // The feed carries the value to the other sources.
 }
 
 func (c *legacyComplete) storeObject() {
@@ -76,8 +92,8 @@ func (c *legacyComplete) storeObject() {
 }
 
 // retryComplete runs against sources that have forgotten the instance of the decision.
-func (c *legacyComplete) retryComplete(ctx context.Context, options CompleteOptions) error {
-	_, err := (&Service{Dispatcher: &forgetfulDispatcher{Dispatcher: c.Dispatcher}, Clock: c.Clock}).Complete(ctx, c.upload.Name, c.parts, options)
+func (c *legacyComplete) retryComplete(options CompleteOptions) error {
+	_, err := (&Service{Dispatcher: &forgetfulDispatcher{Dispatcher: c.Dispatcher}, Clock: c.Clock}).Complete(c.Context(), c.upload.Name, c.parts, options)
 	return err
 }
 
@@ -99,7 +115,7 @@ func TestLegacyDecisionPrecedesLaterWrite(t *testing.T) {
 				if !test.isConditional {
 					f.createSweeper(f.Dispatcher, f.node.Store)(2 * decisionGrace)
 				}
-				require.NoError(f, legacy.retryComplete(f.Context(), ifAbsent))
+				require.NoError(f, legacy.retryComplete(ifAbsent))
 				require.Equal(f, "later", f.readObject("key"))
 				require.Zero(f, f.countEntries(object.PartPrefix))
 			})
@@ -107,20 +123,65 @@ func TestLegacyDecisionPrecedesLaterWrite(t *testing.T) {
 	}
 }
 
-// A decision that was only accepted (R7) becomes readable when the retry proposes its own.
+// The Abort's own proposal would commit the decision.
+func TestAcceptedLegacyDecisionDoesNotOverwriteLaterWrite(t *testing.T) {
+	for name, options := range map[string]dispatch.WriteOptions{"blind": blind.Write, "conditional": ifPresent} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(f *fixture) {
+				f.putObject("key", "original", blind.Write)
+				legacy := f.prepareLegacyComplete(createTimestampedToken())
+				legacy.acceptDecision()
+				f.putObject("key", "later", options)
+				require.ErrorIs(f, f.Abort(f.Context(), legacy.upload.Name), ErrNoSuchUpload)
+				require.Equal(f, "later", f.readObject("key"))
+			})
+		})
+	}
+}
+
+// Tokens do not find the record, whose key is not escaped.
+func TestLegacyDecisionOfKeyWithSeparatorDoesNotOverwriteLaterPut(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		const key = "a" + object.KeySeparator + "b"
+		legacy := f.prepareLegacyCompleteOfKey(key, createTimestampedToken())
+		legacy.storeDecision()
+		f.putObject(key, "later", blind.Write)
+		require.ErrorIs(f, f.Abort(f.Context(), legacy.upload.Name), ErrNoSuchUpload)
+		require.Equal(f, "later", f.readObject(key))
+	})
+}
+
+func TestOpenLegacyUploadIsFencedOnceAndCompletes(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		legacy := f.prepareLegacyComplete(createTimestampedToken())
+		var versions []object.Version
+		for range 2 {
+			f.putObject("key", "put", blind.Write)
+			upload, err := f.GetUpload(f.Context(), legacy.upload.Name)
+			require.NoError(f, err)
+			versions = append(versions, upload.record.Version)
+		}
+		require.Equal(f, versions[0], versions[1])
+		_, err := f.Complete(f.Context(), legacy.upload.Name, legacy.parts, blind)
+		require.NoError(f, err)
+		require.Equal(f, "a", f.readObject("key"))
+	})
+}
+
 func TestLegacyDecisionThatHasLostKeepsParts(t *testing.T) {
 	for name, isOnlyAccepted := range map[string]bool{"stored": false, "accepted": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(f *fixture) {
-				legacy, ctx := f.prepareLegacyComplete(f.createConditionalToken()), f.Context()
-				f.putObject("key", "winner", ifAbsent.Write)
+				token := f.createConditionalToken()
+				f.putObject("key", "winner", ifAbsent.Write) // It precedes the upload, which a write of this release would fence.
+				legacy := f.prepareLegacyComplete(token)
 				if isOnlyAccepted {
-					ctx = requester.WithWaitCheck(ctx, func(context.Context) error { legacy.storeDecision(); return nil })
+					legacy.acceptDecision()
 				} else {
 					legacy.storeDecision()
 				}
 				f.putObject("key", "later", blind.Write)
-				require.NoError(f, legacy.retryComplete(ctx, blind))
+				require.NoError(f, legacy.retryComplete(blind))
 				require.Equal(f, "a", f.readObject("key"))
 				require.Zero(f, f.countEntries(object.PartPrefix))
 			})
@@ -133,19 +194,19 @@ func TestLegacyDecisionBelowLegacyDelete(t *testing.T) {
 	for name, hasWon := range map[string]bool{"won": true, "lost": false} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(f *fixture) {
-				legacy := f.prepareLegacyComplete(f.createConditionalToken())
-				if hasWon {
-					legacy.storeDecision()
-					legacy.storeObject()
-				} else {
+				token := f.createConditionalToken()
+				if !hasWon {
 					f.putObject("key", "winner", ifAbsent.Write)
-					legacy.storeDecision()
+				}
+				legacy := f.prepareLegacyComplete(token)
+				if legacy.storeDecision(); hasWon {
+					legacy.storeObject()
 				}
 				config, err := f.node.Dispatcher.GetConfig(f.Context(), testBucket)
 				require.NoError(f, err)
 				tombstone := &object.Entry{Key: "key", IsTombstone: true, Version: createTimestampedToken().Version}
 				require.NoError(f, f.node.Reconfigurer.Coordinator.WriteVersioned(f.Context(), config, replica.Item{Entry: tombstone}))
-				if err = legacy.retryComplete(f.Context(), ifAbsent); hasWon {
+				if err = legacy.retryComplete(ifAbsent); hasWon {
 					require.Equal(f, absent, f.readObject("key"))
 					return
 				}

@@ -60,6 +60,16 @@ func IsDecidedUpload(key, recordKey string, partCount uint32) bool {
 	return owner == key
 }
 
+// FencedUploadMD5 is the MD5 of an open record of disk format 1 or 2 that has been rewritten with format 3.
+var FencedUploadMD5 = [16]byte{1}
+
+// NeedsUploadFence reports whether the record with recordKey, partCount and md5 is that of an open upload of key in whose R7
+// instance an earlier release may have left a decision accepted.
+func NeedsUploadFence(key, recordKey string, partCount uint32, md5 [16]byte) bool {
+	id := strings.TrimPrefix(recordKey, FormatUploadKey(UploadPrefix, key, ""))
+	return partCount == 0 && md5 != FencedUploadMD5 && !IsCurrentUploadID(id) && IsValidUploadID(id)
+}
+
 // RemoveReservedAttributes returns those attributes of an upload's record or part that describe the object.
 func RemoveReservedAttributes(attributes []Attribute) []Attribute {
 	return slices.DeleteFunc(slices.Clone(attributes), func(attribute Attribute) bool {

@@ -63,7 +63,9 @@ func (r *Registry) findPrecedingWrites(sourceID routing.SourceID, query *wire.Ve
 		found |= wire.PrecedingBlindWrite
 	}
 	rows, _, err := r.store.Scan(sourceID, storage.ScanOptions{Prefix: object.FormatUploadKey(object.UploadPrefix, query.Key, "")})
-	if slices.ContainsFunc(rows, func(row wire.Row) bool { return object.IsDecidedUpload(query.Key, row.Key, row.PartCount) }) {
+	if slices.ContainsFunc(rows, func(row wire.Row) bool {
+		return object.IsDecidedUpload(query.Key, row.Key, row.PartCount) || object.NeedsUploadFence(query.Key, row.Key, row.PartCount, row.MD5)
+	}) {
 		found |= wire.PrecedingUpload
 	}
 	return found, err

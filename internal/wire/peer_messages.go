@@ -60,7 +60,7 @@ type PrecedingWrites uint8
 
 // Members of PrecedingWrites.
 const (
-	PrecedingUpload     PrecedingWrites = 1 << iota // A decided multipart upload (R6).
+	PrecedingUpload     PrecedingWrites = 1 << iota // A multipart upload that is decided, or needs a fence (R6).
 	PrecedingBlindWrite                             // A blind write with priority over conditional ones (R7).
 )
 
