@@ -106,10 +106,20 @@ func planDrainChange(snapshot *monitor.Snapshot, config *routing.Config, previou
 	case !config.IsMoving() || config.Move.From != nodeID || config.IsRebuilding():
 	case !updated.IsDraining && !updated.IsRemoved && !snapshot.IsDead(nodeID):
 		return []action{{partitionID: config.PartitionID, nodeID: nodeID, plan: PlanAbort(config.Move, "the drain was cancelled", now)}}
-	case updated.DrainAt > previous.DrainAt && config.Move.ScheduledAt == previous.DrainAt:
+	case previous.IsDraining && config.Move.ScheduledAt < updated.DrainAt && !needsRepair(snapshot, config):
 		return []action{{partitionID: config.PartitionID, nodeID: nodeID, plan: PlanReschedule(config.Move, updated.DrainAt, now)}}
 	}
 	return nil
+}
+
+// needsRepair reports whether a source in the old set of config is dead or stalled.
+func needsRepair(snapshot *monitor.Snapshot, config *routing.Config) bool {
+	for index := range config.GetOldSet().All() {
+		if snapshot.IsDead(config.Sources[index].NodeID) || snapshot.IsStalled(config, index) {
+			return true
+		}
+	}
+	return false
 }
 
 // planRebalanceChange is planDrainChange for a new rebalance, or for a cancellation if record is nil.
@@ -118,7 +128,7 @@ func planRebalanceChange(config *routing.Config, record *RebalanceRecord, now in
 	case !isMovingForRebalance(config):
 	case record == nil:
 		return []action{{partitionID: config.PartitionID, plan: PlanAbort(config.Move, "the rebalance was cancelled", now)}}
-	case config.Move.ScheduledAt > config.Move.RequestedAt:
+	case config.Move.ScheduledAt > config.Move.RequestedAt || record.SwitchAt > now:
 		return []action{{partitionID: config.PartitionID, plan: PlanReschedule(config.Move, record.SwitchAt, now)}}
 	}
 	return nil
