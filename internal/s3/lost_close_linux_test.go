@@ -224,11 +224,13 @@ func TestDeleteObjectsWithLostCloseSparesLaterWrite(t *testing.T) {
 		}
 		return node.reportResult(err)
 	}
+	// This runs after the server has ended the request. Only a failed probe keeps it from a second write of the changed key.
+	t.Cleanup(func() { require.EqualValues(t, keyCount, writeCount.Load()) })
 	connection := startDeleteObjects(t, node, keyCount)
 	unchanged.Wait()
 	closeWithFIN(t, connection)
 	close(closed)
-	require.Error(t, <-node.results)
+	require.ErrorIs(t, <-node.results, errDeferredDelete)
 }
 
 func startDeleteObjects(t *testing.T, node *pausingNode, keyCount int) net.Conn {
@@ -252,6 +254,23 @@ func TestDeleteObjectsSucceedsAlthoughManyOfItsKeysChange(t *testing.T) {
 	require.Equal(t, http.StatusOK, response.StatusCode, body)
 	require.Equal(t, keyCount, strings.Count(body, "<Deleted>"))
 	require.EqualValues(t, keyCount, deletedCount.Load())
+}
+
+func TestSlowDeleteObjectsSucceedsBesideWriter(t *testing.T) {
+	t.Parallel()
+	node := new(pausingNode)
+	node.Dispatcher = new(outageDispatcher)
+	node.write = func(options dispatch.WriteOptions) error {
+		if !node.isChanged.Swap(true) {
+			time.Sleep(minClientTimeout + 50*time.Millisecond)
+		}
+		return options.BeforeOverwrite(changedVersion, time.Now())
+	}
+	response, body := readResponse(t, startDeleteObjects(t, node, 1))
+	if response.StatusCode != http.StatusOK {
+		require.Contains(t, body, "might undo a later one")
+	}
+	knownbug.ExpectFailure(t, "A slow DeleteObjects fails beside writers of its keys", func(t require.TestingT) { require.Contains(t, body, "<Deleted>") })
 }
 
 const (
