@@ -26,3 +26,17 @@ failures, with puts at 40 KB/s and 300 ms. That relay hides up to 16 KiB of each
 
 `ListBuckets` failed after 3 s beside 12 downloads of 200 KB at 2 Mbit/s. The bucket calls share the connections of inline bodies, but lacked the
 renewal of the timeout that other small requests have. They now follow the same rule. Test: `TestOnlyAnUnansweredRequestRenewsItsTimeout`.
+
+## Small puts outlasted their timeout in an outage
+
+Found by an independent model-run test of the fix above. When a fast link went down under 100 concurrent puts of 7,000 bytes, they failed after up to 7.5 s instead of 3 s.
+
+**Cause.** The unacknowledged bytes counted as a backlog until the connection had been silent for 2.5 s. The puts were restarted with pacing after 1.5 s, and their timeouts renewed.
+
+**Fix.** A small put acts on a backlog only once the client has received something since the put found it. The same case now fails after 3.0 s.
+Input from any node counts, so an outage of only some nodes can still extend a timeout.
+
+**Measured.** The relay that hides backlog still causes failures at 40 KB/s. 40 loops of 1,000-byte puts had some in 24 of 500 runs, and in 26 before this fix.
+Three loops of 15,000 bytes at 300 ms had some in about 30% of runs, before and after. With the relay of 1,500 bytes, that was 1 of 500 runs, and 2 before.
+
+**Test.** `TestOutageDoesNotExtendTheTimeoutOfSmallPuts`, which took 9 to 10.5 s of virtual time without the fix.
