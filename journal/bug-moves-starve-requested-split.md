@@ -67,3 +67,8 @@ fit between two versions. A simulation shows this; that it slowed that move is i
 **Fix.** An incoming source repeats only the failed batch, under the installed version, if that has the same sources.
 
 **Test.** The cases with a slow feed of `TestEachStepOfTransferContinuesAcrossChangesOfSettings`.
+
+## Left open
+
+With all these fixes, the test passed 3 of 4 runs under `-race` at load averages of 75 to 150 on 32 cores. In the fourth, the request waited 20 s for a running move,
+three children copied 70 MB each in 37 s, and the commit was proposed 2 s late. The log shows no stall. The limit of 60 s is unchanged, and is an allowed failure.
