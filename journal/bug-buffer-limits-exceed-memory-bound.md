@@ -13,13 +13,15 @@ Lower fixed limits were rejected: the S3 limits alone sum to 544 MiB, so each ki
 
 A first version let transfers take the memory of all S3 connections, and measured only when a collection happened. In one of two runs a small put
 then failed for 30 s. Connections without a transfer now have their own floor, and a node that is short of memory collects every 5 s.
-It also reached 524 MB, because pipelined reads load their bodies before any response is queued. Each such call is now charged 256 KiB, unless its
-connection's last response was small. The same clients then took 399 to 417 MB in 20 runs.
+It also reached 524 MB, because pipelined reads load their bodies before any response is queued. Each such call now reserves 256 KiB, and each
+consecutive small response of its connection exempts one. A heavier mix, with partial XML bodies and a burst of 2,400 such reads before, during or after the
+transfers, took 411 to 488 MB in 18 runs. It took up to 616 MB while one small response exempted all calls and each collection renewed the reservations' room.
 
 **Cost.** 100 S3 clients that put and got objects of 8 MiB took as long as before, without a failure, and the node peaked at 458 MB instead of 530 MB (two runs each).
 Near the bound, a node refuses new transfers, pipelines fewer large reads, and closes stalled connections earlier than each limit alone would.
 
-**Not covered.** Other running requests, requests queued for peers and replication's transfers keep their fixed limits. Their memory shrinks the
+**Not covered.** Forwarded and exempt requests, requests queued for peers and replication's transfers keep their fixed limits. Their memory shrinks the
 budget, but the budget does not shrink them.
 
-**Tests.** `TestStalledS3AndNativeClientsStayWithinMemoryBound` in `internal/server`, and `TestBuffersShareFreeMemory` in `internal/membudget`.
+**Tests.** `TestStalledS3AndNativeClientsStayWithinMemoryBound` in `internal/server`, `TestPipelinedCallsFitTheMemoryBudget` in `internal/rpc`,
+and `TestBuffersShareFreeMemory` in `internal/membudget`.

@@ -191,7 +191,7 @@ func (r *requestReader) deliverRequest(p *prefix) error {
 	method, pooledPayload := p.method, r.pooledPayload
 	r.pooledPayload = nil
 	chargedBytes := c.estimateNextCallBytes(r.session)
-	r.server.options.MemoryBudget.AddBytes(chargedBytes)
+	r.server.options.MemoryBudget.ReserveBytes(chargedBytes)
 	c.callCount.Add(1)
 	r.server.options.Handler.HandleCall(&Call{
 		Request: Request{Method: p.method, Header: header, Body: body, Timeout: r.deadline - completedAt, IsBulk: r.session.isBulk, IsRetry: p.isRetry,
@@ -200,8 +200,7 @@ func (r *requestReader) deliverRequest(p *prefix) error {
 		ReceivedAt:    epoch.Add(completedAt),
 		HasPassedGate: r.server.gate != nil,
 		Respond: func(response Response) {
-			c.hasSmallResponses.Store(len(response.Body) <= maxSmallResponseBytes)
-			c.server.options.MemoryBudget.AddBytes(-chargedBytes)
+			c.server.options.MemoryBudget.ReserveBytes(-chargedBytes)
 			c.sendResponse(id, method, response)
 		},
 		pooledPayload: pooledPayload,

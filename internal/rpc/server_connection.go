@@ -16,7 +16,7 @@ const (
 	maxClientBulkCalls     = 32
 	maxResponseBacklog     = 2 << 20
 	maxPeerResponseBacklog = 16 << 20
-	// A pipelined call is charged presumedResponseBytes, unless its connection's last response was at most maxSmallResponseBytes.
+	// A pipelined call is charged presumedResponseBytes. Each consecutive response of at most maxSmallResponseBytes exempts one.
 	presumedResponseBytes = 256 << 10
 	maxSmallResponseBytes = 32 << 10
 )
@@ -35,18 +35,18 @@ type serverConnection struct {
 	cancel     context.CancelFunc
 	session    atomic.Pointer[session] // Nil during the handshake.
 
-	callCount         atomic.Int32    // Calls that await their response.
-	answeredAt        atomicTimestamp // socket.receivedAt when the last frame was queued.
-	receivingSince    atomicTimestamp // Set while a payload is partly read.
-	holdsBudget       atomic.Bool     // That payload is counted in a receiveBudget.
-	budgetOffset      atomic.Int64    // socket.receivedBytes when that payload started.
-	isSuspended       atomic.Bool     // The reader waits for something other than input.
-	resumeCount       atomic.Uint32
-	hasSmallResponses atomic.Bool
-	isThrottled       atomic.Bool           // The caller may hold a throttle.
-	hasSent           atomic.Bool           // A frame was queued since the last sweep.
-	pendingThrottle   atomic.Pointer[frame] // It goes with the response to the call with its id.
-	pausedUntil       atomicTimestamp
+	callCount          atomic.Int32    // Calls that await their response.
+	answeredAt         atomicTimestamp // socket.receivedAt when the last frame was queued.
+	receivingSince     atomicTimestamp // Set while a payload is partly read.
+	holdsBudget        atomic.Bool     // That payload is counted in a receiveBudget.
+	budgetOffset       atomic.Int64    // socket.receivedBytes when that payload started.
+	isSuspended        atomic.Bool     // The reader waits for something other than input.
+	resumeCount        atomic.Uint32
+	smallResponseCount atomic.Int64          // Since the last larger one.
+	isThrottled        atomic.Bool           // The caller may hold a throttle.
+	hasSent            atomic.Bool           // A frame was queued since the last sweep.
+	pendingThrottle    atomic.Pointer[frame] // It goes with the response to the call with its id.
+	pausedUntil        atomicTimestamp
 	// These belong to the sweeper.
 	awaitedSince, announcedPauseEnd timestamp
 }
@@ -109,6 +109,9 @@ func (c *serverConnection) sendResponse(id uint32, method Method, response Respo
 		c.server.logWarning("closing connection", c.conn.RemoteAddr(), err)
 		c.close(err)
 		return
+	}
+	if c.smallResponseCount.Add(1); len(response.Body) > maxSmallResponseBytes {
+		c.smallResponseCount.Store(0)
 	}
 	c.sendPendingThrottle(id)
 	isAlone := c.callCount.Add(-1) == 0
@@ -173,7 +176,7 @@ func (c *serverConnection) sendFrame(f frame, isAlone bool) {
 
 // estimateNextCallBytes returns the charge of the next call while it runs. A read loads its body long before that is queued.
 func (c *serverConnection) estimateNextCallBytes(session *session) int64 {
-	if session.principal.IsPeer || session.isBulk || c.hasSmallResponses.Load() || c.callCount.Load() == 0 {
+	if session.principal.IsPeer || session.isBulk || int64(c.callCount.Load()) <= c.smallResponseCount.Load() {
 		return 0
 	}
 	return presumedResponseBytes
