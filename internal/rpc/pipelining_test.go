@@ -30,5 +30,5 @@ func TestPipelinedCallsFitTheMemoryBudget(t *testing.T) {
 	for range callCount {
 		(<-calls).Respond(Response{})
 	}
-	require.True(t, budget.AllowsOptional(32<<20), "every reservation has ended")
+	waitUntil(t, "no reservation or queued response remains", func() bool { return budget.AllowsOptional(32 << 20) })
 }
