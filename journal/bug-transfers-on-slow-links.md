@@ -28,3 +28,9 @@ With 3 rates, dials of 0.2 to 1.2 s and 6 offsets, 81 of 576 pairs of transfers 
 `internal/rpc`, and `TestShortChunksEndTheSlowState` in `internal/dispatch`. For the later rows: `TestManyInlineBodiesCrossASaturatedLink`,
 `TestPacingOfUploadDoesNotFailDownload`, `TestOppositeTransfersShareOneSlowConnection`,
 `small_transfers_test.go`, `TestSlowLinkDelaysTheReportOfAnOutageWithinBounds`, `TestTimeoutBoundsReadBesidePacedDownload` and `TestRestartedReadFreesItsWindowSlot`.
+
+## A token request timed out behind paced puts
+
+Found by repeating `TestBurstOfNewClientCrossesADistantLink`: a put failed in 34 of 5,535 runs. Its token request got no second renewal, because
+by then all bodies were paced, and a paced put above 16 KiB did not count as a delay by the link. Now every paced inline put that takes over 0.5 s does,
+and none of 5,298 runs failed. Beside such puts, silent sources are reported after up to three timeouts. Test: `TestOnlyASlowPacedPutRenewsOtherTimeouts`.

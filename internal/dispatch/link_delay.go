@@ -27,7 +27,7 @@ func (d *Dispatcher) hasLinkDelayedRequests(now time.Time) bool {
 // recordPacedInlineBody records that a paced get or put has crossed the link slowly. Others like it, which are not yet paced,
 // have shared the link with it.
 func (o *operation) recordPacedInlineBody() {
-	if use := o.link; use != nil && use.pacedLimit > 0 && (o.call.method == wire.MethodGet || o.call.isAmongSmallPuts) &&
+	if use := o.link; use != nil && use.pacedLimit > 0 && (o.call.method == wire.MethodGet || use.isInlinePut) &&
 		time.Since(use.startedAt) > pacedTransitTime {
 		o.dispatcher.links[wire.MethodPut].backloggedUntil.store(time.Now().Add(o.dispatcher.options.Timeout))
 	}

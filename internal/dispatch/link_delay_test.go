@@ -30,3 +30,16 @@ func TestSlowLinkDelaysTheReportOfAnOutageWithinBounds(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyASlowPacedPutRenewsOtherTimeouts(t *testing.T) {
+	runWithLink(t, 1e9, func(t *testing.T, _ *fakeCluster, _ *limitedLink, dispatcher *Dispatcher) {
+		put := &operation{dispatcher: dispatcher, call: &call{method: wire.MethodPut, isBulk: true}}
+		put.link = dispatcher.beginLinkUse(put.call, time.Now())
+		put.link.pacedLimit = 1
+		put.recordPacedInlineBody()
+		require.False(t, dispatcher.MayRenewTimeout(0))
+		time.Sleep(2 * pacedTransitTime)
+		put.recordPacedInlineBody()
+		require.True(t, dispatcher.MayRenewTimeout(0))
+	})
+}
