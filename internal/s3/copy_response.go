@@ -44,9 +44,11 @@ func (r *request) serveCopy(key string, run func(*request) (*xmlDocument, error)
 		}
 		return r.writeDocument(result.document)
 	case <-time.After(interval):
-		// No probe can follow, so the copy may replace only a version that precedes this one. A failure of the probe persists.
-		token, _ := r.readToken(key) // After an error, the copy replaces no version.
-		_ = r.probeClient()
+		// No probe can follow, so the copy may replace only a version that precedes this one.
+		token, err := r.readToken(key)
+		if probeErr := r.probeClient(); err != nil || probeErr != nil {
+			token.ReadVersion = object.Version{}
+		}
 		detached.probedVersion.Store(&token.ReadVersion)
 		r.http.SetContentType("application/xml")
 		r.http.SetBodyStream(&copyStream{request: &detached, connection: r.connection, interval: interval, results: results, unread: []byte(xmlDeclaration)}, -1)

@@ -366,13 +366,24 @@ func TestTimedOutProbeDoesNotFailNextRequest(t *testing.T) {
 
 // The later write has an earlier time than the copy, as it does if the gateway's clock is ahead.
 func TestLongCopyReplacesOnlyWritesBeforeItsLastProbe(t *testing.T) {
-	for expected, isWrittenBeforeProbe := range map[string]bool{"<CopyObjectResult": true, "<Code>ServiceUnavailable": false} {
-		t.Run(expected, func(t *testing.T) {
+	for name, test := range map[string]struct {
+		isWrittenBeforeProbe bool
+		earlierProbeCount    int
+		expected             string
+	}{
+		"earlier write": {true, 0, "<CopyObjectResult"},
+		"later write":   {false, 0, "<Code>ServiceUnavailable"},
+		"no probe left": {true, 4, "<Code>ServiceUnavailable"},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			node, responded := new(pausingNode), make(chan struct{})
 			node.Dispatcher = new(outageDispatcher)
-			node.isChanged.Store(isWrittenBeforeProbe)
+			node.isChanged.Store(test.isWrittenBeforeProbe)
 			node.write = func(options dispatch.WriteOptions) error {
+				for range test.earlierProbeCount {
+					_ = options.BeforeOverwrite(object.Version{}, time.Unix(1, 0))
+				}
 				<-responded
 				return options.BeforeOverwrite(changedVersion, time.Unix(1, 0))
 			}
@@ -383,7 +394,7 @@ func TestLongCopyReplacesOnlyWritesBeforeItsLastProbe(t *testing.T) {
 			require.NoError(t, err)
 			body, err := io.ReadAll(response.Body)
 			require.NoError(t, err)
-			require.Contains(t, string(body), expected)
+			require.Contains(t, string(body), test.expected)
 		})
 	}
 }
