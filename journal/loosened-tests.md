@@ -21,7 +21,7 @@ A review of the history up to `2fac5f8` listed 18 tests and checkers that were w
 | B15 | `min_success_rate` of overloads, and "not tested" | **Partly restored,** but **without a valid run:** each overload must keep a goodput of half its base rate, which is below the recorded runs of `overload-pinned.toml` except the one that collapsed. On six cores at a load average of about 100, the generator fell behind in all four runs. `overload.toml` and `overload-one-bucket.toml` reached 1.2% and 4.3% against their 5%, and 8.9% and 17.7% with `--rate 3000`. The other workloads need an idle machine. A promise without records still passes as "not tested". |
 | B16 | Mixed versions in the rolling upgrade | **Not possible:** no release has the current wire version. `test/upgrade` covers their disks. |
 | B17 | Four unit tests | **Restored,** and they pass. |
-| B18 | Skips | **Partly restored.** CI installs the programs, and fails without one. The dial filter's test skips only without IPv6. The packages under `-race` and the seed counts are unchanged, for CI's time. |
+| B18 | Skips | **Partly restored.** CI installs the programs, and fails without one. The dial filter's test skips only without IPv6. The packages under `-race` and the seed counts are unchanged, for CI's time. One run of the omitted packages with `-race -short`, on six busy cores, reported no race. `test/s3` (247 s) and `test/bulk` (138 s) passed. In `test/operations`, only `TestStaleClientsOfManyPartitions` failed, by a request's timeout. `test/acceptance` was stopped after 15 tests had passed, before its servers' race reports were read. |
 
 ## Open: a requested split can take over a minute on saturated nodes
 
