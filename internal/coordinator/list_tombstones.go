@@ -19,6 +19,7 @@ func (c *Coordinator) addUnsyncedTombstones(ctx context.Context, config *routing
 	replies *peer.Replies[wire.ScanReply]) (routing.Set, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	var outdatedVoters atomic.Uint32
+	var tombstonePages [routing.MaxSourceCount]*wire.ScanReply
 	for index := range replies.Voters.All() {
 		page, request := replies.Messages[index], scan
 		var laggingVoters routing.Set
@@ -36,11 +37,16 @@ func (c *Coordinator) addUnsyncedTombstones(ctx context.Context, config *routing
 			if tombstones.IsTruncated {
 				outdatedVoters.Or(uint32(laggingVoters))
 			}
-			insertTombstones(page, tombstones, &wire.ListRequest{Prefix: scan.Prefix, Delimiter: scan.Delimiter})
+			tombstonePages[index] = tombstones
 			return nil
 		})
 	}
 	err := group.Wait()
+	for index, tombstones := range tombstonePages { // selectLaggingCursors needs all pages unchanged.
+		if tombstones != nil {
+			insertTombstones(replies.Messages[index], tombstones, &wire.ListRequest{Prefix: scan.Prefix, Delimiter: scan.Delimiter})
+		}
+	}
 	return routing.Set(outdatedVoters.Load()), err
 }
 
