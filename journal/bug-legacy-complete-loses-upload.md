@@ -14,13 +14,17 @@ one first stores a receipt of its success or of its loss.
 **Accepted decisions.** An independent model-run test found that a crash can leave the decision accepted but not stored. The upload then looked open, a PUT passed it, and a later Abort
 committed it: 3 to 10 of 120 keys lost that PUT. The first token of the key now rewrites each such open record by R7, which commits the decision or rules it out.
 
+**Conditional writes of the earlier release.** A second independent model-run test found that this rewrite undid them, in 17 of 46 keys, even for a PUT that got 412. Such a write
+is an R7 successor of the old base, so it sorts below the decision that it followed. Only clocks tell which came first. So a timestamped decision is never written over a version
+that R7 chose (`Token.IsBypassed`). It was never acknowledged, and its upload is reopened with all its parts.
+
 **Cost.** A token that meets any decided upload lists the key's uploads three more times. The first write of a key takes one more conditional write for each of its old open uploads.
 
 **What cannot be fixed.** The earlier release may itself have replaced the decision's version. Compare two histories. In one, the Complete stored its object,
 and a client deleted it. In the other, another creation won, and a client deleted that. Both leave the same record and tombstone. A retry must not
 write in the first, and must in the second. The upload is discarded with an unknown outcome, which never resurrects an object.
 
-**Not covered.** Tokens do not find the records of old uploads whose key contains a NUL byte, since those keys are not escaped. Their timestamped decisions yield to an
-unconditional write that is already stored, but can overwrite a conditional one.
+**Not covered.** Tokens do not find the records of old uploads whose key contains a NUL byte, since those keys are not escaped. Their timestamped decisions yield to a
+write that is already stored, but can overwrite one that is stored while they are being finished.
 
 **Tests.** `legacy_decision_test.go` in `internal/multipart`. The second history of `TestLegacyDecisionBelowLegacyDelete` is an expected failure.

@@ -36,11 +36,11 @@ func (c *Coordinator) fenceLegacyUploads(ctx context.Context, config *routing.Co
 	})
 }
 
-// writeTimestampedUploads writes the objects of the timestamped decisions above base. A token must not be issued after an
-// error: such an object would overwrite the token's write.
+// writeTimestampedUploads writes the objects of the timestamped decisions above base, unless base has bypassed them. A token must
+// not be issued after an error: such an object would overwrite the token's write.
 func (c *Coordinator) writeTimestampedUploads(ctx context.Context, config *routing.Config, key string, base *object.Entry) error {
 	return c.visitDecisions(ctx, config, key, isLegacyUploadID, func(_ string, decision *wire.PutRequest) error {
-		if decision.Token.WriterID != 0 || !base.Version.IsBelow(decision.Token.Version) {
+		if decision.Token.WriterID != 0 || !base.Version.IsBelow(decision.Token.Version) || decision.Token.IsBypassed(base.Version) {
 			return nil
 		}
 		if write, err := c.prepareWrite(config, decision, nil); err == nil { // No call can write an invalid decision.

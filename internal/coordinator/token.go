@@ -34,10 +34,11 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 			if err := c.fenceLegacyUploads(ctx, config, request.Key); err != nil {
 				return err
 			}
-			if err := c.writeDecidedUpload(ctx, config, request.Key, base); peer.GetNewerConfig(config, err) != nil {
+			// No successor of base may precede these objects, because other tokens would then take them for bypassed.
+			if err := c.writeTimestampedUploads(ctx, config, request.Key, base); err != nil {
 				return err
 			}
-			if err := c.writeTimestampedUploads(ctx, config, request.Key, base); err != nil {
+			if err := c.writeDecidedUpload(ctx, config, request.Key, base); peer.GetNewerConfig(config, err) != nil {
 				return err
 			}
 			base, isConfirmed, preceding, err = c.readBase(ctx, config, request)

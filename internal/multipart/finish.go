@@ -54,6 +54,8 @@ func (s *Service) advanceDecision(ctx context.Context, upload *Upload, own ownTo
 			return nil, err
 		} else if object.IsBlindWriter(probe.ReadWriterID) {
 			return s.completeRecord(ctx, upload, outcomeOverwritten)
+		} else if token.IsBypassed(probe.ReadVersion) {
+			return s.replaceRecord(ctx, upload, upload.createReopenedRecord())
 		}
 	}
 	outcome := outcomeStored

@@ -13,7 +13,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/object"
-	"github.com/reelhouse/reelstore/internal/paxos"
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -74,16 +73,17 @@ func (c *legacyComplete) storeDecision() {
 	require.NotNil(c, decided)
 }
 
-// acceptDecision leaves the decision accepted, but not stored (R7).
 func (c *legacyComplete) acceptDecision() {
-	config, err := c.node.Dispatcher.GetConfig(c.Context(), testBucket)
-	require.NoError(c, err)
-	record, base := c.upload.createDecidedRecord(c.entry, c.token), c.upload.record.Version.GetInstanceBase(uint64(config.GetBucketID()), config.Epoch)
-	record.Version, record.WriterID = base.GetSuccessor(), 1
-	_, _, err = c.node.Replicas.GetReplica(config.PartitionID).VoteOnInstance(&wire.InstancePaxosRequest{Fence: wire.NewFence(config),
-		Key: record.Key, Base: base, Ballot: paxos.Ballot{ConfigVersion: config.Version, Nonce: 1}, Value: &record}, nil)
-	require.NoError(c, err)
-	time.Sleep(2 * time.Second) // The feed carries the value to the other sources.
+	c.acceptRecord(c.upload, c.upload.createDecidedRecord(c.entry, c.token))
+}
+
+// putTimestampedObject writes an empty "key" as an unconditional put of disk format 2 does.
+func (f *fixture) putTimestampedObject() {
+	config, err := f.node.Dispatcher.GetConfig(f.Context(), testBucket)
+	require.NoError(f, err)
+	entry := &object.Entry{Key: "key", MD5: md5.Sum(nil), Version: createTimestampedToken().Version}
+	require.NoError(f, f.node.Reconfigurer.Coordinator.WriteVersioned(f.Context(), config, replica.Item{Entry: entry}))
+	time.Sleep(time.Second) // The next timestamp is higher.
 }
 
 func (c *legacyComplete) storeObject() {
@@ -128,12 +128,36 @@ func TestAcceptedLegacyDecisionDoesNotOverwriteLaterWrite(t *testing.T) {
 	for name, options := range map[string]dispatch.WriteOptions{"blind": blind.Write, "conditional": ifPresent} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(f *fixture) {
-				f.putObject("key", "original", blind.Write)
+				f.putTimestampedObject()
 				legacy := f.prepareLegacyComplete(createTimestampedToken())
 				legacy.acceptDecision()
 				f.putObject("key", "later", options)
 				require.ErrorIs(f, f.Abort(f.Context(), legacy.upload.Name), ErrNoSuchUpload)
 				require.Equal(f, "later", f.readObject("key"))
+			})
+		})
+	}
+}
+
+// The put precedes the upload only in this set-up, because a token of this release would fence it. The data is the same.
+func TestLegacyDecisionDoesNotOverwriteLegacyConditionalPut(t *testing.T) {
+	for name, leaveDecision := range map[string]func(*legacyComplete){"accepted": (*legacyComplete).acceptDecision, "stored": (*legacyComplete).storeDecision} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(f *fixture) {
+				f.putTimestampedObject()
+				token := createTimestampedToken()
+				f.putObject("key", "later", ifPresent)
+				legacy := f.prepareLegacyComplete(token)
+				leaveDecision(legacy)
+				_, err := f.Dispatcher.CreateToken(f.Context(), testBucket, &object.Entry{Key: "key"}, ifAbsent.Write)
+				require.Equal(f, wire.CodePreconditionFailed, wire.GetCode(err))
+				require.Equal(f, "later", f.readObject("key"))
+				_, err = f.GetUpload(f.Context(), legacy.upload.Name)
+				require.NoError(f, err)
+				require.Equal(f, "later", f.readObject("key"))
+				_, err = f.Complete(f.Context(), legacy.upload.Name, legacy.parts, blind)
+				require.NoError(f, err)
+				require.Equal(f, "a", f.readObject("key"))
 			})
 		})
 	}

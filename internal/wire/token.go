@@ -15,3 +15,9 @@ func (t *Token) IsOverwritten(later *Token, isOutcomeUnknown bool) bool {
 	timestamp := later.ReadVersion.Timestamp
 	return object.HasConfirmedBase(later.ReadWriterID) || timestamp > t.Version.Timestamp && (isOutcomeUnknown || timestamp > uint64(t.ModifiedAt))
 }
+
+// IsBypassed reports whether the timestamped write of t sorts above current, although R7 chose that version. R7 ignores
+// timestamps, so current may be the later write, and that of t must not be stored. This also holds for every successor of current.
+func (t *Token) IsBypassed(current object.Version) bool {
+	return t.WriterID == 0 && current.CASCount > 0 && current.IsBelow(t.Version)
+}
