@@ -21,15 +21,14 @@ resume, or 0.5 s if no other source answers. A cluster whose machines are all re
 
 ## Further cases
 
-An independent model-run test of the fix found the first two. Each test failed without its fix.
+An independent model-run test of the fix found both. Each test failed without its fix.
 
 | case | cause | fix | test |
 |---|---|---|---|
 | After a reboot between snapshot and restore, the node voted beside its witnesses. | A checkpoint of the new incarnation replaced the evidence. | Witnesses keep and return the checkpoints of 16 earlier incarnations. | `TestWitnessesProveRestoredMarkAfterReboot` |
 | Forks with equal bodies stayed. | Rows have no metadata. | The repair also compares modification times. | `TestForkWithEqualBodiesConverges` |
-| Two undone writes replaced one later write. | They have the higher version. | A write's time is not below its base's, so a higher version with an earlier time is of another history. The recovering source keeps its own entry, and writes it again on the condition of that version. | `TestWriteAfterRestoredMarkOutlastsTwoUndoneWrites` |
 
-The last two run only on a node that has detected its restore.
+The repair runs only on a node that has detected its restore.
 
 ## What remains
 
@@ -37,10 +36,13 @@ The last two run only on a node that has detected its restore.
 of the snapshot. In the other, A and B first acknowledge a write while their messages to all others are lost; B then fails, and A is restored. Every running node has
 the same memory and disk in both. In the first, A and C are a connected quorum and must serve. So they serve in the second, without the write.
 
-**The repair of higher undone versions is partial.** It fails if the restored node imports the undone write before the detection
-(`TestWriteAfterRestoredMarkOutlastsImportBeforeDetection`, an expected failure), if a slow clock gave the later write the earlier time, or if the
-process ends between its recovery and the rewrite. To cover the first, every node would have to distrust a higher version on the evidence of times alone,
-which a forced recovery also disorders. The system bucket is exempt, so that no revocation is overwritten.
+**Undone writes with a higher version replace a later write** (`TestWriteAfterRestoredMarkOutlastsTwoUndoneWrites` and
+`TestWriteAfterRestoredMarkOutlastsImportBeforeDetection`, expected failures).
+
+One attempt failed, and was reverted (`991948f`). It took a higher version with an earlier time for an undone write, and wrote the restored node's entry over it.
+An independent model-run test of that repair set the restored node's clock 60 s ahead. A put and a delete that the two intact sources acknowledged after the
+node's exit then had earlier times too, and the repair undid both in 3 of 3 runs. Times cannot tell an undone write from its successor.
+`TestForkRepairKeepsLaterWriteDespiteClockSkew` covers that case.
 
 These have had no attempt:
 

@@ -44,13 +44,6 @@ func (r *Reconfigurer) repairPartitionForks(ctx context.Context, local *replica.
 	} else if !local.IsVoter() {
 		return wire.NewError(wire.CodeUnavailable, "the source of bucket %s has not recovered", config.Name)
 	}
-	err = local.ResolveReplacedWrites(func(replaced *replica.ReplacedWrite) error {
-		r.Logger.Warn("a write that the restore of this node had undone has replaced a later one", "bucket", config.Name, "key", replaced.Entry.Key)
-		if stored, err := local.GetEntry(config.Version, replaced.Entry.Key); err != nil || replaced.UndoneVersion.IsBelow(stored.Version) {
-			return err
-		}
-		return r.writeSuccessor(ctx, config, replaced.UndoneVersion, replaced.Entry, replaced.Body)
-	})
 	for index := range (config.GetMembers() &^ routing.NewSet(ownIndex)).All() {
 		peerID := config.Sources[index].ID
 		if comparisons[peerID] == nil {
@@ -74,15 +67,10 @@ func (r *Reconfigurer) rewriteForkedKey(ctx context.Context, local *replica.Repl
 	if err != nil || stored.Version != forked.Version {
 		return err
 	}
-	return r.writeSuccessor(ctx, config, forked.Version, &stored.Entry, body)
-}
-
-// writeSuccessor writes the content of entry on the condition that its key has the version base.
-func (r *Reconfigurer) writeSuccessor(ctx context.Context, config *routing.Config, base object.Version, entry *object.Entry, body []byte) error {
-	token, err := r.Coordinator.CreateToken(ctx, config, &wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(body),
-		Condition: wire.Condition{Kind: wire.IfVersion, Version: base}})
+	token, err := r.Coordinator.CreateToken(ctx, config, &wire.TokenRequest{Key: forked.Key, Digest: stored.ComputeDigest(body),
+		Condition: wire.Condition{Kind: wire.IfVersion, Version: forked.Version}})
 	if err != nil {
 		return err
 	}
-	return r.Coordinator.Write(ctx, config, &wire.PutRequest{Token: token, Entry: *entry}, body)
+	return r.Coordinator.Write(ctx, config, &wire.PutRequest{Token: token, Entry: stored.Entry}, body)
 }

@@ -44,9 +44,6 @@ func (r *Replica) applyItems(version uint64, origin wire.Cursor, items []Item, g
 				return err
 			}
 		}
-		if err := r.keepReplacedWrite(item.Entry); err != nil {
-			return err
-		}
 		byteCount += item.Entry.Msgsize() + len(item.Body)
 	}
 	err := r.updateFenced(version, byteCount, func(transaction *storage.Transaction, sourceID routing.SourceID) error {

@@ -38,7 +38,6 @@ type Registry struct {
 
 	isSnapshotRestored atomic.Bool // Suspends every source until the process has stopped.
 	mayHaveForkedKeys  bool
-	replacedWrites     sync.Map // Its keys are *ReplacedWrite.
 
 	changedMutex sync.Mutex
 	changed      []*Replica

@@ -103,9 +103,15 @@ func TestReturningSourceProvesRestoredMarkAndKeepsItsWrites(t *testing.T) {
 }
 
 // Before b returns, a and c choose a second successor of the version that the undone write has replaced.
-func TestKeyThatForkedAfterRestoredMarkConverges(t *testing.T) { checkWriteAfterUndoneWrites(t, 1) }
+func TestKeyThatForkedAfterRestoredMarkConverges(t *testing.T) {
+	checkWriteAfterUndoneWrites(t, 1, func(s *scenario, later *content) {
+		for _, name := range []string{"a", "b", "c"} {
+			s.requireHolder(name, later)
+		}
+	})
+}
 
-func checkWriteAfterUndoneWrites(t *testing.T, undoneCount int) {
+func checkWriteAfterUndoneWrites(t *testing.T, undoneCount int, check func(s *scenario, later *content)) {
 	for name, isChunked := range map[string]bool{"inline": false, "chunked": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
@@ -119,9 +125,7 @@ func checkWriteAfterUndoneWrites(t *testing.T, undoneCount int) {
 				s.waitForSnapshotDetection()
 				s.healCluster()
 				time.Sleep(observationTime)
-				for _, name := range []string{"a", "b", "c"} {
-					s.requireHolder(name, later)
-				}
+				check(s, later)
 			})
 		})
 	}
@@ -129,7 +133,48 @@ func checkWriteAfterUndoneWrites(t *testing.T, undoneCount int) {
 
 // Two undone writes have a higher version than the one that follows the restore.
 func TestWriteAfterRestoredMarkOutlastsTwoUndoneWrites(t *testing.T) {
-	checkWriteAfterUndoneWrites(t, 2)
+	checkWriteAfterUndoneWrites(t, 2, func(s *scenario, later *content) {
+		var actual [][16]byte
+		for _, name := range []string{"a", "b", "c"} {
+			stored, err := s.getReplica(name).GetEntry(s.getConfig().Version, testKey)
+			require.NoError(s.t, err)
+			actual = append(actual, stored.MD5)
+		}
+		knownbug.ExpectFailure(s.t, restoredMemoryIssue, func(t require.TestingT) {
+			require.Equal(t, [][16]byte{later.md5, later.md5, later.md5}, actual)
+		})
+	})
+}
+
+// The clock of a is ahead, so its side of the fork has a later time than the write that b and c acknowledge after the detection.
+func TestForkRepairKeepsLaterWriteDespiteClockSkew(t *testing.T) {
+	for name, isDelete := range map[string]bool{"put": false, "delete": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.restoreWithMark("c", "d", "e", "f", "g", "h")
+				s.startMachines("a")
+				s.waitForVoter("a")
+				host := s.getMachine("a")
+				host.clockOffset.Store(int64(10 * time.Minute))
+				s.putOn("a", "c")
+				feeds := s.network.rejectMessages(matchRequests(wire.MethodFeed, wire.MethodScan), matchSender("a"))
+				s.startMachines("b")
+				s.waitForSnapshotDetection()
+				s.crashMachines("a")
+				feeds.releaseMessages()
+				s.waitForVoter("b")
+				later := s.newPut(testKey)
+				if isDelete {
+					later.content = nil
+				}
+				expected := s.writeOn(later, "b", "c")
+				s.startMachines("a")
+				s.healCluster()
+				time.Sleep(observationTime)
+				s.requireRead(expected)
+			})
+		})
+	}
 }
 
 // a imports the second undone write before it detects the restore.
