@@ -44,7 +44,7 @@ func TestWeeklyMove(t *testing.T) {
 	assert.LessOrEqual(t, plan.After.Bytes, 0.1)
 	status := c.waitForHealth(adminapi.HealthOK)
 	for _, node := range status.Nodes {
-		assert.InEpsilon(t, 3*status.ByteCount/15, node.ByteCount, 0.1, node.ID)
+		assert.InEpsilon(t, 3*status.ByteCount/15, node.ByteCount, 0.1, "%+v after %+v", node, plan)
 	}
 
 	c.runCommand("node", "drain", "node-1", "--no-wait")
