@@ -184,3 +184,7 @@ func (c *testCluster) requireCode(expected wire.Code, err error) {
 
 // getError returns the error of a call that also has a result.
 func getError[Result any](_ Result, err error) error { return err }
+
+// equalCapacityFlag gives all nodes the same share of a rebalance. Their capacity is otherwise the free space of the shared
+// disk, which other tests change between the nodes' measurements.
+const equalCapacityFlag = "--disk-capacity=4GiB"

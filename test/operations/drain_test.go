@@ -98,7 +98,7 @@ func TestDeadNodeIsReplacedAndCanBeRemoved(t *testing.T) {
 }
 
 func TestRebalanceFillsNewNodes(t *testing.T) {
-	c := startCluster(t, 3)
+	c := startCluster(t, 3, equalCapacityFlag)
 	c.createBuckets(60, 5)
 	for range 3 {
 		require.NoError(t, getError(c.AddNode(c.ctx)))

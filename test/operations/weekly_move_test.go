@@ -32,7 +32,7 @@ const (
 // TestWeeklyMove follows docs/operations.md with the CLI: under load, 12 nodes gain three, rebalance, and drain and
 // destroy three others, one of which dies during its drain.
 func TestWeeklyMove(t *testing.T) {
-	c := startCluster(t, 12)
+	c := startCluster(t, 12, equalCapacityFlag)
 	c.createBuckets(weeklyBucketCount, weeklyObjectCount)
 	load := startLoad(c)
 
