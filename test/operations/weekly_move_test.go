@@ -32,7 +32,7 @@ const (
 // TestWeeklyMove follows docs/operations.md with the CLI: under load, 12 nodes gain three, rebalance, and drain and
 // destroy three others, one of which dies during its drain.
 func TestWeeklyMove(t *testing.T) {
-	c := startCluster(t, 12)
+	c := startCluster(t, 12, equalCapacityFlag)
 	c.createBuckets(weeklyBucketCount, weeklyObjectCount)
 	load := startLoad(c)
 
@@ -44,7 +44,7 @@ func TestWeeklyMove(t *testing.T) {
 	assert.LessOrEqual(t, plan.After.Bytes, 0.1)
 	status := c.waitForHealth(adminapi.HealthOK)
 	for _, node := range status.Nodes {
-		assert.InEpsilon(t, 3*status.ByteCount/15, node.ByteCount, 0.1, node.ID)
+		assert.InEpsilon(t, 3*status.ByteCount/15, node.ByteCount, 0.1, "%+v after %+v", node, plan)
 	}
 
 	c.runCommand("node", "drain", "node-1", "--no-wait")
