@@ -16,3 +16,6 @@ for as long as its creation would be refused.
 A revocation that no reachable node holds is unknown until such a node returns.
 
 **Tests.** `internal/simulation/forced_system_reads_test.go`.
+
+**A re-created name.** An independent model-run test of the fix got 404 for a bucket whose nodes were down, because the survivor held the deleted config
+of an earlier bucket with that name. A deleted name now waits like an unknown one (`TestRecreatedBucketIsNotReportedMissingWhileItsNodesAreDown`).

@@ -175,7 +175,7 @@ func (d *Directory) readBucket(ctx context.Context, request wire.LookupRequest) 
 		if err := routing.ValidateBucketName(request.Name); err != nil {
 			return nil, wire.NewError(wire.CodeNoSuchBucket, "%v", err)
 		}
-		if _, err = d.readItem(ctx, nameTable+request.Name); err == nil && d.getNamedConfig(request) == nil {
+		if _, err = d.readItem(ctx, nameTable+request.Name); err == nil && !isLive(d.getNamedConfig(request)) {
 			err = d.checkNamesRestored(ctx, request.Name)
 		}
 	case d.getNamedConfig(request) == nil:

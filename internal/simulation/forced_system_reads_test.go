@@ -68,3 +68,22 @@ func TestBucketIsNotReportedMissingWhileItsNodesAreDown(t *testing.T) {
 		require.Equal(s.t, wire.CodeNoSuchBucket, wire.GetCode(err), "%v", err)
 	})
 }
+
+// The survivor knows only the deleted bucket that had the name before.
+func TestRecreatedBucketIsNotReportedMissingWhileItsNodesAreDown(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		deleted, err := s.createBucket("h", lostBucket, []string{"a", "b", "c"})
+		require.NoError(s.t, err)
+		require.NoError(s.t, s.deleteBucket("h", deleted.PartitionID))
+		time.Sleep(observationTime)
+		s.loseBucketName()
+		time.Sleep(nameChangeDelay)
+		survivor := s.getMachine("h").getNode().Directory
+		require.Equal(s.t, routing.StatusDeleted, survivor.GetConfigByName(lostBucket).Status)
+		_, err = survivor.LookupName(s.t.Context(), lostBucket)
+		require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err), "%v", err)
+		s.markDraining("a", "b", "c")
+		_, err = survivor.LookupName(s.t.Context(), lostBucket)
+		require.Equal(s.t, wire.CodeNoSuchBucket, wire.GetCode(err), "%v", err)
+	})
+}
