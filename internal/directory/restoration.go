@@ -101,7 +101,7 @@ func (d *Directory) requestRestorations(ctx context.Context, system *routing.Con
 	request := rpc.Request{Method: wire.MethodRestoreDirectory, Header: wire.Encode(system), Timeout: peer.DefaultTimeout}
 	var group errgroup.Group
 	group.SetLimit(discoveryConcurrency)
-	for _, node := range slices.DeleteFunc(d.listNodes(), func(node routing.Destination) bool { return node.NodeID == "" }) {
+	for _, node := range d.listNodes() { // A seed may be a node whose registration the survivor lacks.
 		group.Go(func() error {
 			response, err := wire.Call(ctx, d.options.Caller.GetTransport(node.NodeID), node.Address, request)
 			if err != nil {
@@ -119,7 +119,10 @@ func (d *Directory) requestRestorations(ctx context.Context, system *routing.Con
 	return nil
 }
 
-func (d *Directory) serveRestoration(ctx context.Context, _ *rpc.Call, system *routing.Config) (wire.Reply, error) {
+func (d *Directory) serveRestoration(ctx context.Context, call *rpc.Call, system *routing.Config) (wire.Reply, error) {
+	if call.Recipient.NodeHash == 0 && d.GetSystemConfig() == nil {
+		return wire.Reply{}, nil // A seed outside any cluster has no entries, and must not join by this request.
+	}
 	ctx, cancel := context.WithTimeout(ctx, peer.DefaultTimeout/2) // Silence would count as an unreachable node.
 	defer cancel()
 	if err := d.options.Caller.Install(system); err != nil {
