@@ -180,3 +180,8 @@ removal](rule-removal.md) has the scripted tests.
 | R15: accepted R7 values are not routed; unpinned chunks are not copied | none |
 | R16: a page does not stop at a joint split point | none |
 | R17: a public read is not authorized again in the child | none |
+
+## Searches with full voters
+
+A quarter of each search used `-full-voters`, and a quarter each `-drains` and `-full-faults`. None of these seeds failed: 610,000 to 629,999 at d08967c,
+630,000 to 649,999 at d1210f8, and 650,000 to 669,999 at 0604aa3.
