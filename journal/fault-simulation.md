@@ -184,4 +184,4 @@ removal](rule-removal.md) has the scripted tests.
 ## Searches with full voters
 
 A quarter of each search used `-full-voters`, and a quarter each `-drains` and `-full-faults`. None of these seeds failed: 610,000 to 629,999 at d08967c,
-630,000 to 649,999 at d1210f8, and 650,000 to 669,999 at 0604aa3.
+630,000 to 649,999 at d1210f8, 650,000 to 669,999 at 0604aa3, 670,000 to 685,999 at f0fc9f3, and 686,000 to 709,999 at eedc588.
