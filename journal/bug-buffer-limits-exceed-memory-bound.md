@@ -13,8 +13,8 @@ Lower fixed limits were rejected: the S3 limits alone sum to 544 MiB, so each ki
 
 A first version let transfers take the memory of all S3 connections, and measured only when a collection happened. In one of two runs a small put
 then failed for 30 s. Connections without a transfer now have their own floor, and a node that is short of memory collects every 5 s.
-It also reached 524 MB, because pipelined reads load their bodies before any response is queued. Each such call now reserves 256 KiB, and each
-consecutive small response of its connection exempts one. A heavier mix, with partial XML bodies and a burst of 2,400 such reads before, during or after the
+It also reached 524 MB, because pipelined reads load their bodies before any response is queued. Each such call then reserved 256 KiB, which
+[delayed other reads](bug-waiting-reads-block-healthy-bucket.md) and was removed. With it, each consecutive small response of its connection exempted one call. A heavier mix, with partial XML bodies and a burst of 2,400 such reads before, during or after the
 transfers, took 411 to 488 MB in 18 runs. It took up to 616 MB while one small response exempted all calls and each collection renewed the reservations' room.
 
 **Cost.** 100 S3 clients that put and got objects of 8 MiB took as long as before, without a failure, and the node peaked at 458 MB instead of 530 MB (two runs each).
@@ -23,7 +23,7 @@ Near the bound, a node refuses new transfers, pipelines fewer large reads, and c
 **Not covered.** Forwarded and exempt requests, requests queued for peers and replication's transfers keep their fixed limits. Their memory shrinks the
 budget, but the budget does not shrink them.
 
-**Tests.** `TestStalledS3AndNativeClientsStayWithinMemoryBound` in `internal/server`, `TestPipelinedCallsFitTheMemoryBudget` in `internal/rpc`,
+**Tests.** `TestStalledS3AndNativeClientsStayWithinMemoryBound` in `internal/server`, `TestLargeReadsAreNotPipelinedWhileMemoryIsShort` in `internal/rpc`,
 and `TestBuffersShareFreeMemory` in `internal/membudget`.
 
 ## Bursts of reads on established connections

@@ -35,6 +35,7 @@ type Coordinator struct {
 	catchUps         singleflight.Group
 	macs             sync.Pool // Of hash.Hash.
 	waitingBodyBytes atomic.Int64
+	writeBackBytes   atomic.Int64
 	writeLimits      writeLimits
 }
 

@@ -23,7 +23,7 @@ const (
 // or have the zero version.
 func (c *Coordinator) Read(ctx context.Context, config *routing.Config, request *wire.GetRequest) (entry *object.Entry, body []byte, err error) {
 	err = runOperation(config, config.Interval.ComputeRoutingKey(request.Key), func(config *routing.Config) (err error) {
-		entry, body, err = c.readKey(ctx, config, request)
+		entry, body, err = c.readEntry(ctx, config, request, new(readOptions), c.writeBackWithinLimit)
 		return err
 	})
 	return entry, body, err

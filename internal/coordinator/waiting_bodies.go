@@ -1,8 +1,11 @@
 package coordinator
 
 import (
+	"context"
+
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -12,6 +15,8 @@ const (
 	// Admission bounds the smaller ones.
 	maxWaitingBodyBytes  = 16 << 20
 	maxUncountedBodySize = 32 << 10
+	// maxWriteBackBytes bounds those that reads hold during a write-back, which cannot drop its body.
+	maxWriteBackBytes = 48 << 20
 )
 
 // holdWaitingBody returns body, or nil if it exceeds the bound. If the function were inlined, the compiler could choose
@@ -30,6 +35,17 @@ func (c *Coordinator) releaseWaitingBody(held []byte) {
 	if len(held) > maxUncountedBodySize {
 		c.waitingBodyBytes.Add(-int64(len(held)))
 	}
+}
+
+// writeBackWithinLimit is writeBack, or fails with wire.CodeOverloaded beyond maxWriteBackBytes.
+func (c *Coordinator) writeBackWithinLimit(ctx context.Context, config *routing.Config, item replica.Item, holders routing.Set) error {
+	if size := int64(len(item.Body)); size > maxUncountedBodySize {
+		defer c.writeBackBytes.Add(-size)
+		if c.writeBackBytes.Add(size) > maxWriteBackBytes {
+			return wire.NewError(wire.CodeOverloaded, "the write-backs of node %s exceed %d bytes", c.Caller.NodeID, maxWriteBackBytes)
+		}
+	}
+	return c.writeBack(ctx, config, item, holders)
 }
 
 // reloadBody returns the body that a read has dropped, if this node still holds version intact.

@@ -22,21 +22,14 @@ const (
 
 // Budget is safe for concurrent use. A nil Budget has no limit, nor has the zero value before SetFreeBytes.
 type Budget struct {
-	usedBytes, reservedBytes, limitBytes atomic.Int64
-	counter                              atomic.Pointer[atomic.Int64]
+	usedBytes, limitBytes atomic.Int64
+	counter               atomic.Pointer[atomic.Int64]
 }
 
 // AddBytes records that buffers have grown by byteCount, which may be negative.
 func (b *Budget) AddBytes(byteCount int64) {
 	if b != nil {
 		b.usedBytes.Add(byteCount)
-	}
-}
-
-// ReserveBytes is AddBytes for memory that may be allocated later, and is then missing from the last SetFreeBytes.
-func (b *Budget) ReserveBytes(byteCount int64) {
-	if b != nil && byteCount != 0 {
-		b.reservedBytes.Add(byteCount)
 	}
 }
 
@@ -63,7 +56,7 @@ func (b *Budget) getFreeBytes() int64 {
 	if b == nil || b.limitBytes.Load() == 0 {
 		return unlimitedBytes
 	}
-	return b.limitBytes.Load() - b.getUsedBytes() - b.reservedBytes.Load()
+	return b.limitBytes.Load() - b.getUsedBytes()
 }
 
 // ComputeLimit returns the present limit of a kind of buffer that holds usedBytes, and may hold maxBytes at most.

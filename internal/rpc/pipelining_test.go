@@ -1,51 +1,66 @@
 package rpc
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/membudget"
 )
 
-func TestPipelinedCallsFitTheMemoryBudget(t *testing.T) {
-	t.Parallel()
-	const callCount, fittingCount = 1000, 256
-	budget, calls := new(membudget.Budget), make(chan *Call, callCount)
-	budget.SetFreeBytes(128 << 20)
-	link := startServer(t, ServerOptions{MemoryBudget: budget, Handler: handlerFunc(func(call *Call) {
-		budget.SetFreeBytes(128 << 20) // A collection finds no body loaded yet.
-		calls <- call
-	})}).openRawLink(t, false)
-	writeRaw(t, link, (&prefix{kind: kindRequest, id: callCount + 1, timeout: time.Minute}).appendTo(nil))
-	(<-calls).Respond(Response{}) // One small response must not exempt the whole burst.
-	var requests []byte
-	for id := range uint32(callCount) {
-		requests = (&prefix{kind: kindRequest, id: id + 1, timeout: time.Minute}).appendTo(requests)
-	}
-	writeRaw(t, link, requests)
-	waitUntil(t, "the calls that fit run", func() bool { return len(calls) >= fittingCount })
-	require.Never(t, func() bool { return len(calls) > fittingCount+3 }, 100*time.Millisecond, time.Millisecond)
+const (
+	ampleFreeBytes  = 128 << 20
+	scarceFreeBytes = 32 << 20
+)
+
+// startPipelinedCalls sends callCount requests on one connection, to a server that has freeBytes of memory.
+func startPipelinedCalls(t *testing.T, freeBytes int64, callCount int, handler handlerFunc) (results []<-chan result) {
+	budget := new(membudget.Budget)
+	budget.SetFreeBytes(ampleFreeBytes)
+	budget.AddBytes(ampleFreeBytes - freeBytes)
+	server := startServer(t, ServerOptions{MemoryBudget: budget, Handler: handler})
+	pool := server.newPool(t, PoolOptions{SilenceTimeout: longTimeout})
 	for range callCount {
-		(<-calls).Respond(Response{})
+		results = append(results, startCall(pool, server.address, Request{}))
 	}
-	waitUntil(t, "no reservation or queued response remains", func() bool { return budget.AllowsOptional(32 << 20) })
+	return results
+}
+
+func TestLargeReadsAreNotPipelinedWhileMemoryIsShort(t *testing.T) {
+	t.Parallel()
+	var runningCount atomic.Int32
+	body := make([]byte, 2*maxSmallResponseBytes)
+	for _, outcome := range startPipelinedCalls(t, scarceFreeBytes, 200, func(call *Call) {
+		assert.LessOrEqual(t, runningCount.Add(1), int32(16))
+		time.AfterFunc(5*time.Millisecond, func() {
+			runningCount.Add(-1)
+			call.Respond(Response{Body: body})
+		})
+	}) {
+		require.NoError(t, (<-outcome).err)
+	}
 }
 
 // No call has loaded a body, as with reads that wait for a quorum. The last one stands for a read of a healthy bucket.
 func TestWaitingCallsDoNotBlockLaterOnes(t *testing.T) {
 	t.Parallel()
-	const callCount, fittingCount = 300, 256
-	budget, calls := new(membudget.Budget), make(chan *Call, callCount)
-	budget.SetFreeBytes(128 << 20)
-	link := startServer(t, ServerOptions{MemoryBudget: budget, Handler: handlerFunc(func(call *Call) { calls <- call })}).openRawLink(t, false)
-	for id := range uint32(callCount) {
-		writeRaw(t, link, (&prefix{kind: kindRequest, id: id + 1, timeout: time.Minute}).appendTo(nil))
+	const callCount = 300
+	for _, freeBytes := range []int64{ampleFreeBytes, scarceFreeBytes} {
+		var startedCount atomic.Int32
+		startPipelinedCalls(t, freeBytes, callCount, func(*Call) { startedCount.Add(1) })
+		waitUntil(t, "all calls run", func() bool { return startedCount.Load() == callCount })
 	}
-	waitUntil(t, "the calls that fit run", func() bool { return len(calls) >= fittingCount })
-	knownbug.ExpectFailure(t, "Many reads of unavailable buckets can delay a client's other reads", func(t require.TestingT) {
-		require.Eventually(t, func() bool { return len(calls) == callCount }, time.Second, time.Millisecond)
-	})
+}
+
+func TestSmallResponsesAllowABoundedBurst(t *testing.T) {
+	var limit pipelineLimit
+	for range 10_000 {
+		limit.recordResponse(maxSmallResponseBytes, 1)
+	}
+	require.EqualValues(t, 1+maxPipelineHeadroom, limit.extraCallCount.Load())
+	limit.recordResponse(maxSmallResponseBytes+1, 1)
+	require.Zero(t, limit.extraCallCount.Load())
 }

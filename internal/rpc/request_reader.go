@@ -190,8 +190,6 @@ func (r *requestReader) deliverRequest(p *prefix) error {
 	completedAt, id := r.socket.receivedAt.load(), p.id
 	method, pooledPayload := p.method, r.pooledPayload
 	r.pooledPayload = nil
-	chargedBytes := c.estimateNextCallBytes(r.session)
-	r.server.options.MemoryBudget.ReserveBytes(chargedBytes)
 	c.callCount.Add(1)
 	r.server.options.Handler.HandleCall(&Call{
 		Request: Request{Method: p.method, Header: header, Body: body, Timeout: r.deadline - completedAt, IsBulk: r.session.isBulk, IsRetry: p.isRetry,
@@ -199,10 +197,7 @@ func (r *requestReader) deliverRequest(p *prefix) error {
 		Principal:     r.session.principal,
 		ReceivedAt:    epoch.Add(completedAt),
 		HasPassedGate: r.server.gate != nil,
-		Respond: func(response Response) {
-			c.server.options.MemoryBudget.ReserveBytes(-chargedBytes)
-			c.sendResponse(id, method, response)
-		},
+		Respond:       func(response Response) { c.sendResponse(id, method, response) },
 		pooledPayload: pooledPayload,
 	})
 	return nil

@@ -16,9 +16,6 @@ const (
 	maxClientBulkCalls     = 32
 	maxResponseBacklog     = 2 << 20
 	maxPeerResponseBacklog = 16 << 20
-	// A pipelined call is charged presumedResponseBytes. Each consecutive response of at most maxSmallResponseBytes exempts one.
-	presumedResponseBytes = 256 << 10
-	maxSmallResponseBytes = 32 << 10
 )
 
 // peerKeepAliveDelay paces the TCP probes that keep a network from forgetting the path between two idle peers.
@@ -35,18 +32,18 @@ type serverConnection struct {
 	cancel     context.CancelFunc
 	session    atomic.Pointer[session] // Nil during the handshake.
 
-	callCount          atomic.Int32    // Calls that await their response.
-	answeredAt         atomicTimestamp // socket.receivedAt when the last frame was queued.
-	receivingSince     atomicTimestamp // Set while a payload is partly read.
-	holdsBudget        atomic.Bool     // That payload is counted in a receiveBudget.
-	budgetOffset       atomic.Int64    // socket.receivedBytes when that payload started.
-	isSuspended        atomic.Bool     // The reader waits for something other than input.
-	resumeCount        atomic.Uint32
-	smallResponseCount atomic.Int64          // Since the last larger one.
-	isThrottled        atomic.Bool           // The caller may hold a throttle.
-	hasSent            atomic.Bool           // A frame was queued since the last sweep.
-	pendingThrottle    atomic.Pointer[frame] // It goes with the response to the call with its id.
-	pausedUntil        atomicTimestamp
+	callCount       atomic.Int32    // Calls that await their response.
+	answeredAt      atomicTimestamp // socket.receivedAt when the last frame was queued.
+	receivingSince  atomicTimestamp // Set while a payload is partly read.
+	holdsBudget     atomic.Bool     // That payload is counted in a receiveBudget.
+	budgetOffset    atomic.Int64    // socket.receivedBytes when that payload started.
+	isSuspended     atomic.Bool     // The reader waits for something other than input.
+	resumeCount     atomic.Uint32
+	pipeline        pipelineLimit
+	isThrottled     atomic.Bool           // The caller may hold a throttle.
+	hasSent         atomic.Bool           // A frame was queued since the last sweep.
+	pendingThrottle atomic.Pointer[frame] // It goes with the response to the call with its id.
+	pausedUntil     atomicTimestamp
 	// These belong to the sweeper.
 	awaitedSince, announcedPauseEnd timestamp
 }
@@ -110,9 +107,7 @@ func (c *serverConnection) sendResponse(id uint32, method Method, response Respo
 		c.close(err)
 		return
 	}
-	if c.smallResponseCount.Add(1); len(response.Body) > maxSmallResponseBytes {
-		c.smallResponseCount.Store(0)
-	}
+	c.pipeline.recordResponse(len(response.Body), c.callCount.Load())
 	c.sendPendingThrottle(id)
 	isAlone := c.callCount.Add(-1) == 0
 	c.sendFrame(frame{kind: kindResponse, method: method, id: id, header: response.Header, body: response.Body, buffer: response.Buffer}, isAlone)
@@ -175,14 +170,6 @@ func (c *serverConnection) sendFrame(f frame, isAlone bool) {
 	c.enqueueAndUnlock(f, isAlone)
 }
 
-// estimateNextCallBytes returns the charge of the next call while it runs. A read loads its body long before that is queued.
-func (c *serverConnection) estimateNextCallBytes(session *session) int64 {
-	if session.principal.IsPeer || session.isBulk || int64(c.callCount.Load()) <= c.smallResponseCount.Load() {
-		return 0
-	}
-	return presumedResponseBytes
-}
-
 // hasCapacity reports whether the next request may be read.
 func (c *serverConnection) hasCapacity(session *session) bool {
 	backlog, callCount := c.queuedBytes.Load(), c.callCount.Load()
@@ -194,7 +181,10 @@ func (c *serverConnection) hasCapacity(session *session) bool {
 		return false
 	case session.isBulk:
 		return backlog < maxResponseBacklog && callCount < maxClientBulkCalls
-	case c.estimateNextCallBytes(session) > 0 && !c.server.options.MemoryBudget.AllowsPipelining():
+	case callCount > c.pipeline.extraCallCount.Load() && !c.server.options.MemoryBudget.AllowsPipelining():
+		if backlog == 0 { // Otherwise a write wakes the receiver.
+			c.schedulePipelineGrowth()
+		}
 		return false
 	}
 	return backlog < maxResponseBacklog && callCount < maxClientCalls

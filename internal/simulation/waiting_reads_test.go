@@ -57,3 +57,33 @@ func TestReadsThatWaitForAQuorumHoldFewBodies(t *testing.T) {
 		require.NoError(s.t, reads.Wait())
 	})
 }
+
+// Only the reading node holds the newest version, so each read writes it back.
+func TestReadsThatWaitForAWriteBackHoldFewBodies(t *testing.T) {
+	const readCount, maxHeldCount = 300, 48 << 20 / object.MaxInlineSize
+	runScenario(t, func(s *scenario) {
+		transport, config := s.newKeyTransport(s.createKey(mainBucket, adminapi.RightRead).AccessKey), s.getConfig()
+		s.writeOn(write{bucket: mainBucket, key: testKey, content: s.contents.createContent(testKey, object.MaxInlineSize, false)}, "a")
+		request := rpc.Request{Method: wire.MethodGet, Timeout: time.Second,
+			Header: wire.Encode(&wire.GetRequest{Target: wire.Target{PartitionID: config.PartitionID, ConfigVersion: config.Version}, Key: testKey})}
+		writeBacks := s.network.holdMessages(matchRequests(wire.MethodReplicate), matchSender("a"))
+		codes := make(chan wire.Code, readCount)
+		sendRead := func() {
+			response, err := wire.Call(s.t.Context(), transport, s.getMachine("a").getAddress(), request)
+			if err == nil {
+				_, err = wire.DecodeResponse(response, new(wire.GetReply))
+			}
+			codes <- wire.GetCode(err)
+		}
+		for range readCount {
+			go sendRead()
+		}
+		for range readCount - maxHeldCount {
+			require.Equal(s.t, wire.CodeOverloaded, <-codes)
+		}
+		writeBacks.releaseMessages()
+		for range maxHeldCount {
+			require.Equal(s.t, wire.CodeOK, <-codes)
+		}
+	})
+}
