@@ -12,15 +12,26 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
+// confirmedRemoval starts the grace period of a removed source. It holds under all later versions of its epoch.
+type confirmedRemoval struct {
+	sourceID    routing.SourceID
+	epoch       uint64
+	confirmedAt time.Time
+}
+
 // discardSource runs on a removed source. It deletes the data once the removal is confirmed and the grace period has passed (R10).
 func (t *task) discardSource(ctx context.Context) (time.Duration, error) {
-	if t.discardableSince.IsZero() {
+	sourceID := t.local.GetSourceID()
+	if t.local.GetConfig().Version != t.config.Version {
+		return 0, nil // sourceID may be that of a later source, which t.config has not removed.
+	}
+	if t.removal.sourceID != sourceID || t.removal.epoch != t.config.Epoch {
 		if err := t.confirmRemoval(ctx, t.config); err != nil {
 			return 0, err
 		}
-		t.discardableSince = time.Now()
+		*t.removal = confirmedRemoval{sourceID, t.config.Epoch, time.Now()}
 	}
-	if remaining := t.DiscardGrace - time.Since(t.discardableSince); remaining > 0 {
+	if remaining := t.DiscardGrace - time.Since(t.removal.confirmedAt); remaining > 0 {
 		return remaining, nil
 	}
 	return minRetryDelay, t.local.Discard(t.config.Version) // The next step finds the bucket settled.

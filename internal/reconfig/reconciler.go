@@ -76,7 +76,7 @@ type task struct {
 
 	// Used by the bucket's step only.
 	failureCount        int
-	discardableSince    time.Time
+	removal             *confirmedRemoval // Shared with the tasks of later versions.
 	longestEvidenceWait time.Duration
 	trimPosition        string
 
@@ -186,7 +186,10 @@ func (r *Reconfigurer) getTask(local *replica.Replica, config *routing.Config) *
 		return current
 	}
 	created := &task{Reconfigurer: r, local: local, config: config, ownIndex: config.FindIndex(r.Caller.NodeID), startedAt: time.Now(),
-		transfer: selectTransferState(current, config)}
+		transfer: selectTransferState(current, config), removal: new(confirmedRemoval)}
+	if current != nil {
+		created.removal = current.removal
+	}
 	if current == nil || current.config.Version < config.Version {
 		r.tasks[config.PartitionID] = created
 	}

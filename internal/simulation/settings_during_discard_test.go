@@ -6,12 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/reelhouse/reelstore/internal/knownbug"
 )
 
 func TestRemovedSourceIsDiscardedWhileSettingsChange(t *testing.T) {
-	var hasData bool
 	runScenario(t, func(s *scenario) {
 		s.putOn("a", "b")
 		s.beginMove("a", "d")
@@ -21,8 +18,6 @@ func TestRemovedSourceIsDiscardedWhileSettingsChange(t *testing.T) {
 			require.NoError(s.t, err)
 			time.Sleep(200 * time.Millisecond)
 		}
-		hasData = s.getReplica("a").HasData()
-		s.waitForCondition("a has discarded its copy", func() bool { return !s.getReplica("a").HasData() })
+		require.False(s.t, s.getReplica("a").HasData())
 	})
-	knownbug.AllowFailure(t, "A drain waits while a moved bucket's settings change", func(t require.TestingT) { require.False(t, hasData) })
 }
