@@ -13,6 +13,6 @@ a command has overlapped them. A command refreshes the configs after it has writ
 
 **Cost.** Up to two refreshes for each pass that starts moves. While the system bucket is silent, drains, rebalances and the policy start nothing, and a repair starts up to 5 s later.
 
-**Limit.** A proposal that is in flight during the cancellation stays uncorrected if its placer then crashes, or does not learn its outcome. A second `--cancel` aborts that move.
+[The destination](bug-cancelled-move-outlives-placer.md) aborts a move whose placer crashes before that correction.
 
 **Tests.** `stale_directory_test.go` in `internal/admin/placer`.

@@ -76,6 +76,15 @@ func (t Table[Record]) Lookup(ctx context.Context, id string) (*Record, error) {
 	return found, nil
 }
 
+// Read returns a record as a quorum of the system bucket holds it (R4), or nil if there is none.
+func (t Table[Record]) Read(ctx context.Context, id string) (*Record, error) {
+	if _, err := t.directory.readItem(ctx, t.name+id); err != nil {
+		return nil, err
+	}
+	found, _ := t.Get(id)
+	return found, nil
+}
+
 // List returns the records in this node's copy, ordered by ID.
 func (t Table[Record]) List() []*Record {
 	sorted := t.directory.sortRecords(t.name)

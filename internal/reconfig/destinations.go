@@ -12,7 +12,8 @@ import (
 )
 
 // checkDestinations returns successor, or an abort if successor would make a voter of a pending source on a node that is
-// draining or removed. Whoever has started the move or the split may have seen the node's record long ago.
+// draining or removed. Whoever has started the move or the split may have seen the node's record long ago. It also returns
+// an abort if the move's drain or rebalance was cancelled before the directory had the move.
 //
 // A rebuild has no pending step and cannot be aborted. Its commit fails instead, until the placer has replaced that source.
 func (t *task) checkDestinations(ctx context.Context, successor *routing.Config) (*routing.Config, error) {
@@ -25,6 +26,11 @@ func (t *task) checkDestinations(ctx context.Context, successor *routing.Config)
 		return successor, nil
 	}
 	err := t.confirmNotDraining(ctx, config, listNodeIDs(pending, routing.StatePending))
+	if err == nil {
+		if abort, err := t.planCancellation(ctx, true); abort != nil || err != nil {
+			return abort, err
+		}
+	}
 	t.transfer.checks.areDestinationsConfirmed = err == nil
 	rejection, isRejected := errors.AsType[*directory.DestinationError](err)
 	switch {
@@ -34,6 +40,17 @@ func (t *task) checkDestinations(ctx context.Context, successor *routing.Config)
 		return config.AbortMove(wire.GetStatus(rejection).Message, t.getTime())
 	}
 	return successor, err
+}
+
+// planCancellation returns the abort of the task's move if FindCancellation reports a reason, or nil.
+func (t *task) planCancellation(ctx context.Context, mustConfirm bool) (*routing.Config, error) {
+	ctx, cancel := context.WithTimeout(ctx, peer.DefaultTimeout)
+	defer cancel()
+	reason, err := t.FindCancellation(ctx, t.config.GetChosen(), mustConfirm)
+	if reason == "" {
+		return nil, err
+	}
+	return t.config.AbortMove(reason, t.getTime())
 }
 
 // confirmRebuild is confirmNotDraining for the destinations of a rebuild. One success suffices, because a later drain sees the config.

@@ -26,6 +26,9 @@ const (
 
 // backfillSource runs on a pending source: it copies the bucket, waits for the window and proposes the joint config.
 func (t *task) backfillSource(ctx context.Context) (time.Duration, error) {
+	if abort, _ := t.planCancellation(ctx, false); abort != nil { // After an error, checkDestinations checks again.
+		return t.proposeSuccessor(ctx, abort)
+	}
 	config := t.config
 	isDue := func(now int64) bool { return max(now, config.Move.RequestedAt) >= config.Move.ScheduledAt } // An immediate move waits for no clock.
 	if now := t.getTime(); isDue(now) && t.getEarlierCatchUp() != nil {

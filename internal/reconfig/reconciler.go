@@ -53,6 +53,10 @@ type Options struct {
 // Reconfigurer proposes configs on request, and drives each of this node's buckets until its config is settled.
 type Reconfigurer struct {
 	Options
+	// FindCancellation returns the reason to abort the move of config if its drain or rebalance was cancelled, or "".
+	// Without mustConfirm, it misses a cancellation that this node's copy of the directory lacks. It is set before Observe.
+	FindCancellation func(ctx context.Context, config *routing.Config, mustConfirm bool) (reason string, err error)
+
 	steps        *workqueue.Queue[routing.PartitionID]
 	systemSteps  *workqueue.Queue[routing.PartitionID] // Other buckets wait for the system bucket, so it must not queue behind them.
 	publications *workqueue.Queue[routing.PartitionID]

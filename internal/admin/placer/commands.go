@@ -105,7 +105,7 @@ func planDrainChange(snapshot *monitor.Snapshot, config *routing.Config, previou
 	switch {
 	case !config.IsMoving() || config.Move.From != nodeID || config.IsRebuilding():
 	case !updated.IsDraining && !updated.IsRemoved && !snapshot.IsDead(nodeID):
-		return []action{{partitionID: config.PartitionID, nodeID: nodeID, plan: PlanAbort(config.Move, "the drain was cancelled", now)}}
+		return []action{{partitionID: config.PartitionID, nodeID: nodeID, plan: PlanAbort(config.Move, drainCancelledReason, now)}}
 	case previous.IsDraining && config.Move.ScheduledAt < updated.DrainAt && !needsRepair(snapshot, config):
 		return []action{{partitionID: config.PartitionID, nodeID: nodeID, plan: PlanReschedule(config.Move, updated.DrainAt, now)}}
 	}
@@ -127,7 +127,7 @@ func planRebalanceChange(config *routing.Config, record *RebalanceRecord, now in
 	switch {
 	case !isMovingForRebalance(config):
 	case record == nil:
-		return []action{{partitionID: config.PartitionID, plan: PlanAbort(config.Move, "the rebalance was cancelled", now)}}
+		return []action{{partitionID: config.PartitionID, plan: PlanAbort(config.Move, rebalanceCancelledReason, now)}}
 	case config.Move.ScheduledAt > config.Move.RequestedAt || record.SwitchAt > now:
 		return []action{{partitionID: config.PartitionID, plan: PlanReschedule(config.Move, record.SwitchAt, now)}}
 	}

@@ -34,6 +34,7 @@ const (
 // Table is a table of the directory.
 type Table[Record any] interface {
 	Get(id string) (*Record, bool)
+	Read(ctx context.Context, id string) (*Record, error)
 	Update(ctx context.Context, id string, update func(current *Record) (*Record, error)) error
 }
 

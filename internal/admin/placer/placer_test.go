@@ -26,6 +26,8 @@ type memoryTable[Record any] map[string]*Record
 
 func (m memoryTable[Record]) Get(id string) (*Record, bool) { return m[id], m[id] != nil }
 
+func (m memoryTable[Record]) Read(_ context.Context, id string) (*Record, error) { return m[id], nil }
+
 func (m memoryTable[Record]) Update(_ context.Context, id string, update func(*Record) (*Record, error)) error {
 	next, err := update(m[id])
 	if err == nil {

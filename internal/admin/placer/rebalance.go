@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/admin/monitor"
 	"github.com/reelhouse/reelstore/internal/placement"
@@ -81,18 +79,6 @@ func planZoneSpread(snapshot *monitor.Snapshot, config *routing.Config) (moves [
 		moved := planned.FindSource(from.NodeID)
 		moved.NodeID, moved.Zone = destination.NodeID, destination.Zone
 	}
-}
-
-// deriveSourceID returns the ID that a rebalance gives to the incoming source of the move in config. All other source
-// IDs are random, so any placer can tell from a config alone whether a rebalance started its move.
-func deriveSourceID(config *routing.Config) routing.SourceID {
-	const minSourceID = 1 << 63 // As in routing.DrawID.
-	return routing.SourceID(xxh3.HashString(fmt.Sprintf("%s %d %s", config.PartitionID, config.Move.RequestedAt, config.Move.To)) | minSourceID)
-}
-
-func isMovingForRebalance(config *routing.Config) bool {
-	incoming := config.FindSource(config.Move.To)
-	return config.IsMoving() && incoming != nil && incoming.ID == deriveSourceID(config)
 }
 
 // listStartedMoves returns the running moves in snapshot that a rebalance started.

@@ -32,6 +32,7 @@ type action struct {
 	reason      string       // Logged, if neither a fault nor an operator requires the action.
 	planned     *plannedMove // Set for a rebalance.
 	splitRecord *SplitRecord // Set for a requested split.
+	isForDrain  bool         // Set for the start of a move that only a drain requires.
 }
 
 // pass decides, without I/O, which moves and splits to start next. Dead nodes and stalled copies come first, then drains,
@@ -135,6 +136,7 @@ type replacement struct {
 	config   *routing.Config
 	from     routing.NodeID
 	switchAt int64
+	isRepair bool
 	rank     [3]int // Lower goes first.
 }
 
@@ -228,7 +230,8 @@ func (p *pass) inspectBucket(config *routing.Config, from routing.NodeID, reason
 		p.adjustMove(config, from, reason)
 	default:
 		voters := p.SelectVoters(config) &^ p.SelectLagging(config)
-		needed = replacement{config: config, from: from, switchAt: reason.switchAt, rank: [3]int{voters.Count() - config.GetOldSet().Count()/2, 1, 1}}
+		needed = replacement{config: config, from: from, switchAt: reason.switchAt, isRepair: reason.isRepair(),
+			rank: [3]int{voters.Count() - config.GetOldSet().Count()/2, 1, 1}}
 		if reason.isRepair() {
 			needed.rank[1] = 0
 		}
@@ -281,7 +284,7 @@ func (p *pass) startReplacement(needed replacement) bool {
 		}
 		return false
 	}
-	p.startMove(action{nodeID: needed.from}, needed.config, needed.from, destination, needed.switchAt)
+	p.startMove(action{nodeID: needed.from, isForDrain: !needed.isRepair}, needed.config, needed.from, destination, needed.switchAt)
 	return true
 }
 
@@ -304,7 +307,9 @@ func (p *pass) startMove(added action, config *routing.Config, from routing.Node
 		}
 		successor, err := current.StartMove(from, destination.Destination, switchAt, now)
 		if err == nil && added.planned != nil {
-			successor.FindSource(destination.NodeID).ID = deriveSourceID(successor)
+			successor.FindSource(destination.NodeID).ID = deriveSourceID(successor, rebalanceSalt)
+		} else if err == nil && added.isForDrain {
+			successor.FindSource(destination.NodeID).ID = deriveSourceID(successor, drainSalt)
 		}
 		return successor, err
 	}
