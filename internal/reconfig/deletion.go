@@ -28,7 +28,12 @@ func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.Partit
 	config, err := r.Propose(ctx, bucketID, func(current *routing.Config) (*routing.Config, error) {
 		if current.Status == routing.StatusOpen {
 			// A seal refuses clients, so a bucket that plainly holds objects is spared one.
-			err := r.coverKeys(ctx, current, func(ctx context.Context, config *routing.Config, from string) (string, error) {
+			err := r.coverKeys(ctx, current, func(ctx context.Context, config *routing.Config, from string) (end string, err error) {
+				if !config.IsRoot() && config.LacksState(current) { // It may have the seal of an earlier deletion.
+					if config, err = r.proposeState(ctx, config.PartitionID, current); err != nil {
+						return "", err
+					}
+				}
 				page, err := r.Coordinator.List(ctx, config, &wire.ListRequest{Limit: 1, From: from})
 				return checkEmptyPage(config, page, err)
 			})
