@@ -89,6 +89,14 @@ func TestExitCodeReportsTheChangeWhenOutputFails(t *testing.T) {
 	reader.requireSuccess("ls", "clips")
 }
 
+func TestServerCheckReadsTheCertificate(t *testing.T) {
+	r, path := commandRunner{t: t}, filepath.Join(t.TempDir(), "secret")
+	r.requireSuccess("cluster", "create-secret", path)
+	arguments := []string{"server", "--check", "--id", "a", "--data-dir", "data", "--secret-file", path}
+	r.requireFailure("no such file", append(arguments, "--tls-cert-file", path+".crt", "--tls-key-file", path+".key")...)
+	r.requireFailure("failed to find any PEM data", append(arguments, "--tls-cert-file", path, "--tls-key-file", path)...)
+}
+
 func TestServerCheckReadsTheSecretFile(t *testing.T) {
 	r, path := commandRunner{t: t}, filepath.Join(t.TempDir(), "secret")
 	arguments := []string{"server", "--check", "--id", "a", "--data-dir", "data", "--secret-file", path}

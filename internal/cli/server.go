@@ -20,20 +20,24 @@ func newServerCommand() *cobra.Command {
 		if err := config.Load(settings, configPath); err != nil {
 			return err
 		}
+		logger := server.NewLogger(&config, cmd.ErrOrStderr())
 		if isCheckOnly {
 			if _, err := server.ReadSecretFile(config.SecretFile); err != nil {
+				return err
+			}
+			if _, err := server.LoadHTTPSConfig(&config, logger); err != nil {
 				return err
 			}
 			return printSettings(cmd, settings)
 		}
 		server.ConfigureGarbageCollector(&config)
-		return server.Run(cmd.Context(), config, server.NewLogger(&config, cmd.ErrOrStderr()))
+		return server.Run(cmd.Context(), config, logger)
 	})
 	cmd.Example = `  reelstore server --config /etc/reelstore/reelstore.toml
   reelstore server --id s17 --zone b --address 10.0.0.17:7400 --data-dir /var/lib/reelstore \
     --secret-file cluster.secret --join 10.0.0.1:7400`
 	cmd.Flags().StringVar(&configPath, "config", "", "TOML `file` whose keys are these flags, such as data_dir; flags override it")
-	cmd.Flags().BoolVar(&isCheckOnly, "check", false, "validate the settings and the secret file, print the settings, and exit")
+	cmd.Flags().BoolVar(&isCheckOnly, "check", false, "validate the settings, the secret file and the certificate, print the settings, and exit")
 	cmd.Flags().AddFlagSet(settings)
 	return cmd
 }

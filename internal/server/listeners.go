@@ -21,14 +21,9 @@ type listeners struct {
 }
 
 func openListeners(config *Config, logger *slog.Logger) (opened *listeners, err error) {
-	var tlsConfig *tls.Config
-	if config.CertificateFile != "" {
-		source := &certificateSource{certificatePath: config.CertificateFile, keyPath: config.KeyFile, logger: logger,
-			reloads: rate.Sometimes{Interval: certificateReloadInterval}}
-		if err := source.loadKeyPair(); err != nil {
-			return nil, err
-		}
-		tlsConfig = &tls.Config{GetCertificate: source.getCertificate, MinVersion: tls.VersionTLS12}
+	tlsConfig, err := LoadHTTPSConfig(config, logger)
+	if err != nil {
+		return nil, err
 	}
 	opened = &listeners{s3TLS: tlsConfig}
 	opened.native, err = openListener("the native protocol", cmp.Or(config.ListenAddress, config.Address), nil)
@@ -66,6 +61,19 @@ func (l *listeners) close() {
 			listener.Close()
 		}
 	}
+}
+
+// LoadHTTPSConfig reads the certificate of the S3 and admin ports. It returns nil if config.CertificateFile is "".
+func LoadHTTPSConfig(config *Config, logger *slog.Logger) (*tls.Config, error) {
+	if config.CertificateFile == "" {
+		return nil, nil
+	}
+	source := &certificateSource{certificatePath: config.CertificateFile, keyPath: config.KeyFile, logger: logger,
+		reloads: rate.Sometimes{Interval: certificateReloadInterval}}
+	if err := source.loadKeyPair(); err != nil {
+		return nil, err
+	}
+	return &tls.Config{GetCertificate: source.getCertificate, MinVersion: tls.VersionTLS12}, nil
 }
 
 // certificateReloadInterval is how soon a renewed certificate takes effect.
