@@ -46,6 +46,9 @@ func parseAttributes(fields message.Fields) (attributes []object.Attribute, err 
 				continue
 			}
 		}
+		if strings.ContainsFunc(field.Value, isForbiddenInHeader) {
+			return nil, s3error.New(s3error.InvalidArgument, "the value of %s has a control character", field.Name)
+		}
 		attributes = append(attributes, object.Attribute(field))
 	}
 	if userBytes > maxUserMetadataBytes || contentBytes > maxContentFieldBytes || len(attributes) > object.MaxAttributeCount/2 {

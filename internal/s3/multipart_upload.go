@@ -65,7 +65,7 @@ func (r *request) checkAbort() error {
 func startUploadResult(root string, name multipart.Name) *xmlDocument {
 	document := startDocument(root)
 	document.addText("Bucket", name.Bucket)
-	document.addText("Key", name.Key)
+	document.addRequestKey(name.Key)
 	document.addText("UploadId", name.ID)
 	return document
 }

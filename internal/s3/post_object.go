@@ -67,6 +67,11 @@ func readForm(contentType string, body io.Reader) (form message.Fields, file for
 }
 
 func (r *request) postObject() error {
+	for _, header := range r.Headers {
+		if header.Name == "content-md5" || payload.IsChecksumHeader(header.Name) {
+			return s3error.New(s3error.NotImplemented, "%s supports %s only as a form field", r.operation.name, header.Name)
+		}
+	}
 	form, file, err := readForm(r.Headers.Get("content-type"), r.openClientReader())
 	if err != nil {
 		return err
@@ -161,7 +166,7 @@ func (r *request) startObjectResult(root, eTag string) *xmlDocument {
 	document := startDocument(root)
 	document.addText("Location", r.getObjectURL())
 	document.addText("Bucket", r.bucket)
-	document.addText("Key", r.key)
+	document.addRequestKey(r.key)
 	document.addText("ETag", quoteETag(eTag))
 	return document
 }

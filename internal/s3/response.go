@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -18,7 +19,24 @@ import (
 )
 
 // setHeader and setHeaderBytes replace line breaks in value, as fasthttp does for every header.
-func (r *request) setHeader(name, value string) { r.http.Response.Header.Set(name, value) }
+// isForbiddenInHeader follows RFC 9110, section 5.5, except for CR and LF, which fasthttp replaces by spaces.
+func isForbiddenInHeader(c rune) bool {
+	return c < ' ' && c != '\t' && c != '\r' && c != '\n' || c == 0x7f
+}
+
+// setHeader replaces the control characters of value by spaces. value need not be UTF-8.
+func (r *request) setHeader(name, value string) {
+	if strings.ContainsFunc(value, isForbiddenInHeader) {
+		replaced := []byte(value)
+		for index, c := range replaced {
+			if isForbiddenInHeader(rune(c)) {
+				replaced[index] = ' '
+			}
+		}
+		value = string(replaced)
+	}
+	r.http.Response.Header.Set(name, value)
+}
 
 func (r *request) setHeaderBytes(name string, value []byte) {
 	r.http.Response.Header.SetBytesV(name, value)

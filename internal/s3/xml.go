@@ -78,6 +78,14 @@ func (d *xmlDocument) addOptionalText(name, value string) {
 	}
 }
 
+// addRequestKey repeats the request's key, unless XML 1.0 forbids one of its characters. A client would then reject the
+// whole document, and it could take a key with replaced characters for the stored one.
+func (d *xmlDocument) addRequestKey(key string) {
+	if replaceInvalidXML(key) == key {
+		d.addText("Key", key)
+	}
+}
+
 // addKey adds a key or a part of one, as the request's encoding-type demands.
 func (d *xmlDocument) addKey(name, value string) {
 	if !d.isURLEncoded {

@@ -50,6 +50,25 @@ func TestCopySourceIsFormEncoded(t *testing.T) {
 	}
 }
 
+func TestMultipartUploadOfKeyThatXMLForbids(t *testing.T) {
+	client, bucket := newSDKClient(), createBucket(t)
+	for key, expectedKey := range map[string]*string{"a\x01b": nil, "a\uffffb": nil, "a\t<é": new("a\t<é")} {
+		upload, err := client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: &bucket, Key: &key})
+		require.NoError(t, err)
+		require.Equal(t, expectedKey, upload.Key)
+		_, err = client.UploadPart(t.Context(), &s3.UploadPartInput{Bucket: &bucket, Key: &key, UploadId: upload.UploadId,
+			PartNumber: new(int32(1)), Body: strings.NewReader(key)})
+		require.NoError(t, err)
+		listed, err := client.ListParts(t.Context(), &s3.ListPartsInput{Bucket: &bucket, Key: &key, UploadId: upload.UploadId})
+		require.NoError(t, err)
+		result, err := client.CompleteMultipartUpload(t.Context(), &s3.CompleteMultipartUploadInput{Bucket: &bucket, Key: &key, UploadId: upload.UploadId,
+			MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: listed.Parts[0].ETag}}}})
+		require.NoError(t, err)
+		require.Equal(t, expectedKey, result.Key)
+		requireObject(t, client, s3.GetObjectInput{Bucket: &bucket, Key: &key}, []byte(key))
+	}
+}
+
 func TestClientsCopyAmbiguousKeys(t *testing.T) {
 	for name, copyAll := range map[string]func(t *testing.T, from, to string){
 		"minio-go": func(t *testing.T, from, to string) {

@@ -181,6 +181,33 @@ func TestFormRefusesConditions(t *testing.T) {
 	requireUnchanged(t)
 }
 
+func TestFormRefusesChecksumHeaders(t *testing.T) {
+	bucket, requireUnchanged := createOriginal(t)
+	for name, value := range map[string]string{"x-amz-checksum-crc32": "AAAAAQ==", "Content-MD5": "AAAAAAAAAAAAAAAAAAAAAA=="} {
+		require.Equal(t, http.StatusBadRequest, postFormFields(t, bucket, []string{name, value}).StatusCode, name)
+		require.Equal(t, http.StatusNotImplemented, postFormFields(t, bucket, nil, name, value).StatusCode, name)
+	}
+	requireUnchanged(t)
+}
+
+func TestFormRefusesControlCharactersInMetadata(t *testing.T) {
+	bucket, requireUnchanged := createOriginal(t)
+	for name, value := range map[string]string{"x-amz-meta-title": "a\x00b", "Content-Disposition": "a\vb", "Content-Type": "a\x7fb"} {
+		require.Equal(t, http.StatusBadRequest, postFormFields(t, bucket, []string{name, value}).StatusCode, name)
+	}
+	requireUnchanged(t)
+	require.Equal(t, http.StatusNoContent, postFormFields(t, bucket, []string{"x-amz-meta-title", "é\tb\r\nc\xe9"}).StatusCode)
+	response, _ := sendSigned(t, http.MethodHead, "/"+bucket+"/key", "")
+	require.Equal(t, "é\tb  c\xe9", response.Header.Get("x-amz-meta-title"))
+}
+
+func TestResponseHeadersHaveNoControlCharacters(t *testing.T) {
+	bucket, _ := createOriginal(t)
+	response, body := sendSigned(t, http.MethodGet, "/"+bucket+"/key?response-content-disposition=a%00b%0Bc", "")
+	require.Equal(t, "original", body)
+	require.Equal(t, "a b c", response.Header.Get("Content-Disposition"))
+}
+
 func TestFormExpandsFileNameInEveryField(t *testing.T) {
 	bucket := createBucket(t)
 	require.Equal(t, http.StatusNoContent, postFormFields(t, bucket, []string{"x-amz-meta-name", "${filename}"}).StatusCode)
