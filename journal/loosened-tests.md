@@ -8,7 +8,7 @@ A review of the history up to `2fac5f8` listed 18 tests and checkers that were w
 | B2 | `TestPromisesHoldWhileBucketsSplitUnderFaults` | **Restored:** the faults precede the wait for the splits. That wait is 60 s beyond the placer's `abortCooldown`. |
 | B3 | The simulation's fault bound | **Restored.** |
 | B4 | The simulated operator | **Restored:** it confirms no disk after healing, and aborts a scheduled move only in a run with a clock jump. |
-| B5 | `overload-pinned.toml` | **Restored** as `overload-connection-limit.toml`, but **not run:** it needs 32 idle cores. `TestPhonesRecoverNearTheConnectionLimit` covers the bug that the change hid. |
+| B5 | `overload-pinned.toml` | **Restored** as `overload-connection-limit.toml`; [its runs](#overload-workloads) are below. `TestPhonesRecoverNearTheConnectionLimit` covers the bug that the change hid. |
 | B6 | Seeds with splits | **Replaced** by `TestSplitsCommitUnderFullFaults` and `-full-faults`, beside the short seeds. Seeds 1 to 500 passed, 323 with a committed split. |
 | B7 | The read-back of `bench` | **Replaced:** overload extends the minute only while other objects succeed (`TestOverloadExtendsRetriesOnlyWhileOtherCallsSucceed`). |
 | B8 | `test/acceptance` | **Restored:** a shed read fails the test, and a wait for a condition has 60 s. |
@@ -18,10 +18,21 @@ A review of the history up to `2fac5f8` listed 18 tests and checkers that were w
 | B12 | `hangTimeout` under `-race` | **Replaced:** a run whose simulated clock stops ends after 3 minutes, also under `-race`. The 25 minutes bound only a run that keeps delivering messages, or storing the rows of its set-up. |
 | B13 | Redirects without a config | Restored: the simulation records every redirect. See [its bug](bug-recovering-node-refuses-without-config.md). |
 | B14 | Revocation, and bucket cycles | **Replaced.** Every put with a revoked key must be refused, and none is in flight during the reboot. Cycles pause for the health check, but resume before the disk is lost. |
-| B15 | `min_success_rate` of overloads, and "not tested" | **Partly restored,** but **without a valid run:** each overload must keep a goodput of half its base rate, which is below the recorded runs of `overload-pinned.toml` except the one that collapsed. On six cores at a load average of about 100, the generator fell behind in all four runs. `overload.toml` and `overload-one-bucket.toml` reached 1.2% and 4.3% against their 5%, and 8.9% and 17.7% with `--rate 3000`. The other workloads need an idle machine. A promise without records still passes as "not tested". |
+| B15 | `min_success_rate` of overloads, and "not tested" | **Partly restored,** but **without a valid run:** each overload must keep a goodput of half its base rate, which is below the recorded runs of `overload-pinned.toml` except the one that collapsed. The generator fell behind in [every run](#overload-workloads). A promise without records still passes as "not tested". |
 | B16 | Mixed versions in the rolling upgrade | **Not possible:** no release has the current wire version. `test/upgrade` covers their disks. |
 | B17 | Four unit tests | **Restored,** and they pass. |
 | B18 | Skips | **Partly restored.** CI installs the programs, and fails without one. The dial filter's test skips only without IPv6. The packages under `-race` and the seed counts are unchanged, for CI's time. One run of the omitted packages with `-race -short`, on six busy cores, reported no race. `test/s3` (247 s) and `test/bulk` (138 s) passed. In `test/operations`, only `TestStaleClientsOfManyPartitions` failed, by a request's timeout. `test/acceptance` was stopped after 15 tests had passed, before its servers' race reports were read. |
+
+## Overload workloads
+
+Share of the offered operations that succeeded, in three alternating runs of each commit on an idle machine with 32 cores and 20,000 descriptors per process.
+`bench` counts none of these runs, because its generator fell behind at both commits. Operations that it never sent count as failed.
+
+| Workload and event | Required | `2fac5f8` | `5f8caaa` |
+|---|---|---|---|
+| `overload-connection-limit.toml`, all buckets | 1.3% | 6.4 to 9.3% | 6.2 to 7.6% |
+| `overload-connection-limit.toml`, one bucket | 1.3% | 3.0 to 5.2% | 2.7 to 3.2% |
+| `overload.toml` at its default rate, which was not adjusted to the capacity | 5% | 3.0 to 4.0% | 2.2 to 3.0% |
 
 ## Open: a requested split can take over a minute on saturated nodes
 
