@@ -1,6 +1,6 @@
 # Large S3 transfers fail on a saturated link between nodes
 
-Found by an independent model-run test. Open.
+Found by an independent model-run test.
 
 **How it showed.** With 200 Mbit/s shared by all nodes, a copy of 64 MiB between buckets got 503 after about 3.7 s, in 4 of 4 runs. The gateway was no source.
 On a source the copy succeeded, and so did a put on either node, once each.
@@ -11,6 +11,15 @@ before a chunk reached its timeout of 3 s.
 **Tried.** A chunk got up to two more timeouts while chunks were in transit with a source that it awaited. The copy then failed after about 10 s, in 5 of 6 runs.
 By the code, each attempt still expires with its first timeout, and is sent again.
 
-**Not tried.** Withholding hedges from a busy link, which must not keep a chunk at a [slow source](../docs/slow-sources.md). A limit on a node's chunks in flight.
+Withholding every hedge of a chunk in transit passed the test, but would keep a chunk at a [source](../docs/slow-sources.md) whose own link is slow.
 
-**Test.** `TestGatewayTransfersCrossASaturatedLink`, an expected failure.
+**Fix.** Nothing changes until a chunk and its hedges time out while chunks were in transit for over half of that time. No source is faster then, so the link counts as
+saturated for 30 s. Meanwhile a chunk's timeout is renewed while the link carries chunks, up to 30 s, its attempts outlast the renewals, and it is not hedged
+from a source with which chunks are in transit. Both directions count: with one, a copy still failed in 2 of 4 runs.
+
+**Measured.** With processes behind 200 Mbit/s, a copy, a put and a get of 64 MiB succeeded in 8 of 8 runs, and in 2 of 2 at 80 Mbit/s. Before, the copy failed
+in 4 of 4. It takes 17 to 19 s at 200 Mbit/s.
+
+**Cost.** On a saturated link, a chunk for an unavailable bucket can fail after 33 s instead of 3 s.
+
+**Test.** `TestGatewayTransfersCrossASaturatedLink`.

@@ -36,7 +36,7 @@ Found by an independent model-run test of the fix above. When a fast link went d
 **Fix.** A small put acts on a backlog only once the client has received something since the put found it. The same case now fails after 3.0 s.
 Input from any node counts, so an outage of only some nodes can still extend a timeout.
 
-**Measured.** The relay that hides backlog still causes failures at 40 KB/s. 40 loops of 1,000-byte puts had some in 24 of 500 runs, and in 26 before this fix.
+**Measured.** The relay that hides backlog still caused [failures at 40 KB/s](bug-small-puts-fail-behind-hidden-queue.md). 40 loops of 1,000-byte puts had some in 24 of 500 runs, and in 26 before this fix.
 Three loops of 15,000 bytes at 300 ms had some in about 30% of runs, before and after. With the relay of 1,500 bytes, that was 1 of 500 runs, and 2 before.
 
 **Test.** `TestOutageDoesNotExtendTheTimeoutOfSmallPuts`, which took 9 to 10.5 s of virtual time without the fix.

@@ -91,10 +91,12 @@ type Dispatcher struct {
 	nextDialAt           atomicTime
 	hedgeDelays          [requestClassCount]hedgeDelay
 	// hotHedgeDelays are for buckets with cache nodes, whose rounds must not delay the hedges of other buckets.
-	hotHedgeDelays [requestClassCount]hedgeDelay
-	links          map[rpc.Method]*linkState
-	rankSeed       maphash.Seed
-	readCache      atomic.Pointer[ReadCache]
+	hotHedgeDelays     [requestClassCount]hedgeDelay
+	links              map[rpc.Method]*linkState
+	linkSaturatedUntil atomicTime // Only for a node.
+	isProbingLink      atomic.Bool
+	rankSeed           maphash.Seed
+	readCache          atomic.Pointer[ReadCache]
 }
 
 // New returns a Dispatcher. It sends nothing until the first operation.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/rpc"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -14,6 +15,9 @@ import (
 
 // maxRenewalCount bounds the new timeouts of a request that has been sent, since its nodes may be silent instead.
 const maxRenewalCount = 2
+
+// minLinkQueueDelay is the excess over the round trip from which a ping shows a queue on the link.
+const minLinkQueueDelay = 100 * time.Millisecond
 
 // saturatedLoad is the load hint of a source whose queue is long, or that refuses requests.
 const saturatedLoad = 254
@@ -31,6 +35,27 @@ func (o *operation) recordPacedInlineBody() {
 		time.Since(use.startedAt) > pacedTransitTime {
 		o.dispatcher.links[wire.MethodPut].backloggedUntil.store(time.Now().Add(o.dispatcher.options.Timeout))
 	}
+}
+
+// probeLinkQueue finds out whether the link or target has delayed a put that has succeeded. The sockets show no queue
+// within a proxy, but a ping waits in it too, and a node without load answers that at once however slow its writes are.
+func (d *Dispatcher) probeLinkQueue(target *server, sentAt time.Time) {
+	transport := d.options.Transport
+	if target.getLoad(sentAt) > 0 || !transport.IsConnected(target.address) || d.isProbingLink.Swap(true) {
+		return
+	}
+	transport.Send(target.address, rpc.Request{Method: wire.MethodPing, Timeout: d.options.Timeout}, func(response rpc.Response, err error) {
+		if now := time.Now(); err == nil && !response.IsLocal && now.Sub(sentAt) > rpc.GetRoundTrip(transport)+minLinkQueueDelay {
+			d.links[wire.MethodPut].backloggedUntil.store(now.Add(d.options.Timeout))
+		}
+		d.isProbingLink.Store(false)
+	})
+}
+
+// isBodyBehindBacklog reports whether the operation has an unpaced body on a link with a backlog, to which a hedge would add.
+func (o *operation) isBodyBehindBacklog(now time.Time) bool {
+	return o.nodeTransit != nil && o.nodeTransit.isSaturated ||
+		o.link != nil && o.link.isInlinePut && o.link.pacedLimit == 0 && !o.link.backloggedUntil.isBefore(now)
 }
 
 // MayRenewTimeout reports whether a request that has timed out without an answer, after renewalCount renewals, gets another.

@@ -92,7 +92,8 @@ type operation struct {
 	awaitsForwarder      bool // The last attempt did not go to a source.
 	isHedgePostponed     bool
 	isRefreshing         bool
-	link                 *linkUse // nil unless the call is a bulk transfer of a client.
+	link                 *linkUse          // nil unless the call is a bulk transfer of a client.
+	nodeTransit          *nodeChunkTransit // nil unless the call is a chunk of a node.
 	stopRefresh          context.CancelFunc
 	retryState
 }
@@ -150,7 +151,7 @@ func (d *Dispatcher) runOperation(ctx context.Context, c *call, start *route) (u
 	}
 	o.scheduleAttempt(now, false)
 	c.isAmongSmallPuts = d.recordSmallPut(c, 1)
-	o.link = d.beginLinkUse(c, now)
+	o.link, o.nodeTransit = d.beginLinkUse(c, now), d.beginNodeChunkTransit(c, now)
 	configVersion, failure := o.runAttempts(ctx, now)
 	d.recordSmallPut(c, -1)
 	if failure == nil {
@@ -174,6 +175,8 @@ func (o *operation) runAttempts(ctx context.Context, now time.Time) (uint64, *wi
 	for ; ; now = time.Now() {
 		if o.link != nil {
 			now = o.observeLink(ctx, now)
+		} else if o.nodeTransit != nil {
+			o.observeNodeLink(ctx, now)
 		} else if !now.Before(o.call.deadline) && ctx.Err() == nil && o.dropSlowResponses() {
 			now = o.restartAsBulk(ctx, now)
 		}
@@ -190,7 +193,7 @@ func (o *operation) runAttempts(ctx context.Context, now time.Time) (uint64, *wi
 			}
 		}
 		timeout := min(o.nextAttemptAt.Sub(now), o.call.deadline.Sub(now))
-		if o.link != nil {
+		if o.link != nil || o.nodeTransit != nil {
 			timeout = min(timeout, linkSampleInterval)
 		}
 		if result := o.waitForResult(ctx, timeout); result != nil {
@@ -228,12 +231,12 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	isRetry := o.isRetry(now)
 	o.attemptCount, o.awaitsForwarder = o.attemptCount+1, chosen.isForwarded
 	o.outstanding = append(o.outstanding, chosen.server)
-	request := rpc.Request{Method: c.method, Header: wire.Encode(c.message), Body: c.body, Timeout: c.deadline.Sub(now) + o.link.getTransitAllowance(),
+	request := rpc.Request{Method: c.method, Header: wire.Encode(c.message), Body: c.body, Timeout: c.deadline.Sub(now) + o.link.getTransitAllowance() + o.nodeTransit.getAllowance(),
 		IsBulk: c.isBulk, Flow: c.bucketName, IsContinuation: c.method == wire.MethodPut, IsRetry: isRetry, Buffer: c.buffer.Share()}
 	attempt.StartedAt = chosen.server.endpoint.BeginRequest()
 	// The callback outlives the operation if a hedge wins, so it must not retain the call and its body.
 	dispatcher, results, class, extraDelay := o.dispatcher, o.results, c.class, c.extraHedgeDelay
-	delays := o.getHedgeDelays()
+	delays, isInlinePut := o.getHedgeDelays(), o.link != nil && o.link.isInlinePut
 	dispatcher.options.Transport.Send(attempt.Address, request, func(response rpc.Response, err error) {
 		result := &attemptResult{candidate: chosen, configVersion: attempt.ConfigVersion, isRetry: isRetry, transportErr: err, body: response.Body,
 			buffer: response.Buffer}
@@ -242,6 +245,9 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 			now := time.Now()
 			result.status, _ = wire.DecodeResponse(response, &result.header)
 			dispatcher.recordAnswer(served, result, now)
+			if isInlinePut && result.status.Code == wire.CodeOK && now.Sub(attempt.StartedAt) > pacedTransitTime {
+				dispatcher.probeLinkQueue(chosen.server, now)
+			}
 			if chosen.isConnected && (class == classRead || class == classLookup) {
 				dispatcher.peakLatency.recordLatency(now.Sub(attempt.StartedAt), now)
 			}

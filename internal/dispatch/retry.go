@@ -159,6 +159,9 @@ func (o *operation) scheduleHedge(sent candidate, now time.Time) {
 	if o.isLocalChunkWrite(sent.server) {
 		delay = max(delay, localChunkHedgeDelay)
 	}
+	if o.isBodyBehindBacklog(now) {
+		delay += pacedHedgeDelay
+	}
 	if !sent.isConnected {
 		delay += connectAllowance
 	}

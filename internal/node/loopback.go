@@ -28,6 +28,8 @@ type loopback struct {
 	workers  sync.WaitGroup
 }
 
+var _ rpc.TransferObserver = (*loopback)(nil)
+
 func (l *loopback) Send(address string, request rpc.Request, done func(rpc.Response, error)) {
 	if request.Recipient.ClusterID = l.identity.GetClusterID(); address != l.address {
 		l.Transport.Send(address, request, done)
@@ -82,6 +84,12 @@ func (l *loopback) Connect(address string) {
 
 // GetRoundTrip implements rpc.RoundTripObserver.
 func (l *loopback) GetRoundTrip() time.Duration { return rpc.GetRoundTrip(l.Transport) }
+
+// IsTransferringWith implements rpc.TransferObserver.
+func (l *loopback) IsTransferringWith(address string, isUpload bool) bool {
+	observer, isObserver := l.Transport.(rpc.TransferObserver)
+	return isObserver && observer.IsTransferringWith(address, isUpload)
+}
 
 // close refuses new calls and waits for the running ones.
 func (l *loopback) close() {

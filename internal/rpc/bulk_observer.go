@@ -12,12 +12,17 @@ const slowPayloadDuration = 100 * time.Millisecond
 
 var errSlowLink = errors.New("closed by the caller to relieve a slow link")
 
+// TransferObserver is an optional interface of a Transport.
+type TransferObserver interface {
+	// IsTransferringWith is BulkObserver.IsTransferring for the server at address.
+	IsTransferringWith(address string, isUpload bool) bool
+}
+
 // BulkObserver is an optional interface of a Transport. It lets a caller tell a slow link from a slow or silent server.
 type BulkObserver interface {
+	TransferObserver
 	// IsTransferring reports whether a bulk request (if isUpload) or response is in transit to or from a live server.
 	IsTransferring(isUpload bool) bool
-	// IsTransferringWith is IsTransferring for the server at address.
-	IsTransferringWith(address string, isUpload bool) bool
 	// DropSlowResponses closes the ordinary connections on which responses arrive slowly, and reports whether there was one.
 	DropSlowResponses() (hasDropped bool)
 	// HasSlowResponseWithin reports whether such a response is arriving, or has ended within the last duration.
@@ -42,7 +47,7 @@ func (p *Pool) IsTransferring(isUpload bool) bool {
 	return false
 }
 
-// IsTransferringWith implements BulkObserver.
+// IsTransferringWith implements TransferObserver.
 func (p *Pool) IsTransferringWith(address string, isUpload bool) bool {
 	p.mutex.RLock()
 	connection := p.connections[route{address, true}]

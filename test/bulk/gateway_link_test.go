@@ -9,7 +9,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/rpc"
 )
@@ -27,7 +26,7 @@ func TestGatewayTransfersCrossASaturatedLink(t *testing.T) {
 				})
 				transferErr = runTransfers(t.Context(), gateway, transfer, 2, 16*object.ChunkSize)
 			})
-			knownbug.AllowFailure(t, "Large S3 transfers can fail on a saturated link between nodes", func(t require.TestingT) { require.NoError(t, transferErr) })
+			require.NoError(t, transferErr)
 		})
 	}
 }

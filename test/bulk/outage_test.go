@@ -5,12 +5,14 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // outageConn blocks every write, until testEnded is closed, once the connections that share remainingBytes have written that many.
@@ -42,5 +44,27 @@ func TestOutageDoesNotExtendTheTimeoutOfSmallPuts(t *testing.T) {
 			return writeInlineBody(ctx, client, bodySize)
 		}, putCount, 0))
 		require.InDelta(t, dispatch.DefaultTimeout.Seconds(), time.Since(start).Seconds(), 0.1)
+	})
+}
+
+func TestSlowWritesOnAFastLinkRenewNoTimeout(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // The segments in transit arrive.
+		c := createCluster(t)
+		for _, address := range sourceAddresses {
+			c.startServer(address, rpc.ServerOptions{Handler: handlerFunc(func(call *rpc.Call) {
+				if call.Method == wire.MethodPut {
+					time.AfterFunc(time.Second, func() { c.serveZeros(call) })
+				} else {
+					c.serveZeros(call)
+				}
+			})})
+		}
+		client := c.createClientWithLatency(1e9, 10*time.Millisecond)
+		for range 5 {
+			require.NoError(t, runTransfers(t.Context(), client, writeInlineBody, 3, 15_000))
+			require.False(t, client.MayRenewTimeout(0))
+		}
 	})
 }

@@ -127,3 +127,14 @@ func TestRepeatedThumbnailTransfersDoNotStarveInTheWindow(t *testing.T) {
 func TestBurstOfThumbnailsOutlastsTheTimeout(t *testing.T) {
 	requireThumbnailTransfers(t, 400, 0)
 }
+
+// The relay holds a segment of each connection, as a proxy does, so that the client's sockets show no backlog.
+func TestSmallPutsCrossASlowLinkThatHidesItsQueue(t *testing.T) {
+	runWithIdleSources(t, rpc.ServerOptions{}, func(t *testing.T, c *cluster) {
+		client := c.createClientWithLatency(40e3, 300*time.Millisecond)
+		require.NoError(t, listPage(t.Context(), client, 1))
+		require.Empty(t, countFailures(t.Context(), client, func(ctx context.Context, client *dispatch.Dispatcher, _ int) error {
+			return writeInlineBody(ctx, client, 15_000)
+		}, 3, 3*time.Minute))
+	})
+}

@@ -1,0 +1,74 @@
+package dispatch
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// A node does not pace its chunks, which belong to many clients. If a chunk and its hedges time out while chunks are in
+// transit, no source is faster, so the link is saturated. Timeouts then follow the transit, and hedges are withheld.
+
+// saturationLifetime is the time after which hedges test again whether only one source's link is slow.
+const saturationLifetime = 30 * time.Second
+
+// nodeChunkTransit is a node's observation of its link during the transfer of one chunk.
+type nodeChunkTransit struct {
+	observer     rpc.TransferObserver
+	sampledAt    time.Time
+	busyDuration time.Duration // Within the current timeout.
+	isSaturated  bool
+}
+
+// beginNodeChunkTransit returns nil unless c is a node's own transfer of a chunk. A client repeats a forwarded one itself.
+func (d *Dispatcher) beginNodeChunkTransit(c *call, now time.Time) *nodeChunkTransit {
+	if d.links != nil || c.isForwarded || c.method != wire.MethodGetChunk && c.method != wire.MethodPutChunk {
+		return nil
+	}
+	observer, isObserver := d.options.Transport.(rpc.TransferObserver)
+	if !isObserver {
+		return nil
+	}
+	return &nodeChunkTransit{observer: observer, sampledAt: now, isSaturated: !d.linkSaturatedUntil.isBefore(now)}
+}
+
+// getAllowance returns what an attempt's timeout exceeds the operation's by. t may be nil.
+func (t *nodeChunkTransit) getAllowance() time.Duration {
+	if t != nil && t.isSaturated {
+		return maxTransitTime
+	}
+	return 0
+}
+
+// observeNodeLink adapts the deadline and the hedge of a node's chunk to its link.
+func (o *operation) observeNodeLink(ctx context.Context, now time.Time) {
+	transit, isExpired := o.nodeTransit, !now.Before(o.call.deadline)
+	elapsed := now.Sub(transit.sampledAt)
+	if elapsed < linkSampleInterval && !isExpired || ctx.Err() != nil || now.Sub(o.call.createdAt) >= maxTransitTime {
+		return
+	}
+	transit.sampledAt = now
+	isTransferring := func(target *server) bool { // A request or acknowledgement also waits behind chunks of the other direction.
+		return transit.observer.IsTransferringWith(target.address, true) || transit.observer.IsTransferringWith(target.address, false)
+	}
+	isBusy := o.route != nil && slices.ContainsFunc(o.route.servers, isTransferring)
+	if isBusy {
+		transit.busyDuration += elapsed
+	}
+	if transit.isSaturated && slices.ContainsFunc(o.outstanding, isTransferring) {
+		o.nextAttemptAt = now.Add(pacedHedgeDelay)
+	}
+	isMostlyBusy := isBusy && transit.busyDuration > o.dispatcher.options.Timeout/2
+	// On a link that is known to be saturated, the sources' replication of the chunk may take most of the time.
+	isKnownSaturated := transit.isSaturated || !o.dispatcher.linkSaturatedUntil.isBefore(now)
+	if isDelayedByLink := isMostlyBusy || isKnownSaturated && transit.busyDuration > 0; !isExpired || !isDelayedByLink {
+		return
+	}
+	if !transit.isSaturated {
+		o.dispatcher.linkSaturatedUntil.store(now.Add(saturationLifetime))
+	}
+	o.call.deadline, transit.busyDuration, transit.isSaturated = o.dispatcher.computeDeadline(ctx), 0, true
+}
