@@ -21,7 +21,7 @@ transfers, took 411 to 488 MB in 18 runs. It took up to 616 MB while one small r
 Near the bound, a node refuses new transfers, pipelines fewer large reads, and closes stalled connections earlier than each limit alone would.
 
 **Not covered.** Forwarded and exempt requests, requests queued for peers and replication's transfers keep their fixed limits. Their memory shrinks the
-budget, but the budget does not shrink them.
+budget, but the budget does not shrink them. No fix has been tried. `TestRunningRequestsOfPeersFollowTheMemoryBudget` in `internal/admission` shows one such limit, as an expected failure.
 
 **Tests.** `TestStalledS3AndNativeClientsStayWithinMemoryBound` in `internal/server`, `TestLargeReadsAreNotPipelinedWhileMemoryIsShort` in `internal/rpc`,
 and `TestBuffersShareFreeMemory` in `internal/membudget`.
