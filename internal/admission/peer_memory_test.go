@@ -18,7 +18,7 @@ import (
 // Without free memory, each kind of buffer should keep to a sixteenth of its limit.
 func TestRunningRequestsOfPeersFollowTheMemoryBudget(t *testing.T) {
 	var runningBytes atomic.Int64
-	synctest.Test(t, func(t *testing.T) {
+	synctest.Test(t, func(*testing.T) {
 		budget := new(membudget.Budget)
 		budget.SetFreeBytes(128 << 20)
 		budget.AddBytes(128 << 20)

@@ -131,10 +131,12 @@ func TestBurstOfThumbnailsOutlastsTheTimeout(t *testing.T) {
 // The relay holds a segment of each connection, as a proxy does, so that the client's sockets show no backlog.
 func TestSmallPutsCrossASlowLinkThatHidesItsQueue(t *testing.T) {
 	runWithIdleSources(t, rpc.ServerOptions{}, func(t *testing.T, c *cluster) {
-		client := c.createClientWithLatency(40e3, 300*time.Millisecond)
-		require.NoError(t, listPage(t.Context(), client, 1))
-		require.Empty(t, countFailures(t.Context(), client, func(ctx context.Context, client *dispatch.Dispatcher, _ int) error {
-			return writeInlineBody(ctx, client, 15_000)
-		}, 3, 3*time.Minute))
+		for range 12 { // A client whose pacing has started no longer shows the failure.
+			client := c.createClientWithLatency(40e3, 300*time.Millisecond)
+			require.NoError(t, listPage(t.Context(), client, 1))
+			require.Empty(t, countFailures(t.Context(), client, func(ctx context.Context, client *dispatch.Dispatcher, _ int) error {
+				return writeInlineBody(ctx, client, 15_000)
+			}, 3, 15*time.Second))
+		}
 	})
 }
