@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/object"
@@ -15,10 +16,13 @@ const baseWriteBackTimeout = 100 * time.Millisecond
 
 // readBase returns the entry that the write of request succeeds (R7), and whether a quorum holds it. A blind write does
 // not need that of a base which R7 has chosen: a later write that misses the base learns it from the base's own instance.
+// Nor does a write on the upgrade base, in whose instance every later write competes, unless a receipt depends on the entry.
 func (c *Coordinator) readBase(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (base *object.Entry, isConfirmed bool, preceding wire.PrecedingWrites, err error) {
 	isBlind, isConfirmed := request.Condition.Kind == wire.Unconditional, true
+	options := &readOptions{acceptsDamage: isBlind}
 	writeBack := func(ctx context.Context, config *routing.Config, item replica.Item, holders routing.Set) error {
-		if !isBlind || request.Write == wire.WriteNothing || item.Entry.IsInline() || item.Entry.WriterID == 0 {
+		isOrdered := item.Entry.WriterID != 0 || needsUpgradeBase(config, request.Key, item.Entry.Version) && options.preceding&wire.PrecedingUpload == 0
+		if !isBlind || request.Write == wire.WriteNothing || item.Entry.IsInline() || !isOrdered {
 			return c.writeBack(ctx, config, item, holders)
 		}
 		ctx, cancel := context.WithTimeout(ctx, baseWriteBackTimeout)
@@ -29,7 +33,6 @@ func (c *Coordinator) readBase(ctx context.Context, config *routing.Config, requ
 		isConfirmed = false
 		return nil
 	}
-	options := &readOptions{acceptsDamage: isBlind}
 	if request.Write != wire.WriteNothing && !object.IsHiddenKey(request.Key) && config.PartitionID != routing.SystemBucketID {
 		options.token = request
 	}
@@ -37,7 +40,17 @@ func (c *Coordinator) readBase(ctx context.Context, config *routing.Config, requ
 	return base, isConfirmed, options.preceding, err
 }
 
-// computeSuccessor returns the version of the write that succeeds base (R7).
-func computeSuccessor(config *routing.Config, base *object.Entry) object.Version {
-	return base.Version.GetInstanceBase(uint64(config.GetBucketID()), config.Epoch).GetSuccessor()
+// needsUpgradeBase reports whether a source outside the quorum may hold a timestamped write of disk format 1 or 2 above version
+// of key. Only buckets of those formats have epoch 0, and a forced recovery leaves no such source. Those formats changed
+// directory entries and upload records by R7, so their instances must continue.
+func needsUpgradeBase(config *routing.Config, key string, version object.Version) bool {
+	return config.Epoch == 0 && !version.IsUpgraded() && config.PartitionID != routing.SystemBucketID && !strings.HasPrefix(key, object.UploadPrefix)
+}
+
+// computeSuccessor returns the version of the write that succeeds base as the version of key (R7).
+func computeSuccessor(config *routing.Config, key string, base object.Version) object.Version {
+	if needsUpgradeBase(config, key, base) {
+		return object.GetUpgradeBase(uint64(config.GetBucketID())).GetSuccessor()
+	}
+	return base.GetInstanceBase(uint64(config.GetBucketID()), config.Epoch).GetSuccessor()
 }

@@ -19,7 +19,7 @@ func (c *Coordinator) writeDecidedUpload(ctx context.Context, config *routing.Co
 	ctx, cancel := context.WithTimeout(ctx, decidedUploadTimeout)
 	defer cancel()
 	return c.visitDecisions(ctx, config, key, func(string) bool { return true }, func(_ string, decision *wire.PutRequest) error {
-		if decision.Token.Version != computeSuccessor(config, base) { // The decision has lost its base.
+		if decision.Token.Version != computeSuccessor(config, key, base.Version) { // The decision has lost its base.
 			return nil
 		}
 		write, err := c.prepareWrite(config, decision, nil)

@@ -38,6 +38,9 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 			if err := c.writeTimestampedUploads(ctx, config, request.Key, base); err != nil {
 				return err
 			}
+			if err := c.resolveLegacyInstance(ctx, config, request, base); err != nil {
+				return err
+			}
 			if err := c.writeDecidedUpload(ctx, config, request.Key, base); peer.GetNewerConfig(config, err) != nil {
 				return err
 			}
@@ -54,7 +57,7 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 		}
 		token.WriterID, token.ReadVersion, token.ReadWriterID = token.Version.OperationID, base.Version, base.WriterID
 		token.ReadModifiedAt = base.ModifiedAt
-		token.Version = computeSuccessor(config, base)
+		token.Version = computeSuccessor(config, request.Key, base.Version)
 		earliest := object.ComputeEarliestModifiedAt(base.ModifiedAt, token.ModifiedAt)
 		token.ModifiedAt = object.EncodeModifiedAt(max(token.ModifiedAt, earliest), base.ModifiedAt)
 		if !isConfirmed { // A read may still miss base, so no write may be acknowledged as overwritten by it.
@@ -96,7 +99,7 @@ func raiseTimestamp(token *wire.Token, versions *peer.Versions) {
 	earliest := object.ComputeEarliestModifiedAt(versions.ModifiedAt, now)
 	token.Version.Timestamp = max(token.Version.Timestamp, versions.Highest.Timestamp+1, uint64(earliest))
 	writtenAt := int64(token.Version.Timestamp)
-	if writtenAt > now+int64(maxAdoptedClockLead) {
+	if token.Version.IsUpgraded() || writtenAt > now+int64(maxAdoptedClockLead) {
 		writtenAt = max(now, earliest)
 	}
 	token.ModifiedAt = object.EncodeModifiedAt(writtenAt, versions.ModifiedAt)

@@ -42,8 +42,8 @@ func (s *Service) migrateParts(ctx context.Context, name Name) error {
 	return runForEachPart(ctx, numbers, func(ctx context.Context, index int) error { return s.migratePart(ctx, name, numbers[index]) })
 }
 
-// migratePart writes the part as the successor of the zero version, which is below that of every AddPart and of every
-// deletion. So it never replaces a later part with the same number, even one that is written concurrently.
+// migratePart writes the part only if its key was never written. So it never replaces a later part with the same number,
+// even one that is written concurrently.
 func (s *Service) migratePart(ctx context.Context, name Name, number int) error {
 	legacyKey := formatPartKey(getLegacyPartPrefix(name.ID), number)
 	found, err := s.Dispatcher.Get(ctx, name.Bucket, legacyKey, dispatch.GetOptions{IsHeadOnly: true})

@@ -41,6 +41,7 @@ type profile struct {
 	commandInterval time.Duration
 	systemMoveRate  float64
 	hasDrains       bool
+	hasLegacyBucket bool
 
 	// The remaining commands split buckets and change their settings only if hasSplits is set.
 	hasSplits, isHashed bool

@@ -38,6 +38,7 @@ type runOptions struct {
 	hasFullFaults   bool    // The seeds with splits have all kinds of fault, at their full length.
 	hasDrains       bool
 	hasFullVoters   bool
+	hasLegacyBucket bool // The main bucket dates from disk format 2.
 }
 
 func newRun(seed uint64, options runOptions) *run {
@@ -50,7 +51,7 @@ func newRun(seed uint64, options runOptions) *run {
 		profile.applyFullVoters(streams.deriveStream())
 	}
 	profile.addMethodLosses(streams.deriveStream())
-	profile.isBoundExceeded, profile.hasDrains = options.isBoundExceeded, options.hasDrains
+	profile.isBoundExceeded, profile.hasDrains, profile.hasLegacyBucket = options.isBoundExceeded, options.hasDrains, options.hasLegacyBucket
 	c := newCluster(^seed, profile.machineCount, profile.timing)
 	c.areBucketsHashed = profile.isHashed
 	c.trace.addEvent("profile: %+v", profile)
@@ -66,6 +67,11 @@ func (r *run) simulateSeed() error {
 	for _, bucket := range []string{mainBucket, scratchBucket} {
 		if _, err := r.createBucket(r.names[0], bucket, r.drawNames(r.random, routing.CopyCount)); err != nil {
 			return fmt.Errorf("create bucket %s: %w", bucket, err)
+		}
+	}
+	if r.profile.hasLegacyBucket {
+		if err := r.setUpLegacyBucket(); err != nil {
+			return err
 		}
 	}
 	if r.profile.hasSplits {

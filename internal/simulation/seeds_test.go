@@ -27,6 +27,7 @@ var (
 	hasFullFaults     = flag.Bool("full-faults", false, "let the seeds of TestSeedRange with splits have all kinds of fault, at their full length")
 	hasDrains         = flag.Bool("drains", false, "let the seeds of TestSeedRange drain nodes")
 	hasFullVoters     = flag.Bool("full-voters", false, "let the writes of TestSeedRange race on nearly full disks")
+	hasLegacyBucket   = flag.Bool("legacy-bucket", false, "let the seeds of TestSeedRange start with a bucket and interrupted writes of disk format 2")
 	traceDirectory    = flag.String("traces", os.Getenv("SIMULATION_TRACES"), "`directory` for the traces of failed runs (default $SIMULATION_TRACES, or the temporary one)")
 )
 
@@ -220,7 +221,7 @@ func TestSeedRange(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(searchMemoryLimit))
 	start := time.Now()
 	totals := runSeeds(t, seeds, runOptions{isBoundExceeded: *shouldExceedBound, splitRate: *splitRate, hasFullFaults: *hasFullFaults, hasDrains: *hasDrains,
-		hasFullVoters: *hasFullVoters})
+		hasFullVoters: *hasFullVoters, hasLegacyBucket: *hasLegacyBucket})
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		fmt.Printf("count %9d %s\n", totals[name], name)
 	}

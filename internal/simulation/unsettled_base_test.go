@@ -12,7 +12,7 @@ import (
 
 // Only a has the timestamped base, and then loses its disk. A token on that base would sort above the later write.
 func TestAbandonedWriteOnTimestampedBaseDoesNotOverwriteLaterWrite(t *testing.T) {
-	runScenario(t, func(s *scenario) {
+	script := func(s *scenario) {
 		for _, name := range []string{"b", "c"} {
 			s.blockSyncs(name, "a")
 		}
@@ -32,7 +32,9 @@ func TestAbandonedWriteOnTimestampedBaseDoesNotOverwriteLaterWrite(t *testing.T)
 			s.t.Logf("result of the abandoned write: %v", err)
 		}
 		s.requireRead(later.content, "b")
-	})
+	}
+	t.Run("epoch 1", func(t *testing.T) { runScenario(t, script) })
+	t.Run("epoch 0", func(t *testing.T) { runLegacyScenario(t, script) })
 }
 
 // Only a has accepted a large value, which c cannot copy. An overwrite that skipped that value would sort above the later write.
