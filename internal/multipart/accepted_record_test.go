@@ -1,19 +1,17 @@
 package multipart
 
 import (
-	"crypto/md5"
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/knownbug"
+	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/paxos"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
-
-const acceptedRecordIssue = "A Complete or Abort that a crash interrupted can take effect at the upload's next Complete"
 
 // acceptRecord leaves record accepted as the successor of upload's, but not stored (R7).
 func (f *fixture) acceptRecord(upload *Upload, record object.Entry) {
@@ -27,14 +25,65 @@ func (f *fixture) acceptRecord(upload *Upload, record object.Entry) {
 	time.Sleep(2 * time.Second) // The feed carries the value to the other sources.
 }
 
+// acceptingDispatcher leaves each decision or tombstone of upload's record accepted, as a coordinator does that crashes.
+type acceptingDispatcher struct {
+	Dispatcher
+	fixture *fixture
+	upload  Upload
+}
+
+func (d *acceptingDispatcher) Write(ctx context.Context, bucket string, entry *object.Entry, inline []byte, options dispatch.WriteOptions) (dispatch.WriteResult, error) {
+	if !entry.IsTombstone && state(entry.PartCount) == stateOpen {
+		return d.Dispatcher.Write(ctx, bucket, entry, inline, options)
+	}
+	d.upload.record.Version = options.Condition.Version
+	d.fixture.acceptRecord(&d.upload, *entry)
+	return dispatch.WriteResult{}, errCrashed
+}
+
+func (f *fixture) createAcceptingService(upload *Upload) *Service {
+	return &Service{Dispatcher: &acceptingDispatcher{f.Dispatcher, f, *upload}, Clock: f.Clock}
+}
+
 // acceptBlindDecision leaves the decision of an unconditional Complete with one part accepted.
 func (f *fixture) acceptBlindDecision(upload *Upload, part PartReference) {
-	entry, err := f.assembleEntry(f.Context(), upload, []PartReference{part}, blind)
-	require.NoError(f, err)
-	entry.MD5 = md5.Sum(part.MD5[:])
-	token, err := f.Dispatcher.CreateToken(f.Context(), testBucket, entry, blind.Write)
-	require.NoError(f, err)
-	f.acceptRecord(upload, upload.createDecidedRecord(entry, token))
+	_, err := f.createAcceptingService(upload).Complete(f.Context(), upload.Name, []PartReference{part}, blind)
+	require.ErrorIs(f, err, errCrashed)
+}
+
+func TestPartReopensUploadWhoseAcceptedDecisionHasLost(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		upload, parts := f.createUpload("key", "a")
+		f.acceptBlindDecision(upload, parts[0])
+		f.putObject("key", "first", blind.Write)
+		f.putObject("key", "second", blind.Write)
+		part, err := f.addPart(upload, 1, "corrected")
+		require.NoError(f, err)
+		_, err = f.Complete(f.Context(), upload.Name, []PartReference{part}, blind)
+		require.NoError(f, err)
+		require.Equal(f, "corrected", f.readObject("key"))
+	})
+}
+
+func TestCompleteDoesNotUsePartThatIsReplacedBeforeItsDecision(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		upload, parts := f.createUpload("key", "a")
+		service := &Service{Clock: f.Clock, Dispatcher: &racingDispatcher{f.Dispatcher, func() {
+			_, err := f.addPart(upload, 1, "corrected")
+			require.NoError(f, err)
+		}}}
+		_, err := service.Complete(f.Context(), upload.Name, parts, blind)
+		require.ErrorIs(f, err, ErrInvalidPart)
+	})
+}
+
+func TestPartDoesNotRewriteRecordOfNewUpload(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		created, _ := f.createUpload("key", "a", "b")
+		current, err := f.GetUpload(f.Context(), created.Name)
+		require.NoError(f, err)
+		require.Equal(f, created.record.Version, current.record.Version)
+	})
 }
 
 func TestCompleteAfterAcceptedDecisionFollowsEarlierPuts(t *testing.T) {
@@ -49,8 +98,7 @@ func TestCompleteAfterAcceptedDecisionFollowsEarlierPuts(t *testing.T) {
 				require.NoError(f, err)
 				_, err = f.Complete(f.Context(), upload.Name, parts, options)
 				require.NoError(f, err)
-				content := f.readObject("key")
-				knownbug.ExpectFailure(f.T, acceptedRecordIssue, func(t require.TestingT) { require.Equal(t, "a", content) })
+				require.Equal(f, "a", f.readObject("key"))
 			})
 		})
 	}
@@ -76,7 +124,7 @@ func TestAcceptedRecordDoesNotDiscardLaterPart(t *testing.T) {
 					return
 				}
 				_, err = f.Complete(f.Context(), upload.Name, []PartReference{part}, blind)
-				knownbug.ExpectFailure(f.T, acceptedRecordIssue, func(t require.TestingT) { require.NoError(t, err) })
+				require.NoError(f, err)
 				require.Equal(f, "corrected", f.readObject("key"))
 			})
 		})

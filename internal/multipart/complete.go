@@ -63,6 +63,9 @@ func (s *Service) Complete(ctx context.Context, name Name, references []PartRefe
 			upload, err = s.readUpload(ctx, name)
 		case upload.getState() == stateOpen && len(own) >= minLostRaceCount && time.Since(startedAt) >= raceTimeout:
 			return Result{}, wire.NewError(wire.CodeOverloaded, "other writes of key %q won %d races in a row; upload %s is still open", name.Key, len(own), name.ID)
+		case upload.isSettled():
+			isDecided = false
+			upload, err = s.unsettleUpload(ctx, upload)
 		case upload.getState() == stateOpen:
 			if len(own) > 0 {
 				options.Write.PriorityDuration = dispatch.ComputePriorityDuration(&own[len(own)-1], time.Since(attemptedAt))

@@ -85,8 +85,10 @@ func (s *Service) classifyWrite(ctx context.Context, upload *Upload, token wire.
 	}
 	outcome := outcomePending
 	probe, err := s.Dispatcher.ProbeKey(ctx, upload.Bucket, upload.Key)
+	isOverwritten := err == nil && token.IsOverwritten(&probe, true)
 	switch {
-	case err == nil && token.IsOverwritten(&probe, true):
+	case isOverwritten && own.hasToken(token):
+		// Another call's decision may have been stored only after those writes had ended, and after that call had failed.
 		return outcomeOverwritten
 	case code == wire.CodeConflict:
 		outcome = outcomeVoid
@@ -98,6 +100,9 @@ func (s *Service) classifyWrite(ctx context.Context, upload *Upload, token wire.
 		outcome = outcomeVoid
 	case token.Version.IsBelow(probe.ReadVersion) || token.Version.GetEpoch() < probe.Version.GetEpoch():
 		outcome = s.readReceipt(ctx, upload)
+	}
+	if outcome == outcomeHidden && isOverwritten {
+		return outcomeOverwritten
 	}
 	// The first token counts, so that a stream of other writes cannot starve the call, but only once the current one is void.
 	if outcome == outcomeVoid && err == nil && own.hasToken(token) && own[0].IsOverwritten(&probe, false) {

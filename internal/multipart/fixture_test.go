@@ -150,7 +150,7 @@ func (f *fixture) createSweeper(dispatcher Dispatcher, store LocalStore) func(du
 }
 
 // crashingDispatcher performs a number of writes and then fails every call, as if its process had died. The reply to the
-// last write is lost.
+// last write is lost. The write of unsettleUpload does not count.
 type crashingDispatcher struct {
 	Dispatcher
 	mutex               sync.Mutex
@@ -188,6 +188,9 @@ func (d *crashingDispatcher) ProbeKey(ctx context.Context, bucket, key string) (
 }
 
 func (d *crashingDispatcher) Write(ctx context.Context, bucket string, entry *object.Entry, inline []byte, options dispatch.WriteOptions) (dispatch.WriteResult, error) {
+	if entry.MD5 == object.FencedUploadMD5 && d.remainingWriteCount > 0 {
+		return d.Dispatcher.Write(ctx, bucket, entry, inline, options)
+	}
 	return d.runWrite(func() (dispatch.WriteResult, error) { return d.Dispatcher.Write(ctx, bucket, entry, inline, options) })
 }
 

@@ -55,12 +55,16 @@ func (f *fixture) prepareLegacyComplete(token wire.Token) *legacyComplete {
 
 func (f *fixture) prepareLegacyCompleteOfKey(key string, token wire.Token) *legacyComplete {
 	name := Name{Bucket: testBucket, Key: key, ID: createID(time.Now())[:legacyIDLength] + "02"}
-	_, err := f.Dispatcher.Write(f.Context(), testBucket, &object.Entry{Key: name.getRecordKey()}, nil, dispatch.WriteOptions{})
+	writeRecord := func() *Upload {
+		_, err := f.Dispatcher.Write(f.Context(), testBucket, &object.Entry{Key: name.getRecordKey()}, nil, dispatch.WriteOptions{})
+		require.NoError(f, err)
+		upload, err := f.GetUpload(f.Context(), name)
+		require.NoError(f, err)
+		return upload
+	}
+	part, err := f.addPart(writeRecord(), 1, "a")
 	require.NoError(f, err)
-	upload, err := f.GetUpload(f.Context(), name)
-	require.NoError(f, err)
-	part, err := f.addPart(upload, 1, "a")
-	require.NoError(f, err)
+	upload := writeRecord() // An earlier release does not settle the record.
 	entry, err := f.assembleEntry(f.Context(), upload, []PartReference{part}, CompleteOptions{})
 	require.NoError(f, err)
 	entry.MD5, entry.Attributes = md5.Sum(part.MD5[:]), nil

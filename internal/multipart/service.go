@@ -69,7 +69,8 @@ type Part struct {
 // Create starts an upload of an object with the given attributes.
 func (s *Service) Create(ctx context.Context, bucket, key string, attributes []object.Attribute) (Name, error) {
 	name := Name{Bucket: bucket, Key: key, ID: createID(s.Clock())}
-	_, err := s.Dispatcher.Write(ctx, bucket, &object.Entry{Key: name.getRecordKey(), Attributes: attributes}, nil, createCommandOptions(ctx, wire.Condition{}))
+	record := &object.Entry{Key: name.getRecordKey(), MD5: object.SettledUploadMD5, Attributes: attributes}
+	_, err := s.Dispatcher.Write(ctx, bucket, record, nil, createCommandOptions(ctx, wire.Condition{}))
 	return name, err
 }
 
@@ -124,7 +125,7 @@ func (s *Service) AddPart(ctx context.Context, upload *Upload, part Part, option
 		return err
 	}
 	// If the upload has ended in the meantime, its cleanup may have missed this part.
-	_, err := s.GetUpload(ctx, upload.Name)
+	err := s.settleUpload(ctx, upload.Name)
 	if errors.Is(err, ErrNoSuchUpload) {
 		_ = s.deleteEntry(ctx, upload.Bucket, entry.Key) // After a failure, the Sweeper deletes it.
 	} else if err != nil && wire.GetCode(err) != wire.CodeNoSuchBucket {
@@ -218,8 +219,13 @@ func (s *Service) discardUpload(ctx context.Context, upload *Upload) (isDiscarde
 func (s *Service) Abort(ctx context.Context, name Name) error {
 	for {
 		upload, err := s.GetUpload(ctx, name)
+		if err == nil && upload.isSettled() {
+			upload, err = s.unsettleUpload(ctx, upload)
+		}
 		if err != nil {
 			return err
+		} else if upload == nil {
+			continue
 		}
 		if isDiscarded, err := s.discardUpload(ctx, upload); isDiscarded || err != nil {
 			return err

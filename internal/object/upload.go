@@ -60,14 +60,17 @@ func IsDecidedUpload(key, recordKey string, partCount uint32) bool {
 	return owner == key
 }
 
-// FencedUploadMD5 is the MD5 of an open record of disk format 1 or 2 that has been rewritten with format 3.
-var FencedUploadMD5 = [16]byte{1}
+// The MD5 of an open record tells which Completes and Aborts may have proposed its successor. If it is zero, any may have.
+var (
+	FencedUploadMD5  = [16]byte{1} // None of disk format 1 or 2.
+	SettledUploadMD5 = [16]byte{2} // None.
+)
 
 // NeedsUploadFence reports whether the record with recordKey, partCount and md5 is that of an open upload of key in whose R7
 // instance an earlier release may have left a decision accepted.
 func NeedsUploadFence(key, recordKey string, partCount uint32, md5 [16]byte) bool {
 	id := strings.TrimPrefix(recordKey, FormatUploadKey(UploadPrefix, key, ""))
-	return partCount == 0 && md5 != FencedUploadMD5 && !IsCurrentUploadID(id) && IsValidUploadID(id)
+	return partCount == 0 && md5 != FencedUploadMD5 && md5 != SettledUploadMD5 && !IsCurrentUploadID(id) && IsValidUploadID(id)
 }
 
 // RemoveReservedAttributes returns those attributes of an upload's record or part that describe the object.

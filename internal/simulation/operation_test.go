@@ -93,7 +93,9 @@ func TestCompleteLosesToEarlierAbort(t *testing.T) {
 		completer, aborter := s.newClientVia(dispatch.DefaultTimeout), s.newClientVia(dispatch.DefaultTimeout)
 		started, err := completer.startUpload(mainBucket, testKey, 100)
 		require.NoError(s.t, err)
-		decision := s.network.holdMessages(matchRequests(wire.MethodPut), matchSender(completer.name))
+		decision := s.network.holdMessages(matchRequests(wire.MethodPut), matchSender(completer.name), func(m *message) bool {
+			return isEndOfUpload(&m.decodeRequest().(*wire.PutRequest).Entry)
+		})
 		waitForComplete := startCall(func() error { return started.completeUpload(completer) })
 		s.waitForCapture(decision)
 		require.NoError(s.t, started.abortUpload(aborter))

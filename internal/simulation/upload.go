@@ -44,16 +44,33 @@ func (c *client) startUpload(bucket, key string, size int) (*upload, error) {
 		return nil, err
 	}
 	for index, half := range u.write.content.splitBody() {
-		part := multipart.Part{Number: index + 1, MD5: md5.Sum(half)}
-		if part.Extent, err = c.dispatcher.UploadBlob(ctx, bucket, key, bytes.NewReader(half)); err != nil {
+		if err := u.addPart(index+1, half); err != nil {
 			return nil, err
 		}
-		if err := service.AddPart(ctx, &multipart.Upload{Name: u.name}, part, dispatch.WriteOptions{ShouldReserve: true}); err != nil {
-			return nil, err
-		}
-		u.references = append(u.references, multipart.PartReference{Number: part.Number, MD5: part.MD5})
+		u.references = append(u.references, multipart.PartReference{Number: index + 1, MD5: md5.Sum(half)})
 	}
 	return u, nil
+}
+
+func (u *upload) addPart(number int, body []byte) error {
+	ctx := context.Background()
+	extent, err := u.client.dispatcher.UploadBlob(ctx, u.name.Bucket, u.name.Key, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	part := multipart.Part{Number: number, MD5: md5.Sum(body), Extent: extent}
+	return u.client.newUploadService().AddPart(ctx, &multipart.Upload{Name: u.name}, part, dispatch.WriteOptions{ShouldReserve: true})
+}
+
+// addUnusedPart adds a part that Complete does not name. Its success rules out every earlier Abort (R6), so none may be running.
+func (u *upload) addUnusedPart() error {
+	err := u.addPart(len(u.references)+1, []byte("unused"))
+	u.client.cluster.trace.addEvent("client: unused part of value %x: %v", u.write.content.value, err)
+	if err == nil {
+		u.hasAbortStarted = false
+		u.client.cluster.monitor.countEvent("multipart upload continued after a failed call")
+	}
+	return err
 }
 
 // checkListed reports a violation if a listing of the uploads or of the parts omits this upload, which must be open.

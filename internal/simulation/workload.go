@@ -164,6 +164,9 @@ func (w *workload) runUpload(bucket, key string) {
 	}
 	calls.Wait()
 	if r.drawEvent(.5) {
+		if !started.isCompleted && !started.isAborted && started.write.content.md5[0]%2 == 0 { // No draw, so that each seed keeps its sequence.
+			_ = started.addUnusedPart()
+		}
 		_ = w.client.writeObject(write{bucket: bucket, key: key})
 		_ = started.completeUpload(w.gateway)
 	}
