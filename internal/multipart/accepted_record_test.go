@@ -113,7 +113,7 @@ func TestAcceptedRecordDoesNotDiscardLaterPart(t *testing.T) {
 				contentIfEnded := "a"
 				if isAbort {
 					contentIfEnded = absent
-					f.acceptRecord(upload, upload.createTombstone())
+					require.ErrorIs(f, f.createAcceptingService(upload).Abort(f.Context(), upload.Name), errCrashed)
 				} else {
 					f.acceptBlindDecision(upload, parts[0])
 				}
