@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/object"
@@ -33,12 +32,11 @@ func (c *Coordinator) writeDecidedUpload(ctx context.Context, config *routing.Co
 // visitDecisions calls visit, until it fails, with the write of each decided upload of key whose ID satisfies isSelected.
 func (c *Coordinator) visitDecisions(ctx context.Context, config *routing.Config, key string, isSelected func(id string) bool,
 	visit func(id string, decision *wire.PutRequest) error) error {
-	prefix := object.FormatUploadKey(object.UploadPrefix, key, "")
 	return c.visitUploadRecords(ctx, config, key, func(item *wire.ListItem) bool {
-		return object.IsDecidedUpload(key, item.Key, item.PartCount) && isSelected(strings.TrimPrefix(item.Key, prefix))
+		return object.IsDecidedUpload(key, item.Key, item.PartCount) && isSelected(object.GetUploadID(item.Key))
 	}, func(record *object.Entry) error {
 		if entry, token, err := wire.DecodeUploadDecision(key, record); err == nil && len(entry.Extents) > 0 { // The record may have changed.
-			return visit(strings.TrimPrefix(record.Key, prefix), &wire.PutRequest{Token: token, Entry: *entry})
+			return visit(object.GetUploadID(record.Key), &wire.PutRequest{Token: token, Entry: *entry})
 		}
 		return nil
 	})
@@ -47,26 +45,38 @@ func (c *Coordinator) visitDecisions(ctx context.Context, config *routing.Config
 // visitUploadRecords calls visit, until it fails, with the current version of each upload record of key whose row satisfies isSelected.
 func (c *Coordinator) visitUploadRecords(ctx context.Context, config *routing.Config, key string, isSelected func(*wire.ListItem) bool,
 	visit func(record *object.Entry) error) error {
-	request := &wire.ListRequest{Prefix: object.FormatUploadKey(object.UploadPrefix, key, ""), Limit: wire.MaxListLimit}
-	for {
-		page, err := c.ListAtVersion(ctx, config, request)
+	recordKeys, err := c.listUploadRecords(ctx, config, key, isSelected)
+	if err != nil {
+		return err
+	}
+	for _, recordKey := range recordKeys {
+		record, _, err := c.readKey(ctx, config, &wire.GetRequest{Key: recordKey, IsHeadOnly: true})
+		if err == nil {
+			err = visit(record)
+		}
 		if err != nil {
 			return err
 		}
-		for _, item := range page.Items {
-			if request.StartAfter = item.Key; !isSelected(&item) {
-				continue
-			}
-			record, _, err := c.readKey(ctx, config, &wire.GetRequest{Key: item.Key, IsHeadOnly: true})
-			if err == nil {
-				err = visit(record)
-			}
+	}
+	return nil
+}
+
+// listUploadRecords returns the keys of those upload records of key whose rows satisfy isSelected.
+func (c *Coordinator) listUploadRecords(ctx context.Context, config *routing.Config, key string, isSelected func(*wire.ListItem) bool) (recordKeys []string, err error) {
+	for _, prefix := range object.ListRecordPrefixes(key) {
+		request := &wire.ListRequest{Prefix: prefix, Limit: wire.MaxListLimit}
+		for isTruncated := true; isTruncated; {
+			page, err := c.ListAtVersion(ctx, config, request)
 			if err != nil {
-				return err
+				return nil, err
 			}
-		}
-		if !page.IsTruncated {
-			return nil
+			for _, item := range page.Items {
+				if request.StartAfter = item.Key; isSelected(&item) {
+					recordKeys = append(recordKeys, item.Key)
+				}
+			}
+			isTruncated = page.IsTruncated
 		}
 	}
+	return recordKeys, nil
 }

@@ -143,9 +143,7 @@ func (s *Service) assembleEntry(ctx context.Context, upload *Upload, references 
 		}
 		entry.Attributes = append(entry.Attributes, attributes...)
 	}
-	if upload.supportsReceipt() {
-		entry.Attributes = append(entry.Attributes, object.Attribute{Name: object.UploadIDAttribute, Value: upload.ID})
-	}
+	entry.Attributes = append(entry.Attributes, object.Attribute{Name: object.UploadIDAttribute, Value: upload.ID})
 	if err := entry.ValidateContent(nil); err != nil {
 		return nil, wire.NewError(wire.CodeInvalid, "%v", err)
 	}

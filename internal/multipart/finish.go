@@ -48,19 +48,17 @@ func (s *Service) advanceDecision(ctx context.Context, upload *Upload, own ownTo
 	if err != nil {
 		return nil, err
 	}
+	outcome := outcomePending
 	if token.WriterID == 0 {
-		// A timestamped token dates from disk format 1 or 2, so it precedes every blind write.
-		if probe, err := s.Dispatcher.ProbeKey(ctx, upload.Bucket, upload.Key); err != nil {
+		if outcome, err = s.classifyTimestampedWrite(ctx, upload, token); err != nil {
 			return nil, err
-		} else if object.IsBlindWriter(probe.ReadWriterID) {
-			return s.completeRecord(ctx, upload, outcomeOverwritten)
-		} else if token.IsBypassed(probe.ReadVersion) {
-			return s.replaceRecord(ctx, upload, upload.createReopenedRecord())
 		}
 	}
-	outcome := outcomeStored
-	if _, err = s.Dispatcher.WriteWithToken(ctx, upload.Bucket, token, entry, nil); err != nil {
-		outcome = s.classifyWrite(ctx, upload, token, own, wire.GetCode(err))
+	if outcome == outcomePending {
+		outcome = outcomeStored
+		if _, err = s.Dispatcher.WriteWithToken(ctx, upload.Bucket, token, entry, nil); err != nil {
+			outcome = s.classifyWrite(ctx, upload, token, own, wire.GetCode(err))
+		}
 	}
 	switch outcome {
 	case outcomeStored, outcomeOverwritten:
@@ -76,6 +74,25 @@ func (s *Service) advanceDecision(ctx context.Context, upload *Upload, own ownTo
 	case outcomePending:
 	}
 	return nil, err
+}
+
+// classifyTimestampedWrite examines the object before the write of token, which dates from disk format 1 or 2 and so precedes
+// every blind write.
+func (s *Service) classifyTimestampedWrite(ctx context.Context, upload *Upload, token wire.Token) (writeOutcome, error) {
+	probe, err := s.Dispatcher.ProbeKey(ctx, upload.Bucket, upload.Key)
+	switch {
+	case err != nil:
+	case object.IsBlindWriter(probe.ReadWriterID):
+		return outcomeOverwritten, nil
+	case token.IsBypassed(probe.ReadVersion):
+		return outcomeVoid, nil
+	case probe.ReadVersion.IsUpgraded():
+		if outcome := s.classifyReceipt(ctx, upload.Bucket, object.FormatReceiptKey(upload.Key, upload.ID), outcomeStored, outcomeVoid); outcome != outcomePending {
+			return outcome, nil
+		}
+		err = wire.NewError(wire.CodeUnavailable, "the receipt of upload %s could not be read", upload.ID)
+	}
+	return outcomePending, err
 }
 
 // classifyWrite examines the object after the write of token has failed with code.

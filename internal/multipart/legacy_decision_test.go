@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -29,10 +30,23 @@ func (f *fixture) signLegacyToken(token wire.Token, entry *object.Entry) wire.To
 	return token
 }
 
+// legacyKeys include one that disk format 3 escapes in the hidden keys of an upload.
+var legacyKeys = []string{"key", "a" + object.KeySeparator + "b"}
+
+// createConditionalToken returns a token for the successor of the version of "key". It ignores the upgrade base.
 func (f *fixture) createConditionalToken() wire.Token {
-	token, err := f.Dispatcher.CreateToken(f.Context(), testBucket, &object.Entry{Key: "key"}, ifAbsent.Write)
+	probe, err := f.Dispatcher.ProbeKey(f.Context(), testBucket, "key")
 	require.NoError(f, err)
-	return token
+	config := f.getBucketConfig()
+	base := probe.ReadVersion.GetInstanceBase(uint64(config.GetBucketID()), config.Epoch)
+	return wire.Token{Version: base.GetSuccessor(), WriterID: probe.WriterID | 1, ModifiedAt: probe.ModifiedAt}
+}
+
+// putConditionalObject writes "key" as a conditional put of disk format 2 does.
+func (f *fixture) putConditionalObject(content string) {
+	entry, token := dispatch.DescribeInlineBody([]byte(content)), f.createConditionalToken()
+	entry.Key, entry.Version, entry.WriterID = "key", token.Version, token.WriterID
+	require.NoError(f, f.node.Reconfigurer.Coordinator.WriteVersioned(f.Context(), f.getBucketConfig(), replica.Item{Entry: &entry, Body: []byte(content)}))
 }
 
 func createTimestampedToken() wire.Token {
@@ -78,6 +92,7 @@ func (c *legacyComplete) storeDecision() {
 }
 
 func (c *legacyComplete) acceptDecision() {
+	synctest.Wait() // The acceptor may be outside the quorum that has acknowledged the chunk.
 	c.acceptRecord(c.upload, c.upload.createDecidedRecord(c.entry, c.token))
 }
 
@@ -102,25 +117,31 @@ func (c *legacyComplete) retryComplete(options CompleteOptions) error {
 }
 
 func TestLegacyDecisionPrecedesLaterWrite(t *testing.T) {
+	for _, key := range legacyKeys {
+		checkLegacyDecisionPrecedesLaterWrite(t, key)
+	}
+}
+
+func checkLegacyDecisionPrecedesLaterWrite(t *testing.T, key string) {
 	for name, test := range map[string]struct{ isConditional, isStored bool }{
 		"conditional": {true, false}, "conditional and stored": {true, true}, "timestamped": {false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithCluster(t, func(f *fixture) {
+			runInBothEpochs(t, func(f *fixture) {
 				token := createTimestampedToken()
 				if test.isConditional {
 					token = f.createConditionalToken()
 				}
-				legacy := f.prepareLegacyComplete(token)
+				legacy := f.prepareLegacyCompleteOfKey(key, token)
 				if legacy.storeDecision(); test.isStored {
 					legacy.storeObject()
 				}
-				f.putObject("key", "later", blind.Write)
+				f.putObject(key, "later", blind.Write)
 				if !test.isConditional {
 					f.createSweeper(f.Dispatcher, f.node.Store)(2 * decisionGrace)
 				}
 				require.NoError(f, legacy.retryComplete(ifAbsent))
-				require.Equal(f, "later", f.readObject("key"))
+				require.Equal(f, "later", f.readObject(key))
 				require.Zero(f, f.countEntries(object.PartPrefix))
 			})
 		})
@@ -131,7 +152,7 @@ func TestLegacyDecisionPrecedesLaterWrite(t *testing.T) {
 func TestAcceptedLegacyDecisionDoesNotOverwriteLaterWrite(t *testing.T) {
 	for name, options := range map[string]dispatch.WriteOptions{"blind": blind.Write, "conditional": ifPresent} {
 		t.Run(name, func(t *testing.T) {
-			runWithCluster(t, func(f *fixture) {
+			runInBothEpochs(t, func(f *fixture) {
 				f.putTimestampedObject()
 				legacy := f.prepareLegacyComplete(createTimestampedToken())
 				legacy.acceptDecision()
@@ -143,14 +164,13 @@ func TestAcceptedLegacyDecisionDoesNotOverwriteLaterWrite(t *testing.T) {
 	}
 }
 
-// The put precedes the upload only in this set-up, because a token of this release would fence it. The data is the same.
 func TestLegacyDecisionDoesNotOverwriteLegacyConditionalPut(t *testing.T) {
 	for name, leaveDecision := range map[string]func(*legacyComplete){"accepted": (*legacyComplete).acceptDecision, "stored": (*legacyComplete).storeDecision} {
 		t.Run(name, func(t *testing.T) {
-			runWithCluster(t, func(f *fixture) {
+			runInBothEpochs(t, func(f *fixture) {
 				f.putTimestampedObject()
 				token := createTimestampedToken()
-				f.putObject("key", "later", ifPresent)
+				f.putConditionalObject("later")
 				legacy := f.prepareLegacyComplete(token)
 				leaveDecision(legacy)
 				_, err := f.Dispatcher.CreateToken(f.Context(), testBucket, &object.Entry{Key: "key"}, ifAbsent.Write)
@@ -167,9 +187,9 @@ func TestLegacyDecisionDoesNotOverwriteLegacyConditionalPut(t *testing.T) {
 	}
 }
 
-// Tokens do not find the record, whose key is not escaped.
+// The key of the record is not escaped.
 func TestLegacyDecisionOfKeyWithSeparatorDoesNotOverwriteLaterPut(t *testing.T) {
-	runWithCluster(t, func(f *fixture) {
+	runInBothEpochs(t, func(f *fixture) {
 		const key = "a" + object.KeySeparator + "b"
 		legacy := f.prepareLegacyCompleteOfKey(key, createTimestampedToken())
 		legacy.storeDecision()
@@ -180,7 +200,7 @@ func TestLegacyDecisionOfKeyWithSeparatorDoesNotOverwriteLaterPut(t *testing.T) 
 }
 
 func TestOpenLegacyUploadIsFencedOnceAndCompletes(t *testing.T) {
-	runWithCluster(t, func(f *fixture) {
+	runInBothEpochs(t, func(f *fixture) {
 		legacy := f.prepareLegacyComplete(createTimestampedToken())
 		var versions []object.Version
 		for range 2 {
@@ -199,9 +219,9 @@ func TestOpenLegacyUploadIsFencedOnceAndCompletes(t *testing.T) {
 func TestLegacyDecisionThatHasLostKeepsParts(t *testing.T) {
 	for name, isOnlyAccepted := range map[string]bool{"stored": false, "accepted": true} {
 		t.Run(name, func(t *testing.T) {
-			runWithCluster(t, func(f *fixture) {
+			runInBothEpochs(t, func(f *fixture) {
 				token := f.createConditionalToken()
-				f.putObject("key", "winner", ifAbsent.Write) // It precedes the upload, which a write of this release would fence.
+				f.putConditionalObject("winner")
 				legacy := f.prepareLegacyComplete(token)
 				if isOnlyAccepted {
 					legacy.acceptDecision()
@@ -221,10 +241,10 @@ func TestLegacyDecisionThatHasLostKeepsParts(t *testing.T) {
 func TestLegacyDecisionBelowLegacyDelete(t *testing.T) {
 	for name, hasWon := range map[string]bool{"won": true, "lost": false} {
 		t.Run(name, func(t *testing.T) {
-			runWithCluster(t, func(f *fixture) {
+			runInBothEpochs(t, func(f *fixture) {
 				token := f.createConditionalToken()
 				if !hasWon {
-					f.putObject("key", "winner", ifAbsent.Write)
+					f.putConditionalObject("winner")
 				}
 				legacy := f.prepareLegacyComplete(token)
 				if legacy.storeDecision(); hasWon {

@@ -62,21 +62,12 @@ func (n Name) GetCreationTime() time.Time {
 	return createdAt
 }
 
-// The hidden keys of an upload embed its object's key, so they are in the partition of the object (R15). Disk formats 1
-// and 2 did not escape it.
+// The hidden keys of an upload embed its object's key, so they are in the partition of the object (R15).
 func (n Name) formatHiddenKey(namespace string) string {
-	if object.IsCurrentUploadID(n.ID) {
-		return object.FormatUploadKey(namespace, n.Key, n.ID)
-	}
-	return namespace + n.Key + object.KeySeparator + n.ID
+	return object.FormatUploadKey(namespace, n.Key, n.ID)
 }
 
 func (n Name) getRecordKey() string { return n.formatHiddenKey(object.UploadPrefix) }
-
-// supportsReceipt is false only for an upload of disk format 1 or 2 whose key contains object.KeySeparator.
-func (n Name) supportsReceipt() bool {
-	return n.getRecordKey() == object.FormatUploadKey(object.UploadPrefix, n.Key, n.ID)
-}
 
 func (n Name) getPartPrefix() string { return n.formatHiddenKey(object.PartPrefix) + "/" }
 
@@ -90,7 +81,7 @@ func parseHiddenKey(bucket, hiddenKey string) (name Name, isValid bool) {
 	if !isRouted {
 		return Name{}, false
 	}
-	id, _, _ := strings.Cut(hiddenKey[strings.LastIndex(hiddenKey, object.KeySeparator)+len(object.KeySeparator):], "/")
+	id, _, _ := strings.Cut(object.GetUploadID(hiddenKey), "/")
 	return Name{Bucket: bucket, Key: key, ID: id}, true
 }
 

@@ -26,9 +26,22 @@ func IsCurrentUploadID(id string) bool {
 	return len(id) == maxUploadIDLength && strings.HasSuffix(id, UploadIDSuffix)
 }
 
-// FormatUploadKey returns the hidden key in namespace of upload id of key.
+// FormatUploadKey returns the hidden key in namespace of upload id of key. Disk formats 1 and 2 did not escape key.
 func FormatUploadKey(namespace, key, id string) string {
-	return namespace + EscapeKey(key) + KeySeparator + id
+	if IsCurrentUploadID(id) {
+		key = EscapeKey(key)
+	}
+	return namespace + key + KeySeparator + id
+}
+
+// ListRecordPrefixes returns the prefixes of the records of key's uploads, in all disk formats. They also match records of longer keys.
+func ListRecordPrefixes(key string) []string {
+	return slices.Compact([]string{UploadPrefix + EscapeKey(key) + KeySeparator, UploadPrefix + key + KeySeparator})
+}
+
+// GetUploadID returns the ID in the key of an upload's record.
+func GetUploadID(recordKey string) string {
+	return recordKey[strings.LastIndex(recordKey, KeySeparator)+len(KeySeparator):]
 }
 
 // FormatReceiptKey returns the key of the entry which proves that the object of an upload has been stored (R6). It is that of
@@ -69,8 +82,9 @@ var (
 // NeedsUploadFence reports whether the record with recordKey, partCount and md5 is that of an open upload of key in whose R7
 // instance an earlier release may have left a decision accepted.
 func NeedsUploadFence(key, recordKey string, partCount uint32, md5 [16]byte) bool {
-	id := strings.TrimPrefix(recordKey, FormatUploadKey(UploadPrefix, key, ""))
-	return partCount == 0 && md5 != FencedUploadMD5 && md5 != SettledUploadMD5 && !IsCurrentUploadID(id) && IsValidUploadID(id)
+	id := GetUploadID(recordKey)
+	return partCount == 0 && md5 != FencedUploadMD5 && md5 != SettledUploadMD5 && !IsCurrentUploadID(id) && IsValidUploadID(id) &&
+		recordKey == FormatUploadKey(UploadPrefix, key, id)
 }
 
 // RemoveReservedAttributes returns those attributes of an upload's record or part that describe the object.

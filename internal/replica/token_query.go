@@ -62,11 +62,16 @@ func (r *Registry) findPrecedingWrites(sourceID routing.SourceID, query *wire.Ve
 	if r.priorities.updatePriority(query, stored) {
 		found |= wire.PrecedingBlindWrite
 	}
-	rows, _, err := r.store.Scan(sourceID, storage.ScanOptions{Prefix: object.FormatUploadKey(object.UploadPrefix, query.Key, "")})
-	if slices.ContainsFunc(rows, func(row wire.Row) bool {
-		return object.IsDecidedUpload(query.Key, row.Key, row.PartCount) || object.NeedsUploadFence(query.Key, row.Key, row.PartCount, row.MD5)
-	}) {
-		found |= wire.PrecedingUpload
+	for _, prefix := range object.ListRecordPrefixes(query.Key) {
+		rows, _, err := r.store.Scan(sourceID, storage.ScanOptions{Prefix: prefix})
+		if err != nil {
+			return found, err
+		}
+		if slices.ContainsFunc(rows, func(row wire.Row) bool {
+			return object.IsDecidedUpload(query.Key, row.Key, row.PartCount) || object.NeedsUploadFence(query.Key, row.Key, row.PartCount, row.MD5)
+		}) {
+			found |= wire.PrecedingUpload
+		}
 	}
-	return found, err
+	return found, nil
 }
