@@ -2,8 +2,12 @@ package coordinator
 
 import (
 	"context"
+	"math/rand/v2"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -12,28 +16,60 @@ import (
 // This file applies R6 to the decided uploads in data of disk formats 1 and 2. The token of such a decision is timestamped
 // unless its Complete was conditional, and its object lacks object.UploadIDAttribute.
 
+// fenceConcurrency bounds the records that one token rewrites at once.
+const fenceConcurrency = 64
+
 func isLegacyUploadID(id string) bool { return !object.IsCurrentUploadID(id) }
+
+// finishLegacyUploads precedes each token of request, whose key has the entry base.
+func (c *Coordinator) finishLegacyUploads(ctx context.Context, config *routing.Config, request *wire.TokenRequest, base *object.Entry) error {
+	err := c.fenceLegacyUploads(ctx, config, request.Key)
+	if err == nil { // No successor of base may precede these objects, because other tokens would then take them for bypassed.
+		err = c.writeTimestampedUploads(ctx, config, request.Key, base)
+	}
+	if err == nil {
+		err = c.resolveLegacyInstance(ctx, config, request.Key, base)
+	}
+	// A delete must get through on full disks. Above the upgrade base, a blind one hides these objects whenever they are written.
+	isBlindDelete := request.Condition.Kind == wire.Unconditional && request.Write == wire.WriteTombstone
+	if isBlindDelete && computeSuccessor(config, request.Key, base.Version).IsUpgraded() && peer.GetNewerConfig(config, err) == nil {
+		return nil
+	}
+	return err
+}
 
 // fenceLegacyUploads rewrites each open record of key once, by R7. That either commits a decision which an earlier release has
 // left accepted, or rules it out.
 func (c *Coordinator) fenceLegacyUploads(ctx context.Context, config *routing.Config, key string) error {
-	return c.visitUploadRecords(ctx, config, key, func(item *wire.ListItem) bool {
+	recordKeys, err := c.listUploadRecords(ctx, config, key, func(item *wire.ListItem) bool {
 		return object.NeedsUploadFence(key, item.Key, item.PartCount, item.MD5)
-	}, func(record *object.Entry) error {
-		if !record.IsLive() || !object.NeedsUploadFence(key, record.Key, record.PartCount, record.MD5) {
-			return nil
-		}
-		fenced := *record
-		fenced.Version, fenced.WriterID, fenced.MD5 = computeSuccessor(config, record.Key, record.Version), c.createDraftToken().Version.OperationID, object.FencedUploadMD5
-		switch err := c.writeConditionally(ctx, config, replica.Item{Entry: &fenced}, false); wire.GetCode(err) {
-		case wire.CodeOK, wire.CodeConflict:
-			return nil
-		case wire.CodeOutcomeUnknown, wire.CodeSuperseded:
-			return wire.NewError(wire.CodeUnavailable, "upload record %q was not rewritten: %v", record.Key, err)
-		default:
-			return err
-		}
 	})
+	if err != nil {
+		return err
+	}
+	var fences errgroup.Group
+	fences.SetLimit(fenceConcurrency)
+	for _, index := range rand.Perm(len(recordKeys)) { // In a common order, a request and its hedge would preempt each other on every record.
+		fences.Go(func() error { return c.fenceRecord(ctx, config, key, recordKeys[index]) })
+	}
+	return fences.Wait()
+}
+
+func (c *Coordinator) fenceRecord(ctx context.Context, config *routing.Config, key, recordKey string) error {
+	record, _, err := c.readKey(ctx, config, &wire.GetRequest{Key: recordKey, IsHeadOnly: true})
+	if err != nil || !record.IsLive() || !object.NeedsUploadFence(key, record.Key, record.PartCount, record.MD5) {
+		return err
+	}
+	fenced := *record
+	fenced.Version, fenced.WriterID, fenced.MD5 = computeSuccessor(config, recordKey, record.Version), c.createDraftToken().Version.OperationID, object.FencedUploadMD5
+	switch err := c.writeConditionally(ctx, config, replica.Item{Entry: &fenced}, false); wire.GetCode(err) {
+	case wire.CodeOK, wire.CodeConflict:
+		return nil
+	case wire.CodeOutcomeUnknown, wire.CodeSuperseded:
+		return wire.NewError(wire.CodeUnavailable, "upload record %q was not rewritten: %v", recordKey, err)
+	default:
+		return err
+	}
 }
 
 // writeTimestampedUploads writes the objects of the timestamped decisions above base, unless base has bypassed them. A token must
@@ -50,27 +86,25 @@ func (c *Coordinator) writeTimestampedUploads(ctx context.Context, config *routi
 	})
 }
 
-// resolveLegacyInstance finishes the decisions in base's own instance, if the write of request takes the upgrade base and so does not
+// resolveLegacyInstance finishes the decisions in base's own instance, if the next write of key takes the upgrade base and so does not
 // compete with them. A token must not be issued after an error: both writes could succeed on a condition that only base satisfies.
-func (c *Coordinator) resolveLegacyInstance(ctx context.Context, config *routing.Config, request *wire.TokenRequest, base *object.Entry) error {
-	if !needsUpgradeBase(config, request.Key, base.Version) {
+func (c *Coordinator) resolveLegacyInstance(ctx context.Context, config *routing.Config, key string, base *object.Entry) error {
+	if !needsUpgradeBase(config, key, base.Version) {
 		return nil
 	}
-	return c.visitDecisions(ctx, config, request.Key, object.IsValidUploadID, func(id string, decision *wire.PutRequest) error {
+	return c.visitDecisions(ctx, config, key, object.IsValidUploadID, func(id string, decision *wire.PutRequest) error {
 		write, err := c.prepareWrite(config, decision, nil)
 		if err != nil || decision.Token.Version != base.Version.GetSuccessor() {
 			return nil //nolint:nilerr // No call can write an invalid decision.
 		}
-		err = c.writeConditionally(ctx, config, write, true)
-		switch code := wire.GetCode(err); {
-		case code == wire.CodeConflict || code == wire.CodeSuperseded:
+		switch err := c.writeConditionally(ctx, config, write, true); wire.GetCode(err) {
+		case wire.CodeConflict, wire.CodeSuperseded:
 			return nil
-		case code == wire.CodeDiskFull && request.Condition.Kind == wire.Unconditional: // A delete must get through.
-			return nil
-		case code == wire.CodeOutcomeUnknown:
-			return wire.NewError(wire.CodeUnavailable, "the object of upload %s of key %q was not written: %v", id, request.Key, err)
+		case wire.CodeOutcomeUnknown:
+			return wire.NewError(wire.CodeUnavailable, "the object of upload %s of key %q was not written: %v", id, key, err)
+		default:
+			return err
 		}
-		return err
 	})
 }
 

@@ -31,14 +31,7 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 		base, isConfirmed, preceding, err := c.readBase(ctx, config, request)
 		hasPrecedingUpload := preceding&wire.PrecedingUpload != 0
 		if err == nil && hasPrecedingUpload {
-			if err := c.fenceLegacyUploads(ctx, config, request.Key); err != nil {
-				return err
-			}
-			// No successor of base may precede these objects, because other tokens would then take them for bypassed.
-			if err := c.writeTimestampedUploads(ctx, config, request.Key, base); err != nil {
-				return err
-			}
-			if err := c.resolveLegacyInstance(ctx, config, request, base); err != nil {
+			if err := c.finishLegacyUploads(ctx, config, request, base); err != nil {
 				return err
 			}
 			if err := c.writeDecidedUpload(ctx, config, request.Key, base); peer.GetNewerConfig(config, err) != nil {
