@@ -1,18 +1,29 @@
-# A node that starts late after the upgrade undoes acknowledged writes
+# A node that starts late after the upgrade undid acknowledged writes
 
-Found by an independent model-run test of upgrades. Open; no fix in the code has been tried.
+Found by an independent model-run test of upgrades.
 
 **How it showed.** A node of 2fac5f8 lost its link during writes, and was stopped. The others were upgraded and took a PUT of each key. When the node started, up to 80 of 150 keys
 went back to the interrupted body. None did if it started before those PUTs.
 
-**Cause.** Only that node holds the interrupted write, whose version is a timestamp. A new write is an R7 successor of the older base, so it sorts below that.
+**Cause.** Only that node held the interrupted write, whose version is a timestamp. A new write was an R7 successor of the older base, and so sorted below that.
 
-For a Complete, the [repair of the fence](bug-legacy-complete-loses-upload.md) widened this: a decided object is no longer written over a version that R7 chose, and 2 to 6 keys were lost
-without the upgrade's wait of five minutes (none in one run with it).
-That repair stays, because the loss that it prevents needed no late node.
+**Fix.** In a bucket of an earlier release, the first write of each object or part is chosen in the instance of the *upgrade base*, whose timestamp is 2^63.
+That base is constant. One derived from the version that was read would give two writers different instances once the late node has started, and an abandoned one could then undo the other's successors.
+Upload records and the directory keep their instances, since the earlier release already changed them by R7.
 
-**Avoidance.** Step 4 of the upgrade in the changelog.
+A version above the upgrade base no longer shows whether it followed or bypassed an [old decision](bug-legacy-complete-loses-upload.md). So a token stores a receipt of a
+timestamped decision too. It must also finish a conditional one, with which it no longer competes.
 
-**Untried design.** The first new write of a key could sort above all timestamps.
+The test's script lost keys in 5 of 6 runs before, and in none of 6 after. 1,600 seeds with `-legacy-bucket` passed.
 
-**Test.** `TestInterruptedWriteOfEarlierReleaseDoesNotUndoLaterWrite`, an expected failure.
+**Cost.** No message or fsync on keys without old uploads. A write that a forced recovery has lost can have a higher version than later ones, as with timestamps.
+
+**Open.** A conditional first write is tested against the version that its token read. If the late node starts before that write is stored, a read can return the
+interrupted write, and the conditional one still succeeds. No acknowledged put is lost. Before the fix, that write failed its condition. Two designs have not been tried:
+
+- A source that has promised in the upgrade base's instance could refuse timestamped entries. Its feed would stall until the instance is decided, which needs a quorum
+  that may itself wait for that feed (R11).
+- The proposer could read the key again, and propose a copy of a changed entry. That only shortens the window, and gives one write two versions.
+
+**Tests.** `late_timestamp_test.go` in `internal/simulation`, where `TestConditionalWriteFailsAfterInterruptedWriteWasRead` is an expected failure, and
+`upgrade_base_test.go` in `internal/multipart`. `test/upgrade` checks the version on the data of both releases.

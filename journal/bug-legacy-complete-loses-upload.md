@@ -24,7 +24,10 @@ that R7 chose (`Token.IsBypassed`). It was never acknowledged, and its upload is
 and a client deleted it. In the other, another creation won, and a client deleted that. Both leave the same record and tombstone. A retry must not
 write in the first, and must in the second. The upload is discarded with an unknown outcome, which never resurrects an object.
 
-**Not covered.** Tokens do not find the records of old uploads whose key contains a NUL byte, since those keys are not escaped. Their timestamped decisions yield to a
-write that is already stored, but can overwrite one that is stored while they are being finished.
+**Keys with a NUL byte.** Tokens did not find the old records of such a key, since those releases did not escape it. They now list both forms, and a receipt takes the form of its upload.
 
-**Tests.** `legacy_decision_test.go` in `internal/multipart`. The second history of `TestLegacyDecisionBelowLegacyDelete` is an expected failure.
+**The fence refused writes.** A review found both cases. With 1,000 old open uploads on one key, four PUTs in a row got 503 after 3 s, because the records were rewritten one by one.
+With 64 at a time, the first PUT took 0.5 s. On disks with space for deletes only, one such upload refused the key's delete. A blind delete now passes a failed fence, since it
+[sorts above](bug-late-node-undoes-writes-after-upgrade.md) any old decision. A conditional one still needs the fence, or an Abort of the upload.
+
+**Tests.** `legacy_decision_test.go` in `internal/multipart`, and `legacy_fence_test.go` in `internal/simulation`. The second history of `TestLegacyDecisionBelowLegacyDelete` is an expected failure.

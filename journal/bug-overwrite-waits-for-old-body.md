@@ -16,10 +16,14 @@ was confirmed, and only such a write counts. The model then passed 4 million sch
 review and reproduced in the simulation. It now asks for the versions first, and reads only if the base has a successor, which costs a losing write one more
 round trip (`TestPreemptedOverwriteDoesNotWaitForChunksOfOldObject`, `TestPreemptedPutReplacesLostEntry`).
 
+**An object of an earlier release** is replaced in the instance of the [upgrade base](bug-late-node-undoes-writes-after-upgrade.md), in which every later write competes.
+So that token waits only 100 ms too (`TestOverwriteDoesNotWaitForChunksOfEarlierRelease`).
+
 **Open.** While one source is down and another lacks the chunks, an overwrite waits for their copy in two cases. `TestOverwriteDoesNotWaitForChunksOfUnsettledObject`
 shows both as expected failures, and that the write succeeds after the copy.
 
-- A timestamped base, which an earlier release wrote without a condition, has no instance from which a later write could learn it.
+- A timestamped base, which an earlier release wrote without a condition, has no instance from which a later write could learn it. This remains
+  for a bucket after a forced recovery, which has no upgrade base, and for a key with a decided or an old open upload.
 - An abandoned write whose value one source has accepted may have been chosen, so the next proposer must have it accepted by a quorum.
 
 **Failed attempts.** Each was implemented and removed the wait of its case. In the simulation, each let an abandoned write replace a later, acknowledged one.

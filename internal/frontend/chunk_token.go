@@ -64,6 +64,9 @@ func (f *Frontend) checkChunkToken(principal rpc.Principal, request *wire.PutChu
 	if principal.IsPeer {
 		return nil
 	}
+	if request.MAC == [16]byte{} {
+		return wire.NewError(wire.CodeInvalid, "chunk %s has no token, so the client is older than the server: upgrade the client", request.Chunk)
+	}
 	if expected := f.computeChunkMAC(request.Chunk, sha256.Sum256(body)); !hmac.Equal(expected[:], request.MAC[:]) {
 		return wire.NewError(wire.CodeInvalid, "the token of chunk %s was not issued for this ID and body", request.Chunk)
 	}

@@ -72,7 +72,7 @@ func TestInterruptedPartOfEarlierReleaseDoesNotUndoLaterPart(t *testing.T) {
 		later, err := gateway.Write(s.t.Context(), mainBucket, &object.Entry{Key: key}, nil, dispatch.WriteOptions{ShouldReserve: true})
 		require.NoError(s.t, err)
 		s.healCluster()
-		found, err := gateway.Get(s.t.Context(), mainBucket, key, dispatch.GetOptions{})
+		found, err := s.newClientVia(time.Second, "c").dispatcher.Get(s.t.Context(), mainBucket, key, dispatch.GetOptions{})
 		require.NoError(s.t, err)
 		require.Equal(s.t, later.Version, found.Entry.Version)
 

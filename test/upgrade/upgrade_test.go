@@ -3,6 +3,7 @@ package upgrade
 import (
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os/exec"
 	"path/filepath"
@@ -73,6 +74,7 @@ func checkUpgrade(t *testing.T, archivePath string, mode restart) {
 		require.Empty(t, c.putObject(bucket, deletedKey, "upgraded", 100, addIfAbsent))
 		c.writeObjects(bucket, "upgraded")
 	}
+	w.checkWriteSortsAboveTimestamps(objectsBucket, deletedKey)
 	w.runCommand("bucket", "create", deletedBucket)
 	require.Empty(t, c.readObjects(deletedBucket))
 	w.runCommand("key", "revoke", w.loadClusterFile(readerFile).AccessKey)
@@ -166,6 +168,16 @@ func (w *workspace) checkNativeReads(expected *snapshot, mode restart) {
 	}
 	_, err = native.Stat(w.t.Context(), deletedBucket, deletedKey)
 	require.ErrorIs(w.t, err, client.ErrNoSuchBucket)
+}
+
+// checkWriteSortsAboveTimestamps requires that no interrupted write of the earlier release can replace key, whatever its clock.
+func (w *workspace) checkWriteSortsAboveTimestamps(bucket, key string) {
+	native, err := client.Open(w.getPath("cluster.json"))
+	require.NoError(w.t, err)
+	defer native.Close()
+	info, err := native.Stat(w.t.Context(), bucket, key)
+	require.NoError(w.t, err)
+	require.Greater(w.t, info.Version.String(), fmt.Sprintf("%016x.g", int64(math.MaxInt64)))
 }
 
 func (w *workspace) checkRights(cluster *localcluster.Cluster) {
