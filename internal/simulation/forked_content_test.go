@@ -146,3 +146,10 @@ func TestUploadStartsNewBlobOnlyAfterLosingItsIssuer(t *testing.T) {
 		})
 	}
 }
+
+func TestChunkWithoutTokenAsksForUpgrade(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		writer := modifiedClient{s, s.createKey(mainBucket, adminapi.RightWrite).AccessKey}
+		require.ErrorContains(s.t, writer.putChunk("a", object.ChunkID{Blob: object.BlobID{1}}, [16]byte{}, []byte("body")), "upgrade the client")
+	})
+}
