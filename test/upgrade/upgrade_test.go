@@ -72,9 +72,9 @@ func checkUpgrade(t *testing.T, archivePath string, mode restart) {
 	c.completeUpload(movingBucket, openUploadKey, moving.Uploads[openUploadKey])
 	for _, bucket := range []string{objectsBucket, movedBucket, movingBucket} {
 		require.Empty(t, c.putObject(bucket, deletedKey, "upgraded", 100, addIfAbsent))
+		w.checkWriteSortsAboveTimestamps(bucket, deletedKey)
 		c.writeObjects(bucket, "upgraded")
 	}
-	w.checkWriteSortsAboveTimestamps(objectsBucket, deletedKey)
 	w.runCommand("bucket", "create", deletedBucket)
 	require.Empty(t, c.readObjects(deletedBucket))
 	w.runCommand("key", "revoke", w.loadClusterFile(readerFile).AccessKey)
