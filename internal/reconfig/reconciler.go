@@ -53,6 +53,10 @@ type Options struct {
 // Reconfigurer proposes configs on request, and drives each of this node's buckets until its config is settled.
 type Reconfigurer struct {
 	Options
+	// FindCancellation returns the reason to abort the move of config if its drain or rebalance was cancelled, or "".
+	// Without mustConfirm, it misses a cancellation that this node's copy of the directory lacks. It is set before Observe.
+	FindCancellation func(ctx context.Context, config *routing.Config, mustConfirm bool) (reason string, err error)
+
 	steps        *workqueue.Queue[routing.PartitionID]
 	systemSteps  *workqueue.Queue[routing.PartitionID] // Other buckets wait for the system bucket, so it must not queue behind them.
 	publications *workqueue.Queue[routing.PartitionID]
@@ -76,7 +80,7 @@ type task struct {
 
 	// Used by the bucket's step only.
 	failureCount        int
-	discardableSince    time.Time
+	removal             *confirmedRemoval // Shared with the tasks of later versions.
 	longestEvidenceWait time.Duration
 	trimPosition        string
 
@@ -186,7 +190,10 @@ func (r *Reconfigurer) getTask(local *replica.Replica, config *routing.Config) *
 		return current
 	}
 	created := &task{Reconfigurer: r, local: local, config: config, ownIndex: config.FindIndex(r.Caller.NodeID), startedAt: time.Now(),
-		transfer: selectTransferState(current, config)}
+		transfer: selectTransferState(current, config), removal: new(confirmedRemoval)}
+	if current != nil {
+		created.removal = current.removal
+	}
 	if current == nil || current.config.Version < config.Version {
 		r.tasks[config.PartitionID] = created
 	}
