@@ -14,6 +14,8 @@ Asking a quorum for accepted values would not suffice: a source that is down may
 
 Only the call that holds a token counts it as overwritten. Any other call reads the receipt, and reopens the upload if the object was never stored.
 
+An unsettled record has the space of a delete. A review found that Abort otherwise fails below the floor of write-backs.
+
 **Cost.** One more conditional write for each Complete and Abort. One more for the first part after a failed one, or of an upload of an earlier version.
 
 **Not covered.** Reads do not settle a record, so ListParts can show an upload as open whose interrupted Complete or Abort wins later. The expiry does not unsettle it,

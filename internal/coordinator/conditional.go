@@ -136,7 +136,7 @@ func (w *conditionalWrite) runRound(ctx context.Context, config *routing.Config,
 
 func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config, ballot paxos.Ballot, value *replica.Item, isClosed bool) ([]paxos.Promise[replica.Item], error) {
 	message := &wire.InstancePaxosRequest{Fence: wire.NewFence(config), Key: w.own.Entry.Key, Base: w.own.Entry.Version, Ballot: ballot, IsClosed: isClosed,
-		IsDelete: w.own.Entry.IsTombstone}
+		IsDelete: wire.GetWriteKind(w.own.Entry) == wire.WriteTombstone}
 	message.Base.CASCount--
 	request := peer.Request{Config: config, Targets: config.GetPossibleVoters(), Method: wire.MethodInstancePaxos, Message: message, Timeout: getTimeout(ctx)}
 	isFirstOffer := value == &w.own && !w.isOffered

@@ -97,7 +97,7 @@ func checkVoteSpace(transaction *storage.Transaction, sourceID routing.SourceID,
 	switch {
 	case config.PartitionID == routing.SystemBucketID:
 		class = storage.ClassControl
-	case request.MayUseReserve && held.IsLive() && (request.Value == nil && request.IsDelete || request.Value != nil && request.Value.IsTombstone):
+	case request.MayUseReserve && held.IsLive() && (request.Value == nil && request.IsDelete || request.Value != nil && wire.GetWriteKind(request.Value) == wire.WriteTombstone):
 		class = storage.ClassDelete
 	case request.MayUseReserve:
 		class = storage.ClassQuorum

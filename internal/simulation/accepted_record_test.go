@@ -59,3 +59,13 @@ func TestRetriedCompleteFollowsPutsAfterAcceptedDecision(t *testing.T) {
 		s.requireRead(started.write.content)
 	})
 }
+
+// The unsettled record that precedes the tombstone has the space of a delete.
+func TestAbortSucceedsBelowTheFloorOfWriteBacks(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		started, err := s.newClientVia(time.Second).startUpload(mainBucket, "upload", 100)
+		require.NoError(s.t, err)
+		s.fillDisksBelowFloorOfWriteBacks("a", "b", "c")
+		require.NoError(s.t, started.abortUpload(started.client))
+	})
+}

@@ -176,7 +176,7 @@ type InstancePaxosRequest struct {
 	IsClosed bool
 	// MayUseReserve is set once a quorum needs the vote of a nearly full source.
 	MayUseReserve bool
-	// IsDelete says that the proposer's own value is a tombstone. Only then may its promise use the space of deletes.
+	// IsDelete says that the proposer's own value is a WriteTombstone. Only then may its promise use the space of deletes.
 	IsDelete bool
 }
 

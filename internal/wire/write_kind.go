@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/reelhouse/reelstore/internal/object"
+import (
+	"strings"
+
+	"github.com/reelhouse/reelstore/internal/object"
+)
 
 //go:generate go tool msgp -io=false -tests=false
 
@@ -14,14 +18,14 @@ const (
 	WriteBody
 	// WriteReference is an entry whose body is in chunks that are stored already.
 	WriteReference
-	// WriteTombstone is a delete.
+	// WriteTombstone is a delete, or the unsettled record that an Abort stores before its delete (R6).
 	WriteTombstone
 )
 
 // GetWriteKind returns the kind of entry.
 func GetWriteKind(entry *object.Entry) WriteKind {
 	switch {
-	case entry.IsTombstone:
+	case entry.IsTombstone, entry.MD5 == object.FencedUploadMD5 && strings.HasPrefix(entry.Key, object.UploadPrefix):
 		return WriteTombstone
 	case entry.IsInline():
 		return WriteBody
