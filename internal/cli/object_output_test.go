@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -95,6 +96,20 @@ func TestServerCheckReadsTheCertificate(t *testing.T) {
 	arguments := []string{"server", "--check", "--id", "a", "--data-dir", "data", "--secret-file", path}
 	r.requireFailure("no such file", append(arguments, "--tls-cert-file", path+".crt", "--tls-key-file", path+".key")...)
 	r.requireFailure("failed to find any PEM data", append(arguments, "--tls-cert-file", path, "--tls-key-file", path)...)
+}
+
+func TestServerCheckValidatesTheMarkDirectory(t *testing.T) {
+	r, path := commandRunner{t: t}, filepath.Join(t.TempDir(), "secret")
+	r.requireSuccess("cluster", "create-secret", path)
+	arguments := []string{"server", "--check", "--id", "a", "--data-dir", "data", "--secret-file", path, "--mark-dir"}
+	r.requireFailure("inside the data directory", append(arguments, "data/marks")...)
+	r.requireSuccess(append(arguments, "none")...)
+	if runtime.GOOS == "linux" {
+		r.requireFailure("could be restored together with an old disk", append(arguments, "/proc/absent/marks")...)
+		directory := filepath.Join("/dev/shm", path)
+		r.requireSuccess(append(arguments, directory)...)
+		require.NoDirExists(t, directory)
+	}
 }
 
 func TestServerCheckReadsTheSecretFile(t *testing.T) {

@@ -28,6 +28,9 @@ func newServerCommand() *cobra.Command {
 			if _, err := server.LoadHTTPSConfig(&config, logger); err != nil {
 				return err
 			}
+			if err := server.ValidateMarkDirectory(&config); err != nil {
+				return fmt.Errorf("--mark-dir: %w", err)
+			}
 			return printSettings(cmd, settings)
 		}
 		server.ConfigureGarbageCollector(&config)

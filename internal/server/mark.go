@@ -2,7 +2,9 @@ package server
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -95,19 +97,38 @@ func prepareMarkDirectory(config *Config, logger *slog.Logger) (string, error) {
 		}
 		return directory, nil
 	}
+	if err := ValidateMarkDirectory(config); err != nil {
+		return "", err
+	}
+	if err := os.MkdirAll(config.MarkDirectory, 0o700); err != nil {
+		return "", err
+	}
+	return filepath.Abs(config.MarkDirectory)
+}
+
+// ValidateMarkDirectory fails if files in config.MarkDirectory could be restored together with the data. It creates nothing.
+func ValidateMarkDirectory(config *Config) error {
+	if config.MarkDirectory == "" || config.MarkDirectory == noMarkDirectory {
+		return nil
+	}
 	directory, err := filepath.Abs(config.MarkDirectory)
 	if err != nil {
-		return "", err
+		return err
 	}
-	if relativePath, err := filepath.Rel(config.DataDirectory, directory); err == nil && filepath.IsLocal(relativePath) {
-		return "", fmt.Errorf("%s is inside the data directory, so a restored disk would bring its own mark", directory)
+	dataDirectory, err := filepath.Abs(config.DataDirectory)
+	if err != nil {
+		return err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return "", err
+	if relativePath, err := filepath.Rel(dataDirectory, directory); err == nil && filepath.IsLocal(relativePath) {
+		return fmt.Errorf("%s is inside the data directory, so a restored disk would bring its own mark", directory)
+	}
+	// An absent directory will be on the filesystem of its nearest existing ancestor.
+	for _, err = os.Stat(directory); errors.Is(err, fs.ErrNotExist); _, err = os.Stat(directory) {
+		directory = filepath.Dir(directory)
 	}
 	if err := checkVolatileFilesystem(directory); err != nil {
-		return "", fmt.Errorf("%w, so a mark there could be restored together with an old disk: use a directory under "+
+		return fmt.Errorf("%w, so a mark there could be restored together with an old disk: use a directory under "+
 			"/run or /dev/shm, or %q", err, noMarkDirectory)
 	}
-	return directory, nil
+	return nil
 }
