@@ -68,7 +68,30 @@ fit between two versions. A simulation shows this; that it slowed that move is i
 
 **Test.** The cases with a slow feed of `TestEachStepOfTransferContinuesAcrossChangesOfSettings`.
 
+## A slow child source caught up several times
+
+**Cause.** The first child source's request for evidence started a second catch-up beside the source's own, with the voters that were known at its start.
+In one trace the slowest source copied for 12 s, and then spent 9 s on further syncs, of which it needed one.
+
+**Fix.** The catch-ups of one step run in sequence, and one that has waited for the first success returns that result. R9 holds as above.
+
+**Test.** `TestSlowChildSourceCatchesUpOncePerStep`.
+
 ## Left open
 
-With all these fixes, the test passed 3 of 4 runs under `-race` at load averages of 75 to 150 on 32 cores. In the fourth, the request waited 20 s for a running move,
+Before the last fix, the test passed 3 of 4 runs under `-race` at load averages of 75 to 150 on 32 cores. In the fourth, the request waited 20 s for a running move,
 three children copied 70 MB each in 37 s, and the commit was proposed 2 s late. The log shows no stall. The limit of 60 s is unchanged, and is an allowed failure.
+
+Traces of four more failures under `-race`, on six cores that other load shared, show where the time goes, in seconds. The test's 60 s start before its own uploads.
+
+| Build | The test's uploads | Wait for a move, or an aborted split | Backfill | Joint step |
+|---|---|---|---|---|
+| before the last fix | 15 | 11 | 38 | 4 |
+| before the last fix | 19 | 14 | 31 | 1 |
+| before the last fix, beside the next row | up to 21 | 14 | 29 | 5 |
+| with it, and at the highest effort | 9 | 18 | 43 | 1 |
+
+A chunk of a few KB took up to 0.8 s in those runs, as the nodes waited for processors.
+
+**Failed attempt.** The last row ran every transfer at the regulator's highest step, with 16 chunks in flight per batch instead of 4. That build passed once at a load average
+of 80. At 165 it failed as early as the unchanged build that ran on the same cores at the same time. It would also take capacity from clients, so it was dropped.

@@ -29,7 +29,18 @@ func (t *task) ensureCaughtUp(ctx context.Context) (replication.Verification, er
 
 // catchUpForCommit establishes this source's part of R9: it syncs from voters that form a majority of the old set and,
 // if it is joining, verifies itself against those same sources. It continues a call that a new version has interrupted.
+// A call that has waited for the step's first success returns that result.
 func (t *task) catchUpForCommit(ctx context.Context) (verification replication.Verification, err error) {
+	previous := t.transfer.catchUp.Load()
+	select {
+	case t.transfer.catchUpLock <- struct{}{}:
+		defer func() { <-t.transfer.catchUpLock }()
+	case <-ctx.Done():
+		return verification, ctx.Err()
+	}
+	if result := t.transfer.catchUp.Load(); result != nil && result != previous {
+		return result.verification, nil
+	}
 	voters := routing.Set(t.transfer.syncedVoters.Load())
 	evidence, err := t.Puller.SyncUntil(ctx, t.local, t.config, t.config.GetOldSet()&^voters, func(evidence routing.SyncEvidence) bool {
 		evidence.Voters |= voters
@@ -51,12 +62,6 @@ func (t *task) catchUpForCommit(ctx context.Context) (verification replication.V
 
 // verifyCopy finishes the verifications of this source against sources, and returns the sum of all verifications of this step.
 func (t *task) verifyCopy(ctx context.Context, sources routing.Set) (total replication.Verification, err error) {
-	select {
-	case t.transfer.verifyLock <- struct{}{}:
-		defer func() { <-t.transfer.verifyLock }()
-	case <-ctx.Done():
-		return total, ctx.Err()
-	}
 	t.setPhase("verify")
 	var group errgroup.Group
 	verifications := t.transfer.verifications

@@ -23,8 +23,8 @@ type transferState struct {
 	syncedVoters atomic.Uint32                 // The routing.Set of a catch-up that a new version has interrupted.
 	catchUp      atomic.Pointer[catchUpResult] // The first success of catchUpForCommit since the last failure.
 
-	verifyLock    chan struct{}
-	verifications map[int]*replication.Verification // By source index. Guarded by verifyLock.
+	catchUpLock   chan struct{}
+	verifications map[int]*replication.Verification // By source index. Guarded by catchUpLock.
 }
 
 // proposalChecks holds what other nodes have confirmed for the step's proposal.
@@ -51,5 +51,5 @@ func selectTransferState(previous *task, config *routing.Config) *transferState 
 		return previous.transfer
 	}
 	now := time.Now()
-	return &transferState{startedAt: now, lastIncomingAt: now, verifyLock: make(chan struct{}, 1), verifications: map[int]*replication.Verification{}}
+	return &transferState{startedAt: now, lastIncomingAt: now, catchUpLock: make(chan struct{}, 1), verifications: map[int]*replication.Verification{}}
 }
