@@ -12,7 +12,7 @@ A review of the history up to `2fac5f8` listed 18 tests and checkers that were w
 | B6 | Seeds with splits | **Replaced** by `TestSplitsCommitUnderFullFaults` and `-full-faults`, beside the short seeds. Seeds 1 to 500 passed, 323 with a committed split. |
 | B7 | The read-back of `bench` | **Replaced:** overload extends the minute only while other objects succeed (`TestOverloadExtendsRetriesOnlyWhileOtherCallsSucceed`). |
 | B8 | `test/acceptance` | **Restored:** a shed read fails the test, and a wait for a condition has 60 s. |
-| B9 | `TestMoveAndRepairFinishUnderOverload` | **Restored:** it runs beside the other tests. It failed 1 of 10 runs on six busy cores, because its read-back was refused as overloaded just after the load. Throttles may last 30 s, so the read-back now repeats that refusal for that long. It then passed 20 runs in a row. |
+| B9 | `TestMoveAndRepairFinishUnderOverload` | **Restored:** it runs beside the other tests. Its read-back tolerates no refusal. It once failed 1 of 10 runs on six busy cores, by reading while the stopped clients' requests could still be queued. It now starts once the sources have handled no request for 2 s, the target for normal service. |
 | B10 | Availability in `test/promises` | **Added:** an error that no fault justifies is a violation, also in a download or a listing. `TestMovesAndSplitsFailNoRequest` allows no failed request or command without faults. Under faults there is still no minimum success rate. |
 | B11 | `TestOneCopyAcceptsNoWrite` | **Restored.** |
 | B12 | `hangTimeout` under `-race` | **Replaced:** a run whose simulated clock stops ends after 3 minutes, also under `-race`. The 25 minutes bound only a run that keeps delivering messages, or storing the rows of its set-up. |

@@ -105,24 +105,13 @@ func putObject(ctx context.Context, dispatcher *dispatch.Dispatcher, bucket, key
 
 // requireContent reads back what createBuckets wrote.
 func (c *testCluster) requireContent(bucketCount, objectCount int) {
-	c.requireContentAfterOverload(bucketCount, objectCount, time.Time{})
-}
-
-// requireContentAfterOverload is requireContent, but repeats a read that is refused as overloaded before throttlesEndAt.
-func (c *testCluster) requireContentAfterOverload(bucketCount, objectCount int, throttlesEndAt time.Time) {
 	c.forEachIndex(bucketCount*objectCount, func(index int) error {
 		bucket := formatBucketName(index % bucketCount)
-		for {
-			stored, err := c.dispatcher.Get(c.ctx, bucket, fmt.Sprint("object-", index/bucketCount), dispatch.GetOptions{})
-			if err == nil && string(stored.Body) != c.formatBody(bucket, index/bucketCount) {
-				err = fmt.Errorf("object %d of %s has a wrong body", index/bucketCount, bucket)
-			}
-			if wire.GetCode(err) != wire.CodeOverloaded || time.Now().After(throttlesEndAt) {
-				return err
-			}
-			c.Logf("a read was refused %v before the throttles must end", time.Until(throttlesEndAt))
-			time.Sleep(100 * time.Millisecond)
+		stored, err := c.dispatcher.Get(c.ctx, bucket, fmt.Sprint("object-", index/bucketCount), dispatch.GetOptions{})
+		if err == nil && string(stored.Body) != c.formatBody(bucket, index/bucketCount) {
+			err = fmt.Errorf("object %d of %s has a wrong body", index/bucketCount, bucket)
 		}
+		return err
 	})
 }
 

@@ -2,6 +2,10 @@ package operations
 
 import (
 	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,8 +58,47 @@ func (c *testCluster) startOverload(bucket string) (refusalCount *atomic.Int64, 
 	}
 }
 
+// newRequestMetrics matches the counters and the queue length of clients' new requests.
+var newRequestMetrics = regexp.MustCompile(`(?m)^reelstore_admission_\w+\{class="new"\} .*`)
+
+// readAdmissionMetrics returns the newRequestMetrics of nodeIDs.
+func (c *testCluster) readAdmissionMetrics(nodeIDs []routing.NodeID) (lines []string) {
+	for _, node := range c.GetFile().Nodes {
+		if !slices.Contains(nodeIDs, routing.NodeID(node.ID)) {
+			continue
+		}
+		request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, node.AdminEndpoint+"/metrics", nil)
+		require.NoError(c, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(c, err)
+		page, err := io.ReadAll(response.Body)
+		require.NoError(c, err)
+		require.NoError(c, response.Body.Close())
+		require.Regexp(c, newRequestMetrics, string(page))
+		lines = append(lines, newRequestMetrics.FindAllString(string(page), -1)...)
+	}
+	return lines
+}
+
+// waitForIdleNodes returns once nodeIDs have handled no client's request for the 2 s after which docs/overload.md expects
+// normal service. The requests of stopped clients are still in sockets and queues, so an overload outlasts its clients.
+func (c *testCluster) waitForIdleNodes(nodeIDs []routing.NodeID) {
+	const recoveryDuration = 2 * time.Second
+	var previous []string
+	var changedAt time.Time
+	require.NoError(c, clock.WaitUntil(c.ctx, conditionTimeout, 100*time.Millisecond, func(context.Context) error {
+		if current := c.readAdmissionMetrics(nodeIDs); !slices.Equal(current, previous) {
+			previous, changedAt = current, time.Now()
+		}
+		if time.Since(changedAt) < recoveryDuration {
+			return fmt.Errorf("nodes %v have handled requests within %v: %q", nodeIDs, recoveryDuration, previous)
+		}
+		return nil
+	}))
+}
+
 func TestMoveAndRepairFinishUnderOverload(t *testing.T) {
-	const objectCount, maxThrottleDuration = 1000, 30 * time.Second
+	const objectCount = 1000
 	c, bucket := startCluster(t, 6, "--dead-timeout", "3s"), formatBucketName(0)
 	c.createBuckets(1, objectCount, "node-1", "node-2", "node-3")
 	refusalCount, stopOverload := c.startOverload(bucket)
@@ -92,7 +135,8 @@ func TestMoveAndRepairFinishUnderOverload(t *testing.T) {
 
 	stopOverload()
 	require.Subset(t, nodeIDs, []routing.NodeID{"node-3", "node-7"}, "an overloaded node must not be replaced as dead")
-	c.requireContentAfterOverload(1, objectCount, time.Now().Add(maxThrottleDuration))
+	c.waitForIdleNodes(nodeIDs)
+	c.requireContent(1, objectCount)
 }
 
 func TestBucketWithoutAQuorumIsUnavailableAndNotOverloaded(t *testing.T) {
