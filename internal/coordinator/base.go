@@ -40,17 +40,22 @@ func (c *Coordinator) readBase(ctx context.Context, config *routing.Config, requ
 	return base, isConfirmed, options.preceding, err
 }
 
-// needsUpgradeBase reports whether a source outside the quorum may hold a timestamped write of disk format 1 or 2 above version
-// of key. Only buckets of those formats have epoch 0, and a forced recovery leaves no such source. Those formats changed
+// needsUpgradeBase reports whether a disk outside the quorum may hold a timestamped write of disk format 1 or 2 above version
+// of key. Buckets of those formats have epoch 0, and after a forced recovery any bucket may be one. Those formats changed
 // directory entries and upload records by R7, so their instances must continue.
 func needsUpgradeBase(config *routing.Config, key string, version object.Version) bool {
-	return config.Epoch == 0 && !version.IsUpgraded() && config.PartitionID != routing.SystemBucketID && !strings.HasPrefix(key, object.UploadPrefix)
+	return (config.Epoch == 0 || config.WasForced()) && !version.IsUpgraded() && config.PartitionID != routing.SystemBucketID && !strings.HasPrefix(key, object.UploadPrefix)
 }
 
 // computeSuccessor returns the version of the write that succeeds base as the version of key (R7).
 func computeSuccessor(config *routing.Config, key string, base object.Version) object.Version {
 	if needsUpgradeBase(config, key, base) {
-		return object.GetUpgradeBase(uint64(config.GetBucketID())).GetSuccessor()
+		base = object.GetUpgradeBase(uint64(config.GetBucketID()))
 	}
+	return computeDirectSuccessor(config, base)
+}
+
+// computeDirectSuccessor returns the version that base's own instance chooses.
+func computeDirectSuccessor(config *routing.Config, base object.Version) object.Version {
 	return base.GetInstanceBase(uint64(config.GetBucketID()), config.Epoch).GetSuccessor()
 }

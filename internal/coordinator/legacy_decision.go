@@ -94,7 +94,7 @@ func (c *Coordinator) resolveLegacyInstance(ctx context.Context, config *routing
 	}
 	return c.visitDecisions(ctx, config, key, object.IsValidUploadID, func(id string, decision *wire.PutRequest) error {
 		write, err := c.prepareWrite(config, decision, nil)
-		if err != nil || decision.Token.Version != base.Version.GetSuccessor() {
+		if err != nil || decision.Token.Version != computeDirectSuccessor(config, base.Version) {
 			return nil //nolint:nilerr // No call can write an invalid decision.
 		}
 		switch err := c.writeConditionally(ctx, config, write, true); wire.GetCode(err) {

@@ -34,7 +34,7 @@ func (d *Directory) runAfterCollection(ctx context.Context, read func(context.Co
 		switch {
 		case err != nil:
 			return err
-		case d.isCollected(system):
+		case d.isCollected(system) && !system.LacksForcedEpoch():
 			if err := read(ctx); err != nil || d.GetSystemConfig().GetEpoch() == system.GetEpoch() {
 				return err
 			}

@@ -159,6 +159,8 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 		return phaseRecovery, (*task).nameIncarnations
 	case source.IsRecovering:
 		return phaseRecovery, (*task).recoverSource
+	case source.State == routing.StateActive && config.LacksForcedEpoch():
+		return phaseWatch, (*task).raiseEpoch
 	case source.State == routing.StateActive && !config.IsRoot() && config.LacksState(r.Directory.GetConfig(config.RootID)):
 		return phaseWatch, (*task).adoptState
 	case r.Directory.IsSuperseded(config):

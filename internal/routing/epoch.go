@@ -16,6 +16,19 @@ func (c *Config) GetEpoch() uint64 {
 // WasForced reports whether c, which may be nil, is or descends from the config of a forced recovery.
 func (c *Config) WasForced() bool { return c.GetEpoch() > firstEpoch }
 
+// LacksForcedEpoch reports whether c, which may be nil, is a config of the system bucket after a forced recovery of disk format 1 or 2.
+// That has raised no epoch, so the nodes have not written back the entries that it lost (R13).
+func (c *Config) LacksForcedEpoch() bool {
+	return c.GetVersion() > forcedVersionGap && c.Epoch == 0 && c.PartitionID == SystemBucketID
+}
+
+// RaiseEpoch returns a successor with the epoch of a forced recovery.
+func (c *Config) RaiseEpoch() *Config {
+	successor := c.CreateSuccessor()
+	successor.Epoch = max(c.Epoch, firstEpoch) + 1
+	return successor
+}
+
 // GetMinFirstVersion returns the lowest first version of a bucket that is created under the system config c. It exceeds
 // the versions of any bucket whose name a forced recovery of the system bucket has lost (R13).
 func (c *Config) GetMinFirstVersion() uint64 {

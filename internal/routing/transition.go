@@ -126,9 +126,8 @@ func (c *Config) ForceRebuild(survivor Destination, destinations []Destination, 
 	if existing == nil {
 		return nil, fmt.Errorf("bucket %s has no source on node %s", c.Name, survivor.NodeID)
 	}
-	successor := c.CreateSuccessor()
+	successor := c.RaiseEpoch()
 	successor.Version += forcedVersionGap
-	successor.Epoch = max(c.Epoch, firstEpoch) + 1
 	if successor.JointVersion = successor.Version; c.IsRoot() {
 		successor.Status, successor.StateVersion = StatusOpen, successor.Version
 	}

@@ -13,7 +13,8 @@ func (t *Token) IsOverwritten(later *Token, isOutcomeUnknown bool) bool {
 		return false
 	}
 	timestamp := later.ReadVersion.Timestamp
-	return object.HasConfirmedBase(later.ReadWriterID) || timestamp > t.Version.Timestamp && (isOutcomeUnknown || timestamp > uint64(t.ModifiedAt))
+	isTimestamped := timestamp > t.Version.Timestamp && t.Version.IsUpgraded() == later.ReadVersion.IsUpgraded()
+	return object.HasConfirmedBase(later.ReadWriterID) || isTimestamped && (isOutcomeUnknown || timestamp > uint64(t.ModifiedAt))
 }
 
 // IsBypassed reports whether the timestamped write of t sorts above current, although R7 chose that version. R7 ignores
