@@ -30,6 +30,7 @@ type Replica struct {
 	pushedChunks                    pushCounts
 	isSuspended                     atomic.Bool
 	isChanged                       atomic.Bool
+	earlierEpochSourceID            atomic.Uint64
 	requestCount, staleRequestCount atomic.Uint64
 
 	mutex           sync.Mutex

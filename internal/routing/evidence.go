@@ -70,6 +70,17 @@ func (c *Config) NameIncarnations(reporters Set, standings []Standing) *Config {
 	return successor
 }
 
+// RenewSourceID makes the lost source at index start empty. c must be a successor that has not been proposed yet.
+func (c *Config) RenewSourceID(index int) {
+	previousID, nextID := c.Sources[index].ID, DrawID[SourceID]()
+	c.Sources[index].ID = nextID
+	for other := range c.Sources {
+		if c.Sources[other].Replaces == previousID {
+			c.Sources[other].Replaces = nextID
+		}
+	}
+}
+
 // EndRecovery is the last step of R11, for the sources in recovered.
 func (c *Config) EndRecovery(recovered Set) *Config {
 	successor := c.CreateSuccessor()

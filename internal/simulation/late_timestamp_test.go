@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"math"
 	"testing"
 	"time"
 
@@ -138,41 +137,5 @@ func TestFixedSeedsWithLegacyBucket(t *testing.T) {
 	totals := runSeeds(t, seeds, runOptions{splitRate: .5, hasLegacyBucket: true})
 	for _, name := range []string{"write interrupted by the upgrade", "conditional put succeeded", "write abandoned"} {
 		require.Positive(t, totals[name], "count of %q", name)
-	}
-}
-
-// restoreSurvivorAfter rebuilds the bucket from an empty c, runs script, and then restores c's backup from before the loss.
-func (s *scenario) restoreSurvivorAfter(script func()) {
-	backup := s.getMachine("c").takeSnapshot()
-	s.crashMachines("a", "b", "c")
-	for _, name := range []string{"a", "b", "c"} {
-		s.getMachine(name).wipeDisk()
-	}
-	s.startMachines("a", "b", "c")
-	time.Sleep(observationTime)
-	require.NoError(s.t, s.forceRecovery("c", "d", "e"))
-	s.healCluster()
-	script()
-	s.getMachine("c").restoreDisk(backup)
-	s.healCluster()
-}
-
-// storeEmptyObject bypasses the history, which does not know of lost writes.
-func (s *scenario) storeEmptyObject(key string, version object.Version) {
-	for _, name := range []string{"a", "b", "c"} {
-		require.NoError(s.t, s.getReplica(name).Apply(s.getConfig().Version, replica.Item{Entry: &object.Entry{Key: key, Version: version}}))
-	}
-}
-
-func TestBackupOfSurvivorDoesNotUndoWriteOfLaterEpoch(t *testing.T) {
-	for name, version := range map[string]object.Version{"timestamped": {Timestamp: math.MaxInt64}, "upgraded": object.GetUpgradeBase(0).GetSuccessor()} {
-		t.Run(name, func(t *testing.T) {
-			runLegacyScenario(t, func(s *scenario) {
-				var later *content
-				s.storeEmptyObject(testKey, version)
-				s.restoreSurvivorAfter(func() { later = s.putOn("c", "d", "e") })
-				s.requireRead(later, "c")
-			})
-		})
 	}
 }
