@@ -16,7 +16,7 @@ timestamped decision too. It must also finish a conditional one, with which it n
 
 The test's script lost keys in 5 of 6 runs before, and in none of 6 after. 1,600 seeds with `-legacy-bucket` passed.
 
-**Cost.** No message or fsync on keys without old uploads. A write that a forced recovery has lost can have a higher version than later ones, as with timestamps.
+**Cost.** No message or fsync on keys without old uploads.
 
 **Open.** A conditional first write is tested against the version that its token read. If the late node starts before that write is stored, a read can return the
 interrupted write, and the conditional one still succeeds. No acknowledged put is lost. Before the fix, that write failed its condition. Two designs have not been tried:

@@ -23,7 +23,7 @@ So that token waits only 100 ms too (`TestOverwriteDoesNotWaitForChunksOfEarlier
 shows both as expected failures, and that the write succeeds after the copy.
 
 - A timestamped base, which an earlier release wrote without a condition, has no instance from which a later write could learn it. This remains
-  for a bucket after a forced recovery, which has no upgrade base, and for a key with a decided or an old open upload.
+  for a key with a decided or an old open upload, whose receipt depends on the base.
 - An abandoned write whose value one source has accepted may have been chosen, so the next proposer must have it accepted by a quorum.
 
 **Failed attempts.** Each was implemented and removed the wait of its case. In the simulation, each let an abandoned write replace a later, acknowledged one.

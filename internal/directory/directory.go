@@ -101,6 +101,7 @@ func Open(options Options) (*Directory, error) {
 	if err := d.restoration.loadEpoch(options.Store); err != nil {
 		return nil, fmt.Errorf("load the restored epoch of the directory: %w", err)
 	}
+	d.adoptUpgradedCopy()
 	var err error
 	if d.isStoreCopy, err = options.Store.IsCopy(); err != nil {
 		return nil, err

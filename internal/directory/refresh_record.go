@@ -32,6 +32,13 @@ func (d *Directory) readRefreshedIncarnation() (incarnation routing.Incarnation)
 	return incarnation
 }
 
+func (d *Directory) saveRefreshedIncarnation() error {
+	return d.options.Store.Update(func(transaction *storage.Transaction) error {
+		transaction.PutRecord(refreshedKey, wire.Encode(d.options.Replicas.GetIncarnation()))
+		return nil
+	})
+}
+
 // recordRefresh follows each Refresh that has succeeded.
 func (d *Directory) recordRefresh() {
 	if !d.HasRefreshed() {
@@ -40,10 +47,7 @@ func (d *Directory) recordRefresh() {
 	if !d.HasRefreshedInIncarnation() {
 		err := d.mirror.saveCursors() // It holds the system config, without which a restarted node cannot read the directory.
 		if err == nil {
-			err = d.options.Store.Update(func(transaction *storage.Transaction) error {
-				transaction.PutRecord(refreshedKey, wire.Encode(d.options.Replicas.GetIncarnation()))
-				return nil
-			})
+			err = d.saveRefreshedIncarnation()
 		}
 		if err != nil {
 			d.options.Logger.Warn("the refresh of the directory was not recorded", "error", err)

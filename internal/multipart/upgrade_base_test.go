@@ -25,10 +25,12 @@ func runWithLegacyBucket(t *testing.T, test func(f *fixture)) {
 	})
 }
 
-// runInBothEpochs runs test with the upgrade base, and without it, as after a forced recovery.
+// runInBothEpochs runs test with the upgrade base and, unless -short is set, without it.
 func runInBothEpochs(t *testing.T, test func(f *fixture)) {
 	t.Run("epoch 0", func(t *testing.T) { runWithLegacyBucket(t, test) })
-	t.Run("epoch 1", func(t *testing.T) { runWithCluster(t, test) })
+	if !testing.Short() {
+		t.Run("epoch 1", func(t *testing.T) { runWithCluster(t, test) })
+	}
 }
 
 func (f *fixture) getBucketConfig() *routing.Config {

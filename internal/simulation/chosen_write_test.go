@@ -278,7 +278,13 @@ func TestPutAndDeletionOfItsBucketNeverBothSucceed(t *testing.T) {
 // Only a of the running sources has the chunks of a large value, which c must copy before the key can be written.
 func TestOverwriteDoesNotWaitForChunksOfUnsettledObject(t *testing.T) {
 	for name, writeLargeValue := range map[string]func(*scenario){
-		"object of an earlier release, after epoch 0": func(s *scenario) { s.writeTimestampedOn(s.newLargePut(), "a", "b") },
+		"object of an earlier release with an open upload": func(s *scenario) {
+			s.startMachines("c")
+			require.NoError(s.t, s.clearEpoch(s.partitionID))
+			s.storeLegacyUploads(1)
+			s.crashMachines("c")
+			s.writeTimestampedOn(s.newLargePut(), "a", "b")
+		},
 		"abandoned write": func(s *scenario) {
 			entries := s.network.dropMessages(matchRequests(wire.MethodReplicate), matchBucket(s.partitionID))
 			defer entries.releaseMessages()

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/replica"
 )
@@ -64,6 +65,17 @@ func TestBackupOfSurvivorDoesNotReviveLostObject(t *testing.T) {
 		s.requireHolder("c", kept)
 		s.waitForCondition("the backup's rows are discarded", func() bool { return len(s.getReplica("c").ListReplacedSources()) == 0 })
 	})
+}
+
+func TestBackupOfSurvivorDoesNotReviveLostObjectBesideRebootedSource(t *testing.T) {
+	var err error
+	runScenario(t, func(s *scenario) {
+		s.storeEmptyObject("lost", object.Version{CASCount: 1})
+		s.restoreSurvivorAfter(s.getMachine("d").cutPower)
+		s.healCluster()
+		_, err = s.newClientVia(time.Second, "c").dispatcher.Get(s.t.Context(), mainBucket, "lost", dispatch.GetOptions{})
+	})
+	knownbug.AllowFailure(t, "A backup from before a forced recovery can revive objects", func(t require.TestingT) { require.Error(t, err) })
 }
 
 func TestBackupOfSurvivorServesSecondForcedRecovery(t *testing.T) {

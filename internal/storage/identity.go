@@ -69,6 +69,13 @@ type identityFile struct {
 	// EndPositions are the log positions at which the incarnations in Lineage ended. Formats 1 and 2 recorded none.
 	EndPositions map[routing.Incarnation]seglog.Position `json:",omitempty"`
 	Identity
+	// upgradedIncarnation is the one that Open has found in an earlier format, or 0. It is not stored.
+	upgradedIncarnation routing.Incarnation
+}
+
+// IsProvenUpgrade reports whether Open has found the disk in an earlier format, and proven current by its mark.
+func (s *Store) IsProvenUpgrade() bool {
+	return s.identity.upgradedIncarnation == s.identity.Incarnation
 }
 
 // diskStanding is what start-up can conclude about the disk.
@@ -144,7 +151,9 @@ func (s *Store) loadIdentity() (needsSave bool, err error) {
 		return false, fmt.Errorf("the directory belongs to node %q, not to node %q", s.identity.NodeID, s.options.NodeID)
 	}
 	needsSave = len(generations) < 2 || generations[0] != generations[1] || s.identity.FormatVersion != FormatVersion
-	s.identity.FormatVersion = FormatVersion
+	if s.identity.FormatVersion != FormatVersion {
+		s.identity.FormatVersion, s.identity.upgradedIncarnation = FormatVersion, s.identity.Incarnation
+	}
 	return needsSave, nil
 }
 
