@@ -33,10 +33,15 @@ func (d *Directory) SignRevocation(revocation []byte) []byte {
 	return mac.Sum(nil)
 }
 
+// IsRevocation reports whether entry, which is of the system bucket, is the tombstone of an access key.
+func IsRevocation(entry *object.Entry) bool {
+	return entry.IsTombstone && strings.HasPrefix(entry.Key, keyTable)
+}
+
 // ApplyRevocation stores a result of ReadRevocation in this node's copy, durably, and without the system bucket.
 func (d *Directory) ApplyRevocation(revocation []byte) error {
 	entry := new(object.Entry)
-	if _, err := entry.UnmarshalMsg(revocation); err != nil || !entry.IsTombstone || !strings.HasPrefix(entry.Key, keyTable) {
+	if _, err := entry.UnmarshalMsg(revocation); err != nil || !IsRevocation(entry) {
 		return wire.NewError(wire.CodeInvalid, "the revocation is not the tombstone of an access key")
 	}
 	err := d.mirror.Apply(0, replica.Item{Entry: entry})

@@ -9,6 +9,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/replication"
 	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // getEarlierCatchUp returns the result of catchUpForCommit under an earlier version of this step, or nil.
@@ -63,6 +64,7 @@ func (t *task) verifyCopy(ctx context.Context, sources routing.Set) (total repli
 	for index := range sources.All() {
 		verification := cmp.Or(verifications[index], new(replication.Verification))
 		if verifications[index] = verification; !verification.IsDone {
+			verification.ResolveFork = func(row *wire.Row) error { return t.rewriteForkedKey(ctx, t.config.GetChosen(), row, "") }
 			group.Go(func() error { return t.Puller.Verify(ctx, t.local, t.config, index, verification) })
 		}
 	}

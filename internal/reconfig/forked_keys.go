@@ -3,10 +3,12 @@ package reconfig
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
-	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/replication"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -14,63 +16,147 @@ import (
 )
 
 // A node that was restored with its memory votes until it detects that. A write in that time can take the version of one
-// that the restore has undone, and no feed carries such a difference. The node's own copy holds the later write (R11).
+// that the restore has undone, and no feed carries such a difference. One of the two is written again by R7, as the
+// successor of that version. So all sources get the same content, and no later write is replaced (R11).
 
-const forkRepairInterval = 2 * time.Second
+const (
+	forkRepairInterval = 2 * time.Second
+	forkRewriteTimeout = time.Minute
+)
 
-// RepairForkedKeys compares each source of this node with its peers after such a restore, and writes every key that has
-// two contents under one version again. It returns once that is complete, or ctx has ended.
+// ForkRepairMessage is logged for each key that is written again.
+const ForkRepairMessage = "a key had two contents under one version, as after the restore of a machine with its memory; one write is lost"
+
+// forkScans holds the progress of one replica.ForkCheck.
+type forkScans map[routing.PartitionID]*replication.ForkScan
+
+// RepairForkedKeys runs each replica.ForkCheck of this node, until ctx ends.
 func (r *Reconfigurer) RepairForkedKeys(ctx context.Context) {
-	comparisons := map[routing.SourceID]*replication.Verification{} // By the other source.
-	for isPending := r.Replicas.MayHaveForkedKeys(); isPending && clock.Sleep(ctx, forkRepairInterval) == nil; {
-		var err error
-		for _, local := range r.Replicas.ListReplicas() {
-			err = cmp.Or(r.repairPartitionForks(ctx, local, comparisons), err)
-		}
-		if err == nil {
-			err = r.Replicas.EndForkRepair()
-		}
-		if isPending = err != nil; isPending {
+	progress := map[replica.ForkCheck]forkScans{}
+	for clock.Sleep(ctx, forkRepairInterval) == nil {
+		if err := r.runForkChecks(ctx, progress); err != nil {
 			r.Logger.Debug("the search for forked keys will retry", "error", err)
+			continue
+		}
+		clear(progress)
+		select {
+		case <-r.Replicas.GetForkCheckRequests():
+		case <-ctx.Done():
 		}
 	}
 }
 
-func (r *Reconfigurer) repairPartitionForks(ctx context.Context, local *replica.Replica, comparisons map[routing.SourceID]*replication.Verification) (err error) {
-	config := local.GetConfig()
-	ownIndex := config.FindIndex(r.Caller.NodeID)
-	if config.IsView() || config.Status == routing.StatusDeleted || !config.GetMembers().Contains(ownIndex) {
-		return nil
-	} else if !local.IsVoter() {
-		return wire.NewError(wire.CodeUnavailable, "the source of bucket %s has not recovered", config.Name)
+func (r *Reconfigurer) runForkChecks(ctx context.Context, progress map[replica.ForkCheck]forkScans) error {
+	if count, blockedCount := r.CountRecoveries(); count > blockedCount {
+		return wire.NewError(wire.CodeUnavailable, "%d recoveries have priority", count-blockedCount)
 	}
-	for index := range (config.GetMembers() &^ routing.NewSet(ownIndex)).All() {
-		peerID := config.Sources[index].ID
-		if comparisons[peerID] == nil {
-			comparisons[peerID] = &replication.Verification{ResolveFork: func(row *wire.Row) error { return r.rewriteForkedKey(ctx, local, row) }}
+	checks, err := r.Replicas.ListForkChecks()
+	if err != nil {
+		return err
+	}
+	var restoredID routing.NodeID
+	for _, check := range checks {
+		if check.PartitionID == 0 {
+			restoredID = r.Caller.NodeID
 		}
-		if !comparisons[peerID].IsDone {
-			err = cmp.Or(r.Puller.Verify(ctx, local, config, index, comparisons[peerID]), err)
+		if progress[check] == nil {
+			progress[check] = forkScans{}
 		}
+		err = cmp.Or(r.runForkCheck(ctx, check, progress[check], restoredID), err)
 	}
 	return err
 }
 
-// rewriteForkedKey writes local's content of the key of forked as the successor of its version, unless it has one (R7).
-func (r *Reconfigurer) rewriteForkedKey(ctx context.Context, local *replica.Replica, forked *wire.Row) error {
-	config, isHidden := local.GetConfig(), object.IsHiddenKey(forked.Key)
-	r.Logger.Warn("a write has replaced another that the restore of this node had undone", "bucket", config.Name, "key", forked.Key, "version", forked.Version.String())
-	if isHidden { // Its version may be a ballot or that of a config.
-		return nil
+// runForkCheck continues scans, and ends check once all are complete. That includes the partitions that have left this node.
+func (r *Reconfigurer) runForkCheck(ctx context.Context, check replica.ForkCheck, scans forkScans, restoredID routing.NodeID) (err error) {
+	partitionIDs := []routing.PartitionID{check.PartitionID}
+	if check.PartitionID == 0 {
+		partitionIDs = nil
+		for _, local := range r.Replicas.ListReplicas() {
+			partitionIDs = append(partitionIDs, local.GetConfig().PartitionID)
+		}
 	}
-	stored, body, err := local.ReadEntry(config.Version, forked.Key, object.Range{})
-	if err != nil || stored.Version != forked.Version {
-		return err
+	for _, partitionID := range partitionIDs {
+		config := r.Directory.GetConfig(partitionID)
+		if config == nil || config.IsView() || config.Status == routing.StatusDeleted {
+			continue
+		}
+		scans[partitionID] = cmp.Or(scans[partitionID], new(replication.ForkScan))
+		err = cmp.Or(r.Puller.ScanForks(ctx, config, scans[partitionID], func(row *wire.Row) error { return r.rewriteForkedKey(ctx, config, row, restoredID) }), err)
 	}
-	token, err := r.Coordinator.CreateToken(ctx, config, &wire.TokenRequest{Key: forked.Key, Digest: stored.ComputeDigest(body),
-		Condition: wire.Condition{Kind: wire.IfVersion, Version: forked.Version}})
 	if err != nil {
 		return err
 	}
-	return r.Coordinator.Write(ctx, config, &wire.PutRequest{Token: token, Entry: stored.Entry}, body)
+	return r.Replicas.EndForkCheck(check)
+}
+
+// rewriteForkedKey writes one content of forked as the successor of its version, unless it has one (R7). restoredID is
+// the node that is known to have been restored, or "".
+func (r *Reconfigurer) rewriteForkedKey(ctx context.Context, config *routing.Config, forked *wire.Row, restoredID routing.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, forkRewriteTimeout)
+	defer cancel()
+	contents, isSuperseded, err := r.fetchForkedContents(ctx, config, forked)
+	if err != nil || isSuperseded {
+		return err
+	}
+	kept := selectForkedContent(config.PartitionID, contents, restoredID)
+	token, err := r.Coordinator.CreateToken(ctx, config, &wire.TokenRequest{Key: forked.Key, Digest: kept.Entry.ComputeDigest(kept.Body),
+		Condition: wire.Condition{Kind: wire.IfVersion, Version: forked.Version}})
+	if err == nil {
+		err = r.Coordinator.Write(ctx, config, &wire.PutRequest{Token: token, Entry: *kept.Entry}, kept.Body)
+	}
+	if err == nil {
+		r.Logger.Error(ForkRepairMessage, "bucket", config.Name, "key", forked.Key, "version", forked.Version.String(), "kept_from", kept.nodeID)
+	}
+	return err
+}
+
+// forkedContent is what one source holds under a forked version.
+type forkedContent struct {
+	replica.Item
+	nodeID routing.NodeID
+}
+
+// fetchForkedContents reads the key of forked from the reachable sources of the old set. Unless one holds a higher version, it
+// returns at least one content.
+func (r *Reconfigurer) fetchForkedContents(ctx context.Context, config *routing.Config, forked *wire.Row) (contents []forkedContent, isSuperseded bool, err error) {
+	replies, err := peer.Gather[wire.FetchReply](ctx, r.Caller, peer.Request{Config: config, Targets: r.Caller.SelectReachable(config, config.GetOldSet()),
+		Method: wire.MethodFetch, Message: &wire.FetchRequest{Fence: wire.NewFence(config), Keys: []string{forked.Key}}, Timeout: peer.DefaultTimeout, IsBulk: true},
+		func(replies *peer.Replies[wire.FetchReply]) bool { return replies.Responders == config.GetOldSet() })
+	if peer.GetNewerConfig(config, err) != nil {
+		return nil, false, err
+	}
+	for index := range replies.Responders.All() {
+		items, err := replica.SplitFetched(replies.Messages[index], replies.Bodies[index])
+		switch {
+		case err != nil:
+			return nil, false, err
+		case items[0].Entry == nil: // Damaged.
+		case items[0].Entry.Version == forked.Version:
+			contents = append(contents, forkedContent{items[0], config.Sources[index].NodeID})
+		case forked.Version.IsBelow(items[0].Entry.Version):
+			return nil, true, nil
+		}
+	}
+	if len(contents) == 0 {
+		return nil, false, wire.NewError(wire.CodeUnavailable, "key %q has two contents at version %s, and no source has sent one", forked.Key, forked.Version)
+	}
+	return contents, false, nil
+}
+
+// selectForkedContent prefers the revocation of an access key, and then the write that followed the restore: that on
+// restoredID, or else the one with the later time. A wrong clock can only select the other write of the same version.
+func selectForkedContent(partitionID routing.PartitionID, contents []forkedContent, restoredID routing.NodeID) forkedContent {
+	getRank := func(content forkedContent) int {
+		if partitionID == routing.SystemBucketID && directory.IsRevocation(content.Entry) {
+			return 2
+		} else if content.nodeID == restoredID {
+			return 1
+		}
+		return 0
+	}
+	return slices.MaxFunc(contents, func(first, second forkedContent) int {
+		return cmp.Or(cmp.Compare(getRank(first), getRank(second)), cmp.Compare(first.Entry.ModifiedAt, second.Entry.ModifiedAt),
+			cmp.Compare(first.Entry.WriterID, second.Entry.WriterID))
+	})
 }

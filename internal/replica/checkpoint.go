@@ -17,8 +17,6 @@ import (
 const (
 	// checkpointPrefix + node ID is the record of the wire.CheckpointState for that peer.
 	checkpointPrefix = "checkpoint/"
-	// forkRepairKey is a record that exists from the detection of a restore until EndForkRepair.
-	forkRepairKey = "fork-repair"
 	// maxEarlierWitnessedCount is the number of reboots of a peer that its checkpoint outlasts.
 	maxEarlierWitnessedCount = 16
 )
@@ -40,15 +38,23 @@ func (r *Registry) UpdateCheckpoints(received *wire.CheckpointState) (*wire.Chec
 			return err
 		}
 		if state.Offered.Incarnation != r.identity.Incarnation {
+			if state.Offered.Incarnation != 0 {
+				state.EarlierOffers = append(state.EarlierOffers[:min(len(state.EarlierOffers), maxEarlierWitnessedCount-1)], state.GetOffer())
+			}
 			state.NodeID, state.Offered, state.ReturnedSequence = r.nodeID, wire.Checkpoint{Incarnation: r.identity.Incarnation}, 0
 		}
-		if state.Excludes(received.Witnessed) || slices.ContainsFunc(received.EarlierWitnessed, state.Excludes) {
+		if received.Contradicts(state.GetOffer()) {
 			r.isSnapshotRestored.Store(true)
-			transaction.PutRecord(forkRepairKey, wire.Encode(r.identity.Incarnation))
+			r.requestForkCheck(transaction, 0)
 			isRestored = true
 			return nil
 		}
-		if next := advanceCheckpoints(*state, received, transaction.GetLastSequence()); !reflect.DeepEqual(next, *state) && !isNearlyFull {
+		// A reboot has ended the votes of an earlier incarnation, but not their forks.
+		wasRestored := slices.ContainsFunc(state.EarlierOffers, received.Contradicts)
+		if wasRestored {
+			r.requestForkCheck(transaction, 0)
+		}
+		if next := advanceCheckpoints(*state, received, transaction.GetLastSequence()); wasRestored || !reflect.DeepEqual(next, *state) && !isNearlyFull {
 			*state = next
 			transaction.PutRecord(key, wire.Encode(state))
 		}
@@ -65,6 +71,9 @@ func (r *Registry) UpdateCheckpoints(received *wire.CheckpointState) (*wire.Chec
 
 // advanceCheckpoints returns the successor of state. lastSequence is that of this node's feed.
 func advanceCheckpoints(state wire.CheckpointState, received *wire.CheckpointState, lastSequence uint64) wire.CheckpointState {
+	if received.Offered.Incarnation != 0 { // The peer has answered.
+		state.EarlierOffers = nil
+	}
 	if received.Witnessed == state.Offered {
 		state.ReturnedSequence = state.Offered.Sequence
 	}
@@ -72,7 +81,7 @@ func advanceCheckpoints(state wire.CheckpointState, received *wire.CheckpointSta
 		state.Offered.Sequence, state.Offered.Nonce = lastSequence, rand.Uint64()
 	}
 	// The reply that shows a restored peer the evidence may be lost, so its checkpoint must not replace that evidence.
-	if received.Offered.Sequence > 0 && !received.Excludes(state.Witnessed) && !slices.ContainsFunc(state.EarlierWitnessed, received.Excludes) {
+	if received.Offered.Sequence > 0 && !state.Contradicts(received.GetOffer()) {
 		if state.Witnessed.Sequence > 0 && state.Witnessed.Incarnation != received.Offered.Incarnation {
 			earlier := slices.DeleteFunc(append([]wire.Checkpoint{state.Witnessed}, state.EarlierWitnessed...),
 				func(checkpoint wire.Checkpoint) bool { return checkpoint.Incarnation == received.Offered.Incarnation })
@@ -81,17 +90,4 @@ func advanceCheckpoints(state wire.CheckpointState, received *wire.CheckpointSta
 		state.Witnessed = received.Offered
 	}
 	return state
-}
-
-// MayHaveForkedKeys reports whether an earlier process has detected a restore with the mark, and none has called EndForkRepair since.
-func (r *Registry) MayHaveForkedKeys() bool { return r.mayHaveForkedKeys }
-
-// EndForkRepair records that every source has been compared with its peers.
-func (r *Registry) EndForkRepair() error {
-	return r.store.Update(func(transaction *storage.Transaction) error {
-		if !r.isSnapshotRestored.Load() {
-			transaction.DeleteRecord(forkRepairKey)
-		}
-		return nil
-	})
 }

@@ -37,7 +37,7 @@ type Registry struct {
 	importedSlots *semaphore.Weighted // The budget of all importedSets.
 
 	isSnapshotRestored atomic.Bool // Suspends every source until the process has stopped.
-	mayHaveForkedKeys  bool
+	forkCheckRequests  chan struct{}
 
 	changedMutex sync.Mutex
 	changed      []*Replica
@@ -46,7 +46,7 @@ type Registry struct {
 // Open loads the replicas in store.
 func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Registry, error) {
 	r := &Registry{nodeID: nodeID, store: store, logger: logger, identity: store.GetIdentity(), importedSlots: semaphore.NewWeighted(maxImportedSlots),
-		OnInstall: func(*Replica) {}, OnAccept: func(*Replica) {}}
+		OnInstall: func(*Replica) {}, OnAccept: func(*Replica) {}, forkCheckRequests: make(chan struct{}, 1)}
 	byRecordID := map[string]*Replica{}
 	loaders := []struct {
 		prefix string
@@ -76,10 +76,6 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 			return byRecordID[suffix[:partitionIDLength]].loadInstance(suffix[partitionIDLength:])
 		}},
 		{restoredKey, func(_ string, value []byte) error { return r.loadRestore(value) }},
-		{forkRepairKey, func(string, []byte) error {
-			r.mayHaveForkedKeys = true
-			return nil
-		}},
 		{confirmedKey, func(_ string, value []byte) error {
 			var confirmed routing.Incarnation
 			_, err := confirmed.UnmarshalMsg(value)

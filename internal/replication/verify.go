@@ -23,8 +23,8 @@ type Verification struct {
 	GapCount    uint64
 	Fingerprint uint64
 	IsDone      bool
-	// ResolveFork, unless nil, receives each row of the other source that has the local version but another content. Otherwise
-	// such a row is an error.
+	// ResolveFork, unless nil, receives each row of the other source that is forked from the local one. Any other
+	// difference under one version is an error.
 	ResolveFork func(*wire.Row) error
 	position    string // The last key that has been compared.
 }
@@ -82,15 +82,13 @@ func (t transfer) verifyPage(ctx context.Context, remote, stored []wire.Row, cur
 		}
 		if len(stored) > 0 && stored[0].Key == row.Key && !stored[0].Version.IsBelow(row.Version) {
 			own := &stored[0]
-			// Rows omit metadata and chunk IDs, so two writes of one body differ only in their times.
-			isOtherWrite := result.ResolveFork != nil && own.ModifiedAt != row.ModifiedAt && !own.IsDamaged && !row.IsDamaged
-			if own.Version == row.Version && (isOtherWrite || hashRow(own) != hashRow(row)) && !routing.IsConfigKey(config.PartitionID, row.Key) {
-				if result.ResolveFork == nil {
-					return fmt.Errorf("key %q has two contents at version %s: checksum %08x here and %08x on node %s",
-						row.Key, row.Version, own.Checksum, row.Checksum, config.Sources[index].NodeID)
-				} else if err := result.ResolveFork(row); err != nil {
+			if result.ResolveFork != nil && isForked(config.PartitionID, own, row) {
+				if err := result.ResolveFork(row); err != nil {
 					return err
 				}
+			} else if own.Version == row.Version && hashRow(own) != hashRow(row) && !routing.IsConfigKey(config.PartitionID, row.Key) {
+				return fmt.Errorf("key %q has two contents at version %s: checksum %08x here and %08x on node %s",
+					row.Key, row.Version, own.Checksum, row.Checksum, config.Sources[index].NodeID)
 			} else if !own.IsDamaged {
 				continue
 			}

@@ -39,7 +39,8 @@ type machine struct {
 	hasBitRot      atomic.Bool
 	hasFailedSync  atomic.Bool
 	// hasRestoredMark is set from a restore of the disk and the mark until the node has detected it.
-	hasRestoredMark atomic.Bool
+	hasRestoredMark        atomic.Bool
+	hasRunWithRestoredMark atomic.Bool
 
 	mutex      sync.Mutex
 	filesystem *vfs.MemFS
@@ -93,12 +94,13 @@ func (m *machine) startProcess() {
 	if m.process.Load() != nil || c.isClosed.Load() {
 		return
 	}
+	m.hasRunWithRestoredMark.CompareAndSwap(false, m.hasRestoredMark.Load())
 	started := &process{stopped: make(chan struct{})}
 	started.endpoint = &endpoint{network: c.network, name: m.name, address: m.address, principal: rpc.Principal{IsPeer: true},
 		beforeSend: func() { c.monitor.observeProcess(m, started) }}
 	options := node.Options{ID: m.getNodeID(), Address: m.address, Zone: m.zone, Seeds: c.seeds, Transport: started.endpoint,
 		Clock: m.getTime, Timing: c.timing,
-		Logger: slog.New(slog.NewTextHandler(c.trace, nil)).With("node", m.name),
+		Logger: slog.New(slog.NewTextHandler(nodeLog{c}, nil)).With("node", m.name),
 		Store: storage.Options{FS: &disk{m.filesystem, &m.diskFaults, m.random, started.stopped}, Directory: dataDirectory,
 			Mark: m.mark, IsSimulation: true, ScrubInterval: m.scrubInterval, CapacityBytes: m.diskFaults.capacityBytes.Load()}}
 	m.process.Store(started)

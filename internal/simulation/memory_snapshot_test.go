@@ -26,6 +26,16 @@ func (s *scenario) restoreWithMark(uninformed ...string) (acknowledged *content)
 
 // undoWritesWithMark is restoreWithMark for writeCount writes of testKey. It returns the last one.
 func (s *scenario) undoWritesWithMark(writeCount int, uninformed ...string) (acknowledged *content) {
+	s.undoWithMark(func() {
+		for range writeCount {
+			acknowledged = s.putOn("a", "b")
+		}
+	}, uninformed...)
+	return acknowledged
+}
+
+// undoWithMark is restoreWithMark for the writes of write.
+func (s *scenario) undoWithMark(write func(), uninformed ...string) {
 	s.putOn("a", "b", "c")
 	host := s.getMachine("a")
 	host.crashProcess()
@@ -35,16 +45,13 @@ func (s *scenario) undoWritesWithMark(writeCount int, uninformed ...string) (ack
 	s.waitForVoter("a")
 	votes := s.network.dropMessages(matchRequests(wire.MethodInstancePaxos), matchReceiver("c"))
 	defer votes.releaseMessages()
-	for range writeCount {
-		acknowledged = s.putOn("a", "b")
-	}
+	write()
 	time.Sleep(checkpointDelay)
 	s.crashMachines("a", "b")
 	host.restoreDisk(disk)
 	host.mark = mark
 	host.hasRestoredMark.Store(true)
 	isolation.releaseMessages()
-	return acknowledged
 }
 
 func (s *scenario) waitForSnapshotDetection() {
@@ -285,7 +292,6 @@ func TestForkConvergesWithoutRestoredDisk(t *testing.T) {
 		stored, err := s.getReplica("b").GetEntry(s.getConfig().Version, testKey)
 		require.NoError(s.t, err)
 		actual = stored.MD5
-		s.putOn("a", "b", "c") // The final reads of the scenario must not show the fork.
 	})
-	knownbug.ExpectFailure(t, restoredMemoryIssue, func(t require.TestingT) { require.Equal(t, expected, actual) })
+	require.Equal(t, expected, actual)
 }

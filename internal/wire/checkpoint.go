@@ -1,9 +1,13 @@
 package wire
 
-import "github.com/reelhouse/reelstore/internal/routing"
+import (
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/routing"
+)
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Checkpoint CheckpointState
+//msgp:vartuple Checkpoint CheckpointState CheckpointOffer
 
 // Checkpoint is a point in one node's history that a peer stores. The node can later tell whether its history includes it (R11).
 type Checkpoint struct {
@@ -22,9 +26,26 @@ type CheckpointState struct {
 	Witnessed        Checkpoint // The peer's last checkpoint.
 	// EarlierWitnessed holds the last checkpoints of the peer's other incarnations, newest first. A snapshot can restore any of them.
 	EarlierWitnessed []Checkpoint
+	// EarlierOffers holds the last offers of the node's other incarnations, until the peer has answered in the current one.
+	EarlierOffers []CheckpointOffer
 }
 
-// Excludes reports whether checkpoint has the incarnation of the state's node, but is not in the history that led to the state.
-func (s *CheckpointState) Excludes(checkpoint Checkpoint) bool {
-	return checkpoint.Incarnation == s.Offered.Incarnation && checkpoint.Sequence > s.ReturnedSequence && checkpoint != s.Offered
+// CheckpointOffer is the part of a CheckpointState that describes the history of one incarnation of its node.
+type CheckpointOffer struct {
+	Offered          Checkpoint
+	ReturnedSequence uint64
+}
+
+// GetOffer returns the offer of the state's own incarnation.
+func (s *CheckpointState) GetOffer() CheckpointOffer {
+	return CheckpointOffer{s.Offered, s.ReturnedSequence}
+}
+
+// Contradicts reports whether the state's node has witnessed a checkpoint that has the incarnation of offer, but is not in
+// the history that led to offer.
+func (s *CheckpointState) Contradicts(offer CheckpointOffer) bool {
+	isExcluded := func(checkpoint Checkpoint) bool {
+		return checkpoint.Incarnation == offer.Offered.Incarnation && checkpoint.Sequence > offer.ReturnedSequence && checkpoint != offer.Offered
+	}
+	return isExcluded(s.Witnessed) || slices.ContainsFunc(s.EarlierWitnessed, isExcluded)
 }
