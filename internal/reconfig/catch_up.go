@@ -64,7 +64,10 @@ func (t *task) verifyCopy(ctx context.Context, sources routing.Set) (total repli
 	for index := range sources.All() {
 		verification := cmp.Or(verifications[index], new(replication.Verification))
 		if verifications[index] = verification; !verification.IsDone {
-			verification.ResolveFork = func(row *wire.Row) error { return t.rewriteForkedKey(ctx, t.config.GetChosen(), row, "") }
+			verification.ResolveFork = func(row *wire.Row) error {
+				chosen := t.config.GetChosen()
+				return t.rewriteForkedKey(ctx, chosen, row, t.Caller.SelectReachable(chosen, chosen.GetOldSet()), "")
+			}
 			group.Go(func() error { return t.Puller.Verify(ctx, t.local, t.config, index, verification) })
 		}
 	}

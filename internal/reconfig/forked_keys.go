@@ -30,6 +30,12 @@ const ForkRepairMessage = "a key had two contents under one version, as after th
 // forkScans holds the progress of one replica.ForkCheck.
 type forkScans map[routing.PartitionID]*replication.ForkScan
 
+// forkCheckRound is one attempt of all checks.
+type forkCheckRound struct {
+	restoredID routing.NodeID           // This node if its restore is proven, or "".
+	nodeErrors map[routing.NodeID]error // So a silent node costs one timeout, however many partitions it has.
+}
+
 // RepairForkedKeys runs each replica.ForkCheck of this node, until ctx ends.
 func (r *Reconfigurer) RepairForkedKeys(ctx context.Context) {
 	progress := map[replica.ForkCheck]forkScans{}
@@ -54,21 +60,21 @@ func (r *Reconfigurer) runForkChecks(ctx context.Context, progress map[replica.F
 	if err != nil {
 		return err
 	}
-	var restoredID routing.NodeID
+	round := &forkCheckRound{nodeErrors: map[routing.NodeID]error{}}
 	for _, check := range checks {
 		if check.PartitionID == 0 {
-			restoredID = r.Caller.NodeID
+			round.restoredID = r.Caller.NodeID
 		}
 		if progress[check] == nil {
 			progress[check] = forkScans{}
 		}
-		err = cmp.Or(r.runForkCheck(ctx, check, progress[check], restoredID), err)
+		err = cmp.Or(r.runForkCheck(ctx, check, progress[check], round), err)
 	}
 	return err
 }
 
 // runForkCheck continues scans, and ends check once all are complete. That includes the partitions that have left this node.
-func (r *Reconfigurer) runForkCheck(ctx context.Context, check replica.ForkCheck, scans forkScans, restoredID routing.NodeID) (err error) {
+func (r *Reconfigurer) runForkCheck(ctx context.Context, check replica.ForkCheck, scans forkScans, round *forkCheckRound) (err error) {
 	partitionIDs := []routing.PartitionID{check.PartitionID}
 	if check.PartitionID == 0 {
 		partitionIDs = nil
@@ -82,7 +88,7 @@ func (r *Reconfigurer) runForkCheck(ctx context.Context, check replica.ForkCheck
 			continue
 		}
 		scans[partitionID] = cmp.Or(scans[partitionID], new(replication.ForkScan))
-		err = cmp.Or(r.Puller.ScanForks(ctx, config, scans[partitionID], func(row *wire.Row) error { return r.rewriteForkedKey(ctx, config, row, restoredID) }), err)
+		err = cmp.Or(r.repairPartitionForks(ctx, config, scans[partitionID], round), err)
 	}
 	if err != nil {
 		return err
@@ -90,12 +96,29 @@ func (r *Reconfigurer) runForkCheck(ctx context.Context, check replica.ForkCheck
 	return r.Replicas.EndForkCheck(check)
 }
 
+func (r *Reconfigurer) repairPartitionForks(ctx context.Context, config *routing.Config, scan *replication.ForkScan, round *forkCheckRound) error {
+	for index := range config.GetOldSet().All() {
+		source := &config.Sources[index]
+		err, isKnown := round.nodeErrors[source.NodeID]
+		if !isKnown {
+			_, err = r.Caller.ExchangeConfig(ctx, source.NodeID, source.Address, routing.SystemBucketID, r.Directory.GetSystemConfig())
+			round.nodeErrors[source.NodeID] = err
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return r.Puller.ScanForks(ctx, config, scan, func(row *wire.Row) error {
+		return r.rewriteForkedKey(ctx, config, row, config.GetOldSet(), round.restoredID)
+	})
+}
+
 // rewriteForkedKey writes one content of forked as the successor of its version, unless it has one (R7). restoredID is
 // the node that is known to have been restored, or "".
-func (r *Reconfigurer) rewriteForkedKey(ctx context.Context, config *routing.Config, forked *wire.Row, restoredID routing.NodeID) error {
+func (r *Reconfigurer) rewriteForkedKey(ctx context.Context, config *routing.Config, forked *wire.Row, awaited routing.Set, restoredID routing.NodeID) error {
 	ctx, cancel := context.WithTimeout(ctx, forkRewriteTimeout)
 	defer cancel()
-	contents, isSuperseded, err := r.fetchForkedContents(ctx, config, forked)
+	contents, isSuperseded, err := r.fetchForkedContents(ctx, config, forked, awaited)
 	if err != nil || isSuperseded {
 		return err
 	}
@@ -117,12 +140,15 @@ type forkedContent struct {
 	nodeID routing.NodeID
 }
 
-// fetchForkedContents reads the key of forked from the reachable sources of the old set. Unless one holds a higher version, it
-// returns at least one content.
-func (r *Reconfigurer) fetchForkedContents(ctx context.Context, config *routing.Config, forked *wire.Row) (contents []forkedContent, isSuperseded bool, err error) {
-	replies, err := peer.Gather[wire.FetchReply](ctx, r.Caller, peer.Request{Config: config, Targets: r.Caller.SelectReachable(config, config.GetOldSet()),
+// fetchForkedContents reads the key of forked from the old set, and waits for a majority and for awaited. Unless a source
+// holds a higher version, it returns at least one content.
+func (r *Reconfigurer) fetchForkedContents(ctx context.Context, config *routing.Config, forked *wire.Row, awaited routing.Set,
+) (contents []forkedContent, isSuperseded bool, err error) {
+	replies, err := peer.Gather[wire.FetchReply](ctx, r.Caller, peer.Request{Config: config, Targets: config.GetOldSet(),
 		Method: wire.MethodFetch, Message: &wire.FetchRequest{Fence: wire.NewFence(config), Keys: []string{forked.Key}}, Timeout: peer.DefaultTimeout, IsBulk: true},
-		func(replies *peer.Replies[wire.FetchReply]) bool { return replies.Responders == config.GetOldSet() })
+		func(replies *peer.Replies[wire.FetchReply]) bool {
+			return awaited&^replies.Responders == 0 && replies.Responders.HasMajorityOf(config.GetOldSet())
+		})
 	if peer.GetNewerConfig(config, err) != nil {
 		return nil, false, err
 	}

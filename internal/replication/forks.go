@@ -29,8 +29,8 @@ func isForked(partitionID routing.PartitionID, first, second *wire.Row) bool {
 // continues and updates scan, also if it fails. This node need not be a source.
 func (p *Puller) ScanForks(ctx context.Context, config *routing.Config, scan *ForkScan, resolveFork func(*wire.Row) error) error {
 	for !scan.isDone {
-		if sources := config.GetOldSet(); p.caller.SelectReachable(config, sources&config.GetPossibleVoters()) != sources {
-			return wire.NewError(wire.CodeUnavailable, "a source of bucket %s is unreachable or recovering", config.Name)
+		if config.GetOldSet()&^config.GetPossibleVoters() != 0 {
+			return wire.NewError(wire.CodeUnavailable, "a source of bucket %s is recovering", config.Name)
 		}
 		forked, lastKey, err := p.compareSourcePages(ctx, config, scan.position)
 		if err != nil {
