@@ -26,6 +26,9 @@ func (s *Service) listBuckets(ctx context.Context, principal caller, request *ad
 	if err := s.options.Directory.Refresh(refreshContext); err != nil {
 		return nil, wire.NewError(wire.CodeUnavailable, "the list of buckets needs the system bucket, which does not answer: %v", err)
 	}
+	if err := s.options.Directory.CheckRestored(refreshContext, "further buckets"); err != nil {
+		return nil, err
+	}
 	if polledAt := s.listPolledAt.Load(); request.StartAfter == "" || polledAt == nil || time.Since(*polledAt) > maxListReportAge {
 		s.collector.PollNodes(ctx, true)
 		s.listPolledAt.Store(new(time.Now()))
@@ -42,6 +45,9 @@ func (s *Service) listConfigs(ctx context.Context, principal caller, request *ad
 	if err := s.options.Directory.Refresh(ctx); err != nil { // After a failover, a later page may be this node's first.
 		return nil, err
 	}
+	if err := s.options.Directory.CheckRestored(ctx, "further buckets"); err != nil {
+		return nil, err
+	}
 	configs := slices.DeleteFunc(s.options.Directory.ListPartitions(), func(config *routing.Config) bool { return !principal.canList(config) })
 	return selectPage(configs, request, func(config *routing.Config) string { return config.Name + object.KeySeparator + config.Interval.Start },
 		func(config *routing.Config) []byte { return wire.Encode(config) }), nil
@@ -49,6 +55,9 @@ func (s *Service) listConfigs(ctx context.Context, principal caller, request *ad
 
 func (s *Service) listBucketNames(ctx context.Context, principal caller, request *adminapi.PageRequest) (*adminapi.Page[adminapi.BucketName], error) {
 	if err := s.options.Directory.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.options.Directory.CheckRestored(ctx, "further buckets"); err != nil {
 		return nil, err
 	}
 	roots := slices.DeleteFunc(s.options.Directory.ListPartitions(), func(config *routing.Config) bool { return !config.IsRoot() || !principal.canList(config) })

@@ -109,6 +109,9 @@ func (s *Service) listKeys(ctx context.Context, _ caller, request *adminapi.Page
 	if err := s.options.Directory.Refresh(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.options.Directory.CheckRestored(ctx, "further access keys"); err != nil {
+		return nil, err
+	}
 	if request.Limit <= 0 || request.Limit > keyPageSize {
 		request.Limit = keyPageSize
 	}

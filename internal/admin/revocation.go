@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"math/rand/v2"
@@ -40,6 +41,8 @@ func (s *Service) revokeKey(ctx context.Context, _ caller, request *adminapi.Rev
 	revocation, err := s.options.Directory.ReadRevocation(ctx, request.AccessKey)
 	if err == nil {
 		err = s.options.Directory.Refresh(ctx) // A node that has joined meanwhile may have copied the key.
+	} else if wire.GetCode(err) == wire.CodeNotFound {
+		err = cmp.Or(s.options.Directory.CheckRestored(ctx, "this access key"), err)
 	}
 	if err != nil {
 		return nil, err

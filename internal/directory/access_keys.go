@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -36,6 +37,8 @@ type keyConfirmations struct {
 	followedAt   atomic.Pointer[time.Time] // The start of the last poll or refresh that has succeeded.
 	byID         sync.Map                  // Of *keyConfirmation.
 	attempts     *workqueue.Queue[string]
+	// suspensionEpoch is the timestamp of the entry keySuspensionID, which each lookup reads.
+	suspensionEpoch atomic.Uint64
 }
 
 type keyConfirmation struct {
@@ -93,19 +96,33 @@ func (k *keyConfirmations) waitForConfirmation(ctx context.Context, id string) b
 
 // GetAccessKey returns the access key called id if this node's copy has it and it is confirmed. It does not block.
 func (d *Directory) GetAccessKey(id string) (*AccessKey, bool) {
-	if _, isFound := d.AccessKeys.Get(id); !isFound || !d.keys.isConfirmed(id) {
+	if _, isFound := d.AccessKeys.Get(id); !isFound || !d.keys.isConfirmed(id) || d.checkKeyNotSuspended(id) != nil {
 		return nil, false
 	}
 	return d.AccessKeys.Get(id) // The confirmation may have revealed a revocation.
 }
 
+// lookupKeyRecord is AccessKeys.Lookup, but returns CodeUnavailable for an unknown key that a stopped node may hold.
+func (d *Directory) lookupKeyRecord(ctx context.Context, id string) (*AccessKey, error) {
+	key, err := d.AccessKeys.Lookup(ctx, id)
+	if key == nil && err == nil && d.AccessKeys.getStored(id) == nil && object.ValidateKey(keyTable+id) == nil {
+		if err = d.CheckRestored(ctx, "this access key"); d.AccessKeys.getStored(id) != nil {
+			return d.AccessKeys.Lookup(ctx, id)
+		}
+	}
+	return key, err
+}
+
 // LookupAccessKey returns the access key called id, or nil if it does not exist. It returns CodeUnavailable if neither
 // the system bucket nor another node confirms the key.
 func (d *Directory) LookupAccessKey(ctx context.Context, id string) (*AccessKey, error) {
-	if key, err := d.AccessKeys.Lookup(ctx, id); key == nil {
+	if key, err := d.lookupKeyRecord(ctx, id); key == nil {
 		return nil, err
 	}
 	isConfirmed := d.keys.waitForConfirmation(ctx, id)
+	if err := d.checkKeyNotSuspended(id); err != nil {
+		return nil, err
+	}
 	key, isFound := d.AccessKeys.Get(id)
 	if isFound && !isConfirmed {
 		return nil, wire.NewError(wire.CodeUnavailable, "node %s reaches no node that can confirm access key %s", d.options.Caller.NodeID, id)
@@ -117,8 +134,15 @@ func (d *Directory) LookupAccessKey(ctx context.Context, id string) (*AccessKey,
 // CodeUnavailable for an unconfirmed key if a restore may have undone its revocation.
 func (d *Directory) LookupOperatorKey(ctx context.Context, id string) (*AccessKey, error) {
 	key, err := d.LookupHandshakeKey(ctx, id)
-	if key == nil || d.HasRefreshedInIncarnation() {
-		return key, err
+	if key == nil {
+		return nil, err
+	}
+	hasRefreshed := d.HasRefreshedInIncarnation() // That refresh has copied any suspension.
+	if err := d.checkKeyNotSuspended(id); err != nil {
+		return nil, err
+	} else if hasRefreshed {
+		key, _ = d.AccessKeys.Get(id)
+		return key, nil
 	}
 	key, isConfirmed := d.GetAccessKey(id)
 	if !isConfirmed {
@@ -131,7 +155,7 @@ func (d *Directory) LookupOperatorKey(ctx context.Context, id string) (*AccessKe
 // LookupHandshakeKey is LookupAccessKey, but relies on this node's copy if no other node answers promptly. It only
 // identifies a caller, and grants no right.
 func (d *Directory) LookupHandshakeKey(ctx context.Context, id string) (*AccessKey, error) {
-	if key, err := d.AccessKeys.Lookup(ctx, id); key == nil {
+	if key, err := d.lookupKeyRecord(ctx, id); key == nil {
 		return nil, err
 	}
 	if !d.keys.isConfirmed(id) {
@@ -177,6 +201,9 @@ func (d *Directory) fetchRevocations(ctx context.Context, id string) bool {
 	readErrors, surveyResults := make(chan error, 1), make(chan bool, 1)
 	group.Go(func() {
 		_, err := d.readItem(ctx, keyTable+id)
+		if err == nil && d.GetSystemConfig().WasForced() && !d.HasRefreshed() {
+			_, err = d.readItem(ctx, restorationTable+keySuspensionID)
+		}
 		readErrors <- err
 	})
 	select {

@@ -176,7 +176,7 @@ func (d *Directory) readBucket(ctx context.Context, request wire.LookupRequest) 
 			return nil, wire.NewError(wire.CodeNoSuchBucket, "%v", err)
 		}
 		if _, err = d.readItem(ctx, nameTable+request.Name); err == nil && !isLive(d.getNamedConfig(request)) {
-			err = d.checkNamesRestored(ctx, request.Name)
+			err = d.CheckRestored(ctx, "a bucket called "+request.Name)
 		}
 	case d.getNamedConfig(request) == nil:
 		err = d.Refresh(ctx)

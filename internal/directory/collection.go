@@ -68,5 +68,8 @@ func (d *Directory) collectEntries(ctx context.Context, system *routing.Config) 
 			return err
 		}
 	}
+	if err := d.suspendUnconfirmedKeys(ctx, system); err != nil {
+		return err
+	}
 	return d.writeVersioned(ctx, restorationTable+collectionID, nil, system.Epoch)
 }

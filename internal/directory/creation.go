@@ -60,7 +60,7 @@ func (d *Directory) CreateBucketOnce(ctx context.Context, request Creation) (*ro
 // prepareFirstConfig runs between the read of the name and its conditional write. previous is the deleted config of
 // the last bucket with that name, or nil.
 func (d *Directory) prepareFirstConfig(ctx context.Context, request Creation, bucketID routing.PartitionID, previous *routing.Config) (*routing.Config, error) {
-	if err := d.checkNamesRestored(ctx, request.Name); err != nil {
+	if err := d.CheckRestored(ctx, "a bucket called "+request.Name); err != nil {
 		return nil, err
 	}
 	version, err := d.chooseFirstVersion(ctx, previous)

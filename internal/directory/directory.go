@@ -54,10 +54,11 @@ type Directory struct {
 	// block nor use the Directory.
 	OnStateChange func(routing.PartitionID)
 
-	options     Options
-	mirror      *mirror
-	restoration restoration
-	isStoreCopy bool // storage.Store.IsCopy at the start of the process.
+	options       Options
+	mirror        *mirror
+	restoration   restoration
+	announcements announcements
+	isStoreCopy   bool // storage.Store.IsCopy at the start of the process.
 
 	mutex    sync.RWMutex
 	configs  map[routing.PartitionID]knownConfig
@@ -94,6 +95,7 @@ func Open(options Options) (*Directory, error) {
 		tables: map[string]map[string]*record{}, refreshLock: make(chan struct{}, 1), systemConfigSet: make(chan struct{}, 1)}
 	d.Nodes, d.AccessKeys = NewTable[NodeRecord](d, nodeTable), NewTable[AccessKey](d, keyTable)
 	d.keys.attempts = workqueue.New(keyConfirmationConcurrency, d.confirmKey)
+	d.announcements.startedAt = time.Now()
 	d.mirror = &mirror{directory: d, store: options.Store}
 	if err := d.mirror.loadEntries(); err != nil {
 		return nil, fmt.Errorf("load the copy of the directory: %w", err)
@@ -118,6 +120,7 @@ func (d *Directory) Register(mux *wire.Mux) {
 	wire.Register(mux, wire.MethodRelay, d.serveRelay)
 	wire.Register(mux, wire.MethodFetchRevocation, d.serveFetchRevocation)
 	wire.Register(mux, wire.MethodRestoreDirectory, d.serveRestoration)
+	wire.Register(mux, wire.MethodAnnounceNode, d.serveAnnouncement)
 }
 
 // getSystemConfig returns the newest known config of the system bucket.

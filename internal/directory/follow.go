@@ -56,6 +56,7 @@ func (d *Directory) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { d.runRestorations(ctx) })
+	background.Go(func() { d.runAnnouncements(ctx) })
 	background.Go(func() { d.runTakeovers(ctx) })
 	background.Go(func() { d.fetchRevocationsAfterRecovery(ctx) })
 	f := &follower{Directory: d, pollCount: rand.N(routing.MaxSourceCount) * pollsPerSource}
@@ -161,7 +162,10 @@ func (f *follower) pollSource(ctx context.Context, config *routing.Config) error
 	return peer.RunOnNewest(config, func(config *routing.Config) error {
 		candidates := cmp.Or(f.options.Caller.SelectReachable(config, config.GetPossibleVoters()), config.GetMembers())
 		index, startedAt := slices.Collect(candidates.All())[rotation%candidates.Count()], time.Now()
-		_, err := f.options.Puller.Sync(ctx, f.mirror, config, index)
+		standing, err := f.options.Puller.Sync(ctx, f.mirror, config, index)
+		if err != nil || !config.IsVoter(index, standing) || !config.HasQuorum(candidates) {
+			f.announcements.isDue.Store(true)
+		}
 		if err == nil && config.Sources[index].NodeID != f.options.Caller.NodeID { // An isolated source still reaches itself.
 			f.keys.followedAt.Store(&startedAt)
 		}

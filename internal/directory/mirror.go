@@ -225,6 +225,9 @@ func (d *Directory) cacheItem(item replica.Item) (*routing.Config, error) {
 		if entry.IsLive() {
 			stored.value = slices.Clone(item.Body)
 		}
+		if table == restorationTable && id == keySuspensionID {
+			d.keys.suspensionEpoch.Store(entry.Version.Timestamp)
+		}
 		if d.tables[table][id] = stored; table == nodeTable {
 			d.nodeChangeCount.Add(1)
 			if node, isFound := d.Nodes.decodeRecord(stored); isFound {

@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -96,27 +97,44 @@ func (d *Directory) waitForRestoration(ctx context.Context, key string) error {
 	return d.writeVersioned(ctx, restorationTable+restorationID, nil, system.Epoch)
 }
 
-// requestRestorations returns an error if a node answers that it has not written its entries back, or if ctx ends.
+// requestRestorations calls the known nodes, and those that they report. It returns an error if one answers that it has
+// not written its entries back, or if ctx ends.
 func (d *Directory) requestRestorations(ctx context.Context, system *routing.Config) error {
-	request := rpc.Request{Method: wire.MethodRestoreDirectory, Header: wire.Encode(system), Timeout: peer.DefaultTimeout}
-	var group errgroup.Group
-	group.SetLimit(discoveryConcurrency)
-	for _, node := range d.listNodes() { // A seed may be a node whose registration the survivor lacks.
-		group.Go(func() error {
-			response, err := wire.Call(ctx, d.options.Caller.GetTransport(node.NodeID), node.Address, request)
-			if err != nil {
-				return ctx.Err()
+	isAsked := map[routing.Destination]bool{}
+	for nodes := d.listNodes(); len(nodes) > 0; { // A seed may be a node whose registration the survivor lacks.
+		var group errgroup.Group
+		group.SetLimit(discoveryConcurrency)
+		reported := make([][]routing.Destination, len(nodes))
+		for index, node := range nodes {
+			if node = (routing.Destination{NodeID: node.NodeID, Address: node.Address}); !isAsked[node] {
+				isAsked[node] = true
+				group.Go(func() (err error) {
+					reported[index], err = d.requestRestoration(ctx, system, node)
+					return err
+				})
 			}
-			if _, err = wire.DecodeResponse(response, nil); err == nil || wire.GetCode(err) == wire.CodeUnknownBucket { // Another server has the address.
-				return nil
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return wire.NewError(wire.CodeUnavailable, "the nodes are restoring the directory after a forced recovery: %v", err)
+		}
+		if err := group.Wait(); err != nil {
+			return wire.NewError(wire.CodeUnavailable, "the nodes are restoring the directory after a forced recovery: %v", err)
+		}
+		nodes = slices.Concat(reported...)
 	}
 	return nil
+}
+
+// requestRestoration returns the unregistered nodes that node reports. An unreachable node is no error.
+func (d *Directory) requestRestoration(ctx context.Context, system *routing.Config, node routing.Destination) (unregistered []routing.Destination, err error) {
+	response, err := wire.Call(ctx, d.options.Caller.GetTransport(node.NodeID), node.Address,
+		rpc.Request{Method: wire.MethodRestoreDirectory, Header: wire.Encode(system), Timeout: peer.DefaultTimeout})
+	if err != nil {
+		return nil, ctx.Err()
+	}
+	if _, err = wire.DecodeResponse(response, nil); wire.GetCode(err) == wire.CodeUnknownBucket { // Another server has the address.
+		return nil, nil
+	} else if err == nil && len(response.Body) > 0 {
+		err = json.Unmarshal(response.Body, &unregistered)
+	}
+	return unregistered, err
 }
 
 func (d *Directory) serveRestoration(ctx context.Context, call *rpc.Call, system *routing.Config) (wire.Reply, error) {
@@ -128,10 +146,14 @@ func (d *Directory) serveRestoration(ctx context.Context, call *rpc.Call, system
 	if err := d.options.Caller.Install(system); err != nil {
 		return wire.Reply{}, err
 	}
-	return wire.Reply{}, d.restoreEntries(ctx)
+	if err := d.restoreEntries(ctx); err != nil {
+		return wire.Reply{}, err
+	}
+	body, err := d.encodeUnregisteredNodes(ctx, system)
+	return wire.Reply{Body: body}, err
 }
 
-// runRestorations calls restoreEntries and collectEntriesIfDue until ctx ends.
+// runRestorations calls restoreEntries, collectEntriesIfDue and resumeKeysIfDue until ctx ends.
 func (d *Directory) runRestorations(ctx context.Context) {
 	for clock.Sleep(ctx, clock.AddJitter(restorationInterval)) == nil {
 		if system := d.GetSystemConfig(); system.WasForced() {
@@ -140,6 +162,9 @@ func (d *Directory) runRestorations(ctx context.Context) {
 		err := d.restoreEntries(ctx)
 		if err == nil {
 			err = d.collectEntriesIfDue(ctx)
+		}
+		if err == nil {
+			err = d.resumeKeysIfDue(ctx)
 		}
 		if err != nil {
 			d.options.Logger.Debug("restoration will retry", "error", err)
@@ -171,6 +196,9 @@ func (d *Directory) restoreEntries(ctx context.Context) error {
 	}
 	if err == nil {
 		err = d.restoreBuckets(ctx, versions)
+	}
+	if err == nil {
+		err = d.repeatWaivers(ctx, system)
 	}
 	if err == nil {
 		err = d.recordRestoration(ctx, d.options.Caller.NodeID, system.Epoch)

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
@@ -10,7 +11,8 @@ import (
 )
 
 // After a forced recovery of the system bucket, a name that looks free may belong to a bucket that only stopped nodes
-// know. So no bucket is created or reported missing until each node has written its entries back, or an operator has given it up (R13).
+// know. So no bucket is created, and no bucket or access key is listed or reported missing, until each node has written
+// its entries back, or an operator has given it up (R13).
 
 const (
 	// An entry of restoredNodeTable has a node's ID, and as its timestamp the last epoch in which creations need not wait for it.
@@ -32,22 +34,45 @@ func (d *Directory) hasEpochEntry(table, id string, epoch uint64) bool {
 	return stored != nil && stored.version.Timestamp >= epoch
 }
 
-// WaiveRestorations keeps creations from waiting for the sources of previous that forced, a config of the system
-// bucket, has abandoned. After a failure they wait until those nodes are drained.
-func (d *Directory) WaiveRestorations(ctx context.Context, previous, forced *routing.Config) {
+// WaiveRestorations keeps CheckRestored from waiting for the sources of previous that forced, a config of the system
+// bucket, has abandoned.
+func (d *Directory) WaiveRestorations(ctx context.Context, previous, forced *routing.Config) error {
 	for _, source := range previous.Sources {
 		if forced.FindSource(source.NodeID) != nil {
 			continue
 		}
 		err := clock.WaitUntil(ctx, waiverTimeout, restorationInterval, func(ctx context.Context) error { return d.recordRestoration(ctx, source.NodeID, forced.Epoch) })
 		if err != nil {
-			d.options.Logger.Warn("creations of buckets wait until an abandoned node is drained", "node_id", source.NodeID, "error", err)
+			return err
 		}
 	}
+	return nil
 }
 
-// checkNamesRestored returns an error while a node may know a bucket called name that the system bucket has lost.
-func (d *Directory) checkNamesRestored(ctx context.Context, name string) error {
+// repeatWaivers calls WaiveRestorations if this node is the survivor of the epoch of system, because the command may have been interrupted.
+func (d *Directory) repeatWaivers(ctx context.Context, system *routing.Config) error {
+	own := system.FindSource(d.options.Caller.NodeID)
+	if own == nil {
+		return nil
+	}
+	history, err := d.options.Replicas.IterateHistory(own.ID)
+	if err != nil {
+		return err
+	}
+	first := system
+	for config := range history {
+		if config.Epoch >= system.Epoch {
+			first = config
+		} else if first.GetOldSet().Count() == 1 && first.Move.From == own.NodeID {
+			return d.WaiveRestorations(ctx, config, first)
+		}
+	}
+	return nil
+}
+
+// CheckRestored returns CodeUnavailable while a node may hold an entry that the system bucket has lost. description names
+// that entry in the error. It may refresh this node's copy.
+func (d *Directory) CheckRestored(ctx context.Context, description string) error {
 	if len(d.listUnrestoredNodes()) == 0 {
 		return nil
 	}
@@ -55,10 +80,14 @@ func (d *Directory) checkNamesRestored(ctx context.Context, name string) error {
 		return err
 	}
 	if nodeIDs := d.listUnrestoredNodes(); len(nodeIDs) > 0 {
-		return wire.NewError(wire.CodeUnavailable, "nodes %v have not restored the directory since the forced recovery of bucket %s, and may know a bucket "+
-			"called %s; start them, or run reelstore node drain on each that is lost", nodeIDs, routing.SystemBucketName, name)
+		return wire.NewError(wire.CodeUnavailable, "%s", describeUnrestoredNodes(nodeIDs, description))
 	}
 	return nil
+}
+
+func describeUnrestoredNodes(nodeIDs []routing.NodeID, entryDescription string) string {
+	return fmt.Sprintf("nodes %v have not restored the directory since the forced recovery of bucket %s, and may know %s; "+
+		"start them, or run reelstore node drain on each that is lost", nodeIDs, routing.SystemBucketName, entryDescription)
 }
 
 func (d *Directory) listUnrestoredNodes() (nodeIDs []routing.NodeID) {

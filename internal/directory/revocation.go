@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -73,5 +74,5 @@ func (d *Directory) serveFetchRevocation(_ context.Context, _ *rpc.Call, request
 	case stored.IsTombstone && !stored.Version.IsZero():
 		return wire.Reply{Body: wire.Encode(&stored.Entry)}, nil
 	}
-	return wire.Reply{}, d.checkCopy()
+	return wire.Reply{}, cmp.Or(d.checkCopy(), d.checkKeyNotSuspended(request.Key))
 }

@@ -7,10 +7,10 @@ import (
 
 // CheckReadiness returns why the node is not ready. It is ready once it is a member of a cluster under its current
 // incarnation, and its sources vote at its current address, so that a rolling restart may stop the next node.
-// It then stays ready, except while its disk hangs.
+// It then stays ready, until it is removed, except while its disk hangs.
 func (n *Node) CheckReadiness() error {
 	if n.isReady.Load() {
-		return n.Admin.CheckDisk()
+		return n.checkStillReady()
 	}
 	count, blockedCount, err := n.countRecoveries()
 	if err != nil {
@@ -22,14 +22,14 @@ func (n *Node) CheckReadiness() error {
 		return errors.New("the node has reached no other source of the system bucket")
 	}
 	n.isReady.Store(true)
-	return n.Admin.CheckDisk()
+	return n.checkStillReady()
 }
 
 // CheckService is CheckReadiness without the sources that wait for another node or for an operator, so that a few
 // waiting buckets do not keep whole nodes out of a load balancer.
 func (n *Node) CheckService() error {
 	if n.isServing.Load() {
-		return n.Admin.CheckDisk()
+		return n.checkStillReady()
 	}
 	count, blockedCount, err := n.countRecoveries()
 	if err != nil {
@@ -38,6 +38,14 @@ func (n *Node) CheckService() error {
 		return describeRecoveries(count, blockedCount)
 	}
 	n.isServing.Store(true)
+	return n.checkStillReady()
+}
+
+// checkStillReady returns the errors that also apply to a node that has been ready.
+func (n *Node) checkStillReady() error {
+	if record, isFound := n.Directory.Nodes.Get(string(n.options.ID)); isFound && record.IsRemoved {
+		return fmt.Errorf("node %s was removed from the cluster; a new node needs a new id and an empty data directory", n.options.ID)
+	}
 	return n.Admin.CheckDisk()
 }
 

@@ -66,7 +66,9 @@ func (r *Reconfigurer) ForceRecover(ctx context.Context, partitionID routing.Par
 	}
 	r.tryRecordConfig(ctx, forced) // An abandoned source that starts again looks for it there.
 	if partitionID == routing.SystemBucketID {
-		r.Directory.WaiveRestorations(ctx, config, forced)
+		if err := r.Directory.WaiveRestorations(ctx, config, forced); err != nil {
+			r.Logger.Warn("the abandoned nodes were not recorded; the survivor will retry", "error", err)
+		}
 	}
 	return forced, nil
 }

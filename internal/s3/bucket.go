@@ -69,6 +69,9 @@ func (r *request) listBuckets() error {
 	if err := r.server.options.Directory.Refresh(ctx); err != nil {
 		return s3error.New(s3error.ServiceUnavailable, "the list of buckets needs the system bucket, which does not answer: %v", err)
 	}
+	if err := r.server.options.Directory.CheckRestored(ctx, "further buckets"); err != nil {
+		return s3error.New(s3error.ServiceUnavailable, "%v", err)
+	}
 	prefix := r.Query.Get("prefix")
 	configs := slices.DeleteFunc(slices.Clone(r.server.options.Directory.ListConfigs()), func(config *routing.Config) bool {
 		return config.PartitionID == routing.SystemBucketID || config.Name <= marker || !strings.HasPrefix(config.Name, prefix) || !r.hasRight(config, readRight)

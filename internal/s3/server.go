@@ -69,6 +69,7 @@ type Directory interface {
 	GetConfigByName(name string) *routing.Config
 	ListConfigs() []*routing.Config
 	Refresh(ctx context.Context) error
+	CheckRestored(ctx context.Context, description string) error
 }
 
 // Admin is the part of *admin.Service that the gateway uses.

@@ -14,8 +14,8 @@ import (
 )
 
 // lookupRevokedKeyAfterRecovery restores the survivor h from a backup that lacks a revocation and the records of all nodes that
-// hold it. h starts with seeds, and those nodes need 4 s to write their entries back.
-func lookupRevokedKeyAfterRecovery(t *testing.T, seeds ...string) (key *directory.AccessKey) {
+// hold it. h starts with seeds, and those nodes need 4 s to write their entries back. If isCutOff, they reach no other node.
+func lookupRevokedKeyAfterRecovery(t *testing.T, isCutOff bool, seeds ...string) (key *directory.AccessKey) {
 	runScenario(t, func(s *scenario) {
 		holders := []string{"a", "b", "c", "d", "e"}
 		s.waitForRegistration()
@@ -32,7 +32,9 @@ func lookupRevokedKeyAfterRecovery(t *testing.T, seeds ...string) (key *director
 		s.waitForRegistration()
 		s.updateAccessKey("f", revokedKey, nil)
 		s.loseDirectoryWrites(func() {
-			s.seeds = seeds
+			if s.seeds = seeds; isCutOff {
+				time.AfterFunc(time.Second, func() { s.isolateMachines(holders...) })
+			}
 			restore("h")
 		})
 		scans := s.network.rejectMessages(matchRequests(wire.MethodScan), matchSender(holders...))
@@ -47,10 +49,40 @@ func lookupRevokedKeyAfterRecovery(t *testing.T, seeds ...string) (key *director
 }
 
 func TestCollectionIncludesUnregisteredSeeds(t *testing.T) {
-	require.Nil(t, lookupRevokedKeyAfterRecovery(t, "a", "h"))
+	require.Nil(t, lookupRevokedKeyAfterRecovery(t, false, "a", "h"))
 }
 
 func TestCollectionIncludesUnregisteredNodesThatAreNoSeeds(t *testing.T) {
-	key := lookupRevokedKeyAfterRecovery(t, "h")
-	knownbug.AllowFailure(t, "A revoked key can work just after a forced recovery of the system bucket", func(t require.TestingT) { require.Nil(t, key) })
+	require.Nil(t, lookupRevokedKeyAfterRecovery(t, false, "h"))
+}
+
+// The rebuilt system bucket is in the state that it would have if those nodes had never joined.
+func TestCollectionIncludesUnregisteredNodesThatAreCutOff(t *testing.T) {
+	key := lookupRevokedKeyAfterRecovery(t, true, "h")
+	knownbug.ExpectFailure(t, "A forced recovery of `_system` misses what only unknown, unreachable nodes hold", func(t require.TestingT) { require.Nil(t, key) })
+}
+
+// e is empty, unregistered and without seeds, and the sources of the rebuilt system bucket list it as a seed.
+func TestCollectionDoesNotJoinSeedOutsideCluster(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		s.getMachine("e").wipeDisk()
+		require.NoError(s.t, s.runCommand("h", func(ctx context.Context, running *node.Node) error {
+			return running.Directory.Nodes.Update(ctx, "e", func(*directory.NodeRecord) (*directory.NodeRecord, error) { return nil, nil })
+		}))
+		time.Sleep(nameChangeDelay)
+		seeds := []string{"e", "h"}
+		s.seeds = seeds
+		s.loseDirectoryWrites(func() {})
+		s.seeds = nil
+		s.startMachines("e")
+		s.seeds = seeds
+		requests := s.network.holdMessages(matchRequests(wire.MethodRestoreDirectory), matchReceiver("e"))
+		s.forceSystemRecovery()
+		s.waitForCapture(requests)
+		requests.releaseMessages()
+		s.waitForCheck(func() error { return s.getMachine("h").getNode().Directory.Refresh(s.t.Context()) })
+		require.Nil(s.t, s.getMachine("e").getNode().Directory.GetSystemConfig())
+		s.crashMachines("e") // It joins with the current seeds.
+	})
 }

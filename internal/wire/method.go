@@ -45,6 +45,7 @@ const (
 	MethodRestoreDirectory // Its header is the config of the system bucket.
 	MethodFenceChild
 	MethodReplicateTombstones
+	MethodAnnounceNode // Its header is an addressbook.Claim.
 )
 
 // Methods for peers that run in the background.

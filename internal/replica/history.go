@@ -1,0 +1,27 @@
+package replica
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
+)
+
+// IterateHistory returns the readable configs in the history of a source on this node, newest first. The iterator is never nil.
+func (r *Registry) IterateHistory(sourceID routing.SourceID) (iter.Seq[*routing.Config], error) {
+	rows, _, err := r.store.Scan(sourceID, storage.ScanOptions{Prefix: object.HistoryPrefix})
+	return func(yield func(*routing.Config) bool) {
+		for _, row := range slices.Backward(rows) {
+			config := new(routing.Config)
+			_, body, err := r.store.ReadEntry(sourceID, row.Key, object.Range{})
+			if err == nil {
+				_, err = config.UnmarshalMsg(body)
+			}
+			if err == nil && !yield(config) {
+				return
+			}
+		}
+	}, err
+}
