@@ -39,6 +39,8 @@ type keyConfirmations struct {
 	attempts     *workqueue.Queue[string]
 	// suspensionEpoch is the timestamp of the entry keySuspensionID, which each lookup reads.
 	suspensionEpoch atomic.Uint64
+	// firstRefreshEpoch is at least the system bucket's epoch at the first refresh of this incarnation, and nil before that.
+	firstRefreshEpoch atomic.Pointer[uint64]
 }
 
 type keyConfirmation struct {

@@ -49,5 +49,6 @@ func (d *Directory) recordRefresh() {
 			d.options.Logger.Warn("the refresh of the directory was not recorded", "error", err)
 		}
 	}
+	d.keys.firstRefreshEpoch.CompareAndSwap(nil, new(d.GetSystemConfig().GetEpoch()))
 	d.keys.hasRefreshed.Store(true)
 }

@@ -8,8 +8,8 @@ import (
 )
 
 // If every copy in a collection may have been restored, a revocation may exist only on stopped nodes. Those copies
-// confirmed no access key before the forced recovery. So the keys of earlier epochs stay suspended until each node has
-// written its entries back, or an operator has given it up (R13).
+// confirmed no access key before the forced recovery. So the keys of earlier epochs stay suspended until a node with a
+// refreshed copy has written its entries back, or each node has that an operator has not given up (R13).
 
 const (
 	// These entries of restorationTable have as their timestamp the last epoch in which a suspension began, or ended.
@@ -25,14 +25,19 @@ func (d *Directory) suspendUnconfirmedKeys(ctx context.Context, system *routing.
 	return d.writeVersioned(ctx, restorationTable+keySuspensionID, nil, system.Epoch)
 }
 
-// resumeKeysIfDue ends a suspension that waits for no node.
+// resumeKeysIfDue ends a suspension that waits for no node, or once this node has written back a copy with all revocations.
 func (d *Directory) resumeKeysIfDue(ctx context.Context) error {
 	epoch := d.getSuspensionEpoch()
-	if epoch == 0 || d.GetSystemConfig().GetEpoch() < epoch || len(d.listUnrestoredNodes()) > 0 {
+	if epoch == 0 || !d.hasRestoredEntries(epoch) {
 		return nil
 	}
-	if err := d.Refresh(ctx); err != nil || len(d.listUnrestoredNodes()) > 0 { // The restored entries may include further nodes.
-		return err
+	if refreshedEpoch := d.keys.firstRefreshEpoch.Load(); refreshedEpoch == nil || *refreshedEpoch >= epoch {
+		if len(d.listUnrestoredNodes()) > 0 {
+			return nil
+		}
+		if err := d.Refresh(ctx); err != nil || len(d.listUnrestoredNodes()) > 0 { // The restored entries may include further nodes.
+			return err
+		}
 	}
 	return d.writeVersioned(ctx, restorationTable+keyResumptionID, nil, epoch)
 }

@@ -68,7 +68,7 @@ func TestListsAndUnknownKeysAreUnavailableWhileNodesHaveNotRestored(t *testing.T
 // R13: the survivor is restored to before a revocation, and all nodes that hold it are down.
 func TestKeysAreSuspendedWhileOnlyStoppedNodesCanHoldRevocations(t *testing.T) {
 	holders := []string{"a", "b", "c", "d", "e"}
-	for name, isLost := range map[string]bool{"the nodes return": false, "the nodes are drained": true} {
+	for name, isLost := range map[string]bool{"one node returns": false, "the nodes are drained": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.waitForRegistration()
@@ -107,7 +107,7 @@ func TestKeysAreSuspendedWhileOnlyStoppedNodesCanHoldRevocations(t *testing.T) {
 						}))
 					}
 				} else {
-					s.startMachines(holders...)
+					s.startMachines("a")
 				}
 				s.waitForCheck(func() (err error) {
 					key, err = survivor.LookupAccessKey(s.t.Context(), "valid")
