@@ -19,3 +19,39 @@ A revocation that no reachable node holds is unknown until such a node returns.
 
 **A re-created name.** An independent model-run test of the fix got 404 for a bucket whose nodes were down, because the survivor held the deleted config
 of an earlier bucket with that name. A deleted name now waits like an unknown one (`TestRecreatedBucketIsNotReportedMissingWhileItsNodesAreDown`).
+
+## Nodes that the survivor did not know
+
+Found by an independent model-run test of the fix. For about 0.1 s a revoked key worked, and could create another, if only nodes that had joined after the survivor's backup held the revocation.
+
+**Cause.** The collection asked only registered nodes and the collector's own seeds.
+
+**Fix.** A node that finds no quorum in the system bucket announces itself to the sources twice a second. Each source reports those nodes and its seeds to the collector,
+once it has run for 2 s.
+
+**Cost.** Up to ten small requests a second per node while the system bucket is down. A collection waits until each source has run for 2 s.
+
+**Tests.** `internal/simulation/unregistered_collection_test.go`.
+
+## Nodes that were stopped
+
+Found by a review.
+
+| how it showed | fix |
+|---|---|
+| Lists omitted buckets and keys, a valid key got 403, and `key revoke` called it unknown. | They get 503 for as long as an unknown name does. |
+| A restored survivor refused a revoked key before the recovery, and accepted it afterwards. | If no copy in the collection can confirm a key, the collector suspends the keys of earlier epochs. A refreshed copy ends that, as does the return or drain of every node. |
+| After an interrupted `force-recover _system`, those requests also waited for the abandoned sources. | The survivor records them too, from its config history. |
+
+**Cost.** Until a stopped node returns or is drained, no list of buckets or keys works. Without an intact copy, the drain needs `--secret-file`.
+
+**Tests.** `internal/simulation/unrestored_nodes_test.go`.
+
+## What remains
+
+**No fix exists if only nodes hold the entry that are unknown and unreachable** (`TestCollectionIncludesUnregisteredNodesThatAreCutOff`, an expected failure). Take two runs from the
+same backup. In one, all other disks are destroyed at once. In the other, nodes first join, a key is revoked or a bucket created, and those nodes are then stopped or cut off.
+The survivor and its destinations have the same disks and receive the same messages in both. In the first they must accept the backup's keys and list its buckets. So they do in the second.
+Messages that take longer than the 2 s count as cut off; any other bound has the same limit.
+
+Drained and abandoned nodes are not awaited either, because the operator has declared them lost.

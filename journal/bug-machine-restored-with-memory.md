@@ -28,7 +28,31 @@ An independent model-run test of the fix found both. Each test failed without it
 | After a reboot between snapshot and restore, the node voted beside its witnesses. | A checkpoint of the new incarnation replaced the evidence. | Witnesses keep and return the checkpoints of 16 earlier incarnations. | `TestWitnessesProveRestoredMarkAfterReboot` |
 | Forks with equal bodies stayed. | Rows have no metadata. | The repair also compares modification times. | `TestForkWithEqualBodiesConverges` |
 
-The repair runs only on a node that has detected its restore.
+## Keys stayed forked without the restored disk
+
+Found by the same test.
+
+**How it showed.** The restored node was wiped, replaced, or rebooted before it met a witness. Sources then served different bodies for good, and a move waited.
+
+**Cause.** Only a detection in the restored incarnation started the repair, which wrote that disk's content. Feeds and fingerprints carry only versions.
+
+**Fix.** Any node can compare a partition's sources and repair a key, also a hidden one that R7 has written. A durable record requests the comparison.
+
+| the restored node is | the comparison is run by |
+|---|---|
+| restarted after its exit | itself, also for the partitions that have left it |
+| rebooted first | itself, once a witness contradicts the last checkpoint of an earlier incarnation |
+| wiped | itself, as by every lost source after its refill |
+| replaced, or its partition splits | the verification of R9 |
+| moved while the witness is down | the witness, as by every source that has missed a whole move |
+
+The repair is a conditional write on the forked version, so it replaces no later write, and concurrent repairs have one winner. It keeps a key's revocation, else the
+content of a disk that is proven restored, else the later stored time. A wrong clock can thus select only the other write of that version. One of the two is lost, and is logged
+as an error. The simulation reports such a repair without a restored mark as a violation.
+
+**Cost.** One background scan of each source's index after a refill, a proven restore or a missed move. None after an ordinary reboot. One more field in each checkpoint record.
+
+**Tests.** `internal/simulation/fork_repair_test.go`, `TestForkConvergesWithoutRestoredDisk` and `TestSelectForkedContent`.
 
 ## What remains
 
@@ -48,7 +72,6 @@ These have had no attempt:
 
 - A process image that resumes votes until its next exchange with a witness, which is 0.5 s if all answer. A witness's checkpoint is also up to one turn through its peers old.
   To close both, every vote would have to carry a checkpoint.
-- Only the restored disk starts the repair. If it is wiped or replaced, or rebooted before the detection, the copies stay different and a move
-  of the bucket waits (`TestForkConvergesWithoutRestoredDisk`, an expected failure). The peers would need a notice of the detection: an outdated request
-  looks like a proof to a witness. They could then choose a content only by clocks, and that of a resumed machine may be behind.
-- Forked configs and hidden entries are not repaired.
+- A restore that no witness can prove, because it undid less than one such turn, starts no comparison. `bucket verify` shows its forks.
+- A forked config needs no repair if the restored node recovers or is replaced, since that chooses a higher version for all sources. The history keeps both, and the
+  change in one of them is lost. Two branches that have each completed a move have not been examined.

@@ -12,8 +12,8 @@ need not be the newest: a backup can include later ones, or be extracted over a 
 **Fix.** The index records a hash of each sealed segment's inode number and modification time. A start verifies every body in a segment
 whose file no longer matches, through the index if a frame header is missing. If it cannot prove its disk current, it also verifies the
 segments that have no stamp. The recovery fetches the rows that this marks as damaged. The identity records the pending check, so a crash
-does not skip it. The change time would also reveal a tool that overwrites a file in place and gives it the final modification time, but
-each `chown -R` of a volume would then cost a read of the whole log.
+does not skip it. A review found that a restore in place, with the final modification time, still passed. So a start without proof verifies every segment if the
+ctime of `STAMP` has changed. A `chown -R` together with a reboot therefore costs a read of the whole log.
 
 **Cost.** One `stat` for each segment when it is sealed and at each start. The first start of a restored or copied directory reads the whole
 log. So does a start after a reboot that has to rebuild the index, or that is the first of this release. Any other start after a reboot

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
@@ -45,11 +46,14 @@ func (s *Service) createKey(ctx context.Context, _ caller, request *adminapi.Cre
 	return &reply, nil
 }
 
+// errKeyExists ends an update without a write, which would sort above a revocation that a forced recovery has lost (R13).
+var errKeyExists = errors.New("the access key exists")
+
 // storeKeyOnce stores key unless its ID has been used. It returns the key with that ID, or nil if that has been revoked.
 func (s *Service) storeKeyOnce(ctx context.Context, key *directory.AccessKey) (stored *directory.AccessKey, err error) {
 	err = s.options.Directory.AccessKeys.Update(ctx, key.ID, func(current *directory.AccessKey) (*directory.AccessKey, error) {
 		if stored = current; current != nil {
-			return current, nil
+			return nil, errKeyExists
 		}
 		if _, err := s.options.Directory.ReadRevocation(ctx, key.ID); wire.GetCode(err) != wire.CodeNotFound {
 			return nil, err
@@ -57,6 +61,9 @@ func (s *Service) storeKeyOnce(ctx context.Context, key *directory.AccessKey) (s
 		stored = key
 		return key, s.bindRights(ctx, key) // Update has waited for the names that a forced recovery has lost.
 	})
+	if errors.Is(err, errKeyExists) {
+		return stored, nil
+	}
 	return stored, err
 }
 

@@ -129,7 +129,7 @@ func (t Table[Record]) CheckSerially(ctx context.Context, id string, check func(
 	d := t.directory
 	return d.updateItem(ctx, serialTable+t.name, func(current []byte) ([]byte, error) {
 		if previousID, _, _ := strings.Cut(string(current), "\n"); previousID != "" && previousID != id {
-			if err := d.rewriteItem(ctx, t.name+previousID); err != nil {
+			if err := t.fenceCheckedChange(ctx, previousID); err != nil {
 				return nil, err
 			}
 		}
@@ -138,6 +138,25 @@ func (t Table[Record]) CheckSerially(ctx context.Context, id string, check func(
 		}
 		return fmt.Appendf(nil, "%s\n%d", id, rand.Uint64()), check() // The nonce makes a repetition write too.
 	})
+}
+
+// fenceCheckedChange rewrites the record id, whose change has last passed CheckSerially. After a forced recovery, that
+// write would sort above a lost deletion of the record.
+func (t Table[Record]) fenceCheckedChange(ctx context.Context, id string) error {
+	d := t.directory
+	if system := d.GetSystemConfig(); system.WasForced() {
+		if NewTable[struct{}](d, serialTable).getStored(t.name).version.GetEpoch() < system.Epoch {
+			return nil // The new epoch refuses the token of that change (R7).
+		}
+		if current, err := d.readItem(ctx, t.name+id); err != nil {
+			return err
+		} else if t.name == keyTable && current.Entry.IsLive() && current.Entry.Version.GetEpoch() < system.Epoch {
+			if err := d.CheckRestored(ctx, "a revocation of access key "+id); err != nil {
+				return err
+			}
+		}
+	}
+	return d.rewriteItem(ctx, t.name+id)
 }
 
 // countNodes includes removed nodes.

@@ -44,13 +44,14 @@ func TestZerosInsideNewestSegmentAreDamageAtUnprovenStart(t *testing.T) {
 // A backup that reads a segment while it is written, and also includes later segments, has such zeros in a sealed one.
 func TestZerosInsideSealedSegmentAreDamageAtStart(t *testing.T) {
 	for name, restore := range map[string]struct {
-		headerBytes                              int64
-		isRebooted, isIndexDeleted, keepsModTime bool
+		headerBytes                                          int64
+		isRebooted, isIndexDeleted, keepsModTime, keepsInode bool
 	}{
 		"over the directory":              {headerBytes: seglog.HeaderSize},
 		"with a reboot":                   {headerBytes: seglog.HeaderSize, isRebooted: true},
 		"without an index":                {isRebooted: true, isIndexDeleted: true},
 		"with the last modification time": {headerBytes: seglog.HeaderSize, keepsModTime: true},
+		"with the same inode and time":    {headerBytes: seglog.HeaderSize, isRebooted: true, keepsInode: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, body := newFixtureOnDisk(t), generateBody(1, 100)
@@ -58,6 +59,7 @@ func TestZerosInsideSealedSegmentAreDamageAtStart(t *testing.T) {
 				f.putObject(key, 1, body)
 			}
 			f.putSegments(3)
+			require.NoError(t, f.RenewStamp())
 			offset, path := f.getBodyPosition("zeroed").GetOffset(), f.log.GetPath(1)
 			f.closeStore()
 
@@ -66,7 +68,14 @@ func TestZerosInsideSealedSegmentAreDamageAtStart(t *testing.T) {
 			content, err := os.ReadFile(path)
 			require.NoError(t, err)
 			clear(content[offset-restore.headerBytes : offset+int64(len(body))])
-			if restore.keepsModTime {
+			if restore.keepsInode {
+				require.NoError(t, errors.Join(os.WriteFile(path, content, 0o600), os.Chtimes(path, time.Time{}, info.ModTime())))
+				recorded, err := f.readDirectoryStamp(alternateStampFileName)
+				for current := recorded; err == nil && bytes.Equal(current, recorded); current, err = f.readDirectoryStamp(alternateStampFileName) { // A ctime is coarse.
+					require.NoError(t, os.WriteFile(f.getPath(alternateStampFileName), nil, 0o600))
+				}
+				require.NoError(t, err)
+			} else if restore.keepsModTime {
 				require.NoError(t, errors.Join(os.WriteFile(path+".new", content, 0o600), os.Rename(path+".new", path), os.Chtimes(path, time.Time{}, info.ModTime())))
 			} else {
 				require.NoError(t, errors.Join(os.WriteFile(path, content, 0o600), os.Chtimes(path, time.Time{}, info.ModTime().Add(-time.Second))))
