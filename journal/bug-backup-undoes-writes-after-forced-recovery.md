@@ -8,12 +8,9 @@ keys returned to their old content. In any bucket, such a backup also revived th
 **Cause.** The survivor keeps its source ID, so the backup's rows counted as its own. The epoch is the last field of the order, so timestamps sorted above it.
 
 **Fix.** After a forced recovery, first writes take the [upgrade base](bug-late-node-undoes-writes-after-upgrade.md), so no lost write sorts above them.
-A lost source that installs a later epoch also takes a new source ID, and refills. It keeps its rows unless the other voters are a quorum, because an operator may have restored
+A lost source that installs a later epoch also records that, stops feeding, takes a new source ID and refills. It keeps its rows while the other sources are lost, because an operator may have restored
 the backup for another forced recovery.
 
 **Cost.** Such a source copies the whole bucket, and keeps the backup's rows for `discard_grace`.
 
-**Open.** Lost objects whose keys were not written again still return if the other voters are no quorum at that start, or if the node restarts before it has proposed its incarnation.
-A later renewal of the ID, which must precede every pull from that source, has not been tried.
-
-**Tests.** `survivor_backup_test.go` in `internal/simulation`. `TestBackupOfSurvivorDoesNotReviveLostObjectBesideRebootedSource` is an expected failure.
+**Tests.** `survivor_backup_test.go` in `internal/simulation`.

@@ -157,6 +157,8 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 		return "", nil
 	case source.Incarnation != r.Replicas.GetIncarnation() || source.Address != r.Address || source.Zone != r.Zone:
 		return phaseRecovery, (*task).nameIncarnations
+	case source.IsRecovering && local.HasRowsOfEarlierEpoch():
+		return phaseRecovery, (*task).renewSourceID
 	case source.IsRecovering:
 		return phaseRecovery, (*task).recoverSource
 	case source.State == routing.StateActive && config.LacksForcedEpoch():

@@ -71,10 +71,6 @@ func (t *task) nameIncarnations(ctx context.Context) (time.Duration, error) {
 	standings[t.ownIndex] = t.local.GetVote(config).Standing
 	successor := config.NameIncarnations(replies.Responders|own, standings)
 	successor.Sources[t.ownIndex].Address, successor.Sources[t.ownIndex].Zone = t.Address, t.Zone
-	// Without a quorum of other voters, the backup may be the only data for another forced recovery.
-	if t.local.HasRowsOfEarlierEpoch() && successor.Sources[t.ownIndex].IsLost && config.HasQuorum(replies.Voters&^own) {
-		successor.RenewSourceID(t.ownIndex)
-	}
 	return t.proposeSuccessor(ctx, successor)
 }
 

@@ -98,7 +98,7 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 	}
 	if source := config.FindSource(r.registry.nodeID); source != nil {
 		if next.SourceID == source.ID {
-			r.detectEarlierEpoch(config, source)
+			next.HasRowsOfEarlierEpoch = r.detectEarlierEpoch(config, source)
 		}
 		if next.SourceID != source.ID {
 			if next.SourceID != 0 {

@@ -30,7 +30,6 @@ type Replica struct {
 	pushedChunks                    pushCounts
 	isSuspended                     atomic.Bool
 	isChanged                       atomic.Bool
-	earlierEpochSourceID            atomic.Uint64
 	requestCount, staleRequestCount atomic.Uint64
 
 	mutex           sync.Mutex

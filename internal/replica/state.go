@@ -34,6 +34,8 @@ type state struct {
 	// SettledIncarnation is the incarnation that the source had before it began to recover, however many configs have
 	// named since. It is 0 if the source is not recovering, or was recovering in its first recorded config.
 	SettledIncarnation routing.Incarnation
+	// HasRowsOfEarlierEpoch is set while a lost source holds data from before a forced recovery.
+	HasRowsOfEarlierEpoch bool
 }
 
 // cursorRecord holds a source's positions in its peers' feeds. It is valid only for the data that it was saved with.

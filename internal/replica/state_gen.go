@@ -100,8 +100,8 @@ func (z *cursorRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	if z.Config == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -150,6 +150,7 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "SettledIncarnation")
 		return
 	}
+	o = msgp.AppendBool(o, z.HasRowsOfEarlierEpoch)
 	return
 }
 
@@ -269,6 +270,14 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasRowsOfEarlierEpoch, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasRowsOfEarlierEpoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -299,6 +308,6 @@ func (z *state) Msgsize() (s int) {
 	for za0001 := range z.ReplacedIDs {
 		s += z.ReplacedIDs[za0001].Msgsize()
 	}
-	s += z.SettledIncarnation.Msgsize()
+	s += z.SettledIncarnation.Msgsize() + msgp.BoolSize
 	return
 }

@@ -70,15 +70,16 @@ func (c *Config) NameIncarnations(reporters Set, standings []Standing) *Config {
 	return successor
 }
 
-// RenewSourceID makes the lost source at index start empty. c must be a successor that has not been proposed yet.
-func (c *Config) RenewSourceID(index int) {
-	previousID, nextID := c.Sources[index].ID, DrawID[SourceID]()
-	c.Sources[index].ID = nextID
-	for other := range c.Sources {
-		if c.Sources[other].Replaces == previousID {
-			c.Sources[other].Replaces = nextID
+// RenewSourceID returns a successor in which the lost source at index starts empty.
+func (c *Config) RenewSourceID(index int) *Config {
+	successor := c.CreateSuccessor()
+	successor.Sources[index].ID = DrawID[SourceID]()
+	for other := range successor.Sources {
+		if source := &successor.Sources[other]; source.Replaces == c.Sources[index].ID {
+			source.Replaces = successor.Sources[index].ID
 		}
 	}
+	return successor
 }
 
 // EndRecovery is the last step of R11, for the sources in recovered.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/replica"
 )
@@ -43,7 +42,9 @@ func TestBackupOfSurvivorDoesNotUndoWriteOfLaterEpoch(t *testing.T) {
 				s.storeEmptyObject(testKey, version)
 				s.restoreSurvivorAfter(func() {
 					later = s.putOn("c", "d", "e")
-					s.getMachine("d").cutPower() // Without a quorum of other voters, c keeps the rows of its backup.
+					stored, err := s.getReplica("c").GetEntry(s.getConfig().Version, testKey)
+					require.NoError(s.t, err)
+					require.True(s.t, version.IsBelow(stored.Version))
 				})
 				s.healCluster()
 				s.requireRead(later, "c")
@@ -53,29 +54,27 @@ func TestBackupOfSurvivorDoesNotUndoWriteOfLaterEpoch(t *testing.T) {
 }
 
 func TestBackupOfSurvivorDoesNotReviveLostObject(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		var kept *content
-		s.storeEmptyObject(testKey, object.Version{CASCount: 1})
-		s.restoreSurvivorAfter(func() {
-			s.requireRead(nil)
-			kept = s.writeOn(s.newPut("kept"), "c", "d", "e")
+	for name, isRebooted := range map[string]bool{"beside voters": false, "beside a rebooted source": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				var kept *content
+				s.storeEmptyObject(testKey, object.Version{CASCount: 1})
+				s.restoreSurvivorAfter(func() {
+					s.requireRead(nil)
+					if kept = s.writeOn(s.newPut("kept"), "c", "d"); isRebooted {
+						s.getMachine("d").cutPower()
+					}
+				})
+				s.startMachines("c")
+				s.waitForCondition("c knows the epoch", func() bool { return s.getReplica("c").GetConfig().WasForced() })
+				s.crashMachines("c")
+				s.healCluster()
+				s.requireRead(nil, "c")
+				s.requireHolder("c", kept)
+				s.waitForCondition("the backup's rows are discarded", func() bool { return len(s.getReplica("c").ListReplacedSources()) == 0 })
+			})
 		})
-		s.healCluster()
-		s.requireRead(nil, "c")
-		s.requireHolder("c", kept)
-		s.waitForCondition("the backup's rows are discarded", func() bool { return len(s.getReplica("c").ListReplacedSources()) == 0 })
-	})
-}
-
-func TestBackupOfSurvivorDoesNotReviveLostObjectBesideRebootedSource(t *testing.T) {
-	var err error
-	runScenario(t, func(s *scenario) {
-		s.storeEmptyObject("lost", object.Version{CASCount: 1})
-		s.restoreSurvivorAfter(s.getMachine("d").cutPower)
-		s.healCluster()
-		_, err = s.newClientVia(time.Second, "c").dispatcher.Get(s.t.Context(), mainBucket, "lost", dispatch.GetOptions{})
-	})
-	knownbug.AllowFailure(t, "A backup from before a forced recovery can revive objects", func(t require.TestingT) { require.Error(t, err) })
+	}
 }
 
 func TestBackupOfSurvivorServesSecondForcedRecovery(t *testing.T) {
