@@ -61,6 +61,28 @@ func (p *acceptPacer) waitForTurn(ctx context.Context) {
 	}
 }
 
+// acceptLiveConnection skips the connections that their callers have closed. If each took a turn, they could use up all
+// turns of a saturated server, and every later dial would also time out in the accept queue.
+func (p *acceptPacer) acceptLiveConnection() (net.Conn, error) {
+	for {
+		conn, err := p.listener.Accept()
+		if err != nil || !isClosedByCaller(conn) {
+			return conn, err
+		}
+		p.server.failedCount.Add(1)
+		_ = conn.Close()
+	}
+}
+
+func isClosedByCaller(conn net.Conn) bool {
+	tcpConn, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return false
+	}
+	raw, err := tcpConn.SyscallConn()
+	return err == nil && rawio.IsClosed(raw)
+}
+
 // filterDials keeps the accepts near their limit during the overload, and then doubles them per interval. It returns at
 // once if the listener takes no filter; the limit on handshakes still applies then.
 func (p *acceptPacer) filterDials(ctx context.Context) {

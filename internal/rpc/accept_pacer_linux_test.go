@@ -5,11 +5,14 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/auth"
 )
 
 func TestDialFilterPassesOnlyPriorityDialsUntilItIsRemoved(t *testing.T) {
@@ -45,4 +48,29 @@ func TestDialFilterPassesOnlyPriorityDialsUntilItIsRemoved(t *testing.T) {
 			exchangeByte(DialTCP)
 		})
 	}
+}
+
+// A turn lasts as long as all other runnable goroutines need, which on a saturated server is tens of milliseconds.
+func TestAbandonedDialsTakeNoAcceptTurn(t *testing.T) {
+	t.Parallel()
+	const abandonedCount = 100
+	listener, err := ListenTCP("127.0.0.1:0")
+	require.NoError(t, err)
+	for range abandonedCount {
+		conn, err := DialTCP(t.Context(), listener.Addr().String())
+		require.NoError(t, err)
+		require.NoError(t, conn.Close())
+	}
+	var turnCount atomic.Int32
+	server, err := NewServer(ServerOptions{Secret: auth.GenerateSecret(), Handler: handlerFunc(echoCall), ShouldLimitAccepts: func() bool {
+		turnCount.Add(1)
+		return false
+	}})
+	require.NoError(t, err)
+	defer server.Close()
+	go func() { _ = server.Serve(listener) }() // A failure also fails the ping.
+	pool := NewPool(PoolOptions{Credentials: NewPeerCredentials(server.options.Secret)})
+	defer pool.Close()
+	require.NoError(t, sendPing(pool, listener.Addr().String()))
+	require.Less(t, turnCount.Load(), int32(abandonedCount/2))
 }

@@ -145,7 +145,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	pacer := newAcceptPacer(listener, s)
 	for {
 		pacer.waitForTurn(s.ctx)
-		conn, err := listener.Accept()
+		conn, err := pacer.acceptLiveConnection()
 		switch {
 		case err == nil:
 			s.startConnection(conn)
