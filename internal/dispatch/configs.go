@@ -21,6 +21,7 @@ type route struct {
 
 // partitionState is what the client knows about one partition.
 type partitionState struct {
+	slowBodyAt    atomicTime // When a paced inline body last crossed the link slowly.
 	bucket        *bucketState
 	route         atomic.Pointer[route] // Never nil.
 	cacheNodes    cacheNodeSet

@@ -93,7 +93,7 @@ type Dispatcher struct {
 	// hotHedgeDelays are for buckets with cache nodes, whose rounds must not delay the hedges of other buckets.
 	hotHedgeDelays     [requestClassCount]hedgeDelay
 	links              map[rpc.Method]*linkState
-	linkSaturatedUntil atomicTime // Only for a node.
+	linkSaturatedUntil atomicTime // Bodies are hedged late until then.
 	isProbingLink      atomic.Bool
 	rankSeed           maphash.Seed
 	readCache          atomic.Pointer[ReadCache]

@@ -23,9 +23,11 @@ const minLinkQueueDelay = 100 * time.Millisecond
 const saturatedLoad = 254
 
 // hasLinkDelayedRequests reports whether bodies have held up a client's ordinary connections within the last timeout.
+// An overloaded node, which leaves connections unread, causes the same symptoms.
 func (d *Dispatcher) hasLinkDelayedRequests(now time.Time) bool {
 	upload := d.links[wire.MethodPut]
-	return upload != nil && (!upload.backloggedUntil.isBefore(now) || upload.observer.HasSlowResponseWithin(d.options.Timeout))
+	return upload != nil && !upload.observer.WasRecentlyThrottled() &&
+		(!upload.backloggedUntil.isBefore(now) || upload.observer.HasSlowResponseWithin(d.options.Timeout))
 }
 
 // recordPacedInlineBody records that a paced get or put has crossed the link slowly. Others like it, which are not yet paced,
@@ -34,6 +36,9 @@ func (o *operation) recordPacedInlineBody() {
 	if use := o.link; use != nil && use.pacedLimit > 0 && (o.call.method == wire.MethodGet || use.isInlinePut) &&
 		time.Since(use.startedAt) > pacedTransitTime {
 		o.dispatcher.links[wire.MethodPut].backloggedUntil.store(time.Now().Add(o.dispatcher.options.Timeout))
+		if o.partition != nil {
+			o.partition.slowBodyAt.store(time.Now())
+		}
 	}
 }
 
@@ -47,6 +52,7 @@ func (d *Dispatcher) probeLinkQueue(target *server, sentAt time.Time) {
 	transport.Send(target.address, rpc.Request{Method: wire.MethodPing, Timeout: d.options.Timeout}, func(response rpc.Response, err error) {
 		if now := time.Now(); err == nil && !response.IsLocal && now.Sub(sentAt) > rpc.GetRoundTrip(transport)+minLinkQueueDelay {
 			d.links[wire.MethodPut].backloggedUntil.store(now.Add(d.options.Timeout))
+			d.linkSaturatedUntil.store(now.Add(d.options.Timeout))
 		}
 		d.isProbingLink.Store(false)
 	})
@@ -55,7 +61,7 @@ func (d *Dispatcher) probeLinkQueue(target *server, sentAt time.Time) {
 // isBodyBehindBacklog reports whether the operation has an unpaced body on a link with a backlog, to which a hedge would add.
 func (o *operation) isBodyBehindBacklog(now time.Time) bool {
 	return o.nodeTransit != nil && o.nodeTransit.isSaturated ||
-		o.link != nil && o.link.isInlinePut && o.link.pacedLimit == 0 && !o.link.backloggedUntil.isBefore(now)
+		o.link != nil && o.link.isInlinePut && o.link.pacedLimit == 0 && !o.dispatcher.linkSaturatedUntil.isBefore(now)
 }
 
 // MayRenewTimeout reports whether a request that has timed out without an answer, after renewalCount renewals, gets another.
@@ -65,10 +71,17 @@ func (d *Dispatcher) MayRenewTimeout(renewalCount int) bool {
 
 // renewDeadline gives the operation a new timeout if its link explains the expiry, and no node has answered with a failure.
 func (o *operation) renewDeadline(ctx context.Context) {
-	if ctx.Err() == nil && !o.hasNodeFailedRequest && o.dispatcher.MayRenewTimeout(o.renewalCount) {
+	if ctx.Err() == nil && !o.hasNodeFailedRequest && (o.dispatcher.MayRenewTimeout(o.renewalCount) || o.isTokenBehindBodies(time.Now())) {
 		o.renewalCount++
 		o.call.deadline = o.dispatcher.computeDeadline(ctx)
 	}
+}
+
+// isTokenBehindBodies reports whether the operation requests a token while paced bodies of its partition keep succeeding.
+// Its sources are then not silent, so maxRenewalCount does not apply.
+func (o *operation) isTokenBehindBodies(now time.Time) bool {
+	return o.call.method == wire.MethodToken && o.partition != nil && now.Sub(o.call.createdAt) < maxPacedDuration &&
+		!o.partition.slowBodyAt.isBefore(now.Add(-o.dispatcher.options.Timeout))
 }
 
 // renewWindowDeadline reports whether the operation, whose wait for a slot has timed out, has a new timeout.

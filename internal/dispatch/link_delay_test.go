@@ -43,3 +43,22 @@ func TestOnlyASlowPacedPutRenewsOtherTimeouts(t *testing.T) {
 		require.True(t, dispatcher.MayRenewTimeout(0))
 	})
 }
+
+func TestTokenRequestWaitsWhileBodiesOfItsPartitionSucceed(t *testing.T) {
+	runWithLink(t, 1e9, func(t *testing.T, _ *fakeCluster, _ *limitedLink, dispatcher *Dispatcher) {
+		put := &operation{dispatcher: dispatcher, partition: new(partitionState), call: &call{method: wire.MethodPut, isBulk: true}}
+		put.link = dispatcher.beginLinkUse(put.call, time.Now())
+		put.link.pacedLimit = 1
+		isRenewed := func(partition *partitionState) bool {
+			token := &operation{dispatcher: dispatcher, partition: partition, renewalCount: maxRenewalCount, call: &call{method: wire.MethodToken, createdAt: time.Now()}}
+			token.renewDeadline(t.Context())
+			return token.call.deadline.After(time.Now())
+		}
+		time.Sleep(2 * pacedTransitTime)
+		put.recordPacedInlineBody()
+		require.True(t, isRenewed(put.partition))
+		require.False(t, isRenewed(new(partitionState)))
+		time.Sleep(2 * DefaultTimeout)
+		require.False(t, isRenewed(put.partition))
+	})
+}

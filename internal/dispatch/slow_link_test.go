@@ -69,6 +69,8 @@ func (l *limitedLink) IsTransferring(bool) bool {
 
 func (*limitedLink) HasSlowResponseWithin(time.Duration) bool { return false }
 
+func (*limitedLink) WasRecentlyThrottled() bool { return false }
+
 func (*limitedLink) IsSendingRequests() bool { return false }
 
 func (*limitedLink) IsTransferringWith(string, bool) bool { return false }

@@ -29,6 +29,8 @@ type BulkObserver interface {
 	HasSlowResponseWithin(duration time.Duration) bool
 	// IsSendingRequests reports whether an ordinary connection to a live server has a backlog of requests.
 	IsSendingRequests() bool
+	// WasRecentlyThrottled reports whether the throttle of an overloaded server applies, or has just ended.
+	WasRecentlyThrottled() bool
 	// HasInputWithin reports whether any connection has received input within the last duration.
 	HasInputWithin(duration time.Duration) bool
 	// DropSlowRequests closes the connections with such a backlog.
@@ -96,6 +98,9 @@ func (p *Pool) IsSendingRequests() bool {
 	}
 	return p.hasRequestBacklog.Load()
 }
+
+// WasRecentlyThrottled implements BulkObserver.
+func (p *Pool) WasRecentlyThrottled() bool { return getTimestamp() < p.backlog.ignoredUntil.load() }
 
 // HasInputWithin implements BulkObserver.
 func (p *Pool) HasInputWithin(duration time.Duration) bool {

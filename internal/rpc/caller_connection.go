@@ -220,6 +220,9 @@ func (c *callerConnection) processInput() error {
 			c.throttles.addThrottle(&p, flow, response.Header, c.link.socket.receivedAt.load())
 		}
 		c.mutex.Unlock()
+		if p.kind == kindThrottle && !p.isRetry {
+			c.pool.backlog.recordThrottle(c.link.socket.receivedAt.load() + min(p.timeout, maxThrottle))
+		}
 		c.recordTransit(&p, call.sentAt)
 		if isOutstanding {
 			call.done(response, nil)

@@ -13,6 +13,8 @@ const (
 	backlogLifetime = 2 * time.Second
 	// maxBacklogGap is the longest time within a series during which no late response is in transit.
 	maxBacklogGap = time.Second
+	// overloadMemory is how long after a throttle responses may be late because either side lacks a processor.
+	overloadMemory = 5 * time.Second
 )
 
 // responseBacklog detects responses that queue behind each other on a pool's link. Each may arrive in one read, so only
@@ -22,6 +24,13 @@ type responseBacklog struct {
 	startedAt, receivedAt timestamp // Of the first and the last in a series of late responses.
 	byteCount             int
 	detectedAt            atomicTimestamp
+	ignoredUntil          atomicTimestamp
+}
+
+// recordThrottle suspends the detection. Longer timeouts and new connections would only add to an overload.
+func (b *responseBacklog) recordThrottle(endsAt timestamp) {
+	b.ignoredUntil.store(max(b.ignoredUntil.load(), endsAt+overloadMemory))
+	b.detectedAt.store(0)
 }
 
 // recordLateResponse reports whether a response of size bytes, whose transit exceeded the shortest by delay, shows a backlog.
@@ -47,7 +56,7 @@ func (c *callerConnection) recordTransit(p *prefix, requestedAt timestamp) {
 	}
 	receivedAt := c.link.socket.receivedAt.load()
 	delay := min(c.transit.measureDelay(p.sentAt, receivedAt), receivedAt-requestedAt) // The server's clock may have stood still.
-	if delay < slowPayloadDuration {
+	if delay < slowPayloadDuration || receivedAt < c.pool.backlog.ignoredUntil.load() {
 		return
 	}
 	c.lateResponseAt.store(receivedAt)

@@ -68,3 +68,31 @@ func TestSlowWritesOnAFastLinkRenewNoTimeout(t *testing.T) {
 		}
 	})
 }
+
+// throttlingGate throttles the connection of each token request, without a pause.
+type throttlingGate struct{ handlerFunc }
+
+func (throttlingGate) FilterCall(preview *rpc.Preview) (verdict rpc.Verdict) {
+	if preview.Method == wire.MethodToken {
+		verdict.Refusal, verdict.Throttle = wire.EncodeResponse(nil, wire.NewError(wire.CodeOverloaded, "throttled")).Header, time.Second
+	}
+	return verdict
+}
+
+func TestLateResponsesRenewNoTimeoutUnderOverload(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // The segments in transit arrive.
+		c := createCluster(t)
+		for _, address := range sourceAddresses {
+			c.startServer(address, rpc.ServerOptions{Handler: throttlingGate{c.serveZeros}})
+		}
+		client := c.createLimitedClient(1e6)
+		require.NoError(t, readInlineBody(t.Context(), client, 0))
+		require.True(t, client.MayRenewTimeout(0))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.Error(t, writeInlineBody(ctx, client, 1))
+		require.False(t, client.MayRenewTimeout(0))
+	})
+}
