@@ -46,14 +46,13 @@ func (r *Reconfigurer) serveFenceChild(_ context.Context, _ *rpc.Call, request *
 	return wire.Reply{Message: &wire.ExchangeConfigReply{Newer: r.Directory.GetConfig(parent.Split.ChildID)}}, nil
 }
 
-// resolveFence runs on a fenced child source. The split continues, because the forced recovery may have been abandoned.
-// Its commit takes effect here only once the survivor has installed it.
+// resolveFence runs on a fenced child source. A commit takes effect here only once the survivor has installed it. So it aborts
+// a split that has not committed, which succeeds if the forced recovery was abandoned and the parent has a quorum again.
 func (t *task) resolveFence(ctx context.Context) (time.Duration, error) {
 	view, survivorID := t.config, t.local.GetSurvivor()
 	parent := t.Directory.GetConfig(view.Parent.PartitionID)
 	if parent.IsSplitting() && parent.HasChild(view.PartitionID) {
-		_, next := t.selectSplitStep(view)
-		_, err := next(t, ctx)
+		_, err := t.abortSplit(ctx, "a forced recovery has fenced its source on node "+string(t.Caller.NodeID))
 		return fencePollInterval, err
 	} else if parent.Interval.Contains(view.Interval.Start) {
 		return minRetryDelay, t.local.Discard(view.Version)
