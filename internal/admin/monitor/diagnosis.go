@@ -144,7 +144,7 @@ func (v View) findResumptionStep(config *routing.Config, serving routing.Set) (r
 func (v View) findRecoveryStep(config *routing.Config, voters routing.Set) (recoveryStep, command string) {
 	members, down := config.GetOldSet(), v.SelectDown(config)
 	var lost, confirmed routing.Set
-	for index := range (members &^ down &^ voters).All() {
+	for index := range (config.GetMembers() &^ down &^ voters).All() {
 		report, hasCopy := v.GetNode(config.Sources[index].NodeID).Copies[config.PartitionID]
 		if !hasCopy || report.IsLost || config.Sources[index].IsLost {
 			lost |= routing.NewSet(index)
@@ -152,12 +152,14 @@ func (v View) findRecoveryStep(config *routing.Config, voters routing.Set) (reco
 			confirmed |= routing.NewSet(index)
 		}
 	}
+	if config.IsRebuilding() && members&(down|lost) == 0 { // The survivor is intact, so the new set decides whether its sources recover (R11).
+		members = config.GetNewSet()
+	}
+	lost &= members
 	intact, start := members&^down&^lost, "start "+strings.Join(listNodeIDs(config, down&members), " or ")
 	switch {
-	case voters.HasMajorityOf(members) && members.Count() >= routing.CopyCount:
+	case voters.HasMajorityOf(members) && !config.IsRebuilding():
 		return "the new set of the move has no majority, and the old set has one", "reelstore bucket abort-move " + config.Name
-	case voters.HasMajorityOf(members):
-		return "the destinations of the forced recovery do not vote; start them, or force another recovery", "reelstore bucket force-recover " + config.Name
 	case (voters | confirmed).HasMajorityOf(members) || (members&^down).HasRecoveryQuorumOf(members, lost) && (lost == 0 || config.PartitionID != routing.SystemBucketID):
 		return "the sources that are up recover by themselves", ""
 	case intact.HasMajorityOf(members):

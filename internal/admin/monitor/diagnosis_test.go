@@ -37,6 +37,8 @@ func TestDiagnoseNamesTheCommandThatEndsTheWait(t *testing.T) {
 	require.NoError(t, err)
 	splitting, err := settled.StartSplit("m", []routing.Destination{{NodeID: "d"}, {NodeID: "e"}, {NodeID: "f"}}, 1)
 	require.NoError(t, err)
+	rebuilding, err := settled.ForceRebuild(routing.Destination{NodeID: "a"}, []routing.Destination{{NodeID: "b"}, {NodeID: "c"}}, 1)
+	require.NoError(t, err)
 	for _, expected := range []struct {
 		config          *routing.Config
 		states          string
@@ -63,6 +65,13 @@ func TestDiagnoseNamesTheCommandThatEndsTheWait(t *testing.T) {
 		{splitting.EnterJointSplit(), "uuuuud", adminapi.HealthMoving, "f (down)", "reelstore bucket abort-move clips"},
 		{splitting.EnterJointSplit(), "uuuudd", adminapi.HealthWaiting, "e (down)", "reelstore bucket abort-move clips"},
 		{splitting.EnterJointSplit(), "udduuu", adminapi.HealthWaiting, "start b or c", "reelstore bucket force-recover clips"},
+		{rebuilding, "rud", adminapi.HealthWaiting, "start c, or confirm", "reelstore node confirm-disk a"},
+		{rebuilding, "urd", adminapi.HealthWaiting, "start c, or confirm", "reelstore node confirm-disk b"},
+		{rebuilding, "ruu", adminapi.HealthWaiting, "recover by themselves", ""},
+		{rebuilding, "urr", adminapi.HealthWaiting, "recover by themselves", ""},
+		{rebuilding, "udd", adminapi.HealthWaiting, "start b or c", "reelstore bucket force-recover clips"},
+		{rebuilding, "rdd", adminapi.HealthWaiting, "start b or c", "reelstore bucket force-recover clips"},
+		{rebuilding, "duu", adminapi.HealthWaiting, "start a", ""},
 		{settled.ChangeStatus(routing.StatusSealed), "uuu", adminapi.HealthWaiting, "sealed", "reelstore bucket delete clips"},
 	} {
 		actual := createView(expected.states).DiagnoseBucket(expected.config, time.Now(), time.Minute)
