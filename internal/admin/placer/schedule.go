@@ -185,7 +185,7 @@ func (p *pass) planEvacuations() (hasWork bool) {
 
 const pausedReason = "moves are paused, because the limit of concurrent moves per node is 0: raise it with reelstore cluster limits"
 
-// findWorstSource returns the source that should leave first and why, or nil if none must: a stalled destination, which
+// findWorstSource returns the source that should leave first and why, or nil if none must: a stalled or pending destination, which
 // blocks all other moves, then dead, stalled, down, and the earliest drain.
 func (p *pass) findWorstSource(config *routing.Config, shouldCheckStalls bool) (worst *routing.Source, worstReason evacuation) {
 	worstRank := int64(0)
@@ -207,6 +207,8 @@ func (p *pass) findWorstSource(config *routing.Config, shouldCheckStalls bool) (
 		}
 		if !isIncoming && config.IsRebuilding() { // The survivor leaves after the commit, which a draining destination may block.
 			rank = math.MaxInt64
+		} else if source.State == routing.StatePending {
+			rank = -4
 		}
 		if worst == nil || rank < worstRank {
 			worst, worstReason, worstRank = source, reason, rank
