@@ -95,3 +95,5 @@ A chunk of a few KB took up to 0.8 s in those runs, as the nodes waited for proc
 
 **Failed attempt.** The last row ran every transfer at the regulator's highest step, with 16 chunks in flight per batch instead of 4. That build passed once at a load average
 of 80. At 165 it failed as early as the unchanged build that ran on the same cores at the same time. It would also take capacity from clients, so it was dropped.
+
+Without `-race`, the test passed 21 of 21 runs with the last fix, at load averages of 85 to 150.

@@ -12,7 +12,7 @@ A review of the history up to `2fac5f8` listed 18 tests and checkers that were w
 | B6 | Seeds with splits | **Replaced** by `TestSplitsCommitUnderFullFaults` and `-full-faults`, beside the short seeds. Seeds 1 to 500 passed, 323 with a committed split. |
 | B7 | The read-back of `bench` | **Replaced:** overload extends the minute only while other objects succeed (`TestOverloadExtendsRetriesOnlyWhileOtherCallsSucceed`). |
 | B8 | `test/acceptance` | **Restored:** a shed read fails the test, and a wait for a condition has 60 s. |
-| B9 | `TestMoveAndRepairFinishUnderOverload` | **Restored:** it runs beside the other tests. Its read-back tolerates no refusal. It once failed 1 of 10 runs on six busy cores, by reading while the stopped clients' requests could still be queued. It now starts once the sources have handled no request for 2 s, the target for normal service. |
+| B9 | `TestMoveAndRepairFinishUnderOverload` | **Restored:** it runs beside the other tests. Its read-back tolerates no refusal. It once failed 1 of 10 runs on six busy cores, by reading while the stopped clients' requests could still be queued. It now starts once the sources have handled no request for 2 s, the target for normal service. It then passed 20 runs in a row at load averages of about 100 to 145. |
 | B10 | Availability in `test/promises` | **Added:** an error that no fault justifies is a violation, also in a download or a listing. `TestMovesAndSplitsFailNoRequest` allows no failed request or command without faults. Under faults there is still no minimum success rate. |
 | B11 | `TestOneCopyAcceptsNoWrite` | **Restored.** |
 | B12 | `hangTimeout` under `-race` | **Replaced:** a run whose simulated clock stops ends after 3 minutes, also under `-race`. The 25 minutes bound only a run that keeps delivering messages, or storing the rows of its set-up. |
@@ -21,7 +21,7 @@ A review of the history up to `2fac5f8` listed 18 tests and checkers that were w
 | B15 | `min_success_rate` of overloads, and "not tested" | **Partly restored,** but **without a valid run:** each overload must keep a goodput of half its base rate, which is below the recorded runs of `overload-pinned.toml` except the one that collapsed. The generator fell behind in [every run](#overload-workloads). A promise without records still passes as "not tested". |
 | B16 | Mixed versions in the rolling upgrade | **Not possible:** no release has the current wire version. `test/upgrade` covers their disks. |
 | B17 | Four unit tests | **Restored,** and they pass. |
-| B18 | Skips | **Partly restored.** CI installs the programs, and fails without one. The dial filter's test skips only without IPv6. The packages under `-race` and the seed counts are unchanged, for CI's time. One run of the omitted packages with `-race -short`, on six busy cores, reported no race. `test/s3` (247 s) and `test/bulk` (138 s) passed. In `test/operations`, only `TestStaleClientsOfManyPartitions` failed, by a request's timeout. `test/acceptance` was stopped after 15 tests had passed, before its servers' race reports were read. |
+| B18 | Skips | **Partly restored.** CI installs the programs, and fails without one. The dial filter's test skips only without IPv6. Storage runs its 24 seeds and full workloads under `-race` again. `TestPromisesHoldThroughCacheNodesAndRelays` requires a cache node. **Not restored,** for CI's time: the `-short` skips, more simulation seeds, and four packages under `-race`. Two runs of those with `-race -short`, on a few busy cores, reported no race. `test/s3` passed both, and `test/bulk` too, except for a known issue. In `test/operations` another test failed each time, by a request's timeout. `test/acceptance` was stopped after 19 minutes, when 15 tests had passed. |
 
 ## Overload workloads
 

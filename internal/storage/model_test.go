@@ -19,6 +19,8 @@ import (
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
+const defaultSeedCount = 24
+
 var seedCount = flag.Uint64("seeds", defaultSeedCount, "number of seeds for the randomized tests")
 
 const modelSourceCount = 3
