@@ -97,6 +97,9 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 		}
 	}
 	if source := config.FindSource(r.registry.nodeID); source != nil {
+		if next.SourceID == source.ID {
+			next.HasRowsOfEarlierEpoch = r.detectEarlierEpoch(config, source)
+		}
 		if next.SourceID != source.ID {
 			if next.SourceID != 0 {
 				r.dropSourceRecords(transaction)
@@ -108,6 +111,9 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 		}
 		if !config.IsView() {
 			r.recordHistory(transaction, source.ID, config)
+			if r.registry.needsForkCheck(r.pending, config) {
+				r.registry.requestForkCheck(transaction, r.partitionID)
+			}
 		}
 	}
 	transaction.OnCommit(func() { r.trackImports(config) })
