@@ -17,3 +17,4 @@ aborts the move. A pending source also watches its node's copy of the record, so
 `--at` keeps the earlier time, because the destination cannot tell it from one that an operator or a repair has rescheduled.
 
 **Tests.** `TestMoveOfCancelledDrainIsAbortedAfterPlacerCrash` and `TestMoveOfCancelledRebalanceIsAbortedAfterPlacerCrash`.
+`TestMoveFollowsPostponedDrainAfterPlacerCrash` shows the limit of `--at`, for which no fix has been tried.

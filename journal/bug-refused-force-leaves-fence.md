@@ -12,6 +12,6 @@ The command cannot lift its fences itself, because a concurrent command with the
 
 **Cost.** The split copies its keys again.
 
-**Limit.** If the commit is chosen before the abort, the child still waits for the survivor, which may have installed a forced config. Its status does not show that wait.
+**Limit.** If the commit is chosen before the abort, the child still waits for the survivor, which may have installed a forced config. Its status was `ok`; it is now `waiting` and names the survivor.
 
-**Test.** `TestRefusedForcedRecoveryLeavesNoFence`.
+**Tests.** `TestRefusedForcedRecoveryLeavesNoFence` and `TestFencedChildIsReportedAsWaiting`. `TestFencedChildServesWithoutSurvivorOfRefusedRecovery` shows the limit, for which no fix has been tried.

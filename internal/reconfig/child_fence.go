@@ -2,6 +2,7 @@ package reconfig
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/peer"
@@ -59,8 +60,10 @@ func (t *task) resolveFence(ctx context.Context) (time.Duration, error) {
 	}
 	// A config of a later epoch is the survivor's decision.
 	if survivor := parent.FindSource(survivorID); survivor != nil && parent.Epoch == view.Epoch {
-		if newer, err := t.Caller.ExchangeConfig(ctx, survivorID, survivor.Address, parent.PartitionID, parent); err != nil || newer != nil {
-			return minRetryDelay, err
+		if newer, err := t.Caller.ExchangeConfig(ctx, survivorID, survivor.Address, parent.PartitionID, parent); err != nil {
+			return 0, fmt.Errorf("its survivor %s has not confirmed the commit of the split: %w", survivorID, err)
+		} else if newer != nil {
+			return minRetryDelay, nil
 		}
 	}
 	if err := t.local.ReplaceSurvivor(survivorID, ""); err != nil {

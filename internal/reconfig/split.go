@@ -35,7 +35,7 @@ func (r *Reconfigurer) selectChildStep(local *replica.Replica, view *routing.Con
 	case !local.HasData():
 		return "", nil
 	case local.GetSurvivor() != "":
-		return phaseWatch, (*task).resolveFence
+		return wire.PhaseFenced, (*task).resolveFence
 	case parent != nil && parent.GetConfig().Version > view.Version && !parent.GetConfig().HasChild(view.PartitionID):
 		return "discard", (*task).resolveOmittedChild
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
@@ -91,4 +92,19 @@ func TestMoveOfCancelledRebalanceIsAbortedAfterPlacerCrash(t *testing.T) {
 			func() error { return updateRebalance(adminapi.RebalanceRequest{ShouldCancel: true}) })
 		s.requireMoveCancelled("the rebalance was cancelled", partitionIDs...)
 	})
+}
+
+func TestMoveFollowsPostponedDrainAfterPlacerCrash(t *testing.T) {
+	var config *routing.Config
+	runScenario(t, func(s *scenario) {
+		drainAt := func(switchAt time.Time) error {
+			_, err := s.newAdminVia("f").DrainNode(s.t.Context(), adminapi.DrainRequest{NodeID: "a", At: switchAt})
+			return err
+		}
+		s.cancelDuringProposal(func() error { return drainAt(time.Time{}) }, func() error { return drainAt(time.Now().Add(time.Hour)) })
+		s.waitForCondition("a move has started", func() bool { return s.getConfig().Move.From == "a" })
+		time.Sleep(observationTime)
+		config = s.getConfig()
+	})
+	knownbug.AllowFailure(t, "A move can miss a later `--at` of its drain or rebalance", func(t require.TestingT) { require.NotNil(t, config.FindSource("a")) })
 }

@@ -178,7 +178,7 @@ type Row struct {
 
 // Progress describes the background work of one copy.
 type Progress struct {
-	Phase          string         // "", "backfill", "scheduled", "sync", "verify", "recovery", "discard" or "delete".
+	Phase          string         // "", "backfill", "scheduled", "sync", "verify", "recovery", "discard", "delete" or PhaseFenced.
 	WaitReason     string         // Why the last attempt at Phase did not finish, or "".
 	BackfillSource routing.NodeID // The node whose feed this copy is pulling, or "".
 	// Client requests since the node started, and those that named an older config version than the installed one.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // GetHealth returns the health of a bucket.
@@ -44,6 +45,8 @@ func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout 
 	}
 	down := v.SelectDown(config) & config.GetOldSet()
 	switch {
+	case !config.HasQuorum(voters) && config.HasQuorum(voters|v.selectFenced(config)):
+		reasons = append(reasons, "start or drain the survivor of that recovery")
 	case !config.HasQuorum(voters) && config.HasQuorum(v.SelectVoters(config)):
 		resumptionStep, command := v.findResumptionStep(config, voters)
 		reasons, condition.Command = append(reasons, resumptionStep), command
@@ -77,6 +80,13 @@ func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout 
 	}
 	condition.Reason = strings.Join(reasons, "; ")
 	return condition
+}
+
+func (v View) selectFenced(config *routing.Config) routing.Set {
+	return config.SelectSources(func(source *routing.Source) bool {
+		node := v.GetNode(source.NodeID)
+		return !config.IsRoot() && !node.IsDown() && node.Copies[config.PartitionID].Phase == wire.PhaseFenced
+	})
 }
 
 func (v View) selectDamaged(config *routing.Config) routing.Set {
@@ -119,6 +129,8 @@ func (v View) describeNonVoter(config *routing.Config, source *routing.Source) s
 		description = fmt.Sprintf("%s is recovering", source.NodeID)
 	case node.hasMovedFrom(source):
 		description = fmt.Sprintf("%s is at %s, and the config still lists it at %s", source.NodeID, node.Report.Address, source.Address)
+	case report.Phase == wire.PhaseFenced:
+		description = fmt.Sprintf("%s is fenced by a forced recovery", source.NodeID)
 	case report.IsSuspended:
 		description = fmt.Sprintf("%s has restarted and not yet ruled out a forced recovery", source.NodeID)
 	default:
