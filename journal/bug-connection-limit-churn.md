@@ -16,3 +16,16 @@ succeeded, on a busy machine.
 
 **Test.** `TestPhonesRecoverNearTheConnectionLimit` in `test/bulk` has a tenth of the phones, in virtual time. Without the fix, about 12% of its
 reads fail, and none with a limit of 4,000.
+
+## Two further causes
+
+Repeated runs still ended at 78 to 99.6%, while the control with a high limit reached 100%.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A phone whose dialed hedge won kept its old connection too. The nodes stayed full and went on refusing, with about 97% success. | The winner replaces the overtaken connection, unless another request is on that. | `TestHedgeThatDialsReplacesThePhonesConnection` |
+| A node yields before each accept. On a saturated processor, abandoned dials took most of those turns, and the accept queues held up to 1,300. | Closed connections are skipped without a turn. | `TestAbandonedDialsTakeNoAcceptTurn` |
+
+The second fix alone left the 97%. With both, six of six runs reached 99.9 to 100% within 60 s, two of them at 1,800 requests a second instead of 1,400.
+
+**Cost.** A quiet client may have to dial a node again that a hedge has overtaken.

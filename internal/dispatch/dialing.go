@@ -104,7 +104,8 @@ func (d *Dispatcher) recordRefusal(result *attemptResult, now time.Time) {
 }
 
 // closeSurplusConnections closes the connections that a quiet client has dialed for hedges that lost against winner. At a
-// node's connection limit, each would displace the only connection of another client.
+// node's connection limit, each would displace the only connection of another client. A winner that was dialed also
+// replaces the connections that it has overtaken, so that a hedge never raises the client's number of connections.
 func (o *operation) closeSurplusConnections(winner candidate) {
 	disconnector, isSupported := o.dispatcher.options.Transport.(rpc.Disconnector)
 	if !isSupported || !o.avoidsDialing {
@@ -113,6 +114,11 @@ func (o *operation) closeSurplusConnections(winner candidate) {
 	for _, loser := range o.dialed {
 		if loser != winner.server {
 			disconnector.Disconnect(loser.address)
+		}
+	}
+	if releaser, isReleaser := disconnector.(rpc.ConnectionReleaser); isReleaser && slices.Contains(o.dialed, winner.server) {
+		for _, overtaken := range o.outstanding {
+			releaser.ReleaseConnection(overtaken.address)
 		}
 	}
 }

@@ -38,6 +38,7 @@ type outstandingCall struct {
 	done             func(Response, error)
 	sentAt, deadline timestamp
 	flow             string // For the scope of a throttle.
+	hasHeader        bool   // A ping has none.
 }
 
 // callerConnection is one connection of a Pool. It accepts calls while it is still connecting. One timer serves its
@@ -137,7 +138,7 @@ func (c *callerConnection) sendRequest(request *Request, done func(Response, err
 		c.waitingSince = now
 	}
 	c.lastID = max(c.lastID+1, 1) // Frames with ID 0 belong to no call.
-	c.calls[c.lastID], c.usedAt = outstandingCall{done, now, deadline, request.Flow}, now
+	c.calls[c.lastID], c.usedAt = outstandingCall{done, now, deadline, request.Flow, len(request.Header) > 0}, now
 	c.scheduleTimer(min(deadline, now+c.pool.options.SilenceTimeout))
 	c.enqueueAndUnlock(frame{kindRequest, request.Method, request.IsRetry, c.lastID, deadline, request.Header, request.Body, request.Buffer, request.Recipient}, isAlone)
 	return nil
@@ -352,6 +353,21 @@ func (c *callerConnection) findOldestCall() (sentAt timestamp, isStalled bool) {
 		}
 	}
 	return oldest.sentAt, !c.route.isBulk && c.link != nil && oldest.flow != "" && now-oldest.sentAt > stalledCallAge
+}
+
+func (c *callerConnection) closeUnlessShared() {
+	c.mutex.Lock()
+	callCount := 0
+	for _, call := range c.calls {
+		if call.hasHeader {
+			callCount++
+		}
+	}
+	if callCount > 1 {
+		c.mutex.Unlock()
+		return
+	}
+	c.closeAndUnlock(errors.New("replaced by a connection to a faster server"))
 }
 
 func (c *callerConnection) handleDrain() {}

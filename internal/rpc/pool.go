@@ -170,6 +170,22 @@ func (p *Pool) Disconnect(address string) {
 	}
 }
 
+// ConnectionReleaser is an optional interface of a Transport.
+type ConnectionReleaser interface {
+	// ReleaseConnection is Disconnect for a caller that has given up one call to address. Any further call with a header keeps the connection open.
+	ReleaseConnection(address string)
+}
+
+// ReleaseConnection implements ConnectionReleaser.
+func (p *Pool) ReleaseConnection(address string) {
+	p.mutex.RLock()
+	connection := p.connections[route{address: address}]
+	p.mutex.RUnlock()
+	if connection != nil {
+		connection.closeUnlessShared()
+	}
+}
+
 // IsHandshakeQueued implements HandshakeObserver. It ignores the connection for bulk calls.
 func (p *Pool) IsHandshakeQueued(address string) bool {
 	p.mutex.RLock()

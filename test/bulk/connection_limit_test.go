@@ -126,3 +126,43 @@ func TestPhonesRecoverNearTheConnectionLimit(t *testing.T) {
 		require.Less(t, failureCount.Load(), readCount.Load()/100, "failures of %d reads", readCount.Load())
 	})
 }
+
+// The phone's node answers late but is not silent, as under load.
+func TestHedgeThatDialsReplacesThePhonesConnection(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // The late answers are sent.
+		c := createCluster(t)
+		var shouldDelay atomic.Bool
+		for _, address := range sourceAddresses {
+			c.startServer(address, rpc.ServerOptions{Handler: handlerFunc(func(call *rpc.Call) {
+				if call.Method == wire.MethodGet && shouldDelay.Swap(false) {
+					time.AfterFunc(2*time.Second, func() { c.serveZeros(call) })
+				} else {
+					c.serveZeros(call)
+				}
+			})})
+		}
+		dialed := make(chan net.Conn, 100)
+		phone := c.createDispatcherWithDialer(dispatch.Options{ConnectionLimit: 4, Seeds: sourceAddresses}, func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := c.dialSource(ctx, address)
+			if err == nil {
+				dialed <- conn
+			}
+			return conn, err
+		})
+		for _, isDelayed := range []bool{false, true} {
+			shouldDelay.Store(isDelayed)
+			require.NoError(t, readInlineRange(t.Context(), phone, 1))
+			time.Sleep(5 * time.Second)
+		}
+		require.Greater(t, len(dialed), 1)
+		openCount := 0
+		for range len(dialed) {
+			if (<-dialed).SetDeadline(time.Time{}) == nil { // It fails for a closed pipe.
+				openCount++
+			}
+		}
+		require.Equal(t, 1, openCount)
+	})
+}
