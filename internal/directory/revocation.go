@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -33,10 +34,15 @@ func (d *Directory) SignRevocation(revocation []byte) []byte {
 	return mac.Sum(nil)
 }
 
+// IsRevocation reports whether entry, which is of the system bucket, is the tombstone of an access key.
+func IsRevocation(entry *object.Entry) bool {
+	return entry.IsTombstone && strings.HasPrefix(entry.Key, keyTable)
+}
+
 // ApplyRevocation stores a result of ReadRevocation in this node's copy, durably, and without the system bucket.
 func (d *Directory) ApplyRevocation(revocation []byte) error {
 	entry := new(object.Entry)
-	if _, err := entry.UnmarshalMsg(revocation); err != nil || !entry.IsTombstone || !strings.HasPrefix(entry.Key, keyTable) {
+	if _, err := entry.UnmarshalMsg(revocation); err != nil || !IsRevocation(entry) {
 		return wire.NewError(wire.CodeInvalid, "the revocation is not the tombstone of an access key")
 	}
 	err := d.mirror.Apply(0, replica.Item{Entry: entry})
@@ -68,5 +74,5 @@ func (d *Directory) serveFetchRevocation(_ context.Context, _ *rpc.Call, request
 	case stored.IsTombstone && !stored.Version.IsZero():
 		return wire.Reply{Body: wire.Encode(&stored.Entry)}, nil
 	}
-	return wire.Reply{}, d.checkCopy()
+	return wire.Reply{}, cmp.Or(d.checkCopy(), d.checkKeyNotSuspended(request.Key))
 }
