@@ -46,3 +46,16 @@ Found by a review, and reproduced by `TestRestoreIsKnownAfterUpgradeDuringRecove
 **Cause.** A record of an earlier release lacks the incarnation from before the recovery, so the next reboot hid the restore as above.
 
 **Fix.** A start takes that incarnation from the source's config history. That costs one scan of the history for each such source.
+
+## Only nodes outside the bucket had the evidence
+
+Found by a review of the argument above, and reproduced by `TestNodesOutsideBucketProveTwoRestoredDisks`.
+
+**How it showed.** The third source was down from the backups until the restore. A read returned the overwritten object, although running nodes held later checkpoints of both disks.
+
+**Cause.** A checkpoint counted only within its own incarnation.
+
+**Fix.** A checkpoint beyond the end of an earlier incarnation proves a restore, as a cursor does. Before its first recovery quorum, a process asks up to eight witnesses.
+The argument still holds if no witness with a later checkpoint answers: a bucket must recover from a power cut with its three nodes alone.
+
+**Cost.** Up to eight exchanges per process. A silent witness delays the first recovery after a power cut by 0.5 s for each member of the quorum.

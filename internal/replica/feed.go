@@ -24,6 +24,7 @@ func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
 		return nil, err
 	}
 	if request.IsCursorExchange {
+		r.registry.AskWitnesses()
 		reply.IsRestored = r.IsRestored(config)
 		reply.Cursors, err = r.ListWitnessedCursors(config)
 		return reply, err

@@ -22,6 +22,8 @@ type Registry struct {
 	// OnInstall is called when a config has become durable, and OnAccept when the acceptance of a successor has. They
 	// are set before the first Install and must not block.
 	OnInstall, OnAccept func(*Replica)
+	// AskWitnesses returns once other nodes have had the chance to prove a restore by UpdateCheckpoints. It is set like OnInstall.
+	AskWitnesses func()
 
 	nodeID        routing.NodeID
 	store         *storage.Store
@@ -46,7 +48,7 @@ type Registry struct {
 // Open loads the replicas in store.
 func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Registry, error) {
 	r := &Registry{nodeID: nodeID, store: store, logger: logger, identity: store.GetIdentity(), importedSlots: semaphore.NewWeighted(maxImportedSlots),
-		OnInstall: func(*Replica) {}, OnAccept: func(*Replica) {}, forkCheckRequests: make(chan struct{}, 1)}
+		OnInstall: func(*Replica) {}, OnAccept: func(*Replica) {}, AskWitnesses: func() {}, forkCheckRequests: make(chan struct{}, 1)}
 	byRecordID := map[string]*Replica{}
 	loaders := []struct {
 		prefix string

@@ -30,20 +30,11 @@ func (r *Registry) loadRestore(value []byte) error {
 func (r *Replica) CheckCursors(cursors []wire.Cursor) error {
 	registry := r.registry
 	for _, cursor := range cursors {
-		if cursor.SourceID != r.GetSourceID() || cursor.Incarnation == registry.identity.Incarnation {
+		if cursor.SourceID != r.GetSourceID() || !registry.provesRestore(cursor.Incarnation, cursor.Head) {
 			continue
 		}
-		index := registry.findInLineage(cursor.Incarnation)
-		if int64(index) < registry.restoredCount.Load() || cursor.Head <= registry.identity.Lineage[index].Sequence {
-			continue
-		}
-		registry.logger.Warn("this disk was restored from an earlier copy, and may lack acknowledged writes", "bucket", r.GetConfig().Name,
-			"restored_sequence", registry.identity.Lineage[index].Sequence, "witnessed_sequence", cursor.Head)
 		err := registry.store.Update(func(transaction *storage.Transaction) error {
-			if int64(index) >= registry.restoredCount.Load() {
-				registry.restoredCount.Store(int64(index + 1)) // It holds even if the record is refused.
-				transaction.PutRecord(restoredKey, wire.Encode(cursor.Incarnation))
-			}
+			registry.recordRestoreIfProven(transaction, cursor.Incarnation, cursor.Head)
 			return nil
 		})
 		if err != nil {
@@ -51,6 +42,26 @@ func (r *Replica) CheckCursors(cursors []wire.Cursor) error {
 		}
 	}
 	return nil
+}
+
+// provesRestore reports whether sequence, which a peer has seen in this node's feed under incarnation, proves an unrecorded restore.
+func (r *Registry) provesRestore(incarnation routing.Incarnation, sequence uint64) bool {
+	if incarnation == r.identity.Incarnation {
+		return false
+	}
+	index := r.findInLineage(incarnation)
+	return int64(index) >= r.restoredCount.Load() && sequence > r.identity.Lineage[index].Sequence
+}
+
+func (r *Registry) recordRestoreIfProven(transaction *storage.Transaction, incarnation routing.Incarnation, sequence uint64) {
+	if !r.provesRestore(incarnation, sequence) {
+		return
+	}
+	index := r.findInLineage(incarnation)
+	r.logger.Warn("this disk was restored from an earlier copy, and may lack acknowledged writes",
+		"restored_sequence", r.identity.Lineage[index].Sequence, "witnessed_sequence", sequence)
+	r.restoredCount.Store(int64(index + 1)) // It holds even if the record is refused.
+	transaction.PutRecord(restoredKey, wire.Encode(incarnation))
 }
 
 // IsRestored reports whether this node's source under config has not recovered since a known restore of its disk.

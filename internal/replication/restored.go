@@ -30,6 +30,7 @@ func (p *Puller) findRestoredSources(ctx context.Context, local *replica.Replica
 			restored |= routing.NewSet(index)
 		}
 	}
+	p.replicas.AskWitnesses()
 	if err = local.CheckCursors(witnessed); local.IsRestored(config) {
 		restored |= own
 	}

@@ -25,6 +25,8 @@ const (
 	// for startupCheckPause, so that timeouts do not add up.
 	startupCheckTimeout = 500 * time.Millisecond
 	startupCheckPause   = 2 * time.Second
+	// witnessSampleSize bounds the exchanges of AskWitnesses, which all nodes run at once after a power cut.
+	witnessSampleSize = 8
 )
 
 // SnapshotDetector exchanges checkpoints with a node's peers, which reveal a machine that was restored with its memory (R11).
@@ -68,11 +70,7 @@ func (d *SnapshotDetector) Run(ctx context.Context, listPeers func() map[routing
 		}
 		nodeID := nodeIDs[turn%uint(len(nodeIDs))]
 		address := addresses[nodeID]
-		exchanges.Go(func() {
-			if err := d.exchangeCheckpoints(ctx, nodeID, address, peer.DefaultTimeout); err != nil {
-				d.logger.Debug("checkpoints were not exchanged", "peer", nodeID, "error", err)
-			}
-		})
+		exchanges.Go(func() { d.tryExchange(ctx, nodeID, address, peer.DefaultTimeout) })
 	}
 }
 
@@ -93,6 +91,23 @@ func (d *SnapshotDetector) exchangeCheckpoints(ctx context.Context, nodeID routi
 		_, err = d.replicas.UpdateCheckpoints(reply)
 	}
 	return err
+}
+
+// AskWitnesses exchanges checkpoints with a sample of the nodes in addresses, for at most startupCheckTimeout. They may
+// prove a restore that no other source of a recovery quorum has witnessed.
+func (d *SnapshotDetector) AskWitnesses(ctx context.Context, addresses map[routing.NodeID]string) {
+	nodeIDs := slices.Sorted(maps.Keys(addresses))
+	var exchanges sync.WaitGroup
+	for _, index := range rand.Perm(len(nodeIDs))[:min(len(nodeIDs), witnessSampleSize)] {
+		exchanges.Go(func() { d.tryExchange(ctx, nodeIDs[index], addresses[nodeIDs[index]], startupCheckTimeout) })
+	}
+	exchanges.Wait()
+}
+
+func (d *SnapshotDetector) tryExchange(ctx context.Context, nodeID routing.NodeID, listedAddress string, timeout time.Duration) {
+	if err := d.exchangeCheckpoints(ctx, nodeID, listedAddress, timeout); err != nil {
+		d.logger.Debug("checkpoints were not exchanged", "peer", nodeID, "error", err)
+	}
 }
 
 // CheckSources precedes the resumption of a source. It returns once this process has exchanged checkpoints with one of
