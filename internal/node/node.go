@@ -171,7 +171,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.Reconfigurer = reconfig.New(reconfig.Options{Address: options.Address, Zone: options.Zone, Caller: caller, Replicas: n.Replicas, Coordinator: quorums,
 		Puller: n.Puller, Snapshots: snapshots, Directory: n.Directory, Clock: options.Clock, Logger: options.Logger,
 		DiscardGrace: options.Timing.DiscardGrace, AbortTimeout: options.Timing.AbortTimeout, DeadTimeout: options.Timing.DeadTimeout}, mux)
-	n.Replicas.AskWitnesses = sync.OnceFunc(func() { snapshots.AskWitnesses(n.ctx, n.listWitnesses()) })
+	n.Replicas.AskWitnesses = func() { snapshots.AskWitnesses(n.ctx, n.listWitnesses) }
 	n.Replicas.OnAccept = n.Reconfigurer.WatchProposal
 	n.Replicas.OnInstall = func(local *replica.Replica) {
 		n.Directory.AdvanceConfig(local.GetConfig())

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
@@ -35,6 +36,9 @@ type SnapshotDetector struct {
 	replicas      *replica.Registry
 	logger        *slog.Logger
 	startupChecks sync.Map // Of *startupCheck, by routing.NodeID.
+
+	hasAskedWitnesses atomic.Bool
+	witnessesAnswered chan struct{}
 }
 
 // startupCheck is one exchange, which all suspended sources that share the peer wait for.
@@ -50,7 +54,7 @@ func NewSnapshotDetector(caller *peer.Caller, replicas *replica.Registry, logger
 		state, err := replicas.UpdateCheckpoints(request)
 		return wire.Reply{Message: state}, err
 	})
-	return &SnapshotDetector{caller: caller, replicas: replicas, logger: logger}
+	return &SnapshotDetector{caller: caller, replicas: replicas, logger: logger, witnessesAnswered: make(chan struct{})}
 }
 
 // Run calls the nodes that listPeers returns in turn, until ctx ends. listPeers maps their IDs to their addresses.
@@ -93,9 +97,15 @@ func (d *SnapshotDetector) exchangeCheckpoints(ctx context.Context, nodeID routi
 	return err
 }
 
-// AskWitnesses exchanges checkpoints with a sample of the nodes in addresses, for at most startupCheckTimeout. They may
-// prove a restore that no other source of a recovery quorum has witnessed.
-func (d *SnapshotDetector) AskWitnesses(ctx context.Context, addresses map[routing.NodeID]string) {
+// AskWitnesses exchanges checkpoints with a sample of listPeers, for at most startupCheckTimeout. They may prove a restore
+// that no other source of a recovery quorum has witnessed. Later calls only wait for the first.
+func (d *SnapshotDetector) AskWitnesses(ctx context.Context, listPeers func() map[routing.NodeID]string) {
+	if d.hasAskedWitnesses.Swap(true) {
+		<-d.witnessesAnswered
+		return
+	}
+	defer close(d.witnessesAnswered)
+	addresses := listPeers()
 	nodeIDs := slices.Sorted(maps.Keys(addresses))
 	var exchanges sync.WaitGroup
 	for _, index := range rand.Perm(len(nodeIDs))[:min(len(nodeIDs), witnessSampleSize)] {
