@@ -42,7 +42,7 @@ func (c *Coordinator) ListAtVersion(ctx context.Context, config *routing.Config,
 	for !listing.isExhausted && len(listing.items) <= request.Limit && listing.byteCount <= maxListBytes {
 		limit := max(request.Limit+1-len(listing.items), minScanRowCount, extraRowCount)
 		replies, err := c.scanQuorum(ctx, config, wire.ScanRequest{Fence: wire.NewFence(config), Prefix: request.Prefix,
-			Delimiter: request.Delimiter, StartAfter: listing.position, Limit: limit, From: from}, &mayReplaceVoter)
+			Delimiter: request.Delimiter, StartAfter: listing.position, Limit: limit, From: from, DeletedKeys: listing.deletedKeys}, &mayReplaceVoter)
 		if err != nil {
 			return nil, err
 		}

@@ -22,6 +22,7 @@ func (c *Coordinator) addUnsyncedTombstones(ctx context.Context, config *routing
 	var tombstonePages [routing.MaxSourceCount]*wire.ScanReply
 	for index := range replies.Voters.All() {
 		page, request := replies.Messages[index], scan
+		request.DeletedKeys = nil
 		var laggingVoters routing.Set
 		if request.TombstonesAfter, laggingVoters = selectLaggingCursors(config, replies, index); laggingVoters == 0 {
 			continue

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
@@ -70,7 +71,8 @@ type listing struct {
 	request     *wire.ListRequest
 	items       []wire.ListItem
 	byteCount   int
-	position    string // The next scan starts after it.
+	position    string   // The next scan starts after it.
+	deletedKeys []string // The sorted keys after position that are resolved as deleted.
 	isExhausted bool
 }
 
@@ -79,8 +81,10 @@ func newListing(request *wire.ListRequest) *listing {
 }
 
 // addCandidates emits a common prefix only for a key that is confirmed live. A voter reports just its first live key of
-// each common prefix, so if that key turns out to be deleted, the pages say nothing about the keys after it.
+// each common prefix, so if that key turns out to be deleted, the pages say nothing about the keys after it. The
+// round then ends, unless another key confirms that prefix.
 func (l *listing) addCandidates(candidates []candidate, isTruncated bool) {
+	defer l.updateDeletedKeys(candidates)
 	l.items = slices.Grow(l.items, len(candidates))
 	for index := range candidates {
 		item := candidates[index].ListItem
@@ -90,7 +94,7 @@ func (l *listing) addCandidates(candidates []candidate, isTruncated bool) {
 		l.position = item.Key
 		prefix, isGrouped := l.request.GetCommonPrefix(item.Key)
 		switch {
-		case !candidates[index].isLive && isGrouped && candidates[index].hasLiveRow:
+		case !candidates[index].isLive && isGrouped && candidates[index].hasLiveRow && !hasLiveKey(candidates[index:], prefix):
 			return
 		case !candidates[index].isLive:
 			continue
@@ -103,6 +107,26 @@ func (l *listing) addCandidates(candidates []candidate, isTruncated bool) {
 		}
 	}
 	l.isExhausted = !isTruncated
+}
+
+// hasLiveKey reports whether one of the leading candidates with prefix is live.
+func hasLiveKey(candidates []candidate, prefix string) bool {
+	index := slices.IndexFunc(candidates, func(c candidate) bool { return c.isLive })
+	return index >= 0 && strings.HasPrefix(candidates[index].Key, prefix)
+}
+
+// updateDeletedKeys lets the next scan pass the deleted candidates that this round has not reached. A voter that lacks
+// their tombstones would otherwise end one round with each.
+func (l *listing) updateDeletedKeys(candidates []candidate) {
+	keys := slices.DeleteFunc(slices.Clone(l.deletedKeys), func(key string) bool { return key <= l.position })
+	for index := range candidates {
+		if candidate := &candidates[index]; !candidate.isLive && candidate.Key > l.position {
+			keys = append(keys, candidate.Key)
+		}
+	}
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	l.deletedKeys = keys[:min(len(keys), maxExtraRowCount)]
 }
 
 func (l *listing) createReply() *wire.ListReply {

@@ -243,6 +243,7 @@ func (r *Replica) Scan(request *wire.ScanRequest) (*wire.ScanReply, error) {
 		if len(request.TombstonesAfter) > 0 {
 			reply.Rows, reply.IsTruncated, err = r.findUnsyncedTombstones(sourceID, options, request)
 		} else {
+			options.ExcludedKeys = request.DeletedKeys
 			reply.Rows, reply.IsTruncated, err = r.registry.store.Scan(sourceID, options)
 		}
 		reply.Synced, reply.Fingerprint = r.ListSyncedCursors(), r.registry.store.GetSummary(sourceID).Fingerprint

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,6 +25,7 @@ type ScanOptions struct {
 	// Interval limits the rows by their routing keys. Keys that are not routed pass unless ExcludeUnrouted is set (R15).
 	Interval        routing.Interval
 	ExcludeUnrouted bool
+	ExcludedKeys    []string // In ascending order.
 }
 
 // getBounds returns the index keys of the scan in one subtable. The range is empty unless lower is below upper.
@@ -136,14 +138,17 @@ func (e *entryScanner) collectRows() (rows []wire.Row, isTruncated bool, err err
 	return rows, false, nil
 }
 
-// skipExcludedRow advances iterator if the options exclude its row by the routing key.
+// skipExcludedRow advances iterator if the options exclude its row by its key or routing key.
 func (e *entryScanner) skipExcludedRow(iterator *skippingIterator) (isSkipped bool) {
 	interval := e.options.Interval
-	if interval.IsWhole() && !e.options.ExcludeUnrouted {
+	if interval.IsWhole() && !e.options.ExcludeUnrouted && len(e.options.ExcludedKeys) == 0 {
 		return false
 	}
 	key := string(iterator.Key()[keyspacePrefixLength:])
+	_, isExcluded := slices.BinarySearch(e.options.ExcludedKeys, key)
 	switch _, isRouted := object.GetObjectKey(key); {
+	case isExcluded:
+		iterator.stepForward()
 	case interval.ContainsKey(key) && (isRouted || !e.options.ExcludeUnrouted):
 		return false
 	case interval.IsHashed || object.IsHiddenKey(key):

@@ -151,6 +151,8 @@ type ScanRequest struct {
 	// up to LastKey or, if that is "", to the end. Delimiter and Limit are then ignored (R4).
 	TombstonesAfter []Cursor
 	LastKey         string
+	// DeletedKeys, in ascending order, are omitted from the live rows, because the listing has resolved them (R4).
+	DeletedKeys []string
 }
 
 // ScanReply is one page of rows.

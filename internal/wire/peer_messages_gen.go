@@ -2781,8 +2781,8 @@ func (z *ScanReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Fence.PartitionID.MarshalMsg(o)
@@ -2811,6 +2811,10 @@ func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.LastKey)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DeletedKeys)))
+	for za0002 := range z.DeletedKeys {
+		o = msgp.AppendString(o, z.DeletedKeys[za0002])
+	}
 	return
 }
 
@@ -2946,6 +2950,31 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletedKeys")
+			return
+		}
+		if zb0004 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.DeletedKeys) >= int(zb0004) {
+			z.DeletedKeys = (z.DeletedKeys)[:zb0004]
+		} else {
+			z.DeletedKeys = make([]string, zb0004)
+		}
+		for za0002 := range z.DeletedKeys {
+			z.DeletedKeys[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeletedKeys", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2964,7 +2993,10 @@ func (z *ScanRequest) Msgsize() (s int) {
 	for za0001 := range z.TombstonesAfter {
 		s += z.TombstonesAfter[za0001].Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.LastKey)
+	s += msgp.StringPrefixSize + len(z.LastKey) + msgp.ArrayHeaderSize
+	for za0002 := range z.DeletedKeys {
+		s += msgp.StringPrefixSize + len(z.DeletedKeys[za0002])
+	}
 	return
 }
 

@@ -1,0 +1,59 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// a knows that b has stored the tombstones. c has no space for them, and lists their keys as live.
+func TestListingPassesManyMissedDeletesPerScan(t *testing.T) {
+	for name, test := range map[string]struct{ keyFormat, delimiter, expectedKey string }{
+		"keys":              {"!%04d", "", "!0700"},
+		"one common prefix": {"!/%04d", "/", "!/"},
+		"common prefixes":   {"!%04d/key", "/", "!0700/"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				defer s.blockSyncs("c", "a", "b").releaseMessages()
+				defer s.blockSyncs("a", "b", "c").releaseMessages()
+				var objects, tombstones []replica.Item
+				const liveIndex = 700 // Only b and c hold this key.
+				for index := range 1500 {
+					key := fmt.Sprintf(test.keyFormat, index)
+					objects = append(objects, replica.Item{Entry: &object.Entry{Key: key, Version: object.Version{Timestamp: 1}}})
+					if index != liveIndex {
+						tombstones = append(tombstones, replica.Item{Entry: &object.Entry{Key: key, Version: object.Version{Timestamp: 2}, IsTombstone: true}})
+					}
+				}
+				for _, name := range []string{"a", "b"} {
+					require.NoError(s.t, s.getReplica(name).Apply(s.getConfig().Version, tombstones...))
+				}
+				require.NoError(s.t, s.syncCopy("b", "a"))
+				require.NoError(s.t, s.getReplica("b").Apply(s.getConfig().Version, objects[liveIndex]))
+				require.NoError(s.t, s.getReplica("c").Apply(s.getConfig().Version, objects...))
+				defer s.isolateMachines("b").releaseMessages()
+				defer s.network.rejectMessages(matchRequests(wire.MethodReplicate, wire.MethodReplicateTombstones), matchReceiver("c")).releaseMessages()
+				const maxScanCount = 50
+				var scanCount atomic.Int64
+				defer s.network.rejectMessages(matchRequests(wire.MethodScan), matchBucket(s.partitionID), matchReceiver("c"),
+					func(*message) bool { return scanCount.Add(1) > maxScanCount }).releaseMessages()
+				ctx, cancel := context.WithTimeout(s.t.Context(), 30*time.Second)
+				defer cancel()
+				page, err := s.getMachine("a").getNode().Reconfigurer.Coordinator.List(ctx, s.getConfig(), &wire.ListRequest{Limit: 10, Delimiter: test.delimiter})
+				require.LessOrEqual(s.t, scanCount.Load(), int64(maxScanCount))
+				require.NoError(s.t, err)
+				require.Len(s.t, page.Items, 1)
+				require.Equal(s.t, test.expectedKey, page.Items[0].Key)
+			})
+		})
+	}
+}
