@@ -13,8 +13,6 @@ aborts the move. A pending source also watches its node's copy of the record, so
 
 **Cost.** One or two reads of the system bucket for each such move. If a drain is cancelled after its node has died, its pending moves start again as repairs.
 
-**Limit.** Moves that a drain of an earlier release started have random IDs, and are aborted only by `--cancel` itself. A move in that state during a later
-`--at` keeps the earlier time, because the destination cannot tell it from one that an operator or a repair has rescheduled.
+**Limit.** Moves that a drain of an earlier release started have random IDs, and are aborted only by `--cancel` itself.
 
 **Tests.** `TestMoveOfCancelledDrainIsAbortedAfterPlacerCrash` and `TestMoveOfCancelledRebalanceIsAbortedAfterPlacerCrash`.
-`TestMoveFollowsPostponedDrainAfterPlacerCrash` shows the limit of `--at`, for which no fix has been tried.

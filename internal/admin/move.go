@@ -40,7 +40,11 @@ func (s *Service) moveBucket(ctx context.Context, _ caller, request *adminapi.Mo
 		case current.IsMoving() || current.FindSource(request.From) == nil:
 			// An unchanged successor fences the proposal of an abandoned command.
 			rescheduled, err := placer.PlanReschedule(current.Move, switchAt, now)(current)
-			return cmp.Or(rescheduled, current.CreateSuccessor()), err
+			successor := cmp.Or(rescheduled, current.CreateSuccessor())
+			if successor.IsMoving() {
+				successor.Move.SetInheritsSchedule(false)
+			}
+			return successor, err
 		case s.placer.ShouldYieldToSplit(ctx, current, pollNodes):
 			yielded.Store(current.PartitionID, true)
 			return nil, nil

@@ -87,7 +87,7 @@ func NewService(options Options) *Service {
 		Rebalances:   directory.NewTable[placer.RebalanceRecord](options.Directory, "rebalance"),
 		Sampler:      keysample.Client{Transport: options.Transport, Addresses: options.Addresses},
 		TakeSnapshot: s.takeSnapshot, Logger: options.Logger})
-	options.Reconfigurer.FindCancellation = s.placer.FindCancellation
+	options.Reconfigurer.PlanCorrection = s.placer.PlanCorrection
 	s.operations, s.commands = s.listOperations(), newCommandRunner()
 	return s
 }

@@ -13,7 +13,7 @@ import (
 
 // checkDestinations returns successor, or an abort if successor would make a voter of a pending source on a node that is
 // draining or removed. Whoever has started the move or the split may have seen the node's record long ago. It also returns
-// an abort if the move's drain or rebalance was cancelled before the directory had the move.
+// a correction if the move's drain or rebalance was cancelled or rescheduled before the directory had the move.
 //
 // A rebuild has no pending step and cannot be aborted. Its commit fails instead, until the placer has replaced that source.
 func (t *task) checkDestinations(ctx context.Context, successor *routing.Config) (*routing.Config, error) {
@@ -27,8 +27,8 @@ func (t *task) checkDestinations(ctx context.Context, successor *routing.Config)
 	}
 	err := t.confirmNotDraining(ctx, config, listNodeIDs(pending, routing.StatePending))
 	if err == nil {
-		if abort, err := t.planCancellation(ctx, true); abort != nil || err != nil {
-			return abort, err
+		if correction, err := t.findCorrection(ctx, true); correction != nil || err != nil {
+			return correction, err
 		}
 	}
 	t.transfer.checks.areDestinationsConfirmed = err == nil
@@ -42,15 +42,11 @@ func (t *task) checkDestinations(ctx context.Context, successor *routing.Config)
 	return successor, err
 }
 
-// planCancellation returns the abort of the task's move if FindCancellation reports a reason, or nil.
-func (t *task) planCancellation(ctx context.Context, mustConfirm bool) (*routing.Config, error) {
+// findCorrection is PlanCorrection for the task's move.
+func (t *task) findCorrection(ctx context.Context, mustConfirm bool) (*routing.Config, error) {
 	ctx, cancel := context.WithTimeout(ctx, peer.DefaultTimeout)
 	defer cancel()
-	reason, err := t.FindCancellation(ctx, t.config.GetChosen(), mustConfirm)
-	if reason == "" {
-		return nil, err
-	}
-	return t.config.AbortMove(reason, t.getTime())
+	return t.PlanCorrection(ctx, t.config.GetChosen(), t.getTime(), mustConfirm)
 }
 
 // confirmRebuild is confirmNotDraining for the destinations of a rebuild. One success suffices, because a later drain sees the config.

@@ -26,8 +26,8 @@ const (
 
 // backfillSource runs on a pending source: it copies the bucket, waits for the window and proposes the joint config.
 func (t *task) backfillSource(ctx context.Context) (time.Duration, error) {
-	if abort, _ := t.planCancellation(ctx, false); abort != nil { // After an error, checkDestinations checks again.
-		return t.proposeSuccessor(ctx, abort)
+	if correction, _ := t.findCorrection(ctx, false); correction != nil { // After an error, checkDestinations checks again.
+		return t.proposeSuccessor(ctx, correction)
 	}
 	config := t.config
 	isDue := func(now int64) bool { return max(now, config.Move.RequestedAt) >= config.Move.ScheduledAt } // An immediate move waits for no clock.

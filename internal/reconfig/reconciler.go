@@ -53,9 +53,9 @@ type Options struct {
 // Reconfigurer proposes configs on request, and drives each of this node's buckets until its config is settled.
 type Reconfigurer struct {
 	Options
-	// FindCancellation returns the reason to abort the move of config if its drain or rebalance was cancelled, or "".
-	// Without mustConfirm, it misses a cancellation that this node's copy of the directory lacks. It is set before Observe.
-	FindCancellation func(ctx context.Context, config *routing.Config, mustConfirm bool) (reason string, err error)
+	// PlanCorrection returns a successor that aborts or reschedules the move of config if its drain or rebalance has changed, or nil.
+	// Without mustConfirm, it misses a change that this node's copy of the directory lacks. It is set before Observe.
+	PlanCorrection func(ctx context.Context, config *routing.Config, now int64, mustConfirm bool) (*routing.Config, error)
 
 	steps        *workqueue.Queue[routing.PartitionID]
 	systemSteps  *workqueue.Queue[routing.PartitionID] // Other buckets wait for the system bucket, so it must not queue behind them.

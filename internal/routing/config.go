@@ -111,7 +111,18 @@ type MoveRecord struct {
 	// Result of the verification (R9), set when the move commits.
 	VerifiedCount uint64 // Entries compared with each verified source, summed.
 	GapCount      uint64 // Entries that the feed should have delivered and had not.
-	Fingerprint   uint64 // Of the keys, versions and checksums in the last verification scan.
+	Fingerprint   uint64 // Of the keys, versions and checksums in the last verification scan. Before that, see InheritsSchedule.
+}
+
+// InheritsSchedule reports whether a running move takes its time from the record of its drain or rebalance, because nobody
+// has rescheduled it. The flag is stored in Fingerprint, since the encoding of a Config is fixed.
+func (m *MoveRecord) InheritsSchedule() bool { return m.EndedAt == 0 && m.Fingerprint != 0 }
+
+// SetInheritsSchedule sets the result of InheritsSchedule for a running move.
+func (m *MoveRecord) SetInheritsSchedule(isInherited bool) {
+	if m.Fingerprint = 0; isInherited {
+		m.Fingerprint = 1
+	}
 }
 
 // Interval is a range of routing keys. The zero value holds all keys.

@@ -101,6 +101,7 @@ func (c *Config) AbortMove(reason string, now int64) (*Config, error) {
 		return nil, fmt.Errorf("bucket %s is being rebuilt from one copy, which cannot be aborted", c.Name)
 	}
 	record := c.Move
+	record.SetInheritsSchedule(false)
 	record.EndedAt, record.AbortReason = now, reason
 	return c.endMove(c.GetOldSet(), record), nil
 }

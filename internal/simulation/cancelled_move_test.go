@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/routing"
 )
 
@@ -59,10 +58,7 @@ func TestMoveOfCancelledDrainIsAbortedAfterPlacerCrash(t *testing.T) {
 				}
 				s.cancelDuringProposal(updateDrain, func() error {
 					if tested.isDirectoryStale {
-						for _, name := range []string{"d", "e"} {
-							s.waitForCheck(func() error { return s.getMachine(name).getNode().Directory.Refresh(s.t.Context()) })
-						}
-						s.blockDirectoryFeed("d", "e")
+						s.freezeDirectories("d", "e")
 					}
 					request.ShouldCancel = true
 					return updateDrain()
@@ -73,17 +69,22 @@ func TestMoveOfCancelledDrainIsAbortedAfterPlacerCrash(t *testing.T) {
 	}
 }
 
+func (s *scenario) createImbalance() []routing.PartitionID {
+	var partitionIDs []routing.PartitionID
+	for _, bucket := range []string{"first", "second", "third", "fourth"} {
+		config, err := s.createBucket("e", bucket, []string{"a", "b", "c"})
+		require.NoError(s.t, err)
+		partitionIDs = append(partitionIDs, config.PartitionID)
+		put := s.newLargePut()
+		put.bucket = bucket
+		require.NoError(s.t, s.newClientVia(stepTimeout).writeObject(put))
+	}
+	return partitionIDs
+}
+
 func TestMoveOfCancelledRebalanceIsAbortedAfterPlacerCrash(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		var partitionIDs []routing.PartitionID
-		for _, bucket := range []string{"first", "second", "third", "fourth"} {
-			config, err := s.createBucket("e", bucket, []string{"a", "b", "c"})
-			require.NoError(s.t, err)
-			partitionIDs = append(partitionIDs, config.PartitionID)
-			put := s.newLargePut()
-			put.bucket = bucket
-			require.NoError(s.t, s.newClientVia(stepTimeout).writeObject(put))
-		}
+		partitionIDs := s.createImbalance()
 		updateRebalance := func(request adminapi.RebalanceRequest) error {
 			_, err := s.newAdminVia("f").Rebalance(s.t.Context(), request)
 			return err
@@ -95,16 +96,57 @@ func TestMoveOfCancelledRebalanceIsAbortedAfterPlacerCrash(t *testing.T) {
 }
 
 func TestMoveFollowsPostponedDrainAfterPlacerCrash(t *testing.T) {
-	var config *routing.Config
+	for name, isDirectoryStale := range map[string]bool{"current directory": false, "stale directory": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				drainAt := func(switchAt time.Time) error {
+					_, err := s.newAdminVia("f").DrainNode(s.t.Context(), adminapi.DrainRequest{NodeID: "a", At: switchAt})
+					return err
+				}
+				switchAt := time.Now().Add(time.Hour)
+				s.cancelDuringProposal(func() error { return drainAt(time.Time{}) }, func() error {
+					if isDirectoryStale {
+						s.freezeDirectories("d", "e")
+					}
+					return drainAt(switchAt)
+				})
+				s.waitForCondition("a move has started", func() bool { return s.getConfig().Move.From == "a" })
+				time.Sleep(observationTime)
+				require.NotNil(s.t, s.getConfig().FindSource("a"))
+				require.Equal(s.t, switchAt.UnixNano(), s.getConfig().Move.ScheduledAt)
+
+				_, err := s.newAdminVia("f").MoveBucket(s.t.Context(), adminapi.MoveRequest{Name: mainBucket, From: "a"})
+				require.NoError(s.t, err)
+				s.waitForCondition("the operator's time has replaced the drain's", func() bool { return s.getConfig().FindSource("a") == nil })
+			})
+		})
+	}
+}
+
+func TestMoveFollowsPostponedRebalanceAfterPlacerCrash(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		drainAt := func(switchAt time.Time) error {
-			_, err := s.newAdminVia("f").DrainNode(s.t.Context(), adminapi.DrainRequest{NodeID: "a", At: switchAt})
+		partitionIDs, switchAt := s.createImbalance(), time.Now().Add(time.Hour)
+		rebalanceAt := func(switchAt time.Time) error {
+			_, err := s.newAdminVia("f").Rebalance(s.t.Context(), adminapi.RebalanceRequest{At: switchAt})
 			return err
 		}
-		s.cancelDuringProposal(func() error { return drainAt(time.Time{}) }, func() error { return drainAt(time.Now().Add(time.Hour)) })
-		s.waitForCondition("a move has started", func() bool { return s.getConfig().Move.From == "a" })
-		time.Sleep(observationTime)
-		config = s.getConfig()
+		s.cancelDuringProposal(func() error { return rebalanceAt(time.Time{}) }, func() error { return rebalanceAt(switchAt) })
+		time.Sleep(4 * observationTime)
+		s.observeMachines()
+		schedules := map[int64]bool{}
+		for _, partitionID := range partitionIDs {
+			if move := s.monitor.getNewestByID(partitionID).Move; move.From != "" {
+				schedules[move.ScheduledAt] = true
+			}
+		}
+		require.Equal(s.t, map[int64]bool{switchAt.UnixNano(): true}, schedules)
 	})
-	knownbug.AllowFailure(t, "A move can miss a later `--at` of its drain or rebalance", func(t require.TestingT) { require.NotNil(t, config.FindSource("a")) })
+}
+
+// freezeDirectories updates the copies of the directory on the machines names, and then blocks their feeds.
+func (s *scenario) freezeDirectories(names ...string) {
+	for _, name := range names {
+		s.waitForCheck(func() error { return s.getMachine(name).getNode().Directory.Refresh(s.t.Context()) })
+	}
+	s.blockDirectoryFeed(names...)
 }

@@ -37,30 +37,52 @@ func isMovingForRebalance(config *routing.Config) bool {
 	return hasDerivedSourceID(config, rebalanceSalt)
 }
 
-// FindCancellation is Reconfigurer.FindCancellation.
-func (p *Placer) FindCancellation(ctx context.Context, config *routing.Config, mustConfirm bool) (reason string, err error) {
+// PlanCorrection is Reconfigurer.PlanCorrection.
+func (p *Placer) PlanCorrection(ctx context.Context, config *routing.Config, now int64, mustConfirm bool) (*routing.Config, error) {
 	switch {
 	case hasDerivedSourceID(config, drainSalt):
-		return readCancellation(ctx, p.options.Nodes, string(config.Move.From), mustConfirm, drainCancelledReason,
-			func(record *directory.NodeRecord) bool {
-				return record != nil && !record.IsDraining && !record.IsRemoved
-			})
+		return planFromRecord(ctx, p.options.Nodes, string(config.Move.From), mustConfirm, func(record *directory.NodeRecord) (*routing.Config, error) {
+			if record == nil || record.IsRemoved {
+				return nil, nil
+			} else if !record.IsDraining {
+				return config.AbortMove(drainCancelledReason, now)
+			}
+			return inheritSchedule(config, record.DrainAt)
+		})
 	case isMovingForRebalance(config):
-		return readCancellation(ctx, p.options.Rebalances, singletonID, mustConfirm, rebalanceCancelledReason,
-			func(record *RebalanceRecord) bool { return record == nil })
+		return planFromRecord(ctx, p.options.Rebalances, singletonID, mustConfirm, func(record *RebalanceRecord) (*routing.Config, error) {
+			if record == nil {
+				return config.AbortMove(rebalanceCancelledReason, now)
+			}
+			return inheritSchedule(config, record.SwitchAt)
+		})
 	}
-	return "", nil
+	return nil, nil
 }
 
-// readCancellation returns reason if the record id, as a quorum holds it, satisfies isCancelled. Without mustConfirm it
-// reads the quorum only if this node's copy does too.
-func readCancellation[Record any](ctx context.Context, table Table[Record], id string, mustConfirm bool, reason string, isCancelled func(*Record) bool) (string, error) {
-	if copied, _ := table.Get(id); !mustConfirm && !isCancelled(copied) {
-		return "", nil
+// inheritSchedule returns a successor whose move is as if it had started with switchAt, or nil if it already is or has been rescheduled.
+func inheritSchedule(config *routing.Config, switchAt int64) (*routing.Config, error) {
+	if !config.Move.InheritsSchedule() {
+		return nil, nil
+	}
+	successor, err := PlanReschedule(config.Move, switchAt, config.Move.RequestedAt)(config)
+	if successor != nil {
+		successor.Move.SetInheritsSchedule(true) // The next command may miss this successor too.
+	}
+	return successor, err
+}
+
+// planFromRecord returns the result of plan for the record id, as a quorum holds it. Without mustConfirm it reads the
+// quorum only if plan returns a successor for this node's copy.
+func planFromRecord[Record any](ctx context.Context, table Table[Record], id string, mustConfirm bool, plan func(*Record) (*routing.Config, error)) (*routing.Config, error) {
+	if copied, _ := table.Get(id); !mustConfirm {
+		if successor, err := plan(copied); successor == nil {
+			return nil, err
+		}
 	}
 	record, err := table.Read(ctx, id)
-	if err != nil || !isCancelled(record) {
-		return "", err
+	if err != nil {
+		return nil, err
 	}
-	return reason, nil
+	return plan(record)
 }

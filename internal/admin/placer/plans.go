@@ -49,6 +49,7 @@ func PlanReschedule(move routing.MoveRecord, switchAt, now int64) func(*routing.
 			return nil, nil
 		}
 		rescheduled := *current
+		rescheduled.Move.SetInheritsSchedule(false)
 		if rescheduled.Move.ScheduledAt = switchAt; switchAt <= now {
 			rescheduled.Move.ScheduledAt = min(now, move.RequestedAt) // Such a move waits for no node's clock.
 		}

@@ -308,12 +308,16 @@ func (p *pass) startMove(added action, config *routing.Config, from routing.Node
 			return replaceJoiningSource(current, from, destination.Destination, now), nil
 		}
 		successor, err := current.StartMove(from, destination.Destination, switchAt, now)
-		if err == nil && added.planned != nil {
+		if err != nil {
+			return nil, err
+		}
+		if added.planned != nil {
 			successor.FindSource(destination.NodeID).ID = deriveSourceID(successor, rebalanceSalt)
-		} else if err == nil && added.isForDrain {
+		} else if added.isForDrain {
 			successor.FindSource(destination.NodeID).ID = deriveSourceID(successor, drainSalt)
 		}
-		return successor, err
+		successor.Move.SetInheritsSchedule(added.planned != nil || added.isForDrain)
+		return successor, nil
 	}
 	p.actions = append(p.actions, added)
 }
