@@ -12,6 +12,19 @@ The command cannot lift its fences itself, because a concurrent command with the
 
 **Cost.** The split copies its keys again.
 
-**Limit.** If the commit is chosen before the abort, the child still waits for the survivor, which may have installed a forced config. Its status was `ok`; it is now `waiting` and names the survivor.
+**Test.** `TestRefusedForcedRecoveryLeavesNoFence`.
 
-**Tests.** `TestRefusedForcedRecoveryLeavesNoFence` and `TestFencedChildIsReportedAsWaiting`. `TestFencedChildServesWithoutSurvivorOfRefusedRecovery` shows the limit, for which no fix has been tried.
+## A commit that was chosen before the abort
+
+A review found that such a child still waited for the survivor, with the status `ok`. Only the survivor knew whether it had installed a forced config.
+
+**Fix.** After its checks, the command records an override in the directory and reads the child's config again. A fenced source that cannot reach the survivor
+records that config and then reads the override. Both use quorums (R4), so one sees the other: the command leaves the child its keys, or the source stays fenced.
+A fenced child is reported as `waiting`, with the survivor's name.
+
+**Cost.** One permanent record for each split that a forced recovery ends.
+
+**Limit.** If the command has passed its checks and its survivor then fails, the child waits, because the survivor may hold the forced config.
+An earlier release records no override, so finish its forced recovery before the upgrade.
+
+**Tests.** `TestFencedChildServesWithoutSurvivorOfRefusedRecovery`, `TestForcedRecoveryKeepsChildThatEndedItsFences` and `TestFencedChildIsReportedAsWaiting`.

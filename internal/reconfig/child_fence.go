@@ -47,8 +47,9 @@ func (r *Reconfigurer) serveFenceChild(_ context.Context, _ *rpc.Call, request *
 	return wire.Reply{Message: &wire.ExchangeConfigReply{Newer: r.Directory.GetConfig(parent.Split.ChildID)}}, nil
 }
 
-// resolveFence runs on a fenced child source. A commit takes effect here only once the survivor has installed it. So it aborts
-// a split that has not committed, which succeeds if the forced recovery was abandoned and the parent has a quorum again.
+// resolveFence runs on a fenced child source. A commit takes effect here only once the survivor has installed it, or no
+// forced config can override it any more. So it aborts a split that has not committed, which succeeds if the forced recovery
+// was abandoned and the parent has a quorum again.
 func (t *task) resolveFence(ctx context.Context) (time.Duration, error) {
 	view, survivorID := t.config, t.local.GetSurvivor()
 	parent := t.Directory.GetConfig(view.Parent.PartitionID)
@@ -60,7 +61,7 @@ func (t *task) resolveFence(ctx context.Context) (time.Duration, error) {
 	}
 	// A config of a later epoch is the survivor's decision.
 	if survivor := parent.FindSource(survivorID); survivor != nil && parent.Epoch == view.Epoch {
-		if newer, err := t.Caller.ExchangeConfig(ctx, survivorID, survivor.Address, parent.PartitionID, parent); err != nil {
+		if newer, err := t.Caller.ExchangeConfig(ctx, survivorID, survivor.Address, parent.PartitionID, parent); err != nil && !t.preventOverride(ctx) {
 			return 0, fmt.Errorf("its survivor %s has not confirmed the commit of the split: %w", survivorID, err)
 		} else if newer != nil {
 			return minRetryDelay, nil
@@ -70,4 +71,12 @@ func (t *task) resolveFence(ctx context.Context) (time.Duration, error) {
 		return 0, err
 	}
 	return minRetryDelay, t.Caller.Install(parent)
+}
+
+// preventOverride reports whether the directory rules out a forced config that covers the committed child of the task.
+func (t *task) preventOverride(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, peer.DefaultTimeout)
+	defer cancel()
+	child := t.Directory.GetConfig(t.config.PartitionID)
+	return child != nil && t.Directory.PreventSplitOverride(ctx, child)
 }

@@ -50,6 +50,13 @@ func (r *Reconfigurer) ForceRecover(ctx context.Context, partitionID routing.Par
 			return nil, err
 		}
 	}
+	if base.IsSplitting() {
+		if child, err := r.Directory.RecordSplitOverride(ctx, base.Split.ChildID); err != nil {
+			return nil, err
+		} else if child != nil { // The next attempt leaves it its interval.
+			return r.ForceRecover(ctx, partitionID, survivor, destinations, destroyed...)
+		}
+	}
 	if err := requester.CheckWaiting(ctx); err != nil {
 		return nil, err
 	}
