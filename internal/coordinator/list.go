@@ -39,12 +39,16 @@ func (c *Coordinator) ListAtVersion(ctx context.Context, config *routing.Config,
 	listing := newListing(request)
 	extraRowCount := 0 // A voter that has missed deletes fills its pages with their keys.
 	mayReplaceVoter := true
+	var lastDeletedAt int64
 	for !listing.isExhausted && len(listing.items) <= request.Limit && listing.byteCount <= maxListBytes {
 		limit := max(request.Limit+1-len(listing.items), minScanRowCount, extraRowCount)
 		replies, err := c.scanQuorum(ctx, config, wire.ScanRequest{Fence: wire.NewFence(config), Prefix: request.Prefix,
 			Delimiter: request.Delimiter, StartAfter: listing.position, Limit: limit, From: from, DeletedKeys: listing.deletedKeys}, &mayReplaceVoter)
 		if err != nil {
 			return nil, err
+		}
+		for index := range replies.Voters.All() {
+			lastDeletedAt = max(lastDeletedAt, replies.Messages[index].LastDeletedAt)
 		}
 		candidates, isTruncated := mergePages(config, replies.Voters, replies.Messages)
 		if err := c.resolveCandidates(ctx, config, candidates); err != nil {
@@ -54,7 +58,7 @@ func (c *Coordinator) ListAtVersion(ctx context.Context, config *routing.Config,
 		extraRowCount = min(scanGrowthFactor*countMissedDeletes(candidates), maxExtraRowCount)
 	}
 	reply := listing.createReply()
-	reply.End = config.GetIntervalFrom(from).End
+	reply.End, reply.LastDeletedAt = config.GetIntervalFrom(from).End, lastDeletedAt
 	return reply, nil
 }
 

@@ -7,17 +7,12 @@ import (
 	"encoding/binary"
 	"hash"
 	"math/rand/v2"
-	"time"
 
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
-
-// maxAdoptedClockLead bounds how far a timestamp may advance a modification time. A wrong clock would otherwise
-// set the times of all later writes of a key.
-const maxAdoptedClockLead = 15 * time.Minute
 
 // CreateToken fixes the version of a write (R5), or tests its condition and pins the base (R7). It stores nothing of that write.
 // It returns CodeDiskFull if no quorum has space for the write.
@@ -51,8 +46,7 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 		token.WriterID, token.ReadVersion, token.ReadWriterID = token.Version.OperationID, base.Version, base.WriterID
 		token.ReadModifiedAt = base.ModifiedAt
 		token.Version = computeSuccessor(config, request.Key, base.Version)
-		earliest := object.ComputeEarliestModifiedAt(base.ModifiedAt, token.ModifiedAt)
-		token.ModifiedAt = object.EncodeModifiedAt(max(token.ModifiedAt, earliest), base.ModifiedAt)
+		token.ModifiedAt = computeModifiedAt(config, request.Key, base.ModifiedAt, token.ModifiedAt)
 		if !isConfirmed { // A read may still miss base, so no write may be acknowledged as overwritten by it.
 			token.ReadWriterID = 0
 		}
@@ -71,6 +65,15 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 	}
 	token.MAC = c.computeMAC(config.GetBucketID(), request.Key, request.Digest[:], &token)
 	return token, nil
+}
+
+// computeModifiedAt returns the time of a write of key whose base has the time previous. The write also follows those that
+// a deletion or forced recovery of the bucket has discarded.
+func computeModifiedAt(config *routing.Config, key string, previous, now int64) int64 {
+	if untracked := config.GetLastUntrackedWriteAt(); !object.IsHiddenKey(key) && untracked <= now+int64(object.MaxAdoptedClockLead) {
+		previous = max(previous, untracked)
+	}
+	return object.EncodeModifiedAt(max(now, object.ComputeEarliestModifiedAt(previous, now)), previous)
 }
 
 // isTimestamped reports whether R5 orders the write of request, rather than R7. That is never so for an object: a
@@ -92,7 +95,7 @@ func raiseTimestamp(token *wire.Token, versions *peer.Versions) {
 	earliest := object.ComputeEarliestModifiedAt(versions.ModifiedAt, now)
 	token.Version.Timestamp = max(token.Version.Timestamp, versions.Highest.Timestamp+1, uint64(earliest))
 	writtenAt := int64(token.Version.Timestamp)
-	if token.Version.IsUpgraded() || writtenAt > now+int64(maxAdoptedClockLead) {
+	if token.Version.IsUpgraded() || writtenAt > now+int64(object.MaxAdoptedClockLead) {
 		writtenAt = max(now, earliest)
 	}
 	token.ModifiedAt = object.EncodeModifiedAt(writtenAt, versions.ModifiedAt)

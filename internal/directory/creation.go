@@ -79,6 +79,7 @@ func (d *Directory) prepareFirstConfig(ctx context.Context, request Creation, bu
 	if err != nil {
 		return nil, wire.WrapInvalid(err)
 	}
+	config.OrderCreationAfter(previous)
 	config.Interval.IsHashed, config.Settings.IsPublicRead = request.IsHashed, request.IsPublicRead
 	if config.Settings.Generation = d.selectGeneration(previous); request.Creator != nil && !request.Creator.HasRight(config, RightAdmin) {
 		config.Settings.CreatorKeyID = request.Creator.ID

@@ -15,6 +15,10 @@ const (
 	maxSkipCount = 30
 )
 
+// MaxAdoptedClockLead bounds how far a timestamp or a config may advance a modification time. A wrong clock would otherwise
+// set the times of all later writes of a key or bucket.
+const MaxAdoptedClockLead = 15 * time.Minute
+
 // ComputeEarliestModifiedAt returns the lowest time for a write whose key was last modified at previous. If that came
 // from a clock that is ahead of now, every write until now has caught up would get its date, so the result is in the
 // next second.

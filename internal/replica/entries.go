@@ -247,7 +247,7 @@ func (r *Replica) Scan(request *wire.ScanRequest) (*wire.ScanReply, error) {
 			reply.Rows, reply.IsTruncated, err = r.registry.store.Scan(sourceID, options)
 		}
 		reply.Synced, reply.Fingerprint = r.ListSyncedCursors(), r.registry.store.GetSummary(sourceID).Fingerprint
-		reply.QuorumSequence = r.getQuorumSequence(sourceID)
+		reply.QuorumSequence, reply.LastDeletedAt = r.getQuorumSequence(sourceID), r.registry.store.GetLastDeletedAt(sourceID)
 		reply.Rows, reply.IsTruncated = limitRows(reply.Rows, reply.IsTruncated)
 		return err
 	})

@@ -181,18 +181,19 @@ type sourceState struct {
 	damagedChunkCount int64
 	unreferencedBytes int64
 	partBytes         int64 // Of open multipart uploads. It omits the parts in a row that predates this field.
+	lastDeletedAt     int64 // The highest ModifiedAt of an object's tombstone, with the same omission.
 }
 
 func (s *sourceState) appendEncoding(buffer []byte) []byte {
 	return appendWords(buffer, s.Head, s.Fingerprint[0], s.Fingerprint[1], uint64(s.ObjectCount), uint64(s.ByteCount),
-		s.keyspace, uint64(s.tombstoneCount), uint64(s.damagedChunkCount), uint64(s.unreferencedBytes), uint64(s.partBytes))
+		s.keyspace, uint64(s.tombstoneCount), uint64(s.damagedChunkCount), uint64(s.unreferencedBytes), uint64(s.partBytes), uint64(s.lastDeletedAt))
 }
 
 func decodeSourceState(value []byte) sourceState {
 	fingerprint := [2]uint64{decodeWord(value, 1), decodeWord(value, 2)}
 	summary := Summary{decodeWord(value, 0), fingerprint, int64(decodeWord(value, 3)), int64(decodeWord(value, 4))}
 	return sourceState{summary, decodeWord(value, 5), int64(decodeWord(value, 6)), int64(decodeWord(value, 7)), int64(decodeWord(value, 8)),
-		int64(decodeWord(value, 9))}
+		int64(decodeWord(value, 9)), int64(decodeWord(value, 10))}
 }
 
 // addRow adds an entry or chunk to the totals if sign is 1, and subtracts it if sign is -1.
@@ -210,6 +211,9 @@ func (s *sourceState) addRow(o *operation, sign int64) {
 		s.damagedChunkCount += sign
 	case o.Entry.IsTombstone:
 		s.tombstoneCount += sign
+		if !object.IsHiddenKey(o.Entry.Key) {
+			s.lastDeletedAt = max(s.lastDeletedAt, o.Entry.ModifiedAt)
+		}
 	case o.Kind == kindEntry && !object.IsHiddenKey(o.Entry.Key):
 		s.ObjectCount += sign
 		s.ByteCount += sign * o.Entry.Size
@@ -228,6 +232,11 @@ func (s *Store) getSourceState(source routing.SourceID) *sourceState {
 
 // GetSummary returns the durable totals of source from memory. They are zero for a source that has no data.
 func (s *Store) GetSummary(source routing.SourceID) Summary { return s.getSourceState(source).Summary }
+
+// GetLastDeletedAt returns the highest ModifiedAt of the tombstones that source has stored, or 0.
+func (s *Store) GetLastDeletedAt(source routing.SourceID) int64 {
+	return s.getSourceState(source).lastDeletedAt
+}
 
 // GetPartBytes returns the size of the parts of the open multipart uploads of source.
 func (s *Store) GetPartBytes(source routing.SourceID) int64 {

@@ -156,6 +156,8 @@ type ListReply struct {
 	Items       []ListItem
 	IsTruncated bool
 	End         string // The routing key at which the page's coverage ends and another request must start, or "".
+	// LastDeletedAt is the highest ScanReply.LastDeletedAt of a quorum. Clients do not get it.
+	LastDeletedAt int64 `msg:"-"`
 }
 
 // InspectRequest asks one node about its own copy of a bucket, without a quorum. Limit 0 requests no rows.

@@ -165,6 +165,7 @@ type ScanReply struct {
 	Fingerprint [2]uint64
 	// QuorumSequence is a position in the source's feed through which a quorum is known to have stored every row, or 0.
 	QuorumSequence uint64
+	LastDeletedAt  int64 // The highest ModifiedAt of the source's tombstones.
 }
 
 // InstancePaxosRequest is one phase of the instance that chooses the successor of (Key, Base) (R7).

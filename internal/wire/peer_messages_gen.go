@@ -2584,8 +2584,8 @@ func (z *ReplicateRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Vote.NodeID.MarshalMsg(o)
@@ -2620,6 +2620,7 @@ func (z *ScanReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Fingerprint[za0003])
 	}
 	o = msgp.AppendUint64(o, z.QuorumSequence)
+	o = msgp.AppendInt64(o, z.LastDeletedAt)
 	return
 }
 
@@ -2752,6 +2753,14 @@ func (z *ScanReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LastDeletedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastDeletedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2774,7 +2783,7 @@ func (z *ScanReply) Msgsize() (s int) {
 	for za0002 := range z.Synced {
 		s += z.Synced[za0002].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size)) + msgp.Uint64Size
+	s += msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
