@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
@@ -25,6 +26,8 @@ const (
 	// for startupCheckPause, so that timeouts do not add up.
 	startupCheckTimeout = 500 * time.Millisecond
 	startupCheckPause   = 2 * time.Second
+	// witnessSampleSize bounds the exchanges of AskWitnesses, which all nodes run at once after a power cut.
+	witnessSampleSize = 8
 )
 
 // SnapshotDetector exchanges checkpoints with a node's peers, which reveal a machine that was restored with its memory (R11).
@@ -33,6 +36,9 @@ type SnapshotDetector struct {
 	replicas      *replica.Registry
 	logger        *slog.Logger
 	startupChecks sync.Map // Of *startupCheck, by routing.NodeID.
+
+	hasAskedWitnesses atomic.Bool
+	witnessesAnswered chan struct{}
 }
 
 // startupCheck is one exchange, which all suspended sources that share the peer wait for.
@@ -48,7 +54,7 @@ func NewSnapshotDetector(caller *peer.Caller, replicas *replica.Registry, logger
 		state, err := replicas.UpdateCheckpoints(request)
 		return wire.Reply{Message: state}, err
 	})
-	return &SnapshotDetector{caller: caller, replicas: replicas, logger: logger}
+	return &SnapshotDetector{caller: caller, replicas: replicas, logger: logger, witnessesAnswered: make(chan struct{})}
 }
 
 // Run calls the nodes that listPeers returns in turn, until ctx ends. listPeers maps their IDs to their addresses.
@@ -68,11 +74,7 @@ func (d *SnapshotDetector) Run(ctx context.Context, listPeers func() map[routing
 		}
 		nodeID := nodeIDs[turn%uint(len(nodeIDs))]
 		address := addresses[nodeID]
-		exchanges.Go(func() {
-			if err := d.exchangeCheckpoints(ctx, nodeID, address, peer.DefaultTimeout); err != nil {
-				d.logger.Debug("checkpoints were not exchanged", "peer", nodeID, "error", err)
-			}
-		})
+		exchanges.Go(func() { d.tryExchange(ctx, nodeID, address, peer.DefaultTimeout) })
 	}
 }
 
@@ -93,6 +95,29 @@ func (d *SnapshotDetector) exchangeCheckpoints(ctx context.Context, nodeID routi
 		_, err = d.replicas.UpdateCheckpoints(reply)
 	}
 	return err
+}
+
+// AskWitnesses exchanges checkpoints with a sample of listPeers, for at most startupCheckTimeout. They may prove a restore
+// that no other source of a recovery quorum has witnessed. Later calls only wait for the first.
+func (d *SnapshotDetector) AskWitnesses(ctx context.Context, listPeers func() map[routing.NodeID]string) {
+	if d.hasAskedWitnesses.Swap(true) {
+		<-d.witnessesAnswered
+		return
+	}
+	defer close(d.witnessesAnswered)
+	addresses := listPeers()
+	nodeIDs := slices.Sorted(maps.Keys(addresses))
+	var exchanges sync.WaitGroup
+	for _, index := range rand.Perm(len(nodeIDs))[:min(len(nodeIDs), witnessSampleSize)] {
+		exchanges.Go(func() { d.tryExchange(ctx, nodeIDs[index], addresses[nodeIDs[index]], startupCheckTimeout) })
+	}
+	exchanges.Wait()
+}
+
+func (d *SnapshotDetector) tryExchange(ctx context.Context, nodeID routing.NodeID, listedAddress string, timeout time.Duration) {
+	if err := d.exchangeCheckpoints(ctx, nodeID, listedAddress, timeout); err != nil {
+		d.logger.Debug("checkpoints were not exchanged", "peer", nodeID, "error", err)
+	}
 }
 
 // CheckSources precedes the resumption of a source. It returns once this process has exchanged checkpoints with one of
