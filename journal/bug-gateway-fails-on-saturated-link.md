@@ -20,6 +20,21 @@ from a source with which chunks are in transit. Both directions count: with one,
 **Measured.** With processes behind 200 Mbit/s, a copy, a put and a get of 64 MiB succeeded in 8 of 8 runs, and in 2 of 2 at 80 Mbit/s. Before, the copy failed
 in 4 of 4. It takes 17 to 19 s at 200 Mbit/s.
 
-**Cost.** On a saturated link, a chunk for an unavailable bucket can fail after 33 s instead of 3 s.
+**Cost.** On a saturated link, a chunk for an unavailable bucket can fail after 33 s instead of 3 s. Other transfers are slower too, because fewer
+chunks fail. Beside 40 uploaders on 1 Gbit/s, another bucket's slowest put took 6.6 to 8.2 s instead of 4.0 to 5.5 s, whether or not their bucket lost its quorum (four runs each).
 
 **Test.** `TestGatewayTransfersCrossASaturatedLink`.
+
+## The fix kept chunks at one slow source
+
+Found by an independent model-run test of that fix.
+
+**How it showed.** All three sources shared 2 Mbit/s for 5 s, and one kept that limit. S3 GETs then took 7 to 29 s, and some failed.
+
+**Cause.** The saturated state lasted 30 s whatever the link did, and withheld the hedges that could have disproved it.
+
+**Fix.** Every 2 s, one chunk of the node that has waited 1 s is hedged anyway. A hedge that wins within 0.5 s, and within a quarter of the chunk's time, ends the state.
+
+**Cost.** One more chunk every 2 s on a saturated link.
+
+**Test.** `TestNodeLeavesSlowSourceAfterCongestion`.

@@ -94,6 +94,7 @@ type Dispatcher struct {
 	hotHedgeDelays     [requestClassCount]hedgeDelay
 	links              map[rpc.Method]*linkState
 	linkSaturatedUntil atomicTime // Bodies are hedged late until then.
+	nextHedgeProbeAt   atomicTime
 	isProbingLink      atomic.Bool
 	rankSeed           maphash.Seed
 	readCache          atomic.Pointer[ReadCache]

@@ -60,8 +60,8 @@ func (d *Dispatcher) probeLinkQueue(target *server, sentAt time.Time) {
 
 // isBodyBehindBacklog reports whether the operation has an unpaced body on a link with a backlog, to which a hedge would add.
 func (o *operation) isBodyBehindBacklog(now time.Time) bool {
-	return o.nodeTransit != nil && o.nodeTransit.isSaturated ||
-		o.link != nil && o.link.isInlinePut && o.link.pacedLimit == 0 && !o.dispatcher.linkSaturatedUntil.isBefore(now)
+	isUnpacedBody := o.nodeTransit != nil && o.nodeTransit.isSaturated || o.link != nil && o.link.isInlinePut && o.link.pacedLimit == 0
+	return isUnpacedBody && !o.dispatcher.linkSaturatedUntil.isBefore(now)
 }
 
 // MayRenewTimeout reports whether a request that has timed out without an answer, after renewalCount renewals, gets another.

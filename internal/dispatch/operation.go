@@ -344,6 +344,9 @@ func (o *operation) handleResult(result *attemptResult, now time.Time) (configVe
 		for _, overtaken := range o.outstanding[:index] {
 			o.recordOvertaken(overtaken, now)
 		}
+		if index > 0 && index == len(o.outstanding) {
+			o.recordHedgeSuccess(now)
+		}
 		o.closeSurplusConnections(result.candidate)
 		return configVersion, nil, true
 	}

@@ -10,10 +10,14 @@ import (
 )
 
 // A node does not pace its chunks, which belong to many clients. If a chunk and its hedges time out while chunks are in
-// transit, no source is faster, so the link is saturated. Timeouts then follow the transit, and hedges are withheld.
+// transit, no source is faster, so the link is saturated. Timeouts then follow the transit, and hedges are withheld,
+// except for probes. A hedge that is much faster than the attempt before it ends that state.
 
 // saturationLifetime is the time after which hedges test again whether only one source's link is slow.
 const saturationLifetime = 30 * time.Second
+
+// hedgeProbeInterval is the time between two hedges of a node whose link is saturated.
+const hedgeProbeInterval = 2 * time.Second
 
 // nodeChunkTransit is a node's observation of its link during the transfer of one chunk.
 type nodeChunkTransit struct {
@@ -59,7 +63,7 @@ func (o *operation) observeNodeLink(ctx context.Context, now time.Time) {
 		transit.busyDuration += elapsed
 	}
 	if transit.isSaturated && slices.ContainsFunc(o.outstanding, isTransferring) {
-		o.nextAttemptAt = now.Add(pacedHedgeDelay)
+		o.scheduleSaturatedHedge(now)
 	}
 	isMostlyBusy := isBusy && transit.busyDuration > o.dispatcher.options.Timeout/2
 	// On a link that is known to be saturated, the sources' replication of the chunk may take most of the time.
@@ -71,4 +75,24 @@ func (o *operation) observeNodeLink(ctx context.Context, now time.Time) {
 		o.dispatcher.linkSaturatedUntil.store(now.Add(saturationLifetime))
 	}
 	o.call.deadline, transit.busyDuration, transit.isSaturated = o.dispatcher.computeDeadline(ctx), 0, true
+}
+
+// scheduleSaturatedHedge postpones the hedge of a chunk in transit, unless the saturation has ended or a probe is due.
+func (o *operation) scheduleSaturatedHedge(now time.Time) {
+	switch d := o.dispatcher; {
+	case d.linkSaturatedUntil.isBefore(now):
+	case len(o.outstanding) == 1 && now.Sub(o.lastAttemptAt) >= pacedHedgeDelay && d.nextHedgeProbeAt.isBefore(now):
+		d.nextHedgeProbeAt.store(now.Add(hedgeProbeInterval))
+		o.nextAttemptAt = now
+	default:
+		o.nextAttemptAt = now.Add(pacedHedgeDelay)
+	}
+}
+
+// recordHedgeSuccess ends the saturation if the last attempt, which has overtaken another, shows that its source is faster.
+func (o *operation) recordHedgeSuccess(now time.Time) {
+	const minSpeedup = 4
+	if transit := o.nodeTransit; transit != nil && transit.isSaturated && now.Sub(o.lastAttemptAt) < min(now.Sub(o.call.createdAt)/minSpeedup, pacedTransitTime) {
+		o.dispatcher.linkSaturatedUntil.store(o.call.createdAt)
+	}
 }
