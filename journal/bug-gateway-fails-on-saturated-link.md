@@ -33,8 +33,10 @@ Found by an independent model-run test of that fix.
 
 **Cause.** The saturated state lasted 30 s whatever the link did, and withheld the hedges that could have disproved it.
 
-**Fix.** Every 2 s, one chunk of the node that has waited 1 s is hedged anyway. A hedge that wins within 0.5 s, and within a quarter of the chunk's time, ends the state.
+**Fix.** Every 2 s, and after each hedge that wins, one chunk of the node that has waited 0.5 s is hedged anyway. A hedge that wins within 0.5 s, and within a quarter of the chunk's time, ends the state.
 
-**Cost.** One more chunk every 2 s on a saturated link.
+**Measured.** In 12 of 12 runs, the last slow GET ended within 2.7 s of the congestion's end. With probes only of chunks without a hedge, it took 5 s in 2 of 5 runs.
+
+**Cost.** The probes share the saturated link. The copy above took 19 to 22 s in three runs.
 
 **Test.** `TestNodeLeavesSlowSourceAfterCongestion`.

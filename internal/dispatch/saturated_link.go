@@ -21,10 +21,11 @@ const hedgeProbeInterval = 2 * time.Second
 
 // nodeChunkTransit is a node's observation of its link during the transfer of one chunk.
 type nodeChunkTransit struct {
-	observer     rpc.TransferObserver
-	sampledAt    time.Time
-	busyDuration time.Duration // Within the current timeout.
-	isSaturated  bool
+	observer        rpc.TransferObserver
+	sampledAt       time.Time
+	busyDuration    time.Duration // Within the current timeout.
+	isSaturated     bool
+	isHedgeWithheld bool
 }
 
 // beginNodeChunkTransit returns nil unless c is a node's own transfer of a chunk. A client repeats a forwarded one itself.
@@ -79,20 +80,32 @@ func (o *operation) observeNodeLink(ctx context.Context, now time.Time) {
 
 // scheduleSaturatedHedge postpones the hedge of a chunk in transit, unless the saturation has ended or a probe is due.
 func (o *operation) scheduleSaturatedHedge(now time.Time) {
-	switch d := o.dispatcher; {
+	d, transit := o.dispatcher, o.nodeTransit
+	wasWithheld := transit.isHedgeWithheld
+	transit.isHedgeWithheld = false
+	isUnused := func(target *server) bool { return !slices.Contains(o.outstanding, target) }
+	switch {
 	case d.linkSaturatedUntil.isBefore(now):
-	case len(o.outstanding) == 1 && now.Sub(o.lastAttemptAt) >= pacedHedgeDelay && d.nextHedgeProbeAt.isBefore(now):
+		if wasWithheld {
+			o.nextAttemptAt = now
+		}
+	case now.Sub(o.lastAttemptAt) >= pacedTransitTime && d.nextHedgeProbeAt.isBefore(now) && o.route != nil && slices.ContainsFunc(o.route.servers, isUnused):
 		d.nextHedgeProbeAt.store(now.Add(hedgeProbeInterval))
 		o.nextAttemptAt = now
 	default:
-		o.nextAttemptAt = now.Add(pacedHedgeDelay)
+		o.nextAttemptAt, transit.isHedgeWithheld = now.Add(pacedHedgeDelay), true
 	}
 }
 
-// recordHedgeSuccess ends the saturation if the last attempt, which has overtaken another, shows that its source is faster.
+// recordHedgeSuccess is called when the last attempt has overtaken another. It allows the next probe at once, and ends the
+// saturation if that attempt's source is much faster.
 func (o *operation) recordHedgeSuccess(now time.Time) {
 	const minSpeedup = 4
-	if transit := o.nodeTransit; transit != nil && transit.isSaturated && now.Sub(o.lastAttemptAt) < min(now.Sub(o.call.createdAt)/minSpeedup, pacedTransitTime) {
+	if o.nodeTransit == nil {
+		return
+	}
+	o.dispatcher.nextHedgeProbeAt.store(now)
+	if o.nodeTransit.isSaturated && now.Sub(o.lastAttemptAt) < min(now.Sub(o.call.createdAt)/minSpeedup, pacedTransitTime) {
 		o.dispatcher.linkSaturatedUntil.store(o.call.createdAt)
 	}
 }
