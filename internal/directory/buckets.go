@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -84,10 +85,14 @@ func (d *Directory) advanceConfig(config *routing.Config, recordedVersion uint64
 		d.addChild(known.config)
 		return
 	}
-	if previous := d.loadNamedConfig(config.Name); previous == nil || previous.PartitionID != config.PartitionID || previous.StateVersion < config.StateVersion {
+	previous := d.loadNamedConfig(config.Name)
+	if previous == nil || previous.PartitionID != config.PartitionID || previous.StateVersion < config.StateVersion {
 		d.reportStateChange(config)
 	}
-	if d.loadNamedConfig(config.Name).GetVersion() < config.Version {
+	if previous == nil || cmp.Or(routing.CompareBuckets(previous, config), cmp.Compare(previous.Version, config.Version)) < 0 {
+		if isLive(previous) && previous.PartitionID != config.PartitionID {
+			d.OnStateChange(previous.PartitionID)
+		}
 		if shard := wire.GetNameShard(config.Name); d.names[config.Name] == nil {
 			d.shardedNames[shard] = append(d.shardedNames[shard], config.Name)
 		}

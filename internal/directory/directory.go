@@ -63,7 +63,7 @@ type Directory struct {
 	mutex    sync.RWMutex
 	configs  map[routing.PartitionID]knownConfig
 	children map[routing.PartitionID]routing.PartitionMap[routing.PartitionID] // The partitions other than the root, by its ID.
-	names    map[string]*routing.Config                                        // Of roots. A re-created name continues its versions, so the highest one is current.
+	names    map[string]*routing.Config                                        // Of roots. The last by routing.CompareBuckets is current.
 	tables   map[string]map[string]*record
 	// shardedNames holds the keys of names, by wire.GetNameShard.
 	shardedNames   [wire.NameShardCount][]string

@@ -217,9 +217,15 @@ func (d *Directory) hasRestoredEntries(epoch uint64) bool {
 	return d.restoration.restoredEpoch.Load() >= epoch && d.isRestorationRecorded(d.options.Caller.NodeID, epoch)
 }
 
+// entryVersion identifies the content of an entry. A forced recovery of disk format 1 or 2 repeats versions.
+type entryVersion struct {
+	object.Version
+	checksum uint32
+}
+
 // scanVersions returns the version of each intact entry on one active source of the system bucket, by key.
-func (d *Directory) scanVersions(ctx context.Context) (map[string]object.Version, error) {
-	versions := map[string]object.Version{}
+func (d *Directory) scanVersions(ctx context.Context) (map[string]entryVersion, error) {
+	versions := map[string]entryVersion{}
 	return versions, peer.RunOnNewest(d.GetSystemConfig(), func(config *routing.Config) error {
 		active := config.SelectStates(routing.StateActive)
 		replies, err := d.options.Caller.Probe(ctx, config, active, func(replies *peer.Replies[wire.Vote]) bool { return replies.Voters != 0 })
@@ -236,7 +242,7 @@ func (d *Directory) scanVersions(ctx context.Context) (map[string]object.Version
 			}
 			for _, row := range page.Rows {
 				if request.StartAfter = row.Key; !row.IsDamaged {
-					versions[row.Key] = row.Version
+					versions[row.Key] = entryVersion{row.Version, row.Checksum}
 				}
 			}
 			if !page.IsTruncated {
@@ -247,7 +253,7 @@ func (d *Directory) scanVersions(ctx context.Context) (map[string]object.Version
 }
 
 // restoreRecords writes back the records and tombstones of all Tables that are above versions.
-func (d *Directory) restoreRecords(ctx context.Context, versions map[string]object.Version) error {
+func (d *Directory) restoreRecords(ctx context.Context, versions map[string]entryVersion) error {
 	var items []replica.Item
 	d.mutex.RLock()
 	for table, records := range d.tables {
@@ -269,7 +275,7 @@ func (d *Directory) restoreRecords(ctx context.Context, versions map[string]obje
 }
 
 // restoreBuckets writes back the names and the configs that are missing from versions.
-func (d *Directory) restoreBuckets(ctx context.Context, versions map[string]object.Version) error {
+func (d *Directory) restoreBuckets(ctx context.Context, versions map[string]entryVersion) error {
 	for _, config := range d.listKnownConfigs() {
 		d.mutex.RLock()
 		isCurrent, wasRecorded := d.isCurrent(config), d.loadConfig(config.PartitionID).recordedVersion > 0
@@ -292,6 +298,9 @@ func (d *Directory) restoreBuckets(ctx context.Context, versions map[string]obje
 			}
 		}
 		if d.IsSuperseded(config) {
+			if err := d.RecordNameOwner(ctx, config.Name); err != nil {
+				return err
+			}
 			d.OnStateChange(config.PartitionID)
 		}
 	}
@@ -299,9 +308,9 @@ func (d *Directory) restoreBuckets(ctx context.Context, versions map[string]obje
 }
 
 // readCopiedName returns the config in the system bucket's entry of name, or nil if the copy on disk does not hold that entry.
-func (d *Directory) readCopiedName(name string, versions map[string]object.Version) *routing.Config {
+func (d *Directory) readCopiedName(name string, versions map[string]entryVersion) *routing.Config {
 	stored, body, err := d.options.Store.ReadEntry(routing.MirrorSourceID, nameTable+name, object.Range{})
-	if err != nil || stored.Version != versions[nameTable+name] {
+	if err != nil || (entryVersion{stored.Version, stored.Checksum}) != versions[nameTable+name] {
 		return nil
 	}
 	if config, err := decodeConfig(body); err == nil {
@@ -328,12 +337,23 @@ func (d *Directory) AssignName(ctx context.Context, name string, root *routing.C
 	return err
 }
 
+// RecordNameOwner stores the bucket that has name in this node's copy as its owner, and records its config. The entry of name
+// may hold a superseded bucket under the same version, which no feed replaces.
+func (d *Directory) RecordNameOwner(ctx context.Context, name string) error {
+	owner := d.GetConfigByName(name)
+	if err := d.RecordConfig(ctx, owner); err != nil {
+		return err
+	}
+	return d.AssignName(ctx, name, owner)
+}
+
 // IsSuperseded reports whether root is live although a bucket has taken its name after a forced recovery of the system
-// bucket. That happens only if each node that knew root was unreachable, and also unregistered, draining or abandoned.
+// bucket. That happens only if each node that knew root was unreachable, and also unregistered, draining or abandoned,
+// or in disk format 2. Two buckets of disk format 1 have no stable order, so neither supersedes the other.
 func (d *Directory) IsSuperseded(root *routing.Config) bool {
 	system, named := d.GetSystemConfig(), d.GetConfigByName(root.Name)
 	return system.WasForced() && root.IsRoot() && isLive(root) && named != nil &&
-		named.FirstVersion/routing.EpochVersionGap > root.Version/routing.EpochVersionGap
+		named.FirstVersion > 0 && routing.CompareBuckets(named, root) > 0
 }
 
 // FindSuperseded returns the superseded root that is to be called name but has not been renamed yet, or nil.

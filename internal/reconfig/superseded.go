@@ -17,6 +17,9 @@ func (t *task) renameSuperseded(ctx context.Context) (time.Duration, error) {
 	if t.config.Status == routing.StatusOpen {
 		return t.proposeSuccessor(ctx, t.config.ChangeStatus(routing.StatusSealed))
 	}
+	if err := t.Directory.RecordNameOwner(ctx, t.config.Name); err != nil {
+		return 0, err
+	}
 	var successor *routing.Config
 	err := t.PropagateState(ctx, t.config)
 	if err == nil {

@@ -12,6 +12,9 @@ func CompareBuckets(first, second *Config) int {
 	if first.GetBucketID() == second.GetBucketID() {
 		return 0
 	}
+	if first.FirstVersion == second.FirstVersion && first.FirstVersion > 0 { // Disk format 2 has reused a lost name (R13).
+		return cmp.Or(cmp.Compare(first.Settings.CreatedAt, second.Settings.CreatedAt), cmp.Compare(first.GetBucketID(), second.GetBucketID()))
+	}
 	return cmp.Or(cmp.Compare(first.FirstVersion, second.FirstVersion), cmp.Compare(first.Version, second.Version))
 }
 

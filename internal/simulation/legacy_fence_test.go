@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/history"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/storage"
@@ -30,6 +31,15 @@ func TestOpenLegacyUploadDoesNotBlockDeleteOnFullDisks(t *testing.T) {
 		s.fillDisksBelowFloorOfWriteBacks("a", "b", "c")
 		s.storeLegacyUploads(1)
 		require.NoError(s.t, s.newClientVia(dispatch.DefaultTimeout).writeObject(write{bucket: mainBucket, key: testKey}))
+		s.requireRead(nil)
+	})
+}
+
+func TestOpenLegacyUploadDoesNotBlockConditionalDeleteOnFullDisks(t *testing.T) {
+	runLegacyScenario(t, func(s *scenario) {
+		s.fillDisksBelowFloorOfWriteBacks("a", "b", "c")
+		s.storeLegacyUploads(1)
+		require.NoError(s.t, s.newClientVia(dispatch.DefaultTimeout).writeObject(write{bucket: mainBucket, key: testKey, condition: history.IfPresent}))
 		s.requireRead(nil)
 	})
 }

@@ -1,14 +1,31 @@
 package simulation
 
 import (
+	"crypto/md5"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/knownbug"
+	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
+
+// forceLegacySystemRecovery forces the system bucket from h as disk format 2 does, without an epoch.
+func (s *scenario) forceLegacySystemRecovery() {
+	s.startMachines("h")
+	time.Sleep(time.Second)
+	survivor := s.getMachine("h")
+	forced, err := survivor.getNode().Directory.GetSystemConfig().ForceRebuild(survivor.getDestination(), s.listDestinations([]string{"d", "e"}), time.Now().UnixNano())
+	require.NoError(s.t, err)
+	forced.Epoch = 0
+	require.NoError(s.t, survivor.getNode().Replicas.Install(forced))
+}
 
 func TestDirectoryIsRestoredAfterForcedRecoveryOfEarlierRelease(t *testing.T) {
 	runScenario(t, func(s *scenario) {
@@ -18,14 +35,98 @@ func TestDirectoryIsRestoredAfterForcedRecoveryOfEarlierRelease(t *testing.T) {
 			_, err := s.createBucket("a", lostBucket, []string{"a", "b", "c"})
 			require.NoError(s.t, err)
 		})
-		s.startMachines("h")
-		time.Sleep(time.Second)
-		survivor := s.getMachine("h")
-		forced, err := survivor.getNode().Directory.GetSystemConfig().ForceRebuild(survivor.getDestination(), s.listDestinations([]string{"d", "e"}), time.Now().UnixNano())
-		require.NoError(s.t, err)
-		forced.Epoch = 0
-		require.NoError(s.t, survivor.getNode().Replicas.Install(forced))
+		s.forceLegacySystemRecovery()
 		s.healCluster()
 		s.waitForEveryDirectory("the name is restored", func(copied *directory.Directory) bool { return copied.GetConfigByName(lostBucket) != nil })
 	})
+}
+
+// legacyBucket describes a bucket of disk format 1 or 2 that is called lostBucket.
+type legacyBucket struct {
+	firstVersion, version uint64
+	key                   string // Of its only object, or "" if it is empty.
+}
+
+// installLegacyBucket creates bucket on sources. It returns the config, and the entry of the name, which it does not store.
+func (s *scenario) installLegacyBucket(bucket legacyBucket, partitionID routing.PartitionID, sources ...string) (*routing.Config, replica.Item) {
+	config, err := routing.NewConfig(partitionID, lostBucket, bucket.version, s.listDestinations(sources), time.Now().UnixNano())
+	require.NoError(s.t, err)
+	config.Epoch, config.FirstVersion = 0, bucket.firstVersion
+	for _, name := range sources {
+		replicas := s.getMachine(name).getNode().Replicas
+		require.NoError(s.t, replicas.Install(config))
+		if bucket.key != "" {
+			entry := &object.Entry{Key: bucket.key, Version: object.Version{Timestamp: 1}}
+			require.NoError(s.t, replicas.GetReplica(partitionID).Apply(config.Version, replica.Item{Entry: entry}))
+		}
+	}
+	body := wire.Encode(config)
+	return config, replica.Item{Body: body, Entry: &object.Entry{Key: "name/" + lostBucket, Version: object.Version{CASCount: 1},
+		Size: int64(len(body)), Checksum: object.ComputeChecksum(body), MD5: md5.Sum(body)}}
+}
+
+// reuseNameInEarlierRelease leaves lost, which only a, b and c know, and later, whose name entry has the same version.
+// It returns the recovered name of lost.
+func (s *scenario) reuseNameInEarlierRelease(lost, later legacyBucket) string {
+	require.NoError(s.t, s.clearEpoch(routing.SystemBucketID))
+	s.waitForRegistration()
+	var recoveredName string
+	s.loseDirectoryWrites(func() {
+		s.crashMachines("d", "e")
+		config, item := s.installLegacyBucket(lost, 1<<63|2, "a", "b", "c")
+		running := s.getMachine("a").getNode()
+		require.NoError(s.t, running.Reconfigurer.Coordinator.WriteVersioned(s.t.Context(), running.Directory.GetSystemConfig(), item))
+		recoveredName = config.DeriveRecoveredName()
+	})
+	s.crashMachines("a", "b", "c")
+	s.startMachines("d", "e")
+	_, item := s.installLegacyBucket(later, 1<<63|1, "d", "e", "h")
+	system := s.getMachine("h").getNode().Replicas.GetReplica(routing.SystemBucketID)
+	s.forceLegacySystemRecovery()
+	s.waitForCheck(func() error { return system.Apply(system.GetConfig().Version, item) })
+	s.startMachines("a", "b", "c")
+	return recoveredName
+}
+
+// waitForObjectOnAllNodes returns an error unless each node finds key in bucket within stepTimeout.
+func (s *scenario) waitForObjectOnAllNodes(bucket, key string) error {
+	return waitUntil(stepTimeout, func() error {
+		for _, name := range s.names {
+			if _, err := s.getMachine(name).getNode().Dispatcher.Get(s.t.Context(), bucket, key, dispatch.GetOptions{}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func TestBucketWhoseNameEarlierReleaseReusedIsRenamed(t *testing.T) {
+	for name, test := range map[string]struct{ lost, later legacyBucket }{
+		"equal versions":              {legacyBucket{1, 1, "lost"}, legacyBucket{1, 1, "later"}},
+		"lost has the higher version": {legacyBucket{1, 9, "lost"}, legacyBucket{1, 1, "later"}},
+		"lost is of disk format 1":    {legacyBucket{0, 9, "lost"}, legacyBucket{1, 1, "later"}},
+		"lost is empty":               {legacyBucket{1, 1, ""}, legacyBucket{1, 1, "later"}},
+		"later was created twice":     {legacyBucket{1, 1, "lost"}, legacyBucket{4, 4, "later"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				recoveredName := s.reuseNameInEarlierRelease(test.lost, test.later)
+				require.NoError(s.t, s.waitForObjectOnAllNodes(lostBucket, test.later.key))
+				if test.lost.key != "" {
+					require.NoError(s.t, s.waitForObjectOnAllNodes(recoveredName, test.lost.key))
+				}
+				s.crashMachines(s.names...)
+				s.healCluster()
+				require.NoError(s.t, s.waitForObjectOnAllNodes(lostBucket, test.later.key))
+			})
+		})
+	}
+}
+
+func TestBothBucketsOfDiskFormat1WithOneNameAreReadable(t *testing.T) {
+	var err error
+	runScenario(t, func(s *scenario) {
+		err = s.waitForObjectOnAllNodes(s.reuseNameInEarlierRelease(legacyBucket{0, 1, "lost"}, legacyBucket{0, 2, "later"}), "lost")
+	})
+	knownbug.ExpectFailure(t, "If `c646be4` reused a bucket's name after `force-recover _system`, only one of the two buckets keeps it", func(t require.TestingT) { require.NoError(t, err) })
 }
