@@ -28,6 +28,6 @@ write in the first, and must in the second. The upload is discarded with an unkn
 
 **The fence refused writes.** A review found both cases. With 1,000 old open uploads on one key, four PUTs in a row got 503 after 3 s, because the records were rewritten one by one.
 With 64 at a time, the first PUT took 0.5 s. On disks with space for deletes only, one such upload refused the key's delete. A blind delete now passes a failed fence, since it
-[sorts above](bug-late-node-undoes-writes-after-upgrade.md) any old decision. A conditional one still needs the fence, or an Abort of the upload.
+[sorts above](bug-late-node-undoes-writes-after-upgrade.md) any old decision. A conditional one needs the fence, which has had the space of a delete since 6811ff7.
 
 **Tests.** `legacy_decision_test.go` in `internal/multipart`, and `legacy_fence_test.go` in `internal/simulation`. The second history of `TestLegacyDecisionBelowLegacyDelete` is an expected failure.

@@ -12,6 +12,7 @@ the directory wait for that.
 
 **Cost.** The waits of a forced recovery follow the upgrade once. The nodes that the old recovery abandoned must run or be drained.
 
-**Not covered.** Both sides of the old recovery wrote in epoch 0. If it already reused a name or changed a lost record, the higher version wins on all nodes.
+**Not covered.** Both sides of the old recovery wrote in epoch 0. If it already changed a lost record, the higher version wins on all nodes.
+A [reused name](bug-upgrade-keeps-reused-name.md) needed a further fix.
 
 **Test.** `TestDirectoryIsRestoredAfterForcedRecoveryOfEarlierRelease`.

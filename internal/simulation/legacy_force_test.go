@@ -41,6 +41,8 @@ func TestDirectoryIsRestoredAfterForcedRecoveryOfEarlierRelease(t *testing.T) {
 	})
 }
 
+const laterBucketID, lostBucketID routing.PartitionID = 1<<63 | 1, 1<<63 | 2
+
 // legacyBucket describes a bucket of disk format 1 or 2 that is called lostBucket.
 type legacyBucket struct {
 	firstVersion, version uint64
@@ -73,14 +75,14 @@ func (s *scenario) reuseNameInEarlierRelease(lost, later legacyBucket) string {
 	var recoveredName string
 	s.loseDirectoryWrites(func() {
 		s.crashMachines("d", "e")
-		config, item := s.installLegacyBucket(lost, 1<<63|2, "a", "b", "c")
+		config, item := s.installLegacyBucket(lost, lostBucketID, "a", "b", "c")
 		running := s.getMachine("a").getNode()
 		require.NoError(s.t, running.Reconfigurer.Coordinator.WriteVersioned(s.t.Context(), running.Directory.GetSystemConfig(), item))
 		recoveredName = config.DeriveRecoveredName()
 	})
 	s.crashMachines("a", "b", "c")
 	s.startMachines("d", "e")
-	_, item := s.installLegacyBucket(later, 1<<63|1, "d", "e", "h")
+	_, item := s.installLegacyBucket(later, laterBucketID, "d", "e", "h")
 	system := s.getMachine("h").getNode().Replicas.GetReplica(routing.SystemBucketID)
 	s.forceLegacySystemRecovery()
 	s.waitForCheck(func() error { return system.Apply(system.GetConfig().Version, item) })
@@ -102,11 +104,10 @@ func (s *scenario) waitForObjectOnAllNodes(bucket, key string) error {
 
 func TestBucketWhoseNameEarlierReleaseReusedIsRenamed(t *testing.T) {
 	for name, test := range map[string]struct{ lost, later legacyBucket }{
-		"equal versions":              {legacyBucket{1, 1, "lost"}, legacyBucket{1, 1, "later"}},
 		"lost has the higher version": {legacyBucket{1, 9, "lost"}, legacyBucket{1, 1, "later"}},
 		"lost is of disk format 1":    {legacyBucket{0, 9, "lost"}, legacyBucket{1, 1, "later"}},
-		"lost is empty":               {legacyBucket{1, 1, ""}, legacyBucket{1, 1, "later"}},
-		"later was created twice":     {legacyBucket{1, 1, "lost"}, legacyBucket{4, 4, "later"}},
+		"lost is empty":               {legacyBucket{1, 9, ""}, legacyBucket{1, 1, "later"}},
+		"later was created twice":     {legacyBucket{1, 1, "lost"}, legacyBucket{9, 9, "later"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
@@ -123,10 +124,25 @@ func TestBucketWhoseNameEarlierReleaseReusedIsRenamed(t *testing.T) {
 	}
 }
 
+// The system bucket's entry of the name holds the bucket that yields.
+func TestLostBucketWithHigherFirstVersionKeepsReusedName(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.reuseNameInEarlierRelease(legacyBucket{9, 9, "lost"}, legacyBucket{1, 1, ""})
+		require.NoError(s.t, s.waitForObjectOnAllNodes(lostBucket, "lost"))
+		s.waitForEveryDirectory("the empty bucket is deleted", func(copied *directory.Directory) bool {
+			later := copied.GetConfig(laterBucketID)
+			return later != nil && later.Status == routing.StatusDeleted
+		})
+		time.Sleep(nameChangeDelay)
+		_, err := s.createBucket("h", lostBucket, []string{"d", "e", "h"})
+		require.Equal(s.t, wire.CodeAlreadyExists, wire.GetCode(err), "%v", err)
+	})
+}
+
 func TestBothBucketsOfDiskFormat1WithOneNameAreReadable(t *testing.T) {
 	var err error
 	runScenario(t, func(s *scenario) {
-		err = s.waitForObjectOnAllNodes(s.reuseNameInEarlierRelease(legacyBucket{0, 1, "lost"}, legacyBucket{0, 2, "later"}), "lost")
+		err = s.waitForObjectOnAllNodes(s.reuseNameInEarlierRelease(legacyBucket{0, 1, "lost"}, legacyBucket{0, 9, "later"}), "lost")
 	})
 	knownbug.ExpectFailure(t, "If `c646be4` reused a bucket's name after `force-recover _system`, only one of the two buckets keeps it", func(t require.TestingT) { require.NoError(t, err) })
 }

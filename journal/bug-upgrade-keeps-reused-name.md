@@ -1,0 +1,22 @@
+# Two buckets kept one name after the upgrade
+
+Found by a review of the [directory's restoration](bug-upgrade-keeps-forked-directory.md).
+
+**Symptom.** 2fac5f8 lost a bucket's name in `force-recover _system`, and created it again. After the upgrade, three nodes served one bucket and three the other, with health `ok`.
+
+**Cause.** The renaming needed the version gap of a later epoch, but both buckets start at version 1. A node kept the one with the higher config version, or the first that it saw.
+Both entries of the name had one version, so the restoration missed the difference.
+
+**Fix.** `CompareBuckets` orders buckets with one first version by creation time and ID, which never change. The directory and the clients use that order, and the lower bucket
+reopens as `NAME-recovered-HASH`. That is the lost one, unless its first version is higher or a clock was wrong. The restoration compares checksums too.
+Before a bucket yields, its sources store the other as the name's owner.
+
+A stale config of a deleted bucket now counts as superseded as well. R2 refuses its seal.
+
+**Cost.** A renaming takes one more read and write of the directory.
+
+**Open.** Two buckets that c646be4 created have no first version, so only their config versions order them. That order changes with each seal, so neither yields.
+Creation times cannot replace it: after a wrong clock, a deleted bucket would displace its successor. Letting the sources choose a first version by R2 has not been tried.
+
+**Tests.** `legacy_force_test.go` in `internal/simulation`, where the case of c646be4 is an expected failure, and `TestBucketsWithOneFirstVersionKeepTheirOrder`.
+With processes of 2fac5f8, the fork showed before the fix, and in neither of two runs after it.
