@@ -3,6 +3,7 @@ package multipart
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +16,7 @@ import (
 
 // acceptRecord leaves record accepted as the successor of upload's, but not stored (R7).
 func (f *fixture) acceptRecord(upload *Upload, record object.Entry) {
+	synctest.Wait() // The accepting source must hold the chunks of record.
 	config, err := f.node.Dispatcher.GetConfig(f.Context(), testBucket)
 	require.NoError(f, err)
 	base := upload.record.Version.GetInstanceBase(uint64(config.GetBucketID()), config.Epoch)
