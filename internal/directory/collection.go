@@ -34,7 +34,7 @@ func (d *Directory) runAfterCollection(ctx context.Context, read func(context.Co
 		switch {
 		case err != nil:
 			return err
-		case d.isCollected(system):
+		case d.isCollected(system) && !system.LacksForcedEpoch():
 			if err := read(ctx); err != nil || d.GetSystemConfig().GetEpoch() == system.GetEpoch() {
 				return err
 			}
@@ -67,6 +67,9 @@ func (d *Directory) collectEntries(ctx context.Context, system *routing.Config) 
 		if err := d.pullStoredEntries(ctx); err != nil {
 			return err
 		}
+	}
+	if err := d.suspendUnconfirmedKeys(ctx, system); err != nil {
+		return err
 	}
 	return d.writeVersioned(ctx, restorationTable+collectionID, nil, system.Epoch)
 }

@@ -70,6 +70,18 @@ func (c *Config) NameIncarnations(reporters Set, standings []Standing) *Config {
 	return successor
 }
 
+// RenewSourceID returns a successor in which the lost source at index starts empty.
+func (c *Config) RenewSourceID(index int) *Config {
+	successor := c.CreateSuccessor()
+	successor.Sources[index].ID = DrawID[SourceID]()
+	for other := range successor.Sources {
+		if source := &successor.Sources[other]; source.Replaces == c.Sources[index].ID {
+			source.Replaces = successor.Sources[index].ID
+		}
+	}
+	return successor
+}
+
 // EndRecovery is the last step of R11, for the sources in recovered.
 func (c *Config) EndRecovery(recovered Set) *Config {
 	successor := c.CreateSuccessor()

@@ -156,6 +156,8 @@ type ListReply struct {
 	Items       []ListItem
 	IsTruncated bool
 	End         string // The routing key at which the page's coverage ends and another request must start, or "".
+	// LastDeletedAt is the highest ScanReply.LastDeletedAt of a quorum. Clients do not get it.
+	LastDeletedAt int64 `msg:"-"`
 }
 
 // InspectRequest asks one node about its own copy of a bucket, without a quorum. Limit 0 requests no rows.
@@ -178,7 +180,7 @@ type Row struct {
 
 // Progress describes the background work of one copy.
 type Progress struct {
-	Phase          string         // "", "backfill", "scheduled", "sync", "verify", "recovery", "discard" or "delete".
+	Phase          string         // "", "backfill", "scheduled", "sync", "verify", "recovery", "discard", "delete" or PhaseFenced.
 	WaitReason     string         // Why the last attempt at Phase did not finish, or "".
 	BackfillSource routing.NodeID // The node whose feed this copy is pulling, or "".
 	// Client requests since the node started, and those that named an older config version than the installed one.

@@ -151,6 +151,8 @@ type ScanRequest struct {
 	// up to LastKey or, if that is "", to the end. Delimiter and Limit are then ignored (R4).
 	TombstonesAfter []Cursor
 	LastKey         string
+	// DeletedKeys, in ascending order, are omitted from the live rows, because the listing has resolved them (R4).
+	DeletedKeys []string
 }
 
 // ScanReply is one page of rows.
@@ -163,6 +165,7 @@ type ScanReply struct {
 	Fingerprint [2]uint64
 	// QuorumSequence is a position in the source's feed through which a quorum is known to have stored every row, or 0.
 	QuorumSequence uint64
+	LastDeletedAt  int64 // The highest ModifiedAt of the source's tombstones.
 }
 
 // InstancePaxosRequest is one phase of the instance that chooses the successor of (Key, Base) (R7).

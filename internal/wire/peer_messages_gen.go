@@ -2584,8 +2584,8 @@ func (z *ReplicateRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Vote.NodeID.MarshalMsg(o)
@@ -2620,6 +2620,7 @@ func (z *ScanReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Fingerprint[za0003])
 	}
 	o = msgp.AppendUint64(o, z.QuorumSequence)
+	o = msgp.AppendInt64(o, z.LastDeletedAt)
 	return
 }
 
@@ -2752,6 +2753,14 @@ func (z *ScanReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LastDeletedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastDeletedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2774,15 +2783,15 @@ func (z *ScanReply) Msgsize() (s int) {
 	for za0002 := range z.Synced {
 		s += z.Synced[za0002].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size)) + msgp.Uint64Size
+	s += msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Fence.PartitionID.MarshalMsg(o)
@@ -2811,6 +2820,10 @@ func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.LastKey)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DeletedKeys)))
+	for za0002 := range z.DeletedKeys {
+		o = msgp.AppendString(o, z.DeletedKeys[za0002])
+	}
 	return
 }
 
@@ -2946,6 +2959,31 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletedKeys")
+			return
+		}
+		if zb0004 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.DeletedKeys) >= int(zb0004) {
+			z.DeletedKeys = (z.DeletedKeys)[:zb0004]
+		} else {
+			z.DeletedKeys = make([]string, zb0004)
+		}
+		for za0002 := range z.DeletedKeys {
+			z.DeletedKeys[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeletedKeys", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2964,7 +3002,10 @@ func (z *ScanRequest) Msgsize() (s int) {
 	for za0001 := range z.TombstonesAfter {
 		s += z.TombstonesAfter[za0001].Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.LastKey)
+	s += msgp.StringPrefixSize + len(z.LastKey) + msgp.ArrayHeaderSize
+	for za0002 := range z.DeletedKeys {
+		s += msgp.StringPrefixSize + len(z.DeletedKeys[za0002])
+	}
 	return
 }
 

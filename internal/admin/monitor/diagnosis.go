@@ -7,6 +7,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // GetHealth returns the health of a bucket.
@@ -44,6 +45,8 @@ func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout 
 	}
 	down := v.SelectDown(config) & config.GetOldSet()
 	switch {
+	case !config.HasQuorum(voters) && config.HasQuorum(voters|v.selectFenced(config)):
+		reasons = append(reasons, "start or drain the survivor of that recovery")
 	case !config.HasQuorum(voters) && config.HasQuorum(v.SelectVoters(config)):
 		resumptionStep, command := v.findResumptionStep(config, voters)
 		reasons, condition.Command = append(reasons, resumptionStep), command
@@ -77,6 +80,13 @@ func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout 
 	}
 	condition.Reason = strings.Join(reasons, "; ")
 	return condition
+}
+
+func (v View) selectFenced(config *routing.Config) routing.Set {
+	return config.SelectSources(func(source *routing.Source) bool {
+		node := v.GetNode(source.NodeID)
+		return !config.IsRoot() && !node.IsDown() && node.Copies[config.PartitionID].Phase == wire.PhaseFenced
+	})
 }
 
 func (v View) selectDamaged(config *routing.Config) routing.Set {
@@ -119,6 +129,8 @@ func (v View) describeNonVoter(config *routing.Config, source *routing.Source) s
 		description = fmt.Sprintf("%s is recovering", source.NodeID)
 	case node.hasMovedFrom(source):
 		description = fmt.Sprintf("%s is at %s, and the config still lists it at %s", source.NodeID, node.Report.Address, source.Address)
+	case report.Phase == wire.PhaseFenced:
+		description = fmt.Sprintf("%s is fenced by a forced recovery", source.NodeID)
 	case report.IsSuspended:
 		description = fmt.Sprintf("%s has restarted and not yet ruled out a forced recovery", source.NodeID)
 	default:
@@ -144,7 +156,7 @@ func (v View) findResumptionStep(config *routing.Config, serving routing.Set) (r
 func (v View) findRecoveryStep(config *routing.Config, voters routing.Set) (recoveryStep, command string) {
 	members, down := config.GetOldSet(), v.SelectDown(config)
 	var lost, confirmed routing.Set
-	for index := range (members &^ down &^ voters).All() {
+	for index := range (config.GetMembers() &^ down &^ voters).All() {
 		report, hasCopy := v.GetNode(config.Sources[index].NodeID).Copies[config.PartitionID]
 		if !hasCopy || report.IsLost || config.Sources[index].IsLost {
 			lost |= routing.NewSet(index)
@@ -152,12 +164,14 @@ func (v View) findRecoveryStep(config *routing.Config, voters routing.Set) (reco
 			confirmed |= routing.NewSet(index)
 		}
 	}
+	if config.IsRebuilding() && members&(down|lost) == 0 { // The survivor is intact, so the new set decides whether its sources recover (R11).
+		members = config.GetNewSet()
+	}
+	lost &= members
 	intact, start := members&^down&^lost, "start "+strings.Join(listNodeIDs(config, down&members), " or ")
 	switch {
-	case voters.HasMajorityOf(members) && members.Count() >= routing.CopyCount:
+	case voters.HasMajorityOf(members) && !config.IsRebuilding():
 		return "the new set of the move has no majority, and the old set has one", "reelstore bucket abort-move " + config.Name
-	case voters.HasMajorityOf(members):
-		return "the destinations of the forced recovery do not vote; start them, or force another recovery", "reelstore bucket force-recover " + config.Name
 	case (voters | confirmed).HasMajorityOf(members) || (members&^down).HasRecoveryQuorumOf(members, lost) && (lost == 0 || config.PartitionID != routing.SystemBucketID):
 		return "the sources that are up recover by themselves", ""
 	case intact.HasMajorityOf(members):
