@@ -32,6 +32,8 @@ func (c *Coordinator) ReadChunk(ctx context.Context, config *routing.Config, req
 		return request.Range.Slice(body), nil
 	case wire.GetCode(err) == wire.CodeUnavailable || !isChunkMissing(localErr):
 		return nil, wire.NewError(wire.CodeUnavailable, "%v; %v", localErr, err)
+	case wire.GetCode(err) != wire.CodeMissingChunk: // After a redirect, for example, another partition may hold the chunk.
+		return nil, err
 	}
 	return nil, wire.NewError(wire.CodeMissingChunk, "%v; %v", localErr, err)
 }
