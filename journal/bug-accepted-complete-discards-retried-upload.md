@@ -10,7 +10,7 @@ The next proposal in that instance commits the old value. `classifyWrite` then t
 
 **Fix.** An open record is *settled* if no Complete or Abort has proposed its successor. Create stores a settled one, and Complete and Abort store an unsettled one before they
 read the parts or propose. `AddPart` succeeds only on a settled record, and rewrites any other by R7. That stores the old proposal, so that the part is refused, or rules it out.
-Asking a quorum for accepted values would not suffice: a source that is down may hold the only copy.
+Asking a quorum for accepted values would not suffice: a source that is down may hold the only copy. A part [waits before that rewrite](bug-abort-fails-beside-running-parts.md).
 
 Only the call that holds a token counts it as overwritten. Any other call reads the receipt, and reopens the upload if the object was never stored.
 

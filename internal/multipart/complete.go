@@ -52,7 +52,8 @@ func (s *Service) Complete(ctx context.Context, name Name, references []PartRefe
 	combinedMD5 := [md5.Size]byte(digest.Sum(nil))
 	eTag := object.FormatETag(combinedMD5, uint32(len(references)))
 
-	var upload *Upload // nil if the record must be read.
+	var upload *Upload    // nil if the record must be read.
+	var unsettled *Upload // The last result of unsettleUpload.
 	var own ownTokens
 	var isDecided bool // In the last record that this call has seen.
 	var attemptedAt time.Time
@@ -66,6 +67,7 @@ func (s *Service) Complete(ctx context.Context, name Name, references []PartRefe
 		case upload.isSettled():
 			isDecided = false
 			upload, err = s.unsettleUpload(ctx, upload)
+			unsettled = upload
 		case upload.getState() == stateOpen:
 			if len(own) > 0 {
 				options.Write.PriorityDuration = dispatch.ComputePriorityDuration(&own[len(own)-1], time.Since(attemptedAt))
@@ -84,6 +86,7 @@ func (s *Service) Complete(ctx context.Context, name Name, references []PartRefe
 	if code := wire.GetCode(err); isDecided && code != wire.CodeNoSuchBucket && code != wire.CodeOutcomeUnknown {
 		err = createUnfinishedError(name, err)
 	}
+	s.settleAfterRefusal(ctx, unsettled, err)
 	return Result{}, err
 }
 

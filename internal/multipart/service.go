@@ -219,8 +219,10 @@ func (s *Service) discardUpload(ctx context.Context, upload *Upload) (isDiscarde
 func (s *Service) Abort(ctx context.Context, name Name) error {
 	for {
 		upload, err := s.GetUpload(ctx, name)
+		var unsettled *Upload
 		if err == nil && upload.isSettled() {
 			upload, err = s.unsettleUpload(ctx, upload)
+			unsettled = upload
 		}
 		if err != nil {
 			return err
@@ -228,6 +230,7 @@ func (s *Service) Abort(ctx context.Context, name Name) error {
 			continue
 		}
 		if isDiscarded, err := s.discardUpload(ctx, upload); isDiscarded || err != nil {
+			s.settleAfterRefusal(ctx, unsettled, err)
 			return err
 		}
 	}

@@ -2,13 +2,23 @@ package multipart
 
 import (
 	"context"
+	"time"
 
+	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/requester"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 // A crash can leave a decision or tombstone accepted in the R7 instance of an open record, where no read finds it. So Complete
-// and Abort never propose on a settled version of the record, and AddPart is acknowledged only on one (R6).
+// and Abort never propose on a settled version of the record, and AddPart waits until any other version is replaced (R6).
+
+const (
+	// proposalTimeout is how long AddPart leaves an unsettled record to the Complete or Abort that may still run, which a
+	// rewrite would restart. No safety rule depends on it.
+	proposalTimeout    = 3 * time.Second
+	recordPollInterval = 25 * time.Millisecond
+)
 
 func (u *Upload) isSettled() bool {
 	return u.getState() == stateOpen && u.record.MD5 == object.SettledUploadMD5
@@ -16,14 +26,27 @@ func (u *Upload) isSettled() bool {
 
 // settleUpload returns nil once no Complete or Abort can take effect that was proposed before the call, and ErrNoSuchUpload if one has.
 func (s *Service) settleUpload(ctx context.Context, name Name) error {
-	for {
-		upload, err := s.GetUpload(ctx, name)
-		if err == nil && !upload.isSettled() {
-			upload, err = s.rewriteOpenRecord(ctx, upload, object.SettledUploadMD5)
-		}
-		if upload != nil || err != nil {
+	first, err := s.GetUpload(ctx, name)
+	deadline := time.Now().Add(proposalTimeout)
+	// A later open version rules out the proposals on first. A call that proposes on it reads the parts and checks its client afterwards.
+	for upload := first; err == nil && !upload.isSettled() && !first.record.Version.IsBelow(upload.record.Version); upload, err = s.GetUpload(ctx, name) {
+		if time.Now().Before(deadline) {
+			if err := clock.Sleep(ctx, recordPollInterval); err != nil {
+				return err
+			}
+		} else if settled, err := s.rewriteOpenRecord(ctx, upload, object.SettledUploadMD5); settled != nil || err != nil {
 			return err
 		}
+	}
+	return err
+}
+
+// settleAfterRefusal reverts unsettleUpload, whose result was unsettled, for a call that ends with err, so that no part waits
+// for proposalTimeout. It skips the errors after which the write would probably time out too.
+func (s *Service) settleAfterRefusal(ctx context.Context, unsettled *Upload, err error) {
+	code := wire.GetCode(err)
+	if unsettled != nil && err != nil && code != wire.CodeUnavailable && code != wire.CodeOverloaded && code != wire.CodeOutcomeUnknown {
+		_, _ = s.rewriteOpenRecord(ctx, unsettled, object.SettledUploadMD5) // After a failure, the next part settles the record.
 	}
 }
 
@@ -32,9 +55,10 @@ func (s *Service) unsettleUpload(ctx context.Context, upload *Upload) (*Upload, 
 	return s.rewriteOpenRecord(ctx, upload, object.FencedUploadMD5)
 }
 
-// rewriteOpenRecord is replaceRecord for a change of the MD5 alone. Clients cannot observe that, so no error is CodeOutcomeUnknown.
+// rewriteOpenRecord is replaceRecord for a change of the MD5 alone. Clients cannot observe that, so it needs no wait check,
+// and no error is CodeOutcomeUnknown.
 func (s *Service) rewriteOpenRecord(ctx context.Context, upload *Upload, md5 [16]byte) (*Upload, error) {
-	rewritten, err := s.replaceRecord(ctx, upload, object.Entry{Key: upload.record.Key, MD5: md5, Attributes: upload.record.Attributes})
+	rewritten, err := s.replaceRecord(requester.WithWaitCheck(ctx, nil), upload, object.Entry{Key: upload.record.Key, MD5: md5, Attributes: upload.record.Attributes})
 	if wire.GetCode(err) != wire.CodeOutcomeUnknown {
 		return rewritten, err
 	}
