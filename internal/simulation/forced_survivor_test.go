@@ -1,0 +1,125 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/knownbug"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
+)
+
+// putUnrecorded writes testKey outside the history, so that its loss is no violation of the scenario.
+func (s *scenario) putUnrecorded() {
+	s.t.Helper()
+	body := []byte("body")
+	entry := dispatch.DescribeInlineBody(body)
+	entry.Key = testKey
+	_, err := s.getMachine("e").getNode().Dispatcher.Write(s.t.Context(), mainBucket, &entry, body, dispatch.WriteOptions{})
+	require.NoError(s.t, err)
+}
+
+// isTestKeyKept waits until the partition of testKey has two voters and no move, and reports whether a running source holds the key.
+func (s *scenario) isTestKeyKept() (isKept bool) {
+	s.t.Helper()
+	s.waitForCondition("the partition has recovered", func() bool {
+		config, voterCount := s.getOwner(testKey), 0
+		isKept = false
+		for _, source := range config.Sources {
+			if host := s.getMachine(string(source.NodeID)); host.getNode() != nil && host.checkVoter(config) == nil {
+				stored, err := host.getNode().Store.GetEntry(source.ID, testKey)
+				require.NoError(s.t, err)
+				voterCount, isKept = voterCount+1, isKept || stored.Size > 0
+			}
+		}
+		return voterCount >= 2 && !config.IsMoving()
+	})
+	return isKept
+}
+
+func (s *scenario) runForceRecoverCommand(survivor routing.NodeID) (*adminapi.ForceRecoverReply, error) {
+	return s.newAdminVia("e").ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: mainBucket, Survivor: survivor, IsConfirmed: true})
+}
+
+// The root has lost a and b. The child has lost i, and k has rebooted. j and k each hold a write that the other lacks.
+func TestForcedRecoverySkipsPartitionWithIntactMajority(t *testing.T) {
+	var isKept bool
+	runSplitScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		childID := s.completeSplit(splitPoint, childSourceNames)
+		syncs := s.network.rejectMessages(matchRequests(wire.MethodFeed), matchBucket(childID))
+		pushes := s.network.rejectMessages(matchRequests(wire.MethodReplicate), matchReceiver("k"))
+		require.NoError(s.t, s.newClientVia(time.Second).writeObject(s.newPut("other")))
+		time.Sleep(time.Second)
+		pushes.stopCapturing()
+		pushes = s.network.rejectMessages(matchBucket(childID), matchReceiver("j"))
+		requests := s.network.rejectMessages(matchSender("e"), matchReceiver("j"))
+		s.putUnrecorded()
+		s.crashMachines("a", "b", "i")
+		s.getMachine("k").cutPower()
+		pushes.stopCapturing()
+		requests.stopCapturing()
+		s.startMachines("k")
+		syncs.stopCapturing()
+		time.Sleep(2 * observationTime)
+		reply, err := s.runForceRecoverCommand("")
+		require.NoError(s.t, err)
+		require.True(s.t, reply.Partitions[0].IsStarted)
+		require.NoError(s.t, s.confirmDisk("k"))
+		isKept = s.isTestKeyKept()
+	})
+	knownbug.ExpectFailure(t, "A forced recovery can discard writes that a running node holds", func(t require.TestingT) { require.True(t, isKept) })
+}
+
+// c has missed a write. The destination d of a scheduled move has copied it before a and b fail.
+func TestForcedRecoveryKeepsBackfilledCopy(t *testing.T) {
+	var isKept bool
+	runScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		_, err := s.startMove("e", s.partitionID, "c", "d", time.Hour)
+		require.NoError(s.t, err)
+		s.crashMachines("c")
+		s.putUnrecorded()
+		time.Sleep(2 * observationTime)
+		require.True(s.t, s.isLiveOn("d", testKey))
+		s.crashMachines("a", "b")
+		s.startMachines("c")
+		time.Sleep(2 * observationTime)
+		_, err = s.runForceRecoverCommand("")
+		require.NoError(s.t, err)
+		isKept = s.isTestKeyKept()
+	})
+	knownbug.ExpectFailure(t, "A forced recovery can discard writes that a running node holds", func(t require.TestingT) { require.True(t, isKept) })
+}
+
+// The runbook "Every copy is lost" of docs/recovery.md.
+func TestBucketWithoutCopiesIsDeletedThroughEmptyNode(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		s.putUnrecorded()
+		key, admin := s.createKey(mainBucket, adminapi.RightRead), s.newAdminVia("e")
+		s.crashMachines("b", "c")
+		s.getMachine("a").wipeDisk()
+		time.Sleep(2 * observationTime)
+		_, err := s.runForceRecoverCommand("")
+		require.ErrorContains(s.t, err, "holds no reachable copy")
+		require.Error(s.t, admin.RevokeKey(s.t.Context(), key.AccessKey))
+
+		s.restartAt(map[string]string{"a": "a2"})
+		s.waitForCheck(func() error {
+			_, err := s.runForceRecoverCommand("")
+			return err
+		})
+		require.False(s.t, s.isTestKeyKept())
+		require.NoError(s.t, admin.DeleteBucket(s.t.Context(), mainBucket))
+		for _, nodeID := range []routing.NodeID{"b", "c"} {
+			s.requireDrained(nodeID)
+			require.NoError(s.t, admin.RemoveNode(s.t.Context(), nodeID))
+		}
+		require.NoError(s.t, admin.RevokeKey(s.t.Context(), key.AccessKey))
+	})
+}
