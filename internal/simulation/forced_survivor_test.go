@@ -45,33 +45,44 @@ func (s *scenario) runForceRecoverCommand(survivor routing.NodeID) (*adminapi.Fo
 	return s.newAdminVia("e").ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: mainBucket, Survivor: survivor, IsConfirmed: true})
 }
 
-// The root has lost a and b. The child has lost i, and k has rebooted. j and k each hold a write that the other lacks.
-func TestForcedRecoverySkipsPartitionWithIntactMajority(t *testing.T) {
+// forceBesideIntactMajority forces the recovery of a bucket whose root has lost a and b. Its child has lost i, and k has rebooted.
+// j and k each hold a write that the other lacks. It reports whether that of k is kept.
+func (s *scenario) forceBesideIntactMajority(canCatchUp bool) (isKept bool) {
+	s.waitForRegistration()
+	childID := s.completeSplit(splitPoint, childSourceNames)
+	blockFeeds := func() { s.network.rejectMessages(matchRequests(wire.MethodFeed), matchBucket(childID)) }
+	blockFeeds()
+	pushes := s.network.rejectMessages(matchRequests(wire.MethodReplicate), matchReceiver("k"))
+	require.NoError(s.t, s.newClientVia(time.Second, "j").writeObject(s.newPut("other")))
+	require.NoError(s.t, s.newClientVia(time.Second, "j").writeObject(s.newPut("other/second"))) // The survivor has the most objects.
+	time.Sleep(time.Second)
+	pushes.stopCapturing()
+	s.network.rejectMessages(matchReceiver("j"))
+	s.putUnrecorded()
+	s.crashMachines("a", "b", "i")
+	s.getMachine("k").cutPower()
+	time.Sleep(time.Second) // The pushes to j are rejected.
+	if s.network.removeFaults(); !canCatchUp {
+		blockFeeds()
+	}
+	s.startMachines("k")
+	time.Sleep(2 * observationTime)
+	require.Equal(s.t, canCatchUp, s.getPartitionReplica("j", childID).GetSummary().Fingerprint == s.getPartitionReplica("k", childID).GetSummary().Fingerprint)
+	reply, err := s.runForceRecoverCommand("")
+	require.NoError(s.t, err)
+	require.True(s.t, reply.Partitions[0].IsStarted)
+	s.network.removeFaults()
+	require.NoError(s.t, s.confirmDisk("k"))
+	return s.isTestKeyKept()
+}
+
+func TestForcedRecoveryKeepsWritesOfIntactMajority(t *testing.T) {
+	runSplitScenario(t, func(s *scenario) { require.True(s.t, s.forceBesideIntactMajority(true)) })
+}
+
+func TestForcedRecoveryKeepsWritesOfLaggingIntactMajority(t *testing.T) {
 	var isKept bool
-	runSplitScenario(t, func(s *scenario) {
-		s.waitForRegistration()
-		childID := s.completeSplit(splitPoint, childSourceNames)
-		syncs := s.network.rejectMessages(matchRequests(wire.MethodFeed), matchBucket(childID))
-		pushes := s.network.rejectMessages(matchRequests(wire.MethodReplicate), matchReceiver("k"))
-		require.NoError(s.t, s.newClientVia(time.Second).writeObject(s.newPut("other")))
-		time.Sleep(time.Second)
-		pushes.stopCapturing()
-		pushes = s.network.rejectMessages(matchBucket(childID), matchReceiver("j"))
-		requests := s.network.rejectMessages(matchSender("e"), matchReceiver("j"))
-		s.putUnrecorded()
-		s.crashMachines("a", "b", "i")
-		s.getMachine("k").cutPower()
-		pushes.stopCapturing()
-		requests.stopCapturing()
-		s.startMachines("k")
-		syncs.stopCapturing()
-		time.Sleep(2 * observationTime)
-		reply, err := s.runForceRecoverCommand("")
-		require.NoError(s.t, err)
-		require.True(s.t, reply.Partitions[0].IsStarted)
-		require.NoError(s.t, s.confirmDisk("k"))
-		isKept = s.isTestKeyKept()
-	})
+	runSplitScenario(t, func(s *scenario) { isKept = s.forceBesideIntactMajority(false) })
 	knownbug.ExpectFailure(t, "A forced recovery can discard writes that a running node holds", func(t require.TestingT) { require.True(t, isKept) })
 }
 
@@ -86,7 +97,10 @@ func TestForcedRecoveryKeepsBackfilledCopy(t *testing.T) {
 		s.putUnrecorded()
 		time.Sleep(2 * observationTime)
 		require.True(s.t, s.isLiveOn("d", testKey))
+		s.blockSyncs("d", "a", "b")
+		time.Sleep(time.Second) // A request in flight at the crash would occupy d for its whole transfer timeout.
 		s.crashMachines("a", "b")
+		s.network.removeFaults()
 		s.startMachines("c")
 		time.Sleep(2 * observationTime)
 		_, err = s.runForceRecoverCommand("")
