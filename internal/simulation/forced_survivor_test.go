@@ -98,9 +98,10 @@ func TestForcedRecoveryKeepsBackfilledCopy(t *testing.T) {
 		time.Sleep(2 * observationTime)
 		require.True(s.t, s.isLiveOn("d", testKey))
 		s.blockSyncs("d", "a", "b")
-		time.Sleep(time.Second) // A request in flight at the crash would occupy d for its whole transfer timeout.
+		time.Sleep(time.Second) // An unanswered request would occupy d for its whole transfer timeout.
 		s.crashMachines("a", "b")
 		s.network.removeFaults()
+		s.blockSyncs("d", "a", "b")
 		s.startMachines("c")
 		time.Sleep(2 * observationTime)
 		_, err = s.runForceRecoverCommand("")
