@@ -71,8 +71,8 @@ type listing struct {
 	request     *wire.ListRequest
 	items       []wire.ListItem
 	byteCount   int
-	position    string   // The next scan starts after it.
-	deletedKeys []string // The sorted keys after position that are resolved as deleted.
+	position    string            // The next scan starts after it.
+	deletedKeys []wire.DeletedKey // The sorted keys after position that are resolved as deleted.
 	isExhausted bool
 }
 
@@ -117,15 +117,17 @@ func hasLiveKey(candidates []candidate, prefix string) bool {
 
 // updateDeletedKeys lets the next scan pass the deleted candidates that this round has not reached. A voter that lacks
 // their tombstones would otherwise end one round with each.
+// Another voter's page may have omitted a later write of such a key, so each key carries its version.
 func (l *listing) updateDeletedKeys(candidates []candidate) {
-	keys := slices.DeleteFunc(slices.Clone(l.deletedKeys), func(key string) bool { return key <= l.position })
+	var keys []wire.DeletedKey
 	for index := range candidates {
-		if candidate := &candidates[index]; !candidate.isLive && candidate.Key > l.position {
-			keys = append(keys, candidate.Key)
+		if candidate := &candidates[index]; !candidate.isLive {
+			keys = append(keys, wire.DeletedKey{Key: candidate.Key, Version: candidate.Version})
 		}
 	}
-	slices.Sort(keys)
-	keys = slices.Compact(keys)
+	keys = slices.DeleteFunc(append(keys, l.deletedKeys...), func(deleted wire.DeletedKey) bool { return deleted.Key <= l.position })
+	slices.SortStableFunc(keys, func(a, b wire.DeletedKey) int { return strings.Compare(a.Key, b.Key) })
+	keys = slices.CompactFunc(keys, func(a, b wire.DeletedKey) bool { return a.Key == b.Key })
 	l.deletedKeys = keys[:min(len(keys), maxExtraRowCount)]
 }
 

@@ -57,3 +57,26 @@ func TestListingPassesManyMissedDeletesPerScan(t *testing.T) {
 		})
 	}
 }
+
+// c has missed the deletes of both keys, and a the later write of the second. The first page of c ends at the first key.
+func TestListingFindsKeyThatWasWrittenAgainAfterMissedDelete(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		defer s.blockSyncs("c", "a", "b").releaseMessages()
+		defer s.blockSyncs("a", "b", "c").releaseMessages()
+		applyEntry := func(key string, timestamp uint64, isTombstone bool, names ...string) {
+			for _, name := range names {
+				entry := &object.Entry{Key: key, Version: object.Version{Timestamp: timestamp}, IsTombstone: isTombstone}
+				require.NoError(s.t, s.getReplica(name).Apply(s.getConfig().Version, replica.Item{Entry: entry}))
+			}
+		}
+		applyEntry("!/first", 1, false, "c")
+		applyEntry("!/first", 2, true, "a", "b")
+		applyEntry("!/second", 2, true, "a", "b")
+		require.NoError(s.t, s.syncCopy("b", "a"))
+		applyEntry("!/second", 3, false, "b", "c")
+		defer s.isolateMachines("b").releaseMessages()
+		page, err := s.getMachine("a").getNode().Reconfigurer.Coordinator.List(s.t.Context(), s.getConfig(), &wire.ListRequest{Limit: 10, Delimiter: "/"})
+		require.NoError(s.t, err)
+		require.Equal(s.t, []wire.ListItem{{Key: "!/", IsPrefix: true}}, page.Items)
+	})
+}

@@ -25,7 +25,13 @@ type ScanOptions struct {
 	// Interval limits the rows by their routing keys. Keys that are not routed pass unless ExcludeUnrouted is set (R15).
 	Interval        routing.Interval
 	ExcludeUnrouted bool
-	ExcludedKeys    []string // In ascending order.
+	ExcludedKeys    []wire.DeletedKey // In ascending order.
+}
+
+// isExcluded reports whether ExcludedKeys has key with version or a higher one.
+func (o *ScanOptions) isExcluded(key string, version object.Version) bool {
+	index, isFound := slices.BinarySearchFunc(o.ExcludedKeys, key, func(deleted wire.DeletedKey, key string) int { return strings.Compare(deleted.Key, key) })
+	return isFound && !o.ExcludedKeys[index].Version.IsBelow(version)
 }
 
 // getBounds returns the index keys of the scan in one subtable. The range is empty unless lower is below upper.
@@ -127,6 +133,10 @@ func (e *entryScanner) collectRows() (rows []wire.Row, isTruncated bool, err err
 		if err != nil {
 			return nil, false, err
 		}
+		if e.options.isExcluded(stored.Key, stored.Version) {
+			iterator.stepForward()
+			continue
+		}
 		rows, e.lastKey = append(rows, buildRow(&stored)), stored.Key
 		if prefix := e.options.getCommonPrefix(stored.Key); prefix != "" && !stored.IsTombstone {
 			e.skipPrefix(prefix)
@@ -138,17 +148,14 @@ func (e *entryScanner) collectRows() (rows []wire.Row, isTruncated bool, err err
 	return rows, false, nil
 }
 
-// skipExcludedRow advances iterator if the options exclude its row by its key or routing key.
+// skipExcludedRow advances iterator if the options exclude its row by the routing key.
 func (e *entryScanner) skipExcludedRow(iterator *skippingIterator) (isSkipped bool) {
 	interval := e.options.Interval
-	if interval.IsWhole() && !e.options.ExcludeUnrouted && len(e.options.ExcludedKeys) == 0 {
+	if interval.IsWhole() && !e.options.ExcludeUnrouted {
 		return false
 	}
 	key := string(iterator.Key()[keyspacePrefixLength:])
-	_, isExcluded := slices.BinarySearch(e.options.ExcludedKeys, key)
 	switch _, isRouted := object.GetObjectKey(key); {
-	case isExcluded:
-		iterator.stepForward()
 	case interval.ContainsKey(key) && (isRouted || !e.options.ExcludeUnrouted):
 		return false
 	case interval.IsHashed || object.IsHiddenKey(key):

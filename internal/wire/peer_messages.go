@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Fence Vote VersionQuery VersionsRequest VersionAnswer VersionsReply ReplicateRequest ReplicateChunkRequest
-//msgp:vartuple FetchRequest FetchedEntry FetchReply FetchChunkRequest FetchChunkReply ScanRequest ScanReply
+//msgp:vartuple FetchRequest FetchedEntry FetchReply FetchChunkRequest FetchChunkReply ScanRequest DeletedKey ScanReply
 //msgp:vartuple InstancePaxosRequest InstancePaxosReply ConfigPaxosRequest ConfigPaxosReply
 //msgp:vartuple ExchangeConfigRequest ExchangeConfigReply Cursor FeedRequest FeedRow FeedReply
 //msgp:vartuple Announcement AnnounceRequest AnnounceReply
@@ -152,7 +152,13 @@ type ScanRequest struct {
 	TombstonesAfter []Cursor
 	LastKey         string
 	// DeletedKeys, in ascending order, are omitted from the live rows, because the listing has resolved them (R4).
-	DeletedKeys []string
+	DeletedKeys []DeletedKey
+}
+
+// DeletedKey stands for the rows of Key up to Version.
+type DeletedKey struct {
+	Key     string
+	Version object.Version
 }
 
 // ScanReply is one page of rows.

@@ -746,6 +746,63 @@ func (z *Cursor) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *DeletedKey) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Key)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DeletedKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DeletedKey) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Key) + z.Version.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ExchangeConfigReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -2822,7 +2879,14 @@ func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.LastKey)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.DeletedKeys)))
 	for za0002 := range z.DeletedKeys {
-		o = msgp.AppendString(o, z.DeletedKeys[za0002])
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.DeletedKeys[za0002].Key)
+		o, err = z.DeletedKeys[za0002].Version.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DeletedKeys", za0002, "Version")
+			return
+		}
 	}
 	return
 }
@@ -2972,13 +3036,39 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.DeletedKeys) >= int(zb0004) {
 			z.DeletedKeys = (z.DeletedKeys)[:zb0004]
 		} else {
-			z.DeletedKeys = make([]string, zb0004)
+			z.DeletedKeys = make([]DeletedKey, zb0004)
 		}
 		for za0002 := range z.DeletedKeys {
-			z.DeletedKeys[za0002], bts, err = msgp.ReadStringBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DeletedKeys", za0002)
 				return
+			}
+			for zb0005 > 0 {
+				z.DeletedKeys[za0002].Key, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DeletedKeys", za0002, "Key")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				bts, err = z.DeletedKeys[za0002].Version.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DeletedKeys", za0002, "Version")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -3004,7 +3094,7 @@ func (z *ScanRequest) Msgsize() (s int) {
 	}
 	s += msgp.StringPrefixSize + len(z.LastKey) + msgp.ArrayHeaderSize
 	for za0002 := range z.DeletedKeys {
-		s += msgp.StringPrefixSize + len(z.DeletedKeys[za0002])
+		s += 1 + msgp.StringPrefixSize + len(z.DeletedKeys[za0002].Key) + z.DeletedKeys[za0002].Version.Msgsize()
 	}
 	return
 }
