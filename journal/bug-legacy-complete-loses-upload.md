@@ -27,7 +27,10 @@ write in the first, and must in the second. The upload is discarded with an unkn
 **Keys with a NUL byte.** Tokens did not find the old records of such a key, since those releases did not escape it. They now list both forms, and a receipt takes the form of its upload.
 
 **The fence refused writes.** A review found both cases. With 1,000 old open uploads on one key, four PUTs in a row got 503 after 3 s, because the records were rewritten one by one.
-With 64 at a time, the first PUT took 0.5 s. On disks with space for deletes only, one such upload refused the key's delete. A blind delete now passes a failed fence, since it
-[sorts above](bug-late-node-undoes-writes-after-upgrade.md) any old decision. A conditional one needs the fence, which has had the space of a delete since 6811ff7.
+With 64 at a time, the first PUT took 0.5 s. On disks with space for deletes only, one such upload refused the key's delete. The fence now has the space of a delete.
+One that finds an accepted decision must store it, and needs the space of a write-back: delete another key first.
+
+For a while a blind delete passed a failed fence. A review showed that the upload could then stay open with an accepted decision, so that its Complete would get 200 and store nothing.
+A blind delete now passes only a failed write of a stored decision's object, which it [sorts above](bug-late-node-undoes-writes-after-upgrade.md).
 
 **Tests.** `legacy_decision_test.go` in `internal/multipart`, and `legacy_fence_test.go` in `internal/simulation`. The second history of `TestLegacyDecisionBelowLegacyDelete` is an expected failure.

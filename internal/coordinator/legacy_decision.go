@@ -23,10 +23,11 @@ func isLegacyUploadID(id string) bool { return !object.IsCurrentUploadID(id) }
 
 // finishLegacyUploads precedes each token of request, whose key has the entry base.
 func (c *Coordinator) finishLegacyUploads(ctx context.Context, config *routing.Config, request *wire.TokenRequest, base *object.Entry) error {
-	err := c.fenceLegacyUploads(ctx, config, request.Key)
-	if err == nil { // No successor of base may precede these objects, because other tokens would then take them for bypassed.
-		err = c.writeTimestampedUploads(ctx, config, request.Key, base)
+	if err := c.fenceLegacyUploads(ctx, config, request.Key); err != nil {
+		return err
 	}
+	// No successor of base may precede these objects, because other tokens would then take them for bypassed.
+	err := c.writeTimestampedUploads(ctx, config, request.Key, base)
 	if err == nil {
 		err = c.resolveLegacyInstance(ctx, config, request.Key, base)
 	}

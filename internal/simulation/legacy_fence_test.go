@@ -44,6 +44,22 @@ func TestOpenLegacyUploadDoesNotBlockConditionalDeleteOnFullDisks(t *testing.T) 
 	})
 }
 
+// The record may hold an accepted decision. If the delete passed it, the upload would stay open, and its Complete would store nothing.
+func TestBlindDeleteFailsUntilLegacyUploadIsFenced(t *testing.T) {
+	runLegacyScenario(t, func(s *scenario) {
+		stored := s.putOn("a", "b", "c")
+		s.storeLegacyUploads(1)
+		s.network.rejectMessages(matchRequests(wire.MethodInstancePaxos), func(m *message) bool {
+			return object.IsHiddenKey(m.decodeRequest().(*wire.InstancePaxosRequest).Key)
+		})
+		err := s.newClientVia(time.Second).writeObject(write{bucket: mainBucket, key: testKey})
+		require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err), "%v", err)
+		s.healCluster()
+		s.requireRead(stored)
+		require.NoError(s.t, s.newClientVia(dispatch.DefaultTimeout).writeObject(write{bucket: mainBucket, key: testKey}))
+	})
+}
+
 func TestPutSucceedsBesideManyOpenLegacyUploads(t *testing.T) {
 	runLegacyScenario(t, func(s *scenario) {
 		s.storeLegacyUploads(300)
