@@ -19,7 +19,11 @@ The test's script lost keys in 5 of 6 runs before, and in none of 6 after. 1,600
 **Cost.** No message or fsync on keys without old uploads.
 
 **Open.** A conditional first write is tested against the version that its token read. If the late node starts before that write is stored, a read can return the
-interrupted write, and the conditional one still succeeds. No acknowledged put is lost. Before the fix, that write failed its condition. Two designs have not been tried:
+interrupted write, and the conditional one still succeeds. No acknowledged put is lost. Before the fix, that write failed its condition.
+
+One attempt failed. A read that would write a timestamped entry back proposed a copy of it in the upgrade base's instance instead. With the feed blocked, the conditional write then
+failed in 10 of 10 simulated runs. With the feed running, it still succeeded in 10 of 10: the feed takes the entry to a quorum first, and the read writes nothing back.
+The copy also gives one write two versions. Two designs have not been tried:
 
 - A source that has promised in the upgrade base's instance could refuse timestamped entries. Its feed would stall until the instance is decided, which needs a quorum
   that may itself wait for that feed (R11).
