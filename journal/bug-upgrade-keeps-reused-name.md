@@ -7,9 +7,11 @@ Found by a review of the [directory's restoration](bug-upgrade-keeps-forked-dire
 **Cause.** The renaming needed the version gap of a later epoch, but both buckets start at version 1. A node kept the one with the higher config version, or the first that it saw.
 Both entries of the name had one version, so the restoration missed the difference.
 
-**Fix.** `CompareBuckets` orders buckets with one first version by creation time and ID, which never change. The directory and the clients use that order, and the lower bucket
+**Fix.** `CompareBuckets` orders buckets with one first version by creation time and ID. The directory and the clients use that order, and the lower bucket
 reopens as `NAME-recovered-HASH`. That is the lost one, unless its first version is higher or a clock was wrong. The restoration compares checksums too.
 Before a bucket yields, its sources store the other as the name's owner.
+
+A deletion [replaces the creation time](bug-recreated-bucket-date-validates-other-content.md), so it never lowers that of an old bucket, and such a bucket is renamed even if it is empty.
 
 A stale config of a deleted bucket now counts as superseded as well. R2 refuses its seal.
 

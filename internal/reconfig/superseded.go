@@ -28,7 +28,9 @@ func (t *task) renameSuperseded(ctx context.Context) (time.Duration, error) {
 	if err != nil && (t.config.Interval.IsWhole() || time.Since(t.startedAt) < supersededSealTimeout) {
 		return 0, err
 	}
-	if err != nil || successor.Status != routing.StatusDeleted {
+	// A deletion raises CreatedAt, which orders buckets with one first version.
+	isOrderedByTime := t.Directory.GetConfigByName(t.config.Name).FirstVersion == t.config.FirstVersion
+	if err != nil || isOrderedByTime || successor.Status != routing.StatusDeleted {
 		successor = t.config.ReopenAs(t.config.DeriveRecoveredName())
 		if err := t.Directory.AssignName(ctx, successor.Name, t.config); err != nil {
 			return 0, err

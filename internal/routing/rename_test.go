@@ -21,6 +21,7 @@ func TestRecoveredNameIsValidAndNew(t *testing.T) {
 
 func TestBucketsWithOneFirstVersionKeepTheirOrder(t *testing.T) {
 	later := &Config{PartitionID: 10, FirstVersion: 1, Version: 2, Settings: Settings{CreatedAt: 2}}
+	require.Positive(t, CompareBuckets(later.MarkDeleted(0), &Config{PartitionID: 11, FirstVersion: 1, Version: 1, Settings: Settings{CreatedAt: 1}}))
 	for version := uint64(1); version <= 3; version++ {
 		require.Positive(t, CompareBuckets(later, &Config{PartitionID: 11, FirstVersion: 1, Version: version, Settings: Settings{CreatedAt: 1}}))
 		require.Negative(t, CompareBuckets(later, &Config{PartitionID: 11, FirstVersion: 1, Version: version, Settings: later.Settings}))

@@ -8,6 +8,9 @@ import "github.com/reelhouse/reelstore/internal/object"
 // MarkDeleted returns the successor with StatusDeleted. Its Settings.CreatedAt is deletedAt, which no write of the bucket follows.
 func (c *Config) MarkDeleted(deletedAt int64) *Config {
 	successor := c.ChangeStatus(StatusDeleted)
+	if c.Epoch != firstEpoch { // A bucket of disk format 2 must not fall in the order of CompareBuckets.
+		deletedAt = max(deletedAt, c.Settings.CreatedAt)
+	}
 	successor.Settings.CreatedAt = deletedAt
 	return successor
 }
