@@ -50,6 +50,8 @@ func (d *Directory) WaiveRestorations(ctx context.Context, previous, forced *rou
 }
 
 // repeatWaivers calls WaiveRestorations if this node is the survivor of the epoch of system, because the command may have been interrupted.
+// If routing.Config.RaiseEpoch began the epoch, it waives the suspension of access keys instead: a quorum has chosen that config, and
+// the earlier release has accepted those keys since its forced recovery.
 func (d *Directory) repeatWaivers(ctx context.Context, system *routing.Config) error {
 	own := system.FindSource(d.options.Caller.NodeID)
 	if own == nil {
@@ -63,6 +65,8 @@ func (d *Directory) repeatWaivers(ctx context.Context, system *routing.Config) e
 	for config := range history {
 		if config.Epoch >= system.Epoch {
 			first = config
+		} else if config.LacksForcedEpoch() && first.Version == config.Version+1 && config.RaiseEpoch().Epoch == system.Epoch {
+			return d.writeVersioned(ctx, restorationTable+keyResumptionID, nil, system.Epoch)
 		} else if first.GetOldSet().Count() == 1 && first.Move.From == own.NodeID {
 			return d.WaiveRestorations(ctx, config, first)
 		}

@@ -19,7 +19,8 @@ const (
 
 // suspendUnconfirmedKeys precedes the record of a collection in the epoch of system.
 func (d *Directory) suspendUnconfirmedKeys(ctx context.Context, system *routing.Config) error {
-	if d.isCollected(system) || len(d.listUnrestoredNodes()) == 0 || d.checkCopy() == nil || d.surveyRevocation(ctx, "") || ctx.Err() != nil {
+	if d.isCollected(system) || d.hasEpochEntry(restorationTable, keyResumptionID, system.Epoch) ||
+		len(d.listUnrestoredNodes()) == 0 || d.checkCopy() == nil || d.surveyRevocation(ctx, "") || ctx.Err() != nil {
 		return ctx.Err()
 	}
 	return d.writeVersioned(ctx, restorationTable+keySuspensionID, nil, system.Epoch)

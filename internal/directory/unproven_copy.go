@@ -7,6 +7,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -30,10 +31,14 @@ func (d *Directory) checkCopy() error {
 }
 
 // hasVoter reports whether a source of this node has recovered under the current incarnation. Its bucket must then serve
-// existing keys without the system bucket, and fetchRevocationsAfterRecovery has asked its peers.
+// existing keys without the system bucket, and fetchRevocationsAfterRecovery has asked its peers. A forced system bucket does
+// not count: its survivor votes although no peer has vouched for its disk.
 func (d *Directory) hasVoter() bool {
 	replicas := d.options.Replicas
-	return slices.ContainsFunc(replicas.ListReplicas(), func(local *replica.Replica) bool { return replicas.IsVoter(local.GetConfig()) })
+	return slices.ContainsFunc(replicas.ListReplicas(), func(local *replica.Replica) bool {
+		config := local.GetConfig()
+		return replicas.IsVoter(config) && (config.PartitionID != routing.SystemBucketID || !config.WasForced())
+	})
 }
 
 // fetchRevocationsAfterRecovery confirms every access key if a source of this node recovers while no refresh succeeds.

@@ -124,6 +124,30 @@ func TestKeysAreSuspendedWhileOnlyStoppedNodesCanHoldRevocations(t *testing.T) {
 	}
 }
 
+// R13: the survivor h and a share a bucket, and both are restored to before a revocation.
+func TestKeysAreSuspendedIfSurvivorAndItsPeerAreRestored(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		_, err := s.createBucket("a", "shared", []string{"a", "b", "h"})
+		require.NoError(s.t, err)
+		revokedKey := s.createCopiedKey("a", "h")
+		restore := s.takeFileBackups("a", "h")
+		require.NoError(s.t, s.newAdminVia("f").RevokeKey(s.t.Context(), revokedKey))
+		s.crashMachines(s.names...)
+		restore("a", "h")
+		s.getMachine("f").wipeDisk()
+		s.getMachine("g").wipeDisk()
+		s.startMachines("a", "f", "g", "h")
+		s.forceSystemRecovery()
+		for _, name := range []string{"h", "a"} {
+			s.waitForCheck(func() error { return s.getMachine(name).getNode().Directory.Refresh(s.t.Context()) })
+			clientError, operatorError := s.lookUpKey(name, revokedKey)
+			require.ErrorContains(s.t, clientError, "have not restored the directory", "node %s", name)
+			require.ErrorContains(s.t, operatorError, "have not restored the directory", "node %s", name)
+		}
+	})
+}
+
 // The command ends as soon as the survivor has installed the forced config.
 func TestInterruptedSystemRecoveryDoesNotWaitForAbandonedSources(t *testing.T) {
 	runScenario(t, func(s *scenario) {

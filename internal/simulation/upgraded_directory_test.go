@@ -12,13 +12,20 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-// stopInFormat2 stops the node on name, and leaves its disk with format version 2 and without the record of a refresh.
+// stopInFormat2 is crashInFormat2 after a refresh.
 func (s *scenario) stopInFormat2(name string) {
+	require.NoError(s.t, s.getMachine(name).getNode().Directory.Refresh(s.t.Context()))
+	s.crashInFormat2(name)
+}
+
+// crashInFormat2 stops the node on name, and leaves its disk with format version 2 and without the record of a refresh.
+func (s *scenario) crashInFormat2(name string) {
 	host := s.getMachine(name)
-	require.NoError(s.t, host.getNode().Directory.Refresh(s.t.Context()))
 	require.NoError(s.t, host.getNode().Store.Update(func(transaction *storage.Transaction) error {
 		transaction.DeleteRecord("refreshed-incarnation")
 		return nil
@@ -54,4 +61,48 @@ func TestUpgradedNodesConfirmKeyWithoutSystemBucket(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The earlier release has started on the restored disk, and so has written a mark that proves it current.
+func TestRestoredNodeRefusesRevokedKeyAfterUpgrade(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		revokedKey := s.createCopiedKey("a")
+		restore := s.takeBackups("a")
+		require.NoError(s.t, s.newAdminVia("f").RevokeKey(s.t.Context(), revokedKey))
+		restore()
+		s.isolateMachines("a")
+		s.startMachines("a")
+		s.crashInFormat2("a")
+		s.startMachines("a")
+		clientError, operatorError := s.lookUpKey("a", revokedKey)
+		require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(clientError))
+		require.ErrorContains(s.t, operatorError, "--secret-file")
+	})
+}
+
+// Nodes a to e are down and not drained. The forced recovery of the earlier release has ended, so only its version gap remains.
+func TestUpgradeWithRebootsSuspendsNoKeyAfterEarlierForcedRecovery(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		require.NoError(s.t, s.clearEpoch(routing.SystemBucketID))
+		s.waitForRegistration()
+		sources := []string{"f", "g", "h"}
+		accessKey := s.createCopiedKey(sources...)
+		forced := s.getMachine("h").getNode().Directory.GetSystemConfig().CreateSuccessor()
+		forced.Version += 1_000_000
+		require.True(s.t, forced.LacksForcedEpoch())
+		s.crashMachines("a", "b", "c", "d", "e")
+		isolation := s.network.rejectMessages(matchSender(sources...), matchReceiver(sources...))
+		for _, name := range sources {
+			require.NoError(s.t, s.getMachine(name).getNode().Replicas.Install(forced))
+			s.crashInFormat2(name)
+			s.getMachine(name).cutPower()
+		}
+		isolation.releaseMessages()
+		s.startMachines(sources...)
+		for _, name := range sources {
+			s.waitForCheck(func() error { return s.getMachine(name).getNode().Directory.Refresh(s.t.Context()) })
+			require.NoError(s.t, errors.Join(s.lookUpKey(name, accessKey)))
+		}
+	})
 }
