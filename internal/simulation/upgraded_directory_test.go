@@ -101,7 +101,7 @@ func TestUpgradeWithRebootsSuspendsNoKeyAfterEarlierForcedRecovery(t *testing.T)
 		isolation.releaseMessages()
 		s.startMachines(sources...)
 		for _, name := range sources {
-			s.waitForCheck(func() error { return s.getMachine(name).getNode().Directory.Refresh(s.t.Context()) })
+			require.NoError(s.t, waitUntil(progressTimeout, func() error { return s.getMachine(name).getNode().Directory.Refresh(s.t.Context()) }))
 			require.NoError(s.t, errors.Join(s.lookUpKey(name, accessKey)))
 		}
 	})
