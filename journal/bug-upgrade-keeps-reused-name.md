@@ -13,6 +13,8 @@ Before a bucket yields, its sources store the other as the name's owner.
 
 A deletion [replaces the creation time](bug-recreated-bucket-date-validates-other-content.md), so it never lowers that of an old bucket, and such a bucket is renamed even if it is empty.
 
+A restarted node could know the renamed bucket but not the owner. Its lookup returned the former, and the request spun until the copy caught up. It now reads the name (R4).
+
 A stale config of a deleted bucket now counts as superseded as well. R2 refuses its seal.
 
 **Cost.** A renaming takes one more read and write of the directory.

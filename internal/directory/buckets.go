@@ -161,7 +161,11 @@ func (d *Directory) getNamedConfig(request wire.LookupRequest) *routing.Config {
 	if request.PartitionID != 0 {
 		return d.GetConfig(request.PartitionID)
 	}
-	return d.GetConfigByName(request.Name)
+	named := d.GetConfigByName(request.Name)
+	if isLive(named) && d.GetConfig(named.PartitionID).Name != request.Name {
+		return nil // The bucket was renamed, and this copy lacks the one that has its name (R13).
+	}
+	return named
 }
 
 // getKnownConfig returns the config in this node's copy that answers request, or nil.

@@ -146,3 +146,41 @@ func TestBothBucketsOfDiskFormat1WithOneNameAreReadable(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, "If `c646be4` reused a bucket's name after `force-recover _system`, only one of the two buckets keeps it", func(t require.TestingT) { require.NoError(t, err) })
 }
+
+func TestLookupOfFormerNameDoesNotReturnRenamedBucket(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		config, err := routing.NewConfig(lostBucketID, lostBucket, 1, s.listDestinations([]string{"a", "b", "c"}), 1)
+		require.NoError(s.t, err)
+		copied := s.getMachine("e").getNode().Directory
+		copied.AdvanceConfig(config)
+		copied.AdvanceConfig(config.ReopenAs(config.DeriveRecoveredName()))
+		_, err = copied.LookupName(s.t.Context(), lostBucket)
+		require.Equal(s.t, wire.CodeNoSuchBucket, wire.GetCode(err), "%v", err)
+		s.crashMachines("e") // Only its memory holds those configs.
+	})
+}
+
+func TestBackupOfSurvivorDoesNotReviveObjectThatEarlierReleaseLost(t *testing.T) {
+	var readErr error
+	runLegacyScenario(t, func(s *scenario) {
+		s.storeEmptyObject("lost", object.Version{Timestamp: 1})
+		survivor := s.getMachine("c")
+		backup := survivor.takeSnapshot()
+		for _, name := range []string{"a", "b", "c"} {
+			s.getMachine(name).wipeDisk()
+		}
+		s.startMachines("a", "b", "c")
+		time.Sleep(observationTime)
+		forced, err := s.getConfig().ForceRebuild(survivor.getDestination(), s.listDestinations([]string{"d", "e"}), time.Now().UnixNano())
+		require.NoError(s.t, err)
+		forced.Epoch = 0
+		require.NoError(s.t, survivor.getNode().Directory.RecordConfig(s.t.Context(), forced))
+		s.observeMachines()
+		s.healCluster()
+		survivor.restoreDisk(backup)
+		s.healCluster()
+		_, readErr = s.newClientVia(time.Second, "c").dispatcher.Get(s.t.Context(), mainBucket, "lost", dispatch.GetOptions{})
+		require.Contains(s.t, []wire.Code{wire.CodeOK, wire.CodeNotFound}, wire.GetCode(readErr), "%v", readErr)
+	})
+	knownbug.ExpectFailure(t, "A backup from before an earlier release's forced recovery can undo later writes", func(t require.TestingT) { require.Error(t, readErr) })
+}
