@@ -25,7 +25,7 @@ and a client deleted it. In the other, another creation won, and a client delete
 write in the first, and must in the second. The upload is discarded with an unknown outcome, which never resurrects an object.
 
 **Keys with a NUL byte.** Tokens did not find the old records of such a key, since those releases did not escape it. They now list both forms, and a receipt takes the form of its upload.
-eedc588 orders an unconditional Complete by R7 too, but missed these records. So its own overwrite of such a key leaves the same two histories: 9 of 120 such uploads got 500 and were discarded.
+eedc588 orders an unconditional Complete by R7 too, but missed these records. So its own overwrite of such a key leaves the same two histories: 8 of 120 such uploads got 500 and were discarded.
 
 **The fence refused writes.** A review found both cases. With 1,000 old open uploads on one key, four PUTs in a row got 503 after 3 s, because the records were rewritten one by one.
 With 64 at a time, the first PUT took 0.5 s. On disks with space for deletes only, one such upload refused the key's delete. The fence now has the space of a delete.
