@@ -40,12 +40,17 @@ func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.
 	if request.Name == routing.SystemBucketName {
 		candidates = append(candidates, s.listUnregisteredNodes(ctx)...)
 	}
+	syncContext, cancel := context.WithTimeout(ctx, survivorSyncTimeout)
+	defer cancel()
 	var group errgroup.Group
 	group.SetLimit(partitionConcurrency)
 	for index, partition := range partitions {
 		planned := &recoveries[index]
 		if planned.err = planned.plan(partition, request, candidates); planned.err == nil && request.IsConfirmed {
 			group.Go(func() error {
+				if planned.err = s.syncSurvivor(syncContext, partition.config.PartitionID, planned); planned.err != nil && request.Survivor != planned.survivor.NodeID {
+					return nil
+				}
 				planned.forced, planned.err = s.options.Reconfigurer.ForceRecover(ctx, partition.config.PartitionID, planned.survivor, planned.destinations, request.Destroyed...)
 				return nil
 			})
@@ -77,11 +82,12 @@ func checkRecoveryRequest(request *adminapi.ForceRecoverRequest, partitions []po
 
 // recovery is the forced recovery of one partition.
 type recovery struct {
-	statement    adminapi.Recovery
-	survivor     routing.Destination
-	destinations []routing.Destination
-	forced       *routing.Config // nil until it has started.
-	err          error
+	statement     adminapi.Recovery
+	survivor      routing.Destination
+	destinations  []routing.Destination
+	intactNodeIDs []routing.NodeID // The other copies, from which the survivor syncs first.
+	forced        *routing.Config  // nil until it has started.
+	err           error
 }
 
 // plan chooses the survivor and the destinations, and counts the new sources in candidates.
@@ -105,6 +111,9 @@ func (r *recovery) plan(partition polledPartition, request *adminapi.ForceRecove
 		"so objects may be missing, out of date or back after their deletion. The copies on %v are abandoned. "+
 		"Those nodes that are down must not start again with their present data: erase their data directories first.",
 		adminapi.DescribePartition(config.Name, config.Interval), report.ObjectCount, survivorID, survivorID, statement.Abandoned)
+	if r.intactNodeIDs = listOtherIntactCopies(partition, survivorID); len(r.intactNodeIDs) > 0 {
+		statement.Warning += fmt.Sprintf(" Before the rebuild, %s copies the writes that it lacks from %v.", survivorID, r.intactNodeIDs)
+	}
 	if report.IsLost {
 		statement.Warning += fmt.Sprintf(" The disk of %s was itself erased, restored or damaged, so it may lack data of any age.", survivorID)
 	}

@@ -47,6 +47,7 @@ func (s *Service) listOperations() map[string]operation {
 		operationDescribe:                   newOperation(forPeers, onAnyNode, s.describeNode),
 		operationJoin:                       newOperation(forPeers, onAnyNode, s.joinCluster),
 		operationPushRevocation:             newOperation(forPeers, onAnyNode, s.servePushRevocation),
+		operationSyncSurvivor:               newOperation(forPeers, onAnyNode, s.serveSyncSurvivor),
 		operationAnnounceNode:               newOperation(forPeers, onAnyNode, s.serveAnnouncement),
 		operationListUnregistered:           newOperation(forPeers, onAnyNode, s.listAnnouncedNodes),
 		adminapi.OperationGetStatus:         newOperation(forClusterAdmins, onLeader, s.getStatus),

@@ -8,7 +8,6 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
 	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -83,7 +82,7 @@ func TestForcedRecoveryKeepsWritesOfIntactMajority(t *testing.T) {
 func TestForcedRecoveryKeepsWritesOfLaggingIntactMajority(t *testing.T) {
 	var isKept bool
 	runSplitScenario(t, func(s *scenario) { isKept = s.forceBesideIntactMajority(false) })
-	knownbug.ExpectFailure(t, "A forced recovery can discard writes that a running node holds", func(t require.TestingT) { require.True(t, isKept) })
+	require.True(t, isKept)
 }
 
 // c has missed a write. The destination d of a scheduled move has copied it before a and b fail.
@@ -108,7 +107,44 @@ func TestForcedRecoveryKeepsBackfilledCopy(t *testing.T) {
 		require.NoError(s.t, err)
 		isKept = s.isTestKeyKept()
 	})
-	knownbug.ExpectFailure(t, "A forced recovery can discard writes that a running node holds", func(t require.TestingT) { require.True(t, isKept) })
+	require.True(t, isKept)
+}
+
+// loseAllButBackfilledCopy leaves testKey only on the destination d of a scheduled move, and starts c with an empty disk.
+func (s *scenario) loseAllButBackfilledCopy() {
+	s.waitForRegistration()
+	s.putUnrecorded()
+	_, err := s.startMove("e", s.partitionID, "c", "d", time.Hour)
+	require.NoError(s.t, err)
+	s.waitForCondition("d has copied the key", func() bool { return s.getReplica("d") != nil && s.isLiveOn("d", testKey) })
+	s.blockSyncs("d", "a", "b")
+	time.Sleep(time.Second) // An unanswered request would occupy d for its whole transfer timeout.
+	s.crashMachines("a", "b")
+	s.getMachine("c").wipeDisk()
+	s.startMachines("c")
+	time.Sleep(2 * observationTime)
+}
+
+func TestEmptySurvivorImportsBackfilledCopy(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.loseAllButBackfilledCopy()
+		_, err := s.runForceRecoverCommand("")
+		require.NoError(s.t, err)
+		require.True(s.t, s.isTestKeyKept())
+	})
+}
+
+func TestFailedSurvivorSyncNeedsExplicitSurvivor(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.loseAllButBackfilledCopy()
+		s.blockSyncs("c", "d")
+		_, err := s.runForceRecoverCommand("")
+		require.ErrorContains(s.t, err, "--survivor c")
+		require.False(s.t, s.getConfig().WasForced())
+		_, err = s.runForceRecoverCommand("c")
+		require.NoError(s.t, err)
+		require.False(s.t, s.isTestKeyKept())
+	})
 }
 
 // The runbook "Every copy is lost" of docs/recovery.md.
