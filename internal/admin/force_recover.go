@@ -112,7 +112,7 @@ func (r *recovery) plan(partition polledPartition, request *adminapi.ForceRecove
 		"Those nodes that are down must not start again with their present data: erase their data directories first.",
 		adminapi.DescribePartition(config.Name, config.Interval), report.ObjectCount, survivorID, survivorID, statement.Abandoned)
 	if r.intactNodeIDs = listOtherIntactCopies(partition, survivorID); len(r.intactNodeIDs) > 0 {
-		statement.Warning += fmt.Sprintf(" Before the rebuild, %s copies the writes that it lacks from %v.", survivorID, r.intactNodeIDs)
+		statement.Warning += fmt.Sprintf(" But %s first copies what it lacks from %v, so those writes are kept.", survivorID, r.intactNodeIDs)
 	}
 	if report.IsLost {
 		statement.Warning += fmt.Sprintf(" The disk of %s was itself erased, restored or damaged, so it may lack data of any age.", survivorID)
