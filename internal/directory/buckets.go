@@ -86,6 +86,7 @@ func (d *Directory) advanceConfig(config *routing.Config, recordedVersion uint64
 		return
 	}
 	previous := d.loadNamedConfig(config.Name)
+	d.detectReusedName(previous, known.config)
 	if previous == nil || previous.PartitionID != config.PartitionID || previous.StateVersion < config.StateVersion {
 		d.reportStateChange(config)
 	}

@@ -45,3 +45,9 @@ func (t *task) warnOfPendingRename() {
 			"bucket", t.config.Name, "command", "reelstore bucket force-recover "+t.config.DeriveRecoveredName())
 	}
 }
+
+// assignFirstVersion makes a bucket of disk format 1 supersede an older one with its name. A stale config of a deleted
+// bucket may cause this too, which keeps their order. R2 gives a deleted bucket no successor.
+func (t *task) assignFirstVersion(ctx context.Context) (time.Duration, error) {
+	return t.proposeSuccessor(ctx, t.config.AssignFirstVersion())
+}

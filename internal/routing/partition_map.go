@@ -13,9 +13,14 @@ func CompareBuckets(first, second *Config) int {
 		return 0
 	}
 	if first.FirstVersion == second.FirstVersion && first.FirstVersion > 0 { // Disk format 2 has reused a lost name (R13).
-		return cmp.Or(cmp.Compare(first.Settings.CreatedAt, second.Settings.CreatedAt), cmp.Compare(first.GetBucketID(), second.GetBucketID()))
+		return CompareCreationTimes(first, second)
 	}
 	return cmp.Or(cmp.Compare(first.FirstVersion, second.FirstVersion), cmp.Compare(first.Version, second.Version))
+}
+
+// CompareCreationTimes orders buckets by creation time, and then by ID.
+func CompareCreationTimes(first, second *Config) int {
+	return cmp.Or(cmp.Compare(first.Settings.CreatedAt, second.Settings.CreatedAt), cmp.Compare(first.GetBucketID(), second.GetBucketID()))
 }
 
 // Overrides reports whether c, which may be nil, has taken the keys of other, a later partition of its bucket, under a

@@ -38,3 +38,10 @@ func (c *Config) setName(name string) {
 func (c *Config) WasRenamedSince(version uint64) bool {
 	return 0 < version && version < c.FirstVersion && strings.Contains(c.Name, recoveredInfix)
 }
+
+// AssignFirstVersion returns a successor that CompareBuckets orders after every bucket of disk format 1. c must be the root of one.
+func (c *Config) AssignFirstVersion() *Config {
+	successor := c.ChangeStatus(c.Status)
+	successor.FirstVersion = 1
+	return successor
+}

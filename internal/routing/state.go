@@ -35,6 +35,7 @@ func (c *Config) AdoptState(root *Config) *Config {
 	}
 	successor := c.changeState(root.Status, root.Settings, root.StateVersion)
 	successor.setName(root.Name)
+	successor.FirstVersion = max(successor.FirstVersion, min(root.FirstVersion, 1)) // See AssignFirstVersion.
 	return successor
 }
 

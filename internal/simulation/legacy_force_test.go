@@ -9,7 +9,6 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/directory"
 	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -104,10 +103,12 @@ func (s *scenario) waitForObjectOnAllNodes(bucket, key string) error {
 
 func TestBucketWhoseNameEarlierReleaseReusedIsRenamed(t *testing.T) {
 	for name, test := range map[string]struct{ lost, later legacyBucket }{
-		"lost has the higher version": {legacyBucket{1, 9, "lost"}, legacyBucket{1, 1, "later"}},
-		"lost is of disk format 1":    {legacyBucket{0, 9, "lost"}, legacyBucket{1, 1, "later"}},
-		"lost is empty":               {legacyBucket{1, 9, ""}, legacyBucket{1, 1, "later"}},
-		"later was created twice":     {legacyBucket{1, 1, "lost"}, legacyBucket{9, 9, "later"}},
+		"lost has the higher version":   {legacyBucket{1, 9, "lost"}, legacyBucket{1, 1, "later"}},
+		"lost is of disk format 1":      {legacyBucket{0, 9, "lost"}, legacyBucket{1, 1, "later"}},
+		"disk format 1, lost is ahead":  {legacyBucket{0, 9, "lost"}, legacyBucket{0, 1, "later"}},
+		"disk format 1, later is ahead": {legacyBucket{0, 1, "lost"}, legacyBucket{0, 9, "later"}},
+		"lost is empty":                 {legacyBucket{1, 9, ""}, legacyBucket{1, 1, "later"}},
+		"later was created twice":       {legacyBucket{1, 1, "lost"}, legacyBucket{9, 9, "later"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
@@ -137,12 +138,4 @@ func TestLostBucketWithHigherFirstVersionKeepsReusedName(t *testing.T) {
 		_, err := s.createBucket("h", lostBucket, []string{"d", "e", "h"})
 		require.Equal(s.t, wire.CodeAlreadyExists, wire.GetCode(err), "%v", err)
 	})
-}
-
-func TestBothBucketsOfDiskFormat1WithOneNameAreReadable(t *testing.T) {
-	var err error
-	runScenario(t, func(s *scenario) {
-		err = s.waitForObjectOnAllNodes(s.reuseNameInEarlierRelease(legacyBucket{0, 1, "lost"}, legacyBucket{0, 9, "later"}), "lost")
-	})
-	knownbug.ExpectFailure(t, "If `c646be4` reused a bucket's name after `force-recover _system`, only one of the two buckets keeps it", func(t require.TestingT) { require.NoError(t, err) })
 }
