@@ -87,6 +87,9 @@ func (d *Directory) advanceConfig(config *routing.Config, recordedVersion uint64
 	}
 	previous := d.loadNamedConfig(config.Name)
 	d.detectReusedName(previous, known.config)
+	if earlierID, isFound := d.earlierRootIDs[config.PartitionID]; isFound {
+		d.OnStateChange(earlierID)
+	}
 	if previous == nil || previous.PartitionID != config.PartitionID || previous.StateVersion < config.StateVersion {
 		d.reportStateChange(config)
 	}
