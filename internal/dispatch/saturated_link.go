@@ -10,17 +10,22 @@ import (
 )
 
 // A node does not pace its chunks, which belong to many clients. If a chunk and its hedges time out while chunks are in
-// transit, no source is faster, so the link is saturated. Timeouts then follow the transit, and hedges are withheld.
+// transit, no source is faster, so the link is saturated. Timeouts then follow the transit, and hedges are withheld,
+// except for probes. A hedge that is much faster than the attempt before it ends that state.
 
 // saturationLifetime is the time after which hedges test again whether only one source's link is slow.
 const saturationLifetime = 30 * time.Second
 
+// hedgeProbeInterval is the time between two hedges of a node whose link is saturated.
+const hedgeProbeInterval = 2 * time.Second
+
 // nodeChunkTransit is a node's observation of its link during the transfer of one chunk.
 type nodeChunkTransit struct {
-	observer     rpc.TransferObserver
-	sampledAt    time.Time
-	busyDuration time.Duration // Within the current timeout.
-	isSaturated  bool
+	observer        rpc.TransferObserver
+	sampledAt       time.Time
+	busyDuration    time.Duration // Within the current timeout.
+	isSaturated     bool
+	isHedgeWithheld bool
 }
 
 // beginNodeChunkTransit returns nil unless c is a node's own transfer of a chunk. A client repeats a forwarded one itself.
@@ -59,7 +64,7 @@ func (o *operation) observeNodeLink(ctx context.Context, now time.Time) {
 		transit.busyDuration += elapsed
 	}
 	if transit.isSaturated && slices.ContainsFunc(o.outstanding, isTransferring) {
-		o.nextAttemptAt = now.Add(pacedHedgeDelay)
+		o.scheduleSaturatedHedge(now)
 	}
 	isMostlyBusy := isBusy && transit.busyDuration > o.dispatcher.options.Timeout/2
 	// On a link that is known to be saturated, the sources' replication of the chunk may take most of the time.
@@ -71,4 +76,36 @@ func (o *operation) observeNodeLink(ctx context.Context, now time.Time) {
 		o.dispatcher.linkSaturatedUntil.store(now.Add(saturationLifetime))
 	}
 	o.call.deadline, transit.busyDuration, transit.isSaturated = o.dispatcher.computeDeadline(ctx), 0, true
+}
+
+// scheduleSaturatedHedge postpones the hedge of a chunk in transit, unless the saturation has ended or a probe is due.
+func (o *operation) scheduleSaturatedHedge(now time.Time) {
+	d, transit := o.dispatcher, o.nodeTransit
+	wasWithheld := transit.isHedgeWithheld
+	transit.isHedgeWithheld = false
+	isUnused := func(target *server) bool { return !slices.Contains(o.outstanding, target) }
+	switch {
+	case d.linkSaturatedUntil.isBefore(now):
+		if wasWithheld {
+			o.nextAttemptAt = now
+		}
+	case now.Sub(o.lastAttemptAt) >= pacedTransitTime && d.nextHedgeProbeAt.isBefore(now) && o.route != nil && slices.ContainsFunc(o.route.servers, isUnused):
+		d.nextHedgeProbeAt.store(now.Add(hedgeProbeInterval))
+		o.nextAttemptAt = now
+	default:
+		o.nextAttemptAt, transit.isHedgeWithheld = now.Add(pacedHedgeDelay), true
+	}
+}
+
+// recordHedgeSuccess is called when the last attempt has overtaken another. It allows the next probe at once, and ends the
+// saturation if that attempt's source is much faster.
+func (o *operation) recordHedgeSuccess(now time.Time) {
+	const minSpeedup = 4
+	if o.nodeTransit == nil {
+		return
+	}
+	o.dispatcher.nextHedgeProbeAt.store(now)
+	if o.nodeTransit.isSaturated && now.Sub(o.lastAttemptAt) < min(now.Sub(o.call.createdAt)/minSpeedup, pacedTransitTime) {
+		o.dispatcher.linkSaturatedUntil.store(o.call.createdAt)
+	}
 }
