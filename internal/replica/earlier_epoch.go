@@ -8,7 +8,7 @@ import "github.com/reelhouse/reelstore/internal/routing"
 // from this source adopts those rows, and the nodes restore those of the system bucket in any case (R13).
 func (r *Replica) detectEarlierEpoch(config *routing.Config, source *routing.Source) bool {
 	isLost := source.IsLost || !r.registry.IsInLineage(source.Incarnation)
-	return isLost && r.partitionID != routing.SystemBucketID && (r.pending.HasRowsOfEarlierEpoch || config.Epoch > r.pending.Config.Epoch)
+	return isLost && r.partitionID != routing.SystemBucketID && (r.pending.HasRowsOfEarlierEpoch || config.WasForcedSince(r.pending.Config))
 }
 
 // HasRowsOfEarlierEpoch reports whether the source is a backup from before a forced recovery. It then neither feeds nor recovers.

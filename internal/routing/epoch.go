@@ -22,6 +22,11 @@ func (c *Config) LacksForcedEpoch() bool {
 	return c.GetVersion() > forcedVersionGap && c.Epoch == 0 && c.PartitionID == SystemBucketID
 }
 
+// WasForcedSince reports whether a forced recovery lies between earlier and c. One of disk format 1 or 2 raised only the version.
+func (c *Config) WasForcedSince(earlier *Config) bool {
+	return c.Epoch > earlier.Epoch || earlier.Epoch == 0 && c.Version/forcedVersionGap > earlier.Version/forcedVersionGap
+}
+
 // RaiseEpoch returns a successor with the epoch of a forced recovery.
 func (c *Config) RaiseEpoch() *Config {
 	successor := c.CreateSuccessor()

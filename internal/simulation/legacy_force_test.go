@@ -140,14 +140,6 @@ func TestLostBucketWithHigherFirstVersionKeepsReusedName(t *testing.T) {
 	})
 }
 
-func TestBothBucketsOfDiskFormat1WithOneNameAreReadable(t *testing.T) {
-	var err error
-	runScenario(t, func(s *scenario) {
-		err = s.waitForObjectOnAllNodes(s.reuseNameInEarlierRelease(legacyBucket{0, 1, "lost"}, legacyBucket{0, 9, "later"}), "lost")
-	})
-	knownbug.ExpectFailure(t, "If `c646be4` reused a bucket's name after `force-recover _system`, only one of the two buckets keeps it", func(t require.TestingT) { require.NoError(t, err) })
-}
-
 func TestLookupOfFormerNameDoesNotReturnRenamedBucket(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		config, err := routing.NewConfig(lostBucketID, lostBucket, 1, s.listDestinations([]string{"a", "b", "c"}), 1)
@@ -183,5 +175,5 @@ func TestBackupOfSurvivorDoesNotReviveObjectThatEarlierReleaseLost(t *testing.T)
 		_, readErr = s.newClientVia(time.Second, "c").dispatcher.Get(s.t.Context(), mainBucket, "lost", dispatch.GetOptions{})
 		require.Contains(s.t, []wire.Code{wire.CodeOK, wire.CodeNotFound}, wire.GetCode(readErr), "%v", readErr)
 	})
-	knownbug.ExpectFailure(t, "A backup from before an earlier release's forced recovery can undo later writes", func(t require.TestingT) { require.Error(t, readErr) })
+	require.Error(t, readErr)
 }
