@@ -34,6 +34,7 @@ type probedToken struct {
 
 // deleteKey succeeds on an absent key unless the condition has If-Match, as in S3. It is safe for concurrent use.
 func (r *request) deleteKey(key string, condition writeCondition, probed probedToken) (configVersion uint64, err error) {
+	condition.needsObject = condition.hasIfMatch // Only a tombstone keeps an abandoned put from following a successful delete (R7).
 	var result dispatch.WriteResult
 	err = r.writeConditionally(key, condition, func(options dispatch.WriteOptions, violation error) (err error) {
 		if violation != nil {
@@ -48,9 +49,6 @@ func (r *request) deleteKey(key string, condition writeCondition, probed probedT
 		result, err = r.server.options.Dispatcher.Write(r.ctx, r.bucket, &object.Entry{Key: key, IsTombstone: true}, nil, options)
 		return err
 	})
-	if wire.GetCode(err) == wire.CodeNotFound && !condition.hasIfMatch {
-		return 0, nil
-	}
 	return result.ConfigVersion, err
 }
 
