@@ -19,12 +19,11 @@ coordinator repeats the accept with `MayUseReserve`, as for a write-back.
 | 64 | 0, 0, 5 | 0, 0, 0 |
 | 128 | 30, 51, 61 | 0, 2, 2 |
 
-**Left.** With 128 writers, 32 MB are in flight and each put is stored twice, against a reserve of 16 MiB. A put that one source has accepted
-and that the others' reserves cannot hold has an unknown outcome. `TestConcurrentPutsHaveKnownOutcomesAsDisksFill` shows that in about half of its runs.
+**Reservations.** Each put is stored twice, as an accepted value and as an entry, so the puts in flight could still exceed the reserve. A promise now reserves both copies
+in memory, and other keys' writes leave that space. A put that no quorum can reserve for fails before any source has accepted it. With 256 writers and no admission control,
+five runs had 32, 60, 6, 0 and 40 unknown outcomes, and eight runs with reservations had none.
 
-**Tried, not adopted.** A promise reserved both copies of its put in memory. With 256 writers and no admission control, the unknown outcomes fell from 32, 60, 6, 0 and 40 to none in
-eleven runs. But puts were refused earlier: 110 to 198 were stored, against 162 to 202. It also changes the votes on full disks, where each recent change had caused a regression.
+**Cost.** A nearly full source may store a body in its reserve if one peer accepts it and the other takes over 50 ms longer. A put in flight counts twice, so
+a burst can get `CodeDiskFull` although its objects would fit in the end. The reservation of a failed put lasts 10 s.
 
-**Cost.** A nearly full source may store a body in its reserve if one peer accepts it and the other takes over 50 ms longer.
-
-**Test.** `TestPutHasKnownOutcomeIfDisksFillAfterItsToken` in `internal/simulation`.
+**Tests.** `TestPutHasKnownOutcomeIfDisksFillAfterItsToken` and `TestConcurrentPutsHaveKnownOutcomesAsDisksFill` in `internal/simulation`.

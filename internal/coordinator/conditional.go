@@ -136,7 +136,7 @@ func (w *conditionalWrite) runRound(ctx context.Context, config *routing.Config,
 
 func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config, ballot paxos.Ballot, value *replica.Item, isClosed bool) ([]paxos.Promise[replica.Item], error) {
 	message := &wire.InstancePaxosRequest{Fence: wire.NewFence(config), Key: w.own.Entry.Key, Base: w.own.Entry.Version, Ballot: ballot, IsClosed: isClosed,
-		IsDelete: w.own.Entry.IsTombstone}
+		IsDelete: w.own.Entry.IsTombstone, BodySize: uint32(len(w.own.Body))}
 	message.Base.CASCount--
 	request := peer.Request{Config: config, Targets: config.GetPossibleVoters(), Method: wire.MethodInstancePaxos, Message: message, Timeout: getTimeout(ctx)}
 	isFirstOffer := value == &w.own && !w.isOffered
@@ -150,7 +150,7 @@ func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config,
 		return votes.winnerID != 0 || config.HasQuorum(votes.granted) || votes.refusal != nil && config.HasQuorum(replies.Voters)
 	}
 	// Deletes and the records of multipart uploads, whose abort frees space, must get through on nearly full disks.
-	mustComplete := value == nil || value.Entry.IsTombstone || object.IsHiddenKey(message.Key)
+	mustComplete := value == nil && (message.BodySize == 0 || w.isOffered) || value != nil && value.Entry.IsTombstone || object.IsHiddenKey(message.Key)
 	replies, needsReserve, err := gatherWithoutReserve(ctx, w.coordinator.Caller, request, mustComplete, isComplete)
 	// isUnstored holds while no source can have accepted value. Otherwise only its completion gives the write a known outcome.
 	isUnstored := needsReserve && (isFirstOffer || value == nil) && selectFullSources(replies) == request.Targets
@@ -158,7 +158,9 @@ func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config,
 		message.MayUseReserve = true
 		replies, err = peer.Gather(ctx, w.coordinator.Caller, request, isComplete)
 	}
-	if isUnstored && selectFullSources(replies) == request.Targets {
+	full := selectFullSources(replies)
+	lacksReservations := needsReserve && value == nil && message.BodySize > 0 && !config.HasQuorum(config.GetMembers()&^full)
+	if isUnstored && full == request.Targets || lacksReservations {
 		w.isOffered = w.isOffered && !isFirstOffer
 		return nil, wire.NewError(wire.CodeDiskFull, "%v", err)
 	}

@@ -99,9 +99,12 @@ func (r *Replica) applyItem(transaction *storage.Transaction, sourceID routing.S
 		return err
 	}
 	if key, base, isInstance := ParseInstanceKey(item.Entry.Key); isInstance {
+		transaction.SelectReservation(sourceID, key)
 		if isOpen, err := r.openInstance(transaction, sourceID, key, base); err != nil || !isOpen {
 			return err
 		}
+	} else {
+		transaction.SelectReservation(sourceID, item.Entry.Key)
 	}
 	isApplied, err := transaction.PutEntry(sourceID, item.Entry, item.Body)
 	if err != nil {
@@ -109,6 +112,7 @@ func (r *Replica) applyItem(transaction *storage.Transaction, sourceID routing.S
 	}
 	if isApplied {
 		transaction.RetainBlobs(sourceID, item.Entry, item.Retention)
+		transaction.ReleaseSpace(sourceID, item.Entry)
 		return r.dropInstances(transaction, sourceID, item.Entry)
 	}
 	held, err := transaction.GetEntry(sourceID, item.Entry.Key)

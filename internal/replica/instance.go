@@ -115,7 +115,7 @@ func (r *Replica) VoteOnInstance(request *wire.InstancePaxosRequest, body []byte
 	}
 	var acceptError error
 	err := r.updateFenced(request.ConfigVersion, len(body), func(transaction *storage.Transaction, sourceID routing.SourceID) error {
-		if err := checkVoteSpace(transaction, sourceID, r.pending.Config, request, len(body)); err != nil {
+		if err := r.checkVoteSpace(transaction, sourceID, request, len(body)); err != nil {
 			return err
 		}
 		isOpen, err := r.openInstance(transaction, sourceID, request.Key, request.Base)

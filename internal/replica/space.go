@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/reelhouse/reelstore/internal/object"
@@ -88,14 +89,15 @@ func (r *Registry) lacksSpace(query *wire.VersionQuery, held *storage.Stored) bo
 
 // checkVoteSpace classifies one phase of R7. A vote may use the reserve only if its quorum needs it: only the key's entry
 // removes the instance, and a nearly full source may never store that. So the vote of a delete gets no more space than its tombstone.
-func checkVoteSpace(transaction *storage.Transaction, sourceID routing.SourceID, config *routing.Config, request *wire.InstancePaxosRequest, bodySize int) error {
+// A promise reserves the space of the accepted value and of the entry, because a put that fails later has an unknown outcome.
+func (r *Replica) checkVoteSpace(transaction *storage.Transaction, sourceID routing.SourceID, request *wire.InstancePaxosRequest, bodySize int) error {
 	held, err := transaction.GetEntry(sourceID, request.Key)
-	if err != nil {
+	if err != nil || request.Base.IsBelow(held.Version) { // The refusal of a closed instance needs no space.
 		return err
 	}
 	class := storage.ClassBody
 	switch {
-	case config.PartitionID == routing.SystemBucketID:
+	case r.partitionID == routing.SystemBucketID:
 		class = storage.ClassControl
 	case request.MayUseReserve && held.IsLive() && (request.Value == nil && request.IsDelete || request.Value != nil && request.Value.IsTombstone):
 		class = storage.ClassDelete
@@ -103,7 +105,16 @@ func checkVoteSpace(transaction *storage.Transaction, sourceID routing.SourceID,
 		class = storage.ClassQuorum
 	case request.Value != nil:
 		class = storage.ClassifyWrite(wire.GetWriteKind(request.Value), held.IsLive())
+	case slices.Contains(r.instances[request.Key], request.Base): // The proposer may have to complete an accepted value.
+		class = storage.ClassQuorum
 	}
 	transaction.AllowClass(class)
-	return transaction.CheckSpace(class, int64(bodySize))
+	transaction.SelectReservation(sourceID, request.Key)
+	if err := transaction.CheckSpace(class, int64(bodySize)); err != nil || request.Value != nil || request.BodySize == 0 {
+		return err
+	}
+	return transaction.ReserveSpace(sourceID, request.Key, request.Base, 2*(int64(request.BodySize)+entryOverheadBytes))
 }
+
+// entryOverheadBytes estimates what an entry and a promise take in the log and the index, beyond the body.
+const entryOverheadBytes = 2 << 10

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -39,16 +38,12 @@ func TestConcurrentPutsHaveKnownOutcomesAsDisksFill(t *testing.T) {
 			if err == nil {
 				require.NoError(s.t, readErr)
 				storedCount++
-			} else if wire.GetCode(err) == wire.CodeDiskFull {
+			} else {
+				require.Equal(s.t, wire.CodeDiskFull, wire.GetCode(err), "%v", err)
 				require.Equal(s.t, wire.CodeNotFound, wire.GetCode(readErr), "%v", readErr)
 			}
 		}
 		require.Positive(s.t, storedCount)
 		require.Less(s.t, storedCount, len(results))
-		knownbug.AllowFailure(s.t, "A put can have an unknown outcome as small disks fill", func(t require.TestingT) {
-			for _, err := range results {
-				require.Contains(t, []wire.Code{wire.CodeOK, wire.CodeDiskFull}, wire.GetCode(err), "%v", err)
-			}
-		})
 	})
 }

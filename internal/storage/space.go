@@ -86,6 +86,7 @@ type spaceState struct {
 	chargedBytes, settledBytes atomic.Int64
 	// returningBytes is the live size of a segment whose rows have all been relocated, until that segment is deleted.
 	returningBytes atomic.Int64
+	reservations   reservationTable
 }
 
 func computeReserveBytes(options *Options, totalBytes int64) int64 {
@@ -182,7 +183,7 @@ func (s *Store) checkFloor(class WriteClass, byteCount int64) error {
 
 func (s *Store) createDiskFullError(class WriteClass) error {
 	return wire.NewError(wire.CodeDiskFull, "the disk of node %s has %d bytes available, too few for %s",
-		s.options.NodeID, s.getAvailableBytes(s.space.budget.Load()), writeClassNames[class])
+		s.options.NodeID, max(s.getAvailableBytes(s.space.budget.Load())-s.space.reservations.byteCount.Load(), 0), writeClassNames[class])
 }
 
 // HasSpace reports whether a write of class should be started. It turns false a seventh above the floor of class, so
@@ -203,7 +204,18 @@ func (t *Transaction) AllowClass(class WriteClass) { t.minimumClass = class }
 
 // CheckSpace returns CodeDiskFull unless the transaction may write byteCount more bytes of class.
 func (t *Transaction) CheckSpace(class WriteClass, byteCount int64) error {
-	return t.store.checkFloor(max(class, t.minimumClass), t.group.getChargedBytes()-t.startBytes+byteCount)
+	if t.hasReservation {
+		return t.checkUnreservedSpace(class, byteCount, 0)
+	}
+	return t.checkUnreservedSpace(class, byteCount, t.store.space.reservations.byteCount.Load())
+}
+
+// checkUnreservedSpace is CheckSpace beside reservedBytes. No reservation extends into the space of the classes above ClassQuorum.
+func (t *Transaction) checkUnreservedSpace(class WriteClass, byteCount, reservedBytes int64) error {
+	if class = max(class, t.minimumClass); class <= ClassQuorum {
+		byteCount += reservedBytes
+	}
+	return t.store.checkFloor(class, t.group.getChargedBytes()-t.startBytes+byteCount)
 }
 
 func (t *Transaction) checkOperationSpace(o, previous *operation) error {

@@ -20,6 +20,8 @@ type Transaction struct {
 	// minimumClass is the last argument of AllowClass, and startBytes the charge of the group before the transaction.
 	minimumClass WriteClass
 	startBytes   int64
+	// hasReservation is set while the operations belong to a key for which space is reserved.
+	hasReservation bool
 	// undoCallbacks are the arguments of OnRollback, oldest first.
 	undoCallbacks []func()
 }

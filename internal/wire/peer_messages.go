@@ -178,6 +178,8 @@ type InstancePaxosRequest struct {
 	MayUseReserve bool
 	// IsDelete says that the proposer's own value is a tombstone. Only then may its promise use the space of deletes.
 	IsDelete bool
+	// BodySize is that of the inline body of the proposer's own value. A promise reserves the space to store it.
+	BodySize uint32
 }
 
 // InstancePaxosReply is the acceptor's state after the phase.

@@ -2146,8 +2146,8 @@ func (z *InstancePaxosReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *InstancePaxosRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Fence.PartitionID.MarshalMsg(o)
@@ -2184,6 +2184,7 @@ func (z *InstancePaxosRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.IsClosed)
 	o = msgp.AppendBool(o, z.MayUseReserve)
 	o = msgp.AppendBool(o, z.IsDelete)
+	o = msgp.AppendUint32(o, z.BodySize)
 	return
 }
 
@@ -2305,6 +2306,14 @@ func (z *InstancePaxosRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.BodySize, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BodySize")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2325,7 +2334,7 @@ func (z *InstancePaxosRequest) Msgsize() (s int) {
 	} else {
 		s += z.Value.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
