@@ -35,13 +35,17 @@ func (t *task) backfillSource(ctx context.Context) (time.Duration, error) {
 		return t.proposeSuccessor(ctx, config.EnterJoint(now))
 	}
 	untilWindow := time.Duration(config.Sources[t.ownIndex].WriteFrom - t.getTime())
+	if t.transfer.checks.isBackfillLate && untilWindow <= 0 { // A change of settings has won the version of the extension.
+		return t.proposeWindowExtension(ctx)
+	}
 	syncContext, cancel := context.WithTimeout(ctx, max(untilWindow, 0)+lateTolerance)
 	defer cancel()
 	_, err := t.catchUpForCommit(syncContext)
 	now := t.getTime()
 	switch {
 	case err != nil && ctx.Err() == nil && syncContext.Err() != nil:
-		return t.proposeSuccessor(ctx, config.ExtendWindow(now+max(int64(minExtension), 2*(now-config.Move.ScheduledAt))))
+		t.transfer.checks.isBackfillLate = true
+		return t.proposeWindowExtension(ctx)
 	case err != nil:
 		return 0, err
 	case !isDue(now):
@@ -49,6 +53,12 @@ func (t *task) backfillSource(ctx context.Context) (time.Duration, error) {
 		return min(time.Duration(config.Move.ScheduledAt-now), scheduledSyncInterval), nil
 	}
 	return t.proposeSuccessor(ctx, config.EnterJoint(now))
+}
+
+// proposeWindowExtension postpones the window of a move whose backfill is late.
+func (t *task) proposeWindowExtension(ctx context.Context) (time.Duration, error) {
+	now := t.getTime()
+	return t.proposeSuccessor(ctx, t.config.ExtendWindow(now+max(int64(minExtension), 2*(now-t.config.Move.ScheduledAt))))
 }
 
 // commitMove runs on a joining source: it collects the evidence of R9 and proposes the new set.

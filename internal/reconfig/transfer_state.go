@@ -27,10 +27,11 @@ type transferState struct {
 	verifications map[int]*replication.Verification // By source index. Guarded by catchUpLock.
 }
 
-// proposalChecks holds what other nodes have confirmed for the step's proposal.
+// proposalChecks holds the results of the checks that precede the step's proposal.
 type proposalChecks struct {
 	caughtUpSources          routing.Set
 	areDestinationsConfirmed bool
+	isBackfillLate           bool                // The backfill has timed out, so the next proposal extends the window.
 	independentChildID       routing.PartitionID // The child that no longer depends on its parent's config (R14).
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/reelhouse/reelstore/internal/object"
@@ -13,13 +14,15 @@ import (
 type bandwidthLimit struct {
 	limiter  *rate.Limiter
 	replaced chan struct{}
+	// lock admits one reservation at a time, because Reservation.Cancel returns all tokens only of the latest one.
+	lock *semaphore.Weighted
 }
 
 // SetBandwidthLimit bounds the bytes per second that this node pulls, also for the batches that wait. 0 removes the limit.
 func (p *Puller) SetBandwidthLimit(bytesPerSecond int64) {
 	var next *bandwidthLimit
 	if bytesPerSecond > 0 {
-		next = &bandwidthLimit{rate.NewLimiter(rate.Limit(bytesPerSecond), maxBatchBytes+object.ChunkSize), make(chan struct{})}
+		next = &bandwidthLimit{rate.NewLimiter(rate.Limit(bytesPerSecond), maxBatchBytes+object.ChunkSize), make(chan struct{}), semaphore.NewWeighted(1)}
 	}
 	if previous := p.bandwidth.Swap(next); previous != nil {
 		close(previous.replaced)
@@ -29,21 +32,32 @@ func (p *Puller) SetBandwidthLimit(bytesPerSecond int64) {
 // reserveBandwidth returns when the current limit admits byteCount bytes.
 func (t transfer) reserveBandwidth(ctx context.Context, byteCount int64) error {
 	for limit := t.bandwidth.Load(); limit != nil; limit = t.bandwidth.Load() {
-		// Limiter.WaitN would fail at once if ctx had a deadline before the end of the wait.
-		reservation := limit.limiter.ReserveN(time.Now(), min(int(byteCount), limit.limiter.Burst()))
-		delay := reservation.Delay()
-		if delay == 0 {
-			return nil
+		tokenCount := min(int(byteCount), limit.limiter.Burst())
+		if limit.limiter.Tokens() < float64(tokenCount) {
+			t.regulator.recordBandwidthDelay()
 		}
-		t.regulator.recordBandwidthDelay()
-		select {
-		case <-time.After(delay):
-			return nil
-		case <-ctx.Done():
-			reservation.Cancel()
-			return ctx.Err()
-		case <-limit.replaced:
+		if isReplaced, err := limit.waitForTokens(ctx, tokenCount); !isReplaced {
+			return err
 		}
 	}
 	return nil
+}
+
+// waitForTokens returns when the limiter admits tokenCount bytes, the limit has been replaced, or ctx ends.
+func (l *bandwidthLimit) waitForTokens(ctx context.Context, tokenCount int) (isReplaced bool, err error) {
+	if err := l.lock.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer l.lock.Release(1)
+	// Limiter.WaitN would fail at once if ctx had a deadline before the end of the wait.
+	reservation := l.limiter.ReserveN(time.Now(), tokenCount)
+	select {
+	case <-time.After(reservation.Delay()):
+		return false, nil
+	case <-ctx.Done():
+		reservation.Cancel()
+		return false, ctx.Err()
+	case <-l.replaced:
+		return true, nil
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,10 +39,12 @@ type transfer struct {
 	regulator   *regulator
 	awaited     *awaitedBlobs
 	class       storage.WriteClass // The least class of what a source imports.
+	// hasReservation is true from a wait for bandwidth until a source sends the bytes. It is nil outside runAcrossVersions.
+	hasReservation *atomic.Bool
 }
 
 func (p *Puller) newBackfill(sink Sink, config *routing.Config, index int, regulator *regulator) transfer {
-	return transfer{p, sink, config, index, wire.MethodBackfillChunk, semaphore.NewWeighted(batchConcurrency << maxLevel), regulator, new(awaitedBlobs), storage.ClassBody}
+	return transfer{p, sink, config, index, wire.MethodBackfillChunk, semaphore.NewWeighted(batchConcurrency << maxLevel), regulator, new(awaitedBlobs), storage.ClassBody, nil}
 }
 
 // importRows returns once every row, or a higher version of its key, is durable in sink. It returns the rows that sink
@@ -60,7 +63,11 @@ func (t transfer) importRows(ctx context.Context, rows []wire.FeedRow) ([]*wire.
 			group.Go(func() error {
 				defer t.batchSlots.Release(slotCount)
 				startedAt := time.Now()
-				imported, err := t.importBatchAcrossVersions(groupContext, batch)
+				var imported []*wire.FeedRow
+				err := t.runAcrossVersions(func(attempt transfer) (err error) {
+					imported, err = attempt.importBatch(groupContext, batch)
+					return err
+				})
 				if err == nil {
 					t.regulator.recordBatch(batch, time.Since(startedAt))
 				}
@@ -135,15 +142,22 @@ func (t transfer) importBatch(ctx context.Context, batch []*wire.FeedRow) (lacki
 	return nil, nil
 }
 
-// waitForBandwidth waits for the foreground and the bandwidth limit.
+// waitForBandwidth waits for the foreground and the bandwidth limit, unless a redirected attempt has left its reservation unused.
 func (t transfer) waitForBandwidth(ctx context.Context, byteCount int64) error {
-	if byteCount < yieldThresholdBytes || t.config.PartitionID == routing.SystemBucketID {
+	if byteCount < yieldThresholdBytes || t.config.PartitionID == routing.SystemBucketID || t.hasReservation != nil && t.hasReservation.Swap(true) {
 		return nil
 	}
 	if err := t.yieldForWork(ctx, byteCount); err != nil {
 		return err
 	}
 	return t.reserveBandwidth(ctx, byteCount)
+}
+
+// consumeReservation makes the next attempt wait for bandwidth again, because a source has sent bytes.
+func (t transfer) consumeReservation() {
+	if t.hasReservation != nil {
+		t.hasReservation.Store(false)
+	}
 }
 
 // listSources returns the transfer's source, and then the other members, which can replace what it holds damaged.
@@ -179,6 +193,7 @@ func (t transfer) fetchEntries(ctx context.Context, index int, rows []*wire.Feed
 		if err != nil {
 			return rows, err
 		}
+		t.consumeReservation()
 		fetched, err := replica.SplitFetched(reply, bodies)
 		if err != nil {
 			return rows, err
@@ -250,10 +265,7 @@ func (t transfer) storeWithChunks(ctx context.Context, store func() error) error
 				}
 				defer t.repairChunks.Release(1)
 			} else if t.config.IsView() { // The feed of a split has no rows for these chunks (R15).
-				if err := t.waitForBandwidth(groupContext, object.ChunkSize); err != nil {
-					return err
-				}
-				defer t.regulator.recordProgress(1, object.ChunkSize)
+				return t.runAcrossVersions(func(attempt transfer) error { return attempt.importSplitChunk(groupContext, chunk) })
 			}
 			return t.importChunk(groupContext, chunk)
 		})
@@ -263,6 +275,18 @@ func (t transfer) storeWithChunks(ctx context.Context, store func() error) error
 	}
 	if err = store(); errors.As(err, &missing) {
 		return wire.NewError(wire.CodeMissingChunk, "%v", err)
+	}
+	return err
+}
+
+// importSplitChunk is importChunk under the bandwidth limit.
+func (t transfer) importSplitChunk(ctx context.Context, chunk object.ChunkID) error {
+	if err := t.waitForBandwidth(ctx, object.ChunkSize); err != nil {
+		return err
+	}
+	err := t.importChunk(ctx, chunk)
+	if peer.GetNewerConfig(t.config, err) == nil {
+		t.regulator.recordProgress(1, object.ChunkSize)
 	}
 	return err
 }
@@ -289,6 +313,7 @@ func (t transfer) fetchChunk(ctx context.Context, index int, chunk object.ChunkI
 	if err != nil {
 		return err
 	}
+	t.consumeReservation()
 	if local, isReplica := t.sink.(*replica.Replica); isReplica {
 		err = local.ApplyChunkOfClass(t.config.Version, chunk, reply.Checksum, body, reply.Lifetime, t.class)
 	} else {
@@ -326,5 +351,5 @@ func (p *Puller) StoreWithChunks(ctx context.Context, local *replica.Replica, co
 // newRepair returns a transfer into local that starts with the fastest other member.
 func (p *Puller) newRepair(local *replica.Replica, config *routing.Config, chunkMethod rpc.Method) transfer {
 	others := config.GetMembers() &^ routing.NewSet(config.FindIndex(p.caller.NodeID))
-	return transfer{p, local, config, p.caller.SortByLatency(nil, config, others)[0], chunkMethod, nil, nil, new(awaitedBlobs), storage.ClassBody}
+	return transfer{p, local, config, p.caller.SortByLatency(nil, config, others)[0], chunkMethod, nil, nil, new(awaitedBlobs), storage.ClassBody, nil}
 }
