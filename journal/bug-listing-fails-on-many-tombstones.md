@@ -21,9 +21,13 @@ position in its feed through which a voter has shown that it holds everything, i
 those tombstones back, and asks for them only if the lagging source lists further keys. Behind 80,000 tombstones, with a nearly full source, five listings in a row had failed.
 The first now took 0.02 and 0.19 s in two runs.
 
-**Still open.** That position is in memory, and covers no bucket with five sources. So the write-back remains if the holder has restarted since the other source stopped. It cannot be
-omitted without such knowledge: the tombstone may be on one source only, and its key would return. The time then grows with the backlog. Storing the position was not tried.
+**Restarts.** That position was in memory, so the write-back returned once the holder had restarted. It is now saved with the feed cursors, every 10 s and at a stop,
+and is void whenever they are. An older record has none.
+
+**Overlap.** Without such knowledge the write-back cannot be omitted: the tombstone may be on one source only, and its key would return. A listing now scans on while
+the write-backs of up to 16 scans share their fsyncs, and replies once all have succeeded. If one finds its key live again, the listing starts again without overlap.
+Such tombstones still need space on the lagging source, and time in proportion to their number.
 
 **Tests.** `TestListingDoesNotWriteBackTombstonesThatAQuorumHasStored`, `TestListingWritesBackTombstoneBeyondPeersCursor`,
-`TestListingPassesManyUnsyncedTombstones`, `TestListingBehindManyUnsyncedTombstonesEndsInTime`, `TestShortListingBehindManyMissedDeletesEndsInTime`
-and `TestListingWritesTombstoneBackAfterFailedBatch`. `TestListingBehindBacklogOfTombstonesOnSlowDiskEndsInTime` is an expected failure.
+`TestListingPassesManyUnsyncedTombstones`, `TestListingBehindManyUnsyncedTombstonesEndsInTime`, `TestShortListingBehindManyMissedDeletesEndsInTime`,
+`TestListingWritesTombstoneBackAfterFailedBatch`, `TestListingBehindBacklogOfTombstonesOnSlowDiskEndsInTime` and `TestListingFailsIfWriteBackOfEarlierScanFails`.

@@ -34,6 +34,19 @@ func (c *Coordinator) List(ctx context.Context, config *routing.Config, request 
 
 // ListAtVersion is List under exactly this config, which covers the request's routing key and may be sealed (R13).
 func (c *Coordinator) ListAtVersion(ctx context.Context, config *routing.Config, request *wire.ListRequest) (*wire.ListReply, error) {
+	queue := newWriteBackQueue(ctx, c, config)
+	reply, err := c.scanPages(queue.ctx, config, request, queue)
+	if err := queue.waitForWriteBacks(err); err != nil {
+		return nil, err
+	}
+	if queue.hasLiveKey.Load() {
+		return c.scanPages(ctx, config, request, nil)
+	}
+	return reply, nil
+}
+
+// scanPages is ListAtVersion, except that it leaves the tombstones of truncated scans to queue, unless that is nil.
+func (c *Coordinator) scanPages(ctx context.Context, config *routing.Config, request *wire.ListRequest, queue *writeBackQueue) (*wire.ListReply, error) {
 	from := request.ComputeRoutingKey(config.Interval)
 	config = config.SelectQuorums(from)
 	listing := newListing(request)
@@ -51,6 +64,9 @@ func (c *Coordinator) ListAtVersion(ctx context.Context, config *routing.Config,
 			lastDeletedAt = max(lastDeletedAt, replies.Messages[index].LastDeletedAt)
 		}
 		candidates, isTruncated := mergePages(config, replies.Voters, replies.Messages)
+		if queue != nil && isTruncated {
+			queue.addTombstones(candidates)
+		}
 		if err := c.resolveCandidates(ctx, config, candidates); err != nil {
 			return nil, err
 		}

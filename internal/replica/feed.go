@@ -126,13 +126,18 @@ func (r *Replica) SetCursor(config *routing.Config, cursor wire.Cursor) {
 	if ownID != r.GetSourceID() {
 		return
 	}
-	if r.cursors.SourceID != ownID {
-		r.cursors, r.endCursors = cursorRecord{SourceID: ownID, DamageCount: r.registry.identity.DamageCount}, nil
-	}
+	r.resetStaleCursors(ownID)
 	r.recordEndCursor(cursor)
 	if !slices.Contains(r.cursors.Cursors, cursor) {
 		r.cursors.Cursors, r.areCursorsDirty = wire.ReplaceCursor(r.cursors.Cursors, config, cursor), true
 		r.getLagTracker().advanceCursor(cursor, time.Now())
+	}
+}
+
+// resetStaleCursors drops the cursors unless they are those of the source ownID. The caller holds the mutex.
+func (r *Replica) resetStaleCursors(ownID routing.SourceID) {
+	if r.cursors.SourceID != ownID {
+		r.cursors, r.endCursors = cursorRecord{SourceID: ownID, DamageCount: r.registry.identity.DamageCount}, nil
 	}
 }
 

@@ -19,8 +19,10 @@ func (r *Replica) RecordPeerSync(config *routing.Config, peer wire.Cursor, seque
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if ownID := config.Sources[ownIndex].ID; r.GetConfig().Version == config.Version && (r.quorumCursor.SourceID != ownID || r.quorumCursor.Sequence < sequence) {
-		r.quorumCursor = wire.Cursor{SourceID: ownID, Sequence: sequence}
+	if ownID := config.Sources[ownIndex].ID; r.GetConfig().Version == config.Version && r.getQuorumSequenceLocked(ownID) < sequence {
+		r.resetStaleCursors(ownID)
+		r.cursors.QuorumCursor = wire.Cursor{SourceID: ownID, Incarnation: r.registry.identity.Incarnation, Sequence: sequence, Head: sequence}
+		r.areCursorsDirty = true
 	}
 }
 
@@ -28,8 +30,9 @@ func (r *Replica) RecordPeerSync(config *routing.Config, peer wire.Cursor, seque
 func (r *Replica) getQuorumSequence(sourceID routing.SourceID) uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.quorumCursor.SourceID != sourceID {
-		return 0
-	}
-	return r.quorumCursor.Sequence
+	return r.getQuorumSequenceLocked(sourceID)
+}
+
+func (r *Replica) getQuorumSequenceLocked(sourceID routing.SourceID) uint64 {
+	return getResumeSequence(r.cursors.QuorumCursor, sourceID, r.registry.identity)
 }

@@ -38,7 +38,6 @@ type Replica struct {
 	endCursors      []wire.Cursor // The last cursors of end pages, newest first. They outlast their sources' removal.
 	progress        wire.Progress
 	lag             lagTracker
-	quorumCursor    wire.Cursor // In this source's own feed; see RecordPeerSync.
 }
 
 // GetConfig returns the installed config.

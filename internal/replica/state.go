@@ -40,7 +40,8 @@ type state struct {
 
 // cursorRecord holds a source's positions in its peers' feeds. It is valid only for the data that it was saved with.
 type cursorRecord struct {
-	SourceID    routing.SourceID
-	DamageCount uint64
-	Cursors     []wire.Cursor
+	SourceID     routing.SourceID
+	DamageCount  uint64
+	Cursors      []wire.Cursor
+	QuorumCursor wire.Cursor // In the source's own feed; see Replica.RecordPeerSync.
 }

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *cursorRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.SourceID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "SourceID")
@@ -26,6 +26,11 @@ func (z *cursorRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Cursors", za0001)
 			return
 		}
+	}
+	o, err = z.QuorumCursor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "QuorumCursor")
+		return
 	}
 	return
 }
@@ -76,6 +81,14 @@ func (z *cursorRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.QuorumCursor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "QuorumCursor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -94,6 +107,7 @@ func (z *cursorRecord) Msgsize() (s int) {
 	for za0001 := range z.Cursors {
 		s += z.Cursors[za0001].Msgsize()
 	}
+	s += z.QuorumCursor.Msgsize()
 	return
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/node"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/replica"
@@ -98,6 +97,13 @@ func TestListingDoesNotWriteBackTombstonesThatAQuorumHasStored(t *testing.T) {
 		inform    func(*scenario)
 	}{
 		"equal fingerprint": {0, func(s *scenario) { require.NoError(s.t, s.syncCopy("b", "a")) }},
+		"restarted holder": {1500, func(s *scenario) {
+			require.NoError(s.t, s.syncCopy("b", "a"))
+			require.NoError(s.t, s.getMachine("a").getNode().Replicas.SaveCursors())
+			s.crashMachines("a")
+			s.network.rejectMessages(matchRequests(wire.MethodFeed, wire.MethodAnnounce), matchSender("b"))
+			s.startMachines("a")
+		}},
 		"cursor and missed deletes": {1500, func(s *scenario) {
 			s.writeOn(write{bucket: mainBucket, key: "only on b"}, "b")
 			for range 2 {
@@ -162,10 +168,25 @@ func TestListingBehindBacklogOfTombstonesOnSlowDiskEndsInTime(t *testing.T) {
 		s.getMachine("c").diskFaults.extraLatency.Store(int64(300 * time.Millisecond))
 		defer s.getMachine("c").diskFaults.extraLatency.Store(0)
 		_, err := s.newClientVia(3*time.Second, "a").listObjects(mainBucket, dispatch.ListOptions{})
-		if err != nil {
-			require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err), "%v", err)
+		require.NoError(s.t, err)
+		require.Equal(s.t, s.getReplica("a").GetSummary().Fingerprint, s.getReplica("c").GetSummary().Fingerprint, "c lacks tombstones")
+	})
+}
+
+// Only the first of several scans has a tombstone that c lacks.
+func TestListingFailsIfWriteBackOfEarlierScanFails(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		defer s.blockSyncs("c", "a", "b").releaseMessages()
+		defer s.isolateMachines("b").releaseMessages()
+		items := make([]replica.Item, 1500)
+		for index := range items {
+			items[index].Entry = &object.Entry{Key: fmt.Sprintf("!%05d", index), Version: object.Version{Timestamp: 1}, IsTombstone: true}
 		}
-		knownbug.ExpectFailure(s.t, "A listing can time out behind many tombstones", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(s.t, s.getReplica("a").Apply(s.getConfig().Version, items...))
+		require.NoError(s.t, s.getReplica("c").Apply(s.getConfig().Version, items[1:]...))
+		defer s.network.rejectMessages(matchRequests(wire.MethodReplicate, wire.MethodReplicateTombstones), matchReceiver("c")).releaseMessages()
+		_, err := s.newClientVia(time.Second, "a").listObjects(mainBucket, dispatch.ListOptions{})
+		require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err), "%v", err)
 	})
 }
 

@@ -9,8 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/replica"
+	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -56,4 +58,29 @@ func TestListingPassesManyMissedDeletesPerScan(t *testing.T) {
 			})
 		})
 	}
+}
+
+// a has learned before the split that b holds the tombstones. The listing is in the joint step.
+func TestListingPassesManyMissedDeletesPerScanDuringSplit(t *testing.T) {
+	runSplitScenario(t, func(s *scenario) {
+		s.putOn("a", "b", "c")
+		defer s.blockSyncs("c", "a", "b").releaseMessages()
+		var objects, tombstones []replica.Item
+		for index := range 1500 {
+			key := fmt.Sprintf("%s/%04d", testKey, index)
+			objects = append(objects, replica.Item{Entry: &object.Entry{Key: key, Version: object.Version{Timestamp: 1}}})
+			tombstones = append(tombstones, replica.Item{Entry: &object.Entry{Key: key, Version: object.Version{Timestamp: 2}, IsTombstone: true}})
+		}
+		config := s.getConfig()
+		require.NoError(s.t, s.getReplica("a").Apply(config.Version, tombstones...))
+		require.NoError(s.t, s.getReplica("b").Apply(config.Version, tombstones...))
+		require.NoError(s.t, s.syncCopy("b", "a"))
+		require.NoError(s.t, s.getReplica("c").Apply(config.Version, objects...))
+		_, commit := s.stopSplitBefore(routing.SplitCommitted)
+		defer commit.releaseMessages()
+		defer s.isolateMachines("b").releaseMessages()
+		var scanCount atomic.Int64
+		defer s.network.rejectMessages(matchRequests(wire.MethodScan), matchReceiver("c"), func(*message) bool { return scanCount.Add(1) > 50 }).releaseMessages()
+		s.requireListing(config, dispatch.ListOptions{Delimiter: "/"}, testKey)
+	})
 }
