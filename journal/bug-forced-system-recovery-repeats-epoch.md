@@ -1,0 +1,16 @@
+# A forced recovery of `_system` can repeat an epoch
+
+Found by an independent model-run test of forced recoveries from backups. Open.
+
+**Symptom.** The survivor is restored from a backup that precedes an earlier forced recovery of `_system`, or the upgrade that
+[raised the epoch](../internal/reconfig/legacy_force.go) after one. All nodes that know that epoch are down during `force-recover _system`. When they return,
+they write nothing back. Nodes answer 503 for every key ("have not restored the directory"), and a restart does not help. After a drain of
+the named nodes, a key that was revoked after the backup is accepted, and later keys and buckets are unknown.
+Both runs in which the intact nodes ran during the command passed.
+
+**Cause.** `ForceRebuild` takes the survivor's epoch plus 1, which is already used. `hasRestoredEntries` is then true on the returning
+nodes, from their own record and their own copy of `restored-node/`. Two forced recoveries from one backup also give two configs the same version.
+
+**Fix.** None has been tried.
+
+**Test.** `TestSecondSystemRecoveryFromOneBackupRestoresRevocation` in `internal/simulation` shows the missing revocation as an expected failure.
