@@ -37,6 +37,8 @@ Found by an independent model-run test of that fix.
 
 **Measured.** In 12 of 12 runs, the last slow GET ended within 2.7 s of the congestion's end. With probes only of chunks without a hedge, it took 5 s in 2 of 5 runs.
 
-**Cost.** The probes share the saturated link. The copy above took 19 to 22 s in three runs.
+**Cost.** The probes share the saturated link. The copy above took 19 to 22 s in three runs. At 80 Mbit/s, GETs reached 47 to 62 Mbit/s, against 69 to 72 without probes, in four paired runs.
+
+**Open.** At 10 to 20 Mbit/s, 9 of 42 GETs failed, against 1 of 51 without probes. The suspected cause is that a hedge which wins by chance allows the next probe at once. No fix has been tried.
 
 **Test.** `TestNodeLeavesSlowSourceAfterCongestion`.
