@@ -29,6 +29,8 @@ const (
 	// when it has waited for maxDelayFactor times the base delay.
 	queueLimitFactor = 3
 	maxDelayFactor   = 12
+	// A request is not dropped if its flow stalled for minStallDuration while it was queued.
+	minStallDuration = maxDelayFactor * minBaseDelay
 )
 
 // overloadDetector tells a standing queue from a burst, and decides on the requests that arrive under overload.

@@ -26,7 +26,19 @@ type flow struct {
 	head, tail    *task
 	length, bytes int
 	usedSlots     int
-	next          *flow // In the queue's rotation.
+	next          *flow     // In the queue's rotation.
+	dequeuedAt    time.Time // When a task last left the queue.
+	stallEndedAt  time.Time
+}
+
+// recordDequeue reports whether t, which has just left the queue, was queued during a stall of its flow: an interval of
+// minStallDuration in which tasks were running and none started, as when they wait for a quorum.
+func (f *flow) recordDequeue(t *task, now time.Time) (wasStalled bool) {
+	if f.usedSlots > t.slotCount && now.Sub(f.dequeuedAt) >= minStallDuration {
+		f.stallEndedAt = now
+	}
+	f.dequeuedAt = now
+	return t.enqueuedAt.Before(f.stallEndedAt)
 }
 
 // capacity bounds the memory of one class of requests.

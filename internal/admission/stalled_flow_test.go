@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -34,7 +33,5 @@ func TestBurstThatQueuesDuringAStallIsServed(t *testing.T) {
 	})
 	servedCount, refusedCount := reads.getCounts()
 	require.Equal(t, readCount, servedCount+refusedCount)
-	knownbug.ExpectFailure(t, "A burst of large reads can be refused after a short pause of two sources", func(t require.TestingT) {
-		require.Zero(t, refusedCount)
-	})
+	require.Zero(t, refusedCount)
 }

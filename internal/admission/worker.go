@@ -120,11 +120,12 @@ func (c *Controller) decideStart(t *task, class Class, now time.Time) bool {
 		timeout = t.call.Timeout
 	}
 	c.observeQueue(t.queue, now)
+	wasStalled := t.flow.recordDequeue(t, now)
 	switch {
 	case t.call != nil && delay >= timeout:
 		statistics.ExpiredCount++
 		return false
-	case detector != nil && detector.isTooLate(delay, timeout):
+	case detector != nil && !wasStalled && detector.isTooLate(delay, timeout):
 		statistics.RefusedCount++
 		detector.refusedAt = now
 		return false
