@@ -59,6 +59,7 @@ type attemptResult struct {
 	status        *wire.Status // nil if there was no answer.
 	transportErr  error
 	isRetry       bool
+	isHedge       bool      // It was sent while another attempt was outstanding.
 	header        rawHeader // What follows the status.
 	body          []byte
 	buffer        rpc.BodyBuffer
@@ -228,7 +229,7 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	if put, isPut := c.message.(*wire.PutRequest); isPut {
 		put.IsRepeated = put.IsRepeated || o.attemptCount > 0
 	}
-	isRetry := o.isRetry(now)
+	isRetry, isHedge := o.isRetry(now), len(o.outstanding) > 0
 	o.attemptCount, o.awaitsForwarder = o.attemptCount+1, chosen.isForwarded
 	o.outstanding = append(o.outstanding, chosen.server)
 	request := rpc.Request{Method: c.method, Header: wire.Encode(c.message), Body: c.body, Timeout: c.deadline.Sub(now) + o.link.getTransitAllowance() + o.nodeTransit.getAllowance(),
@@ -238,8 +239,8 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	dispatcher, results, class, extraDelay := o.dispatcher, o.results, c.class, c.extraHedgeDelay
 	delays, isInlinePut := o.getHedgeDelays(), o.link != nil && o.link.isInlinePut
 	dispatcher.options.Transport.Send(attempt.Address, request, func(response rpc.Response, err error) {
-		result := &attemptResult{candidate: chosen, configVersion: attempt.ConfigVersion, isRetry: isRetry, transportErr: err, body: response.Body,
-			buffer: response.Buffer}
+		result := &attemptResult{candidate: chosen, configVersion: attempt.ConfigVersion, isRetry: isRetry, isHedge: isHedge, transportErr: err,
+			body: response.Body, buffer: response.Buffer}
 		dispatcher.recordLiveness(chosen.server, attempt.StartedAt, response.IsLocal, err)
 		if err == nil {
 			now := time.Now()

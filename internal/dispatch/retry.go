@@ -281,7 +281,9 @@ func (o *operation) handleFailure(result *attemptResult, status *wire.Status, no
 	isAnswered := result.status != nil
 	o.dispatcher.recordRefusal(result, now)
 	o.dispatcher.dialBudget.recordFailure(status.Code, result, now)
-	if status.Code == wire.CodeOverloaded && result.isRetry && len(o.outstanding) > 0 && !o.dispatcher.options.IsBackoffDisabled && !o.isSuperseded {
+	// A read continues in the same way whether its hedge is refused before or after its other attempt fails.
+	isHedge := len(o.outstanding) > 0 || result.isHedge && o.call.class == classRead && o.hasFailedWith(wire.CodeUnavailable)
+	if status.Code == wire.CodeOverloaded && result.isRetry && isHedge && !o.dispatcher.options.IsBackoffDisabled && !o.isSuperseded {
 		// Busy nodes refuse all hedges, which says nothing about the attempt that is outstanding.
 		o.scheduleAttempt(now.Add(clock.AddJitter(forbiddenHedgeDelay)), true)
 		return nil
