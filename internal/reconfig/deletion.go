@@ -3,6 +3,7 @@ package reconfig
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
@@ -101,15 +102,21 @@ func checkEmptyPage(config *routing.Config, page *wire.ListReply, err error) (en
 // decideDeletion returns the successor of a root's sealed config.
 func (r *Reconfigurer) decideDeletion(ctx context.Context, sealed *routing.Config) (*routing.Config, error) {
 	deletedAt := max(r.getTime(), sealed.GetLastUntrackedWriteAt())
+	var mutex sync.Mutex // coverKeys lists the partitions concurrently.
+	raiseDeletedAt := func(tombstoneTime int64) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		deletedAt = max(deletedAt, tombstoneTime)
+	}
 	err := r.coverKeys(ctx, sealed, func(ctx context.Context, config *routing.Config, from string) (end string, err error) {
 		if config.IsRoot() {
-			return r.listUnderSeal(ctx, sealed, sealed, from, &deletedAt)
+			return r.listUnderSeal(ctx, sealed, sealed, from, raiseDeletedAt)
 		}
 		if config, err = r.proposeState(ctx, config.PartitionID, sealed); err != nil {
 			return "", err
 		}
 		err = peer.RunOnNewest(config, func(config *routing.Config) (err error) {
-			if end, err = r.listUnderSeal(ctx, sealed, config, from, &deletedAt); err == nil && !r.Directory.IsRecorded(config) {
+			if end, err = r.listUnderSeal(ctx, sealed, config, from, raiseDeletedAt); err == nil && !r.Directory.IsRecorded(config) {
 				err = r.Directory.RecordConfig(ctx, config) // The next bucket with the name starts above this version.
 			}
 			return err
@@ -126,14 +133,14 @@ func (r *Reconfigurer) decideDeletion(ctx context.Context, sealed *routing.Confi
 }
 
 // listUnderSeal is checkEmptyPage for a listing under exactly config, which must have the state of the root's config sealed.
-// It raises *deletedAt to the time of the partition's last tombstone.
-func (r *Reconfigurer) listUnderSeal(ctx context.Context, sealed, config *routing.Config, from string, deletedAt *int64) (end string, err error) {
+// It calls raiseDeletedAt with the time of the partition's last tombstone.
+func (r *Reconfigurer) listUnderSeal(ctx context.Context, sealed, config *routing.Config, from string, raiseDeletedAt func(int64)) (end string, err error) {
 	if config.StateVersion != sealed.StateVersion || !config.Interval.Contains(from) {
 		return "", wire.NewError(wire.CodeUnavailable, "config %s does not hold %q under the seal of version %d", config, from, sealed.StateVersion)
 	}
 	page, err := r.Coordinator.ListAtVersion(ctx, config, &wire.ListRequest{Limit: 1, From: from})
 	if err == nil {
-		*deletedAt = max(*deletedAt, page.LastDeletedAt)
+		raiseDeletedAt(page.LastDeletedAt)
 	}
 	return checkEmptyPage(config, page, err)
 }
