@@ -13,6 +13,6 @@ A refused Complete or Abort settles the version that it has unsettled. Neither r
 **Cost.** A refused Complete or Abort makes one more conditional write. The first parts take 3 s longer after one that was interrupted, found no quorum or lost a race for the key,
 and in an upload of an earlier version.
 
-**Not covered.** A part still restarts a Complete that needs more than 3 s to read its parts.
+**Not covered.** A part still [restarts a Complete](bug-other-requests-starve-complete-or-abort.md) that needs more than 3 s to read its parts.
 
 **Tests.** `settle_test.go` in `internal/multipart`.

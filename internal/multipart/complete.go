@@ -55,27 +55,30 @@ func (s *Service) Complete(ctx context.Context, name Name, references []PartRefe
 	var upload *Upload    // nil if the record must be read.
 	var unsettled *Upload // The last result of unsettleUpload.
 	var own ownTokens
-	var isDecided bool // In the last record that this call has seen.
+	var isDecided bool   // In the last record that this call has seen.
+	var isRestarted bool // The last attempt has proposed, and this call has seen no decision since.
 	var attemptedAt time.Time
 	var err error
 	for startedAt := time.Now(); err == nil; {
 		switch {
 		case upload == nil:
 			upload, err = s.readUpload(ctx, name)
-		case upload.getState() == stateOpen && len(own) >= minLostRaceCount && time.Since(startedAt) >= raceTimeout:
+		case upload.getState() == stateOpen && upload != unsettled && len(own) >= minLostRaceCount && time.Since(startedAt) >= raceTimeout:
 			return Result{}, wire.NewError(wire.CodeOverloaded, "other writes of key %q won %d races in a row; upload %s is still open", name.Key, len(own), name.ID)
-		case upload.isSettled():
+		case upload.needsRewrite(isRestarted):
 			isDecided = false
-			upload, err = s.unsettleUpload(ctx, upload)
+			upload, err = s.unsettleUpload(ctx, upload, isRestarted)
 			unsettled = upload
 		case upload.getState() == stateOpen:
 			if len(own) > 0 {
 				options.Write.PriorityDuration = dispatch.ComputePriorityDuration(&own[len(own)-1], time.Since(attemptedAt))
 			}
 			isDecided, attemptedAt = false, time.Now()
+			tokenCount := len(own)
 			upload, err = s.decideUpload(ctx, upload, references, combinedMD5, options, &own)
+			isRestarted = len(own) > tokenCount
 		case upload.getState() == stateDecided:
-			isDecided = true
+			isDecided, isRestarted = true, false
 			upload, err = s.finishDecision(ctx, upload, own)
 		case upload.record.GetAttribute(eTagAttribute) == eTag:
 			return Result{ETag: eTag, Attributes: upload.GetAttributes()}, nil

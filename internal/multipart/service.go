@@ -217,11 +217,11 @@ func (s *Service) discardUpload(ctx context.Context, upload *Upload) (isDiscarde
 
 // Abort ends an upload and frees its parts. It returns ErrNoSuchUpload if a Complete came first.
 func (s *Service) Abort(ctx context.Context, name Name) error {
-	for {
+	for isRestarted := false; ; {
 		upload, err := s.GetUpload(ctx, name)
 		var unsettled *Upload
-		if err == nil && upload.isSettled() {
-			upload, err = s.unsettleUpload(ctx, upload)
+		if err == nil && upload.needsRewrite(isRestarted) {
+			upload, err = s.unsettleUpload(ctx, upload, isRestarted)
 			unsettled = upload
 		}
 		if err != nil {
@@ -233,5 +233,6 @@ func (s *Service) Abort(ctx context.Context, name Name) error {
 			s.settleAfterRefusal(ctx, unsettled, err)
 			return err
 		}
+		isRestarted = true
 	}
 }

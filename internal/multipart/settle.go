@@ -16,7 +16,9 @@ import (
 const (
 	// proposalTimeout is how long AddPart leaves an unsettled record to the Complete or Abort that may still run, which a
 	// rewrite would restart. No safety rule depends on it.
-	proposalTimeout    = 3 * time.Second
+	proposalTimeout = 3 * time.Second
+	// reservationTimeout replaces proposalTimeout for a reserved record, and counts from its write.
+	reservationTimeout = 30 * time.Second
 	recordPollInterval = 25 * time.Millisecond
 )
 
@@ -24,10 +26,28 @@ func (u *Upload) isSettled() bool {
 	return u.getState() == stateOpen && u.record.MD5 == object.SettledUploadMD5
 }
 
+// needsRewrite reports whether a Complete or Abort must call unsettleUpload before it proposes on u. A restarted call does
+// not share a version that its writer may settle. It shares a reserved one, so that two such calls do not restart each other.
+func (u *Upload) needsRewrite(isRestarted bool) bool {
+	return u.isSettled() || isRestarted && u.getState() == stateOpen && u.record.MD5 != object.ReservedUploadMD5
+}
+
+// computeSettleDelay returns how long a part waits before it rewrites the record of upload. The limits hold under any clock skew.
+func (s *Service) computeSettleDelay(upload *Upload) time.Duration {
+	if upload.record.MD5 != object.ReservedUploadMD5 {
+		return proposalTimeout
+	}
+	age := max(s.Clock().Sub(time.Unix(0, upload.record.ModifiedAt)), 0)
+	return max(reservationTimeout-age, proposalTimeout)
+}
+
 // settleUpload returns nil once no Complete or Abort can take effect that was proposed before the call, and ErrNoSuchUpload if one has.
 func (s *Service) settleUpload(ctx context.Context, name Name) error {
 	first, err := s.GetUpload(ctx, name)
-	deadline := time.Now().Add(proposalTimeout)
+	if err != nil {
+		return err
+	}
+	deadline := time.Now().Add(s.computeSettleDelay(first))
 	// A later open version rules out the proposals on first. A call that proposes on it reads the parts and checks its client afterwards.
 	for upload := first; err == nil && !upload.isSettled() && !first.record.Version.IsBelow(upload.record.Version); upload, err = s.GetUpload(ctx, name) {
 		if time.Now().Before(deadline) {
@@ -51,7 +71,11 @@ func (s *Service) settleAfterRefusal(ctx context.Context, unsettled *Upload, err
 }
 
 // unsettleUpload returns a version of the record on which a Complete or Abort may propose, or nil if the record has changed.
-func (s *Service) unsettleUpload(ctx context.Context, upload *Upload) (*Upload, error) {
+// isRestarted is true if the call has passed its checks, and then lost its proposal to another open version.
+func (s *Service) unsettleUpload(ctx context.Context, upload *Upload, isRestarted bool) (*Upload, error) {
+	if isRestarted {
+		return s.rewriteOpenRecord(ctx, upload, object.ReservedUploadMD5)
+	}
 	return s.rewriteOpenRecord(ctx, upload, object.FencedUploadMD5)
 }
 

@@ -72,13 +72,13 @@ func TestRefusedCompletesDoNotStarveCompleteOrAbort(t *testing.T) {
 					_, err = f.Complete(f.createS3Context(), upload.Name, parts, blind)
 				}
 			})
-			knownbug.ExpectFailure(t, starvedUploadTitle, func(t require.TestingT) { require.NoError(t, err) })
+			require.NoError(t, err)
 		})
 	}
 }
 
-func TestPartsDoNotStarveSlowComplete(t *testing.T) {
-	var err error
+// completeDuringParts returns the result of a Complete that needs duration to check its parts, beside a stream of other parts.
+func completeDuringParts(t *testing.T, duration time.Duration) (err error) {
 	runWithCluster(t, func(f *fixture) {
 		upload, parts := f.createUpload("key", "a")
 		defer startRequestLoop(func() {
@@ -87,7 +87,33 @@ func TestPartsDoNotStarveSlowComplete(t *testing.T) {
 			}
 			time.Sleep(100 * time.Millisecond)
 		})()
-		_, err = f.Complete(f.createS3Context(), upload.Name, parts, createSlowOptions(proposalTimeout+time.Second))
+		_, err = f.Complete(f.createS3Context(), upload.Name, parts, createSlowOptions(duration))
 	})
+	return err
+}
+
+func TestPartsDoNotStarveSlowComplete(t *testing.T) {
+	require.NoError(t, completeDuringParts(t, proposalTimeout+time.Second))
+}
+
+func TestPartsDoNotStarveCompleteThatOutlastsReservation(t *testing.T) {
+	err := completeDuringParts(t, reservationTimeout+2*time.Second)
 	knownbug.ExpectFailure(t, starvedUploadTitle, func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestPartSettlesAbandonedReservation(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		upload, _ := f.createUpload("key", "a")
+		reserved, err := f.unsettleUpload(f.Context(), upload, true)
+		require.NoError(f, err)
+		require.Equal(f, wire.WriteTombstone, wire.GetWriteKind(&reserved.record), "an Abort must succeed on full disks")
+		time.Sleep(reservationTimeout)
+		startedAt := time.Now()
+		_, err = f.addPart(upload, 2, "b")
+		require.NoError(f, err)
+		require.Less(f, time.Since(startedAt), proposalTimeout+time.Second)
+		current, err := f.GetUpload(f.Context(), upload.Name)
+		require.NoError(f, err)
+		require.True(f, current.isSettled())
+	})
 }

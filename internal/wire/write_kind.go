@@ -25,7 +25,7 @@ const (
 // GetWriteKind returns the kind of entry.
 func GetWriteKind(entry *object.Entry) WriteKind {
 	switch {
-	case entry.IsTombstone, entry.MD5 == object.FencedUploadMD5 && strings.HasPrefix(entry.Key, object.UploadPrefix):
+	case entry.IsTombstone, object.IsUnsettledUploadMD5(entry.MD5) && strings.HasPrefix(entry.Key, object.UploadPrefix):
 		return WriteTombstone
 	case entry.IsInline():
 		return WriteBody
