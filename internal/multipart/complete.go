@@ -67,7 +67,7 @@ func (s *Service) Complete(ctx context.Context, name Name, references []PartRefe
 			return Result{}, wire.NewError(wire.CodeOverloaded, "other writes of key %q won %d races in a row; upload %s is still open", name.Key, len(own), name.ID)
 		case upload.needsRewrite(isRestarted):
 			isDecided = false
-			upload, err = s.unsettleUpload(ctx, upload, isRestarted)
+			upload, err = s.unsettleUpload(ctx, upload, object.CompletingUploadMD5, isRestarted)
 			unsettled = upload
 		case upload.getState() == stateOpen:
 			if len(own) > 0 {

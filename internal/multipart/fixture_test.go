@@ -188,7 +188,7 @@ func (d *crashingDispatcher) ProbeKey(ctx context.Context, bucket, key string) (
 }
 
 func (d *crashingDispatcher) Write(ctx context.Context, bucket string, entry *object.Entry, inline []byte, options dispatch.WriteOptions) (dispatch.WriteResult, error) {
-	if entry.MD5 == object.FencedUploadMD5 && d.remainingWriteCount > 0 {
+	if object.IsUnsettledUploadMD5(entry.MD5) && d.remainingWriteCount > 0 {
 		return d.Dispatcher.Write(ctx, bucket, entry, inline, options)
 	}
 	return d.runWrite(func() (dispatch.WriteResult, error) { return d.Dispatcher.Write(ctx, bucket, entry, inline, options) })

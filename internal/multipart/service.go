@@ -221,7 +221,7 @@ func (s *Service) Abort(ctx context.Context, name Name) error {
 		upload, err := s.GetUpload(ctx, name)
 		var unsettled *Upload
 		if err == nil && upload.needsRewrite(isRestarted) {
-			upload, err = s.unsettleUpload(ctx, upload, isRestarted)
+			upload, err = s.unsettleUpload(ctx, upload, object.FencedUploadMD5, isRestarted)
 			unsettled = upload
 		}
 		if err != nil {

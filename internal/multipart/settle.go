@@ -71,12 +71,12 @@ func (s *Service) settleAfterRefusal(ctx context.Context, unsettled *Upload, err
 }
 
 // unsettleUpload returns a version of the record on which a Complete or Abort may propose, or nil if the record has changed.
-// isRestarted is true if the call has passed its checks, and then lost its proposal to another open version.
-func (s *Service) unsettleUpload(ctx context.Context, upload *Upload, isRestarted bool) (*Upload, error) {
+// It has md5, unless isRestarted: the call has passed its checks, and then lost its proposal to another open version.
+func (s *Service) unsettleUpload(ctx context.Context, upload *Upload, md5 [16]byte, isRestarted bool) (*Upload, error) {
 	if isRestarted {
-		return s.rewriteOpenRecord(ctx, upload, object.ReservedUploadMD5)
+		md5 = object.ReservedUploadMD5
 	}
-	return s.rewriteOpenRecord(ctx, upload, object.FencedUploadMD5)
+	return s.rewriteOpenRecord(ctx, upload, md5)
 }
 
 // rewriteOpenRecord is replaceRecord for a change of the MD5 alone. Clients cannot observe that, so it needs no wait check,

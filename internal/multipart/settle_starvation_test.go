@@ -104,7 +104,7 @@ func TestPartsDoNotStarveCompleteThatOutlastsReservation(t *testing.T) {
 func TestPartSettlesAbandonedReservation(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		upload, _ := f.createUpload("key", "a")
-		reserved, err := f.unsettleUpload(f.Context(), upload, true)
+		reserved, err := f.unsettleUpload(f.Context(), upload, object.FencedUploadMD5, true)
 		require.NoError(f, err)
 		require.Equal(f, wire.WriteTombstone, wire.GetWriteKind(&reserved.record), "an Abort must succeed on full disks")
 		time.Sleep(reservationTimeout)

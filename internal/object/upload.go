@@ -75,14 +75,15 @@ func IsDecidedUpload(key, recordKey string, partCount uint32) bool {
 
 // The MD5 of an open record tells which Completes and Aborts may have proposed its successor. If it is zero, any may have.
 var (
-	FencedUploadMD5   = [16]byte{1} // None of disk format 1 or 2.
-	SettledUploadMD5  = [16]byte{2} // None.
-	ReservedUploadMD5 = [16]byte{3} // As FencedUploadMD5, but stored by a call that a rewrite of the record has restarted.
+	FencedUploadMD5     = [16]byte{1} // None of disk format 1 or 2.
+	SettledUploadMD5    = [16]byte{2} // None.
+	ReservedUploadMD5   = [16]byte{3} // As FencedUploadMD5, but stored by a call that a rewrite of the record has restarted.
+	CompletingUploadMD5 = [16]byte{4} // As FencedUploadMD5, but stored by a Complete, without the space of a delete.
 )
 
 // IsUnsettledUploadMD5 reports whether md5 is one that a Complete or Abort stores in an open record before it proposes.
 func IsUnsettledUploadMD5(md5 [16]byte) bool {
-	return md5 == FencedUploadMD5 || md5 == ReservedUploadMD5
+	return md5 == FencedUploadMD5 || md5 == ReservedUploadMD5 || md5 == CompletingUploadMD5
 }
 
 // NeedsUploadFence reports whether the record with recordKey, partCount and md5 is that of an open upload of key in whose R7

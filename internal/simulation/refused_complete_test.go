@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/knownbug"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -38,5 +37,5 @@ func TestRefusedCompleteStoresNothingOnFullDisks(t *testing.T) {
 		after = s.getUploadRecordVersions(started)
 		require.NoError(s.t, started.abortUpload(started.client))
 	})
-	knownbug.ExpectFailure(t, "Refused Completes can take the space of Aborts on full disks", func(t require.TestingT) { require.Equal(t, before, after) })
+	require.Equal(t, before, after)
 }
