@@ -10,10 +10,11 @@ A Complete that needs more than 3 s to reach its decision also fails beside a co
 `settleAfterRefusal` does so at once, although other calls may share its version. `settleUpload` does so after `proposalTimeout`, although the Complete still runs.
 
 **Fix.** A call that has passed its checks and lost its proposal to another open version stores a *reserved* record. That is an unsettled version, so the safety rule is unchanged.
-A refused call settles only a version that it wrote, and no call rewrites a reserved one before it proposes. A part leaves it for 30 s after its write.
+A refused call settles only a version that it wrote, and no call rewrites a reserved one before it proposes. A part leaves it for twice the lost attempt's duration, from 3 to 30 s.
 
-**Cost.** A restarted call may make one more conditional write. If it is then interrupted or finds no quorum, the parts of the next 30 s wait until those have passed.
+**Cost.** A restarted call may make one more conditional write. If it is then interrupted or finds no quorum, parts wait until its reservation has expired.
 
 **Open.** A stream of parts still starves a Complete that needs over 30 s. A part cannot tell it from one that has crashed. A heartbeat has not been tried.
 
 **Tests.** `settle_starvation_test.go` in `internal/multipart` covers both cases, and shows the open one as an expected failure.
+`upload_reservation_test.go` in `internal/simulation` covers the parts that wait, and proposals that stay accepted on a reserved record.

@@ -7,9 +7,11 @@ for at least 10 s, in 4 of 5 runs. Both runs that waited 60 s recovered. With 50
 
 **Cause.** An unsettled record has the space of a delete, which only an Abort needs. A Complete stores one before any check of the space for its object.
 
-**Fix.** A Complete's unsettled record has its own MD5, and the space of its decision. A reserved record keeps the space of a delete: a Complete stores it only after it has got a token.
+**Fix.** The token of a Complete's unsettled record needs the space of the object, so a Complete on full disks gets 507 and stores nothing.
+The record itself keeps the space of a delete, because an Abort must store it if it stays accepted.
 
-**Cost.** On disks that another program has filled, 67 to 80 of 100 Completes get 503 instead of 507; before, up to 4 did. Their error names two full sources,
-and the coordinator reports `CodeDiskFull` only if all have refused.
+A first attempt gave that record the space of a write-back instead. 67 to 80 of 100 Completes then got 503 instead of 507.
+
+**Cost.** On full disks, a Complete with a wrong part or a false condition gets 507 instead of 400 or 412.
 
 **Test.** `TestRefusedCompleteStoresNothingOnFullDisks` in `internal/simulation`.

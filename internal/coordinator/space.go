@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/object"
@@ -29,9 +30,11 @@ func (c *Coordinator) checkFreeSpace(ctx context.Context, config *routing.Config
 	return err
 }
 
-// checkConditionalSpace exempts deletes and changes of multipart uploads, which may use the reserve.
+// checkConditionalSpace exempts deletes and changes of multipart uploads, which may use the reserve. It does not exempt the
+// records that a Complete stores before its object, which announce wire.WriteReference.
 func (c *Coordinator) checkConditionalSpace(ctx context.Context, config *routing.Config, request *wire.TokenRequest, base *object.Entry) error {
-	if request.Write == wire.WriteTombstone || object.IsHiddenKey(request.Key) && base.IsLive() {
+	precedesObject := request.Write == wire.WriteReference && strings.HasPrefix(request.Key, object.UploadPrefix)
+	if request.Write == wire.WriteTombstone || object.IsHiddenKey(request.Key) && base.IsLive() && !precedesObject {
 		return nil
 	}
 	return c.checkFreeSpace(ctx, config, request.Key, request.Write)

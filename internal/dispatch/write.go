@@ -42,6 +42,8 @@ type WriteOptions struct {
 	NeedsVersion bool
 	// MayStoreAsChunk lets Write upload an inline body as a chunk if conditional writes overtake its transit.
 	MayStoreAsChunk bool
+	// NeedsObjectSpace makes the write of an upload record fail with CodeDiskFull unless a quorum has space for the upload's object.
+	NeedsObjectSpace bool
 	// InlineBody is the body to which CreateToken binds the token. Write ignores it.
 	InlineBody []byte
 	// PriorityDuration is for CreateToken after a lost race; see ComputePriorityDuration. Write sets it by itself.
@@ -199,8 +201,12 @@ func (d *Dispatcher) requestToken(ctx context.Context, bucket string, request *w
 }
 
 func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions, deadline time.Time) (issuedToken, error) {
+	kind := wire.GetWriteKind(entry)
+	if options.NeedsObjectSpace {
+		kind = wire.WriteReference
+	}
 	token, err := d.requestTokenInTurn(ctx, bucket, wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(options.InlineBody), Condition: options.Condition,
-		ShouldReserve: options.ShouldReserve, Write: wire.GetWriteKind(entry), PriorityMillis: uint32(options.PriorityDuration.Milliseconds())}, deadline)
+		ShouldReserve: options.ShouldReserve, Write: kind, PriorityMillis: uint32(options.PriorityDuration.Milliseconds())}, deadline)
 	if err == nil { // The token's reply has brought the newest config.
 		err = d.checkSharedBlobs(bucket, entry, options)
 	}

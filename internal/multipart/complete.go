@@ -53,10 +53,11 @@ func (s *Service) Complete(ctx context.Context, name Name, references []PartRefe
 	eTag := object.FormatETag(combinedMD5, uint32(len(references)))
 
 	var upload *Upload    // nil if the record must be read.
-	var unsettled *Upload // The last result of unsettleUpload.
+	var unsettled *Upload // The last unsettled version that this call has stored.
 	var own ownTokens
-	var isDecided bool   // In the last record that this call has seen.
-	var isRestarted bool // The last attempt has proposed, and this call has seen no decision since.
+	var isDecided bool // In the last record that this call has seen.
+	// A reservation if the last attempt has proposed, and this call has seen no decision since.
+	unsettledMD5 := object.FencedUploadMD5
 	var attemptedAt time.Time
 	var err error
 	for startedAt := time.Now(); err == nil; {
@@ -65,9 +66,9 @@ func (s *Service) Complete(ctx context.Context, name Name, references []PartRefe
 			upload, err = s.readUpload(ctx, name)
 		case upload.getState() == stateOpen && upload != unsettled && len(own) >= minLostRaceCount && time.Since(startedAt) >= raceTimeout:
 			return Result{}, wire.NewError(wire.CodeOverloaded, "other writes of key %q won %d races in a row; upload %s is still open", name.Key, len(own), name.ID)
-		case upload.needsRewrite(isRestarted):
+		case upload.needsRewrite(unsettledMD5):
 			isDecided = false
-			upload, err = s.unsettleUpload(ctx, upload, object.CompletingUploadMD5, isRestarted)
+			upload, err = s.rewriteOpenRecord(ctx, upload, unsettledMD5, true)
 			unsettled = upload
 		case upload.getState() == stateOpen:
 			if len(own) > 0 {
@@ -76,9 +77,12 @@ func (s *Service) Complete(ctx context.Context, name Name, references []PartRefe
 			isDecided, attemptedAt = false, time.Now()
 			tokenCount := len(own)
 			upload, err = s.decideUpload(ctx, upload, references, combinedMD5, options, &own)
-			isRestarted = len(own) > tokenCount
+			unsettledMD5 = object.FencedUploadMD5
+			if len(own) > tokenCount {
+				unsettledMD5 = createReservation(attemptedAt)
+			}
 		case upload.getState() == stateDecided:
-			isDecided, isRestarted = true, false
+			isDecided, unsettledMD5 = true, object.FencedUploadMD5
 			upload, err = s.finishDecision(ctx, upload, own)
 		case upload.record.GetAttribute(eTagAttribute) == eTag:
 			return Result{ETag: eTag, Attributes: upload.GetAttributes()}, nil

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -194,8 +195,14 @@ func (s *Service) deletePartEntries(ctx context.Context, bucket, prefix string) 
 // replaceRecord writes record if upload is still the current version. It returns the new version, or nil if another
 // write came first.
 func (s *Service) replaceRecord(ctx context.Context, upload *Upload, record object.Entry) (*Upload, error) {
-	result, err := s.Dispatcher.Write(ctx, upload.Bucket, &record, nil,
-		createCommandOptions(ctx, wire.Condition{Kind: wire.IfVersion, Version: upload.record.Version}))
+	return s.writeRecord(ctx, upload, record, false)
+}
+
+// writeRecord is replaceRecord with dispatch.WriteOptions.NeedsObjectSpace.
+func (s *Service) writeRecord(ctx context.Context, upload *Upload, record object.Entry, needsObjectSpace bool) (*Upload, error) {
+	options := createCommandOptions(ctx, wire.Condition{Kind: wire.IfVersion, Version: upload.record.Version})
+	options.NeedsObjectSpace = needsObjectSpace
+	result, err := s.Dispatcher.Write(ctx, upload.Bucket, &record, nil, options)
 	switch wire.GetCode(err) {
 	case wire.CodeOK:
 		record.Version, record.ModifiedAt = result.Version, result.ModifiedAt
@@ -217,11 +224,11 @@ func (s *Service) discardUpload(ctx context.Context, upload *Upload) (isDiscarde
 
 // Abort ends an upload and frees its parts. It returns ErrNoSuchUpload if a Complete came first.
 func (s *Service) Abort(ctx context.Context, name Name) error {
-	for isRestarted := false; ; {
+	for unsettledMD5 := object.FencedUploadMD5; ; {
 		upload, err := s.GetUpload(ctx, name)
 		var unsettled *Upload
-		if err == nil && upload.needsRewrite(isRestarted) {
-			upload, err = s.unsettleUpload(ctx, upload, object.FencedUploadMD5, isRestarted)
+		if err == nil && upload.needsRewrite(unsettledMD5) {
+			upload, err = s.rewriteOpenRecord(ctx, upload, unsettledMD5, false)
 			unsettled = upload
 		}
 		if err != nil {
@@ -229,10 +236,11 @@ func (s *Service) Abort(ctx context.Context, name Name) error {
 		} else if upload == nil {
 			continue
 		}
+		attemptedAt := time.Now()
 		if isDiscarded, err := s.discardUpload(ctx, upload); isDiscarded || err != nil {
 			s.settleAfterRefusal(ctx, unsettled, err)
 			return err
 		}
-		isRestarted = true
+		unsettledMD5 = createReservation(attemptedAt)
 	}
 }

@@ -94,20 +94,21 @@ func completeDuringParts(t *testing.T, duration time.Duration) (err error) {
 
 func TestPartsDoNotStarveSlowComplete(t *testing.T) {
 	require.NoError(t, completeDuringParts(t, proposalTimeout+time.Second))
+	require.NoError(t, completeDuringParts(t, 4*proposalTimeout))
 }
 
 func TestPartsDoNotStarveCompleteThatOutlastsReservation(t *testing.T) {
-	err := completeDuringParts(t, reservationTimeout+2*time.Second)
+	err := completeDuringParts(t, maxReservationDuration+2*time.Second)
 	knownbug.ExpectFailure(t, starvedUploadTitle, func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func TestPartSettlesAbandonedReservation(t *testing.T) {
 	runWithCluster(t, func(f *fixture) {
 		upload, _ := f.createUpload("key", "a")
-		reserved, err := f.unsettleUpload(f.Context(), upload, object.FencedUploadMD5, true)
+		reserved, err := f.rewriteOpenRecord(f.Context(), upload, object.EncodeUploadReservation(maxReservationDuration), false)
 		require.NoError(f, err)
 		require.Equal(f, wire.WriteTombstone, wire.GetWriteKind(&reserved.record), "an Abort must succeed on full disks")
-		time.Sleep(reservationTimeout)
+		time.Sleep(maxReservationDuration)
 		startedAt := time.Now()
 		_, err = f.addPart(upload, 2, "b")
 		require.NoError(f, err)

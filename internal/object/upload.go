@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"slices"
 	"strings"
+	"time"
 )
 
 // maxUploadIDLength keeps the hidden keys of an upload within the limit of a stored key.
@@ -75,15 +76,31 @@ func IsDecidedUpload(key, recordKey string, partCount uint32) bool {
 
 // The MD5 of an open record tells which Completes and Aborts may have proposed its successor. If it is zero, any may have.
 var (
-	FencedUploadMD5     = [16]byte{1} // None of disk format 1 or 2.
-	SettledUploadMD5    = [16]byte{2} // None.
-	ReservedUploadMD5   = [16]byte{3} // As FencedUploadMD5, but stored by a call that a rewrite of the record has restarted.
-	CompletingUploadMD5 = [16]byte{4} // As FencedUploadMD5, but stored by a Complete, without the space of a delete.
+	FencedUploadMD5  = [16]byte{1} // None of disk format 1 or 2.
+	SettledUploadMD5 = [16]byte{2} // None.
 )
+
+// reservedUploadTag is the first byte of the MD5 of a reserved record. The second is the reservation's duration in seconds.
+const reservedUploadTag = 3
+
+// EncodeUploadReservation returns the MD5 that a restarted Complete or Abort stores in place of FencedUploadMD5.
+// duration is truncated to seconds, and must be at most 255 s.
+func EncodeUploadReservation(duration time.Duration) [16]byte {
+	return [16]byte{reservedUploadTag, byte(duration / time.Second)}
+}
+
+// DecodeUploadReservation is the inverse of EncodeUploadReservation.
+func DecodeUploadReservation(md5 [16]byte) (duration time.Duration, isReserved bool) {
+	if duration = time.Duration(md5[1]) * time.Second; md5 != EncodeUploadReservation(duration) {
+		return 0, false
+	}
+	return duration, true
+}
 
 // IsUnsettledUploadMD5 reports whether md5 is one that a Complete or Abort stores in an open record before it proposes.
 func IsUnsettledUploadMD5(md5 [16]byte) bool {
-	return md5 == FencedUploadMD5 || md5 == ReservedUploadMD5 || md5 == CompletingUploadMD5
+	_, isReserved := DecodeUploadReservation(md5)
+	return md5 == FencedUploadMD5 || isReserved
 }
 
 // NeedsUploadFence reports whether the record with recordKey, partCount and md5 is that of an open upload of key in whose R7

@@ -22,17 +22,22 @@ func isEndOfUpload(entry *object.Entry) bool {
 func (s *scenario) interruptUpload(call func(*upload, *client) error) *upload {
 	started, err := s.newClientVia(dispatch.DefaultTimeout).startUpload(mainBucket, testKey, 100)
 	require.NoError(s.t, err)
+	s.leaveEndAccepted(started, func() error { return call(started, s.newClientVia(time.Second, "a")) })
+	return started
+}
+
+// leaveEndAccepted leaves the record of started that call proposes accepted but not stored.
+func (s *scenario) leaveEndAccepted(started *upload, call func() error) {
 	acceptReplies := s.network.dropMessages(func(m *message) bool {
 		request, isPaxos := m.decodeRequest().(*wire.InstancePaxosRequest)
 		return isPaxos && m.response != nil && request.Value != nil && isEndOfUpload(request.Value)
 	})
-	require.Error(s.t, call(started, s.newClientVia(time.Second, "a")))
+	require.Error(s.t, call())
 	require.True(s.t, acceptReplies.hasCaptured())
 	time.Sleep(dispatch.DefaultTimeout) // The coordinator gives up.
 	acceptReplies.releaseMessages()
-	_, err = started.client.newUploadService().GetUpload(s.t.Context(), started.name)
+	_, err := started.client.newUploadService().GetUpload(s.t.Context(), started.name)
 	require.NoError(s.t, err)
-	return started
 }
 
 // R6: a quorum has accepted the record, so the part's rewrite stores it.

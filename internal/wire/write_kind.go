@@ -25,8 +25,6 @@ const (
 // GetWriteKind returns the kind of entry.
 func GetWriteKind(entry *object.Entry) WriteKind {
 	switch {
-	case entry.MD5 == object.CompletingUploadMD5 && strings.HasPrefix(entry.Key, object.UploadPrefix):
-		return WriteReference // As the decision that follows it.
 	case entry.IsTombstone, object.IsUnsettledUploadMD5(entry.MD5) && strings.HasPrefix(entry.Key, object.UploadPrefix):
 		return WriteTombstone
 	case entry.IsInline():
