@@ -12,6 +12,9 @@ The record itself keeps the space of a delete, because an Abort must store it if
 
 A first attempt gave that record the space of a write-back instead. 67 to 80 of 100 Completes then got 503 instead of 507.
 
+**Measured.** All 100 Completes got 507, in 8 of 8 runs. Such small stores still run out of the space of deletes by themselves: 3 to 99 of 100 Aborts succeeded
+in five runs, and 3 in one run without Completes.
+
 **Cost.** On full disks, a Complete with a wrong part or a false condition gets 507 instead of 400 or 412.
 
 **Test.** `TestRefusedCompleteStoresNothingOnFullDisks` in `internal/simulation`.
