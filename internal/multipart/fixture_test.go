@@ -150,7 +150,7 @@ func (f *fixture) createSweeper(dispatcher Dispatcher, store LocalStore) func(du
 }
 
 // crashingDispatcher performs a number of writes and then fails every call, as if its process had died. The reply to the
-// last write is lost. The write of unsettleUpload does not count.
+// last write is lost. The write of an unsettled record does not count.
 type crashingDispatcher struct {
 	Dispatcher
 	mutex               sync.Mutex

@@ -54,12 +54,12 @@ func (r *request) createWaitContext(check func() error) context.Context {
 	return requester.WithWaitCheck(r.ctx, func(context.Context) error { return check() })
 }
 
-// checkAbort fails if the client may have given up its abort and continued the upload.
-func (r *request) checkAbort() error {
+// checkAbortDelay fails if the client may have given up its abort and continued the upload.
+func (r *request) checkAbortDelay() error {
 	if !r.getDelayedArrival().IsZero() {
 		return errDelayedRequest
 	}
-	return r.probeClient()
+	return nil
 }
 
 func startUploadResult(root string, name multipart.Name) *xmlDocument {
@@ -124,7 +124,7 @@ func (r *request) uploadPart() error {
 }
 
 func (r *request) abortUpload() error {
-	if err := r.server.uploads.Abort(r.createWaitContext(r.checkAbort), r.getUploadName()); err != nil {
+	if err := r.server.uploads.AbortUnlessResumed(r.createWaitContext(r.probeClient), r.getUploadName(), r.checkAbortDelay); err != nil {
 		return err
 	}
 	return r.writeNoContent()
