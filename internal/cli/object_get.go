@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -30,13 +31,15 @@ func newGetCommand() *cobra.Command {
 			if selected.Offset > 0 && start == end {
 				return fmt.Errorf("--offset %d is beyond the object's %d bytes", selected.Offset, found.Entry.Size)
 			}
-			body := session.OpenBody(cmd.Context(), found, selected)
-			defer body.Close()
-			download := func(output io.Writer) error { return copyWithProgress(cmd, output, body, end-start) }
-			if len(arguments) == 0 || arguments[0] == standardStream || isSameFile(arguments[0], cmd.OutOrStdout()) {
-				return download(cmd.OutOrStdout())
+			download := func(output io.Writer) error {
+				body := session.OpenBody(cmd.Context(), found, selected)
+				defer body.Close()
+				return copyWithProgress(cmd, output, body, end-start)
 			}
-			if err := replaceFile(arguments[0], download); err != nil {
+			if len(arguments) == 0 || arguments[0] == standardStream || isSameFile(arguments[0], cmd.OutOrStdout()) {
+				return runUntilCancelled(cmd.Context(), func() error { return download(cmd.OutOrStdout()) })
+			}
+			if err := replaceFile(cmd.Context(), arguments[0], download); err != nil {
 				return err
 			}
 			return printConfirmation(cmd, describeEntry(session.bucket, &found.Entry), "wrote %s to %s", formatBytes(end-start), escapeText(arguments[0]))
@@ -69,19 +72,23 @@ func copyWithProgress(cmd *cobra.Command, output io.Writer, body io.Reader, size
 
 // replaceFile gives the file at path the content that writeContent writes, or leaves it as it was. A device or a pipe
 // cannot be replaced, and is written directly.
-func replaceFile(path string, writeContent func(io.Writer) error) error {
+func replaceFile(ctx context.Context, path string, writeContent func(io.Writer) error) error {
 	permissions := renameio.WithPermissions(0o666)
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		file, err := os.OpenFile(path, os.O_WRONLY, 0)
-		if err != nil {
-			return err
-		}
-		return errors.Join(writeContent(file), file.Close())
+		return runUntilCancelled(ctx, func() error {
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			if err != nil {
+				return err
+			}
+			return errors.Join(writeContent(file), file.Close())
+		})
 	} else if err == nil {
 		permissions = renameio.WithStaticPermissions(info.Mode().Perm())
 	}
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
+	} else if _, linkErr := os.Readlink(path); linkErr == nil {
+		return fmt.Errorf("resolve symbolic link %s: %w", path, err)
 	}
 	// renameio adds a suffix to the name that it is given, and that of path may have the maximum length.
 	pending, err := renameio.NewPendingFile("reelstore-get-", renameio.WithTempDir(filepath.Dir(path)), permissions)

@@ -13,7 +13,7 @@ import (
 func TestReplaceFileAcceptsTheLongestName(t *testing.T) {
 	path := filepath.Join(t.TempDir(), strings.Repeat("a", 255))
 	require.NoError(t, os.WriteFile(path, []byte("old"), 0o600))
-	require.NoError(t, replaceFile(path, func(output io.Writer) error {
+	require.NoError(t, replaceFile(t.Context(), path, func(output io.Writer) error {
 		_, err := io.WriteString(output, "new")
 		return err
 	}))
@@ -23,4 +23,13 @@ func TestReplaceFileAcceptsTheLongestName(t *testing.T) {
 	info, err := os.Stat(path)
 	require.NoError(t, err)
 	require.Equal(t, os.FileMode(0o600), info.Mode())
+}
+
+func TestReplaceFileKeepsDanglingSymlink(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink("absent", path))
+	require.ErrorContains(t, replaceFile(t.Context(), path, func(io.Writer) error { return nil }), "resolve symbolic link")
+	target, err := os.Readlink(path)
+	require.NoError(t, err)
+	require.Equal(t, "absent", target)
 }

@@ -24,17 +24,19 @@ func newListCommand() *cobra.Command {
 	var delimiter, sourceNodeID string
 	var isLong bool
 	cmd := newObjectCommand("ls BUCKET[/PREFIX]", "List the keys that start with a prefix", func(cmd *cobra.Command, session *objectSession, _ []string) error {
-		printer := listPrinter{output: bufio.NewWriter(cmd.OutOrStdout()), isJSON: isJSON(cmd), isLong: isLong}
-		var err error
-		if cmd.Flags().Changed("source") {
-			err = session.admin.ListCopies(cmd.Context(), session.bucket, routing.NodeID(sourceNodeID), session.key, printer.printItem)
-		} else {
-			err = listObjects(cmd.Context(), session, delimiter, printer.printItem)
-		}
-		if err == nil {
-			printer.printEnd()
-		}
-		return errors.Join(err, printer.output.Flush())
+		return runUntilCancelled(cmd.Context(), func() error {
+			printer := listPrinter{output: bufio.NewWriter(cmd.OutOrStdout()), isJSON: isJSON(cmd), isLong: isLong}
+			var err error
+			if cmd.Flags().Changed("source") {
+				err = session.admin.ListCopies(cmd.Context(), session.bucket, routing.NodeID(sourceNodeID), session.key, printer.printItem)
+			} else {
+				err = listObjects(cmd.Context(), session, delimiter, printer.printItem)
+			}
+			if err == nil {
+				printer.printEnd()
+			}
+			return errors.Join(err, printer.output.Flush())
+		})
 	})
 	cmd.Flags().StringVar(&delimiter, "delimiter", "", "group the keys that have this `text` after the prefix, as / does for directories")
 	cmd.Flags().StringVar(&sourceNodeID, "source", "", "list only the copies on this `NODE_ID`, without a quorum")

@@ -31,7 +31,11 @@ func newPutCommand() *cobra.Command {
 			if arguments[0] == standardStream {
 				return putObject(cmd, session, cmd.InOrStdin(), -1, &options)
 			}
-			file, err := os.Open(arguments[0])
+			var file *os.File
+			err := runUntilCancelled(cmd.Context(), func() (err error) {
+				file, err = os.Open(arguments[0]) // It blocks on a named pipe without a writer.
+				return err
+			})
 			if err != nil {
 				return err
 			}
@@ -52,7 +56,12 @@ func newPutCommand() *cobra.Command {
 // putObject uploads body. size is -1 if unknown.
 func putObject(cmd *cobra.Command, session *objectSession, body io.Reader, size int64, options *putOptions) error {
 	bar := newProgressBar(cmd, size, "uploading", true)
-	entry, inline, err := session.UploadBody(cmd.Context(), session.bucket, session.key, io.TeeReader(body, progressWriter{bar}), size)
+	var entry object.Entry
+	var inline []byte
+	err := runUntilCancelled(cmd.Context(), func() (err error) {
+		entry, inline, err = session.UploadBody(cmd.Context(), session.bucket, session.key, io.TeeReader(body, progressWriter{bar}), size)
+		return err
+	})
 	_ = bar.Finish()
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"mime"
@@ -22,10 +23,17 @@ import (
 const maxFormFieldBytes = 32 << 10
 
 // formFile is the content of a form's file field. Its errors are S3 errors.
-type formFile struct{ *mimemultipart.Part }
+type formFile struct {
+	*mimemultipart.Part
+	hashedBody io.Reader // nil, or the request's body, whose hash is verified at its end.
+}
 
 func (f formFile) Read(buffer []byte) (int, error) {
 	count, err := f.Part.Read(buffer)
+	if err == io.EOF && f.hashedBody != nil { //nolint:errorlint // A wrapped io.EOF is a failure.
+		_, err = io.Copy(io.Discard, f.hashedBody)
+		err = cmp.Or(err, io.EOF)
+	}
 	if err != nil && err != io.EOF && s3error.GetCode(err) == (s3error.Code{}) { //nolint:errorlint // A wrapped io.EOF is a failure.
 		err = convertReadError(err)
 	}
@@ -48,7 +56,7 @@ func readForm(contentType string, body io.Reader) (form message.Fields, file for
 		name := strings.ToLower(part.FormName())
 		if name == "file" && limited.N > 0 {
 			limited.N = 2 * maxPutSize
-			return form, formFile{part}, nil
+			return form, formFile{Part: part}, nil
 		}
 		if form.Has(name) {
 			return nil, file, s3error.New(s3error.InvalidArgument, "form field %q is repeated", name)
@@ -66,13 +74,30 @@ func readForm(contentType string, body io.Reader) (form message.Fields, file for
 	return nil, file, s3error.New(s3error.MalformedPOSTRequest, "the body is not valid multipart/form-data: %v", err)
 }
 
+// openForm is readForm for the request's body. An x-amz-content-sha256 header covers that whole body, so a mismatch fails
+// the last read of file.
+func (r *request) openForm() (form message.Fields, file formFile, err error) {
+	contentType, payloadHash := r.Headers.Get("content-type"), r.Headers.Get(signature.PayloadHashHeader)
+	if payloadHash == "" || payloadHash == signature.UnsignedPayload {
+		return readForm(contentType, r.openClientReader())
+	}
+	body, err := payload.NewReader(r.openClientReader(),
+		payload.Options{Headers: message.Fields{{Name: signature.PayloadHashHeader, Value: payloadHash}}, Size: -1, MaxSize: 2 * maxPutSize})
+	if err != nil {
+		return nil, file, err
+	}
+	form, file, err = readForm(contentType, body)
+	file.hashedBody = body
+	return form, file, err
+}
+
 func (r *request) postObject() error {
 	for _, header := range r.Headers {
 		if header.Name == "content-md5" || payload.IsChecksumHeader(header.Name) {
 			return s3error.New(s3error.NotImplemented, "%s supports %s only as a form field", r.operation.name, header.Name)
 		}
 	}
-	form, file, err := readForm(r.Headers.Get("content-type"), r.openClientReader())
+	form, file, err := r.openForm()
 	if err != nil {
 		return err
 	}

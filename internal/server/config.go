@@ -128,6 +128,9 @@ func (c *Config) validateSettings() *settingError {
 		{"s3-max-connections", checkCondition(c.MaxS3Connections > 0, "%d is not positive", c.MaxS3Connections)},
 		{"multipart-expiry", checkCondition(c.MultipartExpiry >= time.Second, "%s is below 1s", c.MultipartExpiry)},
 		{"admin-listen", c.validateHTTPAddress(c.AdminListenAddress)},
+		{"s3-listen", checkDistinctAddresses(c.S3ListenAddress, cmp.Or(c.ListenAddress, c.Address), "the native protocol")},
+		{"admin-listen", checkDistinctAddresses(c.AdminListenAddress, cmp.Or(c.ListenAddress, c.Address), "the native protocol")},
+		{"admin-listen", checkDistinctAddresses(c.AdminListenAddress, c.S3ListenAddress, "S3")},
 		{"disk-capacity", checkCondition(c.DiskCapacity == 0 || c.DiskCapacity >= 32<<20, "%s is below the minimum of 32 MiB; give a unit, as in 500GiB", &c.DiskCapacity)},
 		{"cache-size", checkCondition(c.CacheSize >= 1<<20, "%s is below the minimum of 1 MiB; give a unit, as in 512MiB", &c.CacheSize)},
 		{"discard-grace", checkCondition(c.DiscardGrace > 0, "%s is not positive", c.DiscardGrace)},
@@ -180,6 +183,15 @@ func validateListenAddress(address string) error {
 	}
 	_, err := parseHost(address)
 	return err
+}
+
+// checkDistinctAddresses fails if address and otherAddress have one port, and the same host or a wildcard. It resolves no names.
+func checkDistinctAddresses(address, otherAddress, otherPurpose string) error {
+	host, port, err := net.SplitHostPort(address)
+	otherHost, otherPort, otherErr := net.SplitHostPort(otherAddress)
+	isOverlapping := err == nil && otherErr == nil && strings.TrimLeft(port, "0") == strings.TrimLeft(otherPort, "0") &&
+		(strings.EqualFold(host, otherHost) || isWildcardHost(host) || isWildcardHost(otherHost))
+	return checkCondition(!isOverlapping, "%q uses the port of %s, which listens on %q", address, otherPurpose, otherAddress)
 }
 
 func (c *Config) validateHTTPAddress(address string) error {

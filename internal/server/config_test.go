@@ -100,3 +100,16 @@ func TestExampleConfigIsValid(t *testing.T) {
 	_, err = loadConfig(t, t.TempDir(), string(content))
 	require.NoError(t, err)
 }
+
+func TestListenAddressesMustNotOverlap(t *testing.T) {
+	for arguments, isValid := range map[string]bool{
+		"--admin-listen=127.0.0.1:7400":                       false,
+		"--listen=:7400 --s3-listen=127.0.0.1:7400":           false,
+		"--s3-listen=127.0.0.1:1 --admin-listen=127.0.0.1:01": false,
+		"--admin-listen=127.0.0.2:7400":                       true,
+		"--listen=:7401 --admin-listen=127.0.0.1:7400":        true,
+	} {
+		_, err := loadConfig(t, t.TempDir(), minimalConfig, strings.Fields(arguments)...)
+		require.Equal(t, isValid, err == nil, "%s: %v", arguments, err)
+	}
+}

@@ -106,7 +106,7 @@ func prepareMarkDirectory(config *Config, logger *slog.Logger) (string, error) {
 	return filepath.Abs(config.MarkDirectory)
 }
 
-// ValidateMarkDirectory fails if files in config.MarkDirectory could be restored together with the data. It creates nothing.
+// ValidateMarkDirectory fails if config.MarkDirectory cannot be a directory, or its files could be restored together with the data. It creates nothing.
 func ValidateMarkDirectory(config *Config) error {
 	if config.MarkDirectory == "" || config.MarkDirectory == noMarkDirectory {
 		return nil
@@ -123,8 +123,15 @@ func ValidateMarkDirectory(config *Config) error {
 		return fmt.Errorf("%s is inside the data directory, so a restored disk would bring its own mark", directory)
 	}
 	// An absent directory will be on the filesystem of its nearest existing ancestor.
-	for _, err = os.Stat(directory); errors.Is(err, fs.ErrNotExist); _, err = os.Stat(directory) {
+	for _, err = os.Lstat(directory); errors.Is(err, fs.ErrNotExist); _, err = os.Lstat(directory) {
 		directory = filepath.Dir(directory)
+	}
+	if info, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s is a dangling symbolic link", directory)
+	} else if err != nil {
+		return err
+	} else if !info.IsDir() {
+		return fmt.Errorf("%s is not a directory", directory)
 	}
 	if err := checkVolatileFilesystem(directory); err != nil {
 		return fmt.Errorf("%w, so a mark there could be restored together with an old disk: use a directory under "+

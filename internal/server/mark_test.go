@@ -59,3 +59,14 @@ func TestStartKeepsMarksOfOtherNodesAndRunningServers(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, paths, 3)
 }
+
+func TestValidateMarkDirectoryRequiresDirectory(t *testing.T) {
+	parent := createMarkDirectory(t)
+	require.NoError(t, os.WriteFile(filepath.Join(parent, "file"), nil, 0o600))
+	require.NoError(t, os.Symlink("absent", filepath.Join(parent, "dangling")))
+	require.NoError(t, os.Symlink(".", filepath.Join(parent, "link")))
+	for name, isValid := range map[string]bool{"file": false, "file/marks": false, "dangling": false, "dangling/marks": false, "link": true, "link/new/marks": true} {
+		err := ValidateMarkDirectory(&Config{DataDirectory: "/data", MarkDirectory: filepath.Join(parent, name)})
+		require.Equal(t, isValid, err == nil, "%s: %v", name, err)
+	}
+}
