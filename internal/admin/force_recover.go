@@ -48,7 +48,7 @@ func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.
 		planned := &recoveries[index]
 		if planned.err = planned.plan(partition, request, candidates); planned.err == nil && request.IsConfirmed {
 			group.Go(func() error {
-				if planned.err = s.syncSurvivor(syncContext, partition.config.PartitionID, planned); planned.err != nil && request.Survivor != planned.survivor.NodeID {
+				if planned.err = s.syncSurvivor(syncContext, partition.config.PartitionID, planned); planned.err != nil {
 					return nil
 				}
 				planned.forced, planned.err = s.options.Reconfigurer.ForceRecover(ctx, partition.config.PartitionID, planned.survivor, planned.destinations, request.Destroyed...)
@@ -82,12 +82,13 @@ func checkRecoveryRequest(request *adminapi.ForceRecoverRequest, partitions []po
 
 // recovery is the forced recovery of one partition.
 type recovery struct {
-	statement     adminapi.Recovery
-	survivor      routing.Destination
-	destinations  []routing.Destination
-	intactNodeIDs []routing.NodeID // The other copies, from which the survivor syncs first.
-	forced        *routing.Config  // nil until it has started.
-	err           error
+	statement       adminapi.Recovery
+	survivor        routing.Destination
+	destinations    []routing.Destination
+	intactNodeIDs   []routing.NodeID // The other copies, from which the survivor syncs first.
+	isSurvivorNamed bool             // The request names the survivor, and so gives up what it fails to sync.
+	forced          *routing.Config  // nil until it has started.
+	err             error
 }
 
 // plan chooses the survivor and the destinations, and counts the new sources in candidates.
@@ -111,7 +112,10 @@ func (r *recovery) plan(partition polledPartition, request *adminapi.ForceRecove
 		"so objects may be missing, out of date or back after their deletion. The copies on %v are abandoned. "+
 		"Those nodes that are down must not start again with their present data: erase their data directories first.",
 		adminapi.DescribePartition(config.Name, config.Interval), report.ObjectCount, survivorID, survivorID, statement.Abandoned)
-	if r.intactNodeIDs = listOtherIntactCopies(partition, survivorID); len(r.intactNodeIDs) > 0 {
+	r.intactNodeIDs, r.isSurvivorNamed = listOtherIntactCopies(partition, survivorID), request.Survivor == survivorID
+	if len(r.intactNodeIDs) > 0 && r.isSurvivorNamed {
+		statement.Warning += fmt.Sprintf(" %s first copies what it can from %v within %s; because of --survivor, the rest is lost.", survivorID, r.intactNodeIDs, survivorSyncTimeout)
+	} else if len(r.intactNodeIDs) > 0 {
 		statement.Warning += fmt.Sprintf(" But %s first copies what it lacks from %v, so those writes are kept.", survivorID, r.intactNodeIDs)
 	}
 	if report.IsLost {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/admin/adminapi"
@@ -39,7 +40,9 @@ func (s *Service) syncSurvivor(ctx context.Context, partitionID routing.Partitio
 	survivorID := planned.survivor.NodeID
 	err := s.callPeer(ctx, s.options.Addresses.Resolve(survivorID, planned.survivor.Address), survivorSyncTimeout,
 		adminapi.Envelope{Operation: operationSyncSurvivor}, &syncSurvivorRequest{PartitionID: partitionID, NodeIDs: planned.intactNodeIDs}, nil)
-	if err != nil {
+	if err != nil && planned.isSurvivorNamed {
+		planned.statement.Warning += fmt.Sprintf(" That copy has failed: %v.", err)
+	} else if err != nil {
 		return wire.NewError(wire.CodePreconditionFailed, "survivor %s has not yet copied the writes on %v (%v); repeat the command, or give them up with --survivor %s",
 			survivorID, planned.intactNodeIDs, err, survivorID)
 	}

@@ -141,9 +141,14 @@ func TestFailedSurvivorSyncNeedsExplicitSurvivor(t *testing.T) {
 		_, err := s.runForceRecoverCommand("")
 		require.ErrorContains(s.t, err, "--survivor c")
 		require.False(s.t, s.getConfig().WasForced())
-		_, err = s.runForceRecoverCommand("c")
+		statement, err := s.newAdminVia("e").ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: mainBucket, Survivor: "c"})
+		require.NoError(s.t, err)
+		require.Contains(s.t, statement.Warning, "because of --survivor, the rest is lost")
+		result, err := s.runForceRecoverCommand("c")
 		require.NoError(s.t, err)
 		require.False(s.t, s.isTestKeyKept())
+		require.Contains(s.t, result.Warning, "That copy has failed")
+		require.NotContains(s.t, result.Warning, "are kept")
 	})
 }
 
