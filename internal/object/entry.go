@@ -41,19 +41,13 @@ func (v Version) GetSuccessor() Version {
 	return v
 }
 
-// epochShift is the position in CASCount of the epoch of the bucket's config.
-const epochShift = 40
-
-// GetEpoch returns the epoch under which R7 chose v, or 0.
-func (v Version) GetEpoch() uint64 { return v.CASCount >> epochShift }
-
 // GetInstanceBase returns the base of the R7 instance that chooses the write after v. Its successor differs from every
 // version of another bucket, and from every version that a forced recovery has lost with an earlier epoch.
 func (v Version) GetInstanceBase(bucketID, epoch uint64) Version {
 	if v.IsZero() && epoch > 0 {
 		v.OperationID = bucketID
 	}
-	v.CASCount = max(v.CASCount, epoch<<epochShift)
+	v.CASCount = max(v.CASCount, ScaleEpoch(epoch, wideCASCountStep, narrowCASCountStep))
 	return v
 }
 

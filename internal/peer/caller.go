@@ -50,9 +50,9 @@ func (c *Caller) GetEndpoint(source *routing.Source) *health.Endpoint {
 	return c.Health.GetEndpoint(string(source.NodeID))
 }
 
-func newExchangeRequest(partitionID routing.PartitionID, config *routing.Config) rpc.Request {
+func newExchangeRequest(partitionID routing.PartitionID, config, forcedBase *routing.Config) rpc.Request {
 	return rpc.Request{Method: wire.MethodExchangeConfig, Timeout: DefaultTimeout,
-		Header: wire.Encode(&wire.ExchangeConfigRequest{PartitionID: partitionID, Config: config})}
+		Header: wire.Encode(&wire.ExchangeConfigRequest{PartitionID: partitionID, Config: config, ForcedBase: forcedBase})}
 }
 
 // PushConfig makes the node of recipient install config, and then calls done. Concurrent pushes share one request.
@@ -69,7 +69,7 @@ func (c *Caller) PushConfig(recipient *routing.Source, config *routing.Config, d
 	if !isFirst {
 		return
 	}
-	c.GetTransport(recipient.NodeID).Send(recipient.Address, newExchangeRequest(config.PartitionID, config), func(response rpc.Response, err error) {
+	c.GetTransport(recipient.NodeID).Send(recipient.Address, newExchangeRequest(config.PartitionID, config, nil), func(response rpc.Response, err error) {
 		if err == nil {
 			_, err = wire.DecodeResponse(response, nil)
 		}
@@ -105,7 +105,17 @@ func (c *Caller) BroadcastConfig(ctx context.Context, config *routing.Config, re
 // ExchangeConfig offers known, which may be nil, to nodeID, or to any node at address if that is "". It
 // installs and returns that node's config if it is newer, and otherwise returns nil.
 func (c *Caller) ExchangeConfig(ctx context.Context, nodeID routing.NodeID, address string, partitionID routing.PartitionID, known *routing.Config) (*routing.Config, error) {
-	response, err := wire.Call(ctx, c.GetTransport(nodeID), address, newExchangeRequest(partitionID, known))
+	return c.sendExchangeRequest(ctx, nodeID, address, newExchangeRequest(partitionID, known, nil))
+}
+
+// OfferForcedConfig is ExchangeConfig with the survivor of forced, which was derived from base. It returns
+// CodeAlreadyExists, or a newer config, if the survivor has decided for another forced recovery.
+func (c *Caller) OfferForcedConfig(ctx context.Context, survivor routing.Destination, base, forced *routing.Config) (*routing.Config, error) {
+	return c.sendExchangeRequest(ctx, survivor.NodeID, survivor.Address, newExchangeRequest(forced.PartitionID, forced, base))
+}
+
+func (c *Caller) sendExchangeRequest(ctx context.Context, nodeID routing.NodeID, address string, request rpc.Request) (*routing.Config, error) {
+	response, err := wire.Call(ctx, c.GetTransport(nodeID), address, request)
 	if err != nil {
 		return nil, wire.NewError(wire.CodeUnavailable, "exchange config with %s: %v", address, err)
 	}

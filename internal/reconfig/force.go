@@ -60,8 +60,8 @@ func (r *Reconfigurer) ForceRecover(ctx context.Context, partitionID routing.Par
 	if err := requester.CheckWaiting(ctx); err != nil {
 		return nil, err
 	}
-	// The survivor decides between concurrent calls, because it installs only one config of this version.
-	newer, err := r.Caller.ExchangeConfig(ctx, survivor.NodeID, survivor.Address, partitionID, forced)
+	// The survivor decides between concurrent calls.
+	newer, err := r.Caller.OfferForcedConfig(ctx, survivor, config, forced)
 	if wire.GetCode(err) == wire.CodeConflict { // The survivor has installed the commit of a split, which the next attempt fetches.
 		return r.ForceRecover(ctx, partitionID, survivor, destinations, destroyed...)
 	} else if err != nil || newer != nil {

@@ -1,9 +1,20 @@
 package routing
 
+import (
+	"math"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/object"
+)
+
 const firstEpoch = 1
 
 // EpochVersionGap separates the config versions of the buckets that were created in different epochs of the system bucket.
 const EpochVersionGap = 1_000_000_000
+
+// narrowEpochVersionGap replaces EpochVersionGap in the later epochs of object.ScaleEpoch. It exceeds forcedVersionGap, so a
+// new bucket also starts above a lost one that was forced. Versions stay below 2^53, and so exact in JSON, for 25 years.
+const narrowEpochVersionGap = 10 * forcedVersionGap
 
 // GetEpoch returns the config's epoch, or 0 if c is nil.
 func (c *Config) GetEpoch() uint64 {
@@ -34,10 +45,23 @@ func (c *Config) RaiseEpoch() *Config {
 	return successor
 }
 
+// createForcedSuccessor returns a successor with the epoch and the version of a forced recovery at now. c may come from a backup
+// that precedes another forced recovery, of which no reachable node knows. So both also rise with each second of the bucket's age.
+func (c *Config) createForcedSuccessor(now int64) *Config {
+	successor := c.RaiseEpoch()
+	if c.LacksForcedEpoch() { // The abandoned sources may have chosen the next epoch in the upgrade (R13).
+		successor.Epoch++
+	}
+	ageSeconds := min(max(now-c.Settings.CreatedAt, 0)/int64(time.Second), math.MaxInt32)
+	successor.Epoch = max(successor.Epoch, firstEpoch+1+uint64(ageSeconds))
+	successor.Version += (successor.Epoch - max(c.Epoch, firstEpoch)) * forcedVersionGap
+	return successor
+}
+
 // GetMinFirstVersion returns the lowest first version of a bucket that is created under the system config c. It exceeds
 // the versions of any bucket whose name a forced recovery of the system bucket has lost (R13).
 func (c *Config) GetMinFirstVersion() uint64 {
-	return (max(c.GetEpoch(), firstEpoch)-firstEpoch)*EpochVersionGap + 1
+	return object.ScaleEpoch(max(c.GetEpoch(), firstEpoch)-firstEpoch, EpochVersionGap, narrowEpochVersionGap) + 1
 }
 
 // GetMinGeneration is GetMinFirstVersion for Settings.Generation, so that the rights on a bucket whose name was lost do not

@@ -127,11 +127,7 @@ func (c *Config) ForceRebuild(survivor Destination, destinations []Destination, 
 	if existing == nil {
 		return nil, fmt.Errorf("bucket %s has no source on node %s", c.Name, survivor.NodeID)
 	}
-	successor := c.RaiseEpoch()
-	if c.LacksForcedEpoch() { // The abandoned sources may have chosen the next epoch in the upgrade (R13).
-		successor.Epoch++
-	}
-	successor.Version += forcedVersionGap
+	successor := c.createForcedSuccessor(now)
 	if successor.JointVersion = successor.Version; c.IsRoot() {
 		successor.Status, successor.StateVersion = StatusOpen, successor.Version
 	}

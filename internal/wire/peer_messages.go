@@ -218,6 +218,8 @@ type ConfigPaxosReply struct {
 type ExchangeConfigRequest struct {
 	PartitionID routing.PartitionID
 	Config      *routing.Config // Nil if the sender knows none.
+	// ForcedBase is set if Config is not chosen, but forced from ForcedBase with the receiver as its survivor.
+	ForcedBase *routing.Config
 }
 
 // ExchangeConfigReply is sent after the offered config is durable, if it concerns the node.

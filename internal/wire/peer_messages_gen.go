@@ -873,8 +873,8 @@ func (z *ExchangeConfigReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ExchangeConfigRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.PartitionID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "PartitionID")
@@ -886,6 +886,15 @@ func (z *ExchangeConfigRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Config.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Config")
+			return
+		}
+	}
+	if z.ForcedBase == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ForcedBase.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ForcedBase")
 			return
 		}
 	}
@@ -928,6 +937,25 @@ func (z *ExchangeConfigRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ForcedBase = nil
+		} else {
+			if z.ForcedBase == nil {
+				z.ForcedBase = new(routing.Config)
+			}
+			bts, err = z.ForcedBase.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForcedBase")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -947,6 +975,11 @@ func (z *ExchangeConfigRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Config.Msgsize()
+	}
+	if z.ForcedBase == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ForcedBase.Msgsize()
 	}
 	return
 }
