@@ -1,21 +1,29 @@
-# A forced recovery of `_system` can repeat an epoch
+# A forced recovery repeated an epoch
 
-Found by an independent model-run test of forced recoveries from backups. Fixed for the epoch that the upgrade raises. Open for a backup that precedes a forced recovery.
+Found by an independent model-run test of forced recoveries from backups. Fixed, unless a wrong clock reverses the two recoveries.
 
-**Symptom.** The survivor is restored from a backup that precedes an earlier forced recovery of `_system`, or the upgrade that
-[raised the epoch](../internal/reconfig/legacy_force.go) after one. All nodes that know that epoch are down during `force-recover _system`. When they return,
-they write nothing back. Nodes answer 503 for every key ("have not restored the directory"), and a restart does not help. After a drain of
-the named nodes, a key that was revoked after the backup is accepted, and later keys and buckets are unknown.
-Both runs in which the intact nodes ran during the command passed.
+**Symptom.** The survivor was restored from a backup that preceded an earlier forced recovery of `_system`, or the upgrade that
+[raised the epoch](../internal/reconfig/legacy_force.go) after one. All nodes that knew that epoch were down during `force-recover _system`. When they returned,
+they wrote nothing back, and every key got 503. After a drain of the named nodes, a revoked key was accepted, and later keys and buckets were unknown.
+Another bucket that was forced twice in this way repeated its epoch too.
 
-**Cause.** `ForceRebuild` takes the survivor's epoch plus 1, which is already used. `hasRestoredEntries` is then true on the returning
-nodes, from their own record and their own copy of `restored-node/`. Two forced recoveries from one backup also give two configs the same version.
+**Cause.** `ForceRebuild` added constants to the survivor's epoch and version, so one backup always gave the same two numbers.
 
-**Fix.** If the survivor's config shows an earlier release's forced recovery, `ForceRebuild` skips the epoch that the upgrade raises for it.
-A backup from before a forced recovery shows no such sign.
+**Fix.** A forced epoch also exceeds the bucket's age in seconds, and the version rises by 10^6 per epoch. The second recovery is then an ordinary later one.
+Whatever the clock says, both numbers rise at least as far as before, and skip the epoch that the upgrade raises.
 
-**Untried design.** Derive the version and the epoch from the clock. The survivor then needs another rule to decide between concurrent commands,
-which now propose the same version. An epoch has only 24 bits in an entry's version, which is 194 days in seconds.
+- Epochs above 1,024 take 2^32 values of `cas_count` instead of 2^40, and 10^7 first versions instead of 10^9. Stored versions keep their meaning.
+  Ages count up to 68 years, and config versions stay below 2^53 for 25.
+- Concurrent commands no longer share a version. Each sends the survivor its base, and the survivor refuses if it has installed a forced config since.
 
-**Tests.** In `internal/simulation`, `TestSystemRecoveryFromBackupSkipsEpochOfUpgrade` fails without the fix.
-`TestSecondSystemRecoveryFromOneBackupRestoresRevocation` shows the open case as an expected failure.
+**Open.** If the second command's clock is not a second past the time of the first, the first recovery can outrank the second when its nodes return.
+The same holds if the clock is behind the bucket's creation time. No choice at the time of the command can prevent that: with the same backup,
+the same reachable nodes and no later time, the second command has no input that shows it to be the second. A random epoch would be distinct, but lower in half of the cases.
+A mark outside the data directory is on tmpfs, and is gone with the machine. Untried: nodes refuse a config that does not descend from theirs, and an operator chooses
+one. That needs a config's ancestry, which its fixed encoding lacks.
+
+**Cost.** A config version has about 14 digits after the forced recovery of a bucket that is a year old, and 15 in a bucket that is created after one of `_system`.
+A bucket that takes a lost name starts above the lost one unless that was forced under a clock that was ahead by over nine times the length of the system bucket's previous epoch.
+
+**Tests.** `repeated_epoch_test.go` in `internal/simulation`, and `epoch_test.go` in `internal/routing` and `internal/object`.
+`TestSecondSystemRecoveryWithEarlierClockRestoresRevocation` shows the open case as an expected failure.
