@@ -12,7 +12,7 @@ The next bucket's creation time follows it as an overwrite would, with the mark 
 with a new name, or one deleted in an earlier second, has no ambiguous first dates. The time of a forced recovery is such a bound until the next move.
 
 **Limits.** A time over 15 minutes ahead is ignored, so that one wrong clock does not date a whole bucket. Tombstones that an earlier build stored count
-with the time of the deletion. The date of a lost write still gets 304 for an older object that the survivor has kept, since it is later than that object's.
+with the time of the deletion. Objects that a forced recovery keeps have [their own rule](bug-lost-write-date-validates-kept-object.md).
 
 **Cost.** One word in a source's row, which is 0 in older rows (`TestSourceRowWithoutPartBytesKeepsItsTotals`), and one field in `ScanReply`.
 A re-created bucket's creation time can be ahead by the error of the fastest clock.

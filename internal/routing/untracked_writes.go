@@ -1,6 +1,10 @@
 package routing
 
-import "github.com/reelhouse/reelstore/internal/object"
+import (
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/object"
+)
 
 // A bucket has no entries for the writes to an earlier bucket with its name, or for those that a forced recovery has lost.
 // Its config bounds their times, so that their dates do not validate later content.
@@ -36,4 +40,13 @@ func (c *Config) GetLastUntrackedWriteAt() (writtenAt int64) {
 		writtenAt = max(writtenAt, c.Move.RequestedAt)
 	}
 	return writtenAt
+}
+
+// GetLostWriteBound returns the latest time of a write that replaced version and that a forced recovery may have lost, or 0.
+// The epoch gives the time of that recovery, to which the bound adds the lead of the writer's clock.
+func (c *Config) GetLostWriteBound(version object.Version) int64 {
+	if !c.WasForced() || version.GetEpoch() >= c.Epoch {
+		return 0
+	}
+	return c.Settings.CreatedAt + int64(c.Epoch-firstEpoch)*int64(time.Second) + int64(object.MaxAdoptedClockLead)
 }

@@ -51,7 +51,7 @@ func (r *request) readCopySource(selected object.Range) (*dispatch.Object, error
 	if err != nil {
 		return nil, err
 	}
-	if isNotModified, err := copyConditions.evaluateConditions(r.Headers, &source.Entry); isNotModified || err != nil {
+	if isNotModified, err := copyConditions.evaluateConditions(r.Headers, &source.Entry, r.getLostWriteBound(&copyConditions, source)); isNotModified || err != nil {
 		return nil, errPreconditionFailed
 	}
 	return source, nil
@@ -113,7 +113,7 @@ func (r *request) runObjectCopy() (*xmlDocument, error) {
 			return nil, err
 		}
 		if r.isCopyToItself(source) {
-			if condition, err = r.requireUnchangedSource(&source.Entry); err != nil {
+			if condition, err = r.requireUnchangedSource(source); err != nil {
 				return nil, err
 			}
 		}
@@ -133,12 +133,12 @@ func (r *request) isCopyToItself(source *dispatch.Object) bool {
 
 // requireUnchangedSource tests the request's condition on source, and returns the condition of a copy of source to itself.
 // Without it, the copy would undo a write that follows its read.
-func (r *request) requireUnchangedSource(source *object.Entry) (writeCondition, error) {
+func (r *request) requireUnchangedSource(source *dispatch.Object) (writeCondition, error) {
 	requested, err := parseGatewayCondition(r.Headers)
-	if err == nil && !requested.accepts(source) {
+	if err == nil && !requested.accepts(&source.Entry, r.getLostWriteBound(&readConditions, source)) {
 		err = errPreconditionFailed
 	}
-	return writeCondition{native: wire.Condition{Kind: wire.IfVersion, Version: source.Version}}, err
+	return writeCondition{native: wire.Condition{Kind: wire.IfVersion, Version: source.Entry.Version}}, err
 }
 
 // writeCopy keeps the source's ETag, parts and checksums if the bucket is the same and no new checksum is requested. It then

@@ -55,7 +55,7 @@ func (r *request) getObject() error {
 		return err
 	}
 	entry := &found.Entry
-	if isAnswered, err := r.applyReadConditions(entry); isAnswered {
+	if isAnswered, err := r.applyReadConditions(found); isAnswered {
 		return err
 	}
 
@@ -164,10 +164,10 @@ func (r *request) setObjectHeaders(entry *object.Entry, partNumber int, isPartia
 }
 
 // applyReadConditions reports whether a precondition decides the response, which is then err or 304.
-func (r *request) applyReadConditions(entry *object.Entry) (isAnswered bool, err error) {
-	isNotModified, err := readConditions.evaluateConditions(r.Headers, entry)
+func (r *request) applyReadConditions(found *dispatch.Object) (isAnswered bool, err error) {
+	isNotModified, err := readConditions.evaluateConditions(r.Headers, &found.Entry, r.getLostWriteBound(&readConditions, found))
 	if isNotModified {
-		r.writeNotModified(entry)
+		r.writeNotModified(&found.Entry)
 	}
 	return isNotModified || err != nil, err
 }
@@ -203,7 +203,7 @@ func (r *request) getObjectAttributes() error {
 		return err
 	}
 	entry, document := &found.Entry, startDocument("GetObjectAttributesResponse")
-	if isAnswered, err := r.applyReadConditions(entry); isAnswered {
+	if isAnswered, err := r.applyReadConditions(found); isAnswered {
 		return err
 	}
 	slices.Sort(requested)

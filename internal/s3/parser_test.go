@@ -151,7 +151,7 @@ func TestAmbiguousDateDoesNotValidateCachedContent(t *testing.T) {
 	} {
 		entry := &object.Entry{ModifiedAt: object.EncodeModifiedAt(writtenAt.UnixNano(), writtenAt.Add(-test.previousAge).UnixNano())}
 		date := writtenAt.Add(test.dateOffset).Format(http.TimeFormat)
-		isNotModified, err := readConditions.evaluateConditions(message.Fields{{Name: "if-modified-since", Value: date}}, entry)
+		isNotModified, err := readConditions.evaluateConditions(message.Fields{{Name: "if-modified-since", Value: date}}, entry, 0)
 		require.NoError(t, err)
 		require.Equal(t, test.isNotModified, isNotModified, test)
 		require.Equal(t, test.appliesRange, matchesIfRange(date, entry), test)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/s3/message"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
@@ -24,19 +25,28 @@ var (
 var errPreconditionFailed = s3error.New(s3error.PreconditionFailed, "at least one precondition does not hold")
 
 // evaluateConditions applies the preconditions in the order of RFC 9110, section 13.2.2.
-func (c *conditionHeaders) evaluateConditions(headers message.Fields, entry *object.Entry) (isNotModified bool, err error) {
+// lostWriteBound is the result of getLostWriteBound for entry.
+func (c *conditionHeaders) evaluateConditions(headers message.Fields, entry *object.Entry, lostWriteBound int64) (isNotModified bool, err error) {
 	if eTags, isPresent := headers.Lookup(c.ifMatch); isPresent {
 		if !matchesETag(eTags, entry, false) {
 			return false, errPreconditionFailed
 		}
-	} else if date, isValid := parseDate(headers.Get(c.ifUnmodifiedSince)); isValid && !isUnmodifiedSince(date, entry) {
+	} else if date, isValid := parseDate(headers.Get(c.ifUnmodifiedSince)); isValid && !isUnmodifiedSince(date, entry, lostWriteBound) {
 		return false, errPreconditionFailed
 	}
 	if eTags := headers.Get(c.ifNoneMatch); eTags != "" {
 		return matchesETag(eTags, entry, true), nil
 	}
 	date, isValid := parseDate(headers.Get(c.ifModifiedSince))
-	return isValid && isUnmodifiedSince(date, entry), nil
+	return isValid && isUnmodifiedSince(date, entry, lostWriteBound), nil
+}
+
+// getLostWriteBound returns the latest time of a lost write that replaced found, or 0 if none of conditions has a date.
+func (r *request) getLostWriteBound(conditions *conditionHeaders, found *dispatch.Object) int64 {
+	if !r.Headers.Has(conditions.ifModifiedSince) && !r.Headers.Has(conditions.ifUnmodifiedSince) {
+		return 0
+	}
+	return r.server.options.Dispatcher.GetLostWriteBound(found)
 }
 
 // validateDates is for a write, which must not ignore a malformed date as a read does.
@@ -50,8 +60,8 @@ func (c *conditionHeaders) validateDates(headers message.Fields) error {
 	return nil
 }
 
-func isUnmodifiedSince(date time.Time, entry *object.Entry) bool {
-	return time.Unix(0, entry.ModifiedAt).Unix() < date.Unix() || identifiesEntry(date, entry)
+func isUnmodifiedSince(date time.Time, entry *object.Entry, lostWriteBound int64) bool {
+	return time.Unix(0, max(entry.ModifiedAt, lostWriteBound)).Unix() < date.Unix() || identifiesEntry(date, entry)
 }
 
 // identifiesEntry reports whether date is the Last-Modified of entry, and of no earlier content (RFC 9110, section 8.8.2.2).

@@ -18,6 +18,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/dispatch"
 	"github.com/reelhouse/reelstore/internal/membudget"
 	"github.com/reelhouse/reelstore/internal/multipart"
 	"github.com/reelhouse/reelstore/internal/routing"
@@ -60,6 +61,7 @@ type Dispatcher interface {
 	AdvanceConfig(config *routing.Config)
 	GetState(ctx context.Context, bucket string) (*routing.Config, error)
 	GetNewestState(known *routing.Config) *routing.Config
+	GetLostWriteBound(found *dispatch.Object) int64
 }
 
 // Directory is the part of *directory.Directory that the gateway uses.

@@ -22,8 +22,8 @@ const (
 // on the entry that it reads, and makes the write conditional on that entry's version.
 type writeCondition struct {
 	native      wire.Condition
-	accepts     func(live *object.Entry) bool // nil if native says everything.
-	needsObject bool                          // With accepts: an absent key is CodeNotFound.
+	accepts     func(live *object.Entry, lostWriteBound int64) bool // nil if native says everything.
+	needsObject bool                                                // With accepts: an absent key is CodeNotFound.
 	hasIfMatch  bool
 }
 
@@ -55,8 +55,8 @@ func parseGatewayCondition(headers message.Fields) (writeCondition, error) {
 	if sizeText != "" && sizeErr != nil || modifiedAtText != "" && !isDate {
 		return writeCondition{}, s3error.New(s3error.InvalidArgument, "the expected size %q or modification time %q is malformed", sizeText, modifiedAtText)
 	}
-	return writeCondition{hasIfMatch: ifMatch != "", needsObject: ifMatch != "" || sizeText != "" || modifiedAtText != "", accepts: func(live *object.Entry) bool {
-		isNoneMatchViolated, err := readConditions.evaluateConditions(headers, live)
+	return writeCondition{hasIfMatch: ifMatch != "", needsObject: ifMatch != "" || sizeText != "" || modifiedAtText != "", accepts: func(live *object.Entry, lostWriteBound int64) bool {
+		isNoneMatchViolated, err := readConditions.evaluateConditions(headers, live, lostWriteBound)
 		return err == nil && !isNoneMatchViolated && (sizeText == "" || size == live.Size) &&
 			(modifiedAtText == "" || identifiesEntry(modifiedAt, live))
 	}}, nil
@@ -78,7 +78,7 @@ func (r *request) writeConditionally(key string, condition writeCondition, write
 		found, err := r.server.options.Dispatcher.Get(r.ctx, r.bucket, key, dispatch.GetOptions{IsHeadOnly: true})
 		unchanged := wire.Condition{Kind: wire.IfAbsent}
 		switch {
-		case err == nil && !condition.accepts(&found.Entry):
+		case err == nil && !condition.accepts(&found.Entry, r.getLostWriteBound(&readConditions, found)):
 			return write(dispatch.WriteOptions{}, errPreconditionFailed)
 		case err == nil:
 			unchanged = wire.Condition{Kind: wire.IfVersion, Version: found.Entry.Version}
