@@ -53,29 +53,36 @@ func (s *Service) Complete(ctx context.Context, name Name, references []PartRefe
 	eTag := object.FormatETag(combinedMD5, uint32(len(references)))
 
 	var upload *Upload    // nil if the record must be read.
-	var unsettled *Upload // The last result of unsettleUpload.
+	var unsettled *Upload // The last unsettled version that this call has stored.
 	var own ownTokens
 	var isDecided bool // In the last record that this call has seen.
+	// A reservation if the last attempt has proposed, and this call has seen no decision since.
+	unsettledMD5 := object.FencedUploadMD5
 	var attemptedAt time.Time
 	var err error
 	for startedAt := time.Now(); err == nil; {
 		switch {
 		case upload == nil:
 			upload, err = s.readUpload(ctx, name)
-		case upload.getState() == stateOpen && len(own) >= minLostRaceCount && time.Since(startedAt) >= raceTimeout:
+		case upload.getState() == stateOpen && upload != unsettled && len(own) >= minLostRaceCount && time.Since(startedAt) >= raceTimeout:
 			return Result{}, wire.NewError(wire.CodeOverloaded, "other writes of key %q won %d races in a row; upload %s is still open", name.Key, len(own), name.ID)
-		case upload.isSettled():
+		case upload.needsRewrite(unsettledMD5):
 			isDecided = false
-			upload, err = s.unsettleUpload(ctx, upload)
+			upload, err = s.rewriteOpenRecord(ctx, upload, unsettledMD5, true)
 			unsettled = upload
 		case upload.getState() == stateOpen:
 			if len(own) > 0 {
 				options.Write.PriorityDuration = dispatch.ComputePriorityDuration(&own[len(own)-1], time.Since(attemptedAt))
 			}
 			isDecided, attemptedAt = false, time.Now()
+			tokenCount := len(own)
 			upload, err = s.decideUpload(ctx, upload, references, combinedMD5, options, &own)
+			unsettledMD5 = object.FencedUploadMD5
+			if len(own) > tokenCount {
+				unsettledMD5 = createReservation(attemptedAt)
+			}
 		case upload.getState() == stateDecided:
-			isDecided = true
+			isDecided, unsettledMD5 = true, object.FencedUploadMD5
 			upload, err = s.finishDecision(ctx, upload, own)
 		case upload.record.GetAttribute(eTagAttribute) == eTag:
 			return Result{ETag: eTag, Attributes: upload.GetAttributes()}, nil
