@@ -110,7 +110,7 @@ func (r *recovery) plan(partition polledPartition, request *adminapi.ForceRecove
 	}
 	statement.Warning = fmt.Sprintf("The %s is rebuilt from the %d objects on %s alone. Every acknowledged upload or delete that had not reached %s is lost, "+
 		"so objects may be missing, out of date or back after their deletion. The copies on %v are abandoned. "+
-		"Those nodes that are down must not start again with their present data: erase their data directories first.",
+		"Those nodes that do not answer must be stopped, not cut off.",
 		adminapi.DescribePartition(config.Name, config.Interval), report.ObjectCount, survivorID, survivorID, statement.Abandoned)
 	r.intactNodeIDs, r.isSurvivorNamed = listOtherIntactCopies(partition, survivorID), request.Survivor == survivorID
 	if len(r.intactNodeIDs) > 0 && r.isSurvivorNamed {

@@ -144,6 +144,7 @@ func TestFailedSurvivorSyncNeedsExplicitSurvivor(t *testing.T) {
 		statement, err := s.newAdminVia("e").ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: mainBucket, Survivor: "c"})
 		require.NoError(s.t, err)
 		require.Contains(s.t, statement.Warning, "because of --survivor, the rest is lost")
+		require.NotContains(s.t, statement.Warning, "erase their", "the abandoned nodes also hold other buckets")
 		result, err := s.runForceRecoverCommand("c")
 		require.NoError(s.t, err)
 		require.False(s.t, s.isTestKeyKept())
