@@ -65,7 +65,7 @@ func TestReplaceFileKeepsTheOldContentOnFailure(t *testing.T) {
 		err             error
 		expectedContent string
 	}{{errInterrupted, "old"}, {nil, "new"}} {
-		err := replaceFile(linkPath, func(output io.Writer) error {
+		err := replaceFile(t.Context(), linkPath, func(output io.Writer) error {
 			_, err := io.WriteString(output, "new")
 			return errors.Join(err, step.err)
 		})
