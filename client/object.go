@@ -27,7 +27,8 @@ type Version struct {
 	overwrittenWriterID uint64
 }
 
-// String returns a form that sorts in the order of the key's writes.
+// String returns a form that sorts in the order of the key's writes. It has no order across keys or buckets,
+// and a bucket that is created again is another bucket.
 func (v Version) String() string { return object.FormatWriteVersion(v.version, v.overwrittenWriterID) }
 
 // ObjectInfo describes one version of an object.
