@@ -39,6 +39,25 @@ Found by an independent model-run test of that fix.
 
 **Cost.** The probes share the saturated link. The copy above took 19 to 22 s in three runs. At 80 Mbit/s, GETs reached 47 to 62 Mbit/s, against 69 to 72 without probes, in four paired runs.
 
-**Open.** At 10 to 20 Mbit/s, 9 of 42 GETs failed, against 1 of 51 without probes. The suspected cause is that a hedge which wins by chance allows the next probe at once. No fix has been tried.
-
 **Test.** `TestNodeLeavesSlowSourceAfterCongestion`.
+
+## Downloads failed on a very slow link
+
+Found by an independent model-run test of the probes. Partly fixed.
+
+**How it showed.** With 10 to 20 Mbit/s for all nodes, 9 of 42 GETs of 2 MiB by eight readers failed.
+
+**Cause.** Before the link counts as saturated, each chunk is requested from all three sources. Those responses took the link for longer than a chunk's limit of 30 s.
+The saturated state expired at the same time, so the next chunks repeated this. A probe every 2 s also took 40% of 10 Mbit/s.
+
+**Fix.** A downloaded chunk waits up to 90 s while the link carries chunks. Each timeout on the saturated link prolongs that state. The interval of probes is at least half of the probed chunk's age.
+Withholding the immediate probe after a slow win was tried, and gained nothing in virtual time.
+
+**Measured.** With processes behind 10 Mbit/s and a queue of 200 ms, 0 of 19 GETs failed, against 32 of 37 before (two runs each). The slowest took 63 s.
+
+**Cost.** On a saturated link, a download can fail after 93 s instead of 33 s. After a long congestion, a single slow source is detected later, by up to half of a chunk's age.
+
+**Open.** Downloads still fail if the first responses take over 90 s: in virtual time, 7 of 82 did at 6.4 Mbit/s. With the default queue of `tc` at 10 Mbit/s, 26 of 37 failed,
+as quorum reads exceeded their 3 s. Pacing a node's chunks has not been tried.
+
+**Tests.** `TestGatewayDownloadsSucceedAtTenMegabits`. `TestGatewayDownloadsSucceedAtThreeMegabits` is an expected failure.

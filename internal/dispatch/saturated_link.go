@@ -13,10 +13,11 @@ import (
 // transit, no source is faster, so the link is saturated. Timeouts then follow the transit, and hedges are withheld,
 // except for probes. A hedge that is much faster than the attempt before it ends that state.
 
-// saturationLifetime is the time after which hedges test again whether only one source's link is slow.
+// saturationLifetime is how long the link counts as saturated after the last timeout that it has caused.
 const saturationLifetime = 30 * time.Second
 
-// hedgeProbeInterval is the time between two hedges of a node whose link is saturated.
+// hedgeProbeInterval is the least time between two hedges of a node whose link is saturated. The interval grows with the
+// age of the hedged chunk, so that probes do not fill a very slow link.
 const hedgeProbeInterval = 2 * time.Second
 
 // nodeChunkTransit is a node's observation of its link during the transfer of one chunk.
@@ -24,6 +25,7 @@ type nodeChunkTransit struct {
 	observer        rpc.TransferObserver
 	sampledAt       time.Time
 	busyDuration    time.Duration // Within the current timeout.
+	maxDuration     time.Duration // Of the whole transfer.
 	isSaturated     bool
 	isHedgeWithheld bool
 }
@@ -37,13 +39,17 @@ func (d *Dispatcher) beginNodeChunkTransit(c *call, now time.Time) *nodeChunkTra
 	if !isObserver {
 		return nil
 	}
-	return &nodeChunkTransit{observer: observer, sampledAt: now, isSaturated: !d.linkSaturatedUntil.isBefore(now)}
+	transit := &nodeChunkTransit{observer: observer, sampledAt: now, maxDuration: maxTransitTime, isSaturated: !d.linkSaturatedUntil.isBefore(now)}
+	if c.method == wire.MethodGetChunk { // Its response may wait behind those of all attempts from before the saturation.
+		transit.maxDuration = maxPacedDuration
+	}
+	return transit
 }
 
 // getAllowance returns what an attempt's timeout exceeds the operation's by. t may be nil.
 func (t *nodeChunkTransit) getAllowance() time.Duration {
 	if t != nil && t.isSaturated {
-		return maxTransitTime
+		return t.maxDuration
 	}
 	return 0
 }
@@ -52,18 +58,22 @@ func (t *nodeChunkTransit) getAllowance() time.Duration {
 func (o *operation) observeNodeLink(ctx context.Context, now time.Time) {
 	transit, isExpired := o.nodeTransit, !now.Before(o.call.deadline)
 	elapsed := now.Sub(transit.sampledAt)
-	if elapsed < linkSampleInterval && !isExpired || ctx.Err() != nil || now.Sub(o.call.createdAt) >= maxTransitTime {
+	if elapsed < linkSampleInterval && !isExpired || ctx.Err() != nil {
 		return
 	}
 	transit.sampledAt = now
 	isTransferring := func(target *server) bool { // A request or acknowledgement also waits behind chunks of the other direction.
 		return transit.observer.IsTransferringWith(target.address, true) || transit.observer.IsTransferringWith(target.address, false)
 	}
+	isInTransit := slices.ContainsFunc(o.outstanding, isTransferring)
+	if age := now.Sub(o.call.createdAt); age >= transit.maxDuration || age >= maxTransitTime && !isInTransit && transit.busyDuration == 0 {
+		return
+	}
 	isBusy := o.route != nil && slices.ContainsFunc(o.route.servers, isTransferring)
 	if isBusy {
 		transit.busyDuration += elapsed
 	}
-	if transit.isSaturated && slices.ContainsFunc(o.outstanding, isTransferring) {
+	if transit.isSaturated && isInTransit {
 		o.scheduleSaturatedHedge(now)
 	}
 	isMostlyBusy := isBusy && transit.busyDuration > o.dispatcher.options.Timeout/2
@@ -72,7 +82,7 @@ func (o *operation) observeNodeLink(ctx context.Context, now time.Time) {
 	if isDelayedByLink := isMostlyBusy || isKnownSaturated && transit.busyDuration > 0; !isExpired || !isDelayedByLink {
 		return
 	}
-	if !transit.isSaturated {
+	if !transit.isSaturated || !o.dispatcher.linkSaturatedUntil.isBefore(now) { // An older chunk does not undo recordHedgeSuccess.
 		o.dispatcher.linkSaturatedUntil.store(now.Add(saturationLifetime))
 	}
 	o.call.deadline, transit.busyDuration, transit.isSaturated = o.dispatcher.computeDeadline(ctx), 0, true
@@ -90,7 +100,7 @@ func (o *operation) scheduleSaturatedHedge(now time.Time) {
 			o.nextAttemptAt = now
 		}
 	case now.Sub(o.lastAttemptAt) >= pacedTransitTime && d.nextHedgeProbeAt.isBefore(now) && o.route != nil && slices.ContainsFunc(o.route.servers, isUnused):
-		d.nextHedgeProbeAt.store(now.Add(hedgeProbeInterval))
+		d.nextHedgeProbeAt.store(now.Add(max(hedgeProbeInterval, now.Sub(o.call.createdAt)/2)))
 		o.nextAttemptAt = now
 	default:
 		o.nextAttemptAt, transit.isHedgeWithheld = now.Add(pacedHedgeDelay), true
