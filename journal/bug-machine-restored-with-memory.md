@@ -74,4 +74,4 @@ These have had no attempt:
   To close both, every vote would have to carry a checkpoint.
 - A restore that no witness can prove, because it undid less than one such turn, starts no comparison. `bucket verify` shows its forks.
 - A forked config needs no repair if the restored node recovers or is replaced, since that chooses a higher version for all sources. The history keeps both, and the
-  change in one of them is lost. Two branches that have each completed a move [fork the bucket](bug-restored-machine-forks-bucket.md).
+  change in one of them is lost. Two branches that have each completed a move [are merged](bug-restored-machine-forks-bucket.md).

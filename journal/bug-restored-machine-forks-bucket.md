@@ -1,8 +1,8 @@
 # A machine that is restored with its memory can fork a bucket
 
-Open. Found by a review of [the detection of such restores](bug-machine-restored-with-memory.md), and reproduced in the simulation only.
+Repaired once the two sides meet, with the exceptions below. Found by a review of [the detection of such restores](bug-machine-restored-with-memory.md), and reproduced in the simulation only.
 
-**How it shows.** A, B and C hold a bucket and the system bucket. C and two spare nodes are cut off, and A and B move the bucket. A is restored with its mark to before
+**How it showed.** A, B and C hold a bucket and the system bucket. C and two spare nodes are cut off, and A and B move the bucket. A is restored with its mark to before
 those moves, and then reaches only C and the spare nodes. They move the bucket too. Then the network heals, and A detects its restore.
 
 | moves on each side | result |
@@ -15,6 +15,32 @@ If the system bucket is on other nodes, A and C learn the moves from it, and not
 
 **No fix prevents the fork.** The second side reaches no witness, so the proof in the entry above applies: it cannot tell this run from one in which it must replace B.
 
-**A repair has had no attempt.** Choosing one config would discard the other side's writes. A repair has to import the feeds of both sets of sources first.
+**Fix.** [Three steps](../docs/architecture.md#snapshots-with-memory) repair it. A config's record in the directory has a hash in its version, so the feed shows one side
+that its version has a second config, and that side raises its version by R2. The other side's sources are then removed. Each finds that its config history
+contradicts that of the new set, and writes its entries and chunks there before it discards them.
 
-**Test.** `TestConfigsForkedByRestoredMarkConverge`, an expected failure, for the second row.
+**Why it keeps the rules.** Both steps need two configs of one version, which R2 excludes without a restore. The simulation reports either as a violation then.
+The new version is an ordinary proposal. A merged entry keeps its version, as in the feed, so repetitions and lagging sources change nothing. Times only
+choose between two writes of different branches, and can only keep the bucket's own.
+
+A first version merely skipped an access key that the bucket had revoked. The nodes' copies of the directory then kept the other side's higher version of that key.
+The merge now stores the revocation above it.
+
+**Cost.** One fetch of up to 16 configs from the new set before each discard. Nothing on the data path. A merge takes one quorum read for each key of each removed source.
+
+**Tests.** `TestConfigsForkedByRestoredMarkConverge` covers both rows, a branch that is ahead, and two forks of the system bucket.
+`TestMergeOfForkedSystemBucketKeepsRevocations` and `TestSelectMergedEntry` cover the conflicts.
+
+## What remains
+
+These follow from the fork itself, since both sides have acknowledged their writes:
+
+- A key that both sides wrote keeps one write.
+- Reads miss the replaced side's writes until the merge ends. A write within the round trip that merges its key can be replaced.
+
+These have had no attempt:
+
+- The child of a split on the replaced branch goes on voting, while the other branch serves its keys too (`TestChildOfReplacedBranchStopsVoting`, an expected failure).
+- A branch that has deleted the bucket has no history. If its version is higher, the other side's writes are discarded.
+- A source that installed no config of its own branch finds no contradiction. If the other side has replaced it, its undone writes are discarded.
+- Equal versions of the system bucket are ordered only by the restored node, among the nodes that it reaches while it compares keys, and never after a forced recovery.

@@ -3,9 +3,12 @@ package directory
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 
+	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/peer"
+	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
@@ -107,20 +110,26 @@ func (d *Directory) advanceConfig(config *routing.Config, recordedVersion uint64
 
 // RecordConfig returns once the directory holds config or a newer one.
 func (d *Directory) RecordConfig(ctx context.Context, config *routing.Config) error {
-	return d.writeVersioned(ctx, configTable+config.PartitionID.String(), wire.Encode(config), config.Version)
+	item := newItem(configTable+config.PartitionID.String(), wire.Encode(config))
+	item.Entry.Version = object.Version{Timestamp: config.Version, OperationID: binary.BigEndian.Uint64(item.Entry.MD5[:])} // See detectFork.
+	return d.writeVersionedItem(ctx, item)
 }
 
 // writeVersioned returns once the directory holds key with configVersion, or a higher one, as its timestamp. The version
 // alone orders these writes, so they need no token.
 func (d *Directory) writeVersioned(ctx context.Context, key string, value []byte, configVersion uint64) error {
+	item := newItem(key, value)
+	item.Entry.Version.Timestamp = configVersion
+	return d.writeVersionedItem(ctx, item)
+}
+
+func (d *Directory) writeVersionedItem(ctx context.Context, item replica.Item) error {
 	system, err := d.getSystemConfig()
 	if err != nil {
 		return err
 	}
-	item := newItem(key, value)
-	item.Entry.Version.Timestamp = configVersion
 	if err := d.options.Coordinator.WriteVersioned(ctx, system, item); err != nil {
-		return wire.NewError(wire.CodeUnavailable, "record config version %d in the directory: %v", configVersion, err)
+		return wire.NewError(wire.CodeUnavailable, "record config version %d in the directory: %v", item.Entry.Version.Timestamp, err)
 	}
 	return d.applyItems(item)
 }

@@ -204,6 +204,8 @@ func (d *Directory) cacheItem(item replica.Item) (*routing.Config, error) {
 		if local := d.options.Replicas.GetReplica(config.PartitionID); local != nil {
 			if installed := local.GetConfig(); installed.IsEqual(config) {
 				config = installed // Configs are immutable, so one allocation serves both.
+			} else if table == configTable {
+				d.detectFork(installed, config)
 			}
 		}
 		d.mutex.Lock()

@@ -168,7 +168,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	}
 	n.repairer.Store(replication.NewRepairer(n.Puller, n.advanceConfig))
 	snapshots := replication.NewSnapshotDetector(caller, n.Replicas, options.Logger, mux)
-	n.Reconfigurer = reconfig.New(reconfig.Options{Address: options.Address, Zone: options.Zone, Caller: caller, Replicas: n.Replicas, Coordinator: quorums,
+	n.Reconfigurer = reconfig.New(reconfig.Options{Store: n.Store, Address: options.Address, Zone: options.Zone, Caller: caller, Replicas: n.Replicas, Coordinator: quorums,
 		Puller: n.Puller, Snapshots: snapshots, Directory: n.Directory, Clock: options.Clock, Logger: options.Logger,
 		DiscardGrace: options.Timing.DiscardGrace, AbortTimeout: options.Timing.AbortTimeout, DeadTimeout: options.Timing.DeadTimeout}, mux)
 	n.Replicas.AskWitnesses = func() { snapshots.AskWitnesses(n.ctx, n.listWitnesses) }
@@ -207,7 +207,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 
 // advanceConfig has an unchanged successor chosen, which fences the requests of earlier versions.
 func (n *Node) advanceConfig(ctx context.Context, partitionID routing.PartitionID) (*routing.Config, error) {
-	return n.Reconfigurer.Propose(ctx, partitionID, func(current *routing.Config) (*routing.Config, error) { return current.CreateSuccessor(), nil })
+	return n.Reconfigurer.RaiseVersion(ctx, partitionID)
 }
 
 // installConfigs receives the chosen configs that peers reveal.

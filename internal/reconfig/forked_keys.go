@@ -8,6 +8,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/directory"
+	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/replication"
@@ -77,7 +78,7 @@ func (r *Reconfigurer) runForkChecks(ctx context.Context, progress map[replica.F
 func (r *Reconfigurer) runForkCheck(ctx context.Context, check replica.ForkCheck, scans forkScans, round *forkCheckRound) (err error) {
 	partitionIDs := []routing.PartitionID{check.PartitionID}
 	if check.PartitionID == 0 {
-		partitionIDs = nil
+		partitionIDs, err = nil, r.raiseForkedSystemVersion(ctx)
 		for _, local := range r.Replicas.ListReplicas() {
 			partitionIDs = append(partitionIDs, local.GetConfig().PartitionID)
 		}
@@ -123,15 +124,20 @@ func (r *Reconfigurer) rewriteForkedKey(ctx context.Context, config *routing.Con
 		return err
 	}
 	kept := selectForkedContent(config.PartitionID, contents, restoredID)
-	token, err := r.Coordinator.CreateToken(ctx, config, &wire.TokenRequest{Key: forked.Key, Digest: kept.Entry.ComputeDigest(kept.Body),
-		Condition: wire.Condition{Kind: wire.IfVersion, Version: forked.Version}})
-	if err == nil {
-		err = r.Coordinator.Write(ctx, config, &wire.PutRequest{Token: token, Entry: *kept.Entry}, kept.Body)
-	}
-	if err == nil {
+	if err = r.writeSuccessor(ctx, config, forked.Version, kept.Item); err == nil {
 		r.Logger.Error(ForkRepairMessage, "bucket", config.Name, "key", forked.Key, "version", forked.Version.String(), "kept_from", kept.nodeID)
 	}
 	return err
+}
+
+// writeSuccessor writes the content of item by R7, on the condition that its key has version base.
+func (r *Reconfigurer) writeSuccessor(ctx context.Context, config *routing.Config, base object.Version, item replica.Item) error {
+	token, err := r.Coordinator.CreateToken(ctx, config, &wire.TokenRequest{Key: item.Entry.Key, Digest: item.Entry.ComputeDigest(item.Body),
+		Condition: wire.Condition{Kind: wire.IfVersion, Version: base}})
+	if err != nil {
+		return err
+	}
+	return r.Coordinator.Write(ctx, config, &wire.PutRequest{Token: token, Entry: *item.Entry}, item.Body)
 }
 
 // forkedContent is what one source holds under a forked version.

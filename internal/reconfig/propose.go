@@ -6,11 +6,9 @@ import (
 	"context"
 	"crypto/md5"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/clock"
-	"github.com/reelhouse/reelstore/internal/object"
 	"github.com/reelhouse/reelstore/internal/paxos"
 	"github.com/reelhouse/reelstore/internal/peer"
 	"github.com/reelhouse/reelstore/internal/replica"
@@ -79,7 +77,7 @@ func (r *Reconfigurer) isInHistory(ctx context.Context, current, proposal *routi
 	var page *wire.ListReply
 	err := peer.RunOnNewest(current, func(config *routing.Config) (err error) {
 		page, err = r.Coordinator.ListAtVersion(ctx, config,
-			&wire.ListRequest{Prefix: fmt.Sprintf("%s%016x", object.HistoryPrefix, proposal.Version), Limit: 1, From: config.Interval.Start})
+			&wire.ListRequest{Prefix: replica.FormatHistoryKey(proposal.Version), Limit: 1, From: config.Interval.Start})
 		return err
 	})
 	if err != nil || len(page.Items) == 0 {

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/reelhouse/reelstore/internal/clock"
 	"github.com/reelhouse/reelstore/internal/coordinator"
 	"github.com/reelhouse/reelstore/internal/directory"
@@ -13,6 +15,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/replica"
 	"github.com/reelhouse/reelstore/internal/replication"
 	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/wire"
 	"github.com/reelhouse/reelstore/internal/workqueue"
 )
@@ -36,6 +39,7 @@ const (
 type Options struct {
 	Address     string
 	Zone        string
+	Store       *storage.Store
 	Caller      *peer.Caller
 	Replicas    *replica.Registry
 	Coordinator *coordinator.Coordinator
@@ -66,6 +70,9 @@ type Reconfigurer struct {
 	directoryWait directoryWait
 	resumption    *resumption
 
+	mergePositions sync.Map            // The last merged key, by the routing.SourceID of an unfinished merge.
+	mergeSlots     *semaphore.Weighted // Bounds the bodies in memory for all merges.
+
 	mutex sync.Mutex
 	tasks map[routing.PartitionID]*task
 }
@@ -95,6 +102,7 @@ func New(options Options, mux *wire.Mux) *Reconfigurer {
 	r.publications = workqueue.New(publicationConcurrency, r.publishConfig)
 	r.takeovers = workqueue.New(publicationConcurrency, r.finishProposal)
 	r.discards = workqueue.New(publicationConcurrency, r.discardReplacedSource)
+	r.mergeSlots = semaphore.NewWeighted(mergeConcurrency)
 	r.resumption = r.suspendVoters()
 	options.Directory.OnStateChange = func(partitionID routing.PartitionID) {
 		if r.Replicas.GetReplica(partitionID) != nil {
@@ -161,6 +169,8 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 		return phaseRecovery, (*task).renewSourceID
 	case source.IsRecovering:
 		return phaseRecovery, (*task).recoverSource
+	case r.Directory.IsForked(config):
+		return phaseWatch, (*task).raiseForkedVersion
 	case source.State == routing.StateActive && config.LacksForcedEpoch():
 		return phaseWatch, (*task).raiseEpoch
 	case source.State == routing.StateActive && !config.IsRoot() && config.LacksState(r.Directory.GetConfig(config.RootID)):

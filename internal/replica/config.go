@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"crypto/md5"
-	"fmt"
 	"slices"
 
 	"github.com/reelhouse/reelstore/internal/object"
@@ -126,7 +125,7 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 
 func (r *Replica) recordHistory(transaction *storage.Transaction, sourceID routing.SourceID, config *routing.Config) {
 	body := wire.Encode(config)
-	history := &object.Entry{Key: fmt.Sprintf("%s%016x", object.HistoryPrefix, config.Version), Version: object.Version{Timestamp: config.Version},
+	history := &object.Entry{Key: FormatHistoryKey(config.Version), Version: object.Version{Timestamp: config.Version},
 		Size: int64(len(body)), Checksum: object.ComputeChecksum(body), MD5: md5.Sum(body)}
 	transaction.AllowClass(storage.ClassControl)
 	if _, err := transaction.PutEntry(sourceID, history, body); err != nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"iter"
 	"slices"
 
@@ -8,6 +9,11 @@ import (
 	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
 )
+
+// FormatHistoryKey returns the hidden key under which a source stores its config of version.
+func FormatHistoryKey(version uint64) string {
+	return fmt.Sprintf("%s%016x", object.HistoryPrefix, version)
+}
 
 // IterateHistory returns the readable configs in the history of a source on this node, newest first. The iterator is never nil.
 func (r *Registry) IterateHistory(sourceID routing.SourceID) (iter.Seq[*routing.Config], error) {
