@@ -78,6 +78,9 @@ func mightUndoLaterRequest(err error) bool {
 func (r *request) checkDelete(key string, probed probedToken, version object.Version, modifiedAt time.Time) error {
 	check := r.checkOverwrite
 	if probed.Token != nil && probed.ReadVersion == version {
+		if probed.isTimely {
+			return nil
+		}
 		check = r.checkDelay
 	} else if probed.hasNextRound {
 		return errDeferredDelete

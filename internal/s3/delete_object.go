@@ -30,6 +30,8 @@ var errDeferredDelete = errors.New("the delete is left to the next round")
 type probedToken struct {
 	*wire.Token
 	hasNextRound bool
+	// isTimely is set if Token was received within minClientTimeout, so its ReadVersion is no later write of this client.
+	isTimely bool
 }
 
 // deleteKey succeeds on an absent key unless the condition has If-Match, as in S3. It is safe for concurrent use.
@@ -104,9 +106,9 @@ func affectsEveryKey(err error) bool {
 	return wire.GetCode(err) == wire.CodeNoSuchBucket || wire.GetCode(err) == wire.CodeUnavailable || mightUndoLaterRequest(err)
 }
 
-// probeForTargets takes a token for each target, and then probes the client once for all. A target without a token has nil.
-func (r *request) probeForTargets(targets []*deleteTarget) ([]*wire.Token, error) {
-	tokens := make([]*wire.Token, len(targets))
+// probeForTargets takes a token for each target, and then probes the client once for all.
+func (r *request) probeForTargets(targets []*deleteTarget) ([]probedToken, error) {
+	tokens := make([]probedToken, len(targets))
 	reads, readCtx := errgroup.WithContext(r.ctx)
 	reads.SetLimit(deleteConcurrency)
 	for index, target := range targets {
@@ -114,7 +116,7 @@ func (r *request) probeForTargets(targets []*deleteTarget) ([]*wire.Token, error
 			if _, err := target.parseCondition(); err == nil && readCtx.Err() == nil {
 				token, err := r.readToken(target.Key)
 				if err == nil {
-					tokens[index] = &token
+					tokens[index] = probedToken{Token: &token, isTimely: r.delayedSince.IsZero() && r.getDelayedArrival().IsZero()}
 				} else if affectsEveryKey(err) {
 					return err
 				}
@@ -148,14 +150,15 @@ func (r *request) deleteInRounds(pending []*deleteTarget) error {
 }
 
 // deleteTargets returns only a failure that affects every key.
-func (r *request) deleteTargets(targets []*deleteTarget, tokens []*wire.Token, hasNextRound bool) error {
+func (r *request) deleteTargets(targets []*deleteTarget, tokens []probedToken, hasNextRound bool) error {
 	deletes, deleteCtx := errgroup.WithContext(r.ctx)
 	deletes.SetLimit(deleteConcurrency)
 	for index, target := range targets {
+		tokens[index].hasNextRound = hasNextRound
 		deletes.Go(func() error {
 			condition, err := target.parseCondition()
 			if target.failure = err; err == nil && deleteCtx.Err() == nil {
-				target.configVersion, target.failure = r.deleteKey(target.Key, condition, probedToken{tokens[index], hasNextRound})
+				target.configVersion, target.failure = r.deleteKey(target.Key, condition, tokens[index])
 			}
 			if affectsEveryKey(target.failure) {
 				return target.failure

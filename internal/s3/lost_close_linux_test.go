@@ -36,13 +36,15 @@ type pausingNode struct {
 	pause   func() (modifiedAt time.Time)
 	results chan error
 	// isChanged gives every key changedVersion.
-	isChanged atomic.Bool
+	isChanged  atomic.Bool
+	tokenDelay time.Duration
 }
 
 var changedVersion = object.Version{CASCount: 1}
 
 // CreateToken treats every key like that of a part, whose token names a version only with ShouldReserve.
 func (n *pausingNode) CreateToken(_ context.Context, _ string, _ *object.Entry, options dispatch.WriteOptions) (token wire.Token, _ error) {
+	time.Sleep(n.tokenDelay)
 	if n.isChanged.Load() && options.ShouldReserve {
 		token.ReadVersion = changedVersion
 	}
@@ -254,6 +256,32 @@ func TestDeleteObjectsSucceedsAlthoughManyOfItsKeysChange(t *testing.T) {
 	require.Equal(t, http.StatusOK, response.StatusCode, body)
 	require.Equal(t, keyCount, strings.Count(body, "<Deleted>"))
 	require.EqualValues(t, keyCount, deletedCount.Load())
+}
+
+// The key is written after the request's arrival, and its delete follows minClientTimeout.
+func TestSlowDeleteObjectsReplacesOnlyWriteReadBeforeTimeout(t *testing.T) {
+	t.Parallel()
+	const totalDelay = minClientTimeout + 50*time.Millisecond
+	for tokenDelay, expected := range map[time.Duration]string{0: "<Deleted>", totalDelay: "might undo a later one"} {
+		t.Run(tokenDelay.String(), func(t *testing.T) {
+			t.Parallel()
+			node := new(pausingNode)
+			node.Dispatcher, node.tokenDelay = new(outageDispatcher), tokenDelay
+			node.isChanged.Store(true)
+			var isLate atomic.Bool
+			startedAt := time.Now()
+			node.write = func(options dispatch.WriteOptions) error {
+				isLate.Store(time.Since(startedAt) > minClientTimeout/2)
+				time.Sleep(totalDelay - tokenDelay)
+				return options.BeforeOverwrite(changedVersion, time.Now())
+			}
+			_, body := readResponse(t, startDeleteObjects(t, node, 1))
+			if tokenDelay == 0 && isLate.Load() {
+				t.Skip("the machine's load may have delayed the token beyond minClientTimeout")
+			}
+			require.Contains(t, body, expected)
+		})
+	}
 }
 
 func TestSlowDeleteObjectsSucceedsBesideWriter(t *testing.T) {
