@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"slices"
 	"strings"
+	"time"
 )
 
 // maxUploadIDLength keeps the hidden keys of an upload within the limit of a stored key.
@@ -79,11 +80,34 @@ var (
 	SettledUploadMD5 = [16]byte{2} // None.
 )
 
+// reservedUploadTag is the first byte of the MD5 of a reserved record. The second is the reservation's duration in seconds.
+const reservedUploadTag = 3
+
+// EncodeUploadReservation returns the MD5 that a restarted Complete or Abort stores in place of FencedUploadMD5.
+// duration is truncated to seconds, and must be at most 255 s.
+func EncodeUploadReservation(duration time.Duration) [16]byte {
+	return [16]byte{reservedUploadTag, byte(duration / time.Second)}
+}
+
+// DecodeUploadReservation is the inverse of EncodeUploadReservation.
+func DecodeUploadReservation(md5 [16]byte) (duration time.Duration, isReserved bool) {
+	if duration = time.Duration(md5[1]) * time.Second; md5 != EncodeUploadReservation(duration) {
+		return 0, false
+	}
+	return duration, true
+}
+
+// IsUnsettledUploadMD5 reports whether md5 is one that a Complete or Abort stores in an open record before it proposes.
+func IsUnsettledUploadMD5(md5 [16]byte) bool {
+	_, isReserved := DecodeUploadReservation(md5)
+	return md5 == FencedUploadMD5 || isReserved
+}
+
 // NeedsUploadFence reports whether the record with recordKey, partCount and md5 is that of an open upload of key in whose R7
 // instance an earlier release may have left a decision accepted.
 func NeedsUploadFence(key, recordKey string, partCount uint32, md5 [16]byte) bool {
 	id := GetUploadID(recordKey)
-	return partCount == 0 && md5 != FencedUploadMD5 && md5 != SettledUploadMD5 && !IsCurrentUploadID(id) && IsValidUploadID(id) &&
+	return partCount == 0 && !IsUnsettledUploadMD5(md5) && md5 != SettledUploadMD5 && !IsCurrentUploadID(id) && IsValidUploadID(id) &&
 		recordKey == FormatUploadKey(UploadPrefix, key, id)
 }
 
