@@ -15,6 +15,8 @@ const (
 	// busyPollInterval is the shortest time between polls while the placer has work.
 	busyPollInterval = 250 * time.Millisecond
 	limitsInterval   = 250 * time.Millisecond
+	// limitsLoadTimeout bounds how long an unavailable system bucket slows the transfers of a node that lacks the directory.
+	limitsLoadTimeout = 2 * time.Second
 )
 
 // Run applies the bandwidth limit and, while this node leads, polls the nodes and runs the placer. It returns when ctx ends.
@@ -32,10 +34,16 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 func (s *Service) applyBandwidthLimit(ctx context.Context) {
+	startedAt, isProvisional := time.Now(), true
 	for applied := int64(0); ; {
+		isRemovalDue := isProvisional && (s.options.Directory.HasRefreshedInIncarnation() || time.Since(startedAt) >= limitsLoadTimeout)
 		if limit := s.placer.GetLimits().BytesPerSecond; limit != applied {
 			s.options.SetBandwidthLimit(limit)
 			applied = limit
+		}
+		if isRemovalDue {
+			s.options.RemoveProvisionalLimit()
+			isProvisional = false
 		}
 		if clock.Sleep(ctx, max(s.getPollInterval()/4, limitsInterval)) != nil {
 			return

@@ -44,6 +44,8 @@ type Options struct {
 	DeadTimeout time.Duration
 	// SetBandwidthLimit receives the limit of backfill in bytes per second, or 0 for none, whenever it changes.
 	SetBandwidthLimit func(bytesPerSecond int64)
+	// RemoveProvisionalLimit is called once the directory's limit has been applied, or after limitsLoadTimeout.
+	RemoveProvisionalLimit func()
 	// ListUnreachedPeers is AntiEntropy.ListUnreachedPeers.
 	ListUnreachedPeers func() map[routing.NodeID]time.Duration
 	// HasUnrepairedDamage is Repairer.HasUnrepairedDamage.

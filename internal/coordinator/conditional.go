@@ -159,6 +159,9 @@ func (w *conditionalWrite) runPhase(ctx context.Context, config *routing.Config,
 		replies, err = peer.Gather(ctx, w.coordinator.Caller, request, isComplete)
 	}
 	full := selectFullSources(replies)
+	if needsReserve && err != nil && value == nil && message.BodySize > 0 && !w.isOffered {
+		w.coordinator.cancelReservations(ctx, request, *message)
+	}
 	lacksReservations := needsReserve && value == nil && message.BodySize > 0 && !config.HasQuorum(config.GetMembers()&^full)
 	if isUnstored && full == request.Targets || lacksReservations {
 		w.isOffered = w.isOffered && !isFirstOffer

@@ -78,6 +78,19 @@ func gatherWithoutReserve[Reply any, Pointer peer.ReplyPointer[Reply]](ctx conte
 	return replies, wire.GetCode(err) == wire.CodeUnavailable && selectFullSources(replies) != 0, err
 }
 
+// cancelReservations ends the reservations of the failed prepare phase message. Otherwise the sources could keep their space
+// for different keys, whose retries would renew it without ever having a quorum. It waits for at most reserveUseDelay.
+func (c *Coordinator) cancelReservations(ctx context.Context, request peer.Request, message wire.InstancePaxosRequest) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(reserveUseDelay, cancel).Stop()
+	message.ShouldReleaseSpace, request.Message = true, &message
+	// A reservation that this request misses expires.
+	_, _ = peer.Gather(ctx, c.Caller, request, func(replies *peer.Replies[wire.InstancePaxosReply]) bool {
+		return replies.Responders|replies.Failed == request.Targets
+	})
+}
+
 // selectFullSources returns the sources that have answered CodeDiskFull.
 func selectFullSources[Reply any](replies *peer.Replies[Reply]) routing.Set {
 	return selectRefusingSources(replies, wire.CodeDiskFull)

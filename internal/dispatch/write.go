@@ -40,6 +40,8 @@ type WriteOptions struct {
 	// NeedsVersion makes a write that has been overwritten fail with CodeOutcomeUnknown if it may have been stored first. Its
 	// version is then unknown too.
 	NeedsVersion bool
+	// MayShareTombstone lets a delete with wire.IfAbsent succeed unstored if another tombstone has reached the version of its first token.
+	MayShareTombstone bool
 	// MayStoreAsChunk lets Write upload an inline body as a chunk if conditional writes overtake its transit.
 	MayStoreAsChunk bool
 	// NeedsObjectSpace makes the write of an upload record fail with CodeDiskFull unless a quorum has space for the upload's object.
@@ -91,6 +93,10 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 		}
 		if first.IsOverwritten(&token.Token, false) {
 			return token.createResult(&first), nil
+		}
+		// The newer tombstone voids every token that was issued before this write began, as the write's own would (R7).
+		if options.MayShareTombstone && options.Condition.Kind == wire.IfAbsent && !token.ReadVersion.IsBelow(first.Version) {
+			return WriteResult{Version: token.ReadVersion, ModifiedAt: token.ReadModifiedAt, ConfigVersion: token.configVersion}, nil
 		}
 		checkedAt := time.Now()
 		if err := d.checkOverwrite(bucket, &token.Token, &options); err != nil {

@@ -110,6 +110,10 @@ func (r *Replica) dropInstances(transaction *storage.Transaction, sourceID routi
 // if it cannot accept the value yet.
 func (r *Replica) VoteOnInstance(request *wire.InstancePaxosRequest, body []byte) (*wire.InstancePaxosReply, []byte, error) {
 	reply, instanceKey := new(wire.InstancePaxosReply), FormatInstanceKey(request.Key, request.Base)
+	if request.ShouldReleaseSpace {
+		r.cancelReservation(request)
+		return reply, nil, nil
+	}
 	if request.IsClosed {
 		return r.voteOnClosedInstance(request), nil, nil
 	}

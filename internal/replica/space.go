@@ -113,7 +113,18 @@ func (r *Replica) checkVoteSpace(transaction *storage.Transaction, sourceID rout
 	if err := transaction.CheckSpace(class, int64(bodySize)); err != nil || request.Value != nil || request.BodySize == 0 {
 		return err
 	}
-	return transaction.ReserveSpace(sourceID, request.Key, request.Base, 2*(int64(request.BodySize)+entryOverheadBytes))
+	return transaction.ReserveSpace(sourceID, request.Key, request.Base, computeReservedBytes(request))
+}
+
+// cancelReservation ends the reservation that checkVoteSpace has made for the promise of request.
+func (r *Replica) cancelReservation(request *wire.InstancePaxosRequest) {
+	if durable := r.durable.Load(); durable != nil {
+		r.registry.store.CancelReservation(durable.SourceID, request.Key, request.Base, computeReservedBytes(request))
+	}
+}
+
+func computeReservedBytes(request *wire.InstancePaxosRequest) int64 {
+	return 2 * (int64(request.BodySize) + entryOverheadBytes)
 }
 
 // entryOverheadBytes estimates what an entry and a promise take in the log and the index, beyond the body.

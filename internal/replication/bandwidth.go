@@ -18,11 +18,29 @@ type bandwidthLimit struct {
 	lock *semaphore.Weighted
 }
 
+// provisionalBytesPerSecond applies while a starting node does not know the cluster's limit.
+const provisionalBytesPerSecond = 1 << 20
+
+func newBandwidthLimit(bytesPerSecond int64) *bandwidthLimit {
+	return &bandwidthLimit{rate.NewLimiter(rate.Limit(bytesPerSecond), maxBatchBytes+object.ChunkSize), make(chan struct{}), semaphore.NewWeighted(1)}
+}
+
+// SetProvisionalBandwidthLimit sets a low limit until remove or SetBandwidthLimit is called. It must precede all transfers.
+func (p *Puller) SetProvisionalBandwidthLimit() (remove func()) {
+	provisional := newBandwidthLimit(provisionalBytesPerSecond)
+	p.bandwidth.Store(provisional)
+	return func() {
+		if p.bandwidth.CompareAndSwap(provisional, nil) {
+			close(provisional.replaced)
+		}
+	}
+}
+
 // SetBandwidthLimit bounds the bytes per second that this node pulls, also for the batches that wait. 0 removes the limit.
 func (p *Puller) SetBandwidthLimit(bytesPerSecond int64) {
 	var next *bandwidthLimit
 	if bytesPerSecond > 0 {
-		next = &bandwidthLimit{rate.NewLimiter(rate.Limit(bytesPerSecond), maxBatchBytes+object.ChunkSize), make(chan struct{}), semaphore.NewWeighted(1)}
+		next = newBandwidthLimit(bytesPerSecond)
 	}
 	if previous := p.bandwidth.Swap(next); previous != nil {
 		close(previous.replaced)

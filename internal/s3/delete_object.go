@@ -45,6 +45,7 @@ func (r *request) deleteKey(key string, condition writeCondition, probed probedT
 		if options.Condition.Kind == wire.Unconditional {
 			options.EarlierToken = probed.Token
 		}
+		options.MayShareTombstone = true
 		options.BeforeOverwrite = func(version object.Version, modifiedAt time.Time) error {
 			return r.checkDelete(key, probed, version, modifiedAt)
 		}

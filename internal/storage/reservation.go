@@ -89,3 +89,13 @@ func (t *Transaction) ReleaseSpace(source routing.SourceID, stored *object.Entry
 		table.removeReservation(tableKey)
 	}
 }
+
+// CancelReservation ends the reservation of key, unless another write has raised it above base or byteCount.
+func (s *Store) CancelReservation(source routing.SourceID, key string, base object.Version, byteCount int64) {
+	table, tableKey := &s.space.reservations, reservationKey{source, key}
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if held := table.byKey[tableKey]; held != nil && held.base == base && held.byteCount == byteCount {
+		table.removeReservation(tableKey)
+	}
+}

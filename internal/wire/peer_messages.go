@@ -189,6 +189,8 @@ type InstancePaxosRequest struct {
 	IsDelete bool
 	// BodySize is that of the inline body of the proposer's own value. A promise reserves the space to store it.
 	BodySize uint32
+	// ShouldReleaseSpace makes the request no phase: it only ends the reservation of a prepare phase that has failed.
+	ShouldReleaseSpace bool
 }
 
 // InstancePaxosReply is the acceptor's state after the phase.

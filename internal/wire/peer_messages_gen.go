@@ -2236,8 +2236,8 @@ func (z *InstancePaxosReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *InstancePaxosRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Fence.PartitionID.MarshalMsg(o)
@@ -2275,6 +2275,7 @@ func (z *InstancePaxosRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.MayUseReserve)
 	o = msgp.AppendBool(o, z.IsDelete)
 	o = msgp.AppendUint32(o, z.BodySize)
+	o = msgp.AppendBool(o, z.ShouldReleaseSpace)
 	return
 }
 
@@ -2404,6 +2405,14 @@ func (z *InstancePaxosRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ShouldReleaseSpace, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShouldReleaseSpace")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2424,7 +2433,7 @@ func (z *InstancePaxosRequest) Msgsize() (s int) {
 	} else {
 		s += z.Value.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 
