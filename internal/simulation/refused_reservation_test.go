@@ -69,7 +69,7 @@ func TestDelayedPutHasKnownOutcomeAsDisksFill(t *testing.T) {
 		held.releaseMessages()
 		err = wait()
 	})
-	knownbug.AllowFailure(t, "A put can have an unknown outcome as small disks fill", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "A put can have an unknown outcome as small disks fill", func(t require.TestingT) {
 		require.NotEqual(t, wire.CodeOutcomeUnknown, wire.GetCode(err), "%v", err)
 	})
 }
