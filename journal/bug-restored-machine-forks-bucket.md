@@ -31,15 +31,31 @@ The merge now stores the revocation above it.
 **Tests.** `TestConfigsForkedByRestoredMarkConverge` covers both rows, a branch that is ahead, and two forks of the system bucket.
 `TestMergeOfForkedSystemBucketKeepsRevocations` and `TestSelectMergedEntry` cover the conflicts.
 
+## Defects of the first merge
+
+Found by an independent model-run test of the merge on real processes.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| An object written after its side had made the bucket private was readable by anyone. | The winning config kept its ACL. | A source whose last config is private makes the bucket private on all partitions before it merges. That is an ordinary proposal. It also undoes a `public-read` that only the winning side has set. | `TestMergeOfPrivateBranchMakesBucketPrivate` |
+| A source of one forced recovery merged a delete that a second one had given up. | Earlier releases gave both one epoch. | No merge unless the new set has the source's first config of that epoch. It costs one more fetch after a fork is found. | `TestBranchesOfTwoForcedRecoveriesAreNotMerged` |
+| In a bucket with an earlier forced recovery, the replaced side's open uploads were dropped. | Their versions have no epoch, so they counted as lost by that recovery. | Timestamped hidden entries are always merged. | `TestIsMergeableAfterForcedRecovery` |
+
 ## What remains
 
 These follow from the fork itself, since both sides have acknowledged their writes:
 
 - A key that both sides wrote keeps one write.
 - Reads miss the replaced side's writes until the merge ends. A write within the round trip that merges its key can be replaced.
+- A restore of all sources from backups forks the configs too. A node that got a copy since the backups merges its writes and deletes when it starts.
 
 These have had no attempt:
 
+- A source that both branches list is not removed, so the feed spreads its entries under the winning side's ACL. If that is `public-read`, objects of a private side
+  are public until a removed source makes the bucket private, and stay so if there is none (`TestForkWithoutRemovedSourceKeepsBucketPrivate`, an expected failure).
+  The replaced side's CORS rules are always lost.
+- If the system bucket forks and both sides create one name, two buckets keep it, and each node serves one of them. `IsSuperseded` renames the second
+  only after a forced recovery (`TestNameCreatedOnBothBranchesHasOneBucket`, an expected failure).
 - The child of a split on the replaced branch goes on voting, while the other branch serves its keys too (`TestChildOfReplacedBranchStopsVoting`, an expected failure).
 - A branch that has deleted the bucket has no history. If its version is higher, the other side's writes are discarded.
 - A source that installed no config of its own branch finds no contradiction. If the other side has replaced it, its undone writes are discarded.

@@ -25,7 +25,7 @@ const (
 
 const (
 	// BranchMergeMessage is logged when a removed source starts to merge its entries.
-	BranchMergeMessage = "a removed source belongs to another branch of configs, as after the restore of a machine with its memory; merging its entries into the bucket"
+	BranchMergeMessage = "a removed source belongs to another branch of configs, as after the restore of a machine with its memory, or of all sources from backups; merging its entries into the bucket"
 	// mergeConflictMessage is logged for each entry that a merge drops although no write has replaced it.
 	mergeConflictMessage = "both branches of a forked bucket wrote a key; the write of the removed source is lost"
 )
@@ -36,6 +36,9 @@ func (r *Reconfigurer) mergeIfForked(ctx context.Context, local *replica.Replica
 	saved, isStarted := r.mergePositions.Load(sourceID)
 	if !isStarted {
 		if isForked, err := r.isOnOtherBranch(ctx, config, sourceID); !isForked {
+			return err
+		}
+		if err := r.preservePrivateACL(ctx, config, sourceID); err != nil {
 			return err
 		}
 		r.Logger.Error(BranchMergeMessage, "config", config.String())
@@ -68,10 +71,41 @@ func (r *Reconfigurer) mergeIfForked(ctx context.Context, local *replica.Replica
 	}
 }
 
+// preservePrivateACL returns once no partition of the bucket of config allows anonymous reads, unless the last config
+// in the history of sourceID allows them too. Otherwise a merge would publish the objects of a private branch.
+func (r *Reconfigurer) preservePrivateACL(ctx context.Context, config *routing.Config, sourceID routing.SourceID) error {
+	history, err := r.Replicas.IterateHistory(sourceID)
+	var isPublic bool
+	for last := range history {
+		isPublic = last.Settings.IsPublicRead
+		break
+	}
+	if err != nil || isPublic || config.PartitionID == routing.SystemBucketID {
+		return err
+	}
+	root, err := r.Propose(ctx, config.GetBucketID(), func(current *routing.Config) (*routing.Config, error) {
+		settings := current.Settings
+		if !settings.IsPublicRead {
+			return nil, nil
+		} else if current.Status != routing.StatusOpen {
+			return nil, wire.NewError(wire.CodeUnavailable, "bucket %s is %s", current.Name, current.Status)
+		}
+		r.Logger.Warn("making a public bucket private before the merge of a private branch", "bucket", current.Name)
+		settings.IsPublicRead = false
+		return current.ChangeSettings(settings), nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.PropagateState(ctx, root)
+}
+
 // isMergeable is false for the state of R2 and R7, which is valid on one branch only, and for an entry that a forced recovery may have lost.
+// The version of an open upload or of a part has no epoch (R5), so such an entry is always merged.
 func isMergeable(config *routing.Config, row *wire.Row) bool {
+	isTimestamped := object.IsHiddenKey(row.Key) && row.Version.CASCount == 0
 	return !strings.HasPrefix(row.Key, object.HistoryPrefix) && !strings.HasPrefix(row.Key, object.InstancePrefix) &&
-		(!config.WasForced() || row.Version.GetEpoch() >= config.Epoch)
+		(!config.WasForced() || isTimestamped || row.Version.GetEpoch() >= config.Epoch)
 }
 
 // mergeKey is mergeEntry, except that it skips a damaged entry, which the other sources of its branch merge.

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/wire"
 )
 
 func TestSelectMergedEntry(t *testing.T) {
@@ -26,5 +28,25 @@ func TestSelectMergedEntry(t *testing.T) {
 		isKept, isConflict := selectMergedEntry(&object.Entry{Key: "key", Version: object.Version{CASCount: test.casCount}, ModifiedAt: test.modifiedAt, WriterID: test.writerID}, current)
 		require.Equal(t, test.isKept, isKept, name)
 		require.Equal(t, test.isConflict, isConflict, name)
+	}
+}
+
+func TestIsMergeableAfterForcedRecovery(t *testing.T) {
+	config, timestamped := &routing.Config{Epoch: 3}, object.Version{Timestamp: 5000, OperationID: 1}
+	earlier, current := timestamped.GetInstanceBase(1, 2).GetSuccessor(), timestamped.GetInstanceBase(1, 3).GetSuccessor()
+	for name, test := range map[string]struct {
+		key      string
+		version  object.Version
+		expected bool
+	}{
+		"object of the current epoch":        {"key", current, true},
+		"object of an earlier epoch":         {"key", earlier, false},
+		"timestamped object":                 {"key", timestamped, false},
+		"open upload":                        {object.UploadPrefix + "key", timestamped, true},
+		"part":                               {object.PartPrefix + "key", timestamped, true},
+		"decided upload of an earlier epoch": {object.UploadPrefix + "key", earlier, false},
+		"config history":                     {object.HistoryPrefix + "1", timestamped, false},
+	} {
+		require.Equal(t, test.expected, isMergeable(config, &wire.Row{Key: test.key, Version: test.version}), name)
 	}
 }

@@ -52,16 +52,32 @@ func (r *Reconfigurer) RaiseVersion(ctx context.Context, partitionID routing.Par
 func (r *Reconfigurer) isOnOtherBranch(ctx context.Context, config *routing.Config, sourceID routing.SourceID) (bool, error) {
 	history, err := r.Replicas.IterateHistory(sourceID)
 	own := map[string]*routing.Config{}
+	var oldest, forced *routing.Config // forced is the first config since the last forced recovery, or nil.
 	for earlier := range history {
-		if len(own) == comparedConfigCount || earlier.PartitionID != config.PartitionID || config.WasForcedSince(earlier) {
+		if earlier.PartitionID != config.PartitionID {
+			break
+		} else if config.WasForcedSince(earlier) {
+			forced = oldest
 			break
 		}
-		own[replica.FormatHistoryKey(earlier.Version)] = earlier
+		if oldest = earlier; len(own) < comparedConfigCount {
+			own[replica.FormatHistoryKey(earlier.Version)] = earlier
+		}
 	}
 	if err != nil || len(own) == 0 {
 		return false, err
 	}
-	var isForked, isComplete bool
+	isForked, _, err := r.compareWithNewSet(ctx, config, own)
+	if !isForked || forced == nil {
+		return isForked, err
+	}
+	// Two forced recoveries by an earlier release can share an epoch. Then the branches do not share forced.
+	isDifferent, isFound, err := r.compareWithNewSet(ctx, config, map[string]*routing.Config{replica.FormatHistoryKey(forced.Version): forced})
+	return isFound && !isDifferent, err
+}
+
+// compareWithNewSet fetches the history keys of own from the new set of config, and returns the result of compareHistories.
+func (r *Reconfigurer) compareWithNewSet(ctx context.Context, config *routing.Config, own map[string]*routing.Config) (isForked, isComplete bool, err error) {
 	newSet := config.GetNewSet()
 	_, err = peer.Gather(ctx, r.Caller, peer.Request{Config: config, Targets: newSet, Method: wire.MethodFetch, Timeout: peer.DefaultTimeout,
 		Message: &wire.FetchRequest{Fence: wire.NewFence(config), Keys: slices.Sorted(maps.Keys(own))},
@@ -69,7 +85,7 @@ func (r *Reconfigurer) isOnOtherBranch(ctx context.Context, config *routing.Conf
 		isForked, isComplete = compareHistories(own, replies)
 		return isForked || isComplete && replies.Responders.HasMajorityOf(newSet) || replies.Voters.HasMajorityOf(newSet)
 	})
-	return isForked, err
+	return isForked, isComplete, err
 }
 
 // compareHistories reports whether replies contradict a config in own, and whether they contain every key of own.

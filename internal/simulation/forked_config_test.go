@@ -229,15 +229,93 @@ func TestChildOfReplacedBranchStopsVoting(t *testing.T) {
 		s.forkConfigs(configBranch{write: func(via string) {
 			s.writeText(via, testKey, via)
 			childID = s.completeSplit("m", "fgh")
-		}, moves: undoneMoves[:1]}, configBranch{laterMoves[:2], func(via string) {
-			for range 10 { // More versions than the other branch has.
-				_, err := s.getMachine(via).getNode().Reconfigurer.RaiseVersion(s.t.Context(), s.partitionID)
-				require.NoError(s.t, err)
-			}
-		}})
+		}, moves: undoneMoves[:1]}, configBranch{laterMoves[:2], s.raiseVersions})
 		s.waitForSingleBranch(s.partitionID)
 		require.True(s.t, s.getReplica("c").GetConfig().Interval.IsWhole())
 		isChildVoting = s.getPartitionReplica("f", childID).IsVoter()
 	})
 	knownbug.ExpectFailure(t, "A machine that is restored with its memory can fork a bucket", func(t require.TestingT) { require.False(t, isChildVoting) })
+}
+
+// raiseVersions gives the branch of via more versions than the other branch has.
+func (s *scenario) raiseVersions(via string) {
+	for range 10 {
+		_, err := s.getMachine(via).getNode().Reconfigurer.RaiseVersion(s.t.Context(), s.partitionID)
+		require.NoError(s.t, err)
+	}
+}
+
+// forkWithPrivateBranch forks a public bucket. The replaced branch makes it private, and then writes the key "secret".
+func (s *scenario) forkWithPrivateBranch(undone, later []sourceMove) {
+	setPublicRead := func(via string, isPublic bool) {
+		require.NoError(s.t, s.getMachine(via).getNode().Admin.UpdateSettings(s.t.Context(), mainBucket, func(settings *routing.Settings) { settings.IsPublicRead = isPublic }))
+	}
+	setPublicRead("b", true)
+	s.forkConfigs(configBranch{undone, func(via string) {
+		setPublicRead(via, false)
+		s.writeText(via, "secret", via)
+	}}, configBranch{later, s.raiseVersions})
+}
+
+func TestMergeOfPrivateBranchMakesBucketPrivate(t *testing.T) {
+	runUndoneConfigScenario(t, func(s *scenario) {
+		s.forkWithPrivateBranch(undoneMoves[:1], laterMoves[:2])
+		s.waitForSingleBranch(s.partitionID)
+		s.requireStoredBody("secret", "b")
+		require.Equal(s.t, "cij", formatSources(s.getReplica("c").GetConfig()))
+		require.False(s.t, s.getReplica("c").GetConfig().Settings.IsPublicRead)
+	})
+}
+
+// An earlier release gave two forced recoveries from one config the same epoch, as RaiseEpoch does.
+func TestBranchesOfTwoForcedRecoveriesAreNotMerged(t *testing.T) {
+	runUndoneConfigScenario(t, func(s *scenario) {
+		s.writeText("e", "kept", "initial")
+		runInNextEpoch := func(branch configBranch) configBranch {
+			return configBranch{write: func(via string) {
+				s.runBranch(via, configBranch{branch.moves[:1], func(string) {
+					_, err := s.getMachine(via).getNode().Reconfigurer.Propose(s.t.Context(), s.partitionID,
+						func(current *routing.Config) (*routing.Config, error) { return current.RaiseEpoch(), nil })
+					require.NoError(s.t, err)
+				}})
+				s.runBranch(via, configBranch{branch.moves[1:], branch.write})
+			}}
+		}
+		s.forkConfigs(runInNextEpoch(configBranch{undoneMoves[:1], func(via string) { s.writeText(via, "kept", "") }}),
+			runInNextEpoch(configBranch{laterMoves[:2], s.raiseVersions}))
+		s.waitForSingleBranch(s.partitionID)
+		s.requireStoredBody("kept", "initial")
+	})
+}
+
+func TestForkWithoutRemovedSourceKeepsBucketPrivate(t *testing.T) {
+	var isPublic bool
+	runUndoneConfigScenario(t, func(s *scenario) {
+		s.forkWithPrivateBranch(nil, nil)
+		s.waitForSingleBranch(s.partitionID)
+		s.requireStoredBody("secret", "b")
+		isPublic = s.getReplica("b").GetConfig().Settings.IsPublicRead
+	})
+	knownbug.ExpectFailure(t, "A machine that is restored with its memory can fork a bucket", func(t require.TestingT) { require.False(t, isPublic) })
+}
+
+func TestNameCreatedOnBothBranchesHasOneBucket(t *testing.T) {
+	var bucketCount int
+	runUndoneConfigScenario(t, func(s *scenario) {
+		sourceNames, partitionIDs := map[string][]string{"b": {"b", "d", "e"}, "c": {"c", "i", "j"}}, map[string]routing.PartitionID{}
+		create := func(via string) {
+			created, err := s.createBucket(via, "duplicate", sourceNames[via])
+			require.NoError(s.t, err)
+			partitionIDs[via] = created.PartitionID
+		}
+		s.forkConfigs(configBranch{undoneMoves[2:], create}, configBranch{laterMoves[2:], create})
+		s.waitForSingleBranch(routing.SystemBucketID)
+		time.Sleep(observationTime)
+		for via, partitionID := range partitionIDs {
+			if config := s.getPartitionReplica(via, partitionID).GetConfig(); config.Status != routing.StatusDeleted && config.Name == "duplicate" {
+				bucketCount++
+			}
+		}
+	})
+	knownbug.ExpectFailure(t, "A machine that is restored with its memory can fork a bucket", func(t require.TestingT) { require.Equal(t, 1, bucketCount) })
 }
