@@ -47,6 +47,8 @@ func TestIsMergeableAfterForcedRecovery(t *testing.T) {
 		"decided upload of an earlier epoch": {object.UploadPrefix + "key", earlier, false},
 		"config history":                     {object.HistoryPrefix + "1", timestamped, false},
 	} {
-		require.Equal(t, test.expected, isMergeable(config, &wire.Row{Key: test.key, Version: test.version}), name)
+		var row wire.Row
+		row.Key, row.Version = test.key, test.version
+		require.Equal(t, test.expected, isMergeable(config, &row), name)
 	}
 }
