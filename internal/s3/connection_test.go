@@ -2,6 +2,8 @@ package s3
 
 import (
 	"bufio"
+	"encoding/xml"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -52,7 +54,13 @@ func TestLongCopySendsWhiteSpaceUntilItsResult(t *testing.T) {
 			require.Equal(t, strings.TrimSpace(xmlDeclaration), strings.TrimSpace(string(start)))
 			finished <- struct{}{}
 			rest, err := io.ReadAll(response.Body)
-			require.NoError(t, err)
+			decodeErr := xml.Unmarshal(rest, new(struct{ ETag string })) // minio-go decodes any root element as the result.
+			if writeErr == nil {
+				require.NoError(t, errors.Join(err, decodeErr))
+			} else {
+				require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+				require.Error(t, decodeErr)
+			}
 			require.True(t, strings.HasPrefix(strings.TrimSpace(string(rest)), expected), string(rest))
 		})
 	}

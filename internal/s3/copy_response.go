@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -14,6 +15,8 @@ import (
 // keepAlivesPerTimeout is the number of spaces that a running copy sends per Options.ClientTimeout.
 const keepAlivesPerTimeout = 6
 
+var errLateCopyFailure = errors.New("the copy failed after its response had started with status 200")
+
 // copyResult is the response of a copy.
 type copyResult struct {
 	document *xmlDocument
@@ -21,7 +24,8 @@ type copyResult struct {
 }
 
 // serveCopy responds with the result of run, which writes key. If that takes long, the response starts early with status 200 and white
-// space, as in Amazon S3, so that the client's read timeout does not expire. Its body may then be an error.
+// space, as in Amazon S3, so that the client's read timeout does not expire. A later failure truncates the response within an Error element,
+// because some clients take any complete document for the result.
 func (r *request) serveCopy(key string, run func(*request) (*xmlDocument, error)) error {
 	// The copy may outlive r and its fasthttp.RequestCtx, which are pooled. It takes over the admission.
 	detached, results := *r, make(chan copyResult, 1)
@@ -63,18 +67,21 @@ type copyStream struct {
 	interval   time.Duration
 	results    <-chan copyResult // nil after the result.
 	unread     []byte
+	endErr     error // Read returns it after the result.
 }
 
 func (s *copyStream) Read(buffer []byte) (int, error) {
 	if len(s.unread) == 0 && s.results == nil {
-		return 0, io.EOF
+		return 0, s.endErr
 	} else if len(s.unread) == 0 {
 		select {
 		case result := <-s.results:
 			if result.err != nil {
-				result.document = s.request.createErrorDocument(result.err)
+				s.unread, s.endErr = s.request.createErrorDocument(result.err).text, errLateCopyFailure
+			} else {
+				s.unread, s.endErr = result.document.finishDocument(), io.EOF
 			}
-			s.unread, s.results = bytes.TrimPrefix(result.document.finishDocument(), []byte(xmlDeclaration)), nil
+			s.unread, s.results = bytes.TrimPrefix(s.unread, []byte(xmlDeclaration)), nil
 		case <-time.After(s.interval):
 			s.unread = []byte(" ")
 		}

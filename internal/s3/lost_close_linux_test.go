@@ -421,7 +421,7 @@ func TestLongCopyReplacesOnlyWritesBeforeItsLastProbe(t *testing.T) {
 			close(responded)
 			require.NoError(t, err)
 			body, err := io.ReadAll(response.Body)
-			require.NoError(t, err)
+			require.Equal(t, test.expected == "<CopyObjectResult", err == nil, "only a failure truncates the body: %v", err)
 			require.Contains(t, string(body), test.expected)
 		})
 	}
