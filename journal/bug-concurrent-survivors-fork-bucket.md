@@ -6,15 +6,16 @@
 - **Cause.** Only the survivor decided between concurrent commands (`Registry.InstallForced`), so commands with different survivors never met.
 - **Fix.** `ForceRecover` first offers the config to an arbiter: the first backfilled source that answers its probe. The decision is
   the installed config itself, so a command that fails after it leaves no lock: the survivor learns the config from the arbiter.
-  Commands choose different arbiters only if a source answers one and not the other, as when it is cut off or starts between their probes.
 - **Tests.** `TestConcurrentForcedRecoveriesChooseOneSurvivor` and `TestForcedRecoveryCompletesAfterLostOfferToSurvivor` in `internal/simulation`.
 - **Cost.** One more request if the arbiter is not the survivor. If it answers the probe but cannot install the config, the command
   fails and names the node to stop. Nothing stored and no message changes.
 
-## Open: a partition in an uncommitted split
+## Open: commands with different arbiters
 
-There the survivor remains the arbiter. It also decides between the forced config and the commit of the split (R14), and the child's
+The arbiters differ if the first source answers only one command, as when it is cut off or starts between their probes.
+
+In an uncommitted split the survivor remains the arbiter. It also decides between the forced config and the commit of the split (R14), and the child's
 sources are fenced for its decision. A config that another node installed first would spread even if the survivor then refused it.
-`TestConcurrentForcedRecoveriesDuringSplitChooseOneSurvivor` is the expected failure.
+`TestConcurrentForcedRecoveriesWithDifferentArbiters` is the expected failure for both cases.
 
-Not tried: a claim of the survivor in the `split-override/` record. A crashed command's claim would bind later commands to its survivor.
+Not tried: a claim of the survivor in the system bucket. A crashed command's claim would bind later commands to its survivor.

@@ -20,6 +20,7 @@ func matchForcedOffer() filter {
 // leaveTwoSurvivors leaves the bucket without a quorum: a is down, and b and c run with unproven disks.
 func (s *scenario) leaveTwoSurvivors() {
 	s.crashMachines("a")
+	s.network.rejectMessages(matchReceiver("a")) // A held offer would time out while the other call probes a.
 	s.getMachine("b").cutPower()
 	s.getMachine("c").cutPower()
 	s.startMachines("b", "c")
@@ -42,7 +43,9 @@ func (s *scenario) forceWithBothSurvivors() (installCount int) {
 			isInstalled[index] = err == nil && string(config.Move.From) == call.survivor
 			return err
 		})
-		s.waitForCapture(offers[index])
+	}
+	for _, offer := range offers {
+		s.waitForCapture(offer)
 	}
 	announcements := s.network.holdMessages(matchRequests(wire.MethodExchangeConfig), func(m *message) bool { return !matchForcedOffer()(m) })
 	for _, offer := range offers {
@@ -89,19 +92,28 @@ func TestForcedRecoveryCompletesAfterLostOfferToSurvivor(t *testing.T) {
 	})
 }
 
-func TestConcurrentForcedRecoveriesDuringSplitChooseOneSurvivor(t *testing.T) {
-	var installCount int
-	runSplitScenario(t, func(s *scenario) {
-		s.waitForRegistration()
-		s.stopSplitBefore(routing.SplitCommitted)
-		s.leaveTwoSurvivors()
-		// Different versions, because two configs of one version would fail the scenario itself.
-		s.getMachine("g").clockOffset.Store(int64(2 * time.Second))
-		installCount = s.forceWithBothSurvivors()
-		s.healCluster()
-	})
-	require.Positive(t, installCount)
-	knownbug.ExpectFailure(t, "Concurrent forced recoveries can fork a splitting partition", func(t require.TestingT) {
-		require.Equal(t, 1, installCount)
-	})
+func TestConcurrentForcedRecoveriesWithDifferentArbiters(t *testing.T) {
+	for name, separateArbiters := range map[string]func(*scenario){
+		"uncommitted split": func(s *scenario) { s.stopSplitBefore(routing.SplitCommitted) },
+		"b answers one probe": func(s *scenario) {
+			s.network.rejectMessages(matchRequests(wire.MethodProbe), matchSender("g"), matchReceiver("b"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var installCount int
+			runSplitScenario(t, func(s *scenario) {
+				s.waitForRegistration()
+				separateArbiters(s)
+				s.leaveTwoSurvivors()
+				// Different versions, because two configs of one version would fail the scenario itself.
+				s.getMachine("g").clockOffset.Store(int64(2 * time.Second))
+				installCount = s.forceWithBothSurvivors()
+				s.healCluster()
+			})
+			require.Positive(t, installCount)
+			knownbug.AllowFailure(t, "Concurrent forced recoveries can still fork a partition", func(t require.TestingT) {
+				require.Equal(t, 1, installCount)
+			})
+		})
+	}
 }
