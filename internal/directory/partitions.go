@@ -36,6 +36,21 @@ func (d *Directory) findNearestPartition(rootID routing.PartitionID, routingKey 
 	return config
 }
 
+// FindOverridingConfig returns the config of another partition that has taken the start of config's interval under a higher
+// version, or the root's if the bucket was deleted after a forced recovery. Otherwise it returns nil. A partition keeps its
+// start, and its first version exceeds those under which its ancestors covered that start, so no split or move has this effect.
+func (d *Directory) FindOverridingConfig(config *routing.Config) *routing.Config {
+	if config.IsRoot() || config.IsView() {
+		return nil
+	}
+	nearest := d.FindNearestPartition(config.RootID, config.Interval.Start)
+	if nearest.GetVersion() > config.Version && nearest.PartitionID != config.PartitionID &&
+		(nearest.Interval.Contains(config.Interval.Start) || !isLive(nearest) && nearest.WasForcedSince(config)) {
+		return nearest
+	}
+	return nil
+}
+
 // ListPartitions returns the configs of all partitions that are not deleted, the system bucket included, in no particular order.
 func (d *Directory) ListPartitions() []*routing.Config {
 	d.mutex.RLock()

@@ -26,7 +26,7 @@ func (f *Frontend) admitRequest(ctx context.Context, principal rpc.Principal, re
 	if admitted.isForwarded {
 		admitted.config, err = f.findForwardingConfig(ctx, target.PartitionID)
 	} else {
-		admitted.config, err = f.options.Coordinator.AdmitClient(ctx, target)
+		admitted.config, err = f.admitLocally(ctx, target)
 	}
 	revealed := admitted.config
 	if err != nil {
@@ -51,6 +51,22 @@ func (f *Frontend) admitRequest(ctx context.Context, principal rpc.Principal, re
 			error(wire.NewError(wire.CodeNoSuchBucket, "bucket ID %s was deleted", revealed.GetBucketID())))
 	}
 	return admitted, cmp.Or(denial, err)
+}
+
+// admitLocally is Coordinator.AdmitClient, except that an overridden child refuses with the config that has overridden it (R16).
+func (f *Frontend) admitLocally(ctx context.Context, target wire.Target) (*routing.Config, error) {
+	config, err := f.options.Coordinator.AdmitClient(ctx, target)
+	if err != nil {
+		return config, err
+	}
+	switch overriding := f.options.Directory.FindOverridingConfig(config); {
+	case overriding == nil:
+		return config, nil
+	case overriding.Status == routing.StatusDeleted:
+		return nil, &wire.Status{Code: wire.CodeNoSuchBucket, Message: "bucket " + overriding.Name + " was deleted", Config: overriding}
+	default:
+		return nil, &wire.Status{Code: wire.CodeRedirect, Config: overriding}
+	}
 }
 
 func (f *Frontend) isServingSource(partitionID routing.PartitionID) bool {

@@ -50,10 +50,11 @@ func (g *startedGet) HandleRead(isConfirmed bool) {
 	sendReply(g.call, g.local, g.admitted, &reply, err)
 }
 
-// tryAdmitRequest returns a nil replica unless this node has the named config, or a newer one, and principal has right.
+// tryAdmitRequest returns a nil replica unless this node has the named config, or a newer one, that is not overridden, and principal has right.
 func (f *Frontend) tryAdmitRequest(principal rpc.Principal, target wire.Target, right directory.Right) (*replica.Replica, admittedRequest) {
 	if local := f.options.Replicas.GetReplica(target.PartitionID); local != nil {
-		if config := local.GetConfig(); config.Version >= target.ConfigVersion && !config.WasRenamedSince(target.ConfigVersion) && f.hasKnownRight(principal, config, right) {
+		if config := local.GetConfig(); config.Version >= target.ConfigVersion && !config.WasRenamedSince(target.ConfigVersion) && f.hasKnownRight(principal, config, right) &&
+			f.options.Directory.FindOverridingConfig(config) == nil {
 			return local, admittedRequest{config: config, namedVersion: target.ConfigVersion}
 		}
 	}
