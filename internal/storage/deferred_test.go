@@ -56,5 +56,5 @@ func TestDeferredRowsSurviveARestartWithoutAReplay(t *testing.T) {
 
 	value, err := readValue(f.index, []byte{tableCheckpoint})
 	require.NoError(t, err)
-	require.NotEqual(t, f.identity.Salt, decodeWord(value, 0), "a version without bundles would trust this index")
+	require.NotEqual(t, f.log.GetSalt(f.usage.getEnd()), decodeWord(value, 0), "a version without bundles would trust this index")
 }

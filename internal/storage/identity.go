@@ -68,6 +68,8 @@ type identityFile struct {
 	HasSegmentList bool
 	// EndPositions are the log positions at which the incarnations in Lineage ended. Formats 1 and 2 recorded none.
 	EndPositions map[routing.Incarnation]seglog.Position `json:",omitempty"`
+	// SaltChanges has one element for each start without proof. Salt applies before the first.
+	SaltChanges []seglog.SaltChange `json:",omitempty"`
 	Identity
 	// upgradedIncarnation is the one that Open has found in an earlier format, or 0. It is not stored.
 	upgradedIncarnation routing.Incarnation

@@ -84,7 +84,7 @@ func (p *publisher) writeChanges(s *Store, g *group, batch *pebble.Batch, mayDef
 		err = errors.Join(err, writeRow(batch, buildTableKey(tableBundle, bundleCount), p.bundle))
 		bundleCount++
 	}
-	return errors.Join(err, writeRow(batch, []byte{tableCheckpoint}, g.end.encode(s.identity.Salt, bundleCount)))
+	return errors.Join(err, writeRow(batch, []byte{tableCheckpoint}, g.end.encode(s.getCheckpointSalt(g.end), bundleCount)))
 }
 
 // writeRow deletes key if value is nil.

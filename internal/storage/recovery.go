@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 	"syscall"
 	"time"
@@ -26,6 +27,8 @@ type recovery struct {
 	frameCount int
 	// indexedEnd is the checkpoint of a discarded index, which proves that the log once reached it.
 	indexedEnd seglog.Position
+	// hasForeignIndex means that the discarded index had the salt of another log or history.
+	hasForeignIndex bool
 	// isFullReplay means that the index was empty before the replay.
 	isFullReplay bool
 	// surplus are the segments on disk that compaction has deleted.
@@ -64,8 +67,18 @@ func (r *recovery) recoverState() error {
 			return err
 		}
 	}
+	if r.standing == "" && r.hasForeignIndex && s.identity.classifyDisk(r.mark, end.position) != diskProven {
+		if err := r.reportUntracedDamage("the index and the identity belong to different histories", end.position); err != nil {
+			return err
+		}
+	}
 	if r.standing == "" {
 		if err := r.setStanding(s.identity.classifyDisk(r.mark, end.position), end); err != nil {
+			return err
+		}
+	}
+	if r.standing != diskProven {
+		if err := r.rotateSalt(end.position); err != nil {
 			return err
 		}
 	}
@@ -95,6 +108,7 @@ func (r *recovery) openDirectory() (err error) {
 		return err
 	}
 	r.log = seglog.New(filesystem, r.getPath(logDirectoryName), r.identity.Salt)
+	r.log.SaltChanges = r.identity.SaltChanges
 	r.log.MaxOpenFiles = r.options.MaxOpenFiles / 3
 	r.log.RetryWrite = r.retryWithBallast
 	if r.segments, err = r.log.ListSegments(); err != nil {
@@ -157,6 +171,19 @@ func (r *recovery) setStanding(standing diskStanding, end checkpoint) error {
 	return r.saveIdentity()
 }
 
+// rotateSalt durably gives the frames from start on a new salt. A disk that is not proven may be a restored copy, whose
+// original has used the same positions, sequences and keyspaces. The frames of either must be invalid in the other's log.
+// It must precede the reset of the mark, so that the start after a crash repeats it.
+func (r *recovery) rotateSalt(start seglog.Position) error {
+	earlier := slices.DeleteFunc(slices.Clone(r.identity.SaltChanges), func(change seglog.SaltChange) bool { return change.Start >= start })
+	r.identity.SaltChanges = slices.Concat(earlier, []seglog.SaltChange{{Start: start, Salt: rand.Uint64()}})
+	r.log.SaltChanges = r.identity.SaltChanges
+	return r.saveIdentity()
+}
+
+// getCheckpointSalt returns the salt of the last frame before end, which identifies the history that an index covers.
+func (s *Store) getCheckpointSalt(end checkpoint) uint64 { return s.log.GetSalt(end.position - 1) }
+
 func (r *recovery) replayIntoExistingIndex() error {
 	if _, err := r.options.FS.Stat(r.getPath(rebuildFileName)); err == nil || r.options.ShouldRebuildIndex {
 		return fmt.Errorf("%w: a rebuild was requested", errIndexUnusable)
@@ -179,7 +206,9 @@ func (r *recovery) replayIntoExistingIndex() error {
 		return r.replayLog(r.getLogStart(), 0)
 	}
 	start, salt, bundleCount := decodeCheckpoint(value)
-	if salt != r.identity.Salt || len(r.segments) == 0 {
+	if salt != r.getCheckpointSalt(start) || len(r.segments) == 0 {
+		// The log may belong to the index and not to the identity, so that its last frames are invalid.
+		r.hasForeignIndex = true
 		return fmt.Errorf("%w: it belongs to another log", errIndexUnusable)
 	}
 	if r.indexedEnd = start.position; !r.canResumeAt(start.position) {

@@ -116,7 +116,7 @@ type entryScanner struct {
 }
 
 func (e *entryScanner) collectRows() (rows []wire.Row, isTruncated bool, err error) {
-	rows = make([]wire.Row, 0, min(int64(max(e.options.Limit, 0)), e.state.ObjectCount, 1024))
+	rows = make([]wire.Row, 0, max(min(int64(e.options.Limit), e.state.ObjectCount, 1024), 0))
 	var decoded operation // Reused, with its slices.
 	for iterator := e.selectIterator(); iterator != nil; iterator = e.selectIterator() {
 		if e.skipExcludedRow(iterator) {

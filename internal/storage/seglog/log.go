@@ -28,6 +28,8 @@ type Log struct {
 	RetryWrite func(write func() error) error
 	// RetryRead, unless nil, receives the error of a read of segment, and may repeat read. It must not change during a read.
 	RetryRead func(segment SegmentID, err error, read func() error) error
+	// SaltChanges are in ascending order of Start. They must not change while a frame is read or written.
+	SaltChanges []SaltChange
 
 	fs        vfs.FS
 	directory string
@@ -44,7 +46,7 @@ type handle struct {
 	referenceCount int
 }
 
-// New returns the log in directory, which must exist. The same salt must be passed for the life of the log.
+// New returns the log in directory, which must exist. salt applies before the first of SaltChanges, for the life of the log.
 func New(filesystem vfs.FS, directory string, salt uint64) *Log {
 	return &Log{MaxOpenFiles: defaultMaxOpenFiles, fs: filesystem, directory: directory, salt: salt, handles: map[SegmentID]*handle{},
 		RetryWrite: func(write func() error) error { return write() }}

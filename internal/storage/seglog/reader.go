@@ -57,7 +57,7 @@ func (l *Log) findHeader(position Position, fileSize int64) (header Header, isFo
 				break
 			}
 			offset += distance
-			if header, isValid := parseHeader(window[offset:], l.salt, position+Position(offset)); isValid {
+			if header, isValid := parseHeader(window[offset:], l.GetSalt(position+Position(offset)), position+Position(offset)); isValid {
 				return header, true, nil
 			}
 		}

@@ -29,7 +29,7 @@ func (l *Log) findLastHeader(window []byte, start Position) (last Position, isFo
 			return last, isFound
 		}
 		offset += distance
-		if _, isValid := parseHeader(window[offset:], l.salt, start+Position(offset)); isValid {
+		if _, isValid := parseHeader(window[offset:], l.GetSalt(start+Position(offset)), start+Position(offset)); isValid {
 			last, isFound = start+Position(offset), true
 		}
 	}

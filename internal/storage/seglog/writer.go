@@ -101,7 +101,7 @@ func (w *Writer) appendFrame(header *Header, bodies [][]byte, metadata []byte, i
 
 func (w *Writer) writeFrame(header *Header, bodies [][]byte, metadata []byte, isDirect bool) error {
 	w.offset = header.Position.GetOffset()
-	w.header = appendHeader(w.header[:0], header, metadata, w.log.salt)
+	w.header = appendHeader(w.header[:0], header, metadata, w.log.GetSalt(header.Position))
 	w.parts = append(append(append(w.parts[:0], w.header), bodies...), metadata)
 	defer func() { clear(w.parts) }()
 	if isDirect && w.prepareDirectWrite(header.Position.GetSegment()) {
