@@ -22,12 +22,19 @@ type syncSurvivorRequest struct {
 }
 
 // listOtherIntactCopies returns the nodes besides survivorID that serve a feed of partition from a disk that is not lost.
+// They include the destinations of a split in progress.
 func listOtherIntactCopies(partition polledPartition, survivorID routing.NodeID) (nodeIDs []routing.NodeID) {
-	for _, source := range partition.config.Sources {
-		report, hasCopy := partition.view.GetNode(source.NodeID).Copies[partition.config.PartitionID]
-		if hasCopy && source.NodeID != survivorID && !source.IsLost && !report.IsLost && !report.IsSuspended {
-			nodeIDs = append(nodeIDs, source.NodeID)
+	addIntactSources := func(partitionID routing.PartitionID, sources []routing.Source) {
+		for _, source := range sources {
+			report, hasCopy := partition.view.GetNode(source.NodeID).Copies[partitionID]
+			if hasCopy && source.NodeID != survivorID && !source.IsLost && !report.IsLost && !report.IsSuspended {
+				nodeIDs = append(nodeIDs, source.NodeID)
+			}
 		}
+	}
+	addIntactSources(partition.config.PartitionID, partition.config.Sources)
+	if partition.config.IsSplitting() {
+		addIntactSources(partition.config.Split.ChildID, partition.config.Split.Sources)
 	}
 	return nodeIDs
 }

@@ -41,10 +41,11 @@ type transfer struct {
 	class       storage.WriteClass // The least class of what a source imports.
 	// hasReservation is true from a wait for bandwidth until a source sends the bytes. It is nil outside runAcrossVersions.
 	hasReservation *atomic.Bool
+	skipped        *SkippedRows // nil outside SyncReadableRows.
 }
 
 func (p *Puller) newBackfill(sink Sink, config *routing.Config, index int, regulator *regulator) transfer {
-	return transfer{p, sink, config, index, wire.MethodBackfillChunk, semaphore.NewWeighted(batchConcurrency << maxLevel), regulator, new(awaitedBlobs), storage.ClassBody, nil}
+	return transfer{p, sink, config, index, wire.MethodBackfillChunk, semaphore.NewWeighted(batchConcurrency << maxLevel), regulator, new(awaitedBlobs), storage.ClassBody, nil, nil}
 }
 
 // importRows returns once every row, or a higher version of its key, is durable in sink. It returns the rows that sink
@@ -128,7 +129,9 @@ func (t transfer) importBatch(ctx context.Context, batch []*wire.FeedRow) (lacki
 		return nil, err
 	}
 	defer t.memory.Release(byteCount)
-	if lacking[0].Key != "" {
+	if lacking[0].Key != "" && t.skipped != nil {
+		return lacking, t.importReadableEntries(ctx, lacking)
+	} else if lacking[0].Key != "" {
 		return lacking, t.importEntries(ctx, lacking)
 	}
 	if err = t.fetchChunk(ctx, t.index, lacking[0].Chunk); wire.GetCode(err) == wire.CodeMissingChunk {
@@ -162,6 +165,9 @@ func (t transfer) consumeReservation() {
 
 // listSources returns the transfer's source, and then the other members, which can replace what it holds damaged.
 func (t transfer) listSources() []int {
+	if t.skipped != nil { // Most members are down, and a request to each could take its whole timeout.
+		return []int{t.index}
+	}
 	others := t.config.GetMembers() &^ routing.NewSet(t.index) &^ routing.NewSet(t.config.FindIndex(t.caller.NodeID))
 	return t.caller.SortByLatency([]int{t.index}, t.config, others)
 }
@@ -351,5 +357,5 @@ func (p *Puller) StoreWithChunks(ctx context.Context, local *replica.Replica, co
 // newRepair returns a transfer into local that starts with the fastest other member.
 func (p *Puller) newRepair(local *replica.Replica, config *routing.Config, chunkMethod rpc.Method) transfer {
 	others := config.GetMembers() &^ routing.NewSet(config.FindIndex(p.caller.NodeID))
-	return transfer{p, local, config, p.caller.SortByLatency(nil, config, others)[0], chunkMethod, nil, nil, new(awaitedBlobs), storage.ClassBody, nil}
+	return transfer{p, local, config, p.caller.SortByLatency(nil, config, others)[0], chunkMethod, nil, nil, new(awaitedBlobs), storage.ClassBody, nil, nil}
 }

@@ -28,14 +28,18 @@ func (p *Puller) Sync(ctx context.Context, sink Sink, config *routing.Config, in
 }
 
 func (p *Puller) syncRegulated(ctx context.Context, sink Sink, config *routing.Config, index int, regulator *regulator) (routing.Standing, error) {
-	standing, err := p.applyFeed(ctx, sink, config, index, regulator)
-	local, isReplica := sink.(*replica.Replica)
+	return p.newBackfill(sink, config, index, regulator).syncFeed(ctx)
+}
+
+func (t transfer) syncFeed(ctx context.Context) (routing.Standing, error) {
+	standing, err := t.applyFeed(ctx)
+	local, isReplica := t.sink.(*replica.Replica)
 	switch {
 	case !isReplica:
 	case err == nil:
-		p.deleteCursors.Delete(p.getDeleteCursorKey(config, index))
+		t.deleteCursors.Delete(t.getDeleteCursorKey(t.config, t.index))
 	case wire.GetCode(err) == wire.CodeDiskFull:
-		err = cmp.Or(p.importMissedDeletes(ctx, local, config, index), err)
+		err = cmp.Or(t.importMissedDeletes(ctx, local, t.config, t.index), err)
 	}
 	return standing, err
 }

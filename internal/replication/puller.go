@@ -78,13 +78,13 @@ func (p *Puller) newRequest(config *routing.Config, index int, method rpc.Method
 }
 
 // applyFeed is Sync without the import of missed deletes.
-func (p *Puller) applyFeed(ctx context.Context, sink Sink, config *routing.Config, index int, regulator *regulator) (routing.Standing, error) {
-	t := p.newBackfill(sink, config, index, regulator)
+func (t transfer) applyFeed(ctx context.Context) (routing.Standing, error) {
+	p, sink, config, index := t.Puller, t.sink, t.config, t.index
 	t.awaited = p.getAwaitedBlobs(config.PartitionID)
 	page, err := p.readPage(ctx, sink, config, index, sink.GetCursor(config.Sources[index].ID))
 	finishPrevious := func() error { return nil }
 	for err == nil {
-		regulator.recordPage(page)
+		t.regulator.recordPage(page)
 		next := p.prefetchPage(ctx, sink, config, index, page)
 		finish := t.startPage(ctx, page, finishPrevious)
 		// The next page starts before this one ends, unless its entries could refer to chunks of this one.
@@ -109,7 +109,7 @@ func (t transfer) startPage(ctx context.Context, page *wire.FeedReply, finishPre
 	importPage := func() {
 		defer close(done)
 		err = t.importPage(ctx, page)
-		if err = cmp.Or(finishPrevious(), err); err == nil {
+		if err = cmp.Or(finishPrevious(), err); err == nil && t.canStoreCursor() {
 			t.sink.SetCursor(t.config, page.Cursor)
 		}
 	}
