@@ -28,7 +28,9 @@ func TestBucketIsRenamedAfterDeletionOfBucketThatReusedItsName(t *testing.T) {
 				time.Sleep(time.Second) // Orders the creation times.
 				s.installLegacyBucket(legacyBucket{0, 10, ""}, laterBucketID, "d", "e", "h")
 				s.forceLegacySystemRecovery()
-				s.waitForCheck(func() error { return s.getMachine("h").getNode().Reconfigurer.DeleteBucket(s.t.Context(), laterBucketID) })
+				s.waitForCheck(func() error {
+					return s.getMachine("h").getNode().Reconfigurer.DeleteBucket(s.t.Context(), laterBucketID)
+				})
 				s.startMachines("a", "b", "c")
 				for range 2 {
 					require.NoError(s.t, s.waitForObjectOnAllNodes(lost.DeriveRecoveredName(), "lost"))
