@@ -179,6 +179,9 @@ func TestConfigsForkedByRestoredMarkConverge(t *testing.T) {
 					s.storeChunkedObject(s.getMachine(via).getNode().Dispatcher, "chunked-"+via, []byte(strings.Repeat(via, object.MaxInlineSize+1)))
 				}
 				s.forkConfigs(configBranch{undoneMoves[:test.undoneCount], write}, configBranch{laterMoves[:test.laterCount], write})
+				time.Sleep(stepTimeout)
+				undone, later := s.getReplica("b").GetConfig(), s.getReplica("c").GetConfig()
+				require.True(s.t, undone.IsEqual(later), "b has config %v, and c has %v", undone, later)
 				s.waitForSingleBranch(s.partitionID)
 				s.requireStoredBody("unchanged", "initial")
 				for _, via := range []string{"b", "c"} {
