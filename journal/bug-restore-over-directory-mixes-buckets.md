@@ -17,3 +17,4 @@ An identity without salt changes reads as before, so two histories that were bot
 **Tests.** `TestBackupOverAnotherHistoryMixesNoSources`, `TestSaltChangesSurviveCrashesAndCompaction`, `TestScanAcceptsNegativeObjectCount`.
 
 **Cost.** Each start without proof writes the identity once more, and adds about 50 bytes to it.
+Both releases refuse format 3. An earlier, unreleased build of that format opens the directory, takes the first salt change for the end of the log, and erases the rest.

@@ -108,8 +108,8 @@ func (c *Caller) ExchangeConfig(ctx context.Context, nodeID routing.NodeID, addr
 	return c.sendExchangeRequest(ctx, nodeID, address, newExchangeRequest(partitionID, known, nil))
 }
 
-// OfferForcedConfig is ExchangeConfig with the arbiter or the survivor of forced, which was derived from base. It returns
-// CodeAlreadyExists, or a newer config, if that node has decided for another forced recovery.
+// OfferForcedConfig is ExchangeConfig with the survivor of forced, which was derived from base. It returns
+// CodeAlreadyExists, or a newer config, if the survivor has decided for another forced recovery.
 func (c *Caller) OfferForcedConfig(ctx context.Context, survivor routing.Destination, base, forced *routing.Config) (*routing.Config, error) {
 	return c.sendExchangeRequest(ctx, survivor.NodeID, survivor.Address, newExchangeRequest(forced.PartitionID, forced, base))
 }

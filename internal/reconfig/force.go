@@ -28,11 +28,10 @@ func (r *Reconfigurer) ForceRecover(ctx context.Context, partitionID routing.Par
 	}
 	replies, err := r.Caller.Probe(ctx, config, config.GetAllSources(), nil)
 	index, suspended := config.FindIndex(survivor.NodeID), selectSuspended(config, replies)
-	reachable := (replies.Responders | suspended) & config.GetMembers()
 	switch {
 	case peer.GetNewerConfig(config, err) != nil || config.HasQuorum(replies.Voters|suspended):
 		return nil, wire.NewError(wire.CodeInvalid, "bucket %s has a quorum and needs no forced recovery", config.Name)
-	case !reachable.Contains(index):
+	case !((replies.Responders | suspended) & config.GetMembers()).Contains(index):
 		return nil, wire.NewError(wire.CodeInvalid, "node %s is not a reachable, backfilled source of bucket %s", survivor.NodeID, config.Name)
 	}
 	if survivor.Incarnation = config.Sources[index].Incarnation; !suspended.Contains(index) {
@@ -61,14 +60,8 @@ func (r *Reconfigurer) ForceRecover(ctx context.Context, partitionID routing.Par
 	if err := requester.CheckWaiting(ctx); err != nil {
 		return nil, err
 	}
-	// Concurrent calls may name different survivors, so the first reachable member decides between them. In a split, only the
-	// survivor can: no node may install forced before the survivor has decided against the commit (R14).
-	arbiter := survivor
-	if !base.IsSplitting() {
-		first := config.Sources[slices.Min(slices.Collect(reachable.All()))]
-		arbiter = routing.Destination{NodeID: first.NodeID, Address: first.Address}
-	}
-	newer, err := r.offerForcedConfig(ctx, arbiter, survivor, config, forced)
+	// The survivor decides between concurrent calls.
+	newer, err := r.Caller.OfferForcedConfig(ctx, survivor, config, forced)
 	if wire.GetCode(err) == wire.CodeConflict { // The survivor has installed the commit of a split, which the next attempt fetches.
 		return r.ForceRecover(ctx, partitionID, survivor, destinations, destroyed...)
 	} else if err != nil || newer != nil {
@@ -85,25 +78,6 @@ func (r *Reconfigurer) ForceRecover(ctx context.Context, partitionID routing.Par
 		}
 	}
 	return forced, nil
-}
-
-// offerForcedConfig installs forced, which was derived from base, on arbiter and then on survivor. It returns
-// CodeAlreadyExists, or a newer config, if another forced recovery has won.
-func (r *Reconfigurer) offerForcedConfig(ctx context.Context, arbiter, survivor routing.Destination, base, forced *routing.Config) (*routing.Config, error) {
-	if arbiter.NodeID == survivor.NodeID {
-		return r.Caller.OfferForcedConfig(ctx, survivor, base, forced)
-	}
-	if newer, err := r.Caller.OfferForcedConfig(ctx, arbiter, base, forced); newer != nil || wire.GetCode(err) == wire.CodeAlreadyExists {
-		return newer, err
-	} else if err != nil {
-		return nil, wire.NewError(wire.CodeUnavailable, "node %s has not confirmed the forced config of bucket %s; "+
-			"repeat the command, and stop that node if it fails again: %v", arbiter.NodeID, base.Name, err)
-	}
-	newer, err := r.Caller.OfferForcedConfig(ctx, survivor, base, forced)
-	if newer.GetEpoch() == forced.Epoch { // The survivor has learned forced from arbiter, and has chosen a successor.
-		return nil, err
-	}
-	return newer, err
 }
 
 // includeCommittedChild returns config, or config without the child's interval if its split has committed unnoticed.

@@ -6,7 +6,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
-// InstallForced is Install on the arbiter or the survivor of forced, which was derived from base. It decides between concurrent forced
+// InstallForced is Install on the survivor of forced, which was derived from base. It decides between concurrent forced
 // recoveries: it returns CodeAlreadyExists instead of replacing the result of another one that base does not reflect.
 func (r *Registry) InstallForced(base, forced *routing.Config) error {
 	if err := forced.Validate(); err != nil {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/knownbug"
-	"github.com/reelhouse/reelstore/internal/routing"
 	"github.com/reelhouse/reelstore/internal/wire"
 )
 
@@ -67,19 +66,8 @@ func (s *scenario) forceWithBothSurvivors() (installCount int) {
 	return installCount
 }
 
-func TestConcurrentForcedRecoveriesChooseOneSurvivor(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.waitForRegistration()
-		expected := s.putOn("b", "c")
-		s.leaveTwoSurvivors()
-		require.Equal(s.t, 1, s.forceWithBothSurvivors())
-		s.healCluster()
-		s.requireRead(expected)
-	})
-}
-
-// b, the arbiter, installs the forced config, and the offer to the survivor c is lost.
-func TestForcedRecoveryCompletesAfterLostOfferToSurvivor(t *testing.T) {
+// No other source may install a forced config before its survivor, because it would abandon what may be the last copy.
+func TestLostOfferToSurvivorLeavesOtherCopyRecoverable(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.waitForRegistration()
 		expected := s.putOn("b", "c")
@@ -87,33 +75,26 @@ func TestForcedRecoveryCompletesAfterLostOfferToSurvivor(t *testing.T) {
 		s.network.rejectMessages(matchForcedOffer(), matchReceiver("c"))
 		_, err := s.forceRecoveryVia("f", "c", []string{"d", "e"})
 		require.Error(s.t, err)
-		s.waitForSources("cde")
+		s.crashMachines("c")
+		_, err = s.forceRecoveryVia("f", "b", []string{"d", "e"})
+		require.NoError(s.t, err)
+		s.waitForSources("bde")
 		s.requireRead(expected)
 	})
 }
 
-func TestConcurrentForcedRecoveriesWithDifferentArbiters(t *testing.T) {
-	for name, separateArbiters := range map[string]func(*scenario){
-		"uncommitted split": func(s *scenario) { s.stopSplitBefore(routing.SplitCommitted) },
-		"b answers one probe": func(s *scenario) {
-			s.network.rejectMessages(matchRequests(wire.MethodProbe), matchSender("g"), matchReceiver("b"))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			var installCount int
-			runSplitScenario(t, func(s *scenario) {
-				s.waitForRegistration()
-				separateArbiters(s)
-				s.leaveTwoSurvivors()
-				// Different versions, because two configs of one version would fail the scenario itself.
-				s.getMachine("g").clockOffset.Store(int64(2 * time.Second))
-				installCount = s.forceWithBothSurvivors()
-				s.healCluster()
-			})
-			require.Positive(t, installCount)
-			knownbug.AllowFailure(t, "Concurrent forced recoveries can still fork a partition", func(t require.TestingT) {
-				require.Equal(t, 1, installCount)
-			})
-		})
-	}
+func TestConcurrentForcedRecoveriesChooseOneSurvivor(t *testing.T) {
+	var installCount int
+	runSplitScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		s.leaveTwoSurvivors()
+		// Different versions, because two configs of one version would fail the scenario itself.
+		s.getMachine("g").clockOffset.Store(int64(2 * time.Second))
+		installCount = s.forceWithBothSurvivors()
+		s.healCluster()
+	})
+	require.Positive(t, installCount)
+	knownbug.AllowFailure(t, "Concurrent forced recoveries can fork a partition", func(t require.TestingT) {
+		require.Equal(t, 1, installCount)
+	})
 }

@@ -220,7 +220,7 @@ type ConfigPaxosReply struct {
 type ExchangeConfigRequest struct {
 	PartitionID routing.PartitionID
 	Config      *routing.Config // Nil if the sender knows none.
-	// ForcedBase is set if Config is not chosen, but forced from ForcedBase with the receiver as its arbiter or its survivor.
+	// ForcedBase is set if Config is not chosen, but forced from ForcedBase with the receiver as its survivor.
 	ForcedBase *routing.Config
 }
 
