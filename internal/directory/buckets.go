@@ -96,7 +96,7 @@ func (d *Directory) advanceConfig(config *routing.Config, recordedVersion uint64
 	if previous == nil || previous.PartitionID != config.PartitionID || previous.StateVersion < config.StateVersion {
 		d.reportStateChange(config)
 	}
-	if previous == nil || cmp.Or(compareRoots(d.loadConfig(routing.SystemBucketID).config, previous, config), cmp.Compare(previous.Version, config.Version)) < 0 {
+	if previous == nil || cmp.Or(routing.CompareBuckets(previous, config), cmp.Compare(previous.Version, config.Version)) < 0 {
 		if isLive(previous) && previous.PartitionID != config.PartitionID {
 			d.OnStateChange(previous.PartitionID)
 		}

@@ -30,21 +30,3 @@ func (d *Directory) FindUnorderedRoot(root *routing.Config) *routing.Config {
 	}
 	return nil
 }
-
-// isSupersededByDeleted reports whether root is live and yields its name to deleted, another bucket of disk format 1 that
-// can no longer choose a first version. An ordinary successor of deleted has a later creation time and a higher version.
-func isSupersededByDeleted(system, root, deleted *routing.Config) bool {
-	return max(root.FirstVersion, deleted.FirstVersion) == 0 && isLive(root) && !isLive(deleted) && root.PartitionID != deleted.PartitionID &&
-		(system.WasForced() || system.LacksForcedEpoch()) && (routing.CompareCreationTimes(root, deleted) < 0 || root.Version <= deleted.Version)
-}
-
-// compareRoots is routing.CompareBuckets for two roots of one name, with the exception of isSupersededByDeleted.
-func compareRoots(system, first, second *routing.Config) int {
-	switch {
-	case isSupersededByDeleted(system, first, second):
-		return -1
-	case isSupersededByDeleted(system, second, first):
-		return 1
-	}
-	return routing.CompareBuckets(first, second)
-}
