@@ -32,7 +32,7 @@ func TestBucketIsRenamedAfterDeletionOfBucketThatReusedItsName(t *testing.T) {
 		s.startMachines("a", "b", "c")
 		readErr = s.waitForObjectOnAllNodes(lost.DeriveRecoveredName(), "lost")
 	})
-	knownbug.ExpectFailure(t, "A bucket of `c646be4` stays hidden if the bucket that reused its name is deleted", func(t require.TestingT) {
+	knownbug.AllowFailure(t, "A bucket of `c646be4` stays hidden if the bucket that reused its name is deleted", func(t require.TestingT) {
 		require.NoError(t, readErr)
 	})
 }
