@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/admin/adminapi"
-	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
 // BucketInfo describes a bucket.

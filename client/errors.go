@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/clock"
-	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // defaultRetryAfter applies to a refusal that names no delay, such as one by the window of this client or of a forwarder.

@@ -6,9 +6,9 @@ import (
 	"iter"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/object"
-	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // Pages grow from the first size to wire.MaxListLimit, so that both the first item and a long listing come fast.

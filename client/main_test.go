@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/reelhouse/reelstore/client"
-	"github.com/reelhouse/reelstore/internal/clusterfile"
-	"github.com/reelhouse/reelstore/internal/localcluster"
+	"github.com/reelhouse/reelstore/internal/access/clusterfile"
+	"github.com/reelhouse/reelstore/internal/tools/localcluster"
 )
 
 // cluster has four real nodes and a bucket called clips. The examples find it through the environment.

@@ -8,7 +8,7 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/model/object"
 )
 
 // Names of the attributes that hold ObjectInfo.ContentType and ObjectInfo.Metadata, as the S3 API uses them.

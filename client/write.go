@@ -6,9 +6,9 @@ import (
 	"io"
 	"strings"
 
-	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/object"
-	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // Condition makes a write atomic with a test of the key. The zero Condition always holds. Of several concurrent writes

@@ -9,7 +9,7 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 ARG VERSION
-RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/reelhouse/reelstore/internal/version.release=$VERSION" \
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/reelhouse/reelstore/internal/base/version.release=$VERSION" \
         -o /reelstore ./cmd/reelstore \
     && mkdir -p /state/run/reelstore /state/var/lib/reelstore
 

@@ -15,4 +15,4 @@ and in an upload of an earlier version.
 
 **Not covered.** A part still [restarts a Complete](bug-other-requests-starve-complete-or-abort.md) that needs more than 3 s to read its parts.
 
-**Tests.** `settle_test.go` in `internal/multipart`.
+**Tests.** `settle_test.go` in `internal/s3/multipart`.

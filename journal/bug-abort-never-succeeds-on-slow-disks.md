@@ -11,4 +11,4 @@ and no part has changed. An earlier check alone would be unsafe: a part is ackno
 
 **Cost.** One more listing for each Abort, concurrent with its first read, and a second for a slow one.
 
-**Test.** `TestSlowAbortFailsOnlyIfUploadMayHaveResumed` in `internal/multipart`.
+**Test.** `TestSlowAbortFailsOnlyIfUploadMayHaveResumed` in `internal/s3/multipart`.

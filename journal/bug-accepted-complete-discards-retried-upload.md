@@ -21,4 +21,4 @@ An unsettled record has the space of a delete. A review found that Abort otherwi
 **Not covered.** Reads do not settle a record, so ListParts can show an upload as open whose interrupted Complete or Abort wins later. The expiry does not unsettle it,
 since the next sweep discards an expired upload anyway. A decision without receipts, and a timestamped one, still counts as overwritten for any call.
 
-**Tests.** `accepted_record_test.go` in `internal/multipart` and in `internal/simulation`. The seeded workload adds a part after failed calls, and requires that no earlier Abort takes effect then.
+**Tests.** `accepted_record_test.go` in `internal/s3/multipart` and in `internal/testing/simulation`. The seeded workload adds a part after failed calls, and requires that no earlier Abort takes effect then.

@@ -13,4 +13,4 @@ the backup for another forced recovery.
 
 **Cost.** Such a source copies the whole bucket, and keeps the backup's rows for `discard_grace`.
 
-**Tests.** `survivor_backup_test.go` in `internal/simulation`.
+**Tests.** `survivor_backup_test.go` in `internal/testing/simulation`.

@@ -23,4 +23,4 @@ administrative page also ends at 2 MiB (`TestPagesOfLargeItemsFitAFrame`, `TestP
 **Cost.** A deletion that needs longer than `Timeout`, as that of a bucket with very many partitions can, fails or has an unknown outcome.
 Each request starts with a ping.
 
-**Tests.** `TestTimeoutBoundsBucketCalls` and `TestBucketCallsSucceedBesidePausedNode` in `client`, and `bucket_timeout_test.go` in `internal/simulation`.
+**Tests.** `TestTimeoutBoundsBucketCalls` and `TestBucketCallsSucceedBesidePausedNode` in `client`, and `bucket_timeout_test.go` in `internal/testing/simulation`.

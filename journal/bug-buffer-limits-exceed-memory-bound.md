@@ -21,14 +21,14 @@ transfers, took 411 to 488 MB in 18 runs. It took up to 616 MB while one small r
 Near the bound, a node refuses new transfers, pipelines fewer large reads, and closes stalled connections earlier than each limit alone would.
 
 **Not covered.** Forwarded and exempt requests, requests queued for peers and replication's transfers keep their fixed limits. Their memory shrinks the
-budget, but the budget does not shrink them. `TestRunningRequestsOfPeersFollowTheMemoryBudget` in `internal/admission` shows one such limit, as an expected failure.
+budget, but the budget does not shrink them. `TestRunningRequestsOfPeersFollowTheMemoryBudget` in `internal/serving/admission` shows one such limit, as an expected failure.
 
 **Tried.** Running requests were counted in the budget, large ones started only within it, and the limit of requests queued for peers followed it. That passed the test,
 but hardly changed a process. Under 480 S3 writers with two sources paused, the busiest node peaked at 359 to 376 MB instead of 364 to 374 MB. With `GOMEMLIMIT=150MiB`
 it still took 258 to 261 MB, instead of 272 to 276 MB (three runs each). The change was dropped. It left out replication's transfers, and no run reached the default bound.
 
-**Tests.** `TestStalledS3AndNativeClientsStayWithinMemoryBound` in `internal/server`, `TestLargeReadsAreNotPipelinedWhileMemoryIsShort` in `internal/rpc`,
-and `TestBuffersShareFreeMemory` in `internal/membudget`.
+**Tests.** `TestStalledS3AndNativeClientsStayWithinMemoryBound` in `internal/app/server`, `TestLargeReadsAreNotPipelinedWhileMemoryIsShort` in `internal/transport/rpc`,
+and `TestBuffersShareFreeMemory` in `internal/flow/membudget`.
 
 ## Bursts of reads on established connections
 
@@ -41,4 +41,4 @@ queued faster than the sweeper closed their connections.
 **Fix.** A store loads at most 16 MiB of inline bodies above 32 KiB at a time. From 16 MiB above the limit of queued responses, the goroutine that queues
 one closes a slow client itself. The same clients then took 437 to 466 MB in 12 runs. The cost in speed was not measured.
 
-**Tests.** `TestReadsThatWaitForTheDiskHoldFewBodies` in `internal/storage`, and `TestBurstOfResponsesIsBoundedWithoutTheSweeper` in `internal/rpc`.
+**Tests.** `TestReadsThatWaitForTheDiskHoldFewBodies` in `internal/storage`, and `TestBurstOfResponsesIsBoundedWithoutTheSweeper` in `internal/transport/rpc`.

@@ -8,4 +8,4 @@ A lead of an independent model-run test.
 
 **Fix.** The validation refuses them. It resolves no host names, so an overlap of `localhost` and `127.0.0.1` still shows only at the start.
 
-**Tests.** `TestValidateMarkDirectoryRequiresDirectory` and `TestListenAddressesMustNotOverlap` in `internal/server`.
+**Tests.** `TestValidateMarkDirectoryRequiresDirectory` and `TestListenAddressesMustNotOverlap` in `internal/app/server`.

@@ -25,4 +25,4 @@ overloaded gateway must be sent again.
 No gateway can tell such a request from a new one: the signed date has a resolution of a second, and may be 15 minutes off.
 `TestBucketRequestDelayedInTransitDoesNotUndoLaterOne` is the expected failure.
 
-**Tests.** `internal/simulation/command_fence_test.go`, `TestBucketRequestsThatWaitedInPausedNodeDoNotApplyLate`.
+**Tests.** `internal/testing/simulation/command_fence_test.go`, `TestBucketRequestsThatWaitedInPausedNodeDoNotApplyLate`.

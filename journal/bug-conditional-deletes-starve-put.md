@@ -11,4 +11,4 @@ tokens of all puts that were abandoned before the delete began.
 
 **Measured.** No 503 in 125 rounds beside seven deletes, and 1 in 20 beside 47. Beside deletes without a condition, the counts are 0 and 4.
 
-**Test.** `TestConcurrentDeletesOfAbsentKeyShareTombstone` in `internal/simulation`.
+**Test.** `TestConcurrentDeletesOfAbsentKeyShareTombstone` in `internal/testing/simulation`.

@@ -14,4 +14,4 @@ Found by an independent model-run test of the console.
 
 **Cost.** A long listing polls the nodes every 2 s instead of once.
 
-**Tests.** `internal/console/refresh_test.go`, in Chromium, `internal/admin/monitor/progress_test.go` and `TestLaterPageOfBucketListIsCurrent`.
+**Tests.** `internal/app/console/refresh_test.go`, in Chromium, `internal/control/monitor/progress_test.go` and `TestLaterPageOfBucketListIsCurrent`.

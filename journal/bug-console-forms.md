@@ -11,4 +11,4 @@ Found by an independent model-run test of the console.
 | A move still timed out if a split had started just before its submission. | The page ended every request after 30 s, and the server dropped a reply after 60 s. | A change has neither timeout, and the page shows that it waits. |
 | A queued split was invisible, and could not be aborted. | The API did not report it. | A partition has `queued_split_count`, which the page shows with an Abort button. |
 
-**Tests.** `internal/console/refresh_test.go`, in Chromium, and `TestShowBucketCountsQueuedSplits`.
+**Tests.** `internal/app/console/refresh_test.go`, in Chromium, and `TestShowBucketCountsQueuedSplits`.

@@ -42,5 +42,5 @@ survivor, which cannot leave before the commit. It now replaces the destination 
 
 No promise says that a move switches while the system bucket is down, and one says that a drained node can be destroyed.
 
-**Tests.** `drained_node_test.go` and `removed_source_test.go` in `internal/simulation`, and the seeds with `-drains`. Without the check of
+**Tests.** `drained_node_test.go` and `removed_source_test.go` in `internal/testing/simulation`, and the seeds with `-drains`. Without the check of
 the destinations, 3 of the first 100 seeds failed.

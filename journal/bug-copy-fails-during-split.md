@@ -11,4 +11,4 @@ its outcome was unknown, and a new write with copied blobs could have applied th
 
 **Cost.** Such a copy moves one chunk at a time.
 
-**Test.** `TestCopySucceedsAlthoughSplitFollowsItsToken` in `internal/simulation`.
+**Test.** `TestCopySucceedsAlthoughSplitFollowsItsToken` in `internal/testing/simulation`.

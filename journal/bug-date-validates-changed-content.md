@@ -14,7 +14,7 @@ Every S3 write now [succeeds one known entry](bug-abandoned-write-overwrites-lat
 **Cost.** `If-Unmodified-Since` with an object's own date returns 412 if the previous write of the key was in the same second, such as
 after a retried PUT. Amazon S3 accepts that date. `If-Match` and any later date still work.
 
-**Tests.** `TestDateDoesNotValidateLaterWriteOfSameSecond` in `test/s3`, and `TestOverlappingS3WritesHaveDistinctOrMarkedDates` in `internal/simulation`.
+**Tests.** `TestDateDoesNotValidateLaterWriteOfSameSecond` in `test/s3`, and `TestOverlappingS3WritesHaveDistinctOrMarkedDates` in `internal/testing/simulation`.
 
 ## Native writes
 

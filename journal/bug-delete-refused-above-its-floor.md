@@ -10,4 +10,4 @@
 
 **Cost.** The promise of a put that already has its token may use that space too.
 
-**Test.** `TestDeleteSucceedsBelowTheFloorOfWriteBacks` in `internal/simulation`.
+**Test.** `TestDeleteSucceedsBelowTheFloorOfWriteBacks` in `internal/testing/simulation`.

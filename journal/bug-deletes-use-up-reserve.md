@@ -12,4 +12,4 @@ lacked left its instance there, and freed nothing.
 
 **Cost.** Such a source, once below the floor of write-backs, refuses the votes of a delete whose tombstone it would have refused anyway.
 
-**Test.** `TestDeleteOfKeyThatAFullSourceLacksDoesNotTakeItsSpaceOfDeletes` in `internal/simulation`.
+**Test.** `TestDeleteOfKeyThatAFullSourceLacksDoesNotTakeItsSpaceOfDeletes` in `internal/testing/simulation`.

@@ -9,4 +9,4 @@ Found by an independent model-run test of the Go client. In the last release, on
 **Fix.** If such refusals rule out a quorum, the coordinator looks for the first chunk of each blob. If every member lacks one, no attempt can have been accepted, and the
 put fails with `CodeMissingChunk`. Counting only the refusals of the first offer still left unknown outcomes beside a nearly full source. While a source is down, the outcome stays unknown.
 
-**Test.** `TestPutWhoseChunksAreGoneIsRefused` in `internal/simulation`.
+**Test.** `TestPutWhoseChunksAreGoneIsRefused` in `internal/testing/simulation`.

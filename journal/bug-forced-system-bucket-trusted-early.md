@@ -15,7 +15,7 @@ for as long as its creation would be refused.
 **Cost.** After a forced recovery, directory reads wait about 1 s, 2 s more per round with a silent node, and up to 30 s for a node that answers but cannot write back.
 A revocation that no reachable node holds is unknown until such a node returns.
 
-**Tests.** `internal/simulation/forced_system_reads_test.go`.
+**Tests.** `internal/testing/simulation/forced_system_reads_test.go`.
 
 **A re-created name.** An independent model-run test of the fix got 404 for a bucket whose nodes were down, because the survivor held the deleted config
 of an earlier bucket with that name. A deleted name now waits like an unknown one (`TestRecreatedBucketIsNotReportedMissingWhileItsNodesAreDown`).
@@ -31,7 +31,7 @@ once it has run for 2 s.
 
 **Cost.** Up to ten small requests a second per node while the system bucket is down. A collection waits until each source has run for 2 s.
 
-**Tests.** `internal/simulation/unregistered_collection_test.go`.
+**Tests.** `internal/testing/simulation/unregistered_collection_test.go`.
 
 ## Nodes that were stopped
 
@@ -45,7 +45,7 @@ Found by a review.
 
 **Cost.** Until a stopped node returns or is drained, no list of buckets or keys works. Without an intact copy, the drain needs `--secret-file`.
 
-**Tests.** `internal/simulation/unrestored_nodes_test.go`.
+**Tests.** `internal/testing/simulation/unrestored_nodes_test.go`.
 
 ## What remains
 

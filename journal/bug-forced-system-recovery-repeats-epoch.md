@@ -3,7 +3,7 @@
 Found by an independent model-run test of forced recoveries from backups. Fixed, unless a wrong clock reverses the two recoveries.
 
 **Symptom.** The survivor was restored from a backup that preceded an earlier forced recovery of `_system`, or the upgrade that
-[raised the epoch](../internal/reconfig/legacy_force.go) after one. All nodes that knew that epoch were down during `force-recover _system`. When they returned,
+[raised the epoch](../internal/control/reconfig/legacy_force.go) after one. All nodes that knew that epoch were down during `force-recover _system`. When they returned,
 they wrote nothing back, and every key got 503. After a drain of the named nodes, a revoked key was accepted, and later keys and buckets were unknown.
 Another bucket that was forced twice in this way repeated its epoch too.
 
@@ -25,5 +25,5 @@ one. That needs a config's ancestry, which its fixed encoding lacks.
 **Cost.** A config version has about 14 digits after the forced recovery of a bucket that is a year old, and 15 in a bucket that is created after one of `_system`.
 A bucket that takes a lost name starts above the lost one unless that was forced under a clock that was ahead by over nine times the length of the system bucket's previous epoch.
 
-**Tests.** `repeated_epoch_test.go` in `internal/simulation`, and `epoch_test.go` in `internal/routing` and `internal/object`.
+**Tests.** `repeated_epoch_test.go` in `internal/testing/simulation`, and `epoch_test.go` in `internal/model/routing` and `internal/model/object`.
 `TestSecondSystemRecoveryWithEarlierClockRestoresRevocation` shows the open case as an expected failure.

@@ -15,4 +15,4 @@ source skips no entry. `Open` also leaves its verification of segments pending i
 **Cost.** A nearly full source reads its peers' feeds a third time, and queries both for each missed key. It may come out of a recovery lagging,
 where it used to spend its reserve. Entries that only one peer holds must still fit into the reserve.
 
-**Tests.** `full_recovery_test.go` in `internal/simulation`.
+**Tests.** `full_recovery_test.go` in `internal/testing/simulation`.

@@ -13,4 +13,4 @@ placer's lease, and takes none.
 
 **Cost.** A node whose disk stalls for 20 s is shown as down until that commit ends.
 
-**Tests.** `internal/simulation/hung_disk_test.go`.
+**Tests.** `internal/testing/simulation/hung_disk_test.go`.

@@ -23,4 +23,4 @@ fell from 802 (643 to 819) to 770 (721 to 787) per server core-second, at the sa
 `x-reelstore-upload-id`. A decision of an earlier release needed [another fix](bug-legacy-complete-loses-upload.md).
 
 **Tests.** `interrupted_test.go`, `TestInterruptedCompleteNeverOverwritesLaterWrite` and `TestInterruptedCompleteNeverResurrectsObject` in
-`internal/multipart`. Every simulated run now fails if an upload loses its record or a part without an Abort.
+`internal/s3/multipart`. Every simulated run now fails if an upload loses its record or a part without an Abort.

@@ -21,7 +21,7 @@ Three processes with two processors each held 3 million objects of 100 bytes, an
 
 **Cost.** Up to 64 MiB while a node is refilled. That covers 3.3 million entries; further ones are looked up as before.
 
-**Test.** `TestLostSourceComparesRepeatedRowsWithoutLookups` in `internal/replica`.
+**Test.** `TestLostSourceComparesRepeatedRowsWithoutLookups` in `internal/quorum/replica`.
 
 ## The time of the copy itself (no fix exists)
 
@@ -29,5 +29,5 @@ A wiped copy's listing matches only once it has received every missing key and v
 below their entropy. Over hardware that reads, sends or stores r bytes a second, any bucket with more than 60 r bytes of random keys takes longer than 60 s,
 whatever the protocol. Splits do not help, because all partitions of the wiped node share its link and its disk. Here 60 s are about 4 million objects.
 
-**Test.** `TestInterruptedRefillContinuesAndEndsWithinAMinute` in `internal/simulation` delivers one row in 12 ms, and 7,000 remain.
+**Test.** `TestInterruptedRefillContinuesAndEndsWithinAMinute` in `internal/testing/simulation` delivers one row in 12 ms, and 7,000 remain.
 It requires that the refill continues. Its time limit is an expected failure.

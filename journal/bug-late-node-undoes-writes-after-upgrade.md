@@ -29,5 +29,5 @@ The copy also gives one write two versions. Two designs have not been tried:
   that may itself wait for that feed (R11).
 - The proposer could read the key again, and propose a copy of a changed entry. That only shortens the window, and gives one write two versions.
 
-**Tests.** `late_timestamp_test.go` in `internal/simulation`, where `TestConditionalWriteFailsAfterInterruptedWriteWasRead` is an expected failure, and
-`upgrade_base_test.go` in `internal/multipart`. `test/upgrade` checks the version on the data of both releases.
+**Tests.** `late_timestamp_test.go` in `internal/testing/simulation`, where `TestConditionalWriteFailsAfterInterruptedWriteWasRead` is an expected failure, and
+`upgrade_base_test.go` in `internal/s3/multipart`. `test/upgrade` checks the version on the data of both releases.

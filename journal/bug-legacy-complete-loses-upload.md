@@ -34,4 +34,4 @@ One that finds an accepted decision must store it, and needs the space of a writ
 For a while a blind delete passed a failed fence. A review showed that the upload could then stay open with an accepted decision, so that its Complete would get 200 and store nothing.
 A blind delete now passes only a failed write of a stored decision's object, which it [sorts above](bug-late-node-undoes-writes-after-upgrade.md).
 
-**Tests.** `legacy_decision_test.go` in `internal/multipart`, and `legacy_fence_test.go` in `internal/simulation`. The second history of `TestLegacyDecisionBelowLegacyDelete` is an expected failure.
+**Tests.** `legacy_decision_test.go` in `internal/s3/multipart`, and `legacy_fence_test.go` in `internal/testing/simulation`. The second history of `TestLegacyDecisionBelowLegacyDelete` is an expected failure.

@@ -15,4 +15,4 @@ That would invalidate the `Last-Modified` of every kept object for good, or repl
 
 **Cost.** A client that sends its own time gets 200 or 412 for a kept object until that time is 15 minutes past the recovery.
 
-**Tests.** `lost_write_date_test.go` in `internal/simulation`. The open case is an expected failure.
+**Tests.** `lost_write_date_test.go` in `internal/testing/simulation`. The open case is an expected failure.

@@ -17,7 +17,7 @@ incarnation is the offered one, or not above the last returned one, in any order
 **Cost.** Two requests a second per node, each with up to three small commits while the feeds change. One more round trip per peer before restarted sources
 resume, or 0.5 s if no other source answers. A cluster whose machines are all restored from snapshots of different instants may now wait for `force-recover`.
 
-**Tests.** `internal/simulation/memory_snapshot_test.go`. They restore the disk and the mark; none resumes a process image.
+**Tests.** `internal/testing/simulation/memory_snapshot_test.go`. They restore the disk and the mark; none resumes a process image.
 
 ## Further cases
 
@@ -52,7 +52,7 @@ as an error. The simulation reports such a repair without a restored mark as a v
 
 **Cost.** One background scan of each source's index after a refill, a proven restore or a missed move. None after an ordinary reboot. One more field in each checkpoint record.
 
-**Tests.** `internal/simulation/fork_repair_test.go`, `TestForkConvergesWithoutRestoredDisk` and `TestSelectForkedContent`.
+**Tests.** `internal/testing/simulation/fork_repair_test.go`, `TestForkConvergesWithoutRestoredDisk` and `TestSelectForkedContent`.
 
 ## What remains
 

@@ -40,9 +40,9 @@ restart on that data), and 7.6 MB after. That is 1.8 KB and 0.4 KB per bucket.
 **Not tried.** Keeping the packed configs on disk only. `GetReplica` and `GetConfig` run on the event loop and cannot fail, and a
 failed read would have to leave the fence intact.
 
-**Tests.** `TestDeletedBucketsLeaveMemory` and `TestGatewayEvictsDeletedBucketWithoutRevertingToIt` in `internal/simulation`,
-`TestDeletedBucketKeepsOnlyItsPackedConfig` in `internal/directory`, `TestPackedReplicaKeepsItsFence` in `internal/replica`, and
-`TestViewDropsCopiesThatANodeOmits` in `internal/admin/monitor`.
+**Tests.** `TestDeletedBucketsLeaveMemory` and `TestGatewayEvictsDeletedBucketWithoutRevertingToIt` in `internal/testing/simulation`,
+`TestDeletedBucketKeepsOnlyItsPackedConfig` in `internal/control/directory`, `TestPackedReplicaKeepsItsFence` in `internal/quorum/replica`, and
+`TestViewDropsCopiesThatANodeOmits` in `internal/control/monitor`.
 
 ## Idle CPU at 150,000 buckets (fixed)
 
@@ -62,4 +62,4 @@ Three idle processes with two processors each held 150,000 buckets, on a busy ma
 
 **Cost.** A split by size starts up to 2 s later at 20,000 partitions, and 15 s at 150,000. The placer's node still exceeds the bound of 529 MB at this size.
 
-**Tests.** `TestMemoryLimitStaysAboveLiveHeap` in `internal/server`, and `TestIdlePassDoesNotVisitEveryPartition` in `internal/admin/placer`.
+**Tests.** `TestMemoryLimitStaysAboveLiveHeap` in `internal/app/server`, and `TestIdlePassDoesNotVisitEveryPartition` in `internal/control/placer`.

@@ -12,5 +12,5 @@ Found by independent model-run tests at scale and of the Go client.
 **Cost.** A node runs about 8 listings of 10,000 items per bucket at a time, or 31 of 1,000. The bucket's other requests queue behind the rest.
 Over HTTPS a node serves 2,641 downloads or 1,858 uploads at once, and answers further ones with `SlowDown`; a higher `s3_max_connections` raises that.
 
-**Tests.** `TestStalledS3TransfersStayWithinMemoryBound` in `internal/server`, `TestSourceWithSlowDiskBoundsItsFetchedChunks` in `internal/replication`, `TestRunningListingsFitTheMemoryBound` in
-`internal/admission`, and `TestReadsThatWaitForAQuorumHoldFewBodies` in `internal/simulation`.
+**Tests.** `TestStalledS3TransfersStayWithinMemoryBound` in `internal/app/server`, `TestSourceWithSlowDiskBoundsItsFetchedChunks` in `internal/quorum/replication`, `TestRunningListingsFitTheMemoryBound` in
+`internal/serving/admission`, and `TestReadsThatWaitForAQuorumHoldFewBodies` in `internal/testing/simulation`.

@@ -9,4 +9,4 @@ that as proof that no attempt of a put was stored. The wrong code was reproduced
 
 **Fix.** It returns that code only if every member lacks the chunk, and passes other errors on.
 
-**Test.** `TestReadOfChunkThatSplitHasMovedIsRedirected` in `internal/simulation`.
+**Test.** `TestReadOfChunkThatSplitHasMovedIsRedirected` in `internal/testing/simulation`.

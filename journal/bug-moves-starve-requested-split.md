@@ -23,7 +23,7 @@ With its load restored, the same test again exceeded 60 s. A trace of the placer
 | The proposal gave up at any later config version, in case that was a cancellation. Each change of the bucket's ACL is one. | At a later version, it reads the request again. | `TestRequestedSplitStartsWhileSettingsChange`, `TestSplitThatIsCancelledDuringThePassDoesNotStart` |
 | A pass ignored all requests if the system bucket took over 1 s. | It waits for 5 s, as for a proposal. | `TestRequestedSplitStartsWhileSystemBucketIsSlow` |
 | After such a pass, moves did not yield. By the code, they also did not after a failed proposal, or on a node that does not lead. | The move polls the nodes and asks the system bucket itself. | `TestMoveYieldsToSplitWhateverTheLastPassDid` |
-| Each config version restarted the current step. In the trace a split stayed pending for 43 s and 14 versions. By the same cause, a verification that outlasts the interval between two versions never ended, also in a move, and the timeout for an unreachable destination never expired. | Versions with the same sources share that progress. | `settings_during_transfer_test.go` in `internal/simulation` |
+| Each config version restarted the current step. In the trace a split stayed pending for 43 s and 14 versions. By the same cause, a verification that outlasts the interval between two versions never ended, also in a move, and the timeout for an unreachable destination never expired. | Versions with the same sources share that progress. | `settings_during_transfer_test.go` in `internal/testing/simulation` |
 
 **Cost.** While a split is requested and the system bucket is silent, a pass and a move of that partition take up to 5 s longer.
 

@@ -7,4 +7,4 @@
 
 **Fix.** A node is dead only after a second poll has failed too. The default timeout of 10 minutes is not affected.
 
-**Test:** `TestOneFailedPollDeclaresNobodyDead`, in `internal/admin/monitor`. The overload test also failed with handshake timeouts on starved cores, which this does not address.
+**Test:** `TestOneFailedPollDeclaresNobodyDead`, in `internal/control/monitor`. The overload test also failed with handshake timeouts on starved cores, which this does not address.

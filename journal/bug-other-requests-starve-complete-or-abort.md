@@ -16,5 +16,5 @@ A refused call settles only a version that it wrote, and no call rewrites a rese
 
 **Open.** A stream of parts still starves a Complete that needs over 30 s. A part cannot tell it from one that has crashed. A heartbeat has not been tried.
 
-**Tests.** `settle_starvation_test.go` in `internal/multipart` covers both cases, and shows the open one as an expected failure.
-`upload_reservation_test.go` in `internal/simulation` covers the parts that wait, and proposals that stay accepted on a reserved record.
+**Tests.** `settle_starvation_test.go` in `internal/s3/multipart` covers both cases, and shows the open one as an expected failure.
+`upload_reservation_test.go` in `internal/testing/simulation` covers the parts that wait, and proposals that stay accepted on a reserved record.

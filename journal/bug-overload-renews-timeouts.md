@@ -11,4 +11,4 @@ It renewed timeouts, and repeated 12,000 to 17,000 reads per run on new bulk con
 
 **Cost.** A client that is both throttled and behind a slow link can fail a small request after one timeout.
 
-**Tests.** `TestLateResponsesRenewNoTimeoutUnderOverload` in `test/bulk`, and `TestOnlyAQueueOnTheLinkIsAResponseBacklog` in `internal/rpc`.
+**Tests.** `TestLateResponsesRenewNoTimeoutUnderOverload` in `test/bulk`, and `TestOnlyAQueueOnTheLinkIsAResponseBacklog` in `internal/transport/rpc`.

@@ -12,4 +12,4 @@ repeated command finds the new time as the previous one.
 
 **Cost.** That includes an operator's own `bucket move` from that node.
 
-**Tests.** `postponement_test.go` in `internal/admin/placer`.
+**Tests.** `postponement_test.go` in `internal/control/placer`.

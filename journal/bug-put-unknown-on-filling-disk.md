@@ -26,4 +26,4 @@ five runs had 32, 60, 6, 0 and 40 unknown outcomes, and eight runs with reservat
 **Cost.** A nearly full source may store a body in its reserve if one peer accepts it and the other takes over 50 ms longer. A put in flight counts twice, so
 a burst can get `CodeDiskFull` although its objects would fit in the end. The reservation of a failed put lasts 10 s.
 
-**Tests.** `TestPutHasKnownOutcomeIfDisksFillAfterItsToken` and `TestConcurrentPutsHaveKnownOutcomesAsDisksFill` in `internal/simulation`.
+**Tests.** `TestPutHasKnownOutcomeIfDisksFillAfterItsToken` and `TestConcurrentPutsHaveKnownOutcomesAsDisksFill` in `internal/testing/simulation`.

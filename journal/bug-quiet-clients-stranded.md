@@ -12,7 +12,7 @@ as a forwarder.
 **Fix.** A source that does not serve clients may forward. A connection whose ping has been unanswered for 0.5 s does not count, unless a
 node has reported an overload within 10 s. A client that meets both an overload and a silent node still waits for those 10 s.
 
-**Tests.** `TestQuietClientLeavesASilentZone` and `TestQuietClientForwardsThroughTheDestinationOfAMove` in `internal/dispatch`.
+**Tests.** `TestQuietClientLeavesASilentZone` and `TestQuietClientForwardsThroughTheDestinationOfAMove` in `internal/access/dispatch`.
 
 ## A partitioned zone
 

@@ -16,4 +16,4 @@ fell from 35, 4 and 8 to none.
 **What remains.** A write that slow still gets 503 if no further write follows. Its predecessor may be a later write of its own client, which it must not replace, or an
 earlier, abandoned one, which must not replace it. Only synchronized clocks could tell them apart.
 
-**Test.** `TestDelayedPutSucceedsOnlyOnceOverwritten` in `internal/simulation`.
+**Test.** `TestDelayedPutSucceedsOnlyOnceOverwritten` in `internal/testing/simulation`.

@@ -24,4 +24,4 @@ now continues, as it already did when the refusal came first.
 
 **Not covered.** The node still counts as overloaded after the pause, so it may refuse requests that arrive then.
 
-**Tests.** `TestBurstThatQueuesDuringAStallIsServed` in `internal/admission`, and `TestHedgeRefusedAfterAConnectionLossDoesNotFailARead` in `internal/dispatch`.
+**Tests.** `TestBurstThatQueuesDuringAStallIsServed` in `internal/serving/admission`, and `TestHedgeRefusedAfterAConnectionLossDoesNotFailARead` in `internal/access/dispatch`.

@@ -11,4 +11,4 @@ but after a restart it was, without a copy of that bucket.
 
 **Cost.** The first start of this release is not ready while the system bucket is down.
 
-**Test.** `TestRestartDuringCopyOfDirectoryIsNotReady` in `internal/simulation`.
+**Test.** `TestRestartDuringCopyOfDirectoryIsNotReady` in `internal/testing/simulation`.

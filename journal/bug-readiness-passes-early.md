@@ -12,5 +12,5 @@
 
 **Cost.** One check cannot serve both purposes. A load balancer must now ask `/readyz?exclude=waiting`, which leaves those copies out.
 
-**Tests** in `internal/simulation`: `TestWipedSystemSourceIsNotReadyBeforeItsCopiesVote`, `TestRestartedNodeThatReachesNoPeerIsNotReady`,
+**Tests** in `internal/testing/simulation`: `TestWipedSystemSourceIsNotReadyBeforeItsCopiesVote`, `TestRestartedNodeThatReachesNoPeerIsNotReady`,
 `TestWaitingBucketKeepsItsNodeUnreadyButInService`. The last replaces a test that required the third case.

@@ -11,4 +11,4 @@ system bucket. The node then read 6 MiB in 4 s, in six of six starts.
 
 **Cost.** The provisional limit has a burst of its own, and also applies in a cluster without a limit.
 
-**Test.** `TestRefillHasBandwidthLimitFromStartOfNode` in `internal/simulation`.
+**Test.** `TestRefillHasBandwidthLimitFromStartOfNode` in `internal/testing/simulation`.

@@ -17,4 +17,4 @@ in five runs, and 3 in one run without Completes.
 
 **Cost.** On full disks, a Complete with a wrong part or a false condition gets 507 instead of 400 or 412.
 
-**Test.** `TestRefusedCompleteStoresNothingOnFullDisks` in `internal/simulation`.
+**Test.** `TestRefusedCompleteStoresNothingOnFullDisks` in `internal/testing/simulation`.

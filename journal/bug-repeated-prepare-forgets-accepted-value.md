@@ -12,5 +12,5 @@ accepted values only from the replies to the second. If the full source answered
 
 **Cost.** A repeated phase waits for a whole quorum again.
 
-**Test.** `TestRepeatedPrepareAdoptsAcceptedValue` in `internal/simulation`. 5,000 ordinary seeds missed the bug, because their writes rarely race on a full disk.
+**Test.** `TestRepeatedPrepareAdoptsAcceptedValue` in `internal/testing/simulation`. 5,000 ordinary seeds missed the bug, because their writes rarely race on a full disk.
 With `-full-voters`, 4 of 800 showed it.

@@ -12,7 +12,7 @@ back on that copy only under the same incarnation. A restore looks like a reboot
 
 **Cost.** One record for each incarnation. After a reboot, the only running node of a cluster accepts no access key.
 
-**Tests.** `TestIsolatedRestoredNodeRefusesRevokedKeyForCommands` in `internal/simulation`, and `TestClusterSecretReachesIsolatedRebootedNode` in `internal/cli`.
+**Tests.** `TestIsolatedRestoredNodeRefusesRevokedKeyForCommands` in `internal/testing/simulation`, and `TestClusterSecretReachesIsolatedRebootedNode` in `internal/cli`.
 
 ## An empty or restored node confirmed the key
 

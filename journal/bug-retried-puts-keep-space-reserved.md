@@ -12,7 +12,7 @@ changes no promise. The same workload then stored 192, 198 and 199 objects.
 
 **Cost.** Such a refusal takes one more round trip, of at most 50 ms. Puts of one key, base and size share a reservation, so the failure of one also ends the other's.
 
-**Test.** `TestRefusedPutsReleaseTheirReservations` in `internal/simulation`.
+**Test.** `TestRefusedPutsReleaseTheirReservations` in `internal/testing/simulation`.
 
 ## Open: unknown outcomes
 

@@ -25,4 +25,4 @@ the revocation, under a MAC, to each node that no other node reaches (`TestClien
 exactly the messages that it would if all other nodes, the system bucket's among them, were down and nobody had revoked anything. There it
 must serve existing keys for any length of time. `key revoke` fails and names those nodes. `TestNodesThatBothMissedRevocationRefuseKey` is the expected failure.
 
-**Tests.** `internal/simulation/revoked_key_test.go`.
+**Tests.** `internal/testing/simulation/revoked_key_test.go`.

@@ -13,4 +13,4 @@ and the body repairs all copies if it becomes readable. Before any other rollbac
 
 **Cost.** After two disk faults, a key whose last write was never acknowledged is unreadable until it is written again, instead of returning its earlier version.
 
-**Tests.** `TestWriteIsNotRolledBackOnWordOfRestoredSource`. The other tests of `internal/simulation/chosen_write_test.go` repeat the tests of timestamped entries with R7 writes.
+**Tests.** `TestWriteIsNotRolledBackOnWordOfRestoredSource`. The other tests of `internal/testing/simulation/chosen_write_test.go` repeat the tests of timestamped entries with R7 writes.

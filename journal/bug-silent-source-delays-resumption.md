@@ -13,7 +13,7 @@
 **Open.** The same test still measured 3.6 to 4.2 s, in one run: the
 system bucket has the same sources there, and its own check waits for a survey of the silent node.
 
-**Test.** `TestSilentSourceDoesNotDelayResumption` in `internal/simulation`.
+**Test.** `TestSilentSourceDoesNotDelayResumption` in `internal/testing/simulation`.
 
 ## The system bucket's own check (open)
 
@@ -27,4 +27,4 @@ bucket's quorum needs a restarted source, and no other source of it votes.
 the other nodes took 1.5 s to answer, which forks the system bucket (`TestAbandonedSystemSourcesWaitForSlowNodes`). Until an answer arrives, the two receive the same
 messages whether the silent nodes are down or hold a forced config. So each second less of this wait is a second less of tolerated delay.
 
-**Test.** `TestSilentSystemSourceDoesNotDelayResumption` in `internal/simulation`, an expected failure.
+**Test.** `TestSilentSystemSourceDoesNotDelayResumption` in `internal/testing/simulation`, an expected failure.

@@ -15,5 +15,5 @@ A fetched entry carries the rest of that time, so a new source learns it althoug
 **Cost.** A split also copies the blobs of objects renamed in the last 5 minutes, and an index row has 8 more bytes per blob.
 A fetch of a chunked entry reads the rows of its blobs.
 
-**Tests.** `TestSplitDoesNotEndDownloadOfRenamedObject` in `internal/simulation`, and `blob_download_test.go` in `internal/storage`.
+**Tests.** `TestSplitDoesNotEndDownloadOfRenamedObject` in `internal/testing/simulation`, and `blob_download_test.go` in `internal/storage`.
 `TestMovesAndSplitDoNotEndDownloadOfRenamedObject` covers new sources.

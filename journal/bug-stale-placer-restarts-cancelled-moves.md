@@ -15,4 +15,4 @@ a command has overlapped them. A command refreshes the configs after it has writ
 
 [The destination](bug-cancelled-move-outlives-placer.md) aborts a move whose placer crashes before that correction.
 
-**Tests.** `stale_directory_test.go` in `internal/admin/placer`.
+**Tests.** `stale_directory_test.go` in `internal/control/placer`.

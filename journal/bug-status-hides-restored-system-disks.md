@@ -10,4 +10,4 @@ confirmation of a disk used that vote.
 
 **Fix.** Reports count a known restore as a loss in every bucket, and no confirmation applies to a source with a known restore.
 
-**Tests.** `TestStatusAdvisesForcedRecoveryOfTwoRestoredSystemDisks` and `TestConfirmationDoesNotAdmitRestoredSystemDisk` in `internal/simulation`.
+**Tests.** `TestStatusAdvisesForcedRecoveryOfTwoRestoredSystemDisks` and `TestConfirmationDoesNotAdmitRestoredSystemDisk` in `internal/testing/simulation`.

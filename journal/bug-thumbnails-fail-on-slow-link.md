@@ -20,7 +20,7 @@ failures, with puts at 40 KB/s and 300 ms. That relay hides up to 16 KiB of each
 **Cost.** One clock reading for each batch of frames. Beside such transfers, silent sources are reported after up to three timeouts, as beside larger ones.
 
 **Tests.** `TestRepeatedThumbnailTransfersDoNotStarveInTheWindow` and `TestBurstOfThumbnailsOutlastsTheTimeout` in `test/bulk`, and
-`TestOnlyAQueueOnTheLinkIsAResponseBacklog` in `internal/rpc`.
+`TestOnlyAQueueOnTheLinkIsAResponseBacklog` in `internal/transport/rpc`.
 
 ## Bucket calls
 

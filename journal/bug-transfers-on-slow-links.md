@@ -25,7 +25,7 @@ congested connections, so their other requests are sent again. Beside inline bod
 With 3 rates, dials of 0.2 to 1.2 s and 6 offsets, 81 of 576 pairs of transfers failed before the last two fixes, and 0 of 2,160 after them.
 
 **Tests.** `TestTransfersSucceedOnLimitedLink` in `test/bulk`, `TestDropBulkConnectionsFailsCallsThatAwaitAHandshake` in
-`internal/rpc`, and `TestShortChunksEndTheSlowState` in `internal/dispatch`. For the later rows: `TestManyInlineBodiesCrossASaturatedLink`,
+`internal/transport/rpc`, and `TestShortChunksEndTheSlowState` in `internal/access/dispatch`. For the later rows: `TestManyInlineBodiesCrossASaturatedLink`,
 `TestPacingOfUploadDoesNotFailDownload`, `TestOppositeTransfersShareOneSlowConnection`,
 `small_transfers_test.go`, `TestSlowLinkDelaysTheReportOfAnOutageWithinBounds`, `TestTimeoutBoundsReadBesidePacedDownload` and `TestRestartedReadFreesItsWindowSlot`.
 

@@ -41,7 +41,7 @@ older positions until the peer has recovered in every shared bucket. A source th
 
 ## An upgrade during the recovery hid the restore
 
-Found by a review, and reproduced by `TestRestoreIsKnownAfterUpgradeDuringRecovery` in `internal/replica`.
+Found by a review, and reproduced by `TestRestoreIsKnownAfterUpgradeDuringRecovery` in `internal/quorum/replica`.
 
 **Cause.** A record of an earlier release lacks the incarnation from before the recovery, so the next reboot hid the restore as above.
 

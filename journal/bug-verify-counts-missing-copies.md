@@ -9,4 +9,4 @@
 
 **Fix.** A page from another node is an error of that copy. In a rebuild, the joining sources are compared too.
 
-**Tests:** `TestVerificationRejectsAnotherNodeAtAddressOfSource` and `TestVerificationIncludesCopiesOfForcedRecovery`, in `internal/simulation`.
+**Tests:** `TestVerificationRejectsAnotherNodeAtAddressOfSource` and `TestVerificationIncludesCopiesOfForcedRecovery`, in `internal/testing/simulation`.

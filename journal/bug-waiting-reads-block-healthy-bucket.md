@@ -15,5 +15,5 @@ so waiting calls block no later ones for long. Small responses raise it to at mo
 **Measured.** With the same clients, 22 reads failed before the fix and none of 13,933 after it. Stalled clients of all kinds took a node to 412 to 486 MB in nine
 runs, against a bound of 513 MB.
 
-**Tests.** `TestWaitingCallsDoNotBlockLaterOnes`, `TestLargeReadsAreNotPipelinedWhileMemoryIsShort` and `TestSmallResponsesAllowABoundedBurst` in `internal/rpc`,
-and `TestReadsThatWaitForAWriteBackHoldFewBodies` in `internal/simulation`.
+**Tests.** `TestWaitingCallsDoNotBlockLaterOnes`, `TestLargeReadsAreNotPipelinedWhileMemoryIsShort` and `TestSmallResponsesAllowABoundedBurst` in `internal/transport/rpc`,
+and `TestReadsThatWaitForAWriteBackHoldFewBodies` in `internal/testing/simulation`.

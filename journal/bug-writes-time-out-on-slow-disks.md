@@ -26,4 +26,4 @@ that is already running; that was not traced.
 
 **Workaround.** The Go client's `Options.Timeout`, and `--timeout` of the object commands. The S3 gateway has no such setting.
 
-**Test.** `TestWriteSucceedsWithTwoSlowDisks` in `internal/simulation`, an expected failure. Its control, a write with a timeout of one minute, succeeds.
+**Test.** `TestWriteSucceedsWithTwoSlowDisks` in `internal/testing/simulation`, an expected failure. Its control, a write with a timeout of one minute, succeeds.

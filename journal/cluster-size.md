@@ -9,8 +9,8 @@ one-core test machine saturates at 5,600 packets a second, and above 256 machine
 
 | | command | what it gives |
 |---|---|---|
-| Simulation | `go test ./internal/simulation -run ControlTraffic -v` | Messages and bytes per node, with 125 and 1,000 nodes and 400 empty buckets. No handshakes, batching or CPU limit. |
-| Slow paths | `go test ./internal/simulation -run SlowFirstContact -v` | The same steps, with up to 3 s to set up a path that has been idle for 30 s. |
+| Simulation | `go test ./internal/testing/simulation -run ControlTraffic -v` | Messages and bytes per node, with 125 and 1,000 nodes and 400 empty buckets. No handshakes, batching or CPU limit. |
+| Slow paths | `go test ./internal/testing/simulation -run SlowFirstContact -v` | The same steps, with up to 3 s to set up a path that has been idle for 30 s. |
 | Processes | `go test ./test/operations -run xxx -bench ManyNodes -benchtime 1x` | TCP segments and CPU time per node, with 300 processes on 8 cores and 20,000 empty buckets. |
 
 Every figure is one run. A request and its response count as two messages. The processes share their cores, so their

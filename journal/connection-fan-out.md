@@ -8,7 +8,7 @@ to forward. The first costs sockets and handshakes; the second costs a hop and s
 ## Method
 ```
 go build -o reelstore ./cmd/reelstore
-go run ./internal/frontend/loadtest -binary ./reelstore -nodes 12 -buckets 100 -clients 500 -pool N -step 1500,4s -step 5000,4s
+go run ./internal/testing/loadtest -binary ./reelstore -nodes 12 -buckets 100 -clients 500 -pool N -step 1500,4s -step 5000,4s
 ```
 Twelve server processes are pinned to one core each, with TLS on. The clients read 6.7 KB objects at random from 100
 buckets, and every answer is checked. The three pool sizes ran alternately, three times each; a cell lists the last

@@ -31,7 +31,7 @@ A run with 3 million keys and 7.6 million operations has a 224 MB history, which
 
 ## Writes of unknown outcome
 Such a write has no end, so porcupine tried every subset and order of them, and simulation seed 72425 timed out with 29.
-`internal/history/model.go` now prunes that search in three ways, which were not measured apart. Of 50 random histories with 300
+`internal/tools/history/model.go` now prunes that search in three ways, which were not measured apart. Of 50 random histories with 300
 operations and about 54 unknown outcomes, the old search left one undecided after 1 s; the new one decides all 50 in 0.7 s.
 Its verdict equals plain porcupine's on 30,000 more histories in which 20 to 70% of the writes are unknown.
 

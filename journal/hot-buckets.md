@@ -19,7 +19,7 @@ Reasoned, not measured:
 ## Method
 ```
 go build -race -o reelstore ./cmd/reelstore
-go run ./internal/frontend/loadtest -binary ./reelstore -nodes N -clients 300 -pool 16 \
+go run ./internal/testing/loadtest -binary ./reelstore -nodes N -clients 300 -pool 16 \
     -step 300,3s -step 2000,2s -step 15000,10s -step 300,13s
 ```
 Each server is pinned to one core. One key of 6.7 KB is overwritten ten times a second, and each read is checked against

@@ -4,7 +4,7 @@
 `Last-Modified`, and `If-Modified-Since` answered 304 for changed content. Conditional writes did the same, and their
 version says nothing about time, since it keeps its base's timestamp.
 
-The options were compared by reasoning, and the chosen one by `internal/simulation/modification_time_test.go`.
+The options were compared by reasoning, and the chosen one by `internal/testing/simulation/modification_time_test.go`.
 
 | Option | Result |
 |---|---|

@@ -6,7 +6,7 @@ A node's scatter width is the number of nodes with which it shares a bucket. Wid
 disks at once. Narrow scatter has fewer distinct sets of three nodes (copysets), so fewer combinations of failures destroy a
 bucket, and it puts more read confirmations on each node pair, where they can share a packet.
 
-The figures come from a model, not from a cluster: `go test ./internal/placement -run xxx -bench ScatterWidth -benchtime 1x`.
+The figures come from a model, not from a cluster: `go test ./internal/control/placement -run xxx -bench ScatterWidth -benchtime 1x`.
 It confines the production chooser to disjoint groups of nodes: 972 nodes in three zones, 19,440 buckets of log-normal size
 (mean 20 GB), 250,000 reads a second with Zipf 0.99 over buckets. Its assumptions:
 
@@ -85,7 +85,7 @@ where each copy of the hottest bucket draws 30 times a node's mean, so requests 
 The first variant failed because new nodes take small, busy buckets first, and could not give them back once they had filled up
 with bytes. Without request load, the plans in the tests move 1.005 to 1.04 times the minimum for the tolerance.
 
-`go test ./internal/placement -run xxx -bench PlanRebalance` takes 0.43 to 0.89 s for 20,000 buckets on 1,000 nodes (five
+`go test ./internal/control/placement -run xxx -bench PlanRebalance` takes 0.43 to 0.89 s for 20,000 buckets on 1,000 nodes (five
 layouts, three runs each, one core of a busy 32-core AMD EPYC).
 
 A real cluster found what the unit tests had not. With 20,000 empty buckets, adding a seventh node planned 26,607 moves instead of

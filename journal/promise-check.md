@@ -1,6 +1,6 @@
 # Promise check
 
-The tests that came with the code share one recorder and one checker (`internal/history`), and were written with the
+The tests that came with the code share one recorder and one checker (`internal/tools/history`), and were written with the
 design in view. This check was made by a model that had written none of the code: it listed the promises, read the core
 against R1 to R13, and recorded real clients with a recorder and a checker of its own (`test/promises`).
 
@@ -79,7 +79,7 @@ Each rule was removed from the server, and the run repeated once.
 | Paxos for conditional writes | fails: a move stalls on two contents of one version | **passes** |
 | The cache's confirmation | 1 violation | not run |
 
-`internal/history` does fail on a wrong server. But that workload has 0.1% conditional writes, which evidently do not
+`internal/tools/history` does fail on a wrong server. But that workload has 0.1% conditional writes, which evidently do not
 race, so it is no evidence for R7. A promise without any record shows as "not tested" and does not fail a run.
 
 The first version of the hot-key test had 64 readers, and no source named a cache node. With 768, cache nodes served 72,327
@@ -183,7 +183,7 @@ All three were found by reading, and none was reproduced.
 
 | Edit | Verdict |
 |---|---|
-| `internal/history/model.go` prunes the search | As strict. It only forbids transitions, and merges values that no event names. Its final state accepts anything, but only writes of unknown outcome can follow it. A mistake would report a false violation, not hide one. |
+| `internal/tools/history/model.go` prunes the search | As strict. It only forbids transitions, and merges values that no event names. Its final state accepts anything, but only writes of unknown outcome can follow it. A mistake would report a false violation, not hide one. |
 | `Result.KeepFailures` | As strict. A violated or undecided count of either check survives. |
 | Shards own whole buckets; the read-back is pipelined | As strict. Each key still has one writing shard. With a server that dropped 7 acknowledged puts, `--processes 3` named all 7. |
 | A run on several machines polls a moving copy every 100 ms, not 25, and less often after its move | **The same check on fewer samples** of promise 4. A run in one process keeps 25 ms during a move, and `test/promises` polls every 20 ms. |

@@ -1,7 +1,7 @@
 # Removing each rule
 
 A test suite that passes proves little until it has been seen to fail. So each rule was removed or weakened in turn, and
-`internal/simulation` was run against the result.
+`internal/testing/simulation` was run against the result.
 
 ## Method
 

@@ -16,7 +16,7 @@ one. Each move and replay restarted that time.
 A lifetime of 5 minutes also applies to a backfill, whose entry can follow its chunks by hours. So an import renews the blobs that are
 pinned on its origin. Those blobs are kept per bucket, not per sync, because each extension of a move's window interrupts the sync.
 
-Each of these removals fails a test in `internal/simulation/blob_expiry_test.go`: the lifetime that an import carries, the renewal
+Each of these removals fails a test in `internal/testing/simulation/blob_expiry_test.go`: the lifetime that an import carries, the renewal
 of pending sources, and the import's renewals.
 
 ## Measurements

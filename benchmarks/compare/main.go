@@ -21,10 +21,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/reelhouse/reelstore/internal/workload"
-	"github.com/reelhouse/reelstore/internal/workload/driver"
-	"github.com/reelhouse/reelstore/internal/workload/report"
-	"github.com/reelhouse/reelstore/internal/workload/spec"
+	"github.com/reelhouse/reelstore/internal/tools/workload"
+	"github.com/reelhouse/reelstore/internal/tools/workload/driver"
+	"github.com/reelhouse/reelstore/internal/tools/workload/report"
+	"github.com/reelhouse/reelstore/internal/tools/workload/spec"
 )
 
 type settings struct {

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/base/clock"
 )
 
 const startTimeout = 90 * time.Second

@@ -8,8 +8,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/clock"
-	"github.com/reelhouse/reelstore/internal/clusterfile"
+	"github.com/reelhouse/reelstore/internal/access/clusterfile"
+	"github.com/reelhouse/reelstore/internal/base/clock"
 )
 
 // saveProfile writes a CPU profile of the cluster's first node, from start for duration, to path.

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"text/tabwriter"
 
-	"github.com/reelhouse/reelstore/internal/workload/report"
+	"github.com/reelhouse/reelstore/internal/tools/workload/report"
 )
 
 // result holds the runs of one workload on one system.

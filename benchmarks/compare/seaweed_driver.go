@@ -11,10 +11,10 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/reelhouse/reelstore/internal/admin/adminapi"
-	"github.com/reelhouse/reelstore/internal/object"
-	"github.com/reelhouse/reelstore/internal/wire"
-	"github.com/reelhouse/reelstore/internal/workload/driver"
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/tools/workload/driver"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 const seaweedVolumeProtocol = "seaweedfs-volume"

@@ -7,9 +7,9 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/reelhouse/reelstore/internal/localcluster"
-	"github.com/reelhouse/reelstore/internal/workload"
-	"github.com/reelhouse/reelstore/internal/workload/spec"
+	"github.com/reelhouse/reelstore/internal/tools/localcluster"
+	"github.com/reelhouse/reelstore/internal/tools/workload"
+	"github.com/reelhouse/reelstore/internal/tools/workload/spec"
 )
 
 // system is a running store and the protocol through which it is measured.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/workload/spec"
+	"github.com/reelhouse/reelstore/internal/tools/workload/spec"
 )
 
 // closedLoopTemplate takes the weights of get and upload, the object count, the object size and the client count.

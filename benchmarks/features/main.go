@@ -12,7 +12,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/reelhouse/reelstore/internal/localcluster"
+	"github.com/reelhouse/reelstore/internal/tools/localcluster"
 )
 
 type settings struct {

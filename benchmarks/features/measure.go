@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/reelhouse/reelstore/internal/localcluster"
+	"github.com/reelhouse/reelstore/internal/tools/localcluster"
 )
 
 type measurement struct {

@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/reelhouse/reelstore/internal/workload/report"
+	"github.com/reelhouse/reelstore/internal/tools/workload/report"
 )
 
 const usage = `usage: plot timeline OUTPUT.svg SUMMARY       p99 and throughput in each second, with the events

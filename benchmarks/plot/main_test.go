@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/workload/report"
+	"github.com/reelhouse/reelstore/internal/tools/workload/report"
 )
 
 // createLoad returns a load whose second step has failures.

@@ -17,7 +17,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/reelhouse/reelstore/internal/workload/report"
+	"github.com/reelhouse/reelstore/internal/tools/workload/report"
 )
 
 const (

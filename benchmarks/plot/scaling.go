@@ -9,7 +9,7 @@ import (
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/plotter"
 
-	"github.com/reelhouse/reelstore/internal/workload/report"
+	"github.com/reelhouse/reelstore/internal/tools/workload/report"
 )
 
 const (

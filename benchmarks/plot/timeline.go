@@ -7,7 +7,7 @@ import (
 	"gonum.org/v1/plot/plotter"
 	"gonum.org/v1/plot/vg/draw"
 
-	"github.com/reelhouse/reelstore/internal/workload/report"
+	"github.com/reelhouse/reelstore/internal/tools/workload/report"
 )
 
 const secondRadius = 1.3

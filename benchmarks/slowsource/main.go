@@ -14,10 +14,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/reelhouse/reelstore/internal/clusterfile"
-	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/rpc"
-	"github.com/reelhouse/reelstore/internal/workload/driver"
+	"github.com/reelhouse/reelstore/internal/access/clusterfile"
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/tools/workload/driver"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
 )
 
 func main() {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/reelhouse/reelstore/internal/workload"
-	"github.com/reelhouse/reelstore/internal/workload/spec"
+	"github.com/reelhouse/reelstore/internal/tools/workload"
+	"github.com/reelhouse/reelstore/internal/tools/workload/spec"
 )
 
 type benchFlags struct {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/reelhouse/reelstore/internal/history"
-	"github.com/reelhouse/reelstore/internal/workload"
+	"github.com/reelhouse/reelstore/internal/tools/history"
+	"github.com/reelhouse/reelstore/internal/tools/workload"
 )
 
 func newCheckCommand() *cobra.Command {

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/reelhouse/reelstore/internal/admin/adminapi"
-	"github.com/reelhouse/reelstore/internal/clusterfile"
-	"github.com/reelhouse/reelstore/internal/rpc"
-	"github.com/reelhouse/reelstore/internal/server"
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/access/clusterfile"
+	"github.com/reelhouse/reelstore/internal/app/server"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
 )
 
 // getClusterPath returns the path of the cluster file, and whether --cluster or the environment named it.

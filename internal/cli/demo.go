@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/reelhouse/reelstore/internal/demo"
-	"github.com/reelhouse/reelstore/internal/workload"
+	"github.com/reelhouse/reelstore/internal/tools/demo"
+	"github.com/reelhouse/reelstore/internal/tools/workload"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/reelhouse/reelstore/internal/localcluster"
+	"github.com/reelhouse/reelstore/internal/tools/localcluster"
 )
 
 func newDevCommand() *cobra.Command {

@@ -12,8 +12,8 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/object"
 )
 
 func newGetCommand() *cobra.Command {

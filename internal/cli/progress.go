@@ -7,7 +7,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
-	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
 )
 
 // waitReporter shows work that the cluster does by itself: a bar on a terminal, and a line each time the reason for a

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/reelhouse/reelstore/internal/clusterfile"
+	"github.com/reelhouse/reelstore/internal/access/clusterfile"
 )
 
 // Run executes the command that arguments name and returns the exit code.

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/reelhouse/reelstore/internal/server"
+	"github.com/reelhouse/reelstore/internal/app/server"
 )
 
 func newServerCommand() *cobra.Command {

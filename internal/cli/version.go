@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/reelhouse/reelstore/internal/version"
+	"github.com/reelhouse/reelstore/internal/base/version"
 )
 
 func newVersionCommand() *cobra.Command {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/reelhouse/reelstore/internal/workload"
-	"github.com/reelhouse/reelstore/internal/workload/report"
-	"github.com/reelhouse/reelstore/internal/workload/spec"
+	"github.com/reelhouse/reelstore/internal/tools/workload"
+	"github.com/reelhouse/reelstore/internal/tools/workload/report"
+	"github.com/reelhouse/reelstore/internal/tools/workload/spec"
 )
 
 func newWorkloadCommands() []*cobra.Command {

@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/reelhouse/reelstore/internal/directory"
-	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/requester"
-	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/control/directory"
+	"github.com/reelhouse/reelstore/internal/model/requester"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
-	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // probeKey is read only to learn the config that a bucket's sources have.

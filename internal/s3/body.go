@@ -9,12 +9,12 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/reelhouse/reelstore/internal/dispatch"
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/s3/httpconn"
 	"github.com/reelhouse/reelstore/internal/s3/payload"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/s3/transfer"
-	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // clientReader reads a request's body as HTTP frames it. Each read has the client timeout.

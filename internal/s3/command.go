@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/requester"
+	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 )
 

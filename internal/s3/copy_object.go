@@ -8,13 +8,13 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/object"
-	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/s3/payload"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/s3/transfer"
-	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // parseCopySource parses "[/]bucket/key[?versionId=null]", which is form-encoded: as in Amazon S3, "+" is a space.

@@ -9,8 +9,8 @@ import (
 	miniosigner "github.com/minio/minio-go/v7/pkg/signer"
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/routing"
-	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // staleDirectory has a copy that it cannot refresh.

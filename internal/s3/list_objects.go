@@ -7,10 +7,10 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
-	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/s3/message"
 	"github.com/reelhouse/reelstore/internal/s3/payload"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"

@@ -9,10 +9,10 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/multipart"
-	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/s3/message"
+	"github.com/reelhouse/reelstore/internal/s3/multipart"
 	"github.com/reelhouse/reelstore/internal/s3/payload"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 )

@@ -2,13 +2,13 @@ package s3
 
 import (
 	"context"
-	"github.com/reelhouse/reelstore/internal/multipart"
-	"github.com/reelhouse/reelstore/internal/object"
-	"github.com/reelhouse/reelstore/internal/requester"
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/s3/message"
+	"github.com/reelhouse/reelstore/internal/s3/multipart"
 	"github.com/reelhouse/reelstore/internal/s3/payload"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
-	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 func (r *request) getUploadName() multipart.Name {

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/s3/message"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 )

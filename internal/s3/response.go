@@ -10,12 +10,12 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/reelhouse/reelstore/internal/multipart"
-	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/s3/limiter"
+	"github.com/reelhouse/reelstore/internal/s3/multipart"
 	"github.com/reelhouse/reelstore/internal/s3/payload"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
-	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // setHeader and setHeaderBytes replace line breaks in value, as fasthttp does for every header.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/object"
-	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
 // blobState is derived from the operations of a keyspace. An unpinned blob has a row in tableExpiry.

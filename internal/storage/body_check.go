@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
-	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // A copy of a running node can have pre-written zeros in place of frames that its index covers, in any segment that was

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 
-	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/model/object"
 )
 
 func TestReadsThatWaitForTheDiskHoldFewBodies(t *testing.T) {

@@ -3,7 +3,7 @@ package storage
 import (
 	"fmt"
 
-	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/model/object"
 )
 
 // maxMissingChunks limits a MissingChunksError, and with it the time that an entry without chunks holds the lock.

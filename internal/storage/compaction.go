@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/storage/cache"
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
 )

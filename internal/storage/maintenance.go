@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/clock"
+	"github.com/reelhouse/reelstore/internal/base/clock"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
-	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
 // Mark is the high-water mark: how far the log has been synced, kept outside the data directory so that a rollback of

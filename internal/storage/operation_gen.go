@@ -3,7 +3,7 @@
 package storage
 
 import (
-	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
 	"github.com/tinylib/msgp/msgp"
 )

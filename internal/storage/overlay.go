@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
 // This file gives a transaction its view: the rows of the unpublished groups, laid over the index.

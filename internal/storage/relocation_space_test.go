@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/knownbug"
-	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/testing/knownbug"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // allowRefusedDelete skips the test if err, the result of a delete, shows the known issue.

@@ -14,9 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/reelhouse/reelstore/internal/idmap"
-	"github.com/reelhouse/reelstore/internal/object"
-	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/base/idmap"
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/storage/cache"
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
 )

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/object"
-	"github.com/reelhouse/reelstore/internal/routing"
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
 // Transaction is the argument of an Update function. It is valid only until that function returns.

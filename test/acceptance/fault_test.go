@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/admin/adminapi"
-	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/history"
-	"github.com/reelhouse/reelstore/internal/routing"
-	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/tools/history"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // expectRefusal checks that the bucket refuses reads and writes, and that node 3 stores nothing.

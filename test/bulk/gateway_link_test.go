@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
-	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/knownbug"
-	"github.com/reelhouse/reelstore/internal/object"
-	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/testing/knownbug"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
 )
 
 // createLimitedGateway returns the dispatcher of a node whose link carries bytesPerSecond.

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/reelhouse/reelstore/internal/admin/adminapi"
-	"github.com/reelhouse/reelstore/internal/localcluster"
-	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/tools/localcluster"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
 )
 
 // BenchmarkManyBuckets times the admin operations with 20,000 empty buckets on 6 nodes. It reads CPU times from /proc.

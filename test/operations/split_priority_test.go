@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/admin/adminapi"
-	"github.com/reelhouse/reelstore/internal/clock"
-	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // requestBlockedSplit returns once the placer reports a wait reason that contains expectedReason.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/admin/adminapi"
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
 )
 
 // Each point lies between two keys that share 1,000 random bytes, so the points do not fit into one directory entry.

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/hotcache"
-	"github.com/reelhouse/reelstore/internal/routing"
-	"github.com/reelhouse/reelstore/internal/rpc"
-	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/serving/hotcache"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // announceCacheNodes does what a saturated source does, so that the roles do not depend on the machine's speed. All

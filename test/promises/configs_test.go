@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/admin/adminapi"
-	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/routing"
-	"github.com/reelhouse/reelstore/internal/wire"
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // configObserver holds the configs that the copies have reported, for the check of promise 4.

@@ -97,7 +97,7 @@ type listing struct {
 	start, end                time.Duration
 }
 
-// recorder holds what the clients sent and received. It shares no code with internal/history.
+// recorder holds what the clients sent and received. It shares no code with internal/tools/history.
 type recorder struct {
 	origin time.Time
 	values sync.Map // ETag to *value.

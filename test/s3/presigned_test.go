@@ -13,7 +13,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/knownbug"
+	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 )
 
 // presignV2 returns the query parameters of a version 2 signature of text.

@@ -15,11 +15,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/clock"
-	"github.com/reelhouse/reelstore/internal/clusterfile"
-	"github.com/reelhouse/reelstore/internal/localcluster"
-	"github.com/reelhouse/reelstore/internal/server"
+	"github.com/reelhouse/reelstore/internal/access/clusterfile"
+	"github.com/reelhouse/reelstore/internal/app/server"
+	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/tools/localcluster"
 )
 
 // A fixture is a tar archive of a directory of `reelstore dev`, with a manifest and a cluster file for each access key.

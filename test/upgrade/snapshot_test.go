@@ -16,7 +16,7 @@ import (
 	"github.com/aws/smithy-go"
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/clusterfile"
+	"github.com/reelhouse/reelstore/internal/access/clusterfile"
 )
 
 // snapshot is all that the S3 API and the command line show of a cluster's content.

@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/client"
-	"github.com/reelhouse/reelstore/internal/localcluster"
 	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/tools/localcluster"
 )
 
 // restart describes how the nodes come back after the earlier release has been killed.

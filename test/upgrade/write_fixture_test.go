@@ -14,7 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/clusterfile"
+	"github.com/reelhouse/reelstore/internal/access/clusterfile"
 	"github.com/reelhouse/reelstore/internal/storage"
 )
 

@@ -6,7 +6,7 @@ import (
 	"io"
 	"os"
 
-	"github.com/reelhouse/reelstore/internal/rawio"
+	"github.com/reelhouse/reelstore/internal/base/rawio"
 )
 
 // maxReadAheadBytes bounds the unread plaintext, such as pipelined requests, behind which a close_notify alert is found.

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/reelhouse/reelstore/internal/membudget"
+	"github.com/reelhouse/reelstore/internal/flow/membudget"
 )
 
 // Estimates of the buffers and the stack that a connection holds while it waits for its client (journal/bug-memory-bound-exceeded.md).

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/reelhouse/reelstore/internal/rawio"
+	"github.com/reelhouse/reelstore/internal/base/rawio"
 )
 
 // acceptBurst lets the pool of one client connect at once, even to a congested server.

@@ -4,7 +4,7 @@ import (
 	"container/list"
 	"sync"
 
-	"github.com/reelhouse/reelstore/internal/membudget"
+	"github.com/reelhouse/reelstore/internal/flow/membudget"
 )
 
 // memoryBudget bounds the memory that connections hold while they wait for their clients. Above the limit it closes the

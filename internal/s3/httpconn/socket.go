@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/rawio"
+	"github.com/reelhouse/reelstore/internal/base/rawio"
 )
 
 // outputBufferSize holds four full TLS records.

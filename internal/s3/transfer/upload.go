@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/reelhouse/reelstore/internal/dispatch"
-	"github.com/reelhouse/reelstore/internal/object"
-	"github.com/reelhouse/reelstore/internal/rpc"
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
 )
 
 const (

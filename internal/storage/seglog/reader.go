@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"iter"
 
-	"github.com/reelhouse/reelstore/internal/object"
+	"github.com/reelhouse/reelstore/internal/model/object"
 )
 
 const searchWindowSize = 64 << 10

@@ -1,0 +1,263 @@
+// Package node assembles one server from its parts. It opens no socket and receives its disk, network and clock, so a
+// simulation can run many nodes in one process.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/control/admin"
+	"github.com/reelhouse/reelstore/internal/control/directory"
+	"github.com/reelhouse/reelstore/internal/control/keysample"
+	"github.com/reelhouse/reelstore/internal/control/reconfig"
+	"github.com/reelhouse/reelstore/internal/flow/health"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/coordinator"
+	"github.com/reelhouse/reelstore/internal/quorum/peer"
+	"github.com/reelhouse/reelstore/internal/quorum/replica"
+	"github.com/reelhouse/reelstore/internal/quorum/replication"
+	"github.com/reelhouse/reelstore/internal/serving/admission"
+	"github.com/reelhouse/reelstore/internal/serving/frontend"
+	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/transport/addressbook"
+	"github.com/reelhouse/reelstore/internal/transport/auth"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+// Defaults of Timing.
+const (
+	DefaultDiscardGrace = time.Minute
+	DefaultAbortTimeout = 30 * time.Second
+	DefaultDeadTimeout  = 10 * time.Minute
+)
+
+// Timing holds the delays that an operator may change. No safety rule depends on them. Zero selects the default.
+type Timing struct {
+	DiscardGrace time.Duration // How long a removed source keeps its data.
+	AbortTimeout time.Duration // How long a joining source may be unreachable before its move is aborted.
+	DeadTimeout  time.Duration // How long a node may be unreachable before its sources are replaced.
+}
+
+// Options configure Start.
+type Options struct {
+	ID                        routing.NodeID
+	Address, Zone, S3Endpoint string
+	Seeds                     []string
+	Secret                    auth.Secret
+	Store                     storage.Options   // Start sets NodeID, Logger and the callbacks.
+	Admission                 admission.Options // Start sets Serve, TryServe and OnRefusal.
+	Transport                 rpc.Transport     // Authenticates with the peer credential.
+	EventLoop                 *rpc.EventLoop    // That of Transport, or nil.
+	Clock                     clock.Clock       // Default: time.Now.
+	Logger                    *slog.Logger      // Default: discard.
+	Timing                    Timing
+}
+
+// Node is one running server.
+type Node struct {
+	Store        *storage.Store
+	Replicas     *replica.Registry
+	Directory    *directory.Directory
+	Dispatcher   *dispatch.Dispatcher
+	Puller       *replication.Puller
+	Reconfigurer *reconfig.Reconfigurer
+	Admin        *admin.Service
+	Admission    *admission.Controller
+
+	options  Options
+	ctx      context.Context
+	cancel   context.CancelFunc
+	tasks    sync.WaitGroup
+	loopback *loopback
+	repairer atomic.Pointer[replication.Repairer]
+	failures chan error
+
+	meter     *keysample.Meter
+	busyShare atomic.Uint64 // The bits of a float64: see recordUtilization.
+
+	identity         *wire.Identity
+	isClusterIDSaved atomic.Bool
+	isReady          atomic.Bool
+	isServing        atomic.Bool
+	addresses        *addressbook.Book
+	addressChecks    sync.Map // Of *addressCheck, by address.
+}
+
+// Start opens the node's store and starts its background work. The node joins a cluster through its seeds, or waits
+// for `cluster init`.
+func Start(options Options) (*Node, error) {
+	if options.Clock == nil {
+		options.Clock = time.Now
+	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.Timing = Timing{cmp.Or(options.Timing.DiscardGrace, DefaultDiscardGrace),
+		cmp.Or(options.Timing.AbortTimeout, DefaultAbortTimeout), cmp.Or(options.Timing.DeadTimeout, DefaultDeadTimeout)}
+	n := &Node{options: options, failures: make(chan error, 1)}
+	if err := n.openStore(); err != nil {
+		return nil, err
+	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	tasks, err := n.assembleParts()
+	if err != nil {
+		n.cancel()
+		n.Admission.Close()
+		return nil, errors.Join(err, n.Store.Close())
+	}
+	if err := n.resumeWork(); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	for _, task := range append(tasks, n.sweepDeletedBuckets) {
+		n.tasks.Go(func() { task(n.ctx) })
+	}
+	return n, nil
+}
+
+func (n *Node) openStore() (err error) {
+	options := n.options.Store
+	options.NodeID, options.Logger = n.options.ID, n.options.Logger
+	options.OnFatal = func(err error) { n.reportFailure(fmt.Errorf("storage in %s failed: %w", options.Directory, err)) }
+	options.OnDamage = func(damage storage.Damage) {
+		if repairer := n.repairer.Load(); repairer != nil { // resumeWork lists earlier damage.
+			repairer.AddDamage(damage)
+		}
+	}
+	if n.Store, err = storage.Open(options); err != nil {
+		return err
+	}
+	if n.Replicas, err = replica.Open(n.options.ID, n.Store, n.options.Logger); err != nil {
+		return errors.Join(err, n.Store.Close())
+	}
+	return nil
+}
+
+// assembleParts connects the parts, and returns the loops that they need.
+func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
+	n.identity, n.addresses = wire.NewIdentity(n.options.ID), addressbook.NewBook(n.options.ID, n.options.Address, n.checkPreviousAddress)
+	options, mux := n.options, &wire.Mux{Identity: n.identity}
+	serve := func(call *rpc.Call) { mux.ServeCall(n.ctx, call) }
+	options.Admission.Serve, options.Admission.TryServe = serve, mux.TryServeCall
+	n.meter = keysample.NewMeter(func(rootID routing.PartitionID, routingKey string) *routing.Config {
+		return n.Directory.FindPartition(rootID, routingKey)
+	})
+	options.Admission.OnRefusal = n.recordRefusal
+	n.Admission = admission.NewController(options.Admission)
+	n.loopback = &loopback{Transport: options.Transport, address: options.Address, identity: n.identity, serve: serve,
+		tryServe: mux.TryServeCall, handoff: make(chan *rpc.Call)}
+	caller := &peer.Caller{NodeID: options.ID, Transport: n.loopback, EventLoop: options.EventLoop, Health: new(health.Tracker),
+		Addresses: n.addresses, Install: n.installConfigs}
+	quorums := &coordinator.Coordinator{Context: n.ctx, Caller: caller, Replicas: n.Replicas, Clock: options.Clock, TokenKey: options.Secret.DeriveKey("write token"),
+		GetKnownConfig: func(partitionID routing.PartitionID) *routing.Config { return n.Directory.GetConfig(partitionID) }}
+	n.Puller = replication.NewPuller(caller, n.Replicas, options.Logger, n.Admission.YieldToForeground)
+	n.Directory, err = directory.Open(directory.Options{Seeds: options.Seeds, Store: n.Store, Replicas: n.Replicas, Caller: caller,
+		Coordinator: quorums, Puller: n.Puller, Clock: options.Clock, Logger: options.Logger, BucketIDKey: options.Secret.DeriveKey("bucket ID")})
+	if err == nil {
+		err = n.loadClusterID()
+	}
+	if err != nil {
+		return nil, err
+	}
+	n.repairer.Store(replication.NewRepairer(n.Puller, n.advanceConfig))
+	snapshots := replication.NewSnapshotDetector(caller, n.Replicas, options.Logger, mux)
+	n.Reconfigurer = reconfig.New(reconfig.Options{Store: n.Store, Address: options.Address, Zone: options.Zone, Caller: caller, Replicas: n.Replicas, Coordinator: quorums,
+		Puller: n.Puller, Snapshots: snapshots, Directory: n.Directory, Clock: options.Clock, Logger: options.Logger,
+		DiscardGrace: options.Timing.DiscardGrace, AbortTimeout: options.Timing.AbortTimeout, DeadTimeout: options.Timing.DeadTimeout}, mux)
+	n.Replicas.AskWitnesses = func() { snapshots.AskWitnesses(n.ctx, n.listWitnesses) }
+	n.Replicas.OnAccept = n.Reconfigurer.WatchProposal
+	n.Replicas.OnInstall = func(local *replica.Replica) {
+		n.Directory.AdvanceConfig(local.GetConfig())
+		n.Reconfigurer.Observe(local)
+	}
+	n.Dispatcher = dispatch.New(dispatch.Options{Transport: n.loopback, Clock: options.Clock, LocalAddress: options.Address, Lookup: n.Directory.Lookup,
+		GetKnownRoot: n.Directory.GetConfigByName})
+	clients := frontend.New(frontend.Options{NodeID: options.ID, Logger: options.Logger, Coordinator: quorums, Directory: n.Directory, Replicas: n.Replicas,
+		Dispatcher: n.Dispatcher, Admission: n.Admission, Meter: n.meter, Health: caller.Health, CacheBytes: options.Store.CacheBytes / 4})
+	exchanger := &addressbook.Exchanger{Book: n.addresses, Identity: n.identity, Transport: n.loopback, Seeds: options.Seeds, Logger: options.Logger,
+		ListNodes: n.listNodes, ListPeers: n.listPeers}
+	exchanger.Register(mux)
+	antiEntropy := replication.NewAntiEntropy(n.Puller, mux)
+	n.Admin = admin.NewService(admin.Options{Self: n.getDestination(), Addresses: n.addresses,
+		Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
+		Store: n.Store, Transport: n.loopback, Dispatcher: n.Dispatcher, Clock: options.Clock, Logger: options.Logger,
+		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit, ListUnreachedPeers: antiEntropy.ListUnreachedPeers,
+		HasUnrepairedDamage: n.repairer.Load().HasUnrepairedDamage, RemoveProvisionalLimit: n.Puller.SetProvisionalBandwidthLimit()})
+
+	n.Replicas.Register(mux, n.Puller.StoreWithChunks)
+	quorums.Register(mux)
+	n.Directory.Register(mux)
+	clients.Register(mux)
+	n.Admin.SetDemandSource(n.measureDemand)
+	n.Admin.Register(mux)
+	keysample.Server{Meter: n.meter, Replicas: n.Replicas, Store: n.Store}.Register(mux)
+	wire.Register(mux, wire.MethodInspect, n.serveInspect)
+	reportUtilization := func(ctx context.Context) { n.reportUtilization(ctx, clients.GetBalancer()) }
+	detectSnapshots := func(ctx context.Context) { snapshots.Run(ctx, n.listWitnesses) }
+	return []func(context.Context){n.Directory.Run, exchanger.Run, antiEntropy.Run, clients.ExchangeSlowReports, n.registerSelf, n.Admin.Run, reportUtilization,
+		detectSnapshots, n.Reconfigurer.RepairForkedKeys}, nil
+}
+
+// advanceConfig has an unchanged successor chosen, which fences the requests of earlier versions.
+func (n *Node) advanceConfig(ctx context.Context, partitionID routing.PartitionID) (*routing.Config, error) {
+	return n.Reconfigurer.RaiseVersion(ctx, partitionID)
+}
+
+// installConfigs receives the chosen configs that peers reveal.
+func (n *Node) installConfigs(configs ...*routing.Config) error {
+	if err := n.joinCluster(configs); err != nil {
+		return err
+	}
+	if err := n.Replicas.Install(configs...); err != nil {
+		return err
+	}
+	for _, config := range configs {
+		n.Directory.AdvanceConfig(config)
+	}
+	return nil
+}
+
+// resumeWork schedules the moves, recoveries and repairs that the stored state calls for.
+func (n *Node) resumeWork() error {
+	// Nodes that restart together rarely propose for one bucket at once if each takes its buckets in another order.
+	replicas := n.Replicas.ListReplicas()
+	for _, index := range rand.Perm(len(replicas)) {
+		n.Reconfigurer.Observe(replicas[index])
+	}
+	damages, err := n.Store.ListDamage()
+	for _, damage := range damages {
+		n.repairer.Load().AddDamage(damage)
+	}
+	return err
+}
+
+// Handler returns the handler for the calls that arrive at the node's address.
+func (n *Node) Handler() rpc.Handler { return n.Admission }
+
+// Failed delivers the error of a store that accepts no more writes, or of a duplicate node ID. The process must then stop.
+func (n *Node) Failed() <-chan error { return n.failures }
+
+func (n *Node) reportFailure(err error) {
+	select {
+	case n.failures <- err:
+	default: // An earlier failure stops the process.
+	}
+}
+
+// Close stops all work and closes the store.
+func (n *Node) Close() error {
+	n.cancel()
+	n.Admission.Close()
+	n.loopback.close()
+	n.Reconfigurer.Close()
+	n.repairer.Load().Close()
+	n.tasks.Wait()
+	return n.Store.Close()
+}

@@ -1,0 +1,41 @@
+package node
+
+import (
+	"context"
+
+	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/base/cpuusage"
+	"github.com/reelhouse/reelstore/internal/serving/hotcache"
+)
+
+// maxProcessShare is the largest part of a node's CPU time that its own process may use for moderation to apply.
+// Above it the process is the bottleneck, and batches form by themselves.
+const maxProcessShare = 0.65
+
+// reportUtilization samples the node's CPU utilization until ctx ends. balancer gets each sample, and the store and
+// the event loop a moving average.
+func (n *Node) reportUtilization(ctx context.Context, balancer *hotcache.Balancer) {
+	if n.options.Store.IsSimulation { // Many nodes share the process, so only queueing delay counts.
+		for clock.Sleep(ctx, hotcache.BalanceInterval) == nil {
+			balancer.FinishInterval(hotcache.BalanceInterval, 0)
+			n.recordUtilization(cpuusage.Sample{})
+		}
+		return
+	}
+	var total, process float64
+	for sampler := cpuusage.NewSampler(n.options.EventLoop.GetSpinTime); clock.Sleep(ctx, hotcache.BalanceInterval) == nil; {
+		sample := sampler.TakeSample()
+		balancer.FinishInterval(sample.Duration, sample.Total)
+		n.recordUtilization(sample)
+		total, process = (total+sample.Total)/2, (process+sample.Process)/2
+		n.Admission.SetUtilization(sample.Machine)
+		n.Store.SetUtilization(total)
+		switch loop := n.options.EventLoop; {
+		case loop == nil:
+		case process > maxProcessShare*total:
+			loop.SetUtilization(0)
+		default:
+			loop.SetUtilization(total)
+		}
+	}
+}

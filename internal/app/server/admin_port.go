@@ -1,0 +1,66 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/app/console"
+	"github.com/reelhouse/reelstore/internal/app/metrics"
+)
+
+const (
+	clusterScrapeTimeout = 8 * time.Second // Below Prometheus's default of 10 s.
+	maxScrapeCount       = 4
+	// adminClientTimeout ends a stalled request, which may hold one of maxScrapeCount. A profile adds its own duration.
+	adminClientTimeout = time.Minute
+)
+
+// newAdminServer returns the HTTP server for health checks, metrics, profiles and the console.
+func (s *server) newAdminServer() *http.Server {
+	admin := adminapi.NewClient(s.peerPool, []string{s.config.Address})
+	site := console.New(console.Options{Admin: admin, LookupAdminSecret: s.lookupAdminSecret, Logger: s.logger})
+
+	profiles := http.NewServeMux()
+	profiles.HandleFunc("/debug/pprof/", pprof.Index)
+	profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
+
+	mux := http.NewServeMux()
+	mux.Handle("/", site)
+	mux.Handle("GET /debug/pprof/", site.RequireBasicAuth(profiles))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", s.serveReadiness)
+	mux.Handle("GET /metrics", newMetricsHandler(s.requests, metrics.NewNodeCollector(s.node, s.rpcServer, s.peerPool),
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{})))
+	mux.Handle("GET /metrics/cluster", newMetricsHandler(metrics.NewClusterCollector(func() (*adminapi.Status, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), clusterScrapeTimeout)
+		defer cancel()
+		return admin.GetStatus(ctx, adminapi.StatusRequest{BucketLimit: 1})
+	})))
+	return &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		ReadTimeout: adminClientTimeout, WriteTimeout: adminClientTimeout, ConnState: new(adminConnections).observeState,
+		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug)}
+}
+
+func newMetricsHandler(sources ...prometheus.Collector) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(sources...)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount})
+}
+
+func (s *server) lookupAdminSecret(accessKey string) (secretKey string, isAdmin bool, err error) {
+	key, err := s.node.LookupAccessKey(accessKey)
+	if key == nil || !key.IsClusterAdmin() {
+		return "", false, err
+	}
+	return key.Secret, true, nil
+}

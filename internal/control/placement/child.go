@@ -1,0 +1,86 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/model/routing"
+)
+
+// MinLoad is the load, in small reads per second, below which differences between nodes do not matter on any machine.
+const MinLoad = 100
+
+// Weights in the cost of a child's source, against 1 for a full disk.
+const (
+	siblingWeight = 0.5 // For the mean number of the bucket's sources per node.
+	maxLoadWeight = 2   // For the mean load of a node.
+)
+
+// Child describes the partition that a split will create.
+type Child struct {
+	ByteCount int64   // Of one copy.
+	Load      float64 // Of all copies together.
+	// SiblingCounts holds the number of the bucket's sources on each node. ChooseChildSources adds the child's. It may be nil.
+	SiblingCounts map[routing.NodeID]int
+}
+
+// FindChildNodes returns routing.CopyCount of nodes that hold no source of parent and have room for child. Like
+// ChooseReplacement, it uses as many zones as possible, and returns ErrBusy rather than give up a zone. It prefers empty
+// disks, few sources of the same bucket and, the more load the child brings, nodes with little load.
+func FindChildNodes(nodes []*Node, parent *routing.Config, child Child) ([]*Node, error) {
+	computeCost := child.createCostFunction(nodes)
+	var chosen []*Node
+	for len(chosen) < routing.CopyCount {
+		var best *Node
+		for _, node := range nodes {
+			if parent.FindSource(node.NodeID) != nil || slices.Contains(chosen, node) || node.SpareBytes < child.ByteCount {
+				continue
+			}
+			if best == nil || cmp.Or(cmp.Compare(countInZone(chosen, node.Zone), countInZone(chosen, best.Zone)),
+				compareBools(node.IsDown || node.IsBusy, best.IsDown || best.IsBusy), cmp.Compare(computeCost(node), computeCost(best))) < 0 {
+				best = node
+			}
+		}
+		switch {
+		case best == nil:
+			return nil, fmt.Errorf("%w: a split of bucket %s needs %d nodes that are alive, are not draining, hold no source of the partition and have room for %d bytes; found %d",
+				ErrTooFewNodes, parent.Name, routing.CopyCount, child.ByteCount, len(chosen))
+		case best.IsDown || best.IsBusy:
+			return nil, fmt.Errorf("%w, such as %s", ErrBusy, best.NodeID)
+		}
+		chosen = append(chosen, best)
+	}
+	return chosen, nil
+}
+
+// ChooseChildSources is FindChildNodes, and accounts for the new sources in nodes.
+func ChooseChildSources(nodes []*Node, parent *routing.Config, child Child) ([]routing.Destination, error) {
+	chosen, err := FindChildNodes(nodes, parent, child)
+	if err != nil {
+		return nil, err
+	}
+	destinations := make([]routing.Destination, len(chosen))
+	for index, node := range chosen {
+		node.AddSource(child.ByteCount)
+		node.Load += child.Load / routing.CopyCount
+		if destinations[index] = node.Destination; child.SiblingCounts != nil {
+			child.SiblingCounts[node.NodeID]++
+		}
+	}
+	return destinations, nil
+}
+
+func (c Child) createCostFunction(nodes []*Node) func(*Node) float64 {
+	var meanLoad, meanSiblingCount float64
+	for _, node := range nodes {
+		meanLoad += node.Load / float64(len(nodes))
+		meanSiblingCount += float64(c.SiblingCounts[node.NodeID]) / float64(len(nodes))
+	}
+	meanLoad, meanSiblingCount = max(meanLoad, MinLoad), max(meanSiblingCount, 1)
+	loadWeight := maxLoadWeight * min(c.Load/meanLoad, 1)
+	return func(node *Node) float64 {
+		fill := 1 - float64(node.SpareBytes-c.ByteCount)/float64(max(node.CapacityBytes, node.SpareBytes, 1))
+		return fill + siblingWeight*float64(c.SiblingCounts[node.NodeID])/meanSiblingCount + loadWeight*node.Load/meanLoad
+	}
+}

@@ -1,0 +1,240 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/model/routing"
+)
+
+// The dimensions that a rebalance evens out.
+const (
+	bytesDimension = iota
+	requestsDimension
+	dimensionCount
+)
+
+// minRequestRate is the mean requests per second and node below which request load is noise and is not balanced.
+const minRequestRate = 1
+
+// vector holds one value per dimension, as a fraction of the mean of a pool.
+type vector [dimensionCount]float64
+
+func (v vector) add(other vector, factor float64) vector {
+	return vector{v[0] + factor*other[0], v[1] + factor*other[1]}
+}
+
+// getMagnitude returns the largest absolute value in v.
+func (v vector) getMagnitude() float64 { return max(v[0], -v[0], v[1], -v[1]) }
+
+// layout is the planner's model of the cluster. Nodes are grouped into pools, and each is compared with its pool's
+// mean, scaled by the node's capacity. With exactly as many zones as copies each zone holds one copy of everything, so each zone is a pool. Otherwise
+// there is one pool.
+type layout struct {
+	nodes     []*layoutNode
+	buckets   []*layoutBucket
+	pools     []*pool
+	zoneCount int
+}
+
+type pool struct {
+	nodes  []*layoutNode
+	shares []float64 // Of the nodes, in descending order.
+	means  vector    // Per node of share 1, in bytes and in requests per second. 0 if the dimension is not balanced.
+}
+
+type layoutNode struct {
+	id            routing.NodeID
+	zone          string
+	pool          *pool
+	spareBytes    int64
+	capacityBytes int64
+	share         float64 // The capacity, as a multiple of the pool's mean capacity.
+	deviation     vector  // From share times the pool's mean.
+	swapCount     int
+	copies        []*layoutCopy // Those that are not pinned.
+}
+
+// getDeviationWith returns the node's deviation after factor times weight is added to it.
+func (n *layoutNode) getDeviationWith(weight vector, factor float64) vector {
+	return n.deviation.add(weight, factor/n.share)
+}
+
+// computeShares sets the shares of the pool's nodes. A node of unknown capacity has share 1.
+func (p *pool) computeShares() {
+	var totalBytes, knownCount float64
+	for _, node := range p.nodes {
+		if node.capacityBytes > 0 {
+			totalBytes, knownCount = totalBytes+float64(node.capacityBytes), knownCount+1
+		}
+	}
+	for _, node := range p.nodes {
+		if node.share = 1; node.capacityBytes > 0 {
+			node.share = float64(node.capacityBytes) * knownCount / totalBytes
+		}
+		p.shares = append(p.shares, node.share)
+	}
+	slices.Sort(p.shares)
+	slices.Reverse(p.shares)
+}
+
+type layoutBucket struct {
+	*Bucket
+	zones  []string // Of each source, after the moves planned so far.
+	copies []*layoutCopy
+}
+
+type layoutCopy struct {
+	bucket *layoutBucket
+	index  int // Into bucket.zones.
+	origin *layoutNode
+	node   *layoutNode // After the moves planned so far.
+	weight vector
+	step   int // The planner's step that last took the copy from its origin.
+}
+
+func newLayout(nodes []*Node, buckets []Bucket) *layout {
+	result := &layout{}
+	nodesByID, zones := map[routing.NodeID]*layoutNode{}, map[string][]*layoutNode{}
+	for _, node := range nodes {
+		added := &layoutNode{id: node.NodeID, zone: node.Zone, spareBytes: node.SpareBytes, capacityBytes: node.CapacityBytes}
+		result.nodes, nodesByID[node.NodeID], zones[node.Zone] = append(result.nodes, added), added, append(zones[node.Zone], added)
+	}
+	if result.zoneCount = len(zones); len(zones) != routing.CopyCount {
+		zones = map[string][]*layoutNode{"": result.nodes}
+	}
+	for _, zone := range slices.Sorted(maps.Keys(zones)) {
+		added := &pool{nodes: zones[zone]}
+		result.pools = append(result.pools, added)
+		for _, node := range added.nodes {
+			node.pool = added
+		}
+		added.computeShares()
+	}
+	for index := range buckets {
+		bucket := &layoutBucket{Bucket: &buckets[index]}
+		for sourceIndex, source := range bucket.Sources {
+			bucket.zones = append(bucket.zones, source.Zone)
+			if node := nodesByID[source.NodeID]; node != nil {
+				bucket.copies = append(bucket.copies, &layoutCopy{bucket: bucket, index: sourceIndex, origin: node, node: node})
+			}
+		}
+		result.buckets = append(result.buckets, bucket)
+	}
+	return result
+}
+
+// getSize returns what one copy of the bucket adds to a node. An empty bucket counts as one byte, so that a cluster
+// without data is balanced by its number of sources.
+func (b *layoutBucket) getSize() vector {
+	return vector{float64(b.ByteCount + 1), b.RequestRate / float64(len(b.Sources))}
+}
+
+// computeDeviations sets the means of the pools, the weights of the copies and the deviations of the nodes. If
+// shouldClamp is set, a copy that exceeds the largest node's target by itself counts as exactly that, because no plan can split it.
+func (l *layout) computeDeviations(shouldClamp bool) {
+	sizes := map[*pool][]vector{}
+	for _, bucket := range l.buckets {
+		for _, held := range bucket.copies {
+			sizes[held.node.pool] = append(sizes[held.node.pool], bucket.getSize())
+		}
+	}
+	for _, current := range l.pools {
+		var emptyDeviation vector
+		for dimension := range dimensionCount {
+			mean := computeMean(sizes[current], dimension, current.shares, shouldClamp)
+			if dimension == requestsDimension && mean < minRequestRate {
+				mean = 0
+			}
+			if current.means[dimension] = mean; mean > 0 {
+				emptyDeviation[dimension] = -1
+			}
+		}
+		for _, node := range current.nodes {
+			node.deviation = emptyDeviation
+		}
+	}
+	for _, bucket := range l.buckets {
+		for _, held := range bucket.copies {
+			held.weight = vector{}
+			for dimension, size := range bucket.getSize() {
+				if mean := held.node.pool.means[dimension]; mean > 0 {
+					if held.weight[dimension] = size / mean; shouldClamp {
+						held.weight[dimension] = min(size/mean, held.node.pool.shares[0])
+					}
+				}
+			}
+			held.node.deviation = held.node.getDeviationWith(held.weight, 1)
+		}
+	}
+}
+
+// computeMean returns the mean per share of one dimension of sizes. If shouldClamp is set, each size above the largest
+// node's target takes that node for itself and is left out, together with that node.
+func computeMean(sizes []vector, dimension int, shares []float64, shouldClamp bool) float64 {
+	slices.SortFunc(sizes, func(left, right vector) int { return cmp.Compare(right[dimension], left[dimension]) })
+	total, shareSum := 0.0, float64(len(shares))
+	for _, size := range sizes {
+		total += size[dimension]
+	}
+	for _, size := range sizes {
+		if !shouldClamp || len(shares) <= 1 || size[dimension] <= shares[0]*total/shareSum {
+			break
+		}
+		total, shareSum, shares = total-size[dimension], shareSum-shares[0], shares[1:]
+	}
+	if total <= 0 {
+		return 0
+	}
+	return total / shareSum
+}
+
+// measureImbalance returns the largest deviation of any node from its pool's mean.
+func (l *layout) measureImbalance() Imbalance {
+	l.computeDeviations(false)
+	var worst vector
+	for _, node := range l.nodes {
+		for dimension, deviation := range node.deviation {
+			worst[dimension] = max(worst[dimension], deviation, -deviation)
+		}
+	}
+	return Imbalance{Bytes: worst[bytesDimension], Requests: worst[requestsDimension]}
+}
+
+// countOthersInZone returns how many other sources of the copy's bucket are in zone.
+func (c *layoutCopy) countOthersInZone(zone string) int {
+	count := 0
+	for index, other := range c.bucket.zones {
+		if index != c.index && other == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// canMoveTo reports whether node has room for the copy, and taking it keeps the bucket in as many zones. A copy that
+// the plan already moves may be redirected, or sent back, only within its new zone: the bucket's other moves rely on it.
+func (c *layoutCopy) canMoveTo(node *layoutNode) bool {
+	if node == c.origin {
+		return node.zone == c.node.zone
+	}
+	return node.spareBytes >= c.bucket.ByteCount &&
+		!slices.ContainsFunc(c.bucket.copies, func(other *layoutCopy) bool { return other.node == node || other.origin == node }) &&
+		(node.zone == c.node.zone || c.node == c.origin && c.countOthersInZone(node.zone) <= c.countOthersInZone(c.node.zone))
+}
+
+// moveTo applies a move. The origin's spare bytes do not rise, because it keeps the data until the discard (R10).
+func (c *layoutCopy) moveTo(node *layoutNode) {
+	previous := c.node
+	previous.deviation, node.deviation = previous.getDeviationWith(c.weight, -1), node.getDeviationWith(c.weight, 1)
+	index := slices.Index(previous.copies, c)
+	previous.copies, node.copies = slices.Delete(previous.copies, index, index+1), append(node.copies, c)
+	if previous != c.origin {
+		previous.spareBytes += c.bucket.ByteCount
+	}
+	if node != c.origin {
+		node.spareBytes -= c.bucket.ByteCount
+	}
+	c.node, c.bucket.zones[c.index] = node, node.zone
+}

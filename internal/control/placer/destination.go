@@ -1,0 +1,42 @@
+package placer
+
+import (
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/control/placement"
+)
+
+// A node is hot if its request rate is above hotRateFactor times the median, and among the highest of one in hotNodeDivisor.
+const (
+	hotRateFactor  = 1.5
+	hotNodeDivisor = 20
+)
+
+// listUnloadedCandidates returns the candidates that are not hot.
+func (p *pass) listUnloadedCandidates() []*placement.Node {
+	if len(p.candidates) < hotNodeDivisor {
+		return p.candidates
+	}
+	getRate := func(node *placement.Node) float64 { return p.GetNode(node.NodeID).Report.RequestRate }
+	rates := make([]float64, len(p.candidates))
+	for index, node := range p.candidates {
+		rates[index] = getRate(node)
+	}
+	slices.Sort(rates)
+	maxRate := max(hotRateFactor*rates[len(rates)/2], rates[len(rates)-1-len(rates)/hotNodeDivisor])
+	return slices.DeleteFunc(slices.Clone(p.candidates), func(node *placement.Node) bool { return getRate(node) > maxRate })
+}
+
+// chooseDestination is placement.ChooseReplacement, but takes a hot node only if no other node of its zone is available.
+// A backfill there would delay the hottest buckets.
+func (p *pass) chooseDestination(needed replacement) (*placement.Node, error) {
+	byteCount := p.GetLoad(needed.config).EstimateDiskBytes()
+	emptiest, err := placement.ChooseReplacement(p.candidates, needed.config, needed.from, byteCount)
+	if err != nil || slices.Contains(p.unloadedCandidates, emptiest) {
+		return emptiest, err
+	}
+	if other, err := placement.ChooseReplacement(p.unloadedCandidates, needed.config, needed.from, byteCount); err == nil && other.Zone == emptiest.Zone {
+		return other, nil
+	}
+	return emptiest, nil
+}

@@ -1,0 +1,156 @@
+package placer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/control/monitor"
+	"github.com/reelhouse/reelstore/internal/control/placement"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+)
+
+// RebalanceRecord is the directory's record of the rebalance in progress. The plan is only in the leader's memory; a new
+// leader plans again from what has moved so far.
+type RebalanceRecord struct {
+	ID       uint64 `json:",string"`
+	SwitchAt int64  // Unix nanoseconds; 0 means at once.
+}
+
+// rebalance is the execution of one plan.
+type rebalance struct {
+	record  RebalanceRecord
+	moves   []*plannedMove // Those that have not ended, in the order of the plan.
+	tracker progressTracker
+}
+
+type plannedMove struct {
+	placement.Move
+	started *routing.Config // A config in which the move is running, or nil before it starts.
+}
+
+// PlanRebalance returns the plan for snapshot. It leaves out the nodes that are down, dead or draining. The system bucket
+// only spreads over the zones, because it would outweigh the users' buckets in a cluster that holds little data.
+func PlanRebalance(snapshot *monitor.Snapshot) placement.Plan {
+	evacuations := findEvacuations(snapshot)
+	buckets := make([]placement.Bucket, 0, len(snapshot.Configs))
+	var systemMoves []placement.Move
+	for _, config := range snapshot.Configs {
+		load, health := snapshot.GetLoad(config), snapshot.GetHealth(config)
+		// An earlier plan may have needed further moves of a bucket that it is moving, so this plan may queue them again.
+		isMovable := health == adminapi.HealthOK || health == adminapi.HealthMoving && isMovingForRebalance(config)
+		bucket := placement.Bucket{ID: config.PartitionID, ByteCount: load.ByteCount, RequestRate: load.RequestRate, IsPinned: !isMovable}
+		for index := range monitor.SelectFinalSources(config).All() {
+			source := &config.Sources[index]
+			_, isEvacuated := evacuations[source.NodeID]
+			bucket.IsPinned = bucket.IsPinned || isEvacuated
+			bucket.Sources = append(bucket.Sources, routing.Destination{NodeID: source.NodeID, Zone: source.Zone})
+		}
+		if config.PartitionID != routing.SystemBucketID {
+			buckets = append(buckets, bucket)
+		} else if !bucket.IsPinned {
+			systemMoves = planZoneSpread(snapshot, config)
+		}
+	}
+	slices.SortFunc(buckets, func(left, right placement.Bucket) int { return cmp.Compare(left.ID, right.ID) })
+	plan := placement.PlanRebalance(snapshot.ListLiveCandidates(), buckets)
+	plan.Moves = append(systemMoves, plan.Moves...)
+	return plan
+}
+
+// planZoneSpread returns the moves that spread the sources of config evenly over the zones. Unlike
+// placement.PlanRebalance, it also moves sources off nodes that are no candidates, as the dedicated ones of the system bucket.
+func planZoneSpread(snapshot *monitor.Snapshot, config *routing.Config) (moves []placement.Move) {
+	planned := &routing.Config{Name: config.Name}
+	for index := range monitor.SelectFinalSources(config).All() {
+		planned.Sources = append(planned.Sources, routing.Source{NodeID: config.Sources[index].NodeID, Zone: config.Sources[index].Zone, State: routing.StateActive})
+	}
+	countOthers := func(source routing.Source) int {
+		return placement.CountOthersInZone(planned, source.NodeID, source.Zone)
+	}
+	for candidates, load := snapshot.ListLiveCandidates(), snapshot.GetLoad(config); ; {
+		from := slices.MaxFunc(planned.Sources, func(left, right routing.Source) int { return cmp.Compare(countOthers(left), countOthers(right)) })
+		destination, err := placement.ChooseReplacement(candidates, planned, from.NodeID, load.EstimateDiskBytes())
+		if err != nil || placement.CountOthersInZone(planned, from.NodeID, destination.Zone) >= countOthers(from) {
+			return moves
+		}
+		moves = append(moves, placement.Move{PartitionID: config.PartitionID, From: from.NodeID, To: destination.NodeID, ByteCount: load.ByteCount})
+		moved := planned.FindSource(from.NodeID)
+		moved.NodeID, moved.Zone = destination.NodeID, destination.Zone
+	}
+}
+
+// listStartedMoves returns the running moves in snapshot that a rebalance started.
+func listStartedMoves(snapshot *monitor.Snapshot) []*plannedMove {
+	var moves []*plannedMove
+	for _, config := range snapshot.Configs {
+		if isMovingForRebalance(config) {
+			moves = append(moves, &plannedMove{placement.Move{PartitionID: config.PartitionID, From: config.Move.From, To: config.Move.To}, config})
+		}
+	}
+	return moves
+}
+
+// newRebalance returns an execution that waits for the moves that earlier plans have started, and starts those of plan.
+func newRebalance(record RebalanceRecord, snapshot *monitor.Snapshot, plan placement.Plan) *rebalance {
+	result := &rebalance{record: record, moves: listStartedMoves(snapshot)}
+	for _, move := range plan.Moves {
+		result.moves = append(result.moves, &plannedMove{Move: move})
+	}
+	return result
+}
+
+// planRebalance drops the moves of current that have ended or become impossible, and starts those that fit the limits.
+// A move that is aborted is not started again.
+func (p *pass) planRebalance(current *rebalance) {
+	p.countMoves()
+	configs := indexConfigs(p.Configs)
+	current.moves = slices.DeleteFunc(current.moves, func(move *plannedMove) bool {
+		config, destination := configs[move.PartitionID], p.byID[move.To]
+		switch {
+		case config == nil:
+			return true
+		case move.started != nil:
+			p.isTaken[move.PartitionID] = true
+			return config.Version >= move.started.Version && !isRunning(config, move.started.Move)
+		case destination == nil:
+			return true
+		case p.isTaken[move.PartitionID]:
+			return false
+		}
+		p.isTaken[move.PartitionID] = true // Its later moves wait for this one.
+		switch {
+		case len(p.actions) >= maxActionCount || p.isDeferred(move.PartitionID):
+		case p.limits.MovesPerNode == 0:
+			p.waitReasons[""] = pausedReason
+		case destination.IsBusy || p.isAtLimit(move.From):
+		case destination.IsDown:
+			p.waitReasons[""] = fmt.Sprintf("destination %s is down", move.To)
+		case p.GetHealth(config) != adminapi.HealthOK:
+			if p.waitReasons[""] == "" {
+				p.waitReasons[""] = fmt.Sprintf("bucket %s: %s", config.Name, p.DiagnoseBucket(config, p.Now, p.DeadTimeout).Reason)
+			}
+		case !isMoveValid(config, move.From, destination) || destination.SpareBytes < p.GetLoad(config).EstimateDiskBytes():
+			return true
+		default:
+			p.startMove(action{planned: move}, config, move.From, destination, current.record.SwitchAt)
+		}
+		return false
+	})
+}
+
+// isMoveValid reports whether config, which may have changed since the plan, allows a move that loses no zone.
+func isMoveValid(config *routing.Config, from routing.NodeID, destination *placement.Node) bool {
+	outgoing := config.FindSource(from)
+	return outgoing != nil && config.FindSource(destination.NodeID) == nil &&
+		placement.CountOthersInZone(config, from, destination.Zone) <= placement.CountOthersInZone(config, from, outgoing.Zone)
+}
+
+func indexConfigs(configs []*routing.Config) map[routing.PartitionID]*routing.Config {
+	byID := make(map[routing.PartitionID]*routing.Config, len(configs))
+	for _, config := range configs {
+		byID[config.PartitionID] = config
+	}
+	return byID
+}

@@ -1,0 +1,82 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+// decidedUploadTimeout bounds how long a write waits for the object of a decided upload that precedes it.
+const decidedUploadTimeout = time.Second
+
+// writeDecidedUpload writes the object of an upload whose Complete has been decided on base, so that a later write of
+// the key follows it (R6). After a failure the two compete in base's instance, and the upload is reopened if it loses.
+func (c *Coordinator) writeDecidedUpload(ctx context.Context, config *routing.Config, key string, base *object.Entry) error {
+	ctx, cancel := context.WithTimeout(ctx, decidedUploadTimeout)
+	defer cancel()
+	return c.visitDecisions(ctx, config, key, func(string) bool { return true }, func(_ string, decision *wire.PutRequest) error {
+		if decision.Token.Version != computeSuccessor(config, key, base.Version) { // The decision has lost its base.
+			return nil
+		}
+		write, err := c.prepareWrite(config, decision, nil)
+		if err != nil {
+			return err
+		}
+		return c.writeConditionally(ctx, config, write, true)
+	})
+}
+
+// visitDecisions calls visit, until it fails, with the write of each decided upload of key whose ID satisfies isSelected.
+func (c *Coordinator) visitDecisions(ctx context.Context, config *routing.Config, key string, isSelected func(id string) bool,
+	visit func(id string, decision *wire.PutRequest) error) error {
+	return c.visitUploadRecords(ctx, config, key, func(item *wire.ListItem) bool {
+		return object.IsDecidedUpload(key, item.Key, item.PartCount) && isSelected(object.GetUploadID(item.Key))
+	}, func(record *object.Entry) error {
+		if entry, token, err := wire.DecodeUploadDecision(key, record); err == nil && len(entry.Extents) > 0 { // The record may have changed.
+			return visit(object.GetUploadID(record.Key), &wire.PutRequest{Token: token, Entry: *entry})
+		}
+		return nil
+	})
+}
+
+// visitUploadRecords calls visit, until it fails, with the current version of each upload record of key whose row satisfies isSelected.
+func (c *Coordinator) visitUploadRecords(ctx context.Context, config *routing.Config, key string, isSelected func(*wire.ListItem) bool,
+	visit func(record *object.Entry) error) error {
+	recordKeys, err := c.listUploadRecords(ctx, config, key, isSelected)
+	if err != nil {
+		return err
+	}
+	for _, recordKey := range recordKeys {
+		record, _, err := c.readKey(ctx, config, &wire.GetRequest{Key: recordKey, IsHeadOnly: true})
+		if err == nil {
+			err = visit(record)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listUploadRecords returns the keys of those upload records of key whose rows satisfy isSelected.
+func (c *Coordinator) listUploadRecords(ctx context.Context, config *routing.Config, key string, isSelected func(*wire.ListItem) bool) (recordKeys []string, err error) {
+	for _, prefix := range object.ListRecordPrefixes(key) {
+		request := &wire.ListRequest{Prefix: prefix, Limit: wire.MaxListLimit}
+		for isTruncated := true; isTruncated; {
+			page, err := c.ListAtVersion(ctx, config, request)
+			if err != nil {
+				return nil, err
+			}
+			for _, item := range page.Items {
+				if request.StartAfter = item.Key; isSelected(&item) {
+					recordKeys = append(recordKeys, item.Key)
+				}
+			}
+			isTruncated = page.IsTruncated
+		}
+	}
+	return recordKeys, nil
+}

@@ -1,0 +1,161 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/peer"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+const (
+	scanHedgeDelay       = 5 * time.Millisecond
+	scanHedgeDelayPerRow = 2 * time.Microsecond
+	bulkScanRowCount     = 2000
+	minScanRowCount      = 16
+	maxExtraRowCount     = 1024
+	resolveConcurrency   = 64
+	scanGrowthFactor     = 4
+	maxListBytes         = rpc.MaxFrameSize / 2
+)
+
+// List returns one page of live keys and common prefixes that reflects every operation acknowledged before it (R4).
+func (c *Coordinator) List(ctx context.Context, config *routing.Config, request *wire.ListRequest) (reply *wire.ListReply, err error) {
+	err = runOperation(config, request.ComputeRoutingKey(config.Interval), func(config *routing.Config) (err error) {
+		reply, err = c.ListAtVersion(ctx, config, request)
+		return err
+	})
+	return reply, err
+}
+
+// ListAtVersion is List under exactly this config, which covers the request's routing key and may be sealed (R13).
+func (c *Coordinator) ListAtVersion(ctx context.Context, config *routing.Config, request *wire.ListRequest) (*wire.ListReply, error) {
+	queue := newWriteBackQueue(ctx, c, config)
+	reply, err := c.scanPages(queue.ctx, config, request, queue)
+	if err := queue.waitForWriteBacks(err); err != nil {
+		return nil, err
+	}
+	if queue.hasLiveKey.Load() {
+		return c.scanPages(ctx, config, request, nil)
+	}
+	return reply, nil
+}
+
+// scanPages is ListAtVersion, except that it leaves the tombstones of truncated scans to queue, unless that is nil.
+func (c *Coordinator) scanPages(ctx context.Context, config *routing.Config, request *wire.ListRequest, queue *writeBackQueue) (*wire.ListReply, error) {
+	from := request.ComputeRoutingKey(config.Interval)
+	config = config.SelectQuorums(from)
+	listing := newListing(request)
+	extraRowCount := 0 // A voter that has missed deletes fills its pages with their keys.
+	mayReplaceVoter := true
+	var lastDeletedAt int64
+	for !listing.isExhausted && len(listing.items) <= request.Limit && listing.byteCount <= maxListBytes {
+		limit := max(request.Limit+1-len(listing.items), minScanRowCount, extraRowCount)
+		replies, err := c.scanQuorum(ctx, config, wire.ScanRequest{Fence: wire.NewFence(config), Prefix: request.Prefix,
+			Delimiter: request.Delimiter, StartAfter: listing.position, Limit: limit, From: from, DeletedKeys: listing.deletedKeys}, &mayReplaceVoter)
+		if err != nil {
+			return nil, err
+		}
+		for index := range replies.Voters.All() {
+			lastDeletedAt = max(lastDeletedAt, replies.Messages[index].LastDeletedAt)
+		}
+		candidates, isTruncated := mergePages(config, replies.Voters, replies.Messages)
+		if queue != nil && isTruncated {
+			queue.addTombstones(candidates)
+		}
+		if err := c.resolveCandidates(ctx, config, candidates); err != nil {
+			return nil, err
+		}
+		listing.addCandidates(candidates, isTruncated)
+		extraRowCount = min(scanGrowthFactor*countMissedDeletes(candidates), maxExtraRowCount)
+	}
+	reply := listing.createReply()
+	reply.End, reply.LastDeletedAt = config.GetIntervalFrom(from).End, lastDeletedAt
+	return reply, nil
+}
+
+// countMissedDeletes returns how many of the resolved candidates are deleted although a voter lists them as live.
+func countMissedDeletes(candidates []candidate) (count int) {
+	for index := range candidates {
+		if candidates[index].hasLiveRow && !candidates[index].isLive {
+			count++
+		}
+	}
+	return count
+}
+
+// scanQuorum returns the pages of a quorum with their unsynced tombstones. If a voter fails between its two replies, it
+// starts again, so that another can replace it. It also tries once to replace a voter that lacks many tombstones, because
+// each of those must be written back. If no other voter answers, it clears *mayReplaceVoter, which spares later scans that attempt.
+func (c *Coordinator) scanQuorum(ctx context.Context, config *routing.Config, scan wire.ScanRequest, mayReplaceVoter *bool) (*peer.Replies[wire.ScanReply], error) {
+	var currentVoters routing.Set
+	for attempt := 1; ; attempt++ {
+		targets := c.Caller.SelectQuorum(config)
+		if attempt == 2 && currentVoters != 0 {
+			targets = currentVoters
+		}
+		replies, err := peer.Gather(ctx, c.Caller, peer.Request{Config: config, Targets: targets, Reserves: config.GetPossibleVoters(),
+			HedgeDelay: scanHedgeDelay + time.Duration(scan.Limit)*scanHedgeDelayPerRow, Method: wire.MethodScan, IsBulk: scan.Limit > bulkScanRowCount, Message: &scan,
+		}, func(replies *peer.Replies[wire.ScanReply]) bool { return config.HasQuorum(replies.Voters) })
+		if err != nil {
+			return nil, err
+		}
+		timeout := fetchTimeout << attempt / 2
+		if attempt == readAttemptCount {
+			timeout = getTimeout(ctx)
+		}
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		outdatedVoters, err := c.addUnsyncedTombstones(attemptContext, config, scan, replies)
+		cancel()
+		if attempt == 2 && currentVoters != 0 && !config.HasQuorum(replies.Voters&currentVoters) {
+			*mayReplaceVoter = false
+		}
+		if others := config.GetPossibleVoters() &^ outdatedVoters; err == nil && attempt == 1 && *mayReplaceVoter && outdatedVoters != 0 && config.HasQuorum(others) {
+			currentVoters = others
+			continue
+		}
+		if err == nil || peer.GetNewerConfig(config, err) != nil {
+			return replies, err
+		}
+		if attempt == readAttemptCount || ctx.Err() != nil {
+			return nil, wire.NewError(wire.CodeUnavailable, "a source of bucket %s did not report its tombstones: %v", config.Name, err)
+		}
+	}
+}
+
+// resolveCandidates reads each key on which the quorum disagrees, unless resolveTombstones resolves it.
+func (c *Coordinator) resolveCandidates(ctx context.Context, config *routing.Config, candidates []candidate) error {
+	if err := c.resolveTombstones(ctx, config, candidates); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(resolveConcurrency)
+	for index := range candidates {
+		candidate := &candidates[index]
+		if candidate.isResolved || ctx.Err() != nil {
+			continue
+		}
+		group.Go(func() error {
+			entry, _, err := c.readKey(ctx, config, &wire.GetRequest{Key: candidate.Key, IsHeadOnly: true})
+			if err == nil {
+				candidate.isResolved, candidate.isLive = true, entry.IsLive()
+				candidate.ListItem = wire.ListItem{Key: candidate.Key, Version: entry.Version, Size: entry.Size, MD5: entry.MD5,
+					PartCount: entry.PartCount, ModifiedAt: entry.ModifiedAt}
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for index := range candidates {
+		if !candidates[index].isResolved {
+			return wire.NewError(wire.CodeUnavailable, "the listing of bucket %s timed out", config.Name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"math/rand/v2"
+
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/peer"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+// CreateToken fixes the version of a write (R5), or tests its condition and pins the base (R7). It stores nothing of that write.
+// It returns CodeDiskFull if no quorum has space for the write.
+func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (wire.Token, error) {
+	var token wire.Token
+	err := runOperation(config, config.Interval.ComputeRoutingKey(request.Key), func(config *routing.Config) error {
+		token = c.createDraftToken()
+		if isTimestamped(request) {
+			return c.pickTimestamp(ctx, config, request, &token)
+		}
+		base, isConfirmed, preceding, err := c.readBase(ctx, config, request)
+		hasPrecedingUpload := preceding&wire.PrecedingUpload != 0
+		if err == nil && hasPrecedingUpload {
+			if err := c.finishLegacyUploads(ctx, config, request, base); err != nil {
+				return err
+			}
+			if err := c.writeDecidedUpload(ctx, config, request.Key, base); peer.GetNewerConfig(config, err) != nil {
+				return err
+			}
+			base, isConfirmed, preceding, err = c.readBase(ctx, config, request)
+		}
+		if err == nil && hasPrecedingUpload {
+			err = c.storeLegacyReceipts(ctx, config, request.Key, base)
+		}
+		if err != nil {
+			return err
+		}
+		if err := c.storeUploadReceipt(ctx, config, base); err != nil {
+			return err
+		}
+		token.WriterID, token.ReadVersion, token.ReadWriterID = token.Version.OperationID, base.Version, base.WriterID
+		token.ReadModifiedAt = base.ModifiedAt
+		token.Version = computeSuccessor(config, request.Key, base.Version)
+		token.ModifiedAt = computeModifiedAt(config, request.Key, base.ModifiedAt, token.ModifiedAt)
+		if !isConfirmed { // A read may still miss base, so no write may be acknowledged as overwritten by it.
+			token.ReadWriterID = 0
+		}
+		if request.Condition.Kind == wire.Unconditional {
+			token.WriterID = object.CreateBlindWriterID(token.WriterID, isConfirmed)
+			return c.checkFreeSpace(ctx, config, request.Key, request.Write)
+		}
+		token.ShouldYield = preceding&wire.PrecedingBlindWrite != 0
+		if err := CheckCondition(request.Condition, base); err != nil {
+			return err
+		}
+		return c.checkConditionalSpace(ctx, config, request, base)
+	})
+	if err != nil {
+		return wire.Token{}, err
+	}
+	token.MAC = c.computeMAC(config.GetBucketID(), request.Key, request.Digest[:], &token)
+	return token, nil
+}
+
+// computeModifiedAt returns the time of a write of key whose base has the time previous. The write also follows those that
+// a deletion or forced recovery of the bucket has discarded.
+func computeModifiedAt(config *routing.Config, key string, previous, now int64) int64 {
+	if untracked := config.GetLastUntrackedWriteAt(); !object.IsHiddenKey(key) && untracked <= now+int64(object.MaxAdoptedClockLead) {
+		previous = max(previous, untracked)
+	}
+	return object.EncodeModifiedAt(max(now, object.ComputeEarliestModifiedAt(previous, now)), previous)
+}
+
+// isTimestamped reports whether R5 orders the write of request, rather than R7. That is never so for an object: a
+// timestamp sorts above every R7 write on an older base, so a write that has timed out could overwrite a later one.
+func isTimestamped(request *wire.TokenRequest) bool {
+	return request.Condition.Kind == wire.Unconditional && !request.ShouldReserve && object.IsHiddenKey(request.Key)
+}
+
+// createDraftToken returns a token without a MAC, whose timestamp is that of the clock.
+func (c *Coordinator) createDraftToken() wire.Token {
+	now := c.Clock().UnixNano()
+	return wire.Token{ModifiedAt: now, Version: object.Version{Timestamp: uint64(max(now, 1)), OperationID: rand.Uint64() | 1}}
+}
+
+// raiseTimestamp puts a draft token's timestamp above every version and modification time of a quorum. The
+// timestamp becomes the modification time, so that overlapping writes have their times in the order of their versions.
+func raiseTimestamp(token *wire.Token, versions *peer.Versions) {
+	now := token.ModifiedAt
+	earliest := object.ComputeEarliestModifiedAt(versions.ModifiedAt, now)
+	token.Version.Timestamp = max(token.Version.Timestamp, versions.Highest.Timestamp+1, uint64(earliest))
+	writtenAt := int64(token.Version.Timestamp)
+	if token.Version.IsUpgraded() || writtenAt > now+int64(object.MaxAdoptedClockLead) {
+		writtenAt = max(now, earliest)
+	}
+	token.ModifiedAt = object.EncodeModifiedAt(writtenAt, versions.ModifiedAt)
+}
+
+func (c *Coordinator) pickTimestamp(ctx context.Context, config *routing.Config, request *wire.TokenRequest, token *wire.Token) error {
+	versions, err := c.queryVersions(ctx, config, request.Key, request.Write)
+	if err == nil {
+		raiseTimestamp(token, &versions)
+	}
+	return err
+}
+
+func (c *Coordinator) queryVersions(ctx context.Context, config *routing.Config, key string, kind wire.WriteKind) (peer.Versions, error) {
+	round := &peer.VersionRound{Config: config, Key: key, Write: kind}
+	if c.Replicas.IsVoter(config) {
+		// After a failure, CollectVersions asks this node again like any other, and handles the cause.
+		if answer := c.Replicas.AnswerQuery(new(round.GetQuery())); answer.Code == wire.CodeOK {
+			round.Known.Add(config.FindIndex(c.Caller.NodeID), &answer)
+		}
+	}
+	return c.Caller.CollectVersions(ctx, round)
+}
+
+// CheckCondition returns nil if base satisfies condition.
+func CheckCondition(condition wire.Condition, base *object.Entry) error {
+	var isSatisfied bool
+	switch condition.Kind {
+	case wire.IfAbsent:
+		isSatisfied = !base.IsLive()
+	case wire.IfVersion:
+		isSatisfied = base.Version == condition.Version
+	case wire.IfPresent, wire.IfETag:
+		if !base.IsLive() {
+			return wire.NewError(wire.CodeNotFound, "the key does not exist")
+		}
+		isSatisfied = condition.Kind == wire.IfPresent || base.GetETag() == condition.ETag
+	default:
+		return wire.NewError(wire.CodeInvalid, "unknown condition kind %d", condition.Kind)
+	}
+	if !isSatisfied {
+		return wire.NewError(wire.CodePreconditionFailed, "the key has version %s", base.Version)
+	}
+	return nil
+}
+
+// macSuffix ends no object's key, so no message with a SHA-256 digest equals one with a legacy digest.
+const macSuffix = 0xff
+
+// isTokenValid reports whether token was issued for entry and body. The record of a decided multipart upload may hold a
+// token of disk format 1 or 2.
+func (c *Coordinator) isTokenValid(bucketID routing.PartitionID, token *wire.Token, entry *object.Entry, body []byte) bool {
+	hasMAC := func(digest []byte) bool {
+		expected := c.computeMAC(bucketID, entry.Key, digest, token)
+		return hmac.Equal(expected[:], token.MAC[:])
+	}
+	digest := entry.ComputeDigest(body)
+	return hasMAC(digest[:]) || entry.PartCount > 0 && !entry.IsInline() && hasMAC(binary.BigEndian.AppendUint64(nil, entry.ComputeLegacyDigest()))
+}
+
+// computeMAC binds a token to one bucket, key and content, so that a client can neither invent a version nor use one twice.
+func (c *Coordinator) computeMAC(bucketID routing.PartitionID, key string, digest []byte, token *wire.Token) [16]byte {
+	message := append(binary.BigEndian.AppendUint64(make([]byte, 0, 48+len(digest)+1+len(key)), uint64(bucketID)), digest...)
+	for _, field := range [...]uint64{token.Version.Timestamp, token.Version.OperationID,
+		token.Version.CASCount, token.WriterID, uint64(token.ModifiedAt)} {
+		message = binary.BigEndian.AppendUint64(message, field)
+	}
+	mac, isFound := c.macs.Get().(hash.Hash)
+	if !isFound {
+		mac = hmac.New(sha256.New, c.TokenKey)
+	}
+	defer c.macs.Put(mac)
+	mac.Reset()
+	message = append(message, key...)
+	if len(digest) == sha256.Size {
+		message = append(message, macSuffix)
+	}
+	mac.Write(message)
+	return [16]byte(mac.Sum(nil))
+}

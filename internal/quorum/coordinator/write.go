@@ -1,0 +1,76 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/peer"
+	"github.com/reelhouse/reelstore/internal/quorum/replica"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+// bulkBodySize is the body size from which a write travels on the bulk connection.
+const bulkBodySize = 64 << 10
+
+// Write stores the request's entry at its token's version, and returns once a quorum has made it durable (R5, R7).
+func (c *Coordinator) Write(ctx context.Context, config *routing.Config, request *wire.PutRequest, body []byte) error {
+	item, err := c.prepareWrite(config, request, body)
+	if err == nil {
+		err = c.waitForWriteLimit(ctx, config, len(body))
+	}
+	switch {
+	case err != nil:
+		return err
+	case request.Token.WriterID != 0:
+		return c.writeConditionally(ctx, config, item, request.IsRepeated)
+	}
+	return c.WriteVersioned(ctx, config, item)
+}
+
+// prepareWrite checks the token and the content, and returns what the sources are to store.
+func (c *Coordinator) prepareWrite(config *routing.Config, request *wire.PutRequest, body []byte) (item replica.Item, err error) {
+	entry, token := request.Entry, &request.Token
+	if !c.isTokenValid(config.GetBucketID(), token, &entry, body) {
+		return item, wire.NewError(wire.CodeInvalid, "the write token was not issued for this bucket, key and content")
+	}
+	if err := entry.ValidateContent(body); err != nil {
+		return item, wire.WrapInvalid(err)
+	}
+	entry.Version, entry.ModifiedAt, entry.WriterID = token.Version, token.ModifiedAt, token.WriterID
+	return replica.Item{Entry: &entry, Body: body}, nil
+}
+
+// WriteVersioned is the second step of R5, for an entry whose version is fixed.
+func (c *Coordinator) WriteVersioned(ctx context.Context, config *routing.Config, item replica.Item) error {
+	var mayBeStored bool
+	err := runOperation(config, config.Interval.ComputeRoutingKey(item.Entry.Key), func(config *routing.Config) error {
+		replies, err := peer.Gather(ctx, c.Caller, createReplication(config, item, 0, false, getTimeout(ctx)),
+			func(replies *peer.Replies[wire.Vote]) bool { return config.HasQuorum(replies.Voters) })
+		isSent, err := classifyReplication(config, replies, err)
+		mayBeStored = mayBeStored || isSent
+		return err
+	})
+	if err != nil && mayBeStored {
+		return wire.NewError(wire.CodeOutcomeUnknown, "%v", err)
+	}
+	return err
+}
+
+func createReplication(config *routing.Config, item replica.Item, holders routing.Set, mayUseReserve bool, timeout time.Duration) peer.Request {
+	return peer.Request{Config: config, Targets: config.GetMembers() &^ holders, Method: wire.MethodReplicate,
+		Message: &wire.ReplicateRequest{Fence: wire.NewFence(config), Entry: *item.Entry, MayUseReserve: mayUseReserve},
+		Body:    item.Body, Timeout: timeout, IsBulk: len(item.Body) >= bulkBodySize}
+}
+
+// classifyReplication interprets the result of sending an entry to all members. mayBeStored is false only if every one
+// has refused it for lack of space or of chunks.
+func classifyReplication(config *routing.Config, replies *peer.Replies[wire.Vote], err error) (mayBeStored bool, cause error) {
+	for index := range config.GetMembers().All() {
+		cause = replies.Errors[index]
+		if code := wire.GetCode(cause); code != wire.CodeDiskFull && code != wire.CodeMissingChunk {
+			return true, err
+		}
+	}
+	return false, cause
+}

@@ -1,0 +1,57 @@
+package peer
+
+import (
+	"context"
+
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+// batchVersions is a VersionsReply for one bucket, in the form that Gather needs.
+type batchVersions struct {
+	vote    wire.Vote
+	answers []wire.VersionAnswer
+}
+
+func (b *batchVersions) GetVote() *wire.Vote { return &b.vote }
+
+func (b *batchVersions) UnmarshalMsg(encoded []byte) ([]byte, error) {
+	var reply wire.VersionsReply
+	rest, err := reply.UnmarshalMsg(encoded)
+	b.vote, b.answers = wire.Vote{NodeID: reply.NodeID, Standing: routing.Standing{Incarnation: reply.Incarnation}}, reply.Answers
+	return rest, err
+}
+
+// ConfirmVersions is the common case of R4 for many keys at once. This node is a voter of config, and holds each key
+// undamaged at its element of versions. The result tells for each key whether a quorum does; for the others, the caller
+// must use CollectVersions. Errors are those of Gather.
+func (c *Caller) ConfirmVersions(ctx context.Context, config *routing.Config, keys []string, versions []object.Version) ([]bool, error) {
+	request := &wire.VersionsRequest{Queries: make([]wire.VersionQuery, len(keys))}
+	for position, key := range keys {
+		request.Queries[position] = wire.VersionQuery{Fence: wire.NewFence(config), Key: key}
+	}
+	own := routing.NewSet(config.FindIndex(c.NodeID))
+	targets, hedgeDelay := c.SelectQuorum(config)&^own, minHedgeDelay
+	for index := range targets.All() {
+		hedgeDelay = max(hedgeDelay, c.getVersionQueue(config.Sources[index].NodeID).getHedgeDelay())
+	}
+	replies, err := Gather(ctx, c, Request{Config: config, Targets: targets, Reserves: config.GetPossibleVoters() &^ own,
+		HedgeDelay: hedgeDelay, Method: wire.MethodVersions, Message: request, Timeout: batchTimeout,
+	}, func(replies *Replies[batchVersions]) bool { return config.HasQuorum(replies.Voters | own) })
+	if err != nil {
+		return nil, err
+	}
+	isConfirmed := make([]bool, len(keys))
+	for position := range keys {
+		holders := own
+		for index := range replies.Voters.All() {
+			if answers := replies.Messages[index].answers; len(answers) == len(keys) && answers[position].Code == wire.CodeOK &&
+				!answers[position].IsDamaged && answers[position].Version == versions[position] {
+				holders |= routing.NewSet(index)
+			}
+		}
+		isConfirmed[position] = config.HasQuorum(holders)
+	}
+	return isConfirmed, nil
+}

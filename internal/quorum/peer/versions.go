@@ -1,0 +1,342 @@
+package peer
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+const (
+	maxBatchQueries = 1024
+	// A batch is sent while others are in flight only if it has minPipelinedQueries, which are worth two packets.
+	minPipelinedQueries = 16
+	maxInFlightBatches  = 8
+	maxQueuedQueries    = 16 * maxBatchQueries
+	batchTimeout        = time.Second
+	spaceReportLifetime = time.Second
+	minHedgeDelay       = 2 * time.Millisecond
+	maxHedgeDelay       = 20 * time.Millisecond
+)
+
+// Versions is the result of one round of version queries for a key (R4).
+type Versions struct {
+	Voters  routing.Set
+	Highest object.Version
+	Holders routing.Set // The voters that hold Highest undamaged.
+	// Reporters are the voters that hold the highest of all reported versions, damaged or not.
+	Reporters routing.Set
+	// ModifiedAt is the latest of the voters' entries.
+	ModifiedAt int64
+	Preceding  wire.PrecedingWrites // As any voter has reported them.
+	full       routing.Set          // The voters that lack space for the round's Write.
+	// intactVoters and highestIntact leave out the voters whose entry is damaged.
+	intactVoters  routing.Set
+	highestIntact object.Version
+}
+
+// Add records the answer of the voter at index.
+func (v *Versions) Add(index int, answer *wire.VersionAnswer) {
+	v.Voters |= routing.NewSet(index)
+	v.ModifiedAt = max(v.ModifiedAt, answer.ModifiedAt)
+	v.Preceding |= answer.Preceding
+	if answer.LacksSpace {
+		v.full |= routing.NewSet(index)
+	}
+	if v.Highest.IsBelow(answer.Version) {
+		v.Highest, v.Reporters = answer.Version, 0
+	}
+	if answer.Version == v.Highest {
+		v.Reporters |= routing.NewSet(index)
+	}
+	if answer.IsDamaged {
+		return
+	}
+	v.intactVoters |= routing.NewSet(index)
+	if v.highestIntact.IsBelow(answer.Version) {
+		v.highestIntact, v.Holders = answer.Version, 0
+	}
+	if answer.Version == v.highestIntact {
+		v.Holders |= routing.NewSet(index)
+	}
+}
+
+// isComplete reports whether a quorum with space has answered. For a read, the highest version must also have an undamaged
+// holder; if it has none, a quorum without the damaged voters decides.
+func (v *Versions) isComplete(config *routing.Config, isRead bool) bool {
+	if isRead && config.HasQuorum(v.intactVoters) {
+		v.Highest = v.highestIntact
+	}
+	return config.HasQuorum(v.Voters&^v.full) && (!isRead || v.Highest == v.highestIntact)
+}
+
+// VersionRound describes one round of version queries.
+type VersionRound struct {
+	Config *routing.Config
+	Key    string
+	// AcceptsDamage also completes a read whose highest version a quorum holds damaged. Holders is then empty.
+	AcceptsDamage bool
+	IsRead        bool
+	Write         wire.WriteKind
+	// See wire.VersionQuery.
+	IsForToken     bool
+	PriorityMillis uint32
+	// Known holds this node's own answer, if the caller has read it since the client's request arrived.
+	Known Versions
+}
+
+// GetQuery returns the query that each source receives.
+func (r *VersionRound) GetQuery() wire.VersionQuery {
+	return wire.VersionQuery{Fence: wire.NewFence(r.Config), Key: r.Key, Write: r.Write, IsForToken: r.IsForToken, PriorityMillis: r.PriorityMillis}
+}
+
+type versionResult struct {
+	index   int
+	isVoter bool
+	answer  wire.VersionAnswer
+	err     error
+}
+
+type versionWaiter struct {
+	round     *VersionRound
+	index     int
+	hasPushed bool
+	// One of these receives the result.
+	results      chan<- versionResult
+	confirmation *Confirmation
+}
+
+// CollectVersions asks the fastest quorum for a key's version, and the other voters too if one is slow or fails.
+// Errors are those of Gather, and CodeDiskFull.
+func (c *Caller) CollectVersions(ctx context.Context, round *VersionRound) (Versions, error) {
+	config, versions := round.Config, round.Known
+	results := make(chan versionResult, len(config.Sources))
+	sent, answered := versions.Voters, versions.Voters
+	hedgeDelay := minHedgeDelay
+	sendTo := func(targets routing.Set) {
+		for index := range (targets &^ sent).All() {
+			queue := c.getVersionQueue(config.Sources[index].NodeID)
+			hedgeDelay = max(hedgeDelay, queue.getHedgeDelay())
+			queue.addWaiter(versionWaiter{round: round, index: index, results: results})
+		}
+		sent |= targets
+	}
+	sendTo(c.SelectQuorum(config))
+	hedge := time.NewTimer(hedgeDelay)
+	defer hedge.Stop()
+	var errs [routing.MaxSourceCount]error
+	for !versions.isComplete(config, round.IsRead) {
+		if round.AcceptsDamage && config.HasQuorum(versions.Reporters) {
+			versions.Holders = 0
+			break
+		}
+		if versions.full != 0 && !config.HasQuorum(config.GetMembers()&^versions.full) {
+			return versions, describeFullSources(config, versions.full)
+		}
+		for index := range versions.full.All() {
+			errs[index] = errLacksSpace
+		}
+		if answered != versions.Voters&^versions.full || answered == sent {
+			sendTo(config.GetPossibleVoters())
+		}
+		if answered == sent {
+			return versions, DescribeFailure(config, config.GetMembers(), versions.intactVoters&^versions.full, answered|config.GetMembers()&^sent, errs[:])
+		}
+		select {
+		case result := <-results:
+			if newer := GetNewerConfig(config, result.err); newer != nil {
+				return versions, c.followRedirect(newer)
+			}
+			answered |= routing.NewSet(result.index)
+			if errs[result.index] = result.err; result.isVoter {
+				versions.Add(result.index, &result.answer)
+			}
+		case <-hedge.C:
+			sendTo(config.GetPossibleVoters())
+		case <-ctx.Done():
+			return versions, DescribeFailure(config, sent, versions.intactVoters&^versions.full, answered, errs[:])
+		}
+	}
+	return versions, nil
+}
+
+var errLacksSpace = wire.NewError(wire.CodeDiskFull, "its disk is nearly full")
+
+func describeFullSources(config *routing.Config, full routing.Set) error {
+	var nodeIDs []routing.NodeID
+	for index := range full.All() {
+		nodeIDs = append(nodeIDs, config.Sources[index].NodeID)
+	}
+	return wire.NewError(wire.CodeDiskFull, "nodes %v of bucket %s have nearly full disks", nodeIDs, config.Name)
+}
+
+// HasReportedSpace reports whether the last version reply of nodeID is recent, and said that it takes uploads.
+func (c *Caller) HasReportedSpace(nodeID routing.NodeID) bool {
+	return clock.ToMonotonic(time.Now()) < c.getVersionQueue(nodeID).hasSpaceUntil.Load()
+}
+
+// versionQueue batches the queries to one peer. A small batch waits for those in flight, so batches grow with the load.
+// A query never joins a batch that has been sent, so its answer is produced after the client's request arrived.
+type versionQueue struct {
+	caller        *Caller
+	nodeID        routing.NodeID
+	hasSpaceUntil atomic.Int64
+
+	mutex           sync.Mutex
+	waiters         []versionWaiter
+	batches         []*versionBatch // In flight, oldest first.
+	isSendScheduled bool
+
+	// These hedge the confirmations.
+	hedgeTimer   *time.Timer
+	isTimerArmed bool
+	isSlow       bool // The oldest batch has been in flight past its hedgeAt.
+}
+
+type versionBatch struct {
+	waiters []versionWaiter
+	hedgeAt time.Time
+}
+
+func (q *versionQueue) getHedgeDelay() time.Duration {
+	return max(minHedgeDelay, min(4*q.caller.Health.GetEndpoint(string(q.nodeID)).GetAverageLatency(), maxHedgeDelay))
+}
+
+func (c *Caller) getVersionQueue(nodeID routing.NodeID) *versionQueue {
+	queue, isFound := c.queues.Load(nodeID)
+	if !isFound {
+		queue, _ = c.queues.LoadOrStore(nodeID, &versionQueue{caller: c, nodeID: nodeID})
+	}
+	return queue.(*versionQueue)
+}
+
+func (q *versionQueue) addWaiter(waiter versionWaiter) {
+	q.mutex.Lock()
+	if q.isSlow && waiter.confirmation != nil {
+		defer waiter.confirmation.sendHedge() // This peer is asked too, because the other one may be silent.
+	}
+	if len(q.waiters) >= maxQueuedQueries {
+		q.mutex.Unlock()
+		waiter.failQuery(wire.NewError(wire.CodeOverloaded, "%d version queries are queued", maxQueuedQueries))
+		return
+	}
+	q.waiters = append(q.waiters, waiter)
+	q.scheduleBatchAndUnlock()
+}
+
+func (q *versionQueue) scheduleBatchAndUnlock() {
+	isDue := !q.isSendScheduled && len(q.waiters) > 0 &&
+		(len(q.batches) == 0 || len(q.waiters) >= minPipelinedQueries && len(q.batches) < maxInFlightBatches)
+	q.isSendScheduled = q.isSendScheduled || isDue
+	q.mutex.Unlock()
+	if isDue {
+		q.caller.EventLoop.Defer(q.sendBatch)
+	}
+}
+
+// takeBatch puts the next batch in flight, or returns nil if nobody waits. The caller holds the mutex.
+func (q *versionQueue) takeBatch() *versionBatch {
+	q.waiters = slices.DeleteFunc(q.waiters, func(w versionWaiter) bool { return w.confirmation != nil && w.confirmation.isDone.Load() })
+	count := min(len(q.waiters), maxBatchQueries)
+	if count == 0 {
+		return nil
+	}
+	batch := &versionBatch{waiters: q.waiters[:count:count], hedgeAt: time.Now().Add(q.getHedgeDelay())}
+	if q.waiters = q.waiters[count:]; len(q.waiters) == 0 {
+		q.waiters = make([]versionWaiter, 0, count+count/2)
+	}
+	q.batches = append(q.batches, batch)
+	q.armHedgeTimer()
+	return batch
+}
+
+func (q *versionQueue) endBatch(batch *versionBatch) {
+	q.mutex.Lock()
+	index := slices.Index(q.batches, batch)
+	if q.batches = slices.Delete(q.batches, index, index+1); index == 0 {
+		q.isSlow = false
+		q.armHedgeTimer()
+	}
+	q.scheduleBatchAndUnlock()
+}
+
+func (q *versionQueue) sendBatch() {
+	q.mutex.Lock()
+	batch := q.takeBatch()
+	q.isSendScheduled = false
+	q.mutex.Unlock()
+	if batch == nil {
+		return
+	}
+	messages := wire.AcquireVersionMessages()
+	for _, waiter := range batch.waiters {
+		messages.Request.Queries = append(messages.Request.Queries, waiter.round.GetQuery())
+	}
+	header := wire.Encode(&messages.Request)
+	messages.Release()
+	first := &batch.waiters[0]
+	q.caller.GetTransport(q.nodeID).Send(first.round.Config.Sources[first.index].Address,
+		rpc.Request{Method: wire.MethodVersions, Header: header, Timeout: batchTimeout},
+		func(response rpc.Response, err error) {
+			q.endBatch(batch)
+			q.deliverAnswers(batch.waiters, response, err)
+		})
+}
+
+func (q *versionQueue) deliverAnswers(batch []versionWaiter, response rpc.Response, err error) {
+	messages := wire.AcquireVersionMessages()
+	defer messages.Release()
+	reply := &messages.Reply
+	if err == nil {
+		_, err = wire.DecodeResponse(response, reply)
+	}
+	if err == nil && len(reply.Answers) != len(batch) {
+		err = wire.NewError(wire.CodeInternal, "%d answers to %d version queries", len(reply.Answers), len(batch))
+	}
+	if reply.IsNearlyFull {
+		q.hasSpaceUntil.Store(0)
+	} else if err == nil {
+		q.hasSpaceUntil.Store(clock.ToMonotonic(time.Now().Add(spaceReportLifetime)))
+	}
+	for position, waiter := range batch {
+		if err != nil {
+			waiter.failQuery(err)
+		} else {
+			q.deliverAnswer(waiter, reply, &reply.Answers[position])
+		}
+	}
+}
+
+func (q *versionQueue) deliverAnswer(waiter versionWaiter, reply *wire.VersionsReply, answer *wire.VersionAnswer) {
+	config := waiter.round.Config
+	switch err := checkNodeID(&config.Sources[waiter.index], reply.NodeID); {
+	case err != nil:
+		waiter.failQuery(err)
+	case answer.Code == wire.CodeOK:
+		isVoter := config.IsVoter(waiter.index, routing.Standing{Incarnation: reply.Incarnation})
+		waiter.deliverResult(versionResult{index: waiter.index, isVoter: isVoter, answer: *answer})
+	case answer.Code == wire.CodeUnknownBucket && !waiter.hasPushed && waiter.confirmation == nil:
+		retry := waiter
+		retry.hasPushed = true
+		q.caller.PushConfig(&config.Sources[waiter.index], config, func(error) { q.addWaiter(retry) })
+	default:
+		waiter.failQuery(&wire.Status{Code: answer.Code, Config: answer.Config})
+	}
+}
+
+func (w versionWaiter) failQuery(err error) { w.deliverResult(versionResult{index: w.index, err: err}) }
+
+func (w versionWaiter) deliverResult(result versionResult) {
+	if w.confirmation != nil {
+		w.confirmation.finishRound(result)
+	} else {
+		w.results <- result
+	}
+}

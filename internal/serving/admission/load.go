@@ -1,0 +1,86 @@
+package admission
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/base/clock"
+)
+
+const (
+	// loadLifetime is how long a measurement holds without a newer one.
+	loadLifetime  = 4 * windowDuration
+	fullLoadDelay = 15 * time.Millisecond
+	// yieldLoad is the load from which background work waits. It is a mean queueing delay of about 2 ms.
+	yieldLoad = 96
+	maxYield  = 100 * time.Millisecond
+)
+
+// loadGauge publishes the load for readers that do not take the Controller's mutex.
+type loadGauge struct {
+	epoch time.Time
+	// value holds the load in its low byte, and above it the microseconds from epoch to the measurement.
+	value atomic.Int64
+}
+
+func (g *loadGauge) publishLoad(now time.Time, meanDelay time.Duration, isRefusing bool) {
+	load := int64(math.MaxUint8)
+	if !isRefusing {
+		load = int64((math.MaxUint8 - 1) * math.Sqrt(min(float64(max(meanDelay, 0))/float64(fullLoadDelay), 1)))
+	}
+	g.value.Store(now.Sub(g.epoch).Microseconds()<<8 | load)
+}
+
+// SetUtilization tells the Controller how busy the node's processors are, from 0 to 1.
+func (c *Controller) SetUtilization(utilization float64) {
+	c.queues[ClassNew].detector.isSaturated.Store(utilization > saturatedUtilization)
+}
+
+// GetLoad returns 255 while requests are refused. Otherwise it returns 0 to 254 in proportion to the square root of
+// the mean queueing delay: about 65 for 1 ms, and 254 for fullLoadDelay.
+func (c *Controller) GetLoad() uint8 {
+	value := c.load.value.Load()
+	if uint8(value) == 0 || time.Since(c.load.epoch)-time.Duration(value>>8)*time.Microsecond > loadLifetime {
+		return 0
+	}
+	return uint8(value)
+}
+
+// YieldToForeground delays background work while client requests queue, by at most 100 ms, so that the work still
+// finishes. It returns ctx.Err() if ctx ends.
+func (c *Controller) YieldToForeground(ctx context.Context) error {
+	load := c.GetLoad()
+	if load <= yieldLoad {
+		return ctx.Err()
+	}
+	return clock.Sleep(ctx, maxYield*time.Duration(load-yieldLoad)/(math.MaxUint8-yieldLoad))
+}
+
+// ClassStatistics describe one Class. The counts and TotalDelay accumulate from the start.
+type ClassStatistics struct {
+	AdmittedCount, RefusedCount, ExpiredCount uint64
+	TotalDelay                                time.Duration // Queueing delay of the admitted requests.
+	QueueLength, QueuedBytes, UsedSlots       int
+}
+
+// Statistics are gauges and counters for metrics.
+type Statistics struct {
+	Classes       [ClassCount]ClassStatistics
+	WorkerCount   int
+	ExternalCount int // Admitted external requests that are not yet released.
+	Load          uint8
+}
+
+// GetStatistics returns the current gauges and counters.
+func (c *Controller) GetStatistics() Statistics {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	statistics := Statistics{c.statistics, c.workerCount, int(c.externalCount.Load()), c.GetLoad()}
+	for index, queue := range c.queues {
+		class := &statistics.Classes[index]
+		class.QueueLength, class.QueuedBytes, class.UsedSlots = queue.length, queue.bytes, queue.usedSlots
+	}
+	return statistics
+}

@@ -1,0 +1,40 @@
+package admission
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/flow/membudget"
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/testing/knownbug"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+// Without free memory, each kind of buffer should keep to a sixteenth of its limit.
+func TestRunningRequestsOfPeersFollowTheMemoryBudget(t *testing.T) {
+	var runningBytes atomic.Int64
+	synctest.Test(t, func(*testing.T) {
+		budget := new(membudget.Budget)
+		budget.SetFreeBytes(128 << 20)
+		budget.AddBytes(128 << 20)
+		controller := NewController(Options{MemoryBudget: budget, Serve: func(call *rpc.Call) {
+			runningBytes.Add(int64(len(call.Body)))
+			time.Sleep(time.Second)
+		}})
+		defer controller.Close()
+		request := rpc.Request{Method: wire.MethodReplicate, Body: make([]byte, object.MaxInlineSize), Timeout: time.Minute}
+		for range 500 {
+			controller.HandleCall(&rpc.Call{Request: request, Principal: rpc.Principal{IsPeer: true}, Respond: func(rpc.Response) {}})
+			synctest.Wait()
+		}
+	})
+	require.Positive(t, runningBytes.Load())
+	knownbug.ExpectFailure(t, "Peers' requests are outside a node's memory budget", func(t require.TestingT) {
+		require.LessOrEqual(t, runningBytes.Load(), int64(newQueues()[ClassPeer].capacity.slotCount*slotBytes/16))
+	})
+}

@@ -1,0 +1,155 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
+)
+
+const (
+	// maxIdleWorkers bounds the goroutines that are kept, with their grown stacks, for later requests.
+	maxIdleWorkers = 512
+	// backgroundInterval is the longest time between two background starts while client requests are queued.
+	backgroundInterval = 20 * time.Millisecond
+	// continuationTurns of every continuationTurns+1 client starts go to ClassContinuation, if both classes are queued.
+	continuationTurns = 3
+)
+
+// wakeWorker lets one more worker look at the queues. Each worker that finds a task wakes the next, so a batch of
+// requests that do not block runs on one goroutine. The caller holds the mutex.
+func (c *Controller) wakeWorker(now time.Time) {
+	startableCount := c.queues[ClassPeer].length
+	if !c.probe.isOverdue(now) {
+		startableCount += c.queues[ClassContinuation].length + c.queues[ClassNew].length + c.queues[ClassBackground].length
+	}
+	if c.wakingCount >= min(startableCount, c.processorCount) {
+		return
+	}
+	c.wakingCount++
+	if last := len(c.idleWorkers) - 1; last >= 0 {
+		c.idleWorkers[last] <- true // The most recent one has a warm stack. The channel has room.
+		c.idleWorkers = c.idleWorkers[:last]
+		return
+	}
+	c.workerCount++
+	c.goroutines.Go(c.runWorker)
+}
+
+func (c *Controller) runWorker() {
+	wake := make(chan bool, 1)
+	for isWoken := true; isWoken; isWoken = <-wake {
+		c.mutex.Lock()
+		c.wakingCount--
+		c.runTasks()
+		if c.isClosed || len(c.idleWorkers) >= maxIdleWorkers {
+			c.workerCount--
+			wake <- false
+		} else {
+			c.idleWorkers = append(c.idleWorkers, wake)
+		}
+		c.mutex.Unlock()
+	}
+}
+
+// runTasks runs tasks until none may start. The caller holds the mutex, which is released while one runs.
+func (c *Controller) runTasks() {
+	for {
+		now := time.Now()
+		t, class := c.popTask(now)
+		if t == nil {
+			return
+		}
+		isAdmitted := c.decideStart(t, class, now)
+		if isAdmitted {
+			c.wakeWorker(now)
+		}
+		c.mutex.Unlock()
+		switch {
+		case !isAdmitted:
+			c.refuseTask(t)
+		case t.call == nil:
+			t.decision <- true
+		case t.mayTryServe && c.tryServe(t.call, c.requeue):
+		default:
+			c.serve(t.call)
+		}
+		c.mutex.Lock()
+		if t.queue.releaseSlots(t); isAdmitted {
+			t.queue.recordEnd()
+		}
+	}
+}
+
+func (c *Controller) popTask(now time.Time) (*task, Class) {
+	if t := c.queues[ClassPeer].popRequest(); t != nil {
+		return t, ClassPeer
+	}
+	if c.probe.isOverdue(now) {
+		return nil, 0
+	}
+	first, second := ClassContinuation, ClassNew
+	if c.continuationCount >= continuationTurns {
+		first, second = second, first
+	}
+	order := [...]Class{first, second, ClassBackground}
+	if c.queues[ClassBackground].length > 0 && now.Sub(c.backgroundStartedAt) >= backgroundInterval {
+		order = [...]Class{ClassBackground, first, second}
+	}
+	for _, class := range order {
+		t := c.queues[class].popRequest()
+		switch {
+		case t == nil:
+			continue
+		case class == ClassContinuation:
+			c.continuationCount++
+		case class == ClassNew:
+			c.continuationCount = 0
+		default:
+			c.backgroundStartedAt = now
+		}
+		return t, class
+	}
+	return nil, 0
+}
+
+// decideStart reports whether a task that has left its queue is still worth running.
+func (c *Controller) decideStart(t *task, class Class, now time.Time) bool {
+	statistics, detector, delay := &c.statistics[class], t.queue.detector, now.Sub(t.enqueuedAt)
+	timeout := externalTimeout
+	if t.call != nil {
+		timeout = t.call.Timeout
+	}
+	c.observeQueue(t.queue, now)
+	wasStalled := t.flow.recordDequeue(t, now)
+	switch {
+	case t.call != nil && delay >= timeout:
+		statistics.ExpiredCount++
+		return false
+	case detector != nil && !wasStalled && detector.isTooLate(delay, timeout):
+		statistics.RefusedCount++
+		detector.refusedAt = now
+		return false
+	}
+	c.recordStart(class, now, delay, timeout, t.slotCount)
+	return true
+}
+
+func (c *Controller) recordStart(class Class, now time.Time, delay, timeout time.Duration, slotCount int) {
+	c.statistics[class].AdmittedCount++
+	c.statistics[class].TotalDelay += delay
+	if detector := c.queues[class].detector; detector != nil {
+		detector.recordStart(delay, timeout)
+	}
+	if class != ClassPeer {
+		c.probe.recordStart(now, slotCount)
+	}
+}
+
+func (c *Controller) refuseTask(t *task) {
+	if t.call == nil {
+		t.decision <- false
+	} else {
+		c.reportRefusal(t.call.Method, t.call.Header, t.call.IsRetry)
+		t.call.Respond(rpc.Response{Header: c.refusals.chooseRefusal(0).header})
+	}
+}

@@ -1,0 +1,88 @@
+package frontend
+
+import (
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/flow/health"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/serving/hotcache"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+// completeReply adds a newer config and hints to the result of an admitted request.
+func (f *Frontend) completeReply(admitted admittedRequest, reply wire.Reply, err error) (wire.Reply, error) {
+	status, config := &reply.Status, admitted.config
+	if err != nil {
+		failure := *wire.GetStatus(err) // The error may be shared.
+		status, err = &failure, &failure
+	}
+	if status.Code == wire.CodeDenied {
+		status.Config = nil // The principal has lost the right to see it.
+		return reply, err
+	}
+	if admitted.isForwarded {
+		config = f.getNewestConfig(admitted)
+	}
+	if status.Config.GetVersion() > config.Version {
+		config = status.Config
+	}
+	status.Config, status.Hints = nil, nil
+	if config.Version > admitted.namedVersion {
+		status.Config = config
+	}
+	if config.Version >= admitted.namedVersion { // Otherwise the client would apply the indexes to other sources.
+		status.Hints = f.createHints(config, admitted.isForwarded)
+	}
+	return reply, err
+}
+
+// createHints returns nil, which means that all is well, unless there is something to report.
+func (f *Frontend) createHints(config *routing.Config, isForwarded bool) *wire.Hints {
+	var hints wire.Hints
+	if isForwarded {
+		hints = f.options.Dispatcher.GetHints(config)
+	}
+	now, ownIndex := time.Now(), config.FindIndex(f.options.NodeID)
+	hints.Unreachable |= f.selectSlowSources(config, now)
+	if f.slowReports.isNodeSlow.Load() {
+		hints.Unreachable |= routing.NewSet(ownIndex) | routing.NewSet(wire.SenderIndex)
+	}
+	hints.IsHedgeForbidden = hints.IsHedgeForbidden || f.options.Admission.GetLoad() >= wire.MinQueueingLoad
+	if sample := f.balancer.SampleCacheNodes(config.PartitionID); len(sample) > 0 {
+		hints.CacheAddresses = sample
+	}
+	var loads [routing.MaxSourceCount]uint8
+	copy(loads[:], hints.Loads)
+	if ownLoad := f.balancer.GetLoad(); ownIndex >= 0 && (ownLoad >= hotcache.NoticeableLoad || len(hints.CacheAddresses) > 0) {
+		for index := range config.Sources {
+			loads[index] = f.balancer.GetPeerLoad(config.Sources[index].Address, now)
+		}
+		loads[ownIndex] = ownLoad
+	}
+	if hints.Unreachable == 0 && !hints.IsHedgeForbidden && len(hints.CacheAddresses) == 0 && loads == [routing.MaxSourceCount]uint8{} {
+		return nil
+	}
+	return &wire.Hints{Unreachable: hints.Unreachable, IsHedgeForbidden: hints.IsHedgeForbidden, CacheAddresses: hints.CacheAddresses,
+		Loads: append([]uint8(nil), loads[:len(config.Sources)]...)}
+}
+
+// selectSlowSources returns the other sources that are silent or much slower than the rest, as seen from this node.
+func (f *Frontend) selectSlowSources(config *routing.Config, now time.Time) (slow routing.Set) {
+	var latencies [routing.MaxSourceCount]time.Duration
+	others := config.GetMembers() &^ routing.NewSet(config.FindIndex(f.options.NodeID))
+	fastest := time.Hour
+	for index := range others.All() {
+		endpoint := f.options.Health.GetEndpoint(string(config.Sources[index].NodeID))
+		if latencies[index] = endpoint.EstimateLatency(now); endpoint.IsSlow() {
+			slow |= routing.NewSet(index)
+		}
+		fastest = min(fastest, latencies[index])
+	}
+	// If all others look slow, this node is the likelier cause, and it marks none.
+	for index := range others.All() {
+		if health.IsLatencyHigh(latencies[index], fastest) {
+			slow |= routing.NewSet(index)
+		}
+	}
+	return slow
+}

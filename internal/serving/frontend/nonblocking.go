@@ -1,0 +1,76 @@
+package frontend
+
+import (
+	"cmp"
+
+	"github.com/reelhouse/reelstore/internal/control/directory"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/coordinator"
+	"github.com/reelhouse/reelstore/internal/quorum/replica"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+// These are the common cases of serveGet, serveToken and servePut, as wire.NonBlockingHandlers. They leave every refusal
+// of an invalid or unauthorized request to those.
+
+func (f *Frontend) tryServeGet(call *rpc.Call, requeue func(*rpc.Call)) (isTaken bool) {
+	var request wire.GetRequest
+	if _, err := request.UnmarshalMsg(call.Header); cmp.Or(err, validateKey(call.Principal, request.Key), validateRange(request.Range)) != nil {
+		return false
+	}
+	local, admitted := f.tryAdmitRequest(call.Principal, request.Target, directory.RightRead)
+	if local == nil || request.IsHeadOnly {
+		return false
+	}
+	get := &startedGet{frontend: f, call: call, requeue: requeue, local: local, admitted: admitted}
+	return f.options.Coordinator.StartReadInto(&get.StartedRead, get.buffer.Allocate, local, admitted.config, &request, get)
+}
+
+type startedGet struct {
+	coordinator.StartedRead
+	frontend *Frontend
+	call     *rpc.Call
+	requeue  func(*rpc.Call)
+	local    *replica.Replica
+	admitted admittedRequest
+	buffer   rpc.BodyBuffer
+}
+
+func (g *startedGet) HandleRead(isConfirmed bool) {
+	if !isConfirmed {
+		g.Body = nil // An unanswered version query still refers to g.
+		g.buffer.Release()
+		g.requeue(g.call)
+		return
+	}
+	g.frontend.options.Meter.RecordRead(g.admitted.config, g.Reply.Entry.Key, len(g.Body))
+	reply, err := g.frontend.completeGetReply(g.admitted, &g.Reply, g.Body, checkLiveness(g.admitted.config, &g.Reply.Entry))
+	reply.Buffer = g.buffer
+	sendReply(g.call, g.local, g.admitted, &reply, err)
+}
+
+// tryAdmitRequest returns a nil replica unless this node has the named config, or a newer one, that is not overridden, and principal has right.
+func (f *Frontend) tryAdmitRequest(principal rpc.Principal, target wire.Target, right directory.Right) (*replica.Replica, admittedRequest) {
+	if local := f.options.Replicas.GetReplica(target.PartitionID); local != nil {
+		if config := local.GetConfig(); config.Version >= target.ConfigVersion && !config.WasRenamedSince(target.ConfigVersion) && f.hasKnownRight(principal, config, right) &&
+			f.options.Directory.FindOverridingConfig(config) == nil {
+			return local, admittedRequest{config: config, namedVersion: target.ConfigVersion}
+		}
+	}
+	return nil, admittedRequest{}
+}
+
+// hasKnownRight reports whether this node's copy of the directory gives principal right on the bucket of config.
+func (f *Frontend) hasKnownRight(principal rpc.Principal, config *routing.Config, right directory.Right) bool {
+	if principal.IsPeer {
+		return true
+	}
+	key, isFound := f.options.Directory.GetAccessKey(principal.AccessKey)
+	return isFound && config.Name != routing.SystemBucketName && key.HasRight(config, right)
+}
+
+func sendReply(call *rpc.Call, local *replica.Replica, admitted admittedRequest, reply *wire.Reply, err error) {
+	local.CountRequest(admitted.namedVersion < admitted.config.Version)
+	call.Respond(wire.EncodeResponse(reply, err))
+}

@@ -1,0 +1,71 @@
+package simulation
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/testing/knownbug"
+)
+
+// loseOverwrite writes testKey through a while c is down, and then forces a recovery from c. It returns the time of that write.
+func (s *scenario) loseOverwrite() *object.Entry {
+	s.waitForCondition("c holds the key", func() bool {
+		stored, err := s.getReplica("c").GetEntry(s.getConfig().Version, testKey)
+		return err == nil && stored.IsLive()
+	})
+	s.crashMachines("c")
+	lost := s.writeUnrecordedEntry("a", false)
+	s.crashMachines("a", "b")
+	s.startMachines("c")
+	s.waitForCheck(func() error { return s.forceRecovery("c", "d", "e") })
+	s.waitForSources("cde")
+	return lost
+}
+
+func formatHTTPDate(entry *object.Entry, offset time.Duration) string {
+	return time.Unix(0, entry.ModifiedAt).Add(offset).UTC().Format(http.TimeFormat)
+}
+
+func TestDateOfLostWriteDoesNotValidateKeptObject(t *testing.T) {
+	s := startGatewayScenario(t)
+	owner := s.createKey(mainBucket, adminapi.RightAdmin)
+	kept, stale := s.writeUnrecordedEntry("c", false), s.startGateway("g")
+	stale.assertStatus(http.StatusNotModified, owner, http.MethodGet, objectPath, "If-Modified-Since", formatHTTPDate(kept, time.Minute))
+	s.getMachine("a").clockOffset.Store(int64(time.Minute))
+	lostDate := formatHTTPDate(s.loseOverwrite(), 0)
+	s.moveSource("d", "f") // Replaces the move record of the recovery.
+	for _, g := range []gateway{stale, s.startGateway("c")} {
+		g.assertStatus(http.StatusOK, owner, http.MethodGet, objectPath, "If-Modified-Since", lostDate)
+		for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodDelete} {
+			g.assertStatus(http.StatusPreconditionFailed, owner, method, objectPath, "If-Unmodified-Since", lostDate)
+		}
+		for _, offset := range []time.Duration{0, time.Hour} {
+			g.assertStatus(http.StatusNotModified, owner, http.MethodGet, objectPath, "If-Modified-Since", formatHTTPDate(kept, offset))
+		}
+	}
+	later := s.writeUnrecordedEntry("c", false)
+	stale.assertStatus(http.StatusNotModified, owner, http.MethodGet, objectPath, "If-Modified-Since", formatHTTPDate(later, time.Second))
+}
+
+func TestDateOfLostWriteDoesNotValidateKeptObjectOfSameSecond(t *testing.T) {
+	var isValidated bool
+	runScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		waitForNextSecond()
+		kept := s.writeUnrecordedEntry("c", false)
+		lost := s.loseOverwrite()
+		found, err := s.newClientVia(stepTimeout, "c").dispatcher.Get(s.t.Context(), mainBucket, testKey, dispatch.GetOptions{})
+		require.NoError(s.t, err)
+		require.Equal(s.t, formatHTTPDate(kept, 0), formatHTTPDate(lost, 0))
+		isValidated = formatHTTPDate(&found.Entry, 0) == formatHTTPDate(lost, 0) && !found.Entry.HasAmbiguousDate()
+	})
+	knownbug.AllowFailure(t, "A lost write's date can validate an older object of the same second", func(t require.TestingT) {
+		require.False(t, isValidated)
+	})
+}

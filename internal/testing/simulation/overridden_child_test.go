@@ -1,0 +1,133 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/testing/knownbug"
+)
+
+var overriddenSourceNames = []string{"d", "i", "j"}
+
+// overrideStoppedChild splits the bucket and writes "child" to testKey. While the child's sources are down, it forces the system
+// bucket and the bucket from backups that precede the split. It returns the child's config, and leaves its sources down.
+func (s *scenario) overrideStoppedChild() *routing.Config {
+	s.waitForRegistration()
+	otherNames := slices.DeleteFunc(slices.Clone(s.names), func(name string) bool { return slices.Contains(overriddenSourceNames, name) })
+	restore := s.takeFileBackups(otherNames...)
+	s.completeSplit(splitPoint, strings.Join(overriddenSourceNames, ""))
+	s.writeText("i", testKey, "child")
+	time.Sleep(observationTime) // The third source stores the write.
+	child := s.getOwner(testKey)
+	s.crashMachines(s.names...)
+	restore(otherNames...)
+	for _, name := range []string{"a", "b", "f", "g"} {
+		s.getMachine(name).wipeDisk()
+	}
+	s.startMachines(otherNames...)
+	s.forceSystemRecovery()
+	s.waitForCheck(func() error { return s.forceRecovery("c", "a", "b") })
+	s.waitForVoter("a")
+	s.waitForVoter("b")
+	return child
+}
+
+// newDispatcherWithConfig returns the dispatcher of a client that has cached only config.
+func (s *scenario) newDispatcherWithConfig(config *routing.Config) *dispatch.Dispatcher {
+	dispatcher := s.newClientVia(dispatch.DefaultTimeout).dispatcher
+	dispatcher.AdvanceConfig(config)
+	return dispatcher
+}
+
+// writeWithConfig writes text to testKey from a client that has cached only config.
+func (s *scenario) writeWithConfig(config *routing.Config, text string) error {
+	entry := dispatch.DescribeInlineBody([]byte(text))
+	entry.Key = testKey
+	_, err := s.newDispatcherWithConfig(config).Write(s.t.Context(), mainBucket, &entry, []byte(text), dispatch.WriteOptions{})
+	return err
+}
+
+func (s *scenario) readTestKeyText(dispatcher *dispatch.Dispatcher) string {
+	s.t.Helper()
+	found, err := dispatcher.Get(s.t.Context(), mainBucket, testKey, dispatch.GetOptions{})
+	require.NoError(s.t, err)
+	return string(found.Body)
+}
+
+// requireChildRedirects requires that clients with the config child read and write the root, and that the child's row stays "child".
+func (s *scenario) requireChildRedirects(child *routing.Config) {
+	for _, source := range child.Sources {
+		s.waitForCondition("each source of the child votes and knows the overriding config", func() bool {
+			name := string(source.NodeID)
+			return s.getPartitionReplica(name, child.PartitionID).IsVoter() && s.getMachine(name).getNode().Directory.FindNearestPartition(s.partitionID, testKey).IsRoot()
+		})
+	}
+	s.writeText("c", testKey, "root")
+	require.Equal(s.t, "root", s.readTestKeyText(s.newDispatcherWithConfig(child)))
+	require.NoError(s.t, s.writeWithConfig(child, "redirected"))
+	require.Equal(s.t, "redirected", s.readTestKeyText(s.getMachine("c").getNode().Dispatcher))
+	for _, source := range child.Sources {
+		_, body, err := s.getMachine(string(source.NodeID)).getNode().Store.ReadEntry(source.ID, testKey, object.Range{})
+		require.NoError(s.t, err)
+		require.Equal(s.t, "child", string(body), "node %s", source.NodeID)
+	}
+}
+
+func TestOverriddenChildRedirectsClients(t *testing.T) {
+	runUndoneConfigScenario(t, func(s *scenario) {
+		child := s.overrideStoppedChild()
+		s.startMachines(overriddenSourceNames...)
+		s.requireChildRedirects(child)
+	})
+}
+
+func TestOverriddenChildOfReplacedBranchRedirectsClients(t *testing.T) {
+	runUndoneConfigScenario(t, func(s *scenario) {
+		var childID routing.PartitionID
+		s.forkConfigs(configBranch{undoneMoves[:1], func(via string) {
+			childID = s.completeSplit(splitPoint, "fgh")
+			s.writeText(via, testKey, "child")
+		}}, configBranch{laterMoves[:2], func(via string) {
+			for s.getReplica(via).GetConfig().Version <= s.getReplica("b").GetConfig().Version+2 { // The recovery of a adds two versions.
+				_, err := s.getMachine(via).getNode().Reconfigurer.RaiseVersion(s.t.Context(), s.partitionID)
+				require.NoError(s.t, err)
+			}
+		}})
+		s.waitForSingleBranch(s.partitionID)
+		s.requireChildRedirects(s.getPartitionReplica("f", childID).GetConfig())
+	})
+}
+
+func TestOverriddenChildWithoutDirectoryLosesNoWrite(t *testing.T) {
+	var isWriteLost bool
+	runUndoneConfigScenario(t, func(s *scenario) {
+		child := s.overrideStoppedChild()
+		s.writeText("c", testKey, "root")
+		s.isolateMachines(overriddenSourceNames...)
+		s.startMachines(overriddenSourceNames...)
+		time.Sleep(observationTime) // The sources confirm the config to each other.
+		err := s.writeWithConfig(child, "isolated")
+		s.removeFaults()
+		time.Sleep(observationTime)
+		isWriteLost = err == nil && s.readTestKeyText(s.getMachine("c").getNode().Dispatcher) != "isolated"
+	})
+	knownbug.ExpectFailure(t, "Sources that are cut off during a forced recovery go on serving", func(t require.TestingT) { require.False(t, isWriteLost) })
+}
+
+func TestOverriddenChildKeepsEarlierWritesReadable(t *testing.T) {
+	var readErr error
+	runUndoneConfigScenario(t, func(s *scenario) {
+		s.overrideStoppedChild()
+		s.startMachines(overriddenSourceNames...)
+		time.Sleep(observationTime)
+		_, readErr = s.getMachine("c").getNode().Dispatcher.Get(s.t.Context(), mainBucket, testKey, dispatch.GetOptions{})
+	})
+	knownbug.ExpectFailure(t, "A forced recovery from before a split hides the child's writes", func(t require.TestingT) { require.NoError(t, readErr) })
+}

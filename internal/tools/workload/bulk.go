@@ -1,0 +1,181 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/tools/workload/driver"
+	"github.com/reelhouse/reelstore/internal/tools/workload/spec"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+// The preload and the read-back send each bucket's requests on one connection, many at a time, so that they share packets
+// there and between the sources. See journal/load-generator.md.
+const (
+	pipelineDepth          = 128
+	maxSegmentLength       = 1 << 14
+	maxBulkBytes           = 64 << 20
+	maxHTTPBulkConcurrency = 64
+	// minBulkTimeout keeps the queueing in a deep pipeline from causing writes of unknown outcome.
+	minBulkTimeout        = 15 * time.Second
+	bulkQueueingAllowance = 2 * time.Second
+)
+
+// segment is a run of this shard's preloaded objects in one bucket.
+type segment struct {
+	bucket            *bucket
+	firstRank, length int
+}
+
+func (s segment) iterateObjects() iter.Seq[objectName] {
+	return func(yield func(objectName) bool) {
+		for index := range s.length {
+			if !yield(objectName{s.bucket, s.bucket.getKey(s.firstRank + index*s.bucket.owners.count)}) {
+				return
+			}
+		}
+	}
+}
+
+// listSegments returns this shard's preloaded objects, those of the largest bucket first.
+func (r *run) listSegments() (segments []segment, objectCount int64) {
+	for _, owned := range r.Shard.selectOwnedBuckets(r.catalog.buckets) {
+		firstRank, _ := r.Shard.getFirstRank(owned)
+		count := r.Shard.countOwnedRanks(owned)
+		for index := 0; index < count; index += maxSegmentLength {
+			segments = append(segments, segment{owned, firstRank + index*owned.owners.count, min(count-index, maxSegmentLength)})
+		}
+		objectCount += int64(count)
+	}
+	return segments, objectCount
+}
+
+// bulkTransfer performs one kind of request on many objects, each until it gets a definite answer.
+type bulkTransfer struct {
+	run                  *run
+	template             request
+	clients              []*client // They route as usual.
+	pipelineCount, depth int
+	successCount         atomic.Int64
+}
+
+// newBulkTransfer returns a transfer whose clients the caller must close.
+func (r *run) newBulkTransfer(template request) (*bulkTransfer, error) {
+	// There are enough pipelines for this machine's cores, and for all shards together to use every node.
+	coreCount := min(runtime.GOMAXPROCS(0), 8)
+	t := &bulkTransfer{run: r, template: template, pipelineCount: min(max(len(r.nodes)/r.Shard.Count, coreCount), 4*coreCount)}
+	concurrency := t.pipelineCount * pipelineDepth
+	if r.Target.Cluster != nil {
+		t.clients = []*client{r.createBulkClient("")}
+	} else {
+		concurrency = maxHTTPBulkConcurrency
+		group := &spec.ClientGroup{Protocol: r.workload.Clients[0].Protocol, Retry: spec.RetryBackoff, AttemptTimeout: r.workload.Timeout,
+			MaxConnections: concurrency}
+		for index := range r.Target.Endpoints {
+			created, err := r.createClient(index, group, 0)
+			if err != nil {
+				return nil, err
+			}
+			created.id = 0
+			t.clients = append(t.clients, created)
+		}
+	}
+	for _, buckets := range r.workload.Buckets {
+		concurrency = min(concurrency, max(int(maxBulkBytes/buckets.Size.Mean), 2))
+	}
+	t.pipelineCount = min(t.pipelineCount, (concurrency+pipelineDepth-1)/pipelineDepth)
+	t.depth = concurrency / t.pipelineCount
+	return t, nil
+}
+
+// createBulkClient returns a native client that sends only to address, or to any node if that is "".
+func (r *run) createBulkClient(address string) *client {
+	created := &client{group: &spec.ClientGroup{Protocol: spec.ProtocolNative, Retry: spec.RetryBackoff}}
+	options := dispatch.Options{Seeds: r.selectLookupAddresses(), Timeout: max(r.workload.Timeout.Duration, minBulkTimeout),
+		QueueingAllowance: bulkQueueingAllowance, OnAttempt: r.recordAttempt}
+	if address == "" {
+		created.Driver = driver.NewNative(r.poolOptions, options)
+	} else {
+		created.Driver = driver.NewSingleNode(r.poolOptions, options, address)
+	}
+	return created
+}
+
+// processSegments pipelines the segments that gain by it. HTTP requests and large bodies share no packets, and a few
+// objects do not repay a handshake.
+func (t *bulkTransfer) processSegments(ctx context.Context, segments []segment) error {
+	var pipelined, routed []segment
+	for _, current := range segments {
+		if t.run.Target.Cluster != nil && min(t.depth, current.length) >= pipelineDepth/2 {
+			pipelined = append(pipelined, current)
+		} else {
+			routed = append(routed, current)
+		}
+	}
+	err := runParallel(ctx, t.pipelineCount, slices.Values(pipelined), func(ctx context.Context, _ int, current segment) error {
+		return t.pipelineSegment(ctx, current)
+	})
+	if err != nil {
+		return err
+	}
+	return t.processObjects(ctx, func(yield func(objectName) bool) {
+		for _, current := range routed {
+			for name := range current.iterateObjects() {
+				if !yield(name) {
+					return
+				}
+			}
+		}
+	})
+}
+
+// pipelineSegment sends the requests to one source. After a failure other than overload, or a split, they are routed as usual.
+func (t *bulkTransfer) pipelineSegment(ctx context.Context, current segment) error {
+	root := current.bucket.getRoot()
+	config := root.configs.getNewest()
+	sources := slices.Collect(config.GetNewSet().All())
+	direct := t.run.createBulkClient(config.Sources[sources[rand.N(len(sources))]].Address)
+	defer direct.Close()
+	var sender atomic.Pointer[client]
+	sender.Store(direct)
+	return runParallel(ctx, min(t.depth, current.length), current.iterateObjects(), func(ctx context.Context, _ int, name objectName) error {
+		return t.processObject(ctx, name, func(lastErr error) *client {
+			if newest := root.configs.getNewest(); !newest.Interval.IsWhole() || newest.IsSplitting() || lastErr != nil && wire.GetCode(lastErr) != wire.CodeOverloaded {
+				sender.Store(t.clients[0])
+			}
+			return sender.Load()
+		})
+	})
+}
+
+// processObjects routes each request as usual.
+func (t *bulkTransfer) processObjects(ctx context.Context, objects iter.Seq[objectName]) error {
+	return runParallel(ctx, t.pipelineCount*t.depth, objects, func(ctx context.Context, worker int, name objectName) error {
+		return t.processObject(ctx, name, func(error) *client { return t.clients[worker%len(t.clients)] })
+	})
+}
+
+func (t *bulkTransfer) processObject(ctx context.Context, name objectName, selectClient func(lastErr error) *client) error {
+	call := t.template
+	call.bucket, call.key = name.bucket, name.key
+	var lastErr error
+	err := retryDuringProgress(ctx, &t.successCount, func() error {
+		call.client = selectClient(lastErr)
+		if _, lastErr = t.run.performRequest(ctx, &call); lastErr != nil {
+			t.run.progress.countFailure(lastErr)
+		}
+		return lastErr
+	})
+	if err != nil {
+		return fmt.Errorf("%s/%s: %w", name.bucket.name, name.key, err)
+	}
+	t.run.progress.doneCount.Add(1)
+	return nil
+}

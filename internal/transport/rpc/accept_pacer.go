@@ -1,0 +1,139 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/base/rawio"
+)
+
+const (
+	// overloadedAcceptRate is per second and processor.
+	overloadedAcceptRate  = 40
+	overloadedAcceptBurst = 16
+	maxDiscardedCount     = 4096
+	// With fewer than minLimitedConnections, the dials of the clients are no flood.
+	minLimitedConnections = 1500
+	// The share of the dials that pass the filter starts at initialDialShare. Under overload it grows by at most
+	// maxDialShareFactor per filterInterval, because the dials that have passed are accepted up to seconds later.
+	initialDialShare   = 1.0 / 32
+	maxDialShareFactor = 1.2
+	minDialShare       = 1.0 / 256
+	filterInterval     = 250 * time.Millisecond
+)
+
+// acceptPacer limits new connections while the server refuses requests. Clients dial when answers are late, and even a
+// refused handshake costs about eight packets. So the kernel drops the first packet of most dials, but of none that
+// DialPriorityTCP has marked.
+type acceptPacer struct {
+	listener      net.Listener
+	server        *Server
+	limiter       *rate.Limiter
+	acceptedCount atomic.Int64
+	isLimiting    atomic.Bool // filterDials is running.
+}
+
+func newAcceptPacer(listener net.Listener, server *Server) *acceptPacer {
+	return &acceptPacer{listener: listener, server: server,
+		limiter: rate.NewLimiter(rate.Limit(overloadedAcceptRate*runtime.GOMAXPROCS(0)), overloadedAcceptBurst)}
+}
+
+func (s *Server) shouldLimitAccepts() bool {
+	return s.options.ShouldLimitAccepts != nil && s.options.ShouldLimitAccepts() && s.connections.getCount() >= minLimitedConnections
+}
+
+// waitForTurn precedes each accept.
+func (p *acceptPacer) waitForTurn(ctx context.Context) {
+	runtime.Gosched() // Otherwise thousands of runnable handshakes delay the established connections by seconds.
+	p.acceptedCount.Add(1)
+	if p.server.shouldLimitAccepts() && !p.isLimiting.Swap(true) {
+		go p.filterDials(ctx)
+	}
+	if !p.server.hasDialFilter.Load() && p.server.options.EventLoop.hasClientBacklog() {
+		_ = p.limiter.Wait(ctx) // Accept then reports that the server is closed.
+	}
+}
+
+// acceptLiveConnection skips the connections that their callers have closed. If each took a turn, they could use up all
+// turns of a saturated server, and every later dial would also time out in the accept queue.
+func (p *acceptPacer) acceptLiveConnection() (net.Conn, error) {
+	for {
+		conn, err := p.listener.Accept()
+		if err != nil || !isClosedByCaller(conn) {
+			return conn, err
+		}
+		p.server.failedCount.Add(1)
+		_ = conn.Close()
+	}
+}
+
+func isClosedByCaller(conn net.Conn) bool {
+	tcpConn, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return false
+	}
+	raw, err := tcpConn.SyscallConn()
+	return err == nil && rawio.IsClosed(raw)
+}
+
+// filterDials keeps the accepts near their limit during the overload, and then doubles them per interval. It returns at
+// once if the listener takes no filter; the limit on handshakes still applies then.
+func (p *acceptPacer) filterDials(ctx context.Context) {
+	defer p.isLimiting.Store(false)
+	defer p.server.hasDialFilter.Store(false)
+	defer func() { _ = setDialShare(p.listener, 1) }() // It fails only if there is no filter.
+	expectedCount := float64(p.limiter.Limit()) * filterInterval.Seconds()
+	for share := initialDialShare; (share < 1 || p.server.shouldLimitAccepts()) && setDialShare(p.listener, share) == nil; {
+		if !p.server.hasDialFilter.Load() {
+			discardBacklog(p.listener)
+			p.server.hasDialFilter.Store(true)
+		}
+		p.acceptedCount.Store(0)
+		if clock.Sleep(ctx, filterInterval) != nil {
+			return
+		}
+		factor := 2.0
+		if p.server.options.ShouldLimitAccepts() {
+			factor = min(expectedCount/float64(p.acceptedCount.Load()), maxDialShareFactor)
+		}
+		share = min(max(share*factor, minDialShare), 1)
+	}
+}
+
+// discardBacklog closes the connections that were dialed at the onset of the overload. Peers among them dial again at once.
+func discardBacklog(listener net.Listener) {
+	_ = controlListener(listener, func(descriptor int) error {
+		rawio.DiscardConnections(uintptr(descriptor), maxDiscardedCount)
+		return nil
+	})
+}
+
+func controlListener(listener net.Listener, control func(descriptor int) error) error {
+	tcpListener, isTCP := listener.(*net.TCPListener)
+	if !isTCP {
+		return errors.ErrUnsupported
+	}
+	raw, err := tcpListener.SyscallConn()
+	if err != nil {
+		return err
+	}
+	accessErr := raw.Control(func(descriptor uintptr) { err = control(int(descriptor)) })
+	return errors.Join(accessErr, err)
+}
+
+// hasClientBacklog reports whether more established connections have input than one pass reads.
+func (l *EventLoop) hasClientBacklog() bool {
+	if l == nil {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.queues[phaseClientInput].getLength() > maxClientReadsPerPass
+}

@@ -1,0 +1,409 @@
+package rpc
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/base/rawio"
+)
+
+const (
+	maxOutstandingCalls = 1 << 16
+	// Limits on the request bytes that wait for the kernel.
+	maxQueuedBytes     = 32 << 20
+	maxQueuedBulkBytes = 96 << 20
+	maxPoolQueuedBytes = 160 << 20
+	// guaranteedQueuedBytes may be queued on a connection even if stalled ones have exhausted maxPoolQueuedBytes.
+	guaranteedQueuedBytes = 256 << 10
+	// A pool's last connection may be silent lastSilenceFactor times as long, since overloaded servers accept no new one.
+	lastSilenceFactor = 4
+	// A full pool without an idle connection closes one on which a call has waited for stalledCallAge.
+	stalledCallAge = 500 * time.Millisecond
+	// minExpiryInterval is the resolution of timeouts. It grows with the number of calls that each check has to scan.
+	minExpiryInterval = time.Millisecond
+)
+
+var (
+	errExpiredInQueue = fmt.Errorf("%w: %w", ErrNotSent, ErrTimeout)
+	errQueueFull      = fmt.Errorf("%w: send queue is full", ErrNotSent)
+)
+
+type outstandingCall struct {
+	done             func(Response, error)
+	sentAt, deadline timestamp
+	flow             string // For the scope of a throttle.
+	hasHeader        bool   // A ping has none.
+}
+
+// callerConnection is one connection of a Pool. It accepts calls while it is still connecting. One timer serves its
+// timeouts, its silence detection and its idle eviction.
+type callerConnection struct {
+	sender
+	receiver        receiver
+	frames          frameReader
+	isAuthenticated bool // Only processInput uses it.
+	pool            *Pool
+	route           route
+	cancelDial      context.CancelFunc
+	isEstablished   atomic.Bool
+	payloadSince    atomicTimestamp  // Set while a payload above maxRecordSize is partly read.
+	payloadEndedAt  atomicTimestamp  // Of the last such payload.
+	payloadExcess   atomicTimestamp  // By how much the recent time within such payloads exceeds that between them.
+	transit         transitEstimator // Only processInput uses it.
+	lateResponseAt  atomicTimestamp
+	isGreeted       atomic.Bool     // The server has accepted the connection, and may be delaying its handshake.
+	pausedUntil     atomicTimestamp // The server has announced that it may be silent until then.
+
+	// sender.mutex guards these.
+	calls        map[uint32]outstandingCall
+	throttles    throttleSet
+	lastID       uint32
+	usedAt       timestamp
+	waitingSince timestamp // When a call was sent on a connection that owed nothing.
+	probedAt     timestamp // When a throttled connection last sent a heartbeat.
+	timer        *time.Timer
+	dialErr      error // Set on closing, unless the connection was established. Constant afterwards.
+	timerAt      timestamp
+}
+
+func startCallerConnection(pool *Pool, target route) *callerConnection {
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &callerConnection{pool: pool, route: target, cancelDial: cancel, calls: map[uint32]outstandingCall{}}
+	c.owner, c.goroutines, c.totalBytes = c, &pool.goroutines, &pool.queuedBytes
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.usedAt = getTimestamp()
+	c.timerAt, c.timer = c.usedAt+pool.options.IdleTimeout, time.AfterFunc(pool.options.IdleTimeout, c.handleTimer)
+	pool.goroutines.Go(func() { c.establishLink(ctx) })
+	return c
+}
+
+func (c *callerConnection) establishLink(ctx context.Context) {
+	link, err := c.dialServer(ctx)
+	if err != nil {
+		c.close(err)
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		_ = link.socket.Close()
+		return
+	}
+	c.attachLink(link, &c.receiver, c.pool.options.EventLoop, c.route.isBulk, phasePeerRequests)
+	c.frames.stream = link.stream
+	c.frames.isCaller, c.frames.reusesBodies = true, c.pool.options.ReusesBodies
+	c.isEstablished.Store(true)
+	c.pool.establishedCount.Add(1)
+	c.scheduleTimer(getTimestamp() + c.pool.options.SilenceTimeout)
+	c.startWriter()
+	c.receiver.startReading(c, c.goroutines)
+}
+
+func (c *callerConnection) dialServer(ctx context.Context) (*link, error) {
+	startedAt := getTimestamp()
+	conn, err := dialWithTimeout(ctx, c.pool.options.Dial, c.route.address)
+	if err != nil {
+		return nil, err
+	}
+	c.pool.recordRoundTrip(measureRoundTrip(conn, getTimestamp()-startedAt))
+	link, err := openLink(ctx, conn, c.pool.options.Credentials, c.pool.tlsConfig, c.route.isBulk, &c.isGreeted)
+	if err != nil {
+		_ = conn.Close()
+	}
+	return link, err
+}
+
+// sendRequest calls done later exactly if it returns nil. It returns net.ErrClosed if the connection is closed.
+func (c *callerConnection) sendRequest(request *Request, done func(Response, error)) error {
+	now := getTimestamp()
+	deadline := now + min(request.Timeout, 24*time.Hour)
+	c.mutex.Lock()
+	if err := c.checkCapacity(); err != nil {
+		c.mutex.Unlock()
+		return err
+	}
+	if refusal, delay := c.throttles.findRefusal(request, now); refusal != nil {
+		c.repeatRefusalAndUnlock(refusal, delay, now, done)
+		return nil
+	}
+	isAlone := len(c.calls) == 0
+	if c.link != nil && !c.isOwedInput() {
+		c.waitingSince = now
+	}
+	c.lastID = max(c.lastID+1, 1) // Frames with ID 0 belong to no call.
+	c.calls[c.lastID], c.usedAt = outstandingCall{done, now, deadline, request.Flow, len(request.Header) > 0}, now
+	c.scheduleTimer(min(deadline, now+c.pool.options.SilenceTimeout))
+	c.enqueueAndUnlock(frame{kindRequest, request.Method, request.IsRetry, c.lastID, deadline, request.Header, request.Body, request.Buffer, request.Recipient}, isAlone)
+	return nil
+}
+
+func (c *callerConnection) checkCapacity() error {
+	limit := int64(maxQueuedBytes)
+	if c.totalBytes.Load() > maxPoolQueuedBytes {
+		limit = guaranteedQueuedBytes
+	} else if c.route.isBulk {
+		limit = maxQueuedBulkBytes
+	}
+	switch {
+	case c.isClosed:
+		return net.ErrClosed
+	case c.queuedBytes.Load() > limit || len(c.calls) >= maxOutstandingCalls:
+		return errQueueFull
+	}
+	return nil
+}
+
+// isOwedInput reports whether the server should send a response or a heartbeat. A call that has timed out still counts,
+// or calls with short timeouts would never reveal a dead link.
+func (c *callerConnection) isOwedInput() bool {
+	return len(c.calls) > 0 || c.waitingSince > c.link.socket.receivedAt.load()
+}
+
+func (c *callerConnection) endInput(cause error) { c.close(cause) }
+
+func (c *callerConnection) processInput() error {
+	if !c.isAuthenticated {
+		if err := readAuthenticationResult(c.frames.stream, c.pool.options.Credentials); err != nil {
+			return err
+		}
+		c.isAuthenticated = true
+	}
+	for {
+		p, err := c.frames.readPrefix()
+		switch {
+		case err != nil:
+			return err
+		case p.kind == kindRequest:
+			return errors.New("server sent a request, expected a response")
+		}
+		isLarge := p.getPayloadSize() > maxRecordSize
+		if isLarge && c.payloadSince.load() == 0 {
+			c.payloadSince.store(c.link.socket.receivedAt.load())
+		}
+		var response Response
+		if response.Header, response.Body, err = c.frames.readPayload(&p); err != nil {
+			return err
+		}
+		if isLarge {
+			c.payloadExcess.store(c.computePayloadExcess(c.link.socket.receivedAt.load()))
+			c.payloadEndedAt.store(c.link.socket.receivedAt.load())
+			c.payloadSince.store(0)
+			if !c.route.isBulk && c.payloadExcess.load() > slowPayloadDuration {
+				c.pool.slowResponseAt.store(c.payloadEndedAt.load())
+			}
+		}
+		response.Buffer = getResponseBuffer(response.Body)
+		if p.kind == kindHeartbeat {
+			c.pausedUntil.store(c.link.socket.receivedAt.load() + min(p.timeout, maxThrottle))
+			continue
+		}
+		c.mutex.Lock()
+		if p.kind == kindThrottle && p.id == 0 && p.headerSize == 0 {
+			c.pausedUntil.store(0)
+			c.throttles.endAll(c.link.socket.receivedAt.load())
+			c.mutex.Unlock()
+			continue
+		}
+		call, isOutstanding := c.calls[p.id]
+		delete(c.calls, p.id)
+		if p.kind == kindThrottle && !c.pool.options.IgnoresThrottles {
+			flow := call.flow
+			if len(response.Body) == binary.Size(p.id) {
+				flow = c.calls[binary.BigEndian.Uint32(response.Body)].flow
+			}
+			c.throttles.addThrottle(&p, flow, response.Header, c.link.socket.receivedAt.load())
+		}
+		c.mutex.Unlock()
+		if p.kind == kindThrottle && !p.isRetry {
+			c.pool.backlog.recordThrottle(c.link.socket.receivedAt.load() + min(p.timeout, maxThrottle))
+		}
+		c.recordTransit(&p, call.sentAt)
+		if isOutstanding {
+			call.done(response, nil)
+		}
+	}
+}
+
+// scheduleTimer makes the timer fire at or before at. A response does not stop the timer, so a busy connection
+// resets it about once per timeout, not once per call.
+func (c *callerConnection) scheduleTimer(at timestamp) {
+	if at < c.timerAt {
+		now := getTimestamp()
+		if at = alignTimer(at, now); at >= c.timerAt {
+			return
+		}
+		c.timer.Stop() // Reset would make the Go runtime scan all timers of the processor.
+		c.timerAt, c.timer = at, time.AfterFunc(at-now, c.handleTimer)
+	}
+}
+
+// alignTimer delays at by up to a sixteenth of the time until then, so that the timers of many connections share a wake-up.
+func alignTimer(at, now timestamp) timestamp {
+	return at | (1<<bits.Len64(uint64(min(max(at-now, 0), time.Second)/32)) - 1)
+}
+
+// completion is the outcome of a call that received no response.
+type completion struct {
+	done func(Response, error)
+	err  error
+}
+
+// removeCall fails a call with queuedErr if its request can no longer leave the queue, and otherwise with sentErr.
+func (c *callerConnection) removeCall(id uint32, queuedErr, sentErr error) completion {
+	failed := completion{done: c.calls[id].done, err: sentErr}
+	if int32(id-c.takenID) > 0 {
+		failed.err = queuedErr
+	}
+	delete(c.calls, id)
+	return failed
+}
+
+func completeCalls(calls []completion) {
+	for _, call := range calls {
+		call.done(Response{}, call.err)
+	}
+}
+
+func (c *callerConnection) handleTimer() {
+	c.mutex.Lock()
+	if c.isClosed {
+		c.mutex.Unlock()
+		return
+	}
+	c.goroutines.Add(1)
+	defer c.goroutines.Done()
+	now := getTimestamp()
+	next, cause := c.getCloseDeadline(now)
+	if next <= now && errors.Is(cause, errSilent) && c.hasUnreadInput() {
+		c.waitingSince = now
+		next, cause = c.getCloseDeadline(now)
+	}
+	if next <= now {
+		c.closeAndUnlock(cause)
+		return
+	}
+	var expired []completion
+	for id, call := range c.calls {
+		if call.deadline <= now {
+			expired = append(expired, c.removeCall(id, errExpiredInQueue, ErrTimeout))
+		} else {
+			next = min(next, call.deadline)
+		}
+	}
+	c.timerAt = max(alignTimer(next, now), now+minExpiryInterval+time.Duration(len(c.calls))*time.Microsecond)
+	c.timer.Reset(c.timerAt - now)
+	c.mutex.Unlock()
+	completeCalls(expired)
+}
+
+var (
+	errIdle   = errors.New("idle timeout")
+	errSilent = fmt.Errorf("server is silent: %w", ErrTimeout)
+)
+
+// getCloseDeadline returns when the connection closes unless there is traffic, and why.
+func (c *callerConnection) getCloseDeadline(now timestamp) (timestamp, error) {
+	switch {
+	case c.link == nil:
+		return now + c.pool.options.IdleTimeout, errIdle // The handshake has its own timeout.
+	case c.isOwedInput():
+		silentSince, timeout := max(c.waitingSince, c.link.socket.receivedAt.load(), c.pausedUntil.load()), c.pool.options.SilenceTimeout
+		if now >= silentSince+timeout && c.isLastEstablished() {
+			return min(now+timeout, silentSince+lastSilenceFactor*timeout), errSilent
+		}
+		return silentSince + timeout, errSilent
+	}
+	return c.usedAt + c.pool.options.IdleTimeout, errIdle
+}
+
+// hasUnreadInput reports whether this process has yet to read the server's input. If a starved process
+// replaced its connections, the handshakes would starve it further.
+func (c *callerConnection) hasUnreadInput() bool {
+	return c.link.socket.raw != nil && rawio.IsReadable(c.link.socket.raw)
+}
+
+// isLastEstablished is false in a pool that has no room for this connection beside a dial and its hedge.
+func (c *callerConnection) isLastEstablished() bool {
+	return c.isEstablished.Load() && c.pool.establishedCount.Load() == 1 && c.pool.options.MaxConnections > 2
+}
+
+func (c *callerConnection) getLastUse() (usedAt timestamp, isIdle bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.usedAt, len(c.calls) == 0 && (c.lastID != 0 || c.link != nil)
+}
+
+// findOldestCall returns when that call was sent, and whether a full pool may close the connection for it. A chunk may be
+// slow, and so may a call without a flow, such as an operator's command.
+func (c *callerConnection) findOldestCall() (sentAt timestamp, isStalled bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := getTimestamp()
+	oldest := outstandingCall{sentAt: now}
+	for _, call := range c.calls {
+		if call.sentAt < oldest.sentAt {
+			oldest = call
+		}
+	}
+	return oldest.sentAt, !c.route.isBulk && c.link != nil && oldest.flow != "" && now-oldest.sentAt > stalledCallAge
+}
+
+func (c *callerConnection) closeUnlessShared() {
+	c.mutex.Lock()
+	callCount := 0
+	for _, call := range c.calls {
+		if call.hasHeader {
+			callCount++
+		}
+	}
+	if callCount > 1 {
+		c.mutex.Unlock()
+		return
+	}
+	c.closeAndUnlock(errors.New("replaced by a connection to a faster server"))
+}
+
+func (c *callerConnection) handleDrain() {}
+
+func (c *callerConnection) close(cause error) {
+	c.mutex.Lock()
+	c.closeAndUnlock(cause)
+}
+
+func (c *callerConnection) closeAndUnlock(cause error) {
+	if !c.markClosed() {
+		c.mutex.Unlock()
+		return
+	}
+	c.timer.Stop()
+	if c.isEstablished.Swap(false) {
+		c.pool.establishedCount.Add(-1)
+	}
+	sentErr := fmt.Errorf("connection to %s: %w", c.route.address, cause)
+	queuedErr := sentErr
+	if !errors.Is(cause, ErrUnauthenticated) {
+		queuedErr = fmt.Errorf("%w: %w", ErrNotSent, sentErr)
+	}
+	var failed []completion
+	for id := range c.calls {
+		failed = append(failed, c.removeCall(id, queuedErr, sentErr))
+	}
+	link := c.link
+	if link == nil && !errors.Is(cause, errSlowLink) || errors.Is(cause, ErrUnauthenticated) || errors.Is(cause, errKeyUnconfirmed) {
+		c.dialErr = queuedErr
+	}
+	c.mutex.Unlock()
+	c.cancelDial()
+	c.pool.removeConnection(c)
+	if link != nil {
+		c.receiver.closeSocket()
+	}
+	completeCalls(failed)
+}

@@ -1,0 +1,61 @@
+package rpc
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+
+	"github.com/reelhouse/reelstore/internal/transport/auth"
+)
+
+const maxAccessKeyLength = 255
+
+// Credentials identify a caller and the cluster that it trusts. Printing them reveals no key.
+type Credentials struct {
+	principal Principal
+	roots     *x509.CertPool
+	keys      *callerKeys // Package fmt prints a nested pointer as an address.
+}
+
+type callerKeys struct {
+	proofKey    []byte
+	priorityTag [priorityTagSize]byte // Zero for clients.
+}
+
+func derivePeerKeys(secret auth.Secret) *callerKeys {
+	return &callerKeys{
+		proofKey:    secret.DeriveKey("rpc peer proof"),
+		priorityTag: [priorityTagSize]byte(secret.DeriveKey("rpc peer priority")),
+	}
+}
+
+// NewPeerCredentials returns the credentials of a holder of the cluster secret.
+func NewPeerCredentials(secret auth.Secret) Credentials {
+	roots, err := auth.ParseCACertificate(secret.GetCACertificate())
+	if err != nil {
+		panic(fmt.Sprintf("parse derived CA certificate: %v", err))
+	}
+	return Credentials{principal: Principal{IsPeer: true}, roots: roots, keys: derivePeerKeys(secret)}
+}
+
+// NewClientCredentials returns the credentials of an access key, for the cluster whose CA certificate is caPEM.
+func NewClientCredentials(caPEM, accessKey, secretKey string) (Credentials, error) {
+	if accessKey == "" || len(accessKey) > maxAccessKeyLength {
+		return Credentials{}, fmt.Errorf("access key has %d bytes, expected 1 to %d", len(accessKey), maxAccessKeyLength)
+	}
+	if secretKey == "" {
+		return Credentials{}, errors.New("secret key is empty")
+	}
+	roots, err := auth.ParseCACertificate(caPEM)
+	if err != nil {
+		return Credentials{}, err
+	}
+	return Credentials{Principal{AccessKey: accessKey}, roots, &callerKeys{proofKey: []byte(secretKey)}}, nil
+}
+
+func (c Credentials) String() string {
+	if c.principal.IsPeer {
+		return "cluster secret"
+	}
+	return fmt.Sprintf("access key %q", c.principal.AccessKey)
+}

@@ -1,0 +1,66 @@
+package wire
+
+import (
+	"bytes"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
+)
+
+// errMisdirected answers a request for another recipient. Its code makes a dispatcher try the next node.
+var (
+	errMisdirected    = NewError(CodeUnknownBucket, "the address belongs to another node, or to another cluster")
+	misdirectedHeader = Encode(errMisdirected)
+)
+
+// ErrMisdirected stands for a response that satisfies IsMisdirected.
+var ErrMisdirected = fmt.Errorf("%w: %s", rpc.ErrNotSent, errMisdirected.Message)
+
+// IsMisdirected reports whether response comes from a node that is not the request's recipient, and so has not run it.
+func IsMisdirected(response rpc.Response) bool {
+	return bytes.Equal(response.Header, misdirectedHeader)
+}
+
+// HashNodeID returns the rpc.Recipient.NodeHash of nodeID, which is 0 only for "".
+func HashNodeID(nodeID routing.NodeID) uint32 {
+	if nodeID == "" {
+		return 0
+	}
+	return max(uint32(xxh3.HashString(string(nodeID))), 1)
+}
+
+// Identity is the recipient that one node answers as. The node joins at most one cluster, because two clusters may share a
+// secret, node IDs and, one after the other, an address.
+type Identity struct {
+	nodeHash  uint32
+	clusterID atomic.Uint32
+}
+
+// NewIdentity returns the identity of a node that is in no cluster yet.
+func NewIdentity(nodeID routing.NodeID) *Identity { return &Identity{nodeHash: HashNodeID(nodeID)} }
+
+// GetClusterID returns 0 until the node has joined a cluster.
+func (i *Identity) GetClusterID() uint32 { return i.clusterID.Load() }
+
+// JoinCluster makes the node a member of clusterID. It returns false if the node is in another cluster.
+func (i *Identity) JoinCluster(clusterID uint32) (isMember bool) {
+	return i.clusterID.Load() == clusterID || i.clusterID.CompareAndSwap(0, clusterID) || i.clusterID.Load() == clusterID
+}
+
+// acceptCall reports whether call is meant for this node. A node that has lost its disk rejoins the first cluster that
+// calls it by its ID.
+func (i *Identity) acceptCall(call *rpc.Call) bool {
+	switch recipient := call.Recipient; {
+	case !call.Principal.IsPeer || recipient == rpc.Recipient{}:
+		return true
+	case recipient.NodeHash != 0:
+		return recipient.NodeHash == i.nodeHash && (recipient.ClusterID == 0 || i.JoinCluster(recipient.ClusterID))
+	default:
+		clusterID := i.GetClusterID()
+		return clusterID == 0 || recipient.ClusterID == clusterID
+	}
+}

@@ -1,0 +1,24 @@
+package wire
+
+import "github.com/reelhouse/reelstore/internal/model/object"
+
+// IsOverwritten reports whether the blind write of t may be acknowledged without being stored, because later has read a
+// write that ignored its predecessor and took effect after t was issued (R7). The successor of t's own base does not
+// count, since it may be an earlier, abandoned write. Nor does a write with an unconfirmed base, which t may have missed.
+//
+// A timestamped write that was issued before t may have been abandoned too. It counts only if isOutcomeUnknown says that
+// the write of t cannot be repeated above it.
+func (t *Token) IsOverwritten(later *Token, isOutcomeUnknown bool) bool {
+	if !object.IsBlindWriter(t.WriterID) || !t.Version.IsBelow(later.ReadVersion) {
+		return false
+	}
+	timestamp := later.ReadVersion.Timestamp
+	isTimestamped := timestamp > t.Version.Timestamp && t.Version.IsUpgraded() == later.ReadVersion.IsUpgraded()
+	return object.HasConfirmedBase(later.ReadWriterID) || isTimestamped && (isOutcomeUnknown || timestamp > uint64(t.ModifiedAt))
+}
+
+// IsBypassed reports whether the timestamped write of t sorts above current, although R7 chose that version. R7 ignores
+// timestamps, so current may be the later write, and that of t must not be stored. This also holds for every successor of current.
+func (t *Token) IsBypassed(current object.Version) bool {
+	return t.WriterID == 0 && current.CASCount > 0 && current.IsBelow(t.Version)
+}
