@@ -7,7 +7,7 @@ Found by an independent model-run test of the storage engine.
 **Cause.** The mark proved the disk current, so the node kept its incarnation and voted. A first attempt stopped it when a peer showed a feed position beyond its
 log. That failed, because the node assigns the lost positions again as soon as it imports.
 
-**Fix.** Peers hold [checkpoints](../docs/architecture.md#snapshots-with-memory) that advance only with their own answers, so the evidence survives new writes, restarts of the
+**Fix.** Peers hold [checkpoints](../docs/snapshots.md#snapshots-with-memory) that advance only with their own answers, so the evidence survives new writes, restarts of the
 process and lost replies. The node exits with an error that names the witness, and starts again as a lost disk. A returning source keeps its writes and supplies them.
 An object that got two contents under one version meanwhile is written again. The original case now returns 503 until the second source is back.
 

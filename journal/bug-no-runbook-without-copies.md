@@ -6,6 +6,6 @@ Suspected by an independent model-run test of recovery.
 
 **Cause.** The commands suffice, but no page gave their order.
 
-**Fix.** [Every copy is lost](../docs/recovery.md#every-copy-is-lost): an empty node with one of the three IDs is the survivor. No code changed.
+**Fix.** [Every copy is lost](../docs/forced-recovery.md#every-copy-is-lost): an empty node with one of the three IDs is the survivor. No code changed.
 
 **Test.** `TestBucketWithoutCopiesIsDeletedThroughEmptyNode` follows those steps.

@@ -15,7 +15,7 @@ If the system bucket is on other nodes, A and C learn the moves from it, and not
 
 **No fix prevents the fork.** The second side reaches no witness, so the proof in the entry above applies: it cannot tell this run from one in which it must replace B.
 
-**Fix.** [Three steps](../docs/architecture.md#snapshots-with-memory) repair it. A config's record in the directory has a hash in its version, so the feed shows one side
+**Fix.** [Three steps](../docs/snapshots.md#snapshots-with-memory) repair it. A config's record in the directory has a hash in its version, so the feed shows one side
 that its version has a second config, and that side raises its version by R2. The other side's sources are then removed. Each finds that its config history
 contradicts that of the new set, and writes its entries and chunks there before it discards them.
 
