@@ -96,17 +96,14 @@ func TestCrashAtAnyWriteKeepsAcknowledgedUpdates(t *testing.T) {
 			})
 			r.closeStore()
 			r.fs, r.mark = crashedFS, crashedMark
-			isReboot := r.random.IntN(2) == 0
-			if isReboot {
+			if isReboot := r.random.IntN(2) == 0; isReboot {
 				r.mark = &MemoryMark{}
 			}
 			r.openStore()
 			r.requireEither(before, after)
-			if isReboot {
-				identity.Lineage = append(identity.Lineage, IncarnationEnd{identity.Incarnation, r.model.sequence})
-				identity.Incarnation = r.GetIdentity().Incarnation
-			}
-			require.Equal(t, identity, r.GetIdentity())
+			lineage := r.GetIdentity().Lineage
+			require.Equal(t, r.model.sequence, lineage[len(lineage)-1].Sequence)
+			requireContinuation(t, identity, r.GetIdentity())
 		}
 		r.rebuildIndex()
 		r.requireModel()
@@ -139,7 +136,7 @@ func runWriteErrors(t *testing.T, isPermanent bool) {
 			isFailing.Store(false)
 			r.openStore()
 			r.requireEither(before, after)
-			require.Equal(t, identity, r.GetIdentity())
+			requireContinuation(t, identity, r.GetIdentity())
 		}
 	})
 }

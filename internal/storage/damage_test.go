@@ -133,7 +133,7 @@ func TestMetadataDamageWithoutIndexLosesTheDisk(t *testing.T) {
 
 			require.NoError(t, f.Compact(t.Context()))
 			f.rebuildIndex()
-			require.Equal(t, identity, f.GetIdentity(), "compaction must have removed the damage")
+			requireContinuation(t, identity, f.GetIdentity(), "compaction must have removed the damage")
 		})
 	}
 }
@@ -186,7 +186,7 @@ func TestRandomRotInTheLogIsRepaired(t *testing.T) {
 			}
 			require.NoError(t, errors.Join(r.Scrub(t.Context()), r.Compact(t.Context())))
 			r.rebuildIndex()
-			require.Equal(t, identity, r.GetIdentity())
+			requireContinuation(t, identity, r.GetIdentity())
 			r.repairDamage()
 			r.requireModel()
 		}
@@ -231,7 +231,7 @@ func TestRandomRotInTheIndexIsRebuilt(t *testing.T) {
 				r.openStore()
 			}
 			r.requireModel()
-			require.Equal(t, identity, r.GetIdentity())
+			requireContinuation(t, identity, r.GetIdentity())
 		}
 	})
 }
@@ -299,7 +299,7 @@ func TestTornBodyDiscardsTheWholeUpdate(t *testing.T) {
 		f.mark = mark
 		f.openStore()
 		f.requireBody("key", []byte("acknowledged"))
-		require.Equal(t, identity, f.GetIdentity())
+		requireContinuation(t, identity, f.GetIdentity())
 	})
 }
 

@@ -3,6 +3,7 @@ package storage
 import (
 	"crypto/md5"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -122,4 +123,14 @@ func generateBody(seed uint64, size int) []byte {
 		body[index] = byte(random.Uint32())
 	}
 	return body
+}
+
+// requireContinuation requires that after has a new incarnation, and that the disk has not been lost since before.
+func requireContinuation(t *testing.T, before, after Identity, message ...any) {
+	t.Helper()
+	require.Greater(t, len(after.Lineage), len(before.Lineage), message...)
+	require.True(t, slices.Equal(before.Lineage, after.Lineage[:len(before.Lineage)]), message...)
+	require.Equal(t, before.Incarnation, after.Lineage[len(before.Lineage)].Incarnation, message...)
+	require.NotEqual(t, before.Incarnation, after.Incarnation, message...)
+	require.Equal(t, before.DamageCount, after.DamageCount, message...)
 }

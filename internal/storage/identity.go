@@ -17,9 +17,9 @@ import (
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
 )
 
-// FormatVersion is the version of the data directory that this package writes. Versions 2 and 3 only add kinds of
-// operation and trailing fields, so an earlier directory needs nothing but the new number, which keeps older builds out.
-const FormatVersion = 3
+// FormatVersion is the version of the data directory that this package writes. Versions 2 to 4 only add kinds of
+// operation, records and trailing fields, so an earlier directory needs nothing but the new number, which keeps older builds out.
+const FormatVersion = 4
 
 const (
 	// MaxLineageLength is the number of earlier incarnations that a disk remembers.
@@ -62,30 +62,30 @@ type identityFile struct {
 	Generation    uint64 // Rises with every write.
 	// NeedsChunkCheck is set from untraced damage until markMissingChunks has finished.
 	NeedsChunkCheck bool
-	// UncheckedSegment is the newest segment at a start without proof, until finishBodyCheck has read it. Otherwise it is 0.
+	// UncheckedSegment is the newest segment at a start without a mark or with a lost disk, until finishBodyCheck has read it. Otherwise it is 0.
 	UncheckedSegment seglog.SegmentID `json:",omitempty"`
 	// HasSegmentList is false while the log has only counted its deleted segments, as in formats 1 and 2.
 	HasSegmentList bool
 	// EndPositions are the log positions at which the incarnations in Lineage ended. Formats 1 and 2 recorded none.
 	EndPositions map[routing.Incarnation]seglog.Position `json:",omitempty"`
-	// SaltChanges has one element for each start without proof. Salt applies before the first.
+	// SaltChanges has one element for each such start. Salt applies before the first.
 	SaltChanges []seglog.SaltChange `json:",omitempty"`
 	Identity
-	// upgradedIncarnation is the one that Open has found in an earlier format, or 0. It is not stored.
-	upgradedIncarnation routing.Incarnation
+	// foundFormatVersion is the format in which Open has found the directory. It is not stored.
+	foundFormatVersion int
 }
 
-// IsProvenUpgrade reports whether Open has found the disk in an earlier format, and proven current by its mark.
-func (s *Store) IsProvenUpgrade() bool {
-	return s.identity.upgradedIncarnation == s.identity.Incarnation
-}
+// GetProvenUpgrade returns the incarnation under which the disk ran last, if Open has found it in format 1 or 2 and at its mark.
+// Otherwise it returns 0.
+func (s *Store) GetProvenUpgrade() routing.Incarnation { return s.upgradedIncarnation }
 
-// diskStanding is what start-up can conclude about the disk.
+// diskStanding is what start-up can conclude about the disk. No conclusion lets the node keep its incarnation, because a
+// snapshot of the machine restores the mark too (R11).
 type diskStanding string
 
 const (
-	diskProven       diskStanding = "proven current"
-	diskUnproven     diskStanding = "unproven: no mark"
+	diskAtMark       diskStanding = "unproven: at its mark"
+	diskUnmarked     diskStanding = "unproven: no mark"
 	diskEmpty        diskStanding = "lost: empty"
 	diskContradicted diskStanding = "lost: contradicts the mark"
 	diskDamaged      diskStanding = "lost: untraced damage"
@@ -97,25 +97,26 @@ func (f *identityFile) classifyDisk(mark MarkValue, end seglog.Position) diskSta
 	isContinued := slices.ContainsFunc(f.Lineage, func(end IncarnationEnd) bool { return end.Incarnation == mark.Incarnation })
 	switch {
 	case mark.NodeIDHash != hashNodeID(f.NodeID):
-		return diskUnproven
+		return diskUnmarked
 	case isContinued && (!isEndKnown || mark.Position <= uint64(markedEnd)): // The node has run with another mark, or none, since.
-		return diskUnproven
+		return diskUnmarked
 	case mark.Incarnation != f.Incarnation || mark.Position > uint64(end):
 		return diskContradicted
 	}
-	return diskProven
+	return diskAtMark
 }
 
 // startIncarnation takes a new incarnation. end is where the previous one ended.
 func (f *identityFile) startIncarnation(standing diskStanding, end checkpoint) {
-	if standing == diskUnproven {
+	if standing == diskAtMark || standing == diskUnmarked {
 		if f.EndPositions == nil {
 			f.EndPositions = map[routing.Incarnation]seglog.Position{}
 		}
 		f.EndPositions[f.Incarnation] = end.position
 		if f.Lineage = append(f.Lineage, IncarnationEnd{f.Incarnation, end.sequence}); len(f.Lineage) > MaxLineageLength {
-			delete(f.EndPositions, f.Lineage[0].Incarnation)
-			f.Lineage = f.Lineage[1:]
+			index := f.findExpendableIncarnation()
+			delete(f.EndPositions, f.Lineage[index].Incarnation)
+			f.Lineage = slices.Delete(f.Lineage, index, index+1)
 		}
 	} else {
 		f.Lineage, f.EndPositions = nil, nil
@@ -125,6 +126,17 @@ func (f *identityFile) startIncarnation(standing diskStanding, end checkpoint) {
 		f.DamageCount += 1 + uint64(f.Incarnation)%maxDamageIncrement
 		f.NeedsChunkCheck = f.NeedsChunkCheck || standing == diskDamaged
 	}
+}
+
+// findExpendableIncarnation returns the index in the lineage of the oldest incarnation that added nothing to the feed, and so
+// installed no config, or else 0. A crash loop thus does not displace the incarnations that the configs name.
+func (f *identityFile) findExpendableIncarnation() int {
+	for index := 1; index < len(f.Lineage)-1; index++ {
+		if f.Lineage[index].Sequence == f.Lineage[index-1].Sequence {
+			return index
+		}
+	}
+	return 0
 }
 
 // loadIdentity reads the newest valid copy, or creates an identity in memory if the directory is empty. It reports
@@ -153,9 +165,7 @@ func (s *Store) loadIdentity() (needsSave bool, err error) {
 		return false, fmt.Errorf("the directory belongs to node %q, not to node %q", s.identity.NodeID, s.options.NodeID)
 	}
 	needsSave = len(generations) < 2 || generations[0] != generations[1] || s.identity.FormatVersion != FormatVersion
-	if s.identity.FormatVersion != FormatVersion {
-		s.identity.FormatVersion, s.identity.upgradedIncarnation = FormatVersion, s.identity.Incarnation
-	}
+	s.identity.foundFormatVersion, s.identity.FormatVersion = s.identity.FormatVersion, FormatVersion
 	return needsSave, nil
 }
 

@@ -15,12 +15,11 @@ func TestOpenJudgesTheDisk(t *testing.T) {
 		name string
 		// change gets a closed store whose last sequence is 2, and a backup from sequence 1.
 		change           func(f *fixture, backup *vfs.MemFS)
-		isProven         bool
 		expectedSequence uint64 // In the lineage; 0 if the disk is lost.
 	}
 	for _, test := range []scenario{
-		{name: "restart", change: func(*fixture, *vfs.MemFS) {}, isProven: true},
-		{name: "one damaged identity file", isProven: true, change: func(f *fixture, _ *vfs.MemFS) { f.flipFileBit(f.getPath("IDENTITY"), 17) }},
+		{name: "restart", change: func(*fixture, *vfs.MemFS) {}, expectedSequence: 2},
+		{name: "one damaged identity file", expectedSequence: 2, change: func(f *fixture, _ *vfs.MemFS) { f.flipFileBit(f.getPath("IDENTITY"), 17) }},
 		{name: "reboot", expectedSequence: 2, change: func(f *fixture, _ *vfs.MemFS) { f.mark = &MemoryMark{} }},
 		{name: "restore and reboot", expectedSequence: 1, change: func(f *fixture, backup *vfs.MemFS) { f.fs, f.mark = backup, &MemoryMark{} }},
 		{name: "restore", change: func(f *fixture, backup *vfs.MemFS) { f.fs = backup }},
@@ -53,18 +52,15 @@ func TestOpenJudgesTheDisk(t *testing.T) {
 			test.change(f, backup)
 			f.openStore()
 			after := f.GetIdentity()
-			require.Equal(t, test.isProven, before.Incarnation == after.Incarnation)
-			switch {
-			case test.isProven:
-				require.Equal(t, before, after)
-			case test.expectedSequence > 0:
+			require.NotEqual(t, before.Incarnation, after.Incarnation)
+			if test.expectedSequence > 0 {
 				require.Equal(t, append(before.Lineage, IncarnationEnd{before.Incarnation, test.expectedSequence}), after.Lineage)
-			default:
+			} else {
 				require.Empty(t, after.Lineage)
 			}
 			f.crashStore(0, nil)
 			f.openStore()
-			require.Equal(t, after, f.GetIdentity())
+			requireContinuation(t, after, f.GetIdentity())
 		})
 	}
 }
@@ -84,8 +80,8 @@ func TestOpenRefusesForeignDirectories(t *testing.T) {
 	requireRefusal(options, `belongs to node "node-1", not to node "node-2"`)
 	requireRefusal(Options{NodeID: "node-1"}, "Directory")
 
-	require.NoError(t, f.replaceFile("IDENTITY", appendChecksumLine([]byte(`{"FormatVersion":4,"Salt":"new type"}`))))
-	requireRefusal(f.getOptions(), "format version 4")
+	require.NoError(t, f.replaceFile("IDENTITY", appendChecksumLine([]byte(`{"FormatVersion":5,"Salt":"new type"}`))))
+	requireRefusal(f.getOptions(), "format version 5")
 
 	for _, name := range identityFileNames {
 		f.flipFileBit(f.getPath(name), 3)
@@ -130,4 +126,16 @@ func TestFileMarkOfEarlierVersionKeepsItsValue(t *testing.T) {
 		require.Equal(t, MarkValue{1, 2, 3}, mark.Load())
 		require.NoError(t, mark.Close())
 	}
+}
+
+func TestCrashLoopKeepsIncarnationsThatHaveWritten(t *testing.T) {
+	identity := identityFile{Identity: Identity{Incarnation: 1}}
+	identity.startIncarnation(diskAtMark, checkpoint{sequence: 5})
+	expected := []IncarnationEnd{{1, 5}, {identity.Incarnation, 9}}
+	for range 2 * MaxLineageLength {
+		identity.startIncarnation(diskAtMark, checkpoint{sequence: 9})
+	}
+	require.Len(t, identity.Lineage, MaxLineageLength)
+	require.Len(t, identity.EndPositions, MaxLineageLength)
+	require.Equal(t, expected, identity.Lineage[:2])
 }

@@ -91,7 +91,7 @@ func TestSaltChangesSurviveCrashesAndCompaction(t *testing.T) {
 	f.rebuildIndex()
 	f.requireSourceKeys(testSource, keys...)
 	require.Zero(t, f.GetIdentity().DamageCount)
-	require.Len(t, f.GetIdentity().Lineage, 12)
+	require.Len(t, f.GetIdentity().Lineage, 13) // Twelve reboots, and the restart that rebuilds the index.
 }
 
 func TestScanAcceptsNegativeObjectCount(t *testing.T) {

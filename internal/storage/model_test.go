@@ -264,8 +264,9 @@ func TestStoreMatchesModelThroughCrashesCompactionAndRebuilds(t *testing.T) {
 			}
 			r.requireModel()
 			require.Equal(t, fingerprint, r.GetSummary(1).Fingerprint)
-			require.Equal(t, identity, r.GetIdentity())
 		}
+		r.rebuildIndex()
+		requireContinuation(t, identity, r.GetIdentity())
 		require.Positive(t, compactedCount)
 	})
 }

@@ -23,7 +23,10 @@ type Options struct {
 	CacheBytes int64
 	// IsSimulation selects segments, memtables and caches of a few KiB, and a scrub every minute.
 	IsSimulation bool
-	Logger       *slog.Logger
+	// SimulatesResume keeps the incarnation of a disk that is at its mark, as a machine does that resumes from a snapshot
+	// of its memory. It is unsafe, and exists so that the simulation can inject that fault (journal/incarnations.md).
+	SimulatesResume bool
+	Logger          *slog.Logger
 
 	// OnFatal is called once, after a failed write or fsync or on index corruption. No Update succeeds afterwards; the
 	// store must be closed and opened again. It must not block or call Close.

@@ -83,5 +83,5 @@ func TestUnreadableBlocksAfterTheMarkLoseNothing(t *testing.T) {
 	store, err = Open(options)
 	require.NoError(t, err)
 	defer store.Close()
-	require.Equal(t, identity, store.GetIdentity())
+	requireContinuation(t, identity, store.GetIdentity())
 }

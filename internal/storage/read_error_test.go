@@ -96,7 +96,7 @@ func TestReadErrorsAtStartLoseNothing(t *testing.T) {
 				}
 				f.openStore()
 				f.requireBody("key", []byte("body"))
-				require.Equal(t, identity, f.GetIdentity())
+				requireContinuation(t, identity, f.GetIdentity())
 			})
 		})
 	}

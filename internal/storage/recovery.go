@@ -38,7 +38,7 @@ type recovery struct {
 	logReads   readRetrier
 }
 
-// recoverState brings the index up to the end of the log, and decides on the incarnation.
+// recoverState brings the index up to the end of the log, and takes a new incarnation.
 func (r *recovery) recoverState() error {
 	s, startTime := r.Store, time.Now()
 	if err := r.openDirectory(); err != nil {
@@ -67,7 +67,7 @@ func (r *recovery) recoverState() error {
 			return err
 		}
 	}
-	if r.standing == "" && r.hasForeignIndex && s.identity.classifyDisk(r.mark, end.position) != diskProven {
+	if r.standing == "" && r.hasForeignIndex && s.identity.classifyDisk(r.mark, end.position) != diskAtMark {
 		if err := r.reportUntracedDamage("the index and the identity belong to different histories", end.position); err != nil {
 			return err
 		}
@@ -77,7 +77,7 @@ func (r *recovery) recoverState() error {
 			return err
 		}
 	}
-	if r.standing != diskProven {
+	if r.standing != diskAtMark {
 		if err := r.rotateSalt(end.position); err != nil {
 			return err
 		}
@@ -159,19 +159,22 @@ func (s *Store) createDirectory(path string) error {
 	return seglog.SyncDirectory(filesystem, parent)
 }
 
-// setStanding records the conclusion about the disk. Unless it is proven, a new incarnation is durable on return.
+// setStanding records the conclusion about the disk. A new incarnation is durable on return.
 func (r *recovery) setStanding(standing diskStanding, end checkpoint) error {
-	if r.standing = standing; standing == diskProven {
+	if r.standing = standing; standing == diskAtMark && r.options.SimulatesResume {
 		return nil
 	}
-	if r.identity.UncheckedSegment == 0 && len(r.segments) > 0 {
+	if standing == diskAtMark && r.identity.foundFormatVersion <= 2 {
+		r.upgradedIncarnation = r.identity.Incarnation
+	}
+	if standing != diskAtMark && r.identity.UncheckedSegment == 0 && len(r.segments) > 0 {
 		r.identity.UncheckedSegment = slices.Max(r.segments)
 	}
 	r.identity.startIncarnation(standing, end)
 	return r.saveIdentity()
 }
 
-// rotateSalt durably gives the frames from start on a new salt. A disk that is not proven may be a restored copy, whose
+// rotateSalt durably gives the frames from start on a new salt. A disk that is not at its mark may be a restored copy, whose
 // original has used the same positions, sequences and keyspaces. The frames of either must be invalid in the other's log.
 // It must precede the reset of the mark, so that the start after a crash repeats it.
 func (r *recovery) rotateSalt(start seglog.Position) error {

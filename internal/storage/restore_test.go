@@ -77,7 +77,7 @@ func TestSurplusSegmentResurrectsNothing(t *testing.T) {
 			f.options.ShouldRebuildIndex = isRebuilt
 			f.openStore()
 			f.rebuildIndex()
-			require.Equal(t, identity, f.GetIdentity())
+			requireContinuation(t, identity, f.GetIdentity())
 			require.EqualValues(t, 2, f.GetSummary(testSource).ObjectCount)
 		})
 	}

@@ -72,8 +72,9 @@ type Store struct {
 	failure atomic.Pointer[error]
 	failed  chan struct{}
 
-	declareLostOnce sync.Once
-	stampLock       chan struct{} // Serializes RenewStamp.
+	declareLostOnce     sync.Once
+	upgradedIncarnation routing.Incarnation // See GetProvenUpgrade.
+	stampLock           chan struct{}       // Serializes RenewStamp.
 
 	maintenanceSignal chan struct{}
 	maintenanceSlot   *semaphore.Weighted // Serializes reclaimSpace.

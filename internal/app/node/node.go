@@ -169,7 +169,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.repairer.Store(replication.NewRepairer(n.Puller, n.advanceConfig))
 	snapshots := replication.NewSnapshotDetector(caller, n.Replicas, options.Logger, mux)
 	n.Reconfigurer = reconfig.New(reconfig.Options{Store: n.Store, Address: options.Address, Zone: options.Zone, Caller: caller, Replicas: n.Replicas, Coordinator: quorums,
-		Puller: n.Puller, Snapshots: snapshots, Directory: n.Directory, Clock: options.Clock, Logger: options.Logger,
+		Puller: n.Puller, Directory: n.Directory, Clock: options.Clock, Logger: options.Logger,
 		DiscardGrace: options.Timing.DiscardGrace, AbortTimeout: options.Timing.AbortTimeout, DeadTimeout: options.Timing.DeadTimeout}, mux)
 	n.Replicas.AskWitnesses = func() { snapshots.AskWitnesses(n.ctx, n.listWitnesses) }
 	n.Replicas.OnAccept = n.Reconfigurer.WatchProposal

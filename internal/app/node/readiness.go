@@ -55,7 +55,7 @@ func (n *Node) countRecoveries() (count, blockedCount int, err error) {
 	if !n.IsRegistered() || n.Directory.GetSystemConfig() == nil {
 		return 0, 0, errors.New("the node is not registered in a cluster")
 	}
-	if !n.Directory.HasRefreshedInIncarnation() {
+	if !n.Directory.HasRefreshed() {
 		return 0, 0, errors.New("the node is copying the directory")
 	}
 	count, blockedCount = n.Reconfigurer.CountRecoveries()

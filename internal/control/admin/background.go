@@ -36,7 +36,7 @@ func (s *Service) Run(ctx context.Context) {
 func (s *Service) applyBandwidthLimit(ctx context.Context) {
 	startedAt, isProvisional := time.Now(), true
 	for applied := int64(0); ; {
-		isRemovalDue := isProvisional && (s.options.Directory.HasRefreshedInIncarnation() || time.Since(startedAt) >= limitsLoadTimeout)
+		isRemovalDue := isProvisional && (s.options.Directory.HasRefreshed() || time.Since(startedAt) >= limitsLoadTimeout)
 		if limit := s.placer.GetLimits().BytesPerSecond; limit != applied {
 			s.options.SetBandwidthLimit(limit)
 			applied = limit

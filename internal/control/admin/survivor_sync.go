@@ -27,7 +27,7 @@ func listOtherIntactCopies(partition polledPartition, survivorID routing.NodeID)
 	addIntactSources := func(partitionID routing.PartitionID, sources []routing.Source) {
 		for _, source := range sources {
 			report, hasCopy := partition.view.GetNode(source.NodeID).Copies[partitionID]
-			if hasCopy && source.NodeID != survivorID && !source.IsLost && !report.IsLost && !report.IsSuspended {
+			if hasCopy && source.NodeID != survivorID && !source.IsLost && !report.IsLost {
 				nodeIDs = append(nodeIDs, source.NodeID)
 			}
 		}

@@ -139,7 +139,7 @@ func (d *Directory) LookupOperatorKey(ctx context.Context, id string) (*AccessKe
 	if key == nil {
 		return nil, err
 	}
-	hasRefreshed := d.HasRefreshedInIncarnation() // That refresh has copied any suspension.
+	hasRefreshed := d.HasRefreshed() // That refresh has copied any suspension.
 	if err := d.checkKeyNotSuspended(id); err != nil {
 		return nil, err
 	} else if hasRefreshed {
@@ -248,7 +248,7 @@ func (d *Directory) surveyRevocation(ctx context.Context, id string) (isAnswered
 	for range nodes {
 		answer := <-results
 		codes[answer.nodeID] = wire.GetCode(answer.err)
-		if !isAnswered && (answer.err == nil || isUnprovenCopy(codes[answer.nodeID]) && (d.HasRefreshedInIncarnation() || d.hasSharedPartition(codes))) {
+		if !isAnswered && (answer.err == nil || isUnprovenCopy(codes[answer.nodeID]) && (d.HasRefreshed() || d.hasSharedPartition(codes))) {
 			isAnswered = true
 			time.AfterFunc(time.Until(deadline), cancel)
 		}

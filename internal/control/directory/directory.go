@@ -115,9 +115,6 @@ func Open(options Options) (*Directory, error) {
 		d.AdvanceConfig(local.GetConfig())
 	}
 	options.Replicas.VisitPackedConfigs(d.AdvanceConfig)
-	if d.HasRefreshedInIncarnation() {
-		d.keys.firstRefreshEpoch.Store(new(d.GetSystemConfig().GetEpoch()))
-	}
 	return d, nil
 }
 

@@ -9,12 +9,6 @@ import (
 // refreshedKey is the record of the last incarnation under which a Refresh has succeeded.
 const refreshedKey = "refreshed-incarnation"
 
-// HasRefreshedInIncarnation is HasRefreshed, but also counts the earlier processes of this incarnation. Until then the copy
-// may be an empty or a restored one, and lack buckets and revocations that the node has acknowledged.
-func (d *Directory) HasRefreshedInIncarnation() bool {
-	return d.HasRefreshed() || d.readRefreshedIncarnation() == d.options.Replicas.GetIncarnation()
-}
-
 // hasRefreshedInLineage reports whether a Refresh has succeeded since the disk was last known to be empty or lost.
 func (d *Directory) hasRefreshedInLineage() bool {
 	return d.HasRefreshed() || d.options.Replicas.IsInLineage(d.readRefreshedIncarnation())
@@ -43,8 +37,6 @@ func (d *Directory) saveRefreshedIncarnation() error {
 func (d *Directory) recordRefresh() {
 	if !d.HasRefreshed() {
 		d.renewStamp()
-	}
-	if !d.HasRefreshedInIncarnation() {
 		err := d.mirror.saveCursors() // It holds the system config, without which a restarted node cannot read the directory.
 		if err == nil {
 			err = d.saveRefreshedIncarnation()

@@ -46,7 +46,7 @@ func (d *Directory) ApplyRevocation(revocation []byte) error {
 		return wire.NewError(wire.CodeInvalid, "the revocation is not the tombstone of an access key")
 	}
 	err := d.mirror.Apply(0, replica.Item{Entry: entry})
-	if err == nil && d.HasRefreshedInIncarnation() {
+	if err == nil && d.HasRefreshed() {
 		d.renewStamp()
 	}
 	return err

@@ -19,7 +19,7 @@ const voterCheckInterval = 500 * time.Millisecond
 // filled since the disk was empty or lost.
 func (d *Directory) checkCopy() error {
 	switch nodeID := d.options.Caller.NodeID; {
-	case d.HasRefreshedInIncarnation():
+	case d.HasRefreshed():
 		return nil
 	case !d.hasRefreshedInLineage():
 		return wire.NewError(wire.CodeUnavailable, "node %s has not copied the directory", nodeID)
@@ -44,7 +44,7 @@ func (d *Directory) hasVoter() bool {
 // fetchRevocationsAfterRecovery confirms every access key if a source of this node recovers while no refresh succeeds.
 // The peers that hold the revocations may be restored next, or be down when a key is used.
 func (d *Directory) fetchRevocationsAfterRecovery(ctx context.Context) {
-	for clock.Sleep(ctx, voterCheckInterval) == nil && !d.HasRefreshedInIncarnation() {
+	for clock.Sleep(ctx, voterCheckInterval) == nil && !d.HasRefreshed() {
 		if d.hasVoter() {
 			for _, key := range d.AccessKeys.List() {
 				d.keys.attempts.Add(key.ID)

@@ -1,12 +1,13 @@
 package directory
 
-// adoptUpgradedCopy counts a filled copy of disk format 1 or 2, which recorded no refresh, as refreshed if its disk is proven current.
-// The mark proves nothing before this incarnation, so the copy must also hold this incarnation's registration.
+// adoptUpgradedCopy counts a filled copy of disk format 1 or 2, which recorded no refresh, as refreshed before this start if its disk was at its mark.
+// The mark shows nothing before its incarnation, so the copy must also hold that incarnation's registration.
 func (d *Directory) adoptUpgradedCopy() {
-	if !d.options.Store.IsProvenUpgrade() || len(d.AccessKeys.List()) == 0 {
+	upgraded := d.options.Store.GetProvenUpgrade()
+	if upgraded == 0 || len(d.AccessKeys.List()) == 0 {
 		return
 	}
-	if own, isFound := d.Nodes.Get(string(d.options.Caller.NodeID)); !isFound || own.Incarnation != d.options.Replicas.GetIncarnation() {
+	if own, isFound := d.Nodes.Get(string(d.options.Caller.NodeID)); !isFound || own.Incarnation != upgraded {
 		return
 	}
 	if err := d.saveRefreshedIncarnation(); err != nil {

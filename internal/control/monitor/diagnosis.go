@@ -47,9 +47,6 @@ func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout 
 	switch {
 	case !config.HasQuorum(voters) && config.HasQuorum(voters|v.selectFenced(config)):
 		reasons = append(reasons, "start or drain the survivor of that recovery")
-	case !config.HasQuorum(voters) && config.HasQuorum(v.SelectVoters(config)):
-		resumptionStep, command := v.findResumptionStep(config, voters)
-		reasons, condition.Command = append(reasons, resumptionStep), command
 	case !config.HasQuorum(voters):
 		recoveryStep, command := v.findRecoveryStep(config, v.SelectVoters(config))
 		reasons, condition.Command = append(reasons, recoveryStep), command
@@ -131,25 +128,13 @@ func (v View) describeNonVoter(config *routing.Config, source *routing.Source) s
 		description = fmt.Sprintf("%s is at %s, and the config still lists it at %s", source.NodeID, node.Report.Address, source.Address)
 	case report.Phase == wire.PhaseFenced:
 		description = fmt.Sprintf("%s is fenced by a forced recovery", source.NodeID)
-	case report.IsSuspended:
-		description = fmt.Sprintf("%s has restarted and not yet ruled out a forced recovery", source.NodeID)
 	default:
-		description = fmt.Sprintf("%s restarted with a disk that is not proven current", source.NodeID)
+		description = fmt.Sprintf("%s has restarted, and must sync from its peers before it votes", source.NodeID)
 	}
 	if report.WaitReason != "" {
 		description += " (" + report.WaitReason + ")"
 	}
 	return description
-}
-
-// findResumptionStep is findRecoveryStep for a bucket whose suspended sources would complete a quorum.
-func (v View) findResumptionStep(config *routing.Config, serving routing.Set) (resumptionStep, command string) {
-	absent := listNodeIDs(config, config.GetMembers()&^v.SelectVoters(config))
-	if serving != 0 || len(absent) == 0 {
-		return "the sources that are up resume by themselves", ""
-	}
-	return fmt.Sprintf("they resume once the system bucket or an intact copy on %s answers, or after you confirm that no recovery was forced", strings.Join(absent, " and ")),
-		"reelstore node confirm-disk " + listNodeIDs(config, v.SelectVoters(config))[0]
 }
 
 // findRecoveryStep tells what gives a quorum back to a bucket that has none, and the command for it if there is one.

@@ -49,7 +49,7 @@ func TestDiagnoseNamesTheCommandThatEndsTheWait(t *testing.T) {
 		{settled, "udu", adminapi.HealthDegraded, "b is down", "reelstore bucket move clips --from b"},
 		{settled, "uul", adminapi.HealthDegraded, "c lost its disk", ""},
 		{settled, "udr", adminapi.HealthWaiting, "start b, or confirm", "reelstore node confirm-disk c"},
-		{settled, "rdr", adminapi.HealthWaiting, "a restarted", "reelstore node confirm-disk a && reelstore node confirm-disk c"},
+		{settled, "rdr", adminapi.HealthWaiting, "a has restarted", "reelstore node confirm-disk a && reelstore node confirm-disk c"},
 		{settled, "udc", adminapi.HealthWaiting, "recover by themselves", ""},
 		{settled, "rrr", adminapi.HealthWaiting, "recover by themselves", ""},
 		{settled, "rrl", adminapi.HealthWaiting, "recover by themselves", ""},

@@ -123,7 +123,6 @@ type CopyReport struct {
 	UnreferencedBytes               int64
 	HasUnrepairedDamage             bool
 	PartBytes                       int64 // Of open multipart uploads.
-	IsSuspended                     bool  // See replica.Replica.SetSuspended.
 }
 
 // PhaseScheduled is the phase of a pending source that has caught up and waits for its window.

@@ -3,8 +3,9 @@
 package monitor
 
 import (
-	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/tinylib/msgp/msgp"
+
+	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
 // Size limits for msgp deserialization
@@ -199,8 +200,8 @@ func (z *Advisory) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o, err = z.PartitionID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "PartitionID")
@@ -232,7 +233,6 @@ func (z *CopyReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.UnreferencedBytes)
 	o = msgp.AppendBool(o, z.HasUnrepairedDamage)
 	o = msgp.AppendInt64(o, z.PartBytes)
-	o = msgp.AppendBool(o, z.IsSuspended)
 	return
 }
 
@@ -431,14 +431,6 @@ func (z *CopyReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.IsSuspended, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "IsSuspended")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -453,7 +445,7 @@ func (z *CopyReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyReport) Msgsize() (s int) {
-	s = 3 + z.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Phase) + msgp.StringPrefixSize + len(z.WaitReason) + z.BackfillSource.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Float32Size + msgp.Float32Size + 1 + msgp.DurationSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Lag.Cause) + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
+	s = 3 + z.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Phase) + msgp.StringPrefixSize + len(z.WaitReason) + z.BackfillSource.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Float32Size + msgp.Float32Size + 1 + msgp.DurationSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Lag.Cause) + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
 	return
 }
 

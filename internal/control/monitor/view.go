@@ -173,9 +173,7 @@ func (v View) SelectVoters(config *routing.Config) routing.Set {
 	return voters
 }
 
-// SelectServing is SelectVoters without the suspended sources (R11) and the fenced ones (R14).
+// SelectServing is SelectVoters without the fenced sources (R14).
 func (v View) SelectServing(config *routing.Config) routing.Set {
-	return v.SelectVoters(config) &^ v.selectFenced(config) &^ config.SelectSources(func(source *routing.Source) bool {
-		return v.GetNode(source.NodeID).Copies[config.PartitionID].IsSuspended
-	})
+	return v.SelectVoters(config) &^ v.selectFenced(config)
 }

@@ -27,16 +27,14 @@ func (r *Reconfigurer) ForceRecover(ctx context.Context, partitionID routing.Par
 		return nil, err
 	}
 	replies, err := r.Caller.Probe(ctx, config, config.GetAllSources(), nil)
-	index, suspended := config.FindIndex(survivor.NodeID), selectSuspended(config, replies)
+	index := config.FindIndex(survivor.NodeID)
 	switch {
-	case peer.GetNewerConfig(config, err) != nil || config.HasQuorum(replies.Voters|suspended):
+	case peer.GetNewerConfig(config, err) != nil || config.HasQuorum(replies.Voters):
 		return nil, wire.NewError(wire.CodeInvalid, "bucket %s has a quorum and needs no forced recovery", config.Name)
-	case !((replies.Responders | suspended) & config.GetMembers()).Contains(index):
+	case !(replies.Responders & config.GetMembers()).Contains(index):
 		return nil, wire.NewError(wire.CodeInvalid, "node %s is not a reachable, backfilled source of bucket %s", survivor.NodeID, config.Name)
 	}
-	if survivor.Incarnation = config.Sources[index].Incarnation; !suspended.Contains(index) {
-		survivor.Incarnation = replies.Messages[index].Standing.Incarnation
-	}
+	survivor.Incarnation = replies.Messages[index].Standing.Incarnation
 	base, err := r.includeCommittedChild(ctx, config, survivor.NodeID, destroyed)
 	if err != nil {
 		return nil, err

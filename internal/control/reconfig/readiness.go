@@ -5,17 +5,11 @@ import "time"
 // blockedRecoveryDelay is the age from which a failing recovery is presumed to wait for another node or for an operator.
 const blockedRecoveryDelay = 10 * time.Second
 
-// CountRecoveries returns how many of this node's sources are suspended or recovering, or are listed under another incarnation, address
+// CountRecoveries returns how many of this node's sources are recovering, or are listed under another incarnation, address
 // or zone, and how many of those are blocked.
 func (r *Reconfigurer) CountRecoveries() (count, blockedCount int) {
 	for _, local := range r.Replicas.ListReplicas() {
 		config := local.GetConfig()
-		if local.IsSuspended() {
-			if count++; time.Since(r.resumption.startedAt) >= blockedRecoveryDelay {
-				blockedCount++
-			}
-			continue
-		}
 		if phase, _ := r.selectStep(local, config); phase != phaseRecovery {
 			continue
 		}

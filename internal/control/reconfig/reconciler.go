@@ -44,7 +44,6 @@ type Options struct {
 	Replicas    *replica.Registry
 	Coordinator *coordinator.Coordinator
 	Puller      *replication.Puller
-	Snapshots   *replication.SnapshotDetector
 	Directory   *directory.Directory
 	Clock       clock.Clock
 	Logger      *slog.Logger
@@ -68,7 +67,6 @@ type Reconfigurer struct {
 	discards     *workqueue.Queue[replacedSource]
 
 	directoryWait directoryWait
-	resumption    *resumption
 
 	mergePositions sync.Map            // The last merged key, by the routing.SourceID of an unfinished merge.
 	mergeSlots     *semaphore.Weighted // Bounds the bodies in memory for all merges.
@@ -103,7 +101,6 @@ func New(options Options, mux *wire.Mux) *Reconfigurer {
 	r.takeovers = workqueue.New(publicationConcurrency, r.finishProposal)
 	r.discards = workqueue.New(publicationConcurrency, r.discardReplacedSource)
 	r.mergeSlots = semaphore.NewWeighted(mergeConcurrency)
-	r.resumption = r.suspendVoters()
 	options.Directory.OnStateChange = func(partitionID routing.PartitionID) {
 		if r.Replicas.GetReplica(partitionID) != nil {
 			r.steps.Add(partitionID)
@@ -116,8 +113,6 @@ func New(options Options, mux *wire.Mux) *Reconfigurer {
 
 // Close stops all background work.
 func (r *Reconfigurer) Close() {
-	r.resumption.checks.Close()
-	r.resumption.systemChecks.Close()
 	r.steps.Close()
 	r.systemSteps.Close()
 	r.takeovers.Close()
@@ -128,7 +123,6 @@ func (r *Reconfigurer) Close() {
 // Observe schedules the work that local's installed config calls for. It does not block.
 func (r *Reconfigurer) Observe(local *replica.Replica) {
 	r.WatchProposal(local)
-	r.resumption.scheduleCheck(local)
 	for _, sourceID := range local.ListReplacedSources() {
 		r.discards.Add(replacedSource{local: local, sourceID: sourceID})
 	}

@@ -51,10 +51,10 @@ func (r *Registry) UpdateCheckpoints(received *wire.CheckpointState) (*wire.Chec
 		}
 		// A restore before a reboot may have undone writes, or forked keys.
 		wasRestored := slices.ContainsFunc(state.EarlierOffers, received.Contradicts)
+		for _, checkpoint := range append([]wire.Checkpoint{received.Witnessed}, received.EarlierWitnessed...) {
+			r.recordRestoreIfProven(transaction, checkpoint.Incarnation, checkpoint.Sequence)
+		}
 		if wasRestored {
-			for _, checkpoint := range append([]wire.Checkpoint{received.Witnessed}, received.EarlierWitnessed...) {
-				r.recordRestoreIfProven(transaction, checkpoint.Incarnation, checkpoint.Sequence)
-			}
 			r.requestForkCheck(transaction, 0)
 		}
 		if next := advanceCheckpoints(*state, received, transaction.GetLastSequence()); wasRestored || !reflect.DeepEqual(next, *state) && !isNearlyFull {

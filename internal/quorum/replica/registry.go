@@ -38,7 +38,7 @@ type Registry struct {
 	origins       originTable
 	importedSlots *semaphore.Weighted // The budget of all importedSets.
 
-	isSnapshotRestored atomic.Bool // Suspends every source until the process has stopped.
+	isSnapshotRestored atomic.Bool // Fences every source until the process has stopped.
 	forkCheckRequests  chan struct{}
 
 	changedMutex sync.Mutex
@@ -142,14 +142,13 @@ func (r *Registry) IsInLineage(incarnation routing.Incarnation) bool {
 }
 
 // ConfirmDisk records an operator's assertion that this disk was not restored from a backup. It holds until the node
-// takes another incarnation, and has no effect on a source whose disk is known to be lost. It also ends every suspension.
+// takes another incarnation, and has no effect on a source whose disk is known to be lost.
 func (r *Registry) ConfirmDisk() error {
 	return r.store.Update(func(transaction *storage.Transaction) error {
 		transaction.PutRecord(confirmedKey, wire.Encode(r.identity.Incarnation))
 		transaction.OnCommit(func() {
 			r.isConfirmed.Store(true)
 			for _, replica := range r.ListReplicas() {
-				replica.SetSuspended(false)
 				r.OnInstall(replica)
 			}
 		})

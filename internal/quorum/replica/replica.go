@@ -28,7 +28,6 @@ type Replica struct {
 
 	imported                        importedSet
 	pushedChunks                    pushCounts
-	isSuspended                     atomic.Bool
 	isChanged                       atomic.Bool
 	requestCount, staleRequestCount atomic.Uint64
 
@@ -78,8 +77,8 @@ func (r *Replica) GetVote(config *routing.Config) wire.Vote {
 	}}
 }
 
-// IsVoter reports whether this node is a voter under the installed config (R1), and is not suspended.
-func (r *Replica) IsVoter() bool { return r.registry.IsVoter(r.GetConfig()) && !r.IsSuspended() }
+// IsVoter reports whether this node is a voter under the installed config (R1).
+func (r *Replica) IsVoter() bool { return r.registry.IsVoter(r.GetConfig()) }
 
 // IsVoter reports whether this node is a voter under config (R1).
 func (r *Registry) IsVoter(config *routing.Config) bool {
@@ -120,8 +119,8 @@ func (r *Replica) checkFence(current *state, version uint64) error {
 		return wire.NewError(wire.CodeUnknownBucket, "config version %d is installed, not %d", current.Config.Version, version)
 	case current.Config.FindIndex(r.registry.nodeID) < 0 || current.SourceID == 0:
 		return wire.NewError(wire.CodeInvalid, "config %s does not list node %s", current.Config, r.registry.nodeID)
-	case r.IsSuspended():
-		return r.newSuspendedError(current.Config)
+	case r.registry.isSnapshotRestored.Load():
+		return wire.NewError(wire.CodeUnavailable, "node %s was restored from a snapshot, and is stopping", r.registry.nodeID)
 	}
 	return nil
 }

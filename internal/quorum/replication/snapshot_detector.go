@@ -22,30 +22,20 @@ const (
 	// A node exchanges checkpoints with one peer per checkpointInterval, however many it has.
 	checkpointInterval = 500 * time.Millisecond
 	peerListLifetime   = 5 * time.Second
-	// startupCheckTimeout is how long silent peers delay a restarted source. After a failure they delay no other source
-	// for startupCheckPause, so that timeouts do not add up.
+	// startupCheckTimeout is how long silent peers delay a restarted source.
 	startupCheckTimeout = 500 * time.Millisecond
-	startupCheckPause   = 2 * time.Second
 	// witnessSampleSize bounds the exchanges of AskWitnesses, which all nodes run at once after a power cut.
 	witnessSampleSize = 8
 )
 
 // SnapshotDetector exchanges checkpoints with a node's peers, which reveal a machine that was restored with its memory (R11).
 type SnapshotDetector struct {
-	caller        *peer.Caller
-	replicas      *replica.Registry
-	logger        *slog.Logger
-	startupChecks sync.Map // Of *startupCheck, by routing.NodeID.
+	caller   *peer.Caller
+	replicas *replica.Registry
+	logger   *slog.Logger
 
 	hasAskedWitnesses atomic.Bool
 	witnessesAnswered chan struct{}
-}
-
-// startupCheck is one exchange, which all suspended sources that share the peer wait for.
-type startupCheck struct {
-	startedAt time.Time
-	done      chan struct{}
-	err       error // Valid once done is closed.
 }
 
 // NewSnapshotDetector returns a SnapshotDetector that answers peers at once, and calls them while Run runs.
@@ -118,33 +108,4 @@ func (d *SnapshotDetector) tryExchange(ctx context.Context, nodeID routing.NodeI
 	if err := d.exchangeCheckpoints(ctx, nodeID, listedAddress, timeout); err != nil {
 		d.logger.Debug("checkpoints were not exchanged", "peer", nodeID, "error", err)
 	}
-}
-
-// CheckSources precedes the resumption of a source. It returns once this process has exchanged checkpoints with one of
-// the other members of config, or has failed with all. A source must also resume beside peers that are down.
-func (d *SnapshotDetector) CheckSources(ctx context.Context, config *routing.Config) {
-	others := config.GetMembers() &^ routing.NewSet(config.FindIndex(d.caller.NodeID))
-	results := make(chan error, others.Count())
-	for index := range others.All() {
-		go func() { results <- d.checkSource(ctx, &config.Sources[index]) }()
-	}
-	for range others.Count() {
-		if <-results == nil {
-			return
-		}
-	}
-}
-
-// checkSource returns the result of the startupCheck of source's node.
-func (d *SnapshotDetector) checkSource(ctx context.Context, source *routing.Source) error {
-	value, isStarted := d.startupChecks.LoadOrStore(source.NodeID, &startupCheck{startedAt: time.Now(), done: make(chan struct{})})
-	check := value.(*startupCheck)
-	if !isStarted {
-		check.err = d.exchangeCheckpoints(ctx, source.NodeID, source.Address, startupCheckTimeout)
-		close(check.done)
-	} else if <-check.done; check.err != nil && time.Since(check.startedAt) > startupCheckPause {
-		d.startupChecks.CompareAndDelete(source.NodeID, check)
-		return d.checkSource(ctx, source)
-	}
-	return check.err
 }

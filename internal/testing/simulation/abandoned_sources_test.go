@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/app/node"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -24,7 +27,7 @@ func TestWipedSurvivorDoesNotResumeAbandonedSources(t *testing.T) {
 		s.isolateMachines("a", "b", "c")
 		s.startMachines("a", "b", "c")
 		time.Sleep(observationTime)
-		require.True(s.t, s.getReplica("a").IsSuspended() && s.getReplica("b").IsSuspended())
+		require.False(s.t, s.getReplica("a").IsVoter() || s.getReplica("b").IsVoter())
 		s.healCluster()
 		s.requireRead(written)
 	})
@@ -72,5 +75,25 @@ func TestForcedRecoveryRefusesSourcesThatDoNotKnowTheKey(t *testing.T) {
 		reply, err := admin.ForceRecover(s.t.Context(), request)
 		require.NoError(s.t, err)
 		require.True(s.t, reply.IsStarted)
+	})
+}
+
+// R12: for 1.5 s, f and g see what they would if the other nodes were down and no recovery had been forced.
+func TestAbandonedSystemSourcesWaitForSlowNodes(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		s.crashMachines("f", "g")
+		forced, err := s.runConfigCommand("h", func(ctx context.Context, running *node.Node) (*routing.Config, error) {
+			return running.Reconfigurer.ForceRecover(ctx, routing.SystemBucketID, s.getMachine("h").getDestination(), s.listDestinations([]string{"d", "e"}))
+		})
+		require.NoError(s.t, err)
+		time.Sleep(observationTime) // The pushes to f and g time out.
+		delayed := s.network.holdMessages(matchCrossing("f", "g"))
+		s.startMachines("f", "g")
+		time.Sleep(1500 * time.Millisecond)
+		local := s.getMachine("f").getNode().Replicas.GetReplica(routing.SystemBucketID)
+		require.False(s.t, local.IsVoter(), "an abandoned source votes")
+		delayed.releaseMessages()
+		s.waitForCondition("f has the forced config", func() bool { return local.GetConfig().Version >= forced.Version })
 	})
 }

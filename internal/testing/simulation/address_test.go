@@ -135,10 +135,16 @@ func TestAddressesChangeWhileTheSystemBucketIsDown(t *testing.T) {
 			s.getMachine(name).crashProcess()
 		}
 		s.seeds = nil
-		s.restartAt(map[string]string{"a": "a2", "b": "b2"})
+		restartInTurn := func(suffix string) {
+			for _, name := range []string{"a", "b"} {
+				s.restartAt(map[string]string{name: name + suffix})
+				s.waitForVoter(name)
+			}
+		}
+		restartInTurn("2")
 		s.requireServed(cached, expected)
 		// The directory has recorded no claim, so the nodes forget their own.
-		s.restartAt(map[string]string{"a": "a", "b": "b"})
+		restartInTurn("")
 		s.requireServed(cached, expected)
 	})
 }

@@ -214,7 +214,7 @@ func (s *scenario) startLaggingSource() *interceptor {
 	s.t.Helper()
 	s.blockSyncs("c", "a", "b")
 	chunks := s.network.dropMessages(matchSender("c"), matchRequests(wire.MethodFetchChunk))
-	s.startMachines("c")
+	s.resumeMachines("c")
 	s.waitForVoter("c")
 	s.getMachine("b").crashProcess()
 	return chunks
@@ -279,7 +279,7 @@ func TestPutAndDeletionOfItsBucketNeverBothSucceed(t *testing.T) {
 func TestOverwriteDoesNotWaitForChunksOfUnsettledObject(t *testing.T) {
 	for name, writeLargeValue := range map[string]func(*scenario){
 		"object of an earlier release with an open upload": func(s *scenario) {
-			s.startMachines("c")
+			s.resumeMachines("c")
 			require.NoError(s.t, s.clearEpoch(s.partitionID))
 			s.storeLegacyUploads(1)
 			s.crashMachines("c")

@@ -78,7 +78,7 @@ func (c *cluster) checkPartitionsAdjoin(config *routing.Config) error {
 // checkVoter returns an error unless the machine has installed config and votes under it.
 func (m *machine) checkVoter(config *routing.Config) error {
 	if running := m.getNode(); running != nil && running.Replicas.IsVoter(config) {
-		if local := running.Replicas.GetReplica(config.PartitionID); local != nil && local.GetConfig().Version == config.Version && !local.IsSuspended() {
+		if local := running.Replicas.GetReplica(config.PartitionID); local != nil && local.GetConfig().Version == config.Version {
 			return nil
 		}
 	}

@@ -21,11 +21,11 @@ func (s *scenario) flipBodyBit(name string, body []byte) {
 	require.Positive(s.t, corruptedCount)
 }
 
-// corruptBody flips a bit of body in the log of name, and restarts that node to empty its caches.
+// corruptBody flips a bit of body in the log of name, and empties the caches of that node.
 func (s *scenario) corruptBody(name string, body []byte) {
 	s.getMachine(name).crashProcess()
 	s.flipBodyBit(name, body)
-	s.startMachines(name)
+	s.resumeMachines(name)
 }
 
 func TestDamagedBodyIsNeverServedAndIsRepaired(t *testing.T) {

@@ -43,7 +43,7 @@ func (s *scenario) forceSystemRecovery() {
 	})
 	require.NoError(s.t, err)
 	s.waitForCondition("h serves", func() bool {
-		return !s.getMachine("h").getNode().Replicas.GetReplica(routing.SystemBucketID).IsSuspended()
+		return s.getMachine("h").getNode().Replicas.GetReplica(routing.SystemBucketID).IsVoter()
 	})
 }
 
@@ -223,50 +223,6 @@ func TestAbandonedSourcesDoNotServeAfterRestart(t *testing.T) {
 		require.Error(t, s.newClientVia(time.Second, "a", "b").writeObject(s.newPut(testKey)))
 		s.healCluster()
 		s.requireRead(written)
-	})
-}
-
-func TestRestartedSourcesResume(t *testing.T) {
-	for name, test := range map[string]struct{ stopped, restarted []string }{
-		"by a running peer": {[]string{"c", "f", "g"}, []string{"a"}},
-		"by all peers":      {[]string{"f", "g"}, []string{"a", "b", "c"}},
-		"by the directory":  {[]string{"c", "f"}, []string{"a", "b", "g", "h"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(s *scenario) {
-				written := s.putOn("a", "b")
-				s.crashMachines(slices.Concat(test.stopped, test.restarted)...)
-				s.startMachines(test.restarted...)
-				s.waitForCheck(func() error {
-					_, err := s.readVia("a")
-					return err
-				})
-				s.requireRead(written, "a")
-			})
-		})
-	}
-}
-
-func TestConfirmedDiskEndsSuspension(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.putOn("a", "b")
-		s.crashMachines("a", "b", "c", "f", "g")
-		s.startMachines("a", "b")
-		time.Sleep(observationTime)
-		require.False(t, s.getReplica("b").IsVoter())
-		require.NoError(t, s.confirmDisk("a"))
-		s.waitForVoter("b")
-	})
-}
-
-func TestRestartedQuorumServesWithoutThirdSourceAndSystemBucket(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.putOn("a", "b")
-		s.crashMachines("a", "b", "c", "f", "g")
-		s.startMachines("a", "b")
-		time.Sleep(observationTime)
-		_, err := s.readVia("a", "b")
-		knownbug.ExpectFailure(s.t, "Two restarted sources wait while the third and the system bucket are down", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
 

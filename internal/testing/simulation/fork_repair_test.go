@@ -17,7 +17,7 @@ import (
 // forkWrites runs write on a and b, restores a with its mark, and runs write on a and c. Only b is a witness, and is down afterwards.
 func (s *scenario) forkWrites(write func(holders ...string)) {
 	s.undoWithMark(func() { write("a", "b") }, "c", "d", "e", "f", "g", "h")
-	s.startMachines("a")
+	s.resumeMachines("a")
 	s.waitForVoter("a")
 	write("a", "c")
 }
@@ -34,7 +34,7 @@ func (s *scenario) forkTestKey(isChunked bool) (later *content) {
 
 func (s *scenario) wipeRestoredMachine() {
 	s.getMachine("a").wipeDisk()
-	s.startMachines("a", "b")
+	s.resumeMachines("a", "b")
 }
 
 // waitForEqualCopies waits until each source of the partition of testKey holds key with expectedMD5.
@@ -59,14 +59,14 @@ func TestForkConvergesWithoutDetection(t *testing.T) {
 		"wipe": (*scenario).wipeRestoredMachine,
 		"two reboots": func(s *scenario) {
 			s.getMachine("a").cutPower()
-			s.startMachines("a")
+			s.resumeMachines("a")
 			time.Sleep(checkpointDelay)
 			s.getMachine("a").cutPower()
-			s.startMachines("a", "b")
+			s.resumeMachines("a", "b")
 		},
 		"replacement": func(s *scenario) {
 			s.crashMachines("a")
-			s.startMachines("b")
+			s.resumeMachines("b")
 			s.waitForVoter("b")
 			s.moveSource("a", "d")
 		},
@@ -76,7 +76,7 @@ func TestForkConvergesWithoutDetection(t *testing.T) {
 		},
 		"split": func(s *scenario) {
 			s.crashMachines("a")
-			s.startMachines("b")
+			s.resumeMachines("b")
 			s.waitForVoter("b")
 			s.completeSplit(testKey, "def")
 		},
@@ -86,7 +86,7 @@ func TestForkConvergesWithoutDetection(t *testing.T) {
 			s.waitForCapture(scans)
 			s.crashMachines("a")
 			scans.releaseMessages()
-			s.startMachines("a")
+			s.resumeMachines("a")
 		},
 	} {
 		for _, isChunked := range []bool{false, true} {
@@ -169,7 +169,7 @@ func TestForkCheckEnds(t *testing.T) {
 		time.Sleep(checkpointDelay)
 		scans := s.network.dropMessages(matchRequests(wire.MethodVerify))
 		s.getMachine("a").cutPower()
-		s.startMachines("a")
+		s.resumeMachines("a")
 		time.Sleep(checkpointDelay)
 		require.False(s.t, scans.hasCaptured())
 	})

@@ -40,7 +40,7 @@ func (s *scenario) undoChangesWithMark(change func()) {
 	host := s.getMachine("a")
 	host.crashProcess()
 	disk, mark := host.takeSnapshot(), host.mark.Clone()
-	s.startMachines("a")
+	s.resumeMachines("a")
 	s.waitForVoter("a")
 	time.Sleep(observationTime) // The peers of a reconnect.
 	change()
@@ -108,7 +108,7 @@ func (s *scenario) forkConfigs(undone, later configBranch) {
 	s.undoChangesWithMark(func() { s.runBranch("b", undone) })
 	s.isolateMachines("a", "c", "i", "j")
 	isolation.stopCapturing()
-	s.startMachines("a")
+	s.resumeMachines("a")
 	s.runBranch("c", later)
 	s.removeFaults()
 	s.waitForSnapshotDetection()

@@ -102,7 +102,7 @@ func TestListingDoesNotWriteBackTombstonesThatAQuorumHasStored(t *testing.T) {
 			require.NoError(s.t, s.getMachine("a").getNode().Replicas.SaveCursors())
 			s.crashMachines("a")
 			s.network.rejectMessages(matchRequests(wire.MethodFeed, wire.MethodAnnounce), matchSender("b"))
-			s.startMachines("a")
+			s.resumeMachines("a")
 		}},
 		"cursor and missed deletes": {1500, func(s *scenario) {
 			s.writeOn(write{bucket: mainBucket, key: "only on b"}, "b")

@@ -87,7 +87,12 @@ func (m *machine) changeAddress(address string) {
 }
 
 // startProcess starts the node in the background, unless it is running.
-func (m *machine) startProcess() {
+func (m *machine) startProcess() { m.launchProcess(false) }
+
+// resumeProcess is startProcess for a machine that has kept its memory: the node continues its incarnation.
+func (m *machine) resumeProcess() { m.launchProcess(true) }
+
+func (m *machine) launchProcess(isResumed bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	c := m.cluster
@@ -102,7 +107,7 @@ func (m *machine) startProcess() {
 		Clock: m.getTime, Timing: c.timing,
 		Logger: slog.New(slog.NewTextHandler(nodeLog{c}, nil)).With("node", m.name),
 		Store: storage.Options{FS: &disk{m.filesystem, &m.diskFaults, m.random, started.stopped}, Directory: dataDirectory,
-			Mark: m.mark, IsSimulation: true, ScrubInterval: m.scrubInterval, CapacityBytes: m.diskFaults.capacityBytes.Load()}}
+			Mark: m.mark, IsSimulation: true, SimulatesResume: isResumed, ScrubInterval: m.scrubInterval, CapacityBytes: m.diskFaults.capacityBytes.Load()}}
 	m.process.Store(started)
 	c.trace.addEvent("fault: %s starts", m.name)
 	c.processes.Go(func() {

@@ -41,7 +41,7 @@ func (s *scenario) undoWithMark(write func(), uninformed ...string) {
 	host.crashProcess()
 	disk, mark := host.takeSnapshot(), host.mark.Clone()
 	isolation := s.network.rejectMessages(matchRequests(wire.MethodExchangeCheckpoints), matchCrossing(uninformed...))
-	s.startMachines("a")
+	s.resumeMachines("a")
 	s.waitForVoter("a")
 	votes := s.network.dropMessages(matchRequests(wire.MethodInstancePaxos), matchReceiver("c"))
 	defer votes.releaseMessages()
@@ -60,13 +60,12 @@ func (s *scenario) waitForSnapshotDetection() {
 	s.waitForCondition("a has detected the restore and restarted", func() bool { return !host.hasRestoredMark.Load() && host.getNode() != nil })
 }
 
-func TestSourceWithRestoredMarkDoesNotResumeBesideWitness(t *testing.T) {
+func TestSourceWithRestoredMarkRestartsAsLostBesideWitness(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		acknowledged := s.restoreWithMark()
-		s.getMachine("a").startProcess()
+		s.startMachines("a")
 		s.requireReadRefused("c")
-		s.waitForSnapshotDetection()
-		require.True(s.t, s.getReplica("a").GetStanding().IsLost)
+		s.waitForCondition("a has detected the restore", func() bool { return s.getReplica("a").GetStanding().IsLost })
 		s.requireReadRefused("a", "c")
 		s.healCluster()
 		s.requireHolder("a", acknowledged)
@@ -77,7 +76,7 @@ func TestSourceWithRestoredMarkDoesNotResumeBesideWitness(t *testing.T) {
 func TestNodeWithoutSharedBucketProvesRestoredMark(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		acknowledged := s.restoreWithMark("c")
-		s.getMachine("a").startProcess()
+		s.getMachine("a").resumeProcess()
 		s.waitForSnapshotDetection()
 		s.requireReadRefused("a", "c")
 		s.healCluster()
@@ -89,14 +88,14 @@ func TestNodeWithoutSharedBucketProvesRestoredMark(t *testing.T) {
 func TestReturningSourceProvesRestoredMarkAndKeepsItsWrites(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		acknowledged := s.restoreWithMark("c", "d", "e", "f", "g", "h")
-		s.startMachines("a")
+		s.resumeMachines("a")
 		s.waitForVoter("a")
 		later := s.writeOn(s.newPut("later"), "a", "c")
 		s.addFillerRows("a")
 		s.crashMachines("a")
-		s.startMachines("a")
+		s.resumeMachines("a")
 		requests := s.network.dropMessages(matchSender("b"), matchReceiver("a"))
-		s.startMachines("b")
+		s.resumeMachines("b")
 		time.Sleep(checkpointDelay)
 		require.True(s.t, s.getMachine("a").hasRestoredMark.Load())
 		requests.releaseMessages()
@@ -123,12 +122,12 @@ func checkWriteAfterUndoneWrites(t *testing.T, undoneCount int, check func(s *sc
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.undoWritesWithMark(undoneCount, "c", "d", "e", "f", "g", "h")
-				s.startMachines("a")
+				s.resumeMachines("a")
 				s.waitForVoter("a")
 				put := s.newPut(testKey)
 				put.isChunked = isChunked
 				later := s.writeOn(put, "a", "c")
-				s.startMachines("b")
+				s.resumeMachines("b")
 				s.waitForSnapshotDetection()
 				s.healCluster()
 				time.Sleep(observationTime)
@@ -159,13 +158,13 @@ func TestForkRepairKeepsLaterWriteDespiteClockSkew(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.restoreWithMark("c", "d", "e", "f", "g", "h")
-				s.startMachines("a")
+				s.resumeMachines("a")
 				s.waitForVoter("a")
 				host := s.getMachine("a")
 				host.clockOffset.Store(int64(10 * time.Minute))
 				s.putOn("a", "c")
 				feeds := s.network.rejectMessages(matchRequests(wire.MethodFeed, wire.MethodScan), matchSender("a"))
-				s.startMachines("b")
+				s.resumeMachines("b")
 				s.waitForSnapshotDetection()
 				s.crashMachines("a")
 				feeds.releaseMessages()
@@ -175,7 +174,7 @@ func TestForkRepairKeepsLaterWriteDespiteClockSkew(t *testing.T) {
 					later.content = nil
 				}
 				expected := s.writeOn(later, "b", "c")
-				s.startMachines("a")
+				s.resumeMachines("a")
 				s.healCluster()
 				time.Sleep(observationTime)
 				s.requireRead(expected)
@@ -189,11 +188,11 @@ func TestWriteAfterRestoredMarkOutlastsImportBeforeDetection(t *testing.T) {
 	var expected, actual [16]byte
 	runScenario(t, func(s *scenario) {
 		s.undoWritesWithMark(2, "c", "d", "e", "f", "g", "h")
-		s.startMachines("a")
+		s.resumeMachines("a")
 		s.waitForVoter("a")
 		expected = s.putOn("a", "c").md5
 		exchanges := s.network.rejectMessages(matchRequests(wire.MethodExchangeCheckpoints))
-		s.startMachines("b")
+		s.resumeMachines("b")
 		s.waitForVoter("b")
 		isolation := s.isolateMachines("c")
 		_, err := s.newClientVia(time.Second, "a").dispatcher.Get(s.t.Context(), mainBucket, testKey, dispatch.GetOptions{})
@@ -211,18 +210,6 @@ func TestWriteAfterRestoredMarkOutlastsImportBeforeDetection(t *testing.T) {
 	knownbug.ExpectFailure(t, restoredMemoryIssue, func(t require.TestingT) { require.Equal(t, expected, actual) })
 }
 
-// Every running node is in a state that a crash of a and b before the write would have left, after which a must vote.
-func TestSourceWithRestoredMarkDoesNotVoteWithoutWitness(t *testing.T) {
-	var isVoter bool
-	runScenario(t, func(s *scenario) {
-		s.restoreWithMark("c", "d", "e", "f", "g", "h")
-		s.startMachines("a")
-		time.Sleep(observationTime)
-		isVoter = s.getReplica("a").IsVoter()
-	})
-	knownbug.ExpectFailure(t, restoredMemoryIssue, func(t require.TestingT) { require.False(t, isVoter) })
-}
-
 // No config names the incarnation of the reboot, because b and c are down.
 func TestWitnessesProveRestoredMarkAfterReboot(t *testing.T) {
 	runScenario(t, func(s *scenario) {
@@ -230,19 +217,19 @@ func TestWitnessesProveRestoredMarkAfterReboot(t *testing.T) {
 		host := s.getMachine("a")
 		s.crashMachines("a", "c")
 		disk, mark := host.takeSnapshot(), host.mark.Clone()
-		s.startMachines("a")
+		s.resumeMachines("a")
 		s.waitForVoter("a")
 		acknowledged := s.putOn("a", "b")
 		time.Sleep(checkpointDelay)
 		s.crashMachines("b")
 		host.cutPower()
-		s.startMachines("a")
+		s.resumeMachines("a")
 		time.Sleep(checkpointDelay)
 		s.crashMachines("a")
 		host.restoreDisk(disk)
 		host.mark = mark
 		host.hasRestoredMark.Store(true)
-		host.startProcess()
+		host.resumeProcess()
 		s.waitForSnapshotDetection()
 		s.healCluster()
 		s.requireRead(acknowledged)
@@ -254,18 +241,18 @@ func TestForkWithEqualBodiesConverges(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.restoreWithMark("c", "d", "e", "f", "g", "h")
 		isolation := s.isolateMachines("b")
-		s.startMachines("b")
+		s.resumeMachines("b")
 		undone, body, err := s.getMachine("b").getNode().Store.ReadEntry(s.getReplica("b").GetSourceID(), testKey, object.Range{})
 		require.NoError(s.t, err)
 		s.crashMachines("b")
 		isolation.releaseMessages()
-		s.startMachines("a")
+		s.resumeMachines("a")
 		s.waitForVoter("a")
 		later := &object.Entry{Key: testKey, Size: undone.Size, Checksum: undone.Checksum, MD5: undone.MD5,
 			Attributes: append(undone.Attributes, object.Attribute{Name: "x-amz-meta-attempt", Value: "2"})}
 		_, err = s.newClientVia(time.Second, "a").dispatcher.Write(s.t.Context(), mainBucket, later, body, dispatch.WriteOptions{})
 		require.NoError(s.t, err)
-		s.startMachines("b")
+		s.resumeMachines("b")
 		s.waitForSnapshotDetection()
 		s.healCluster()
 		s.waitForCondition("b has the later metadata", func() bool {
@@ -279,14 +266,14 @@ func TestForkConvergesWithoutRestoredDisk(t *testing.T) {
 	var expected, actual [16]byte
 	runScenario(t, func(s *scenario) {
 		s.restoreWithMark("c", "d", "e", "f", "g", "h")
-		s.startMachines("a")
+		s.resumeMachines("a")
 		s.waitForVoter("a")
 		expected = s.putOn("a", "c").md5
-		s.startMachines("b")
+		s.resumeMachines("b")
 		s.waitForSnapshotDetection()
 		s.getMachine("a").wipeDisk()
 		s.removeFaults()
-		s.startMachines("a")
+		s.resumeMachines("a")
 		s.waitForVoter("a")
 		time.Sleep(observationTime)
 		stored, err := s.getReplica("b").GetEntry(s.getConfig().Version, testKey)

@@ -9,7 +9,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 )
 
-func TestStatusReportsSuspendedSourcesAsWaiting(t *testing.T) {
+func TestStatusNamesTheCommandForRestartedSources(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.waitForRegistration()
 		s.crashMachines("a", "b", "c", "f", "g")
@@ -23,8 +23,10 @@ func TestStatusReportsSuspendedSourcesAsWaiting(t *testing.T) {
 		}
 		condition := getCondition()
 		require.Equal(s.t, adminapi.HealthWaiting, condition.Health)
-		require.Equal(s.t, "reelstore node confirm-disk a", condition.Command)
+		require.Equal(s.t, "reelstore node confirm-disk a && reelstore node confirm-disk b", condition.Command)
 		require.NoError(s.t, s.confirmDisk("a"))
+		require.NoError(s.t, s.confirmDisk("b"))
+		s.waitForVoter("a")
 		s.waitForVoter("b")
 		require.Equal(s.t, adminapi.HealthDegraded, getCondition().Health)
 	})

@@ -112,13 +112,13 @@ func TestOverriddenChildWithoutDirectoryLosesNoWrite(t *testing.T) {
 		s.writeText("c", testKey, "root")
 		s.isolateMachines(overriddenSourceNames...)
 		s.startMachines(overriddenSourceNames...)
-		time.Sleep(observationTime) // The sources confirm the config to each other.
+		time.Sleep(observationTime)
 		err := s.writeWithConfig(child, "isolated")
 		s.removeFaults()
 		time.Sleep(observationTime)
 		isWriteLost = err == nil && s.readTestKeyText(s.getMachine("c").getNode().Dispatcher) != "isolated"
 	})
-	knownbug.ExpectFailure(t, "Sources that are cut off during a forced recovery go on serving", func(t require.TestingT) { require.False(t, isWriteLost) })
+	require.False(t, isWriteLost)
 }
 
 func TestOverriddenChildKeepsEarlierWritesReadable(t *testing.T) {

@@ -17,7 +17,7 @@ func TestS3OverwriteDoesNotWaitForChunksOfOldObject(t *testing.T) {
 		require.NoError(s.t, s.newClientVia(time.Minute, "a").writeObject(s.newLargePut()))
 		s.blockSyncs("c", "a", "b")
 		s.network.dropMessages(matchSender("c"), matchRequests(wire.MethodFetchChunk))
-		s.startMachines("c")
+		s.resumeMachines("c")
 		s.waitForVoter("c")
 		s.getMachine("b").crashProcess()
 		writer, otherKey := s.newClientVia(3*time.Second, "a"), s.newPut("other")

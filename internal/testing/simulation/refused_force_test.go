@@ -27,7 +27,7 @@ func TestRefusedForcedRecoveryLeavesNoFence(t *testing.T) {
 		require.EqualValues(s.t, "c", s.getPartitionReplica(fencedName, childID).GetSurvivor())
 
 		s.crashMachines("c")
-		s.startMachines("a", "b", stoppedName)
+		s.resumeMachines("a", "b", stoppedName)
 		s.requireSplitAborted("forced recovery")
 		s.waitForCondition("the fenced source is discarded", func() bool { return !s.getMachine(fencedName).hasData(childID) })
 		backfill.stopCapturing()
@@ -61,7 +61,7 @@ func (s *scenario) commitFencedSplit(isRefused bool) {
 	require.Equal(s.t, expectedCode, wire.GetCode(err), "%v", err)
 	s.crashMachines("c")
 	replies.stopCapturing()
-	s.startMachines(stoppedNames...)
+	s.resumeMachines(stoppedNames...)
 	s.waitForCondition("the split has committed", func() bool { return !s.getOwner(testKey).IsRoot() })
 	time.Sleep(2 * observationTime)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/model/routing"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -195,7 +194,7 @@ func TestOutdatedDiskAsksDirectoryAlthoughAnotherSourceVotes(t *testing.T) {
 	})
 }
 
-// a and b are in the states that a crash of a would have left, after which they must serve without c and the directory.
+// a and b are in the states that a crash of a would have left.
 func TestOutdatedDiskDoesNotVoteWhileDirectoryIsUnreachable(t *testing.T) {
 	var isVoter bool
 	runScenario(t, func(s *scenario) {
@@ -206,5 +205,5 @@ func TestOutdatedDiskDoesNotVoteWhileDirectoryIsUnreachable(t *testing.T) {
 		isVoter = s.getReplica("a").IsVoter()
 		s.getMachine("a").cutPower()
 	})
-	knownbug.ExpectFailure(t, "An outdated disk can vote after its node ran elsewhere", func(t require.TestingT) { require.False(t, isVoter) })
+	require.False(t, isVoter)
 }

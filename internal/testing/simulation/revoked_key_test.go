@@ -81,14 +81,16 @@ func TestIsolatedNodeServesOperatorButConfirmsNoKey(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		accessKey := s.createKey(adminapi.AllBuckets, adminapi.RightAdmin).AccessKey
 		s.network.dropMessages(matchCrossing("a"), matchSender(s.names...), matchReceiver(s.names...))
-		s.getMachine("a").crashProcess()
-		s.startMachines("a")
+		time.Sleep(observationTime) // The confirmation of the key expires.
 		require.NoError(s.t, adminapi.NewClient(s.newKeyTransport(accessKey), []string{"a"}).ConfirmDisk(s.t.Context(), "a"))
 		err := s.runCommand("a", func(ctx context.Context, running *node.Node) error {
 			_, err := running.Directory.LookupAccessKey(ctx, accessKey)
 			return err
 		})
 		require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err))
+		s.crashMachines("a")
+		s.startMachines("a")
+		require.ErrorContains(s.t, adminapi.NewClient(s.newKeyTransport(accessKey), []string{"a"}).ConfirmDisk(s.t.Context(), "a"), "--secret-file")
 	})
 }
 

@@ -8,29 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
-
-func TestSilentSystemSourceDoesNotDelayResumption(t *testing.T) {
-	var delay time.Duration
-	runScenario(t, func(s *scenario) {
-		s.network.dropMessages(matchCrossing("h"))
-		s.crashMachines("f", "g")
-		startedAt := time.Now()
-		s.getMachine("f").startProcess()
-		s.getMachine("g").startProcess()
-		for _, name := range []string{"f", "g"} {
-			s.waitForCondition("the system bucket resumes", func() bool {
-				running := s.getMachine(name).getNode()
-				return running != nil && running.Replicas.GetReplica(routing.SystemBucketID).IsVoter()
-			})
-		}
-		delay = time.Since(startedAt)
-	})
-	knownbug.ExpectFailure(t, "Two nodes that restart beside a silent third source serve late", func(t require.TestingT) { require.Less(t, delay, time.Second) })
-}
 
 // The source's disk reads a row in 12 ms, so the second half of the refill takes over a minute.
 func TestInterruptedRefillContinuesAndEndsWithinAMinute(t *testing.T) {

@@ -26,8 +26,6 @@ const (
 	stepTimeout = 15 * time.Second
 	// observationTime is how long a scenario watches for a step that must not happen.
 	observationTime = 5 * time.Second
-	// resumptionTimeout bounds the wait for a restarted source to confirm its config (R11).
-	resumptionTimeout = 50 * time.Millisecond
 )
 
 var systemNames = []string{"f", "g", "h"}
@@ -103,20 +101,17 @@ func (s *scenario) getReplica(name string) *replica.Replica {
 	return s.getMachine(name).getNode().Replicas.GetReplica(s.partitionID)
 }
 
-func (s *scenario) startMachines(names ...string) {
+func (s *scenario) startMachines(names ...string) { s.launchMachines((*machine).startProcess, names) }
+
+// resumeMachines continues stopped nodes as if they had been paused, so that they vote without a recovery.
+func (s *scenario) resumeMachines(names ...string) { s.launchMachines((*machine).resumeProcess, names) }
+
+func (s *scenario) launchMachines(launch func(*machine), names []string) {
 	for _, name := range names {
-		s.getMachine(name).startProcess()
+		launch(s.getMachine(name))
 	}
 	s.waitForCondition("the nodes run", func() bool {
 		return !slices.ContainsFunc(names, func(name string) bool { return s.getMachine(name).getNode() == nil })
-	})
-	_ = waitUntil(resumptionTimeout, func() error { // A script's faults may keep a source suspended.
-		for _, name := range names {
-			if running := s.getMachine(name).getNode(); running != nil && slices.ContainsFunc(running.Replicas.ListReplicas(), (*replica.Replica).IsSuspended) {
-				return fmt.Errorf("node %s has a suspended source", name)
-			}
-		}
-		return nil
 	})
 }
 

@@ -261,7 +261,7 @@ func TestOmittedChildSourceReadsDirectoryBeforeItDiscards(t *testing.T) {
 				s.hideConfigsFrom("k")
 				s.network.rejectMessages(matchRequests(wire.MethodReplicate), matchSender("k")) // So R10 is not met.
 				reads := s.network.rejectMessages(matchRequests(wire.MethodVersions), matchSender("k"))
-				s.startMachines("k")
+				s.resumeMachines("k")
 				s.waitForCondition("k has the parent's config", func() bool { return s.getReplica("k").GetConfig().IsEqual(s.getConfig()) })
 				time.Sleep(observationTime)
 				require.True(s.t, s.getMachine("k").hasData(childID))
@@ -459,7 +459,7 @@ func TestSplitSurvivesNewAddressesOfAllItsSources(t *testing.T) {
 				childID, _ := s.stopSplitBefore(step)
 				s.restartAt(map[string]string{"a": "a2", "b": "b2", "c": "c2", "i": "i2", "j": "j2", "k": "k2"})
 				s.healCluster()
-				require.Equal(s.t, childID, s.getOwner(testKey).PartitionID)
+				require.Contains(s.t, []routing.PartitionID{childID, s.partitionID}, s.getOwner(testKey).PartitionID) // The restart of a child source may abort the split.
 				s.waitForCheck(func() error { return s.checkAddresses(s.getOwner(testKey)) })
 				s.requireServed(cached, expected)
 			})

@@ -57,8 +57,10 @@ func TestListsAndUnknownKeysAreUnavailableWhileNodesHaveNotRestored(t *testing.T
 					return err
 				})
 				require.Len(s.t, names, expectedCount)
-				key, err = survivor.LookupAccessKey(ctx, "lost")
-				require.NoError(s.t, err)
+				s.waitForCheck(func() (err error) {
+					key, err = survivor.LookupAccessKey(ctx, "lost")
+					return err
+				})
 				require.Equal(s.t, isLost, key == nil)
 			})
 		})
@@ -68,7 +70,7 @@ func TestListsAndUnknownKeysAreUnavailableWhileNodesHaveNotRestored(t *testing.T
 // R13: the survivor is restored to before a revocation, and all nodes that hold it are down.
 func TestKeysAreSuspendedWhileOnlyStoppedNodesCanHoldRevocations(t *testing.T) {
 	holders := []string{"a", "b", "c", "d", "e"}
-	for name, isLost := range map[string]bool{"one node returns": false, "the nodes are drained": true} {
+	for name, isLost := range map[string]bool{"the nodes return": false, "the nodes are drained": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.waitForRegistration()
@@ -107,7 +109,7 @@ func TestKeysAreSuspendedWhileOnlyStoppedNodesCanHoldRevocations(t *testing.T) {
 						}))
 					}
 				} else {
-					s.startMachines("a")
+					s.startMachines(holders...)
 				}
 				s.waitForCheck(func() (err error) {
 					key, err = survivor.LookupAccessKey(s.t.Context(), "valid")

@@ -50,7 +50,7 @@ func TestAbandonedWriteBehindAcceptedValueDoesNotOverwriteLaterWrite(t *testing.
 		s.network.dropMessages(matchRequests(wire.MethodReplicate), matchBucket(s.partitionID), matchSender("a"), matchReceiver("c"))
 		require.Error(s.t, s.newClientVia(time.Second, "a").writeObject(s.newBlindPut()))
 		s.isolateMachines("a")
-		s.startMachines("b")
+		s.resumeMachines("b")
 		later := s.newPut(testKey)
 		require.NoError(s.t, s.newClientVia(stepTimeout, "b").writeObject(later))
 		s.healCluster()

@@ -37,7 +37,7 @@ func (s *scenario) crashInFormat2(name string) {
 		content, err := io.ReadAll(file)
 		require.NoError(s.t, err)
 		line, _, _ := bytes.Cut(content, []byte("\n"))
-		line = bytes.Replace(line, []byte(`"FormatVersion":3`), []byte(`"FormatVersion":2`), 1)
+		line = bytes.Replace(line, []byte(`"FormatVersion":4`), []byte(`"FormatVersion":2`), 1)
 		_, err = file.WriteAt(fmt.Appendf(line, "\n%08x\n", object.ComputeChecksum(line)), 0)
 		require.NoError(s.t, errors.Join(err, file.Sync(), file.Close()))
 	}
