@@ -54,19 +54,29 @@ func (n *Node) getDestination() routing.Destination {
 	return routing.Destination{NodeID: n.options.ID, Incarnation: n.Replicas.GetIncarnation(), Address: n.options.Address, Zone: n.options.Zone}
 }
 
-// listNodes returns the recorded address of every node that has not been removed. It includes the system bucket's sources,
-// because the node's copy of the directory may still be empty.
-func (n *Node) listNodes() map[routing.NodeID]string {
-	addresses := map[routing.NodeID]string{}
-	if config := n.Directory.GetSystemConfig(); config != nil {
-		for _, source := range config.Sources {
-			addresses[source.NodeID] = source.Address
-		}
-	}
+// listDestinations returns every node that has not been removed. It includes the system bucket's sources, because the
+// node's copy of the directory may still be empty.
+func (n *Node) listDestinations() (nodes []routing.Destination) {
 	for _, record := range n.Directory.Nodes.List() {
 		if !record.IsRemoved {
-			addresses[record.NodeID] = record.Address
+			nodes = append(nodes, record.Destination)
 		}
+	}
+	if config := n.Directory.GetSystemConfig(); config != nil {
+		for _, source := range config.Sources {
+			if record, isFound := n.Directory.Nodes.Get(string(source.NodeID)); !isFound || record.IsRemoved {
+				nodes = append(nodes, routing.Destination{NodeID: source.NodeID, Address: source.Address, Zone: source.Zone})
+			}
+		}
+	}
+	return nodes
+}
+
+// listNodes returns the recorded address of each node of listDestinations.
+func (n *Node) listNodes() map[routing.NodeID]string {
+	addresses := map[routing.NodeID]string{}
+	for _, node := range n.listDestinations() {
+		addresses[node.NodeID] = node.Address
 	}
 	return addresses
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/control/reconfig"
 	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/continuity"
 	"github.com/reelhouse/reelstore/internal/quorum/coordinator"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
@@ -58,9 +59,12 @@ type Options struct {
 	Admission                 admission.Options // Start sets Serve, TryServe and OnRefusal.
 	Transport                 rpc.Transport     // Authenticates with the peer credential.
 	EventLoop                 *rpc.EventLoop    // That of Transport, or nil.
-	Clock                     clock.Clock       // Default: time.Now.
-	Logger                    *slog.Logger      // Default: discard.
-	Timing                    Timing
+	// Continuity gates the new peer connections of Transport and of the node's server, but not those of HeartbeatTransport (R18).
+	Continuity         *continuity.Monitor
+	HeartbeatTransport rpc.Transport
+	Clock              clock.Clock  // Default: time.Now.
+	Logger             *slog.Logger // Default: discard.
+	Timing             Timing
 }
 
 // Node is one running server.
@@ -192,6 +196,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 		HasUnrepairedDamage: n.repairer.Load().HasUnrepairedDamage, RemoveProvisionalLimit: n.Puller.SetProvisionalBandwidthLimit()})
 
 	n.Replicas.Register(mux, n.Puller.StoreWithChunks)
+	options.Continuity.Register(mux)
 	quorums.Register(mux)
 	n.Directory.Register(mux)
 	clients.Register(mux)
@@ -202,7 +207,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	reportUtilization := func(ctx context.Context) { n.reportUtilization(ctx, clients.GetBalancer()) }
 	detectSnapshots := func(ctx context.Context) { snapshots.Run(ctx, n.listWitnesses) }
 	return []func(context.Context){n.Directory.Run, exchanger.Run, antiEntropy.Run, clients.ExchangeSlowReports, n.registerSelf, n.Admin.Run, reportUtilization,
-		detectSnapshots, n.Reconfigurer.RepairForkedKeys}, nil
+		detectSnapshots, n.sendHeartbeats}, nil
 }
 
 // advanceConfig has an unchanged successor chosen, which fences the requests of earlier versions.
@@ -242,6 +247,7 @@ func (n *Node) resumeWork() error {
 func (n *Node) Handler() rpc.Handler { return n.Admission }
 
 // Failed delivers the error of a store that accepts no more writes, or of a duplicate node ID. The process must then stop.
+// After continuity.ErrBroken it must start the node again.
 func (n *Node) Failed() <-chan error { return n.failures }
 
 func (n *Node) reportFailure(err error) {

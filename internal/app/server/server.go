@@ -2,6 +2,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/continuity"
 	"github.com/reelhouse/reelstore/internal/serving/admission"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/transport/auth"
@@ -36,6 +38,7 @@ type server struct {
 	memory      membudget.Budget
 	eventLoop   *rpc.EventLoop
 	peerPool    *rpc.Pool
+	continuity  *continuity.Monitor
 	node        *node.Node
 	requests    *metrics.Requests
 	calls       *callHandler
@@ -51,6 +54,15 @@ type server struct {
 // Run serves until ctx ends, and then shuts down gracefully. After a failed write or fsync it returns an error at once,
 // and the process must exit. config has been validated by Load.
 func Run(ctx context.Context, config Config, logger *slog.Logger) error {
+	for {
+		if err := runIncarnation(ctx, config, logger); !errors.Is(err, continuity.ErrBroken) {
+			return err
+		}
+	}
+}
+
+// runIncarnation is Run for one start of the node. It returns continuity.ErrBroken once it has released everything.
+func runIncarnation(ctx context.Context, config Config, logger *slog.Logger) error {
 	s := &server{config: config, logger: logger.With("node", config.NodeID), serveFailures: make(chan error, 1)}
 	if err := s.startServices(); err != nil {
 		return errors.Join(err, s.close())
@@ -64,6 +76,11 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 		return err
 	case failure = <-s.node.Failed():
 	case failure = <-s.serveFailures:
+	}
+	if errors.Is(failure, continuity.ErrBroken) {
+		s.logger.Warn("restarting with a new incarnation", "reason", failure)
+		s.isStopping.Store(true)
+		return cmp.Or(s.close(), failure)
 	}
 	s.logger.Error("stopping after a failure", "error", failure)
 	closed := make(chan struct{})
@@ -99,7 +116,7 @@ func (s *server) startServices() error {
 	s.node.Admin.SetTrafficSource(s.requests.NewTrafficSource())
 	s.calls = newCallHandler(s.node.Handler(), s.requests)
 	s.rpcServer, err = rpc.NewServer(rpc.ServerOptions{Secret: secret, LookupAccessSecret: s.node.LookupAccessSecret,
-		Handler: s.calls, EventLoop: s.eventLoop, GetLoad: s.node.Admission.GetLoad, ShouldLimitAccepts: s.node.Admission.IsLimitingClients,
+		ProveContinuity: s.continuity.Prove, Handler: s.calls, EventLoop: s.eventLoop, GetLoad: s.node.Admission.GetLoad, ShouldLimitAccepts: s.node.Admission.IsLimitingClients,
 		GetConnectionLimit: s.descriptors.getNativeLimit, MemoryBudget: &s.memory, IsPlaintext: s.config.IsPlaintext, Logger: s.logger})
 	if err != nil {
 		return err
@@ -144,13 +161,19 @@ func (s *server) startNode(secret auth.Secret) (err error) {
 		return err
 	}
 	s.addCloser(s.eventLoop.Close)
-	s.peerPool = rpc.NewPool(rpc.PoolOptions{EventLoop: s.eventLoop, Dial: rpc.DialPriorityTCP, Credentials: rpc.NewPeerCredentials(secret), IsPlaintext: config.IsPlaintext})
+	s.continuity = continuity.NewMonitor(continuity.State{})
+	poolOptions := rpc.PoolOptions{EventLoop: s.eventLoop, Dial: rpc.DialPriorityTCP, Credentials: rpc.NewPeerCredentials(secret), IsPlaintext: config.IsPlaintext}
+	heartbeatPool := rpc.NewPool(poolOptions)
+	s.addCloser(heartbeatPool.Close)
+	poolOptions.ProveContinuity = s.continuity.Prove
+	s.peerPool = rpc.NewPool(poolOptions)
 	s.addCloser(s.peerPool.Close)
 	// The node adds a cache of hot objects, a quarter the size of the store's. Both together make up --cache-size.
 	storeCacheBytes := config.getStoreCacheBytes()
 	s.node, err = node.Start(node.Options{
 		ID: routing.NodeID(config.NodeID), Address: config.Address, Zone: config.Zone, S3Endpoint: config.getS3Endpoint(),
 		Seeds: config.Seeds, Secret: secret, Transport: s.peerPool, EventLoop: s.eventLoop, Clock: time.Now, Logger: s.logger,
+		Continuity: s.continuity, HeartbeatTransport: heartbeatPool,
 		Store: storage.Options{Directory: config.DataDirectory, Mark: mark, CacheBytes: storeCacheBytes,
 			CapacityBytes: int64(config.DiskCapacity), MaxOpenFiles: s.descriptors.storeFileCount},
 		Admission: admission.Options{IsDisabled: config.IsAdmissionDisabled, MemoryBudget: &s.memory},

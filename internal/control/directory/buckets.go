@@ -111,7 +111,7 @@ func (d *Directory) advanceConfig(config *routing.Config, recordedVersion uint64
 // RecordConfig returns once the directory holds config or a newer one.
 func (d *Directory) RecordConfig(ctx context.Context, config *routing.Config) error {
 	item := newItem(configTable+config.PartitionID.String(), wire.Encode(config))
-	item.Entry.Version = object.Version{Timestamp: config.Version, OperationID: binary.BigEndian.Uint64(item.Entry.MD5[:])} // See detectFork.
+	item.Entry.Version = object.Version{Timestamp: config.Version, OperationID: binary.BigEndian.Uint64(item.Entry.MD5[:])} // So the copies agree on one record of a forked version.
 	return d.writeVersionedItem(ctx, item)
 }
 

@@ -72,7 +72,6 @@ type Directory struct {
 	earlierRootIDs map[routing.PartitionID]routing.PartitionID // See reused_names.go.
 	livePartitions atomic.Pointer[[]*routing.Config]           // The result of ListPartitions, until advanceConfig runs.
 
-	forkedVersions  sync.Map      // Of uint64, by partition ID. See forked_configs.go.
 	sortedTables    sync.Map      // Of []*record, by table.
 	nodeChangeCount atomic.Uint64 // Rises with each change of Nodes.
 	hasRelay        atomic.Bool

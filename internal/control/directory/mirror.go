@@ -204,8 +204,9 @@ func (d *Directory) cacheItem(item replica.Item) (*routing.Config, error) {
 		if local := d.options.Replicas.GetReplica(config.PartitionID); local != nil {
 			if installed := local.GetConfig(); installed.IsEqual(config) {
 				config = installed // Configs are immutable, so one allocation serves both.
-			} else if table == configTable {
-				d.detectFork(installed, config)
+			} else if table == configTable && installed.Version == config.Version && !installed.IsView() {
+				d.options.Logger.Error("the directory records another config of an installed version; this node keeps its own",
+					"installed", installed.String(), "recorded", config.String())
 			}
 		}
 		d.mutex.Lock()

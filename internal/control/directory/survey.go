@@ -14,16 +14,6 @@ func (d *Directory) listIdentifiedNodes() []routing.Destination {
 	return slices.DeleteFunc(d.listNodes(), func(node routing.Destination) bool { return node.NodeID == "" })
 }
 
-// SurveySystemFork is SurveySystemConfig, but reports whether a node has installed another config of the newest version.
-func (d *Directory) SurveySystemFork(ctx context.Context) bool {
-	for {
-		version := d.GetSystemConfig().GetVersion()
-		if failures := d.discoverSystemConfig(ctx, d.listIdentifiedNodes()); d.GetSystemConfig().GetVersion() == version {
-			return slices.ContainsFunc(failures, func(err error) bool { return wire.GetCode(err) == wire.CodeAlreadyExists })
-		}
-	}
-}
-
 // SurveyEveryNode is SurveySystemConfig, but fails unless each node that is registered on one of the sources in intact
 // answers (R12). config is of the system bucket, and needs no quorum.
 func (d *Directory) SurveyEveryNode(ctx context.Context, config *routing.Config, intact routing.Set) (*routing.Config, error) {

@@ -3,9 +3,8 @@
 package monitor
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // Size limits for msgp deserialization

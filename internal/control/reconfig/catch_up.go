@@ -9,7 +9,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/quorum/replication"
-	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // getEarlierCatchUp returns the result of catchUpForCommit under an earlier version of this step, or nil.
@@ -69,10 +68,6 @@ func (t *task) verifyCopy(ctx context.Context, sources routing.Set) (total repli
 	for index := range sources.All() {
 		verification := cmp.Or(verifications[index], new(replication.Verification))
 		if verifications[index] = verification; !verification.IsDone {
-			verification.ResolveFork = func(row *wire.Row) error {
-				chosen := t.config.GetChosen()
-				return t.rewriteForkedKey(ctx, chosen, row, t.Caller.SelectReachable(chosen, chosen.GetOldSet()), "")
-			}
 			group.Go(func() error { return t.Puller.Verify(ctx, t.local, t.config, index, verification) })
 		}
 	}

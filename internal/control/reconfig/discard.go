@@ -26,11 +26,10 @@ func (t *task) discardSource(ctx context.Context) (time.Duration, error) {
 		return 0, nil // sourceID may be that of a later source, which t.config has not removed.
 	}
 	if t.removal.sourceID != sourceID || t.removal.epoch != t.config.Epoch {
-		if err := t.confirmRemoval(ctx, t.local, t.config, sourceID); err != nil {
+		if err := t.confirmRemoval(ctx, t.config, sourceID); err != nil {
 			return 0, err
 		}
 		*t.removal = confirmedRemoval{sourceID, t.config.Epoch, time.Now()}
-		t.setPhase("discard") // Ends the phase of a merge.
 	}
 	if remaining := t.DiscardGrace - time.Since(t.removal.confirmedAt); remaining > 0 {
 		return remaining, nil
@@ -39,13 +38,13 @@ func (t *task) discardSource(ctx context.Context) (time.Duration, error) {
 }
 
 // confirmRemoval returns once a majority of the new set has installed config, the directory has recorded it, and
-// sourceID has no entries of another branch left to merge.
-func (r *Reconfigurer) confirmRemoval(ctx context.Context, local *replica.Replica, config *routing.Config, sourceID routing.SourceID) error {
+// sourceID is on the branch of config.
+func (r *Reconfigurer) confirmRemoval(ctx context.Context, config *routing.Config, sourceID routing.SourceID) error {
 	if config.Status != routing.StatusDeleted {
 		newSet := config.GetNewSet()
 		_, err := r.Caller.Probe(ctx, config, newSet, func(replies *peer.Replies[wire.Vote]) bool { return replies.Responders.HasMajorityOf(newSet) })
 		if err == nil {
-			err = r.mergeIfForked(ctx, local, config, sourceID)
+			err = r.checkSameBranch(ctx, config, sourceID)
 		}
 		if err != nil {
 			return err
@@ -68,7 +67,7 @@ func (r *Reconfigurer) discardReplacedSource(ctx context.Context, source replace
 		return 0
 	} else if source.hasGraceEnded {
 		err = source.local.DiscardReplacedSource(source.sourceID)
-	} else if err = r.confirmRemoval(ctx, source.local, source.local.GetConfig(), source.sourceID); err == nil {
+	} else if err = r.confirmRemoval(ctx, source.local.GetConfig(), source.sourceID); err == nil {
 		source.hasGraceEnded = true
 		r.discards.AddAfter(source, r.DiscardGrace)
 	}

@@ -1,10 +1,10 @@
 package reconfig
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
@@ -12,80 +12,59 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// A node that was restored with its memory can vote twice in R2, which forks a partition's configs into two branches.
-// The branch with the higher version replaces the other, whose sources merge their entries into it (R10).
+// An earlier release could fork a partition's configs into two branches, and so can the restore of all of its sources from
+// backups. The higher version then replaces the other branch. No rule can merge their writes, so its sources keep their data (R10).
 
 // comparedConfigCount is the number of a removed source's last configs that are compared with the new set's history.
 const comparedConfigCount = 16
 
-// ConfigForkMessage is logged before the proposal that orders two branches.
-const ConfigForkMessage = "two configs have one version, as after the restore of a machine with its memory; proposing a successor that replaces both"
+// ForkMessage is logged when a removed source turns out to be on another branch.
+const ForkMessage = "a removed source belongs to another branch of configs, and may hold writes that the bucket lacks; it is neither merged nor discarded"
 
-// raiseForkedVersion orders two branches that have the same version. ConfirmFork is true on only one of them.
-func (t *task) raiseForkedVersion(ctx context.Context) (time.Duration, error) {
-	if isForked, err := t.Directory.ConfirmFork(ctx, t.config); !isForked {
-		return minRetryDelay, err
+// checkSameBranch returns CodeConflict if the removed source sourceID must not be discarded under config.
+func (r *Reconfigurer) checkSameBranch(ctx context.Context, config *routing.Config, sourceID routing.SourceID) error {
+	own, err := r.findOtherBranch(ctx, config, sourceID)
+	if own == nil {
+		return err
 	}
-	t.Logger.Error(ConfigForkMessage, "config", t.config.String())
-	return t.proposeSuccessor(ctx, t.config.CreateSuccessor())
-}
-
-// raiseForkedSystemVersion is raiseForkedVersion for the system bucket. It runs on a node whose restore is proven.
-func (r *Reconfigurer) raiseForkedSystemVersion(ctx context.Context) error {
-	// Two forced recoveries can share a version too, and neither may replace the other.
-	for !r.Directory.GetSystemConfig().WasForced() && r.Directory.SurveySystemFork(ctx) {
-		r.Logger.Error(ConfigForkMessage, "config", r.Directory.GetSystemConfig().String())
-		if _, err := r.RaiseVersion(ctx, routing.SystemBucketID); err != nil {
-			return err
-		}
+	if _, isLogged := r.forkedSources.LoadOrStore(sourceID, true); !isLogged {
+		r.Logger.Error(ForkMessage, "own_config", own.String(), "config", config.String())
 	}
-	return nil
+	return wire.NewError(wire.CodeConflict, "this copy is kept, because its config %s does not precede %s", own, config)
 }
 
-// RaiseVersion has an unchanged successor of the partition's config chosen.
-func (r *Reconfigurer) RaiseVersion(ctx context.Context, partitionID routing.PartitionID) (*routing.Config, error) {
-	return r.Propose(ctx, partitionID, func(current *routing.Config) (*routing.Config, error) { return current.CreateSuccessor(), nil })
-}
-
-// isOnOtherBranch reports whether the removed source sourceID has a config in its history that differs from that of the
-// same version on the new set of config. It is false for a source that a forced recovery has abandoned.
-func (r *Reconfigurer) isOnOtherBranch(ctx context.Context, config *routing.Config, sourceID routing.SourceID) (bool, error) {
+// findOtherBranch returns the last config in the history of the removed source sourceID, if one in that history differs from
+// that of the same version on the new set of config. It returns nil for a source that a forced recovery has abandoned.
+func (r *Reconfigurer) findOtherBranch(ctx context.Context, config *routing.Config, sourceID routing.SourceID) (*routing.Config, error) {
 	history, err := r.Replicas.IterateHistory(sourceID)
 	own := map[string]*routing.Config{}
-	var oldest, forced *routing.Config // forced is the first config since the last forced recovery, or nil.
+	var last *routing.Config
 	for earlier := range history {
-		if earlier.PartitionID != config.PartitionID {
-			break
-		} else if config.WasForcedSince(earlier) {
-			forced = oldest
+		if earlier.PartitionID != config.PartitionID || config.WasForcedSince(earlier) || len(own) == comparedConfigCount {
 			break
 		}
-		if oldest = earlier; len(own) < comparedConfigCount {
-			own[replica.FormatHistoryKey(earlier.Version)] = earlier
-		}
+		own[replica.FormatHistoryKey(earlier.Version)], last = earlier, cmp.Or(last, earlier)
 	}
 	if err != nil || len(own) == 0 {
-		return false, err
+		return nil, err
 	}
-	isForked, _, err := r.compareWithNewSet(ctx, config, own)
-	if !isForked || forced == nil {
-		return isForked, err
+	if isForked, err := r.compareWithNewSet(ctx, config, own); !isForked {
+		return nil, err
 	}
-	// Two forced recoveries by an earlier release can share an epoch. Then the branches do not share forced.
-	isDifferent, isFound, err := r.compareWithNewSet(ctx, config, map[string]*routing.Config{replica.FormatHistoryKey(forced.Version): forced})
-	return isFound && !isDifferent, err
+	return last, nil
 }
 
-// compareWithNewSet fetches the history keys of own from the new set of config, and returns the result of compareHistories.
-func (r *Reconfigurer) compareWithNewSet(ctx context.Context, config *routing.Config, own map[string]*routing.Config) (isForked, isComplete bool, err error) {
+// compareWithNewSet fetches the history keys of own from the new set of config, and reports whether one differs.
+func (r *Reconfigurer) compareWithNewSet(ctx context.Context, config *routing.Config, own map[string]*routing.Config) (isForked bool, err error) {
 	newSet := config.GetNewSet()
 	_, err = peer.Gather(ctx, r.Caller, peer.Request{Config: config, Targets: newSet, Method: wire.MethodFetch, Timeout: peer.DefaultTimeout,
 		Message: &wire.FetchRequest{Fence: wire.NewFence(config), Keys: slices.Sorted(maps.Keys(own))},
 	}, func(replies *peer.Replies[wire.FetchReply]) bool {
+		var isComplete bool
 		isForked, isComplete = compareHistories(own, replies)
 		return isForked || isComplete && replies.Responders.HasMajorityOf(newSet) || replies.Voters.HasMajorityOf(newSet)
 	})
-	return isForked, isComplete, err
+	return isForked, err
 }
 
 // compareHistories reports whether replies contradict a config in own, and whether they contain every key of own.

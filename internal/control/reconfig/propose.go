@@ -223,3 +223,8 @@ func (r *Reconfigurer) checkDirectory(ctx context.Context, config *routing.Confi
 	}
 	return err
 }
+
+// RaiseVersion has an unchanged successor of the partition's config chosen.
+func (r *Reconfigurer) RaiseVersion(ctx context.Context, partitionID routing.PartitionID) (*routing.Config, error) {
+	return r.Propose(ctx, partitionID, func(current *routing.Config) (*routing.Config, error) { return current.CreateSuccessor(), nil })
+}

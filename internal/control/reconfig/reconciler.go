@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/base/workqueue"
 	"github.com/reelhouse/reelstore/internal/control/directory"
@@ -68,8 +66,7 @@ type Reconfigurer struct {
 
 	directoryWait directoryWait
 
-	mergePositions sync.Map            // The last merged key, by the routing.SourceID of an unfinished merge.
-	mergeSlots     *semaphore.Weighted // Bounds the bodies in memory for all merges.
+	forkedSources sync.Map // The routing.SourceIDs for which ForkMessage has been logged.
 
 	mutex sync.Mutex
 	tasks map[routing.PartitionID]*task
@@ -100,7 +97,6 @@ func New(options Options, mux *wire.Mux) *Reconfigurer {
 	r.publications = workqueue.New(publicationConcurrency, r.publishConfig)
 	r.takeovers = workqueue.New(publicationConcurrency, r.finishProposal)
 	r.discards = workqueue.New(publicationConcurrency, r.discardReplacedSource)
-	r.mergeSlots = semaphore.NewWeighted(mergeConcurrency)
 	options.Directory.OnStateChange = func(partitionID routing.PartitionID) {
 		if r.Replicas.GetReplica(partitionID) != nil {
 			r.steps.Add(partitionID)
@@ -163,8 +159,6 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 		return phaseRecovery, (*task).renewSourceID
 	case source.IsRecovering:
 		return phaseRecovery, (*task).recoverSource
-	case r.Directory.IsForked(config):
-		return phaseWatch, (*task).raiseForkedVersion
 	case source.State == routing.StateActive && config.LacksForcedEpoch():
 		return phaseWatch, (*task).raiseEpoch
 	case source.State == routing.StateActive && !config.IsRoot() && config.LacksState(r.Directory.GetConfig(config.RootID)):

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/reelhouse/reelstore/internal/quorum/continuity"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -20,9 +21,6 @@ const (
 	// maxEarlierWitnessedCount is the number of reboots of a peer that its checkpoint outlasts.
 	maxEarlierWitnessedCount = 16
 )
-
-// ErrSnapshotRestored is the failure of a node that has lost a part of the history of its current incarnation.
-var ErrSnapshotRestored = errors.New("this node was restored from a snapshot together with its memory or its mark")
 
 // UpdateCheckpoints applies the state that a peer has sent, and returns this node's durable state for that peer. received
 // may be outdated, or have only a NodeID. If it proves a restore, the node stops. A nearly full disk stores no change.
@@ -38,45 +36,37 @@ func (r *Registry) UpdateCheckpoints(received *wire.CheckpointState) (*wire.Chec
 			return err
 		}
 		if state.Offered.Incarnation != r.identity.Incarnation {
-			if state.Offered.Incarnation != 0 {
-				state.EarlierOffers = append(state.EarlierOffers[:min(len(state.EarlierOffers), maxEarlierWitnessedCount-1)], state.GetOffer())
-			}
 			state.NodeID, state.Offered, state.ReturnedSequence = r.nodeID, wire.Checkpoint{Incarnation: r.identity.Incarnation}, 0
 		}
 		if received.Contradicts(state.GetOffer()) {
 			r.isSnapshotRestored.Store(true)
-			r.requestForkCheck(transaction, 0)
 			isRestored = true
 			return nil
 		}
-		// A restore before a reboot may have undone writes, or forked keys.
-		wasRestored := slices.ContainsFunc(state.EarlierOffers, received.Contradicts)
 		for _, checkpoint := range append([]wire.Checkpoint{received.Witnessed}, received.EarlierWitnessed...) {
 			r.recordRestoreIfProven(transaction, checkpoint.Incarnation, checkpoint.Sequence)
 		}
-		if wasRestored {
-			r.requestForkCheck(transaction, 0)
-		}
-		if next := advanceCheckpoints(*state, received, transaction.GetLastSequence()); wasRestored || !reflect.DeepEqual(next, *state) && !isNearlyFull {
+		if next := advanceCheckpoints(*state, received, transaction.GetLastSequence()); !reflect.DeepEqual(next, *state) && !isNearlyFull {
 			*state = next
 			transaction.PutRecord(key, wire.Encode(state))
 		}
 		return nil
 	})
 	if isRestored {
-		err = errors.Join(ErrSnapshotRestored, err)
-		r.store.DeclareLost(fmt.Errorf("%w: node %s has seen a later state. Requests that this node has served since the restore "+
-			"may have missed acknowledged writes. Start it again, so that it refills from its peers",
-			err, received.NodeID))
+		err = errors.Join(fmt.Errorf("%w: node %s has seen a later state", continuity.ErrRolledBack, received.NodeID), err)
+		r.DeclareRestored(err)
 	}
 	return state, err
 }
 
+// DeclareRestored ends all votes, and fails the store with cause. The next start counts the disk as lost.
+func (r *Registry) DeclareRestored(cause error) {
+	r.isSnapshotRestored.Store(true)
+	r.store.DeclareLost(fmt.Errorf("%w. Start it again, so that it refills from its peers", cause))
+}
+
 // advanceCheckpoints returns the successor of state. lastSequence is that of this node's feed.
 func advanceCheckpoints(state wire.CheckpointState, received *wire.CheckpointState, lastSequence uint64) wire.CheckpointState {
-	if received.Offered.Incarnation != 0 { // The peer has answered.
-		state.EarlierOffers = nil
-	}
 	if received.Witnessed == state.Offered {
 		state.ReturnedSequence = state.Offered.Sequence
 	}

@@ -110,9 +110,6 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 		}
 		if !config.IsView() {
 			r.recordHistory(transaction, source.ID, config)
-			if r.registry.needsForkCheck(r.pending, config) {
-				r.registry.requestForkCheck(transaction, r.partitionID)
-			}
 		}
 	}
 	transaction.OnCommit(func() { r.trackImports(config) })

@@ -39,7 +39,6 @@ type Registry struct {
 	importedSlots *semaphore.Weighted // The budget of all importedSets.
 
 	isSnapshotRestored atomic.Bool // Fences every source until the process has stopped.
-	forkCheckRequests  chan struct{}
 
 	changedMutex sync.Mutex
 	changed      []*Replica
@@ -48,7 +47,7 @@ type Registry struct {
 // Open loads the replicas in store.
 func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Registry, error) {
 	r := &Registry{nodeID: nodeID, store: store, logger: logger, identity: store.GetIdentity(), importedSlots: semaphore.NewWeighted(maxImportedSlots),
-		OnInstall: func(*Replica) {}, OnAccept: func(*Replica) {}, AskWitnesses: func() {}, forkCheckRequests: make(chan struct{}, 1)}
+		OnInstall: func(*Replica) {}, OnAccept: func(*Replica) {}, AskWitnesses: func() {}}
 	byRecordID := map[string]*Replica{}
 	loaders := []struct {
 		prefix string

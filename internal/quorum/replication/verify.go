@@ -23,9 +23,6 @@ type Verification struct {
 	GapCount    uint64
 	Fingerprint uint64
 	IsDone      bool
-	// ResolveFork, unless nil, receives each row of the other source that is forked from the local one. Any other
-	// difference under one version is an error.
-	ResolveFork func(*wire.Row) error
 	position    string // The last key that has been compared.
 }
 
@@ -82,12 +79,8 @@ func (t transfer) verifyPage(ctx context.Context, remote, stored []wire.Row, cur
 		}
 		if len(stored) > 0 && stored[0].Key == row.Key && !stored[0].Version.IsBelow(row.Version) {
 			own := &stored[0]
-			if result.ResolveFork != nil && isForked(config.PartitionID, own, row) {
-				if err := result.ResolveFork(row); err != nil {
-					return err
-				}
-			} else if own.Version == row.Version && hashRow(own) != hashRow(row) && !routing.IsConfigKey(config.PartitionID, row.Key) {
-				return fmt.Errorf("key %q has two contents at version %s: checksum %08x here and %08x on node %s",
+			if own.Version == row.Version && hashRow(own) != hashRow(row) && !routing.IsConfigKey(config.PartitionID, row.Key) {
+				return fmt.Errorf("key %q has two contents at version %s: checksum %08x here and %08x on node %s; write the key again",
 					row.Key, row.Version, own.Checksum, row.Checksum, config.Sources[index].NodeID)
 			} else if !own.IsDamaged {
 				continue

@@ -17,6 +17,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/app/node"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/continuity"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/transport/auth"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
@@ -60,7 +61,7 @@ func runWithCluster(t *testing.T, test func(f *fixture)) {
 		var nodes []*node.Node
 		var destinations []routing.Destination
 		for _, address := range addresses {
-			started, err := node.Start(node.Options{ID: routing.NodeID(address), Address: address, Zone: address, Seeds: addresses, Secret: secret,
+			started, err := node.Start(node.Options{Continuity: continuity.NewMonitor(continuity.State{}), HeartbeatTransport: transport, ID: routing.NodeID(address), Address: address, Zone: address, Seeds: addresses, Secret: secret,
 				Transport: transport, Store: storage.Options{FS: vfs.NewMem(), Directory: "data", Mark: new(storage.MemoryMark), IsSimulation: true}})
 			require.NoError(t, err)
 			defer started.Close()

@@ -77,7 +77,7 @@ func (c *cluster) checkPartitionsAdjoin(config *routing.Config) error {
 
 // checkVoter returns an error unless the machine has installed config and votes under it.
 func (m *machine) checkVoter(config *routing.Config) error {
-	if running := m.getNode(); running != nil && running.Replicas.IsVoter(config) {
+	if running := m.getNode(); running != nil && running.Replicas.IsVoter(config) && !m.isRolledBack.Load() {
 		if local := running.Replicas.GetReplica(config.PartitionID); local != nil && local.GetConfig().Version == config.Version {
 			return nil
 		}

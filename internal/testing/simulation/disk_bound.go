@@ -77,7 +77,7 @@ func (b *diskBound) listDamagedMachines() []*machine {
 	b.cluster.observeMachines()
 	configs := b.cluster.monitor.listNewestConfigs()
 	b.damaged = slices.DeleteFunc(b.damaged, func(damaged *machine) bool {
-		return !damaged.hasBitRot.Load() && !b.isCreationPending && !slices.ContainsFunc(configs, func(config *routing.Config) bool { return !b.hasRecovered(damaged, config) })
+		return !damaged.hasBitRot.Load() && !damaged.isRolledBack.Load() && !b.isCreationPending && !slices.ContainsFunc(configs, func(config *routing.Config) bool { return !b.hasRecovered(damaged, config) })
 	})
 	return b.damaged
 }

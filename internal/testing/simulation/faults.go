@@ -17,16 +17,17 @@ import (
 // faultInjector draws the faults of one seed.
 type faultInjector struct {
 	*run
-	random    random
-	faults    []func(*machine)
-	snapshots map[*machine][]*vfs.MemFS
+	random          random
+	faults          []func(*machine)
+	snapshots       map[*machine][]*vfs.MemFS
+	memorySnapshots map[*machine][]*memorySnapshot
 
 	mutex     sync.Mutex
 	isStopped bool
 }
 
 func newFaultInjector(r *run) *faultInjector {
-	f := &faultInjector{run: r, random: r.random.deriveStream(), snapshots: map[*machine][]*vfs.MemFS{}}
+	f := &faultInjector{run: r, random: r.random.deriveStream(), snapshots: map[*machine][]*vfs.MemFS{}, memorySnapshots: map[*machine][]*memorySnapshot{}}
 	for _, host := range f.machines {
 		f.snapshots[host] = []*vfs.MemFS{host.takeSnapshot()}
 	}
@@ -46,6 +47,9 @@ func newFaultInjector(r *run) *faultInjector {
 			f.blockConfigs, f.blockConfigs)
 	default:
 		f.faults = drawActions(f.random, .4, f.cutLink, f.cutLink, f.blockWrites, f.partitionNetwork, f.crashProcess, f.rebootMachine, f.restoreDisk)
+	}
+	if !r.profile.isBoundExceeded && r.profile.category != categoryFullVoters && r.random.deriveStream().drawEvent(.3) {
+		f.faults = append(f.faults, f.rollBackMemory, f.rollBackMemory)
 	}
 	return f
 }
@@ -197,6 +201,19 @@ func (f *faultInjector) restoreDisk(host *machine) {
 	snapshots := f.snapshots[host]
 	snapshot := pickValue(f.random, pickValue(f.random, snapshots...), snapshots[len(snapshots)-1])
 	f.replaceDisk(host, "restore", func() { host.restoreDisk(snapshot) })
+}
+
+// rollBackMemory resumes host from an earlier snapshot, or else takes one.
+func (f *faultInjector) rollBackMemory(host *machine) {
+	covered := slices.DeleteFunc(slices.Clone(f.memorySnapshots[host]), func(snapshot *memorySnapshot) bool { return !f.isCovered(snapshot) })
+	if len(covered) == 0 {
+		if snapshot := host.takeMemorySnapshot(); snapshot != nil {
+			f.memorySnapshots[host] = append(f.memorySnapshots[host], snapshot)
+		}
+	} else if f.diskBound.permitLoss(host, func() { host.restoreMemory(pickValue(f.random, covered...)) }) {
+		f.monitor.countEvent("fault: memory rollback")
+		host.resumeProcess()
+	}
 }
 
 // replaceDisk may also reboot the machine, after which a restored disk cannot be told from an intact one.

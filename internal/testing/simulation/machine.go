@@ -11,7 +11,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/app/node"
 	"github.com/reelhouse/reelstore/internal/model/routing"
-	"github.com/reelhouse/reelstore/internal/quorum/replica"
+	"github.com/reelhouse/reelstore/internal/quorum/continuity"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 )
@@ -38,14 +38,14 @@ type machine struct {
 	diskGeneration atomic.Int64
 	hasBitRot      atomic.Bool
 	hasFailedSync  atomic.Bool
-	// hasRestoredMark is set from a restore of the disk and the mark until the node has detected it.
-	hasRestoredMark        atomic.Bool
-	hasRunWithRestoredMark atomic.Bool
+	// isRolledBack is set from the restore of a memory snapshot until the node has left that incarnation.
+	isRolledBack atomic.Bool
 
 	mutex      sync.Mutex
 	filesystem *vfs.MemFS
 	mark       *storage.MemoryMark
 	address    string
+	sessions   continuity.State // The memory of the last process that has stopped.
 }
 
 // process is one run of a node. After a crash it shuts down unobserved, on a filesystem that nothing else refers to.
@@ -99,12 +99,15 @@ func (m *machine) launchProcess(isResumed bool) {
 	if m.process.Load() != nil || c.isClosed.Load() {
 		return
 	}
-	m.hasRunWithRestoredMark.CompareAndSwap(false, m.hasRestoredMark.Load())
+	if !isResumed {
+		m.sessions = continuity.State{}
+		m.isRolledBack.Store(false)
+	}
 	started := &process{stopped: make(chan struct{})}
 	started.endpoint = &endpoint{network: c.network, name: m.name, address: m.address, principal: rpc.Principal{IsPeer: true},
-		beforeSend: func() { c.monitor.observeProcess(m, started) }}
+		beforeSend: func() { c.monitor.observeProcess(m, started) }, continuity: continuity.NewMonitor(m.sessions)}
 	options := node.Options{ID: m.getNodeID(), Address: m.address, Zone: m.zone, Seeds: c.seeds, Transport: started.endpoint,
-		Clock: m.getTime, Timing: c.timing,
+		Clock: m.getTime, Timing: c.timing, Continuity: started.endpoint.continuity, HeartbeatTransport: started.endpoint,
 		Logger: slog.New(slog.NewTextHandler(nodeLog{c}, nil)).With("node", m.name),
 		Store: storage.Options{FS: &disk{m.filesystem, &m.diskFaults, m.random, started.stopped}, Directory: dataDirectory,
 			Mark: m.mark, IsSimulation: true, SimulatesResume: isResumed, ScrubInterval: m.scrubInterval, CapacityBytes: m.diskFaults.capacityBytes.Load()}}
@@ -147,10 +150,13 @@ func (m *machine) handleFailure(failed *process, err error) {
 		return
 	}
 	m.cluster.trace.addEvent("fault: %s fails: %v", m.name, err)
-	if errors.Is(err, replica.ErrSnapshotRestored) {
-		if m.diskGeneration.Add(1); !m.hasRestoredMark.Swap(false) {
-			m.cluster.monitor.reportViolation("node %s reported a restore of its mark that has not happened: %v", m.name, err)
+	if errors.Is(err, continuity.ErrRolledBack) {
+		if m.cluster.monitor.countEvent("rollback detected"); !m.isRolledBack.Load() {
+			m.cluster.monitor.reportViolation("node %s reported a rollback that has not happened: %v", m.name, err)
 		}
+		m.diskGeneration.Add(1)
+	} else if errors.Is(err, continuity.ErrBroken) {
+		m.cluster.monitor.countEvent("restart without a heartbeat partner")
 	} else if !m.hasBitRot.Load() && !m.hasFailedSync.Load() {
 		m.cluster.monitor.reportViolation("node %s failed without a disk fault: %v", m.name, err)
 	}
@@ -184,6 +190,7 @@ func (m *machine) stopLocked() {
 	}
 	m.stoppedAt.Store(time.Now().UnixNano())
 	running.endpoint.isClosed.Store(true)
+	m.sessions = running.endpoint.continuity.GetState()
 	if !m.cluster.isClosed.Load() {
 		m.mark = m.mark.Clone()
 		m.filesystem = m.filesystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: pickValue(m.random, 0, 0, 50, 100), RNG: m.random.Rand})

@@ -1,284 +1,222 @@
 package simulation
 
 import (
-	"slices"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
-	"github.com/reelhouse/reelstore/internal/model/object"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
+	"github.com/reelhouse/reelstore/internal/app/node"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/continuity"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
-
-const restoredMemoryIssue = "A machine that is restored with its memory votes until it reaches a witness"
 
 // checkpointDelay suffices for a node to offer a new checkpoint to each of its witnesses.
 const checkpointDelay = 10 * time.Second
 
-// restoreWithMark restores the disk and the mark of a, which undoes a write that only a and b hold. Both are down afterwards.
-// uninformed receive no checkpoint of a between the snapshot and the restore.
-func (s *scenario) restoreWithMark(uninformed ...string) (acknowledged *content) {
-	return s.undoWritesWithMark(1, uninformed...)
+// undoWithMemory runs change, and rolls a back to before that, with its memory. a is stopped afterwards.
+func (s *scenario) undoWithMemory(change func()) {
+	s.waitForRegistration()
+	s.putOn("a", "b", "c")
+	time.Sleep(observationTime)
+	host := s.getMachine("a")
+	snapshot := host.takeMemorySnapshot()
+	s.resumeMachines("a")
+	change()
+	host.restoreMemory(snapshot)
 }
 
-// undoWritesWithMark is restoreWithMark for writeCount writes of testKey. It returns the last one.
-func (s *scenario) undoWritesWithMark(writeCount int, uninformed ...string) (acknowledged *content) {
-	s.undoWithMark(func() {
-		for range writeCount {
-			acknowledged = s.putOn("a", "b")
-		}
-	}, uninformed...)
+// undoAcknowledgedWrite is undoWithMemory for a write that only a and b hold. Both are stopped afterwards.
+func (s *scenario) undoAcknowledgedWrite(delay time.Duration) (acknowledged *content) {
+	s.undoWithMemory(func() {
+		votes := s.network.dropMessages(matchRequests(wire.MethodInstancePaxos), matchReceiver("c"))
+		defer votes.releaseMessages()
+		acknowledged = s.putOn("a", "b")
+		time.Sleep(delay)
+		s.crashMachines("b")
+	})
 	return acknowledged
 }
 
-// undoWithMark is restoreWithMark for the writes of write.
-func (s *scenario) undoWithMark(write func(), uninformed ...string) {
-	s.putOn("a", "b", "c")
-	host := s.getMachine("a")
-	host.crashProcess()
-	disk, mark := host.takeSnapshot(), host.mark.Clone()
-	isolation := s.network.rejectMessages(matchRequests(wire.MethodExchangeCheckpoints), matchCrossing(uninformed...))
-	s.resumeMachines("a")
-	s.waitForVoter("a")
-	votes := s.network.dropMessages(matchRequests(wire.MethodInstancePaxos), matchReceiver("c"))
-	defer votes.releaseMessages()
-	write()
-	time.Sleep(checkpointDelay)
-	s.crashMachines("a", "b")
-	host.restoreDisk(disk)
-	host.mark = mark
-	host.hasRestoredMark.Store(true)
-	isolation.releaseMessages()
-}
-
-func (s *scenario) waitForSnapshotDetection() {
+func (s *scenario) waitForNewIncarnation(name string) {
 	s.t.Helper()
-	host := s.getMachine("a")
-	s.waitForCondition("a has detected the restore and restarted", func() bool { return !host.hasRestoredMark.Load() && host.getNode() != nil })
+	host := s.getMachine(name)
+	s.waitForCondition(name+" has left the restored incarnation", func() bool { return !host.isRolledBack.Load() && host.getNode() != nil })
 }
 
-func TestSourceWithRestoredMarkRestartsAsLostBesideWitness(t *testing.T) {
+// R18: the first requests after the rollback arrive before any periodic heartbeat or checkpoint.
+func TestRolledBackSourceServesNoRequest(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare func(*scenario)
+		isLost  bool
+	}{
+		"its partners answer": {func(*scenario) {}, true},
+		"its partners are silent": {func(s *scenario) {
+			s.network.dropMessages(matchRequests(wire.MethodHeartbeat), matchCrossing("a"))
+		}, false},
+		"its partners have restarted": {func(s *scenario) {
+			others := []string{"d", "e", "f", "g", "h"}
+			s.crashMachines(others...)
+			s.startMachines(others...)
+			s.network.dropMessages(matchRequests(wire.MethodHeartbeat), matchSender("a", "c"), matchReceiver("a", "c"))
+		}, false},
+	} {
+		for _, coordinator := range []string{"a", "c"} {
+			t.Run(name+", through "+coordinator, func(t *testing.T) {
+				runScenario(t, func(s *scenario) {
+					s.network.rejectMessages(matchRequests(wire.MethodExchangeCheckpoints))
+					acknowledged := s.undoAcknowledgedWrite(observationTime)
+					test.prepare(s)
+					reader, writer := s.newClientVia(time.Second, "c"), s.newClientVia(time.Second, "c")
+					s.resumeMachines("a")
+					if coordinator == "a" {
+						reader, writer = s.newClientVia(time.Second, "a"), s.newClientVia(time.Second, "a")
+					}
+					waitForWrite := startCall(func() error { return writer.writeObject(s.newPut(testKey)) })
+					_, err := reader.getObject(mainBucket, testKey, dispatch.GetOptions{})
+					require.Equal(t, wire.CodeUnavailable, wire.GetCode(err), "%v", err)
+					require.Equal(t, wire.CodeUnavailable, wire.GetCode(waitForWrite()))
+					s.waitForNewIncarnation("a")
+					require.Equal(t, test.isLost, s.getReplica("a").GetStanding().IsLost)
+					s.requireReadRefused("a", "c")
+					s.healCluster()
+					s.requireHolder("a", acknowledged)
+					s.requireRead(acknowledged)
+				})
+			})
+		}
+	}
+}
+
+// R18: a has heard from no partner for longer than they keep its sessions, and its snapshot does not show that.
+func TestRollbackOutlastsSessionsOfPartnersThatWereCutOff(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		acknowledged := s.restoreWithMark()
-		s.startMachines("a")
-		s.requireReadRefused("c")
-		s.waitForCondition("a has detected the restore", func() bool { return s.getReplica("a").GetStanding().IsLost })
+		s.network.rejectMessages(matchRequests(wire.MethodExchangeCheckpoints))
+		var acknowledged *content
+		var isolation *interceptor
+		s.undoWithMemory(func() {
+			s.network.dropMessages(matchRequests(wire.MethodInstancePaxos), matchReceiver("c"))
+			acknowledged = s.putOn("a", "b")
+			isolation = s.network.rejectMessages(matchRequests(wire.MethodHeartbeat), matchSender("a"))
+			time.Sleep(continuity.SessionTimeout + time.Second)
+			s.crashMachines("b")
+		})
+		isolation.releaseMessages()
+		s.resumeMachines("a")
 		s.requireReadRefused("a", "c")
+		s.waitForNewIncarnation("a")
+		s.healCluster()
+		s.requireRead(acknowledged)
+	})
+}
+
+// R2: a has accepted the label X together with b. After the rollback, a and c must not choose Y for the same version.
+func TestRolledBackAcceptorChoosesNoSecondConfig(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.network.rejectMessages(matchRequests(wire.MethodExchangeCheckpoints))
+		s.undoWithMemory(func() {
+			s.blockDirectoryWrites()
+			isolation := s.network.rejectMessages(matchCrossing("c"), matchBucket(s.partitionID))
+			defer isolation.releaseMessages()
+			_, err := s.proposeLabel("b", "X")
+			require.NoError(t, err)
+			time.Sleep(3 * time.Second)
+			s.crashMachines("b")
+		})
+		s.resumeMachines("a")
+		_, err := s.proposeLabel("c", "Y")
+		require.Error(t, err)
+		s.healCluster()
+		require.Equal(t, "X", s.getConfig().Settings.CORS)
+	})
+}
+
+// The fault model does not cover a rollback that leaves a session intact. The node still stops at its first later evidence.
+func TestRollbackWithIntactSessionsStopsAtFirstCheckpoint(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		var acknowledged *content
+		var heartbeats *interceptor
+		s.undoWithMemory(func() {
+			acknowledged = s.putOn("a", "b")
+			heartbeats = s.network.rejectMessages(matchRequests(wire.MethodHeartbeat))
+			time.Sleep(checkpointDelay)
+		})
+		host := s.getMachine("a")
+		host.sessions = continuity.State{} // No session contradicts this.
+		heartbeats.releaseMessages()
+		s.resumeMachines("a")
+		s.waitForNewIncarnation("a")
 		s.healCluster()
 		s.requireHolder("a", acknowledged)
 		s.requireRead(acknowledged)
 	})
 }
 
-func TestNodeWithoutSharedBucketProvesRestoredMark(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		acknowledged := s.restoreWithMark("c")
-		s.getMachine("a").resumeProcess()
-		s.waitForSnapshotDetection()
-		s.requireReadRefused("a", "c")
-		s.healCluster()
-		s.requireRead(acknowledged)
-	})
-}
-
-// Before b returns, a assigns the lost feed sequences again and restarts. The first replies of b are lost.
-func TestReturningSourceProvesRestoredMarkAndKeepsItsWrites(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		acknowledged := s.restoreWithMark("c", "d", "e", "f", "g", "h")
-		s.resumeMachines("a")
-		s.waitForVoter("a")
-		later := s.writeOn(s.newPut("later"), "a", "c")
-		s.addFillerRows("a")
-		s.crashMachines("a")
-		s.resumeMachines("a")
-		requests := s.network.dropMessages(matchSender("b"), matchReceiver("a"))
-		s.resumeMachines("b")
-		time.Sleep(checkpointDelay)
-		require.True(s.t, s.getMachine("a").hasRestoredMark.Load())
-		requests.releaseMessages()
-		s.waitForSnapshotDetection()
-		s.healCluster()
-		for _, name := range []string{"a", "b", "c"} {
-			s.requireHolder(name, acknowledged)
-			s.requireHolder(name, later)
-		}
-	})
-}
-
-// Before b returns, a and c choose a second successor of the version that the undone write has replaced.
-func TestKeyThatForkedAfterRestoredMarkConverges(t *testing.T) {
-	checkWriteAfterUndoneWrites(t, 1, func(s *scenario, later *content) {
-		for _, name := range []string{"a", "b", "c"} {
-			s.requireHolder(name, later)
-		}
-	})
-}
-
-func checkWriteAfterUndoneWrites(t *testing.T, undoneCount int, check func(s *scenario, later *content)) {
-	for name, isChunked := range map[string]bool{"inline": false, "chunked": true} {
+// R11: the machine restarts from a snapshot of its disk and its mark.
+func TestRestartWithRestoredMarkServesNoStaleRead(t *testing.T) {
+	for name, hasWitness := range map[string]bool{"beside witnesses": true, "without a witness": false} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
-				s.undoWritesWithMark(undoneCount, "c", "d", "e", "f", "g", "h")
-				s.resumeMachines("a")
-				s.waitForVoter("a")
-				put := s.newPut(testKey)
-				put.isChunked = isChunked
-				later := s.writeOn(put, "a", "c")
-				s.resumeMachines("b")
-				s.waitForSnapshotDetection()
-				s.healCluster()
-				time.Sleep(observationTime)
-				check(s, later)
-			})
-		})
-	}
-}
-
-// Two undone writes have a higher version than the one that follows the restore.
-func TestWriteAfterRestoredMarkOutlastsTwoUndoneWrites(t *testing.T) {
-	checkWriteAfterUndoneWrites(t, 2, func(s *scenario, later *content) {
-		var actual [][16]byte
-		for _, name := range []string{"a", "b", "c"} {
-			stored, err := s.getReplica(name).GetEntry(s.getConfig().Version, testKey)
-			require.NoError(s.t, err)
-			actual = append(actual, stored.MD5)
-		}
-		knownbug.ExpectFailure(s.t, restoredMemoryIssue, func(t require.TestingT) {
-			require.Equal(t, [][16]byte{later.md5, later.md5, later.md5}, actual)
-		})
-	})
-}
-
-// The clock of a is ahead, so its side of the fork has a later time than the write that b and c acknowledge after the detection.
-func TestForkRepairKeepsLaterWriteDespiteClockSkew(t *testing.T) {
-	for name, isDelete := range map[string]bool{"put": false, "delete": true} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(s *scenario) {
-				s.restoreWithMark("c", "d", "e", "f", "g", "h")
-				s.resumeMachines("a")
-				s.waitForVoter("a")
-				host := s.getMachine("a")
-				host.clockOffset.Store(int64(10 * time.Minute))
-				s.putOn("a", "c")
-				feeds := s.network.rejectMessages(matchRequests(wire.MethodFeed, wire.MethodScan), matchSender("a"))
-				s.resumeMachines("b")
-				s.waitForSnapshotDetection()
-				s.crashMachines("a")
-				feeds.releaseMessages()
-				s.waitForVoter("b")
-				later := s.newPut(testKey)
-				if isDelete {
-					later.content = nil
+				if !hasWitness {
+					s.network.rejectMessages(matchRequests(wire.MethodExchangeCheckpoints))
 				}
-				expected := s.writeOn(later, "b", "c")
-				s.resumeMachines("a")
-				s.healCluster()
+				acknowledged := s.undoAcknowledgedWrite(checkpointDelay)
+				s.startMachines("a")
 				time.Sleep(observationTime)
-				s.requireRead(expected)
+				require.False(t, s.getReplica("a").IsVoter())
+				require.Equal(t, hasWitness, s.getReplica("a").GetStanding().IsLost)
+				s.requireReadRefused("a", "c")
+				s.healCluster()
+				s.requireRead(acknowledged)
 			})
 		})
 	}
 }
 
-// a imports the second undone write before it detects the restore.
-func TestWriteAfterRestoredMarkOutlastsImportBeforeDetection(t *testing.T) {
-	var expected, actual [16]byte
-	runScenario(t, func(s *scenario) {
-		s.undoWritesWithMark(2, "c", "d", "e", "f", "g", "h")
-		s.resumeMachines("a")
-		s.waitForVoter("a")
-		expected = s.putOn("a", "c").md5
-		exchanges := s.network.rejectMessages(matchRequests(wire.MethodExchangeCheckpoints))
-		s.resumeMachines("b")
-		s.waitForVoter("b")
-		isolation := s.isolateMachines("c")
-		_, err := s.newClientVia(time.Second, "a").dispatcher.Get(s.t.Context(), mainBucket, testKey, dispatch.GetOptions{})
-		require.NoError(s.t, err)
-		isolation.releaseMessages()
-		exchanges.releaseMessages()
-		s.waitForSnapshotDetection()
-		s.healCluster()
-		time.Sleep(observationTime)
-		stored, err := s.getReplica("c").GetEntry(s.getConfig().Version, testKey)
-		require.NoError(s.t, err)
-		actual = stored.MD5
-		s.putOn("a", "b", "c") // The final reads of the scenario must not show the loss.
-	})
-	knownbug.ExpectFailure(t, restoredMemoryIssue, func(t require.TestingT) { require.Equal(t, expected, actual) })
-}
-
-// No config names the incarnation of the reboot, because b and c are down.
-func TestWitnessesProveRestoredMarkAfterReboot(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.putOn("a", "b", "c")
-		host := s.getMachine("a")
-		s.crashMachines("a", "c")
-		disk, mark := host.takeSnapshot(), host.mark.Clone()
-		s.resumeMachines("a")
-		s.waitForVoter("a")
-		acknowledged := s.putOn("a", "b")
-		time.Sleep(checkpointDelay)
-		s.crashMachines("b")
-		host.cutPower()
-		s.resumeMachines("a")
-		time.Sleep(checkpointDelay)
-		s.crashMachines("a")
-		host.restoreDisk(disk)
-		host.mark = mark
-		host.hasRestoredMark.Store(true)
-		host.resumeProcess()
-		s.waitForSnapshotDetection()
-		s.healCluster()
-		s.requireRead(acknowledged)
-	})
-}
-
-// A client that finds its upload missing repeats it with other metadata.
-func TestForkWithEqualBodiesConverges(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.restoreWithMark("c", "d", "e", "f", "g", "h")
-		isolation := s.isolateMachines("b")
-		s.resumeMachines("b")
-		undone, body, err := s.getMachine("b").getNode().Store.ReadEntry(s.getReplica("b").GetSourceID(), testKey, object.Range{})
-		require.NoError(s.t, err)
-		s.crashMachines("b")
-		isolation.releaseMessages()
-		s.resumeMachines("a")
-		s.waitForVoter("a")
-		later := &object.Entry{Key: testKey, Size: undone.Size, Checksum: undone.Checksum, MD5: undone.MD5,
-			Attributes: append(undone.Attributes, object.Attribute{Name: "x-amz-meta-attempt", Value: "2"})}
-		_, err = s.newClientVia(time.Second, "a").dispatcher.Write(s.t.Context(), mainBucket, later, body, dispatch.WriteOptions{})
-		require.NoError(s.t, err)
-		s.resumeMachines("b")
-		s.waitForSnapshotDetection()
-		s.healCluster()
-		s.waitForCondition("b has the later metadata", func() bool {
-			stored, err := s.getReplica("b").GetEntry(s.getConfig().Version, testKey)
-			return err == nil && slices.Equal(later.Attributes, stored.Attributes)
-		})
-	})
-}
-
-func TestForkConvergesWithoutRestoredDisk(t *testing.T) {
-	var expected, actual [16]byte
-	runScenario(t, func(s *scenario) {
-		s.restoreWithMark("c", "d", "e", "f", "g", "h")
-		s.resumeMachines("a")
-		s.waitForVoter("a")
-		expected = s.putOn("a", "c").md5
-		s.resumeMachines("b")
-		s.waitForSnapshotDetection()
-		s.getMachine("a").wipeDisk()
-		s.removeFaults()
-		s.resumeMachines("a")
-		s.waitForVoter("a")
-		time.Sleep(observationTime)
-		stored, err := s.getReplica("b").GetEntry(s.getConfig().Version, testKey)
-		require.NoError(s.t, err)
-		actual = stored.MD5
-	})
-	require.Equal(t, expected, actual)
+// R18: none of these faults makes a node other than its victim restart.
+func TestFaultsStartNoCascadeOfRestarts(t *testing.T) {
+	for name, injectFault := range map[string]func(*scenario){
+		"each node restarts in turn": func(s *scenario) {
+			for _, name := range s.names {
+				s.crashMachines(name)
+				s.startMachines(name)
+				s.waitForCheck(func() error { return s.getMachine(name).getNode().CheckReadiness() })
+			}
+		},
+		"the whole network fails for 50 s": func(s *scenario) {
+			s.network.dropMessages(matchSender(s.names...))
+			time.Sleep(50 * time.Second)
+		},
+		"a node pauses for 50 s": func(s *scenario) {
+			s.getMachine("a").pauseProcess(50 * time.Second)
+			time.Sleep(50 * time.Second)
+		},
+		"a node restarts while messages are lost and delayed": func(s *scenario) {
+			s.network.faults.Store(&linkFaults{lossRate: .1, delayRate: .2})
+			s.crashMachines("a")
+			s.startMachines("a")
+			time.Sleep(time.Minute)
+		},
+	} {
+		for _, machineCount := range []int{3, 8} {
+			t.Run(fmt.Sprintf("%s, %d nodes", name, machineCount), func(t *testing.T) {
+				runInBubble(t, func(t *testing.T, setCluster func(*cluster)) {
+					s := &scenario{t: t, cluster: newCluster(1, machineCount, node.Timing{})}
+					setCluster(s.cluster)
+					require.NoError(t, s.createSystemBucket(s.names[:3]))
+					s.partitionID = routing.SystemBucketID
+					s.waitForRegistration()
+					time.Sleep(observationTime)
+					injectFault(s)
+					s.healCluster()
+					time.Sleep(observationTime)
+					require.False(t, strings.Contains(s.trace.String(), continuity.ErrBroken.Error()), "a node has restarted by itself")
+				})
+			})
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/continuity"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -125,6 +126,7 @@ var methodTypes = map[rpc.Method]methodType{
 	wire.MethodReportLoad:          describeMethod[struct{}, struct{}]("ReportLoad"),
 	wire.MethodAdmin:               describeMethod[struct{}, struct{}]("Admin"),
 
+	wire.MethodHeartbeat:           describeMethod[continuity.Heartbeat, continuity.Heartbeat]("Heartbeat"),
 	wire.MethodExchangeCheckpoints: describeMethod[wire.CheckpointState, wire.CheckpointState]("ExchangeCheckpoints"),
 }
 

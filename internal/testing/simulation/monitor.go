@@ -94,7 +94,7 @@ func (m *monitor) updateHistory(update func(*history.History)) {
 // observeProcess records the configs that a process has installed. What a process does after its crash never happened.
 func (m *monitor) observeProcess(host *machine, running *process) {
 	observed := running.node.Load()
-	if observed == nil {
+	if observed == nil || host.isRolledBack.Load() { // Nothing that such a process installs reaches a peer.
 		return
 	}
 	m.mutex.Lock()
@@ -119,6 +119,9 @@ func (m *monitor) observeProcess(host *machine, running *process) {
 
 // checkRestart checks that a process that has just started has forgotten no bucket.
 func (m *monitor) checkRestart(host *machine, running *process) {
+	if host.isRolledBack.Load() {
+		return
+	}
 	m.observeProcess(host, running)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -1,11 +1,15 @@
 package simulation
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reelhouse/reelstore/internal/quorum/continuity"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -57,6 +61,9 @@ type endpoint struct {
 	beforeSend func() // May be nil.
 	handler    rpc.Handler
 	isClosed   atomic.Bool
+	// continuity is nil unless the endpoint is a node's. connections holds the processes that this node may call.
+	continuity  *continuity.Monitor
+	connections sync.Map // Of *endpoint.
 }
 
 func (e *endpoint) startListening(handler rpc.Handler) {
@@ -131,6 +138,26 @@ func (e *endpoint) deliverRequest(request *message, isDuplicate bool) {
 	if receiver == nil {
 		return
 	}
+	if _, isConnected := e.connections.Load(receiver); isConnected || e.continuity == nil || request.request.Method == wire.MethodHeartbeat {
+		e.callHandler(receiver, request, isDuplicate)
+		return
+	}
+	go func() { // As in package rpc, a connection between two nodes carries no call before both have a proof (R18).
+		ctx, cancel := context.WithTimeout(context.Background(), request.request.Timeout)
+		defer cancel()
+		var group errgroup.Group
+		group.Go(func() error { return e.continuity.Prove(ctx) })
+		group.Go(func() error { return receiver.continuity.Prove(ctx) })
+		if group.Wait() != nil || receiver.isClosed.Load() {
+			request.resetConnection()
+			return
+		}
+		e.connections.Store(receiver, true)
+		e.callHandler(receiver, request, isDuplicate)
+	}()
+}
+
+func (e *endpoint) callHandler(receiver *endpoint, request *message, isDuplicate bool) {
 	receiver.handler.HandleCall(&rpc.Call{Request: *request.request, Principal: e.principal, ReceivedAt: time.Now(), Respond: func(response rpc.Response) {
 		if isDuplicate {
 			return

@@ -88,23 +88,6 @@ func TestOverriddenChildRedirectsClients(t *testing.T) {
 	})
 }
 
-func TestOverriddenChildOfReplacedBranchRedirectsClients(t *testing.T) {
-	runUndoneConfigScenario(t, func(s *scenario) {
-		var childID routing.PartitionID
-		s.forkConfigs(configBranch{undoneMoves[:1], func(via string) {
-			childID = s.completeSplit(splitPoint, "fgh")
-			s.writeText(via, testKey, "child")
-		}}, configBranch{laterMoves[:2], func(via string) {
-			for s.getReplica(via).GetConfig().Version <= s.getReplica("b").GetConfig().Version+2 { // The recovery of a adds two versions.
-				_, err := s.getMachine(via).getNode().Reconfigurer.RaiseVersion(s.t.Context(), s.partitionID)
-				require.NoError(s.t, err)
-			}
-		}})
-		s.waitForSingleBranch(s.partitionID)
-		s.requireChildRedirects(s.getPartitionReplica("f", childID).GetConfig())
-	})
-}
-
 func TestOverriddenChildWithoutDirectoryLosesNoWrite(t *testing.T) {
 	var isWriteLost bool
 	runUndoneConfigScenario(t, func(s *scenario) {

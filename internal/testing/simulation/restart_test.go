@@ -42,16 +42,3 @@ func TestRestartedSourcesRecoverOrWait(t *testing.T) {
 		})
 	}
 }
-
-// The disk and the mark of a return to the state before an acknowledged write that only a and b hold.
-func TestRestartWithRestoredMarkServesNoStaleRead(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		acknowledged := s.restoreWithMark("c", "d", "e", "f", "g", "h")
-		s.startMachines("a")
-		time.Sleep(observationTime)
-		require.False(t, s.getReplica("a").IsVoter())
-		s.requireReadRefused("a", "c")
-		s.healCluster()
-		s.requireRead(acknowledged)
-	})
-}

@@ -58,6 +58,7 @@ func startSizedScenario(t *testing.T, setCluster func(*cluster), machineCount in
 	require.NoError(t, err)
 	s.partitionID = config.PartitionID
 	s.waitForCheck(s.checkSettled)
+	s.waitForCheck(s.checkSessionsOpen)
 	s.network.dropMessages(matchRequests(wire.MethodAnnounce))
 	return s
 }

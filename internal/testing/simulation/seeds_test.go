@@ -151,7 +151,7 @@ func TestFixedSeeds(t *testing.T) {
 		"move of the system bucket committed", "recovery ended", "bucket created again", "disk confirmed",
 		"fault: crash", "fault: reboot", "fault: power cut of all machines", "fault: pause", "fault: full partition",
 		"fault: inbound partition", "fault: outbound partition", "fault: clock jump", "fault: wipe", "fault: restore", "fault: bit rot",
-		"fault: slow disk", "fault: full disk", "fault: failed fsync"} {
+		"fault: slow disk", "fault: full disk", "fault: failed fsync", "fault: memory rollback"} {
 		require.Positive(t, totals[name], "count of %q", name)
 	}
 }

@@ -113,7 +113,20 @@ func (c *callerConnection) dialServer(ctx context.Context) (*link, error) {
 		return nil, err
 	}
 	c.pool.recordRoundTrip(measureRoundTrip(conn, getTimestamp()-startedAt))
-	link, err := openLink(ctx, conn, c.pool.options.Credentials, c.pool.tlsConfig, c.route.isBulk, &c.isGreeted)
+	var flags uint8
+	if c.route.isBulk {
+		flags |= flagBulk
+	}
+	proveContinuity := c.pool.options.ProveContinuity
+	if proveContinuity != nil {
+		flags |= flagNeedsProof
+	}
+	link, err := openLink(ctx, conn, c.pool.options.Credentials, c.pool.tlsConfig, flags, &c.isGreeted)
+	if err == nil && proveContinuity != nil {
+		ctx, cancel := context.WithTimeout(ctx, proofTimeout)
+		defer cancel()
+		err = proveContinuity(ctx)
+	}
 	if err != nil {
 		_ = conn.Close()
 	}

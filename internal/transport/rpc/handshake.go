@@ -11,17 +11,21 @@ import (
 
 // The handshake delays the first request by one round trip after TCP's; docs/protocol.md describes its messages.
 const (
-	protocolMagic    = "REEL"
-	protocolVersion  = 3
+	protocolMagic   = "REEL"
+	protocolVersion = 4
+	// clientVersion is what a caller with an access key speaks. Version 4 has changed only the methods of peers.
+	clientVersion    = 3
 	priorityTagSize  = 16
 	nonceSize        = 16
 	exporterLabel    = "EXPORTER-reelstore-authentication"
 	handshakeTimeout = 5 * time.Second
+	proofTimeout     = handshakeTimeout / 2 // Of ProveContinuity.
 )
 
 const (
 	flagTLS = 1 << iota
 	flagBulk
+	flagNeedsProof // The caller is a node, and the connection may carry votes.
 )
 
 // preamble is the caller's first message. It precedes TLS, so that a server can refuse or favour the caller before any

@@ -23,7 +23,7 @@ type callerHandshake struct {
 
 // openLink authenticates the server. The caller's proof leaves with the first flush, so the first requests cost no
 // further round trip. tlsConfig is nil for plaintext. openLink sets isGreeted when the server has accepted conn.
-func openLink(ctx context.Context, conn net.Conn, credentials Credentials, tlsConfig *tls.Config, isBulk bool, isGreeted *atomic.Bool) (*link, error) {
+func openLink(ctx context.Context, conn net.Conn, credentials Credentials, tlsConfig *tls.Config, flags uint8, isGreeted *atomic.Bool) (*link, error) {
 	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
 	}
@@ -34,9 +34,9 @@ func openLink(ctx context.Context, conn net.Conn, credentials Credentials, tlsCo
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	h := callerHandshake{socket: newSocket(conn), credentials: credentials, isGreeted: isGreeted}
 	h.accessKey = credentials.principal.AccessKey
-	h.preamble = preamble{Magic: getMagic(), Version: protocolVersion, PriorityTag: credentials.keys.priorityTag}
-	if isBulk {
-		h.preamble.Flags |= flagBulk
+	h.preamble = preamble{Magic: getMagic(), Version: clientVersion, Flags: flags, PriorityTag: credentials.keys.priorityTag}
+	if credentials.principal.IsPeer {
+		h.preamble.Version = protocolVersion
 	}
 	if tlsConfig != nil {
 		h.preamble.Flags |= flagTLS
@@ -49,7 +49,7 @@ func openLink(ctx context.Context, conn net.Conn, credentials Credentials, tlsCo
 	if err := h.proveIdentity(link); err != nil {
 		return nil, err
 	}
-	if !isBulk && !credentials.principal.IsPeer {
+	if flags&flagBulk == 0 && !credentials.principal.IsPeer {
 		link.recordSize = clientRecordSize
 	}
 	h.socket.beforeRead = nil

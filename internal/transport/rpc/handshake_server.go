@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/tls"
@@ -63,6 +64,13 @@ func (s *Server) acceptLink(conn net.Conn) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
+	if prove := s.options.ProveContinuity; prove != nil && result.principal.IsPeer && h.preamble.Flags&flagNeedsProof != 0 {
+		ctx, cancel := context.WithTimeout(s.ctx, proofTimeout)
+		defer cancel()
+		if err := prove(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return result, conn.SetDeadline(time.Time{})
 }
 
@@ -114,12 +122,13 @@ func (h *serverHandshake) negotiateLink() (*link, error) {
 // decideStatus admits peers at once, and delays or refuses clients to keep within the server's limits.
 func (h *serverHandshake) decideStatus() handshakeStatus {
 	s := h.server
+	isPeer := hmac.Equal(h.preamble.PriorityTag[:], s.peerKeys.priorityTag[:])
 	switch {
-	case h.preamble.Version != protocolVersion:
+	case h.preamble.Version != protocolVersion && (isPeer || h.preamble.Version != clientVersion):
 		return statusUnsupportedVersion
 	case (h.preamble.Flags&flagTLS != 0) != (s.tlsConfig != nil):
 		return statusTLSMismatch
-	case hmac.Equal(h.preamble.PriorityTag[:], s.peerKeys.priorityTag[:]):
+	case isPeer:
 		return statusAccepted
 	}
 	h.hasSlot = true

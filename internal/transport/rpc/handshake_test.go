@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -111,7 +112,7 @@ func TestVersionMismatchNamesTheSideToUpgrade(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, ServerOptions{})
 	for version, expected := range map[uint8][2]string{
-		protocolVersion - 1: {"upgrade the caller", "upgrade the server"},
+		clientVersion - 1:   {"upgrade the caller", "upgrade the server"},
 		protocolVersion + 1: {"upgrade this program", "upgrade this program"},
 	} {
 		local, remote := net.Pipe()
@@ -154,4 +155,29 @@ func TestPrintedCredentialsHoldNoKey(t *testing.T) {
 	text := fmt.Sprintf("%v %+v %v", credentials, PoolOptions{Credentials: credentials}, nested)
 	require.NotContains(t, text, testSecretKey)
 	require.NotContains(t, text, fmt.Sprintf("%d", []byte(testSecretKey)))
+}
+
+func TestPreviousVersionIsAcceptedFromClientsOnly(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, ServerOptions{})
+	for tag, expected := range map[[priorityTagSize]byte]handshakeStatus{{}: statusAccepted, server.peerKeys.priorityTag: statusUnsupportedVersion} {
+		h := serverHandshake{server: server.Server}
+		h.preamble = preamble{Magic: getMagic(), Version: clientVersion, Flags: flagTLS, PriorityTag: tag}
+		require.Equal(t, expected, h.decideStatus())
+	}
+}
+
+func TestPeerConnectionCarriesNoCallBeforeBothProofs(t *testing.T) {
+	t.Parallel()
+	errNoProof := errors.New("no proof")
+	for name, test := range map[string]struct{ callerErr, serverErr error }{"both": {}, "caller fails": {errNoProof, nil}, "server fails": {nil, errNoProof}} {
+		t.Run(name, func(t *testing.T) {
+			server := startServer(t, ServerOptions{ProveContinuity: func(context.Context) error { return test.serverErr }})
+			options := PoolOptions{Credentials: NewPeerCredentials(server.options.Secret)}
+			require.NoError(t, sendPing(server.newPool(t, options), server.address), "a heartbeat or an operator needs no proof")
+			options.ProveContinuity = func(context.Context) error { return test.callerErr }
+			err := sendPing(server.newPool(t, options), server.address)
+			require.Equal(t, test.callerErr == nil && test.serverErr == nil, err == nil, "%v", err)
+		})
+	}
 }

@@ -104,7 +104,7 @@ func (s *testServer) openRawLink(t testing.TB, isBulk bool) *link {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	credentials := s.getClientCredentials(t)
-	link, err := openLink(t.Context(), conn, credentials, auth.NewClientTLSConfig(credentials.roots), isBulk, new(atomic.Bool))
+	link, err := openLink(t.Context(), conn, credentials, auth.NewClientTLSConfig(credentials.roots), map[bool]uint8{true: flagBulk}[isBulk], new(atomic.Bool))
 	require.NoError(t, err)
 	require.NoError(t, link.socket.flushBlocking())
 	require.NoError(t, readAuthenticationResult(link.stream, credentials))

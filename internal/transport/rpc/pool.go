@@ -53,7 +53,9 @@ type PoolOptions struct {
 	// ReusesBodies reads response bodies into buffers that the caller may pass to ReleaseBody.
 	ReusesBodies bool
 	EventLoop    *EventLoop // May be nil.
-	Dial         func(ctx context.Context, address string) (net.Conn, error)
+	// ProveContinuity, unless nil, must succeed before a new connection carries a call, and so must the server's (R18).
+	ProveContinuity func(context.Context) error
+	Dial            func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // Pool is a Transport over TCP. It holds up to two connections per address, one of them for bulk calls. A Pool without

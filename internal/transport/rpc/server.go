@@ -43,6 +43,8 @@ type ServerOptions struct {
 	IsPlaintext        bool    // See PoolOptions.IsPlaintext.
 	Logger             *slog.Logger
 	EventLoop          *EventLoop // May be nil.
+	// ProveContinuity is the server's side of PoolOptions.ProveContinuity. It may be nil.
+	ProveContinuity func(context.Context) error
 	// MaxConnections defaults to 32,768. Peers may exceed it by a sixteenth.
 	MaxConnections int
 	// GetConnectionLimit returns how many connections, peers included, the process has descriptors for at present. It may be nil.

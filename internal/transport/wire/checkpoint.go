@@ -7,7 +7,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Checkpoint CheckpointState CheckpointOffer
+//msgp:vartuple Checkpoint CheckpointState
+//msgp:ignore CheckpointOffer
 
 // Checkpoint is a point in one node's history that a peer stores. The node can later tell whether its history includes it (R11).
 type Checkpoint struct {
@@ -26,8 +27,6 @@ type CheckpointState struct {
 	Witnessed        Checkpoint // The peer's last checkpoint.
 	// EarlierWitnessed holds the last checkpoints of the peer's other incarnations, newest first. A snapshot can restore any of them.
 	EarlierWitnessed []Checkpoint
-	// EarlierOffers holds the last offers of the node's other incarnations, until the peer has answered in the current one.
-	EarlierOffers []CheckpointOffer
 }
 
 // CheckpointOffer is the part of a CheckpointState that describes the history of one incarnation of its node.

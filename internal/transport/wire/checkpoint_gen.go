@@ -73,105 +73,10 @@ func (z *Checkpoint) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *CheckpointOffer) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Offered.Incarnation.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Offered", "Incarnation")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Offered.Sequence)
-	o = msgp.AppendUint64(o, z.Offered.Nonce)
-	o = msgp.AppendUint64(o, z.ReturnedSequence)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *CheckpointOffer) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Offered")
-			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Offered.Incarnation.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Offered", "Incarnation")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Offered.Sequence, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Offered", "Sequence")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Offered.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Offered", "Nonce")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.ReturnedSequence, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ReturnedSequence")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *CheckpointOffer) Msgsize() (s int) {
-	s = 1 + 1 + z.Offered.Incarnation.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *CheckpointState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.NodeID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "NodeID")
@@ -207,14 +112,6 @@ func (z *CheckpointState) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendUint64(o, z.EarlierWitnessed[za0001].Sequence)
 		o = msgp.AppendUint64(o, z.EarlierWitnessed[za0001].Nonce)
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierOffers)))
-	for za0002 := range z.EarlierOffers {
-		o, err = z.EarlierOffers[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "EarlierOffers", za0002)
-			return
-		}
 	}
 	return
 }
@@ -383,27 +280,6 @@ func (z *CheckpointState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "EarlierOffers")
-			return
-		}
-		if cap(z.EarlierOffers) >= int(zb0006) {
-			z.EarlierOffers = (z.EarlierOffers)[:zb0006]
-		} else {
-			z.EarlierOffers = make([]CheckpointOffer, zb0006)
-		}
-		for za0002 := range z.EarlierOffers {
-			bts, err = z.EarlierOffers[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "EarlierOffers", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -421,10 +297,6 @@ func (z *CheckpointState) Msgsize() (s int) {
 	s = 1 + z.NodeID.Msgsize() + 1 + z.Offered.Incarnation.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + z.Witnessed.Incarnation.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.EarlierWitnessed {
 		s += 1 + z.EarlierWitnessed[za0001].Incarnation.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.EarlierOffers {
-		s += z.EarlierOffers[za0002].Msgsize()
 	}
 	return
 }

@@ -46,6 +46,7 @@ const (
 	MethodFenceChild          rpc.Method = 85
 	MethodReplicateTombstones rpc.Method = 86
 	MethodAnnounceNode        rpc.Method = 87 // Its header is an addressbook.Claim.
+	MethodHeartbeat           rpc.Method = 88 // Its header is a continuity.Heartbeat.
 )
 
 // Methods for peers that run in the background.

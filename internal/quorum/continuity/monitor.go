@@ -1,0 +1,249 @@
+package continuity
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+const (
+	heartbeatInterval = time.Second
+	// minInterval applies after a start, while the node learns of its candidates.
+	minInterval      = 50 * time.Millisecond
+	heartbeatTimeout = 2 * time.Second
+	// maxFailedProofCount counts attempts rather than time, so that a pause of the process does not exhaust it.
+	maxFailedProofCount = 5
+)
+
+var (
+	// ErrBroken means that the node cannot rule out a rollback. It must start again, with a new incarnation.
+	ErrBroken = errors.New("no heartbeat partner confirms that this node has not been rolled back")
+	// ErrRolledBack means that the node has lost a part of the history of its incarnation.
+	ErrRolledBack = errors.New("this node was restored from a snapshot of its memory")
+)
+
+// Options connect a Monitor to its node.
+type Options struct {
+	Transport rpc.Transport // Its connections need no proof.
+	NodeID    routing.NodeID
+	ListNodes func() []routing.Destination
+	// ResolveAddress returns the current address of a node.
+	ResolveAddress func(nodeID routing.NodeID, listedAddress string) string
+	// OnFailure receives ErrBroken or ErrRolledBack, once.
+	OnFailure func(error)
+}
+
+// Monitor exchanges one node's heartbeats.
+type Monitor struct {
+	wakeups  chan struct{}
+	failed   chan struct{}
+	failure  error // Valid once failed is closed.
+	failOnce sync.Once
+
+	mutex     sync.Mutex
+	state     State
+	nextProof chan struct{} // Closed by a proof that has not begun yet. Nil while nobody waits for one.
+	partners  partnerSelector
+}
+
+// NewMonitor returns a Monitor that continues state, which is zero in a new process.
+func NewMonitor(state State) *Monitor {
+	return &Monitor{state: state.clone(), wakeups: make(chan struct{}, 1), failed: make(chan struct{}), partners: partnerSelector{isOpening: map[routing.NodeID]bool{}}}
+}
+
+// GetState returns a copy of the monitor's memory.
+func (m *Monitor) GetState() State {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.state.clone()
+}
+
+// Prove returns nil once a heartbeat that was sent after the call has continued a trusted session. Concurrent calls share heartbeats.
+func (m *Monitor) Prove(ctx context.Context) error {
+	m.mutex.Lock()
+	if !m.state.HasOpenedSession {
+		m.mutex.Unlock()
+		m.wake()
+		return nil
+	}
+	if m.nextProof == nil {
+		m.nextProof = make(chan struct{})
+	}
+	proof := m.nextProof
+	m.mutex.Unlock()
+	m.wake()
+	select {
+	case <-proof:
+		return nil
+	case <-m.failed:
+		return m.failure
+	case <-ctx.Done():
+		return fmt.Errorf("no heartbeat partner has answered: %w", ctx.Err())
+	}
+}
+
+func (m *Monitor) wake() {
+	select {
+	case m.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+func (m *Monitor) fail(err error) {
+	m.failOnce.Do(func() {
+		m.failure = err
+		close(m.failed)
+	})
+}
+
+// Register adds the handler by which this node serves as a partner.
+func (m *Monitor) Register(mux *wire.Mux) {
+	wire.Register(mux, wire.MethodHeartbeat, func(ctx context.Context, _ *rpc.Call, request *Heartbeat) (wire.Reply, error) {
+		if request.SessionID == 0 {
+			return m.serveOpening(ctx)
+		}
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		reply, result := m.state.receiveRequest(*request, time.Now())
+		if result == verdictRolledBack {
+			m.fail(ErrRolledBack)
+		}
+		return wire.Reply{Message: &reply}, nil
+	})
+}
+
+// serveOpening needs a proof, so that a node which is about to restart does not become the only partner of another.
+func (m *Monitor) serveOpening(ctx context.Context) (wire.Reply, error) {
+	if err := m.Prove(ctx); err != nil {
+		return wire.Reply{}, wire.NewError(wire.CodeUnavailable, "%v", err)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	sessionID := routing.DrawID[uint64]()
+	m.state.PartnerSessions[sessionID] = PartnerSession{ReceivedAt: time.Now()}
+	return wire.Reply{Message: &Heartbeat{SessionID: sessionID}}, nil
+}
+
+// Run sends heartbeats until ctx ends or the monitor fails.
+func (m *Monitor) Run(ctx context.Context, options Options) {
+	var waiting []chan struct{}
+	for failedCount, startedAt := 0, time.Now(); ; {
+		interval, roundStart := min(max(time.Since(startedAt)/4, minInterval), heartbeatInterval), time.Now()
+		m.openSessions(options)
+		m.mutex.Lock()
+		if m.nextProof != nil {
+			waiting, m.nextProof = append(waiting, m.nextProof), nil
+		}
+		m.state.expirePartnerSessions(time.Now())
+		sessions := maps.Clone(m.state.Sessions)
+		m.mutex.Unlock()
+		isProven := m.sendHeartbeats(ctx, options, sessions)
+		m.mutex.Lock()
+		if isProven {
+			m.state.trustSessions(sessions)
+		}
+		hasTrustedSession := m.state.hasTrustedSession()
+		m.mutex.Unlock()
+
+		wakeups := m.wakeups
+		if isProven {
+			for _, proof := range waiting {
+				close(proof)
+			}
+			waiting, failedCount = nil, 0
+		} else if len(waiting) > 0 { // Without a new connection, a restart would gain nothing.
+			if failedCount, wakeups, interval = failedCount+1, nil, heartbeatInterval; failedCount == maxFailedProofCount || !hasTrustedSession {
+				m.fail(ErrBroken)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-m.failed:
+			options.OnFailure(m.failure)
+			return
+		case <-wakeups:
+		case <-time.After(interval - time.Since(roundStart)):
+		}
+	}
+}
+
+// sendHeartbeats returns true at the first proof, and false once all of sessions have ended without one.
+func (m *Monitor) sendHeartbeats(ctx context.Context, options Options, sessions map[routing.NodeID]Session) bool {
+	results := make(chan verdict, len(sessions))
+	for partnerID, session := range sessions {
+		request := Heartbeat{session.ID, session.AcknowledgedNumber + 1}
+		sendHeartbeat(options, partnerID, session.Address, request, func(reply *Heartbeat) {
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			result := m.state.receiveReply(partnerID, request, reply)
+			if result == verdictRolledBack {
+				m.fail(fmt.Errorf("%w: node %s has seen a later state", ErrRolledBack, partnerID))
+			} else if reply != nil && reply.SessionID == 0 {
+				m.wake() // The next partner may restart soon too.
+			}
+			results <- result
+		})
+	}
+	for range sessions {
+		select {
+		case <-ctx.Done():
+			return false
+		case result := <-results:
+			if result != verdictNone {
+				return result == verdictContinuous
+			}
+		}
+	}
+	return false
+}
+
+// openSessions replaces the partners that are missing. It does not block.
+func (m *Monitor) openSessions(options Options) {
+	var candidates []routing.Destination
+	needsRanking := m.partners.needsRanking(time.Now()) // Only this goroutine changes the ranking.
+	if needsRanking {
+		candidates = rankCandidates(options.NodeID, options.ListNodes())
+	}
+	m.mutex.Lock()
+	if needsRanking {
+		m.partners.setCandidates(candidates, time.Now())
+	}
+	openings := m.partners.selectOpenings(&m.state)
+	m.mutex.Unlock()
+	for _, candidate := range openings {
+		sendHeartbeat(options, candidate.NodeID, candidate.Address, Heartbeat{}, func(reply *Heartbeat) {
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			if delete(m.partners.isOpening, candidate.NodeID); reply == nil {
+				m.partners.hasFailed[candidate.NodeID] = true
+				return
+			}
+			m.state.openSession(candidate.NodeID, candidate.Address, reply.SessionID)
+			m.wake()
+		})
+	}
+}
+
+// sendHeartbeat calls done with the reply, or with nil after any error.
+func sendHeartbeat(options Options, nodeID routing.NodeID, listedAddress string, heartbeat Heartbeat, done func(*Heartbeat)) {
+	request := rpc.Request{Method: wire.MethodHeartbeat, Header: wire.Encode(&heartbeat), Timeout: heartbeatTimeout}
+	request.Recipient.NodeHash = wire.HashNodeID(nodeID)
+	options.Transport.Send(options.ResolveAddress(nodeID, listedAddress), request, func(response rpc.Response, err error) {
+		reply := new(Heartbeat)
+		if err == nil {
+			_, err = wire.DecodeResponse(response, reply)
+		}
+		if err != nil {
+			reply = nil
+		}
+		done(reply)
+	})
+}

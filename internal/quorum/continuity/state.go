@@ -1,0 +1,133 @@
+// Package continuity proves that a node's memory has not been rolled back, as it is when a machine resumes from a
+// snapshot (R18). A rollback breaks the node's connections, so the node uses a new peer connection only after a proof.
+//
+// A node sends numbered heartbeats to a few partners, which remember the highest number of each session. A heartbeat
+// that continues its session is a proof. A node that has no session left must take a new incarnation.
+package continuity
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/model/routing"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple Heartbeat
+//msgp:ignore State Session PartnerSession
+
+// SessionTimeout is how long a partner keeps a session without heartbeats. It knows nothing of what the node did
+// meanwhile, so this bounds the rollbacks that it can miss. A node that is cut off for longer restarts.
+const SessionTimeout = time.Minute
+
+// Heartbeat is the request and the reply of wire.MethodHeartbeat.
+type Heartbeat struct {
+	// SessionID is 0 in a request that opens a session, and in a reply of a partner that does not have the session.
+	SessionID uint64
+	// Number is one above the last acknowledged number in a request. In a reply it is the highest one before that request.
+	Number uint64
+}
+
+// State is the memory of one process. Its methods do no I/O.
+type State struct {
+	// Sessions are this node's, by partner.
+	Sessions map[routing.NodeID]Session
+	// HasOpenedSession is false until the process has reached a partner. Until then it has nothing to continue.
+	HasOpenedSession bool
+	// PartnerSessions are those of other nodes, by ID.
+	PartnerSessions map[uint64]PartnerSession
+}
+
+// Session is a node's side of a session.
+type Session struct {
+	ID, AcknowledgedNumber uint64
+	Address                string
+	// IsTrusted is set once a proof has followed the opening. Otherwise the opening may have followed a rollback.
+	IsTrusted bool
+	// FailureCount is the number of consecutive heartbeats without an answer.
+	FailureCount int
+}
+
+// PartnerSession is the partner's side of a session.
+type PartnerSession struct {
+	HighestNumber uint64
+	ReceivedAt    time.Time
+}
+
+func (s Session) isWorking() bool { return s.IsTrusted && s.FailureCount == 0 }
+
+// verdict is what one heartbeat shows about the node that evaluates it.
+type verdict uint8
+
+const (
+	verdictNone verdict = iota
+	verdictContinuous
+	verdictRolledBack
+)
+
+func (s *State) clone() State {
+	cloned := State{map[routing.NodeID]Session{}, s.HasOpenedSession, map[uint64]PartnerSession{}}
+	maps.Copy(cloned.Sessions, s.Sessions)
+	maps.Copy(cloned.PartnerSessions, s.PartnerSessions)
+	return cloned
+}
+
+// receiveRequest returns the reply to a heartbeat of an open session.
+func (s *State) receiveRequest(request Heartbeat, now time.Time) (Heartbeat, verdict) {
+	session, isOpen := s.PartnerSessions[request.SessionID]
+	switch {
+	case !isOpen || now.Sub(session.ReceivedAt) > SessionTimeout:
+		return Heartbeat{}, verdictNone
+	case request.Number > session.HighestNumber+1: // This node has acknowledged a number that it does not remember.
+		return Heartbeat{}, verdictRolledBack
+	}
+	s.PartnerSessions[request.SessionID] = PartnerSession{max(session.HighestNumber, request.Number), now}
+	return Heartbeat{request.SessionID, session.HighestNumber}, verdictNone
+}
+
+// receiveReply applies the result of request. reply is nil if partnerID has not answered.
+func (s *State) receiveReply(partnerID routing.NodeID, request Heartbeat, reply *Heartbeat) verdict {
+	session := s.Sessions[partnerID]
+	switch {
+	case session.ID != request.SessionID:
+		return verdictNone
+	case reply == nil:
+		session.FailureCount++
+		s.Sessions[partnerID] = session
+		return verdictNone
+	case reply.SessionID == 0:
+		delete(s.Sessions, partnerID)
+		return verdictNone
+	case reply.Number > session.AcknowledgedNumber+1: // This node has sent a number that it does not remember.
+		return verdictRolledBack
+	}
+	session.AcknowledgedNumber, session.FailureCount = max(session.AcknowledgedNumber, request.Number), 0
+	if s.Sessions[partnerID] = session; session.IsTrusted {
+		return verdictContinuous
+	}
+	return verdictNone
+}
+
+func (s *State) openSession(partnerID routing.NodeID, address string, sessionID uint64) {
+	s.Sessions[partnerID] = Session{ID: sessionID, Address: address, IsTrusted: !s.HasOpenedSession}
+	s.HasOpenedSession = true
+}
+
+// trustSessions follows a proof that began when earlier were the sessions.
+func (s *State) trustSessions(earlier map[routing.NodeID]Session) {
+	for partnerID, session := range s.Sessions {
+		if session.ID == earlier[partnerID].ID {
+			session.IsTrusted = true
+			s.Sessions[partnerID] = session
+		}
+	}
+}
+
+func (s *State) hasTrustedSession() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.Sessions)), func(session Session) bool { return session.IsTrusted })
+}
+
+func (s *State) expirePartnerSessions(now time.Time) {
+	maps.DeleteFunc(s.PartnerSessions, func(_ uint64, session PartnerSession) bool { return now.Sub(session.ReceivedAt) > SessionTimeout })
+}

@@ -1,0 +1,46 @@
+package continuity
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestHeartbeatVerdicts(t *testing.T) {
+	now := time.Unix(0, 0)
+	node, partner := new(State).clone(), new(State).clone()
+	partner.PartnerSessions[7] = PartnerSession{ReceivedAt: now}
+	node.openSession("partner", "", 7)
+	exchange := func(node, partner *State, isReplyLost bool) (own, partners verdict) {
+		request := Heartbeat{7, node.Sessions["partner"].AcknowledgedNumber + 1}
+		reply, partners := partner.receiveRequest(request, now)
+		if isReplyLost {
+			return node.receiveReply("partner", request, nil), partners
+		}
+		return node.receiveReply("partner", request, &reply), partners
+	}
+	nodeSnapshot, partnerSnapshot := node.clone(), partner.clone()
+	for range 3 {
+		exchange(&node, &partner, true)
+		own, _ := exchange(&node, &partner, false)
+		require.Equal(t, verdictContinuous, own, "a lost reply is no rollback")
+	}
+	for range 5 {
+		exchange(&nodeSnapshot, &partner, true)
+	}
+	own, _ := exchange(&nodeSnapshot, &partner, false)
+	require.Equal(t, verdictRolledBack, own, "unanswered heartbeats must not erase the evidence")
+	_, partners := exchange(new(node.clone()), &partnerSnapshot, false)
+	require.Equal(t, verdictRolledBack, partners)
+
+	now = now.Add(SessionTimeout + 1)
+	own, _ = exchange(&node, &partner, false)
+	require.Equal(t, verdictNone, own)
+	require.False(t, node.hasTrustedSession())
+
+	node.openSession("partner", "", 7)
+	partner.PartnerSessions[7] = PartnerSession{ReceivedAt: now}
+	own, _ = exchange(&node, &partner, false)
+	require.Equal(t, verdictNone, own, "a session that was opened without a proof proves nothing")
+}
