@@ -38,7 +38,7 @@ func newForceRecoverCommand() *cobra.Command {
 			return err
 		})
 	cmd.Flags().StringVar((*string)(&request.Survivor), "survivor", "", "`NODE_ID` of the copies to keep (default: the most complete one of each partition)")
-	cmd.Flags().StringSliceVar(&destroyed, "destroyed", nil, "`NODE_ID`s that were receiving a split and never return with their data")
+	cmd.Flags().StringSliceVar(&destroyed, "destroyed", nil, "`NODE_ID`s that never return with their data; every other source, or for _system every other node, must answer")
 	cmd.Flags().BoolVar(&request.IsConfirmed, "yes", false, "accept the loss; without it the command only states what may be lost")
 	return cmd
 }

@@ -251,7 +251,9 @@ func TestRecoveryCommands(t *testing.T) {
 
 	require.NoError(t, cluster.KillNode(nodeIDs[1]))
 	waitForOutput("reelstore bucket force-recover clips", "cluster", "status")
-	r.requireFailure("nothing was changed", "bucket", "force-recover", "clips")
-	require.Equal(t, nodeIDs[2], string(requireJSON[adminapi.ForceRecoverReply](r, "bucket", "force-recover", "clips", "--yes").Survivor))
+	r.requireFailure("add --destroyed ", "bucket", "force-recover", "clips", "--yes")
+	destroyed := "--destroyed=" + nodeIDs[0] + "," + nodeIDs[1]
+	r.requireFailure("nothing was changed", "bucket", "force-recover", "clips", destroyed)
+	require.Equal(t, nodeIDs[2], string(requireJSON[adminapi.ForceRecoverReply](r, "bucket", "force-recover", "clips", destroyed, "--yes").Survivor))
 	require.Equal(t, "content", r.requireSuccess("get", "clips/key"))
 }

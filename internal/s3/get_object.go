@@ -47,7 +47,7 @@ func (r *request) getObject() error {
 	}
 	isHead := r.Method == http.MethodHead
 	found, err := r.readObject(dispatch.GetOptions{Range: selected, IsHeadOnly: isHead})
-	if err == nil && isPartial && !matchesIfRange(r.Headers.Get("if-range"), &found.Entry) {
+	if err == nil && isPartial && !matchesIfRange(r.Headers.Get("if-range"), &found.Entry, r.getLostWriteBound(&readConditions, found)) {
 		selected, isPartial = object.Range{}, false
 		found, err = r.readObject(dispatch.GetOptions{IsHeadOnly: isHead})
 	}

@@ -104,7 +104,7 @@ func addItems(document *xmlDocument, items []wire.ListItem, element, extraMarkup
 			document.openElement(element)
 			document.addKey("Key", item.Key)
 			document.addMarkup(extraMarkup)
-			document.addTime("LastModified", item.ModifiedAt)
+			document.addTime("LastModified", object.ComputeReportedTime(item.Version, item.ModifiedAt))
 			document.addETag(item.MD5, item.PartCount)
 			document.addNumber("Size", item.Size)
 			if hasOwner {

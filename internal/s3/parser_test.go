@@ -134,7 +134,7 @@ func TestIfRangeMatchesOnlyOneStrongETag(t *testing.T) {
 	entry := new(object.Entry)
 	eTag := quoteETag(entry.GetETag())
 	for validator, expected := range map[string]bool{"": true, eTag: true, "W/" + eTag: false, "*": false, `"other", ` + eTag: false} {
-		require.Equal(t, expected, matchesIfRange(validator, entry), validator)
+		require.Equal(t, expected, matchesIfRange(validator, entry, 0), validator)
 	}
 }
 
@@ -154,6 +154,6 @@ func TestAmbiguousDateDoesNotValidateCachedContent(t *testing.T) {
 		isNotModified, err := readConditions.evaluateConditions(message.Fields{{Name: "if-modified-since", Value: date}}, entry, 0)
 		require.NoError(t, err)
 		require.Equal(t, test.isNotModified, isNotModified, test)
-		require.Equal(t, test.appliesRange, matchesIfRange(date, entry), test)
+		require.Equal(t, test.appliesRange, matchesIfRange(date, entry, 0), test)
 	}
 }

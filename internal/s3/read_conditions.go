@@ -43,7 +43,7 @@ func (c *conditionHeaders) evaluateConditions(headers message.Fields, entry *obj
 
 // getLostWriteBound returns the latest time of a lost write that replaced found, or 0 if none of conditions has a date.
 func (r *request) getLostWriteBound(conditions *conditionHeaders, found *dispatch.Object) int64 {
-	if !r.Headers.Has(conditions.ifModifiedSince) && !r.Headers.Has(conditions.ifUnmodifiedSince) {
+	if !r.Headers.Has(conditions.ifModifiedSince) && !r.Headers.Has(conditions.ifUnmodifiedSince) && !r.Headers.Has("if-range") && !r.Headers.Has(ifModifiedAtHeader) {
 		return 0
 	}
 	return r.server.options.Dispatcher.GetLostWriteBound(found)
@@ -61,12 +61,13 @@ func (c *conditionHeaders) validateDates(headers message.Fields) error {
 }
 
 func isUnmodifiedSince(date time.Time, entry *object.Entry, lostWriteBound int64) bool {
-	return time.Unix(0, max(entry.ModifiedAt, lostWriteBound)).Unix() < date.Unix() || identifiesEntry(date, entry)
+	return time.Unix(0, max(entry.GetReportedTime(), lostWriteBound)).Unix() < date.Unix() || identifiesEntry(date, entry, lostWriteBound)
 }
 
-// identifiesEntry reports whether date is the Last-Modified of entry, and of no earlier content (RFC 9110, section 8.8.2.2).
-func identifiesEntry(date time.Time, entry *object.Entry) bool {
-	return date.Unix() == time.Unix(0, entry.ModifiedAt).Unix() && !entry.HasAmbiguousDate()
+// identifiesEntry reports whether date is the Last-Modified of entry, and of no other content (RFC 9110, section 8.8.2.2).
+// A write that a forced recovery has lost may have had the same date.
+func identifiesEntry(date time.Time, entry *object.Entry, lostWriteBound int64) bool {
+	return lostWriteBound == 0 && date.Unix() == time.Unix(0, entry.GetReportedTime()).Unix() && !entry.HasAmbiguousDate()
 }
 
 // dateLayouts are those of RFC 9110, and the variants that date(1), Go, Java and XML bodies produce.
@@ -98,9 +99,9 @@ func matchesETag(eTags string, entry *object.Entry, allowsWeak bool) bool {
 }
 
 // matchesIfRange reports whether the Range header applies.
-func matchesIfRange(validator string, entry *object.Entry) bool {
+func matchesIfRange(validator string, entry *object.Entry, lostWriteBound int64) bool {
 	if date, isDate := parseDate(validator); isDate {
-		return identifiesEntry(date, entry)
+		return identifiesEntry(date, entry, lostWriteBound)
 	}
 	return validator == "" || strings.Trim(validator, `"`) == entry.GetETag() // Unlike If-Match, it is neither a list nor "*".
 }

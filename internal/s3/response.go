@@ -56,7 +56,7 @@ func (r *request) setETag(entry *object.Entry) {
 }
 
 func (r *request) setLastModified(entry *object.Entry) {
-	r.setHeaderBytes("Last-Modified", fasthttp.AppendHTTPDate(r.scratch[:0], time.Unix(0, entry.ModifiedAt)))
+	r.setHeaderBytes("Last-Modified", fasthttp.AppendHTTPDate(r.scratch[:0], time.Unix(0, entry.GetReportedTime())))
 }
 
 func (r *request) setChecksumHeaders(checksum payload.Checksum) {

@@ -58,7 +58,7 @@ func parseGatewayCondition(headers message.Fields) (writeCondition, error) {
 	return writeCondition{hasIfMatch: ifMatch != "", needsObject: ifMatch != "" || sizeText != "" || modifiedAtText != "", accepts: func(live *object.Entry, lostWriteBound int64) bool {
 		isNoneMatchViolated, err := readConditions.evaluateConditions(headers, live, lostWriteBound)
 		return err == nil && !isNoneMatchViolated && (sizeText == "" || size == live.Size) &&
-			(modifiedAtText == "" || identifiesEntry(modifiedAt, live))
+			(modifiedAtText == "" || identifiesEntry(modifiedAt, live, lostWriteBound))
 	}}, nil
 }
 

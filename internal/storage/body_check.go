@@ -56,6 +56,7 @@ func (s *Store) listUnverifiedSegments() (suspects []seglog.SegmentID, stamps []
 		if isCopy, err = s.IsCopy(); err != nil {
 			return nil, nil, err
 		}
+		isCopy = isCopy || s.identity.foundFormatVersion == 3 // Its stamp does not tell a copy from a change of owner.
 	}
 	for _, usage := range s.usage.listSegments(func(*segmentUsage) bool { return true }) {
 		stamp, err := s.log.ReadStamp(usage.id)

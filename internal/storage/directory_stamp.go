@@ -11,15 +11,15 @@ import (
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
 )
 
-// No program can set a file's ctime, so that of an empty file tells a directory from a copy of its files.
+// No program can set a file's birth time, and chown does not change it. So that of an empty file tells a directory from a copy of its files.
 const (
 	stampFileName          = "STAMP"
 	alternateStampFileName = "STAMP.alternate"
-	stampKey               = "directory-stamp" // The record of that ctime.
+	stampKey               = "directory-birth" // The record of that time.
 )
 
 // RenewStamp records that the directory is the original. It replaces the file, so that a restore which skips unchanged
-// files is detected too if its backup precedes this call. The two file names alternate, so that a crash leaves the recorded one.
+// files or overwrites them in place is detected too if its backup precedes this call. The two file names alternate, so that a crash leaves the recorded one.
 func (s *Store) RenewStamp() error {
 	s.stampLock <- struct{}{}
 	defer func() { <-s.stampLock }()
@@ -50,14 +50,14 @@ func (s *Store) RenewStamp() error {
 	return s.options.FS.RemoveAll(s.getPath(previousName))
 }
 
-// IsCopy reports whether the directory's files have been copied or restored since the last RenewStamp. A change of their
-// owner or mode counts as a copy, and the restore of a disk image does not.
+// IsCopy reports whether the directory's files have been copied or restored since the last RenewStamp. Neither a change of
+// their owner or mode nor the restore of a disk image counts.
 func (s *Store) IsCopy() (bool, error) {
 	name, hasRecord, err := s.findRecordedStamp()
 	return hasRecord && name == "", err
 }
 
-// findRecordedStamp returns the name of the file that has the recorded ctime, or "".
+// findRecordedStamp returns the name of the file that has the recorded time, or "".
 func (s *Store) findRecordedStamp() (recordedName string, hasRecord bool, err error) {
 	err = s.ScanRecords(stampKey, func(_ string, recorded []byte) error {
 		hasRecord = true
@@ -78,5 +78,5 @@ func (s *Store) readDirectoryStamp(name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return encodeWords(uint64(getChangeTime(info))), nil
+	return encodeWords(uint64(getBirthTime(s.getPath(name), info))), nil
 }

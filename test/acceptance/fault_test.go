@@ -55,6 +55,7 @@ func (c *testCluster) backUpDisk(number int) (restore func()) {
 	c.applyToNodes(c.StopNode, number)
 	require.NoError(c.t, os.CopyFS(backup, os.DirFS(c.getDataDirectory(number))))
 	c.applyToNodes(c.StartNode, number)
+	c.waitForHealth(adminapi.HealthOK)
 	return func() {
 		c.applyToNodes(c.WipeNode, number)
 		require.NoError(c.t, os.CopyFS(c.getDataDirectory(number), os.DirFS(backup)))
@@ -151,7 +152,7 @@ func TestForceRecoverRebuildsFromOneSurvivor(t *testing.T) {
 	c.applyToNodes(c.WipeNode, 1, 2)
 	c.expectRefusal(config)
 	c.waitForHealth(adminapi.HealthWaiting)
-	_, err := c.admin.ForceRecover(c.ctx, adminapi.ForceRecoverRequest{Name: "clips", IsConfirmed: true})
+	_, err := c.admin.ForceRecover(c.ctx, adminapi.ForceRecoverRequest{Name: "clips", Destroyed: []routing.NodeID{"node-1", "node-2"}, IsConfirmed: true})
 	require.NoError(t, err)
 	c.fillBucket("clips", 50)
 	c.checkPromises(config)
@@ -211,6 +212,7 @@ func TestDamagedBytesAreRepairedAndNeverServed(t *testing.T) {
 	}
 	require.Equal(t, 20, damagedCount)
 	c.applyToNodes(c.StartNode, 1)
+	c.waitForHealth(adminapi.HealthOK)
 	c.applyToNodes(c.KillNode, 2) // Every read now involves the damaged copy.
 	for range 20 {
 		reader := c.newClient("clips", dispatch.Options{})

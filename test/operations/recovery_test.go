@@ -48,7 +48,7 @@ func TestStatusWorksWithoutAnySystemSource(t *testing.T) {
 func TestForceRecoverRebuildsFromOneCopy(t *testing.T) {
 	c := startCluster(t, 6)
 	c.createBuckets(1, 50, "node-4", "node-5", "node-6")
-	request := adminapi.ForceRecoverRequest{Name: "bucket-000"}
+	request := adminapi.ForceRecoverRequest{Name: "bucket-000", Destroyed: []routing.NodeID{"node-5", "node-6"}}
 	c.requireCode(wire.CodePreconditionFailed, getError(c.admin.ForceRecover(c.ctx, request)))
 	c.waitForStatus(func(status *adminapi.Status) bool { return findNode(status, "node-4").ObjectCount == 50 })
 	require.NoError(t, c.WipeNode("node-5"))
@@ -76,7 +76,7 @@ func TestForceRecoverRebuildsTheSystemBucket(t *testing.T) {
 		require.NoError(t, c.WipeNode(nodeID))
 	}
 	assert.Equal(t, "reelstore bucket force-recover _system", c.waitForHealth(adminapi.HealthWaiting).Buckets[0].Command)
-	started, err := c.admin.ForceRecover(c.ctx, adminapi.ForceRecoverRequest{Name: routing.SystemBucketName, IsConfirmed: true})
+	started, err := c.admin.ForceRecover(c.ctx, adminapi.ForceRecoverRequest{Name: routing.SystemBucketName, Destroyed: []routing.NodeID{"node-1", "node-2", "node-3"}, IsConfirmed: true})
 	require.NoError(t, err)
 	require.NoError(t, getError(c.admin.WaitForMove(c.ctx, started.Config, nil)))
 	for _, nodeID := range []routing.NodeID{"node-1", "node-2", "node-3"} {
@@ -99,7 +99,7 @@ func TestForcedRecoveryOutlivesADestination(t *testing.T) {
 	require.NoError(t, c.WipeNode("node-8"))
 	require.NoError(t, c.WipeNode("node-9"))
 	time.Sleep(2 * time.Second) // Every node reads the limits from its copy of the directory.
-	started, err := c.admin.ForceRecover(c.ctx, adminapi.ForceRecoverRequest{Name: "bucket-000", IsConfirmed: true})
+	started, err := c.admin.ForceRecover(c.ctx, adminapi.ForceRecoverRequest{Name: "bucket-000", Destroyed: []routing.NodeID{"node-8", "node-9"}, IsConfirmed: true})
 	require.NoError(t, err)
 	require.NoError(t, c.WipeNode(string(started.Destinations[1])))
 	c.setLimits(16, 0)

@@ -33,7 +33,7 @@ func TestForceRecoverRebuildsTheSystemBucketOnUnregisteredNodes(t *testing.T) {
 	for _, name := range []string{routing.SystemBucketName, "bucket-000"} {
 		var started *adminapi.ForceRecoverReply
 		c.waitForSuccess(func(ctx context.Context) (err error) {
-			started, err = c.admin.ForceRecover(ctx, adminapi.ForceRecoverRequest{Name: name, IsConfirmed: true})
+			started, err = c.admin.ForceRecover(ctx, adminapi.ForceRecoverRequest{Name: name, Destroyed: []routing.NodeID{"node-1", "node-2"}, IsConfirmed: true})
 			return err
 		})
 		require.ElementsMatch(t, []routing.NodeID{"node-4", "node-5"}, started.Destinations)

@@ -198,7 +198,9 @@ func TestForceRecoverRebuildsOnlyPartitionsWithoutAQuorum(t *testing.T) {
 	assert.Equal(t, "reelstore bucket force-recover bucket-000", c.waitForHealth(adminapi.HealthWaiting).Buckets[0].Command)
 	request := adminapi.ForceRecoverRequest{Name: name, IsConfirmed: true, Destroyed: []routing.NodeID{"node-9"}}
 	c.requireCode(wire.CodeNotFound, getError(c.admin.ForceRecover(c.ctx, request)))
-	request.Destroyed = nil
+	request.Destroyed = []routing.NodeID{"node-5"}
+	require.ErrorContains(t, getError(c.admin.ForceRecover(c.ctx, request)), "--destroyed node-6")
+	request.Destroyed = append(request.Destroyed, "node-6")
 	started, err := c.admin.ForceRecover(c.ctx, request)
 	require.NoError(t, err)
 	require.Len(t, started.Config.Partitions, 2)

@@ -2,17 +2,15 @@ package promises
 
 import (
 	"cmp"
-	"context"
 	"flag"
+	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/reelhouse/reelstore/internal/model/routing"
-	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 var previousBinary = flag.String("previous-binary", "", "the absolute path of an earlier reelstore executable with the same wire version")
@@ -35,21 +33,8 @@ func (c *testCluster) selectBinary(path string) {
 	require.NoError(c.t, os.Rename(c.binary+".next", c.binary))
 }
 
-// listIncarnations shows whether a node has found its disk damaged or behind its mark, since it then takes a new one.
-func (c *testCluster) listIncarnations() (incarnations []routing.Incarnation) {
-	for _, node := range c.nodes {
-		var reply wire.VersionsReply
-		c.waitUntil(func(context.Context) error {
-			return c.sendRequest(c.peerPool, node.Address, wire.MethodVersions, new(wire.VersionsRequest), &reply)
-		})
-		incarnations = append(incarnations, reply.Incarnation)
-	}
-	return incarnations
-}
-
 func TestPromisesHoldDuringRollingUpgradeAndRollback(t *testing.T) {
 	c := startPreviousCluster(t)
-	incarnations := c.listIncarnations()
 	c.runMixedLoad(newLoad(t), c.createBuckets(), func() {
 		for _, binary := range []string{getTestedBinary(), getPreviousBinary()} {
 			c.selectBinary(binary)
@@ -62,5 +47,7 @@ func TestPromisesHoldDuringRollingUpgradeAndRollback(t *testing.T) {
 		}
 	})
 	c.requirePromises(listMixedLoadEvents()...)
-	require.Equal(t, incarnations, c.listIncarnations())
+	c.PrintLogs(func(_ string, arguments ...any) {
+		require.NotRegexp(t, `lost: (contradicts|untraced)|restarting with a new`, fmt.Sprint(arguments...))
+	}, math.MaxInt32)
 }

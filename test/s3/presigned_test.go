@@ -12,8 +12,6 @@ import (
 
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/stretchr/testify/require"
-
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 )
 
 // presignV2 returns the query parameters of a version 2 signature of text.
@@ -77,14 +75,22 @@ func TestURLWithDefaultChecksumOfJavaScriptSDK(t *testing.T) {
 	}
 }
 
-// botocore leaves "?legal-hold" out of the text that it signs for PutObjectLegalHold.
-func TestV2URLForUnsupportedOperationCannotUpload(t *testing.T) {
+// botocore leaves "?legal-hold" out of the text that it signs for PutObjectLegalHold, so the signature is that of a PutObject.
+func TestV2URLGrantsOnlyTheOperationThatItsSignatureCovers(t *testing.T) {
 	path, expiresAt := "/"+createBucket(t)+"/key", time.Now().Unix()+600
-	target := gateway.S3Endpoint + path + "?" + presignV2(fmt.Sprintf("PUT\n\n\n%d\n%s", expiresAt, path), expiresAt)
-	response, _ := sendRequest(t, http.MethodPut, target+"&legal-hold", "")
-	require.Equal(t, http.StatusNotImplemented, response.StatusCode)
-	response, _ = sendRequest(t, http.MethodPut, target, "other")
-	knownbug.ExpectFailure(t, "A version 2 URL for a legal hold or a retention also reads or writes the object", func(t require.TestingT) {
-		require.Equal(t, http.StatusForbidden, response.StatusCode)
-	})
+	query := "?" + presignV2(fmt.Sprintf("PUT\n\n\n%d\n%s", expiresAt, path), expiresAt)
+	for _, test := range []struct {
+		method, target string
+		expected       int
+	}{
+		{http.MethodPut, path + query + "&legal-hold", http.StatusNotImplemented},
+		{http.MethodPut, path + query + "&acl", http.StatusForbidden},
+		{http.MethodPut, path + "2" + query, http.StatusForbidden},
+		{http.MethodGet, path + query, http.StatusForbidden},
+		{http.MethodDelete, path + query, http.StatusForbidden},
+		{http.MethodPut, path + query, http.StatusOK},
+	} {
+		response, _ := sendRequest(t, test.method, gateway.S3Endpoint+test.target, "")
+		require.Equal(t, test.expected, response.StatusCode, "%s %s", test.method, test.target)
+	}
 }

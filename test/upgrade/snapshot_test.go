@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -125,6 +126,9 @@ func (c s3Client) readObjects(bucket string) map[string]objectState {
 		page, err := pages.NextPage(c.t.Context())
 		require.NoError(c.t, err)
 		for _, item := range page.Contents {
+			if strings.HasPrefix(*item.Key, interruptedPrefix) {
+				continue
+			}
 			objects[*item.Key] = c.readObject(bucket, *item.Key)
 			require.Equal(c.t, objects[*item.Key].ETag, *item.ETag, "listing of %s/%s", bucket, *item.Key)
 		}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -63,6 +64,7 @@ func checkUpgrade(t *testing.T, archivePath string, mode restart) {
 	w.requireSnapshot(cluster, written.Snapshot)
 	w.checkNativeReads(written.Snapshot, mode)
 	w.checkRights(cluster)
+	openS3(t, cluster.File.Nodes[0], w.loadClusterFile(adminFile)).checkInterruptedWrites(written.AcknowledgedCounts)
 
 	c := openS3(t, cluster.File.Nodes[0], w.loadClusterFile(adminFile))
 	moving := written.Snapshot.Buckets[movingBucket]
@@ -86,10 +88,9 @@ func checkUpgrade(t *testing.T, archivePath string, mode restart) {
 	}
 	require.NoError(t, cluster.Close())
 	for nodeID, before := range written.Marks {
-		// A node also takes a new incarnation if it finds its disk damaged or behind its mark.
-		w.useMark(nodeID, func(mark *storage.FileMark) {
-			require.Equal(t, mode.isRebooted, mark.Load().Incarnation != before.Incarnation, nodeID)
-		})
+		identity, err := os.ReadFile(w.getPath(filepath.Join(nodeID, "IDENTITY")))
+		require.NoError(t, err)
+		require.Contains(t, string(identity), fmt.Sprintf(`{"Incarnation":%d,`, uint64(before.Incarnation)), "the lineage of %s shows a lost disk", nodeID)
 	}
 	w.requireSnapshot(w.startCluster(changed), changed)
 }

@@ -50,11 +50,13 @@ func TestWriteFixture(t *testing.T) {
 	c.deleteObject(objectsBucket, "chunked")
 	require.Empty(t, c.putObject(objectsBucket, "inline", "third", 1000))
 	written := manifest{Snapshot: w.takeSnapshot(c), Marks: map[string]storage.MarkValue{}}
-	for _, node := range file.Nodes {
-		if node.ID != "node-3" {
-			require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
+	written.AcknowledgedCounts = c.interruptWrites(func() {
+		for _, node := range file.Nodes {
+			if node.ID != "node-3" {
+				require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
+			}
 		}
-	}
+	})
 	_ = dev.Process.Signal(os.Interrupt) // It may have exited with its last node.
 	_ = dev.Wait()
 
@@ -70,6 +72,7 @@ func TestWriteFixture(t *testing.T) {
 	writeJSON(t, w.getPath(manifestName), written)
 	output, err := tar.CombinedOutput()
 	require.NoError(t, err, string(output))
+	require.Positive(t, w.countOpenInstances("node-1")+w.countOpenInstances("node-2"), "no write was interrupted after its accept; run the test again")
 }
 
 func (w *workspace) startDev() (*exec.Cmd, *clusterfile.File) {

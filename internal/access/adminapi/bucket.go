@@ -248,7 +248,7 @@ type ForceRecoverRequest struct {
 	// Survivor is kept in each partition of which it is a source. Elsewhere, or if it is "", the reachable copy that looks
 	// most complete is.
 	Survivor routing.NodeID `json:"survivor,omitempty"`
-	// Destroyed names nodes that never return. Each other node that was receiving a split must answer.
+	// Destroyed names the nodes that never return with their data. Each other source must answer, and for the system bucket each other node.
 	Destroyed []routing.NodeID `json:"destroyed,omitempty"`
 	// IsConfirmed accepts the loss. Without it the operation changes nothing and only states what may be lost.
 	IsConfirmed bool `json:"confirmed,omitempty"`

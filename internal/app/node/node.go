@@ -90,6 +90,7 @@ type Node struct {
 	busyShare atomic.Uint64 // The bits of a float64: see recordUtilization.
 
 	identity         *wire.Identity
+	invitationMutex  sync.Mutex // Orders the calls of loadInvitations, which do not wait for a commit.
 	isClusterIDSaved atomic.Bool
 	isReady          atomic.Bool
 	isServing        atomic.Bool
@@ -120,7 +121,7 @@ func Start(options Options) (*Node, error) {
 	if err := n.resumeWork(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
-	for _, task := range append(tasks, n.sweepDeletedBuckets) {
+	for _, task := range append(tasks, n.sweepDeletedBuckets, n.renewStamps) {
 		n.tasks.Go(func() { task(n.ctx) })
 	}
 	return n, nil
@@ -193,6 +194,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 		Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
 		Store: n.Store, Transport: n.loopback, Dispatcher: n.Dispatcher, Clock: options.Clock, Logger: options.Logger,
 		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit, ListUnreachedPeers: antiEntropy.ListUnreachedPeers,
+		AcceptInvitation:    n.acceptInvitation,
 		HasUnrepairedDamage: n.repairer.Load().HasUnrepairedDamage, RemoveProvisionalLimit: n.Puller.SetProvisionalBandwidthLimit()})
 
 	n.Replicas.Register(mux, n.Puller.StoreWithChunks)

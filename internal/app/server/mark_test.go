@@ -23,25 +23,26 @@ func createMarkDirectory(t *testing.T) string {
 	return directory
 }
 
-// getIncarnation opens and closes the store of config with its mark.
-func getIncarnation(t *testing.T, config Config) uint64 {
+// getIdentity opens and closes the store of config with its mark.
+func getIdentity(t *testing.T, config Config) storage.Identity {
 	mark, closeMark, err := openMark(&config, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	defer func() { require.NoError(t, closeMark()) }()
 	store, err := storage.Open(storage.Options{Directory: config.DataDirectory, NodeID: "node", Mark: mark})
 	require.NoError(t, err)
 	require.NoError(t, store.Close())
-	return uint64(store.GetIdentity().Incarnation)
+	return store.GetIdentity()
 }
 
-func TestDiskIsUnprovenAfterItsNodeRanOnAnotherPath(t *testing.T) {
+func TestMarkOfAnotherPathDoesNotMakeDiskLost(t *testing.T) {
 	original := Config{NodeID: "node", DataDirectory: t.TempDir(), MarkDirectory: createMarkDirectory(t)}
-	incarnation := getIncarnation(t, original)
-	require.Equal(t, incarnation, getIncarnation(t, original))
+	first := getIdentity(t, original)
 	replacement := original
 	replacement.DataDirectory = t.TempDir()
-	getIncarnation(t, replacement)
-	require.NotEqual(t, incarnation, getIncarnation(t, original))
+	getIdentity(t, replacement)
+	second := getIdentity(t, original)
+	require.NotEqual(t, first.Incarnation, second.Incarnation)
+	require.Equal(t, []storage.IncarnationEnd{{Incarnation: first.Incarnation}}, second.Lineage)
 }
 
 func TestStartKeepsMarksOfOtherNodesAndRunningServers(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/control/monitor"
 	"github.com/reelhouse/reelstore/internal/control/placement"
+	"github.com/reelhouse/reelstore/internal/control/reconfig"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -37,8 +38,12 @@ func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.
 	if err != nil {
 		return nil, err
 	}
+	shared := reconfig.Forcing{Destroyed: request.Destroyed}
 	if request.Name == routing.SystemBucketName {
 		candidates = append(candidates, s.listUnregisteredNodes(ctx)...)
+		if shared, err = s.planSystemRecovery(ctx, partitions[0].config, request); err != nil {
+			return nil, err
+		}
 	}
 	syncContext, cancel := context.WithTimeout(ctx, survivorSyncTimeout)
 	defer cancel()
@@ -51,7 +56,9 @@ func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.
 				if planned.err = s.syncSurvivor(syncContext, partition.config.PartitionID, planned); planned.err != nil {
 					return nil
 				}
-				planned.forced, planned.err = s.options.Reconfigurer.ForceRecover(ctx, partition.config.PartitionID, planned.survivor, planned.destinations, request.Destroyed...)
+				planned.forced, planned.err = s.options.Reconfigurer.ForceRecover(ctx, partition.config.PartitionID,
+					reconfig.Forcing{Survivor: planned.survivor, Destinations: planned.destinations, Destroyed: shared.Destroyed,
+						SyncedVersion: partition.config.Version, ClusterID: shared.ClusterID})
 				return nil
 			})
 		}
@@ -73,7 +80,8 @@ func checkRecoveryRequest(request *adminapi.ForceRecoverRequest, partitions []po
 		return newNoSurvivorError(partitions[0].config, request.Survivor)
 	}
 	for _, nodeID := range request.Destroyed {
-		if !slices.ContainsFunc(snapshot.Nodes, func(record *directory.NodeRecord) bool { return record.NodeID == nodeID }) {
+		// Only other nodes may know a node that the system bucket has lost.
+		if request.Name != routing.SystemBucketName && !slices.ContainsFunc(snapshot.Nodes, func(record *directory.NodeRecord) bool { return record.NodeID == nodeID }) {
 			return wire.NewError(wire.CodeNotFound, "node %q is not in the cluster", nodeID)
 		}
 	}
@@ -98,6 +106,9 @@ func (r *recovery) plan(partition polledPartition, request *adminapi.ForceRecove
 	if r.survivor, err = chooseSurvivor(config, view, request.Survivor); err != nil {
 		return err
 	}
+	if err := reconfig.CheckAnswered(config.Name, listDownNodes(partition), request.Destroyed); err != nil {
+		return err
+	}
 	if r.destinations, err = chooseRebuildDestinations(candidates, config, r.survivor, view.GetLoad(config).EstimateDiskBytes()); err != nil {
 		return err
 	}
@@ -110,9 +121,13 @@ func (r *recovery) plan(partition polledPartition, request *adminapi.ForceRecove
 	}
 	statement.Warning = fmt.Sprintf("The %s is rebuilt from the %d objects on %s alone. Every acknowledged upload or delete that had not reached %s is lost, "+
 		"so objects may be missing, out of date or back after their deletion. The copies on %v are abandoned. "+
-		"Those nodes that do not answer must be stopped, not cut off.",
+		"The destroyed nodes must be stopped, not cut off.",
 		adminapi.DescribePartition(config.Name, config.Interval), report.ObjectCount, survivorID, survivorID, statement.Abandoned)
 	r.intactNodeIDs, r.isSurvivorNamed = listOtherIntactCopies(partition, survivorID), request.Survivor == survivorID
+	if report.HasRowsOfEarlierEpoch && len(r.intactNodeIDs) > 0 {
+		return wire.NewError(wire.CodePreconditionFailed, "the disk of survivor %s is from before a forced recovery that the copies on %v have followed, "+
+			"and its rows could hide theirs; choose another survivor, or start %s with an empty data directory", survivorID, r.intactNodeIDs, survivorID)
+	}
 	if len(r.intactNodeIDs) > 0 && r.isSurvivorNamed {
 		statement.Warning += fmt.Sprintf(" %s first copies what it can from %v within %s; because of --survivor, the rest is lost.", survivorID, r.intactNodeIDs, survivorSyncTimeout)
 	} else if len(r.intactNodeIDs) > 0 {
@@ -124,11 +139,13 @@ func (r *recovery) plan(partition polledPartition, request *adminapi.ForceRecove
 	if lag := view.DescribeLag(config, config.FindIndex(survivorID)); lag != "" {
 		statement.Warning += fmt.Sprintf(" The copy on %s %s.", survivorID, lag)
 	}
-	if config.IsSplitting() {
-		statement.Warning += fmt.Sprintf(" It was splitting at %q, so each of %v must answer or be named with --destroyed.",
-			config.Split.Point, listSourceNodes(&routing.Config{Sources: config.Split.Sources}))
-	}
 	return nil
+}
+
+// listDownNodes returns the nodes of partition that are down, those that receive a split included.
+func listDownNodes(partition polledPartition) []routing.NodeID {
+	nodeIDs := listSourceNodes(cmp.Or(partition.config.GetChildView(), partition.config))
+	return slices.DeleteFunc(nodeIDs, func(nodeID routing.NodeID) bool { return !partition.view.GetNode(nodeID).IsDown() })
 }
 
 // summarizeRecoveries returns the first error if every recovery has failed. The configs of the reply have name, under
@@ -174,11 +191,14 @@ func chooseSurvivor(config *routing.Config, view monitor.View, requested routing
 		if !hasCopy || requested != "" && requested != source.NodeID {
 			continue
 		}
-		rank := []int64{1, 1, int64(report.ConfigVersion), -int64(report.Lag.Duration), report.ObjectCount}
+		rank := []int64{1, 1, 1, int64(report.ConfigVersion), -int64(report.Lag.Duration), report.ObjectCount}
 		if report.IsLost {
 			rank[0] = 0
 		}
 		if source.State == routing.StateJoining {
+			rank[2] = 0
+		}
+		if report.HasRowsOfEarlierEpoch {
 			rank[1] = 0
 		}
 		if slices.Compare(rank, bestRank) > 0 {

@@ -48,6 +48,7 @@ func (s *Service) listOperations() map[string]operation {
 		operationJoin:                       newOperation(forPeers, onAnyNode, s.joinCluster),
 		operationPushRevocation:             newOperation(forPeers, onAnyNode, s.servePushRevocation),
 		operationSyncSurvivor:               newOperation(forPeers, onAnyNode, s.serveSyncSurvivor),
+		operationInvite:                     newOperation(forPeers, onAnyNode, s.serveInvitation),
 		operationAnnounceNode:               newOperation(forPeers, onAnyNode, s.serveAnnouncement),
 		operationListUnregistered:           newOperation(forPeers, onAnyNode, s.listAnnouncedNodes),
 		adminapi.OperationGetStatus:         newOperation(forClusterAdmins, onLeader, s.getStatus),

@@ -30,16 +30,18 @@ const refreshTimeout = time.Second
 
 // Options are the parts of a node that the service uses.
 type Options struct {
-	Self         routing.Destination
-	Addresses    *addressbook.Book
-	Directory    *directory.Directory
-	Reconfigurer *reconfig.Reconfigurer
-	Replicas     *replica.Registry
-	Store        *storage.Store
-	Transport    rpc.Transport // Has the peer credential, and also reaches the node itself.
-	Dispatcher   *dispatch.Dispatcher
-	Clock        clock.Clock
-	Logger       *slog.Logger
+	// AcceptInvitation stores that this node may adopt a new cluster ID.
+	AcceptInvitation func(wire.Invitation) error
+	Self             routing.Destination
+	Addresses        *addressbook.Book
+	Directory        *directory.Directory
+	Reconfigurer     *reconfig.Reconfigurer
+	Replicas         *replica.Registry
+	Store            *storage.Store
+	Transport        rpc.Transport // Has the peer credential, and also reaches the node itself.
+	Dispatcher       *dispatch.Dispatcher
+	Clock            clock.Clock
+	Logger           *slog.Logger
 	// DeadTimeout is how long a node must be down before its sources are replaced.
 	DeadTimeout time.Duration
 	// SetBandwidthLimit receives the limit of backfill in bytes per second, or 0 for none, whenever it changes.

@@ -94,12 +94,20 @@ func (d *Directory) encodeUnregisteredNodes(ctx context.Context, system *routing
 		return nil, wire.NewError(wire.CodeUnavailable, "node %s has just started, and waits for the other nodes to announce themselves", d.options.Caller.NodeID)
 	}
 	nodes := slices.DeleteFunc(d.listNodes(), func(node routing.Destination) bool { return node.NodeID != "" })
-	for _, value := range d.announcements.received.Range {
-		received := value.(receivedAnnouncement)
-		record, isRegistered := d.Nodes.Get(string(received.node.NodeID))
-		if time.Since(received.receivedAt) < announcementLifetime && (!isRegistered || record.Address != received.node.Address) {
-			nodes = append(nodes, received.node)
+	for _, node := range d.ListAnnouncedNodes() {
+		if record, isRegistered := d.Nodes.Get(string(node.NodeID)); !isRegistered || record.Address != node.Address {
+			nodes = append(nodes, node)
 		}
 	}
 	return json.Marshal(nodes)
+}
+
+// ListAnnouncedNodes returns the nodes that have recently told this one that they find no quorum of the system bucket.
+func (d *Directory) ListAnnouncedNodes() (nodes []routing.Destination) {
+	for _, value := range d.announcements.received.Range {
+		if received := value.(receivedAnnouncement); time.Since(received.receivedAt) < announcementLifetime {
+			nodes = append(nodes, received.node)
+		}
+	}
+	return nodes
 }

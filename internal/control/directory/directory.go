@@ -58,7 +58,6 @@ type Directory struct {
 	mirror        *mirror
 	restoration   restoration
 	announcements announcements
-	isStoreCopy   bool // storage.Store.IsCopy at the start of the process.
 
 	mutex    sync.RWMutex
 	configs  map[routing.PartitionID]knownConfig
@@ -106,10 +105,6 @@ func Open(options Options) (*Directory, error) {
 		return nil, fmt.Errorf("load the restored epoch of the directory: %w", err)
 	}
 	d.adoptUpgradedCopy()
-	var err error
-	if d.isStoreCopy, err = options.Store.IsCopy(); err != nil {
-		return nil, err
-	}
 	for _, local := range options.Replicas.ListReplicas() {
 		d.AdvanceConfig(local.GetConfig())
 	}

@@ -116,8 +116,8 @@ func (d *Directory) CreateSystemBucket(ctx context.Context, destinations []routi
 func (d *Directory) serveExchangeConfig(_ context.Context, call *rpc.Call, request *wire.ExchangeConfigRequest) (wire.Reply, error) {
 	// Being another node's seed does not make this one a member of that node's cluster.
 	if request.Config != nil && (call.Recipient.NodeHash != 0 || d.GetSystemConfig() != nil) {
-		if request.ForcedBase != nil {
-			if err := d.options.Replicas.InstallForced(request.ForcedBase, request.Config); err != nil {
+		if request.ForcedBallot != nil {
+			if err := d.options.Replicas.InstallForced(*request.ForcedBallot, request.Config); err != nil {
 				return wire.Reply{}, err
 			}
 		}

@@ -36,7 +36,6 @@ func (d *Directory) saveRefreshedIncarnation() error {
 // recordRefresh follows each Refresh that has succeeded.
 func (d *Directory) recordRefresh() {
 	if !d.HasRefreshed() {
-		d.renewStamp()
 		err := d.mirror.saveCursors() // It holds the system config, without which a restarted node cannot read the directory.
 		if err == nil {
 			err = d.saveRefreshedIncarnation()

@@ -349,11 +349,11 @@ func (d *Directory) RecordNameOwner(ctx context.Context, name string) error {
 
 // IsSuperseded reports whether root is live although a bucket has taken its name after a forced recovery of the system
 // bucket. That happens only if each node that knew root was unreachable, and also unregistered, draining or abandoned,
-// or in disk format 2. Two buckets of disk format 1 have no stable order, so neither supersedes the other.
+// or in disk format 2. Two live buckets of disk format 1 have no stable order, so neither supersedes the other.
 func (d *Directory) IsSuperseded(root *routing.Config) bool {
 	system, named := d.GetSystemConfig(), d.GetConfigByName(root.Name)
 	return system.WasForced() && root.IsRoot() && isLive(root) && named != nil &&
-		named.FirstVersion > 0 && routing.CompareBuckets(named, root) > 0
+		(named.FirstVersion > 0 || !isLive(named)) && routing.CompareBuckets(named, root) > 0
 }
 
 // FindSuperseded returns the superseded root that is to be called name but has not been renamed yet, or nil.

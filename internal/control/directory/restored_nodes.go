@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
@@ -34,14 +35,17 @@ func (d *Directory) hasEpochEntry(table, id string, epoch uint64) bool {
 	return stored != nil && stored.version.Timestamp >= epoch
 }
 
-// WaiveRestorations keeps CheckRestored from waiting for the sources of previous that forced, a config of the system
-// bucket, has abandoned.
-func (d *Directory) WaiveRestorations(ctx context.Context, previous, forced *routing.Config) error {
+// WaiveRestorations keeps CheckRestored from waiting for destroyed, and for the sources of previous that forced, a config
+// of the system bucket, has abandoned.
+func (d *Directory) WaiveRestorations(ctx context.Context, previous, forced *routing.Config, destroyed ...routing.NodeID) error {
+	nodeIDs := slices.Clone(destroyed)
 	for _, source := range previous.Sources {
-		if forced.FindSource(source.NodeID) != nil {
-			continue
+		if forced.FindSource(source.NodeID) == nil {
+			nodeIDs = append(nodeIDs, source.NodeID)
 		}
-		err := clock.WaitUntil(ctx, waiverTimeout, restorationInterval, func(ctx context.Context) error { return d.recordRestoration(ctx, source.NodeID, forced.Epoch) })
+	}
+	for _, nodeID := range nodeIDs {
+		err := clock.WaitUntil(ctx, waiverTimeout, restorationInterval, func(ctx context.Context) error { return d.recordRestoration(ctx, nodeID, forced.Epoch) })
 		if err != nil {
 			return err
 		}

@@ -47,7 +47,7 @@ func (d *Directory) ApplyRevocation(revocation []byte) error {
 	}
 	err := d.mirror.Apply(0, replica.Item{Entry: entry})
 	if err == nil && d.HasRefreshed() {
-		d.renewStamp()
+		d.options.Replicas.RenewStamp()
 	}
 	return err
 }

@@ -23,7 +23,7 @@ func (d *Directory) checkCopy() error {
 		return nil
 	case !d.hasRefreshedInLineage():
 		return wire.NewError(wire.CodeUnavailable, "node %s has not copied the directory", nodeID)
-	case (d.isStoreCopy || d.options.Replicas.WasRestoredSince(d.readRefreshedIncarnation())) && !d.hasVoter():
+	case d.options.Replicas.WasRestoredSince(d.readRefreshedIncarnation()) && !d.hasVoter():
 		return wire.NewError(wire.CodeConflict, "the data directory of node %s has been restored or copied", nodeID)
 	default:
 		return wire.NewError(wire.CodePreconditionFailed, "the disk of node %s may have been restored", nodeID)
@@ -51,12 +51,5 @@ func (d *Directory) fetchRevocationsAfterRecovery(ctx context.Context) {
 			}
 			return
 		}
-	}
-}
-
-// renewStamp makes the restore of any earlier backup of the node's files detectable. The copy must have been refreshed.
-func (d *Directory) renewStamp() {
-	if err := d.options.Store.RenewStamp(); err != nil {
-		d.options.Logger.Warn("the stamp of the data directory was not renewed", "error", err)
 	}
 }

@@ -120,6 +120,8 @@ func (v View) describeNonVoter(config *routing.Config, source *routing.Source) s
 	switch {
 	case node.IsDown():
 		return fmt.Sprintf("%s is down", source.NodeID)
+	case report.IsLost && report.IsConfirmable:
+		description = fmt.Sprintf("%s runs on a copy of its data directory, which may be a backup", source.NodeID)
 	case report.IsLost || source.IsLost || !hasCopy:
 		description = fmt.Sprintf("%s lost its disk and has not recovered", source.NodeID)
 	case source.IsRecovering:
@@ -140,10 +142,12 @@ func (v View) describeNonVoter(config *routing.Config, source *routing.Source) s
 // findRecoveryStep tells what gives a quorum back to a bucket that has none, and the command for it if there is one.
 func (v View) findRecoveryStep(config *routing.Config, voters routing.Set) (recoveryStep, command string) {
 	members, down := config.GetOldSet(), v.SelectDown(config)
-	var lost, confirmed routing.Set
+	var lost, copied, confirmed routing.Set
 	for index := range (config.GetMembers() &^ down &^ voters).All() {
 		report, hasCopy := v.GetNode(config.Sources[index].NodeID).Copies[config.PartitionID]
-		if !hasCopy || report.IsLost || config.Sources[index].IsLost {
+		if report.IsLost && report.IsConfirmable {
+			copied |= routing.NewSet(index)
+		} else if !hasCopy || report.IsLost || config.Sources[index].IsLost {
 			lost |= routing.NewSet(index)
 		} else if report.IsConfirmed {
 			confirmed |= routing.NewSet(index)
@@ -157,10 +161,12 @@ func (v View) findRecoveryStep(config *routing.Config, voters routing.Set) (reco
 	switch {
 	case voters.HasMajorityOf(members) && !config.IsRebuilding():
 		return "the new set of the move has no majority, and the old set has one", "reelstore bucket abort-move " + config.Name
-	case (voters | confirmed).HasMajorityOf(members) || (members&^down).HasRecoveryQuorumOf(members, lost) && (lost == 0 || config.PartitionID != routing.SystemBucketID):
+	case (voters | confirmed).HasMajorityOf(members) || (members&^down).HasRecoveryQuorumOf(members, lost|copied) && (lost == 0 || config.PartitionID != routing.SystemBucketID):
 		return "the sources that are up recover by themselves", ""
 	case intact.HasMajorityOf(members):
-		if down&members == 0 { // R12 for the system bucket.
+		if down&members == 0 && copied != 0 {
+			start = "start the nodes on their original disks, force a recovery"
+		} else if down&members == 0 { // R12 for the system bucket.
 			start = "start every node of the cluster"
 		}
 		unproven := listNodeIDs(config, intact&^voters&^confirmed)[:members.Count()/2+1-((voters|confirmed)&members).Count()]

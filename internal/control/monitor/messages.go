@@ -123,6 +123,8 @@ type CopyReport struct {
 	UnreferencedBytes               int64
 	HasUnrepairedDamage             bool
 	PartBytes                       int64 // Of open multipart uploads.
+	IsConfirmable                   bool  // IsLost ends with `node confirm-disk`.
+	HasRowsOfEarlierEpoch           bool  // The copy has objects from before a forced recovery.
 }
 
 // PhaseScheduled is the phase of a pending source that has caught up and waits for its window.

@@ -181,6 +181,8 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 		return "settle", (*task).settleSplit
 	case local.NeedsTrim():
 		return "trim", (*task).trimSource
+	case config.Status == routing.StatusOpen && config.SelectUnread()&^routing.NewSet(config.FindIndex(source.NodeID)) != 0:
+		return phaseWatch, (*task).readUnreadSources
 	}
 	return "", nil
 }

@@ -88,7 +88,28 @@ func (t *task) recoverSource(ctx context.Context) (time.Duration, error) {
 	if peer.GetNewerConfig(config, err) != nil {
 		return 0, nil
 	}
-	return t.proposeSuccessor(ctx, config.EndRecovery(recovered|replies.Responders))
+	successor := config.EndRecovery(recovered | replies.Responders)
+	if t.local.GetVote(config).Standing.IsConfirmed {
+		successor.MarkUnread(config.GetMembers() &^ recovered)
+	}
+	return t.proposeSuccessor(ctx, successor)
+}
+
+// readUnreadSources syncs from the other sources with IsUnread. Their interrupted writes are then on a quorum.
+func (t *task) readUnreadSources(ctx context.Context) (time.Duration, error) {
+	successor := t.config.CreateSuccessor()
+	var lastErr error
+	for index := range (t.config.SelectUnread() &^ routing.NewSet(t.ownIndex)).All() {
+		if _, err := t.Puller.Sync(ctx, t.local, t.config, index); err != nil {
+			lastErr = err
+		} else {
+			successor.Sources[index].IsUnread = false
+		}
+	}
+	if successor.SelectUnread() == t.config.SelectUnread() {
+		return 0, lastErr
+	}
+	return t.proposeSuccessor(ctx, successor)
 }
 
 // syncForRecovery is the second step of R11. A disk that an operator has confirmed holds all that it ever acknowledged.

@@ -4,15 +4,18 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 )
 
 // Disk format 1 stored the clock's nanoseconds unchanged.
-func TestFirstWriteInFormat1HasUnambiguousDate(t *testing.T) {
+func TestEntryOfFormat1HasUnambiguousDate(t *testing.T) {
 	const writtenAt = 1_790_000_000_123_456_999
-	entry := Entry{ModifiedAt: writtenAt, Version: Version{Timestamp: writtenAt}}
-	knownbug.ExpectFailure(t, "One in 1,000 objects of `c646be4` fails date conditions", func(t require.TestingT) {
+	for _, version := range []Version{{Timestamp: writtenAt, OperationID: 1}, {CASCount: 1}} {
+		entry := Entry{ModifiedAt: writtenAt, Version: version}
 		require.False(t, entry.HasAmbiguousDate())
-	})
+		require.Equal(t, 1_790_000_001*second, entry.GetReportedTime())
+
+		successor := Entry{Version: GetUpgradeBase(1).GetSuccessor(), ModifiedAt: EncodeModifiedAt(writtenAt+second, entry.GetReportedTime())}
+		require.Equal(t, entry.GetReportedTime()/second, successor.GetReportedTime()/second)
+		require.True(t, successor.HasAmbiguousDate(), "an overwrite in the reported second must not validate the old content")
+	}
 }

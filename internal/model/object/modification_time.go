@@ -48,11 +48,25 @@ func EncodeModifiedAt(writtenAt, previous int64) int64 {
 // ComputeOverwrittenModifiedAt returns the time of a write at writtenAt that is ordered directly before the entry with the
 // time next, although that entry does not know of it. The result is not after next, and its date does not validate that entry.
 func ComputeOverwrittenModifiedAt(writtenAt, next int64) int64 {
-	if !(&Entry{ModifiedAt: next}).HasAmbiguousDate() { // Its stored predecessor is in an earlier second.
+	if !isAmbiguous(next) { // Its stored predecessor is in an earlier second.
 		next -= next%second + 1
 	}
 	return min(writtenAt, next)
 }
 
-// HasAmbiguousDate reports whether the previous entry of the key was modified in the same second.
-func (e *Entry) HasAmbiguousDate() bool { return e.ModifiedAt%microsecond == sharedSecondNanoseconds }
+// HasAmbiguousDate reports whether the previous entry of the key has the same reported second.
+func (e *Entry) HasAmbiguousDate() bool { return isAmbiguous(e.GetReportedTime()) }
+
+func isAmbiguous(modifiedAt int64) bool { return modifiedAt%microsecond == sharedSecondNanoseconds }
+
+// GetReportedTime is ComputeReportedTime for e.
+func (e *Entry) GetReportedTime() int64 { return ComputeReportedTime(e.Version, e.ModifiedAt) }
+
+// ComputeReportedTime returns the time of an entry that S3 reports, and that its successor follows. Disk format 1 stored a
+// clock's nanoseconds, which may look like the mark of a shared second. The next second is unambiguous in either case.
+func ComputeReportedTime(version Version, modifiedAt int64) int64 {
+	if isOfEarlierFormat := version.Timestamp != 0 && !version.IsUpgraded() || version.OperationID == 0 && version.CASCount != 0; isOfEarlierFormat && version.GetEpoch() == 0 && isAmbiguous(modifiedAt) {
+		return (modifiedAt/second + 1) * second
+	}
+	return modifiedAt
+}

@@ -86,6 +86,9 @@ type Source struct {
 	WriteFrom    int64
 	WriteUntil   int64    // 0 if the window has no planned end.
 	Replaces     SourceID // The source that this pending or joining source replaces, or 0.
+	// IsUnread is set in a bucket of disk format 1 or 2 from a recovery that has skipped the sync from this source, until another
+	// source has synced from it. It may alone hold an interrupted write of such a format (R7).
+	IsUnread bool
 }
 
 // Settings are the user's options for a bucket.

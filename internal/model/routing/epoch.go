@@ -38,6 +38,9 @@ func (c *Config) WasForcedSince(earlier *Config) bool {
 	return c.Epoch > earlier.Epoch || earlier.Epoch == 0 && c.Version/forcedVersionGap > earlier.Version/forcedVersionGap
 }
 
+// IsForcedAfter reports whether a forced recovery lies between the config with version and c.
+func (c *Config) IsForcedAfter(version uint64) bool { return c.Version >= version+forcedVersionGap }
+
 // RaiseEpoch returns a successor with the epoch of a forced recovery.
 func (c *Config) RaiseEpoch() *Config {
 	successor := c.CreateSuccessor()

@@ -90,3 +90,18 @@ func (c *Config) EndRecovery(recovered Set) *Config {
 	}
 	return successor
 }
+
+// MarkUnread sets Source.IsUnread on sources of c, which must not be chosen yet, if its bucket may be of disk format 1 or 2.
+func (c *Config) MarkUnread(sources Set) {
+	if c.Epoch != 0 || c.PartitionID == SystemBucketID {
+		return
+	}
+	for index := range sources.All() {
+		c.Sources[index].IsUnread = true
+	}
+}
+
+// SelectUnread returns the sources with IsUnread.
+func (c *Config) SelectUnread() Set {
+	return c.SelectSources(func(source *Source) bool { return source.IsUnread })
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -42,10 +43,9 @@ type Options struct {
 
 // Monitor exchanges one node's heartbeats.
 type Monitor struct {
-	wakeups  chan struct{}
-	failed   chan struct{}
-	failure  error // Valid once failed is closed.
-	failOnce sync.Once
+	wakeups chan struct{}
+	failed  chan struct{}
+	failure atomic.Pointer[error] // Set before failed is closed.
 
 	mutex     sync.Mutex
 	state     State
@@ -83,7 +83,7 @@ func (m *Monitor) Prove(ctx context.Context) error {
 	case <-proof:
 		return nil
 	case <-m.failed:
-		return m.failure
+		return *m.failure.Load()
 	case <-ctx.Done():
 		return fmt.Errorf("no heartbeat partner has answered: %w", ctx.Err())
 	}
@@ -97,10 +97,9 @@ func (m *Monitor) wake() {
 }
 
 func (m *Monitor) fail(err error) {
-	m.failOnce.Do(func() {
-		m.failure = err
+	if m.failure.CompareAndSwap(nil, &err) {
 		close(m.failed)
-	})
+	}
 }
 
 // Register adds the handler by which this node serves as a partner.
@@ -167,10 +166,12 @@ func (m *Monitor) Run(ctx context.Context, options Options) {
 		case <-ctx.Done():
 			return
 		case <-m.failed:
-			options.OnFailure(m.failure)
-			return
 		case <-wakeups:
 		case <-time.After(interval - time.Since(roundStart)):
+		}
+		if err := m.failure.Load(); err != nil {
+			options.OnFailure(*err)
+			return
 		}
 	}
 }
@@ -216,7 +217,7 @@ func (m *Monitor) openSessions(options Options) {
 	if needsRanking {
 		m.partners.setCandidates(candidates, time.Now())
 	}
-	openings := m.partners.selectOpenings(&m.state)
+	openings, isInitial := m.partners.selectOpenings(&m.state), !m.state.HasOpenedSession
 	m.mutex.Unlock()
 	for _, candidate := range openings {
 		sendHeartbeat(options, candidate.NodeID, candidate.Address, Heartbeat{}, func(reply *Heartbeat) {
@@ -226,7 +227,7 @@ func (m *Monitor) openSessions(options Options) {
 				m.partners.hasFailed[candidate.NodeID] = true
 				return
 			}
-			m.state.openSession(candidate.NodeID, candidate.Address, reply.SessionID)
+			m.state.openSession(candidate, reply.SessionID, isInitial)
 			m.wake()
 		})
 	}

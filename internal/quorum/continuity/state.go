@@ -109,8 +109,9 @@ func (s *State) receiveReply(partnerID routing.NodeID, request Heartbeat, reply 
 	return verdictNone
 }
 
-func (s *State) openSession(partnerID routing.NodeID, address string, sessionID uint64) {
-	s.Sessions[partnerID] = Session{ID: sessionID, Address: address, IsTrusted: !s.HasOpenedSession}
+// openSession applies the reply to an opening. isInitial means that HasOpenedSession was false when the opening was sent.
+func (s *State) openSession(partner routing.Destination, sessionID uint64, isInitial bool) {
+	s.Sessions[partner.NodeID] = Session{ID: sessionID, Address: partner.Address, IsTrusted: isInitial}
 	s.HasOpenedSession = true
 }
 

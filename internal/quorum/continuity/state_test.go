@@ -5,13 +5,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
 func TestHeartbeatVerdicts(t *testing.T) {
 	now := time.Unix(0, 0)
 	node, partner := new(State).clone(), new(State).clone()
 	partner.PartnerSessions[7] = PartnerSession{ReceivedAt: now}
-	node.openSession("partner", "", 7)
+	node.openSession(routing.Destination{NodeID: "partner"}, 7, true)
 	exchange := func(node, partner *State, isReplyLost bool) (own, partners verdict) {
 		request := Heartbeat{7, node.Sessions["partner"].AcknowledgedNumber + 1}
 		reply, partners := partner.receiveRequest(request, now)
@@ -39,7 +41,7 @@ func TestHeartbeatVerdicts(t *testing.T) {
 	require.Equal(t, verdictNone, own)
 	require.False(t, node.hasTrustedSession())
 
-	node.openSession("partner", "", 7)
+	node.openSession(routing.Destination{NodeID: "partner"}, 7, false)
 	partner.PartnerSessions[7] = PartnerSession{ReceivedAt: now}
 	own, _ = exchange(&node, &partner, false)
 	require.Equal(t, verdictNone, own, "a session that was opened without a proof proves nothing")

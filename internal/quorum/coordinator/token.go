@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"hash"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -46,13 +47,17 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 		token.WriterID, token.ReadVersion, token.ReadWriterID = token.Version.OperationID, base.Version, base.WriterID
 		token.ReadModifiedAt = base.ModifiedAt
 		token.Version = computeSuccessor(config, request.Key, base.Version)
-		token.ModifiedAt = computeModifiedAt(config, request.Key, base.ModifiedAt, token.ModifiedAt)
+		token.ModifiedAt = computeModifiedAt(config, request.Key, base.GetReportedTime(), token.ModifiedAt)
 		if !isConfirmed { // A read may still miss base, so no write may be acknowledged as overwritten by it.
 			token.ReadWriterID = 0
 		}
 		if request.Condition.Kind == wire.Unconditional {
 			token.WriterID = object.CreateBlindWriterID(token.WriterID, isConfirmed)
 			return c.checkFreeSpace(ctx, config, request.Key, request.Write)
+		}
+		if unread := config.SelectUnread(); unread != 0 && needsUpgradeBase(config, request.Key, base.Version) {
+			return wire.NewError(wire.CodeUnavailable, "node %s may hold a write of an earlier release that this condition would miss; start it, or replace its copy",
+				config.Sources[slices.Collect(unread.All())[0]].NodeID)
 		}
 		token.ShouldYield = preceding&wire.PrecedingBlindWrite != 0
 		if err := CheckCondition(request.Condition, base); err != nil {

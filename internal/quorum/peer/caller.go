@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/flow/health"
+	"github.com/reelhouse/reelstore/internal/model/paxos"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/addressbook"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
@@ -50,9 +51,9 @@ func (c *Caller) GetEndpoint(source *routing.Source) *health.Endpoint {
 	return c.Health.GetEndpoint(string(source.NodeID))
 }
 
-func newExchangeRequest(partitionID routing.PartitionID, config, forcedBase *routing.Config) rpc.Request {
+func newExchangeRequest(partitionID routing.PartitionID, config *routing.Config, forcedBallot *paxos.Ballot) rpc.Request {
 	return rpc.Request{Method: wire.MethodExchangeConfig, Timeout: DefaultTimeout,
-		Header: wire.Encode(&wire.ExchangeConfigRequest{PartitionID: partitionID, Config: config, ForcedBase: forcedBase})}
+		Header: wire.Encode(&wire.ExchangeConfigRequest{PartitionID: partitionID, Config: config, ForcedBallot: forcedBallot})}
 }
 
 // PushConfig makes the node of recipient install config, and then calls done. Concurrent pushes share one request.
@@ -108,10 +109,10 @@ func (c *Caller) ExchangeConfig(ctx context.Context, nodeID routing.NodeID, addr
 	return c.sendExchangeRequest(ctx, nodeID, address, newExchangeRequest(partitionID, known, nil))
 }
 
-// OfferForcedConfig is ExchangeConfig with the survivor of forced, which was derived from base. It returns
-// CodeAlreadyExists, or a newer config, if the survivor has decided for another forced recovery.
-func (c *Caller) OfferForcedConfig(ctx context.Context, survivor routing.Destination, base, forced *routing.Config) (*routing.Config, error) {
-	return c.sendExchangeRequest(ctx, survivor.NodeID, survivor.Address, newExchangeRequest(forced.PartitionID, forced, base))
+// OfferForcedConfig is ExchangeConfig with the survivor of forced, whose sources have promised ballot. It returns
+// CodeAlreadyExists if the survivor has installed another forced recovery, and CodeConflict after any other change.
+func (c *Caller) OfferForcedConfig(ctx context.Context, survivor routing.Destination, ballot paxos.Ballot, forced *routing.Config) (*routing.Config, error) {
+	return c.sendExchangeRequest(ctx, survivor.NodeID, survivor.Address, newExchangeRequest(forced.PartitionID, forced, &ballot))
 }
 
 func (c *Caller) sendExchangeRequest(ctx context.Context, nodeID routing.NodeID, address string, request rpc.Request) (*routing.Config, error) {
@@ -120,7 +121,9 @@ func (c *Caller) sendExchangeRequest(ctx context.Context, nodeID routing.NodeID,
 		return nil, wire.NewError(wire.CodeUnavailable, "exchange config with %s: %v", address, err)
 	}
 	var reply wire.ExchangeConfigReply
-	if _, err := wire.DecodeResponse(response, &reply); err != nil || reply.Newer == nil {
+	if status, err := wire.DecodeResponse(response, &reply); status.Config != nil && err != nil { // See wire.Identity.GetSystemConfig.
+		return nil, cmp.Or(c.Install(status.Config), err)
+	} else if err != nil || reply.Newer == nil {
 		return nil, err
 	}
 	return reply.Newer, c.Install(reply.Newer)

@@ -3,7 +3,6 @@ package replica
 import (
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
-	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // A forced recovery of a parent races with the announcement of its split's commit. The survivor decides, by installing only
@@ -23,17 +22,4 @@ func (r *Replica) ReplaceSurvivor(previous, next routing.NodeID) error {
 		}
 		return nil
 	})
-}
-
-// checkForcedInterval returns an error if config is forced with this node as its survivor, and covers keys that installed,
-// which may be nil, has handed to a child.
-func (r *Registry) checkForcedInterval(installed *state, config *routing.Config) error {
-	if installed == nil || config.IsView() || config.JointVersion != config.Version || config.Epoch <= installed.Config.Epoch ||
-		config.GetOldSet() != routing.NewSet(config.FindIndex(r.nodeID)) {
-		return nil
-	}
-	if end := installed.Config.Interval.End; end != "" && config.Interval.Contains(end) {
-		return wire.NewError(wire.CodeConflict, "the split of bucket %s at %q has committed meanwhile", config.Name, end)
-	}
-	return nil
 }

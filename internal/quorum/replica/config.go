@@ -67,9 +67,6 @@ func (r *Registry) installIfNewer(transaction *storage.Transaction, config *rout
 	if replica.pending != nil && replica.pending.Survivor != "" && !config.IsView() && config.Epoch <= replica.pending.Config.Epoch {
 		return nil
 	}
-	if err := r.checkForcedInterval(replica.pending, config); err != nil {
-		return err
-	}
 	if r.isChildSource(config) {
 		if err := r.installIfNewer(transaction, config.GetChildView()); err != nil {
 			return err

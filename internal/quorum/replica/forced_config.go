@@ -1,22 +1,38 @@
 package replica
 
 import (
+	"github.com/reelhouse/reelstore/internal/model/paxos"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// InstallForced is Install on the survivor of forced, which was derived from base. It decides between concurrent forced
-// recoveries: it returns CodeAlreadyExists instead of replacing the result of another one that base does not reflect.
-func (r *Registry) InstallForced(base, forced *routing.Config) error {
+// InstallForced is Install on the survivor of forced. It requires that ballot is the highest promise under the installed config (R19).
+func (r *Registry) InstallForced(ballot paxos.Ballot, forced *routing.Config) error {
 	if err := forced.Validate(); err != nil {
 		return wire.WrapInvalid(err)
 	}
 	return r.store.Update(func(transaction *storage.Transaction) error {
-		if installed := r.getOrCreateReplica(forced.PartitionID).pending; installed != nil &&
-			installed.Config.Version < forced.Version && installed.Config.WasForcedSince(base) {
-			return wire.NewError(wire.CodeAlreadyExists, "node %s has installed %s, of another forced recovery", r.nodeID, installed.Config)
+		switch installed := r.getOrCreateReplica(forced.PartitionID).pending; {
+		case installed != nil && installed.Config.IsEqual(forced):
+			return nil
+		case installed != nil && installed.Config.IsForcedAfter(ballot.ConfigVersion):
+			return newOtherRecoveryError(installed.Config)
+		case installed == nil || installed.Config.Version != ballot.ConfigVersion || installed.Acceptor.Promised != ballot:
+			return wire.NewError(wire.CodeConflict, "node %s has another config or a higher promise than the forced recovery of bucket %s", r.nodeID, forced.Name)
 		}
 		return r.installIfNewer(transaction, forced)
 	})
+}
+
+// NewOvertakenError is the result of a forced recovery from base that has met newer. CodeConflict lets it start again.
+func NewOvertakenError(base, newer *routing.Config) error {
+	if newer.WasForcedSince(base) {
+		return newOtherRecoveryError(newer)
+	}
+	return wire.NewError(wire.CodeConflict, "bucket %s has reached config version %d meanwhile", newer.Name, newer.Version)
+}
+
+func newOtherRecoveryError(installed *routing.Config) error {
+	return wire.NewError(wire.CodeAlreadyExists, "%s is installed, of another forced recovery", installed)
 }

@@ -25,18 +25,20 @@ type Registry struct {
 	// AskWitnesses returns once other nodes have had the chance to prove a restore by UpdateCheckpoints. It is set like OnInstall.
 	AskWitnesses func()
 
-	nodeID        routing.NodeID
-	store         *storage.Store
-	logger        *slog.Logger
-	identity      storage.Identity
-	isConfirmed   atomic.Bool
-	restoredCount atomic.Int64 // The length of the part of the lineage that precedes the last known restore of the disk.
-	replicas      idmap.Map[routing.PartitionID, Replica]
-	deleted       deletedTable
-	closed        closedInstanceTable
-	priorities    priorityTable
-	origins       originTable
-	importedSlots *semaphore.Weighted // The budget of all importedSets.
+	nodeID           routing.NodeID
+	store            *storage.Store
+	logger           *slog.Logger
+	identity         storage.Identity
+	isConfirmed      atomic.Bool
+	restoredCount    atomic.Int64 // The length of the part of the lineage that precedes the last known restore of the disk.
+	copiedCount      atomic.Int64 // The same for the last copy of its files, until ConfirmDisk.
+	isCopyUnrecorded bool
+	replicas         idmap.Map[routing.PartitionID, Replica]
+	deleted          deletedTable
+	closed           closedInstanceTable
+	priorities       priorityTable
+	origins          originTable
+	importedSlots    *semaphore.Weighted // The budget of all importedSets.
 
 	isSnapshotRestored atomic.Bool // Fences every source until the process has stopped.
 
@@ -76,7 +78,8 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 		{promisePrefix, func(suffix string, _ []byte) error {
 			return byRecordID[suffix[:partitionIDLength]].loadInstance(suffix[partitionIDLength:])
 		}},
-		{restoredKey, func(_ string, value []byte) error { return r.loadRestore(value) }},
+		{restoredKey, func(_ string, value []byte) error { return r.loadLineageCount(&r.restoredCount, value) }},
+		{copiedKey, func(_ string, value []byte) error { return r.loadLineageCount(&r.copiedCount, value) }},
 		{confirmedKey, func(_ string, value []byte) error {
 			var confirmed routing.Incarnation
 			_, err := confirmed.UnmarshalMsg(value)
@@ -90,7 +93,7 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 			return nil, fmt.Errorf("load records with prefix %s: %w", loader.prefix, err)
 		}
 	}
-	return r, nil
+	return r, r.detectCopy()
 }
 
 // partitionIDLength is the length of routing.PartitionID.String.
@@ -145,7 +148,9 @@ func (r *Registry) IsInLineage(incarnation routing.Incarnation) bool {
 func (r *Registry) ConfirmDisk() error {
 	return r.store.Update(func(transaction *storage.Transaction) error {
 		transaction.PutRecord(confirmedKey, wire.Encode(r.identity.Incarnation))
+		transaction.DeleteRecord(copiedKey)
 		transaction.OnCommit(func() {
+			r.copiedCount.Store(0)
 			r.isConfirmed.Store(true)
 			for _, replica := range r.ListReplicas() {
 				r.OnInstall(replica)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
@@ -19,10 +20,11 @@ func (r *Registry) findInLineage(incarnation routing.Incarnation) int {
 	return slices.IndexFunc(r.identity.Lineage, func(end storage.IncarnationEnd) bool { return end.Incarnation == incarnation })
 }
 
-func (r *Registry) loadRestore(value []byte) error {
+// loadLineageCount sets count to the length of the lineage up to the incarnation in value.
+func (r *Registry) loadLineageCount(count *atomic.Int64, value []byte) error {
 	var incarnation routing.Incarnation
 	_, err := incarnation.UnmarshalMsg(value)
-	r.restoredCount.Store(int64(r.findInLineage(incarnation) + 1))
+	count.Store(int64(r.findInLineage(incarnation) + 1))
 	return err
 }
 
@@ -67,7 +69,7 @@ func (r *Registry) recordRestoreIfProven(transaction *storage.Transaction, incar
 // IsRestored reports whether this node's source under config has not recovered since a known restore of its disk.
 func (r *Replica) IsRestored(config *routing.Config) bool {
 	registry := r.registry
-	count, source := int(registry.restoredCount.Load()), config.FindSource(registry.nodeID)
+	count, source := registry.countRestored(), config.FindSource(registry.nodeID)
 	if source == nil {
 		return false
 	}
@@ -86,7 +88,7 @@ func (r *Replica) IsRestored(config *routing.Config) bool {
 
 // WasRestoredSince reports whether a known restore has erased the end of incarnation, or that of a later one.
 func (r *Registry) WasRestoredSince(incarnation routing.Incarnation) bool {
-	return int64(r.findIncarnation(incarnation)) < r.restoredCount.Load()
+	return r.findIncarnation(incarnation) < r.countRestored()
 }
 
 // findIncarnation is findInLineage with the current incarnation as the last element.

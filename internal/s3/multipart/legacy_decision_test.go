@@ -14,7 +14,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -258,7 +257,8 @@ func TestLegacyDecisionBelowLegacyDelete(t *testing.T) {
 					require.Equal(f, absent, f.readObject("key"))
 					return
 				}
-				knownbug.ExpectFailure(f.T, "A Complete that an earlier release left unfinished can lose its upload", func(t require.TestingT) { require.NoError(t, err) })
+				require.Equal(f, wire.CodeOutcomeUnknown, wire.GetCode(err), "%v", err)
+				require.Equal(f, absent, f.readObject("key"))
 			})
 		})
 	}

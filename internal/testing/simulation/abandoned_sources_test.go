@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"context"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
-	"github.com/reelhouse/reelstore/internal/app/node"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -44,7 +42,7 @@ func TestForcedRecoveryRefusesQuorumThatIsOnlyCutOff(t *testing.T) {
 				both := slices.Concat(cutOff, []string{"a", "b"})
 				s.network.rejectMessages(matchCrossing("a", "b"), matchSender(both...), matchReceiver(both...))
 				time.Sleep(observationTime)
-				admin, request := adminapi.NewClient(s.newKeyTransport(accessKeyID), []string{"f"}), adminapi.ForceRecoverRequest{Name: mainBucket, IsConfirmed: true}
+				admin, request := adminapi.NewClient(s.newKeyTransport(accessKeyID), []string{"f"}), adminapi.ForceRecoverRequest{Name: mainBucket, Destroyed: []routing.NodeID{"a", "b"}, IsConfirmed: true}
 				_, err := admin.ForceRecover(s.t.Context(), request)
 				require.Equal(s.t, wire.CodePreconditionFailed, wire.GetCode(err), "%v", err)
 				require.ErrorContains(s.t, err, "still acknowledges writes")
@@ -66,7 +64,7 @@ func TestForcedRecoveryRefusesSourcesThatDoNotKnowTheKey(t *testing.T) {
 		key, err := s.newAdminVia("e").CreateKey(s.t.Context(), "", map[string]adminapi.Right{adminapi.AllBuckets: adminapi.RightAdmin})
 		require.NoError(s.t, err)
 		time.Sleep(observationTime)
-		admin, request := adminapi.NewClient(s.newKeyTransport(key.AccessKey), []string{"f"}), adminapi.ForceRecoverRequest{Name: mainBucket, IsConfirmed: true}
+		admin, request := adminapi.NewClient(s.newKeyTransport(key.AccessKey), []string{"f"}), adminapi.ForceRecoverRequest{Name: mainBucket, Destroyed: []routing.NodeID{"a", "b"}, IsConfirmed: true}
 		_, err = admin.ForceRecover(s.t.Context(), request)
 		require.Equal(s.t, wire.CodePreconditionFailed, wire.GetCode(err), "%v", err)
 		require.ErrorContains(s.t, err, "nodes at [a b] are running")
@@ -83,9 +81,7 @@ func TestAbandonedSystemSourcesWaitForSlowNodes(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.waitForRegistration()
 		s.crashMachines("f", "g")
-		forced, err := s.runConfigCommand("h", func(ctx context.Context, running *node.Node) (*routing.Config, error) {
-			return running.Reconfigurer.ForceRecover(ctx, routing.SystemBucketID, s.getMachine("h").getDestination(), s.listDestinations([]string{"d", "e"}))
-		})
+		forced, err := s.forceRecover("h", routing.SystemBucketID, "h", []string{"d", "e"}, s.listStoppedSources(routing.SystemBucketID)...)
 		require.NoError(s.t, err)
 		time.Sleep(observationTime) // The pushes to f and g time out.
 		delayed := s.network.holdMessages(matchCrossing("f", "g"))

@@ -15,6 +15,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/app/node"
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/control/directory"
+	"github.com/reelhouse/reelstore/internal/control/reconfig"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/tools/history"
@@ -228,4 +229,22 @@ func (c *cluster) checkPromises() error {
 // waitUntil is clock.WaitUntil for a check that does not block.
 func waitUntil(timeout time.Duration, check func() error) error {
 	return clock.WaitUntil(context.Background(), timeout, 250*time.Millisecond, func(context.Context) error { return check() })
+}
+
+// forceRecover runs a forced recovery on the node called via.
+// The cluster keeps its ID, as if the stopped nodes had accepted their invitations before they stopped.
+func (c *cluster) forceRecover(via string, partitionID routing.PartitionID, survivor string, destinations []string, destroyed ...routing.NodeID) (*routing.Config, error) {
+	return c.runConfigCommand(via, func(ctx context.Context, running *node.Node) (*routing.Config, error) {
+		return running.Reconfigurer.ForceRecover(ctx, partitionID, reconfig.Forcing{Survivor: c.getMachine(survivor).getDestination(),
+			Destinations: c.listDestinations(destinations), Destroyed: destroyed, ClusterID: running.Directory.GetSystemConfig().GetClusterID()})
+	})
+}
+
+func (c *cluster) listStoppedNodes() (nodeIDs []routing.NodeID) {
+	for _, host := range c.machines {
+		if host.getNode() == nil {
+			nodeIDs = append(nodeIDs, host.getNodeID())
+		}
+	}
+	return nodeIDs
 }

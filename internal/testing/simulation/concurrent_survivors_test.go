@@ -6,13 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 func matchForcedOffer() filter {
 	return matchAll(matchRequests(wire.MethodExchangeConfig), func(m *message) bool {
-		return m.decodeRequest().(*wire.ExchangeConfigRequest).ForcedBase != nil
+		return m.decodeRequest().(*wire.ExchangeConfigRequest).ForcedBallot != nil
 	})
 }
 
@@ -88,13 +87,25 @@ func TestConcurrentForcedRecoveriesChooseOneSurvivor(t *testing.T) {
 	runSplitScenario(t, func(s *scenario) {
 		s.waitForRegistration()
 		s.leaveTwoSurvivors()
-		// Different versions, because two configs of one version would fail the scenario itself.
 		s.getMachine("g").clockOffset.Store(int64(2 * time.Second))
 		installCount = s.forceWithBothSurvivors()
 		s.healCluster()
 	})
-	require.Positive(t, installCount)
-	knownbug.AllowFailure(t, "Concurrent forced recoveries can fork a partition", func(t require.TestingT) {
-		require.Equal(t, 1, installCount)
+	require.Equal(t, 1, installCount)
+}
+
+// R10: until the rebuild has committed, an abandoned copy is the only one besides the survivor's.
+func TestAbandonedCopyIsKeptUntilRebuildCommits(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		s.putOn("b", "c")
+		s.leaveTwoSurvivors()
+		syncs := s.network.rejectMessages(matchRequests(wire.MethodFeed, wire.MethodVerify, wire.MethodScan), matchSender("d", "e"), matchBucket(s.partitionID))
+		_, err := s.forceRecoveryVia("f", "c", []string{"d", "e"})
+		require.NoError(t, err)
+		time.Sleep(stepTimeout)
+		require.True(t, s.getMachine("b").hasData(s.partitionID))
+		syncs.releaseMessages()
+		s.waitForCondition("b has discarded its copy", func() bool { return !s.getMachine("b").hasData(s.partitionID) })
 	})
 }

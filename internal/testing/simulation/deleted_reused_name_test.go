@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 )
 
 // Both buckets are of disk format 1. The later one is deleted, at version 12, before the nodes of the lost one return.
@@ -32,7 +31,5 @@ func TestBucketIsRenamedAfterDeletionOfBucketThatReusedItsName(t *testing.T) {
 		s.startMachines("a", "b", "c")
 		readErr = s.waitForObjectOnAllNodes(lost.DeriveRecoveredName(), "lost")
 	})
-	knownbug.AllowFailure(t, "A bucket of `c646be4` stays hidden if the bucket that reused its name is deleted", func(t require.TestingT) {
-		require.NoError(t, readErr)
-	})
+	require.NoError(t, readErr)
 }

@@ -42,13 +42,15 @@ func newFaultInjector(r *run) *faultInjector {
 			drawActions(f.random, .5, f.rebootMachine, f.cutAllPower, f.cutLink, f.partitionNetwork, f.blockWrites)...)
 	case category == categoryFullVoters:
 		f.faults = append(drawActions(f.random, .3, f.pauseProcess, f.cutLink, f.crashProcess, f.rebootMachine), f.fillDisk, f.fillDisk, f.fillDisk, f.fillDisk)
+	case category == categoryForced:
+		f.faults = drawActions(f.random, .5, f.cutLink, f.blockWrites, f.blockConfigs, f.pauseProcess, f.crashProcess)
 	case category == categorySplits:
 		f.faults = drawActions(f.random, .4, f.cutLink, f.blockWrites, f.partitionNetwork, f.pauseProcess, f.crashProcess, f.rebootMachine, f.wipeDisk, f.restoreDisk,
 			f.blockConfigs, f.blockConfigs)
 	default:
 		f.faults = drawActions(f.random, .4, f.cutLink, f.cutLink, f.blockWrites, f.partitionNetwork, f.crashProcess, f.rebootMachine, f.restoreDisk)
 	}
-	if !r.profile.isBoundExceeded && r.profile.category != categoryFullVoters && r.random.deriveStream().drawEvent(.3) {
+	if !r.profile.isBoundExceeded && r.profile.category != categoryFullVoters && r.profile.category != categoryForced && r.random.deriveStream().drawEvent(.3) {
 		f.faults = append(f.faults, f.rollBackMemory, f.rollBackMemory)
 	}
 	return f

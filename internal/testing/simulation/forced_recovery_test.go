@@ -38,10 +38,10 @@ func (s *scenario) loseDirectoryWrites(write func()) {
 
 func (s *scenario) forceSystemRecovery() {
 	s.t.Helper()
-	_, err := s.runConfigCommand("h", func(ctx context.Context, running *node.Node) (*routing.Config, error) {
-		return running.Reconfigurer.ForceRecover(ctx, routing.SystemBucketID, s.getMachine("h").getDestination(), s.listDestinations([]string{"f", "g"}))
+	s.waitForCheck(func() error { // A node that has lost all its heartbeat partners restarts first.
+		_, err := s.forceRecover("h", routing.SystemBucketID, "h", []string{"f", "g"}, s.listStoppedSources(routing.SystemBucketID)...)
+		return err
 	})
-	require.NoError(s.t, err)
 	s.waitForCondition("h serves", func() bool {
 		return s.getMachine("h").getNode().Replicas.GetReplica(routing.SystemBucketID).IsVoter()
 	})
@@ -226,18 +226,20 @@ func TestAbandonedSourcesDoNotServeAfterRestart(t *testing.T) {
 	})
 }
 
-// a and b keep running behind a partition, which the operator has mistaken for their destruction.
-func TestAbandonedSourcesBehindPartitionLoseTheirQuorum(t *testing.T) {
-	var err error
+// a and b keep running behind a partition. The fault model does not cover what they accept once they are named as destroyed.
+func TestCutOffSourcesMustBeNamedAndStopVotingOnContact(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		abandoned := s.getConfig()
+		kept := s.putOn("a", "c")
 		s.isolateMachines("a", "b")
-		require.NoError(t, s.forceRecovery("c", "d", "e"))
-		s.waitForSources("cde")
-		time.Sleep(observationTime)
-		_, err = s.getMachine("a").getNode().Directory.ConfirmOpen(s.t.Context(), abandoned)
+		_, err := s.forceRecover("e", s.partitionID, "c", []string{"d", "e"}, "a")
+		require.ErrorContains(t, err, "--destroyed b")
+		require.False(t, s.getConfig().WasForced())
+		_, err = s.forceRecover("e", s.partitionID, "c", []string{"d", "e"}, "a", "b")
+		require.NoError(t, err)
+		s.healCluster()
+		require.False(t, s.getReplica("a").IsVoter() || s.getReplica("b").IsVoter())
+		s.requireRead(kept)
 	})
-	knownbug.ExpectFailure(t, "Sources that are cut off during a forced recovery go on serving", func(t require.TestingT) { require.Error(t, err) })
 }
 
 func TestForcedRecoveryWorksWithoutSystemBucket(t *testing.T) {

@@ -41,7 +41,7 @@ func (s *scenario) isTestKeyKept() (isKept bool) {
 }
 
 func (s *scenario) runForceRecoverCommand(survivor routing.NodeID) (*adminapi.ForceRecoverReply, error) {
-	return s.newAdminVia("e").ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: mainBucket, Survivor: survivor, IsConfirmed: true})
+	return s.newAdminVia("e").ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: mainBucket, Destroyed: s.listStoppedNodes(), Survivor: survivor, IsConfirmed: true})
 }
 
 // forceBesideIntactMajority forces the recovery of a bucket whose root has lost a and b. Its child has lost i, and k has rebooted.
@@ -141,7 +141,7 @@ func TestFailedSurvivorSyncNeedsExplicitSurvivor(t *testing.T) {
 		_, err := s.runForceRecoverCommand("")
 		require.ErrorContains(s.t, err, "--survivor c")
 		require.False(s.t, s.getConfig().WasForced())
-		statement, err := s.newAdminVia("e").ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: mainBucket, Survivor: "c"})
+		statement, err := s.newAdminVia("e").ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: mainBucket, Destroyed: s.listStoppedNodes(), Survivor: "c"})
 		require.NoError(s.t, err)
 		require.Contains(s.t, statement.Warning, "because of --survivor, the rest is lost")
 		require.NotContains(s.t, statement.Warning, "erase their", "the abandoned nodes also hold other buckets")

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 	"github.com/reelhouse/reelstore/internal/tools/history"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -111,13 +111,33 @@ func TestFirstWritesAfterUpgradeCompeteAlthoughTheirBasesDiffer(t *testing.T) {
 	})
 }
 
-func TestConditionalWriteFailsAfterInterruptedWriteWasRead(t *testing.T) {
-	var err error
-	runLegacyScenario(t, func(s *scenario) {
-		err = s.readInterruptedPutAfterToken(createOptions)()
-		s.putOn("a", "b", "c") // The history does not know the empty object.
-	})
-	knownbug.ExpectFailure(t, "A conditional write can miss a write that an earlier release left on one source", func(t require.TestingT) { require.Error(t, err) })
+// An upgrade restarts every node. c, which alone holds an interrupted write, starts late.
+func TestConditionalWriteDoesNotMissInterruptedWriteOfLateSource(t *testing.T) {
+	for name, isConfirmed := range map[string]bool{"the bucket waits": false, "the other disks are confirmed": true} {
+		t.Run(name, func(t *testing.T) {
+			runLegacyScenario(t, func(s *scenario) {
+				interrupted, entry, writer := s.newPut(testKey), &object.Entry{Key: testKey}, s.newClientVia(time.Second).dispatcher
+				s.stopWithInterruptedWrite(interrupted)
+				s.crashMachines("a", "b")
+				s.startMachines("a", "b")
+				if isConfirmed {
+					require.NoError(t, errors.Join(s.confirmDisk("a"), s.confirmDisk("b")))
+					s.waitForVoter("a")
+					s.waitForVoter("b")
+					s.writeOn(s.newPut("unconditional"), "a", "b")
+				}
+				time.Sleep(observationTime)
+				_, err := writer.CreateToken(s.t.Context(), mainBucket, entry, createOptions)
+				require.Equal(t, wire.CodeUnavailable, wire.GetCode(err), "%v", err)
+				s.startMachines("c")
+				s.waitForCondition("every source is read", func() bool { return s.getConfig().SelectUnread() == 0 && s.checkConfigSettled(s.getConfig()) == nil })
+				s.isolateMachines("c")
+				_, err = writer.CreateToken(s.t.Context(), mainBucket, entry, createOptions)
+				require.Equal(t, wire.CodePreconditionFailed, wire.GetCode(err), "%v", err)
+				s.requireRead(interrupted.content, "a")
+			})
+		})
+	}
 }
 
 func TestOverwriteDoesNotWaitForChunksOfEarlierRelease(t *testing.T) {

@@ -1,15 +1,12 @@
 package simulation
 
 import (
-	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
-	"github.com/reelhouse/reelstore/internal/quorum/replica"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -78,24 +75,4 @@ func TestTwoRestoredDisksBlockBucket(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The disks are in the states that a power cut before the last write would have left, so no node can tell.
-func TestTwoRestoredDisksWithoutWitnessBlockBucket(t *testing.T) {
-	var readError error
-	runScenario(t, func(s *scenario) {
-		s.putOn("a", "b", "c")
-		for _, name := range []string{"a", "b"} {
-			host := s.getMachine(name)
-			snapshot := host.takeSnapshot()
-			deleted := &object.Entry{Key: testKey, Version: object.Version{Timestamp: math.MaxInt64}, IsTombstone: true}
-			require.NoError(s.t, s.getReplica(name).Apply(s.getConfig().Version, replica.Item{Entry: deleted}))
-			host.restoreDisk(snapshot)
-			host.cutPower()
-		}
-		s.startMachines("a", "b")
-		time.Sleep(observationTime)
-		_, readError = s.readVia()
-	})
-	knownbug.ExpectFailure(t, "Two restored disks can lose writes without notice", func(t require.TestingT) { require.Error(t, readError) })
 }

@@ -119,9 +119,7 @@ func TestCreationDoesNotWaitForAbandonedSystemSources(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.waitForRegistration()
 		s.crashMachines("f", "g")
-		_, err := s.runConfigCommand("h", func(ctx context.Context, running *node.Node) (*routing.Config, error) {
-			return running.Reconfigurer.ForceRecover(ctx, routing.SystemBucketID, s.getMachine("h").getDestination(), s.listDestinations([]string{"d", "e"}))
-		})
+		_, err := s.forceRecover("h", routing.SystemBucketID, "h", []string{"d", "e"}, s.listStoppedSources(routing.SystemBucketID)...)
 		require.NoError(s.t, err)
 		time.Sleep(nameChangeDelay)
 		_, err = s.createBucket("h", secondBucket, []string{"a", "b", "c"})
@@ -212,9 +210,9 @@ func TestSoleSourceOfBucketWhoseNameWasTakenCanBeRecovered(t *testing.T) {
 		shown, err := operator.ShowBucket(s.t.Context(), adminapi.ShowBucketRequest{Name: newName})
 		require.NoError(s.t, err)
 		require.Equal(s.t, "reelstore bucket force-recover "+newName, shown.Command)
-		_, err = operator.ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: newName})
+		_, err = operator.ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: newName, Destroyed: s.listStoppedNodes()})
 		require.NoError(s.t, err)
-		reply, err := operator.ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: newName, IsConfirmed: true})
+		reply, err := operator.ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: newName, Destroyed: s.listStoppedNodes(), IsConfirmed: true})
 		require.NoError(s.t, err)
 		ctx, cancel := context.WithTimeout(s.t.Context(), stepTimeout)
 		defer cancel()

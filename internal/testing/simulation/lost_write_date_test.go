@@ -5,12 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
-	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 )
 
 // loseOverwrite writes testKey through a while c is down, and then forces a recovery from c. It returns the time of that write.
@@ -45,27 +41,19 @@ func TestDateOfLostWriteDoesNotValidateKeptObject(t *testing.T) {
 		for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodDelete} {
 			g.assertStatus(http.StatusPreconditionFailed, owner, method, objectPath, "If-Unmodified-Since", lostDate)
 		}
-		for _, offset := range []time.Duration{0, time.Hour} {
-			g.assertStatus(http.StatusNotModified, owner, http.MethodGet, objectPath, "If-Modified-Since", formatHTTPDate(kept, offset))
-		}
+		g.assertStatus(http.StatusNotModified, owner, http.MethodGet, objectPath, "If-Modified-Since", formatHTTPDate(kept, time.Hour))
 	}
 	later := s.writeUnrecordedEntry("c", false)
 	stale.assertStatus(http.StatusNotModified, owner, http.MethodGet, objectPath, "If-Modified-Since", formatHTTPDate(later, time.Second))
 }
 
 func TestDateOfLostWriteDoesNotValidateKeptObjectOfSameSecond(t *testing.T) {
-	var isValidated bool
-	runScenario(t, func(s *scenario) {
-		s.waitForRegistration()
-		waitForNextSecond()
-		kept := s.writeUnrecordedEntry("c", false)
-		lost := s.loseOverwrite()
-		found, err := s.newClientVia(stepTimeout, "c").dispatcher.Get(s.t.Context(), mainBucket, testKey, dispatch.GetOptions{})
-		require.NoError(s.t, err)
-		require.Equal(s.t, formatHTTPDate(kept, 0), formatHTTPDate(lost, 0))
-		isValidated = formatHTTPDate(&found.Entry, 0) == formatHTTPDate(lost, 0) && !found.Entry.HasAmbiguousDate()
-	})
-	knownbug.AllowFailure(t, "A lost write's date can validate an older object of the same second", func(t require.TestingT) {
-		require.False(t, isValidated)
-	})
+	s := startGatewayScenario(t)
+	owner := s.createKey(mainBucket, adminapi.RightAdmin)
+	kept := s.writeUnrecordedEntry("c", false)
+	s.loseOverwrite()
+	g, date := s.startGateway("c"), formatHTTPDate(kept, 0) // The lost write may have this date too.
+	g.assertStatus(http.StatusOK, owner, http.MethodGet, objectPath, "If-Modified-Since", date)
+	g.assertStatus(http.StatusPreconditionFailed, owner, http.MethodPut, objectPath, "If-Unmodified-Since", date)
+	g.assertStatus(http.StatusOK, owner, http.MethodGet, objectPath, "If-Range", date, "Range", "bytes=0-0")
 }

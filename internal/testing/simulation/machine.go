@@ -38,6 +38,7 @@ type machine struct {
 	diskGeneration atomic.Int64
 	hasBitRot      atomic.Bool
 	hasFailedSync  atomic.Bool
+	isDestroyed    atomic.Bool // An operator has named it as destroyed.
 	// isRolledBack is set from the restore of a memory snapshot until the node has left that incarnation.
 	isRolledBack atomic.Bool
 
@@ -155,6 +156,9 @@ func (m *machine) handleFailure(failed *process, err error) {
 			m.cluster.monitor.reportViolation("node %s reported a rollback that has not happened: %v", m.name, err)
 		}
 		m.diskGeneration.Add(1)
+	} else if errors.Is(err, node.ErrExcluded) && m.isDestroyed.Load() {
+		m.stopLocked()
+		return
 	} else if errors.Is(err, continuity.ErrBroken) {
 		m.cluster.monitor.countEvent("restart without a heartbeat partner")
 	} else if !m.hasBitRot.Load() && !m.hasFailedSync.Load() {

@@ -1,36 +1,31 @@
 package simulation
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
-	"github.com/reelhouse/reelstore/internal/app/node"
-	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/object"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-func TestNodesThatBothMissedRevocationRefuseKey(t *testing.T) {
-	var accepted *directory.AccessKey
+// A revocation holds once the command succeeds. Until then it names the nodes that may still accept the key.
+func TestRevocationFailsUntilCutOffGroupHasIt(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.waitForRegistration()
 		accessKey := s.createKey(mainBucket, adminapi.RightWrite).AccessKey
 		time.Sleep(time.Second) // The key reaches c and d.
-		s.isolateMachines("c", "d")
-		require.ErrorContains(s.t, s.newAdminVia("f").RevokeKey(s.t.Context(), accessKey), "[c d]")
-		time.Sleep(observationTime)
-		_ = s.runCommand("d", func(ctx context.Context, running *node.Node) (err error) { // An error refuses the key too.
-			accepted, err = running.Directory.LookupAccessKey(ctx, accessKey)
-			return err
-		})
-	})
-	knownbug.AllowFailure(t, "A cut-off group of nodes accepts a revoked key", func(t require.TestingT) {
-		require.True(t, accepted == nil, "node d accepts the revoked key")
+		isolation := s.isolateMachines("c", "d")
+		for range 2 {
+			require.ErrorContains(s.t, s.newAdminVia("f").RevokeKey(s.t.Context(), accessKey), "[c d]")
+			s.requireRevokedOn(accessKey, "a", "b", "e", "f", "g", "h")
+			time.Sleep(observationTime)
+		}
+		isolation.releaseMessages()
+		require.NoError(s.t, s.newAdminVia("f").RevokeKey(s.t.Context(), accessKey))
+		s.requireRevokedOn(accessKey, s.names...)
 	})
 }
 

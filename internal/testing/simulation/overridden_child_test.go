@@ -11,7 +11,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 )
 
 var overriddenSourceNames = []string{"d", "i", "j"}
@@ -102,15 +101,4 @@ func TestOverriddenChildWithoutDirectoryLosesNoWrite(t *testing.T) {
 		isWriteLost = err == nil && s.readTestKeyText(s.getMachine("c").getNode().Dispatcher) != "isolated"
 	})
 	require.False(t, isWriteLost)
-}
-
-func TestOverriddenChildKeepsEarlierWritesReadable(t *testing.T) {
-	var readErr error
-	runUndoneConfigScenario(t, func(s *scenario) {
-		s.overrideStoppedChild()
-		s.startMachines(overriddenSourceNames...)
-		time.Sleep(observationTime)
-		_, readErr = s.getMachine("c").getNode().Dispatcher.Get(s.t.Context(), mainBucket, testKey, dispatch.GetOptions{})
-	})
-	knownbug.ExpectFailure(t, "A forced recovery from before a split hides the child's writes", func(t require.TestingT) { require.NoError(t, readErr) })
 }

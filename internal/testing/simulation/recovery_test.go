@@ -2,13 +2,11 @@ package simulation
 
 import (
 	"bytes"
-	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/app/node"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -157,9 +155,7 @@ func TestTwoLostDisksBlockBucket(t *testing.T) {
 }
 
 func (s *scenario) forceRecovery(survivor string, destinations ...string) error {
-	_, err := s.runConfigCommand("e", func(ctx context.Context, running *node.Node) (*routing.Config, error) {
-		return running.Reconfigurer.ForceRecover(ctx, s.partitionID, s.getMachine(survivor).getDestination(), s.listDestinations(destinations))
-	})
+	_, err := s.forceRecover("e", s.partitionID, survivor, destinations, s.listStoppedSources(s.partitionID)...)
 	return err
 }
 
@@ -262,7 +258,9 @@ func TestSystemRecoveryQuorumConsultsOtherNodes(t *testing.T) {
 		})
 		require.NoError(s.t, err)
 		// Otherwise the other nodes would push the config before any source could propose.
-		pushes := s.network.rejectMessages(matchSender("a", "b", "c", "d", "e"), func(m *message) bool { return m.response == nil })
+		pushes := s.network.rejectMessages(matchSender("a", "b", "c", "d", "e"), func(m *message) bool {
+			return m.response == nil && m.request.Method != wire.MethodHeartbeat
+		})
 		s.network.rejectMessages(matchRequests(wire.MethodFeed), matchBucket(routing.SystemBucketID), matchSender("a", "b", "c", "d", "e"))
 		f.restoreDisk(first)
 		g.restoreDisk(second)

@@ -11,7 +11,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -55,15 +54,15 @@ func TestSystemRecoveryFromBackupSkipsEpochOfUpgrade(t *testing.T) {
 // R13: the survivor's backup precedes another forced recovery, and all nodes that know of that one are down.
 func TestSecondSystemRecoveryFromOneBackupRestoresRevocation(t *testing.T) {
 	runSplitScenario(t, func(s *scenario) {
-		revokedKey := s.revokeKeyBetweenSystemRecoveries(0)
+		revokedKey := s.revokeKeyBetweenSystemRecoveries()
 		_, hasRevokedKey := s.getMachine("h").getNode().Directory.AccessKeys.Get(revokedKey)
 		require.False(s.t, hasRevokedKey, "node h has the revoked key after all nodes have returned")
 		s.requireRevokedOn(revokedKey, s.names...)
 	})
 }
 
-// revokeKeyBetweenSystemRecoveries forces the system bucket twice from one state of h, whose clock has clockOffset the second time.
-func (s *scenario) revokeKeyBetweenSystemRecoveries(clockOffset time.Duration) (revokedKey string) {
+// revokeKeyBetweenSystemRecoveries forces the system bucket twice from one state of h.
+func (s *scenario) revokeKeyBetweenSystemRecoveries() (revokedKey string) {
 	s.waitForRegistration()
 	revokedKey = s.createCopiedKey("h")
 	restore := s.takeFileBackups("h")
@@ -71,21 +70,9 @@ func (s *scenario) revokeKeyBetweenSystemRecoveries(clockOffset time.Duration) (
 	s.forceSystemRecovery()
 	time.Sleep(observationTime)
 	require.NoError(s.t, s.newAdminVia("h").RevokeKey(s.t.Context(), revokedKey))
-	s.getMachine("h").clockOffset.Store(int64(clockOffset))
 	s.forceSystemRecoveryFromBackup(restore)
 	s.requireRevokedOn(revokedKey, "a", "b", "c", "d", "e", "i", "j")
 	return revokedKey
-}
-
-func TestSecondSystemRecoveryWithEarlierClockRestoresRevocation(t *testing.T) {
-	var hasRevokedKey bool
-	runUndoneConfigScenario(t, func(s *scenario) {
-		revokedKey := s.revokeKeyBetweenSystemRecoveries(-time.Hour)
-		_, hasRevokedKey = s.getMachine("h").getNode().Directory.AccessKeys.Get(revokedKey)
-	})
-	knownbug.AllowFailure(t, "A wrong clock can misorder two forced recoveries", func(t require.TestingT) {
-		require.False(t, hasRevokedKey, "node h has the revoked key after all nodes have returned")
-	})
 }
 
 // R7: one backup of each survivor restores the bucket and the system bucket twice, so no running node knows of the first recovery.

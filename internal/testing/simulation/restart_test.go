@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // R11: a restarted source votes only after a sync from a majority of voters or from a recovery quorum, or after confirm-disk.
@@ -41,4 +44,45 @@ func TestRestartedSourcesRecoverOrWait(t *testing.T) {
 			})
 		})
 	}
+}
+
+// R11: no node has seen a change of a or b since their backups, so only their copied files show the restore.
+func TestTwoCopiedDirectoriesBlockBucketUntilConfirmed(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		written := s.putOn("a", "b", "c")
+		s.crashMachines("a", "b")
+		s.takeFileBackups("a", "b")("a", "b")
+		for range 2 { // The second start has a fresh stamp.
+			s.crashMachines("a", "b")
+			s.startMachines("a", "b")
+			time.Sleep(observationTime)
+			s.requireReadRefused()
+		}
+		status, err := s.newAdminVia("f").GetStatus(s.t.Context(), adminapi.StatusRequest{})
+		require.NoError(t, err)
+		require.Contains(t, status.Buckets[0].Reason, "a runs on a copy of its data directory")
+		require.Equal(t, "reelstore node confirm-disk a", status.Buckets[0].Command)
+		require.NoError(t, s.confirmDisk("a"))
+		s.healCluster()
+		s.requireRead(written)
+	})
+}
+
+// Two restored disk images look like a power cut if no node has seen their later state, which the fault model does not
+// cover. The bucket keeps all that the images and the third source hold.
+func TestUnwitnessedRollbackOfTwoImagesKeepsWritesOfThirdSource(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.network.rejectMessages(matchRequests(wire.MethodExchangeCheckpoints))
+		earlier := s.writeOn(s.newPut("earlier"), "a", "b")
+		first, second := s.getMachine("a").takeSnapshot(), s.getMachine("b").takeSnapshot()
+		later := s.putOn("c", "a")
+		s.getMachine("a").restoreDisk(first)
+		s.getMachine("b").restoreDisk(second)
+		s.getMachine("a").cutPower()
+		s.getMachine("b").cutPower()
+		s.healCluster()
+		s.requireHolder("c", earlier)
+		s.requireRead(later)
+	})
 }

@@ -78,7 +78,7 @@ func TestStatusAdvisesForcedRecoveryOfTwoRestoredSystemDisks(t *testing.T) {
 		shown, err := operator.ShowBucket(s.t.Context(), adminapi.ShowBucketRequest{Name: routing.SystemBucketName})
 		require.NoError(s.t, err)
 		require.Equal(s.t, "reelstore bucket force-recover _system", shown.Command, shown.Reason)
-		reply, err := operator.ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: routing.SystemBucketName, IsConfirmed: true})
+		reply, err := operator.ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: routing.SystemBucketName, Destroyed: s.listStoppedNodes(), IsConfirmed: true})
 		require.NoError(s.t, err)
 		require.Equal(s.t, routing.NodeID("h"), reply.Survivor)
 	})

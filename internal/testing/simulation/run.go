@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,7 +39,8 @@ type runOptions struct {
 	hasFullFaults   bool    // The seeds with splits have all kinds of fault, at their full length.
 	hasDrains       bool
 	hasFullVoters   bool
-	hasLegacyBucket bool // The main bucket dates from disk format 2.
+	forcedRate      float64 // The share of the seeds with forced recoveries.
+	hasLegacyBucket bool    // The main bucket dates from disk format 2.
 }
 
 func newRun(seed uint64, options runOptions) *run {
@@ -51,6 +53,9 @@ func newRun(seed uint64, options runOptions) *run {
 		profile.applyFullVoters(streams.deriveStream())
 	}
 	profile.addMethodLosses(streams.deriveStream())
+	if stream := newRandom(seed ^ math.MaxUint32); stream.Float64() < options.forcedRate {
+		profile.applyForcedRecoveries(stream)
+	}
 	profile.isBoundExceeded, profile.hasDrains, profile.hasLegacyBucket = options.isBoundExceeded, options.hasDrains, options.hasLegacyBucket
 	c := newCluster(^seed, profile.machineCount, profile.timing)
 	c.areBucketsHashed = profile.isHashed
@@ -91,6 +96,10 @@ func (r *run) simulateSeed() error {
 	if r.profile.hasDrains {
 		stream := r.random.deriveStream()
 		actors = append(actors, func(deadline time.Time) { r.drainNodes(stream, deadline) })
+	}
+	if r.profile.category == categoryForced {
+		stream := r.random.deriveStream()
+		actors = append(actors, func(deadline time.Time) { r.forceRecoveries(stream, deadline) })
 	}
 	injector, deadline := newFaultInjector(r), time.Now().Add(r.profile.duration)
 	r.monitor.setConfigCallback(func(config *routing.Config) {

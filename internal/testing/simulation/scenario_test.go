@@ -276,3 +276,11 @@ func startCall(call func() error) (wait func() error) {
 		}
 	}
 }
+
+// listStoppedSources returns the stopped nodes among the sources of the partition's newest config.
+func (s *scenario) listStoppedSources(partitionID routing.PartitionID) []routing.NodeID {
+	config := s.monitor.getNewestByID(partitionID)
+	return slices.DeleteFunc(s.listStoppedNodes(), func(nodeID routing.NodeID) bool {
+		return config.FindSource(nodeID) == nil
+	})
+}

@@ -24,6 +24,7 @@ var (
 	seedShard         = flag.String("shard", os.Getenv("SIMULATION_SHARD"), "`INDEX/COUNT`: run the seeds with seed % COUNT == INDEX (default $SIMULATION_SHARD)")
 	shouldExceedBound = flag.Bool("exceed-bound", false, "let TestSeedRange wipe any number of disks, and check safety only")
 	splitRate         = flag.Float64("split-rate", .5, "the `share` of the seeds of TestSeedRange whose buckets split")
+	forcedRate        = flag.Float64("forced-rate", .1, "the `share` of the seeds of TestSeedRange with forced recoveries")
 	hasFullFaults     = flag.Bool("full-faults", false, "let the seeds of TestSeedRange with splits have all kinds of fault, at their full length")
 	hasDrains         = flag.Bool("drains", false, "let the seeds of TestSeedRange drain nodes")
 	hasFullVoters     = flag.Bool("full-voters", false, "let the writes of TestSeedRange race on nearly full disks")
@@ -185,6 +186,12 @@ func TestFixedSeedsWithDrains(t *testing.T) {
 	require.Positive(t, runSeeds(t, seeds, runOptions{splitRate: .5, hasDrains: true})["node drained"])
 }
 
+func TestFixedSeedsWithForcedRecoveries(t *testing.T) {
+	seeds, err := parseSeeds("1-30", "")
+	require.NoError(t, err)
+	require.Positive(t, runSeeds(t, seeds, runOptions{splitRate: .5, forcedRate: 1})["recovery forced"])
+}
+
 func TestFixedSeedsWithFullVoters(t *testing.T) {
 	seeds, err := parseSeeds("1-30", "")
 	require.NoError(t, err)
@@ -221,7 +228,7 @@ func TestSeedRange(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(searchMemoryLimit))
 	start := time.Now()
 	totals := runSeeds(t, seeds, runOptions{isBoundExceeded: *shouldExceedBound, splitRate: *splitRate, hasFullFaults: *hasFullFaults, hasDrains: *hasDrains,
-		hasFullVoters: *hasFullVoters, hasLegacyBucket: *hasLegacyBucket})
+		forcedRate: *forcedRate, hasFullVoters: *hasFullVoters, hasLegacyBucket: *hasLegacyBucket})
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		fmt.Printf("count %9d %s\n", totals[name], name)
 	}

@@ -142,9 +142,7 @@ func TestForcedChildKeepsItsState(t *testing.T) {
 		s.getMachine("i").wipeDisk()
 		s.getMachine("j").wipeDisk()
 		s.network.rejectMessages(matchReceiver("i", "j"))
-		_, err := s.runConfigCommand("e", func(ctx context.Context, running *node.Node) (*routing.Config, error) {
-			return running.Reconfigurer.ForceRecover(ctx, childID, s.getMachine("k").getDestination(), s.listDestinations([]string{"d", "l"}))
-		})
+		_, err := s.forceRecover("e", childID, "k", []string{"d", "l"}, s.listStoppedSources(childID)...)
 		require.NoError(s.t, err)
 		s.changeRootACL(true)
 		s.healCluster()

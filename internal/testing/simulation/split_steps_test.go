@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -487,9 +486,7 @@ func TestDiscardOfChildSourceEndsItsRepairs(t *testing.T) {
 
 // forceRecoveryVia runs the forced recovery of the root on the node called via.
 func (s *scenario) forceRecoveryVia(via, survivor string, destinations []string, destroyed ...routing.NodeID) (*routing.Config, error) {
-	return s.runConfigCommand(via, func(ctx context.Context, running *node.Node) (*routing.Config, error) {
-		return running.Reconfigurer.ForceRecover(ctx, s.partitionID, s.getMachine(survivor).getDestination(), s.listDestinations(destinations), destroyed...)
-	})
+	return s.forceRecover(via, s.partitionID, survivor, destinations, append(s.listStoppedSources(s.partitionID), destroyed...)...)
 }
 
 // Neither c nor the operator's node l has seen the split, and the directory has recorded only its first step.

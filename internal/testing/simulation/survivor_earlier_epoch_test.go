@@ -8,7 +8,6 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 )
 
 func TestSyncedWriteReplacesRowOfEarlierEpoch(t *testing.T) {
@@ -29,6 +28,10 @@ func TestSyncedWriteReplacesRowOfEarlierEpoch(t *testing.T) {
 		})
 		s.startMachines("c", "e")
 		time.Sleep(2 * observationTime)
+		_, err := s.runForceRecoverCommand("c")
+		require.ErrorContains(t, err, "is from before a forced recovery")
+		s.getMachine("c").wipeDisk()
+		s.startMachines("c")
 		s.waitForCheck(func() error {
 			_, err := s.runForceRecoverCommand("c")
 			return err
@@ -37,7 +40,5 @@ func TestSyncedWriteReplacesRowOfEarlierEpoch(t *testing.T) {
 		require.NoError(s.t, err)
 		actual = stored.Version
 	})
-	knownbug.ExpectFailure(t, "A second forced recovery from an old backup can undo a write of an earlier release", func(t require.TestingT) {
-		require.Equal(t, expected, actual)
-	})
+	require.Equal(t, expected, actual)
 }

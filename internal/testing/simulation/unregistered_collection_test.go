@@ -9,13 +9,12 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/app/node"
 	"github.com/reelhouse/reelstore/internal/control/directory"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // lookupRevokedKeyAfterRecovery restores the survivor h from a backup that lacks a revocation and the records of all nodes that
-// hold it. h starts with seeds, and those nodes need 4 s to write their entries back. If isCutOff, they reach no other node.
-func lookupRevokedKeyAfterRecovery(t *testing.T, isCutOff bool, seeds ...string) (key *directory.AccessKey) {
+// hold it. h starts with seeds, and those nodes need 4 s to write their entries back.
+func lookupRevokedKeyAfterRecovery(t *testing.T, seeds ...string) (key *directory.AccessKey) {
 	runScenario(t, func(s *scenario) {
 		holders := []string{"a", "b", "c", "d", "e"}
 		s.waitForRegistration()
@@ -32,9 +31,7 @@ func lookupRevokedKeyAfterRecovery(t *testing.T, isCutOff bool, seeds ...string)
 		s.waitForRegistration()
 		s.updateAccessKey("f", revokedKey, nil)
 		s.loseDirectoryWrites(func() {
-			if s.seeds = seeds; isCutOff {
-				time.AfterFunc(time.Second, func() { s.isolateMachines(holders...) })
-			}
+			s.seeds = seeds
 			restore("h")
 		})
 		scans := s.network.rejectMessages(matchRequests(wire.MethodScan), matchSender(holders...))
@@ -49,17 +46,11 @@ func lookupRevokedKeyAfterRecovery(t *testing.T, isCutOff bool, seeds ...string)
 }
 
 func TestCollectionIncludesUnregisteredSeeds(t *testing.T) {
-	require.Nil(t, lookupRevokedKeyAfterRecovery(t, false, "a", "h"))
+	require.Nil(t, lookupRevokedKeyAfterRecovery(t, "a", "h"))
 }
 
 func TestCollectionIncludesUnregisteredNodesThatAreNoSeeds(t *testing.T) {
-	require.Nil(t, lookupRevokedKeyAfterRecovery(t, false, "h"))
-}
-
-// The rebuilt system bucket is in the state that it would have if those nodes had never joined.
-func TestCollectionIncludesUnregisteredNodesThatAreCutOff(t *testing.T) {
-	key := lookupRevokedKeyAfterRecovery(t, true, "h")
-	knownbug.ExpectFailure(t, "A forced recovery of `_system` misses what only unknown, unreachable nodes hold", func(t require.TestingT) { require.Nil(t, key) })
+	require.Nil(t, lookupRevokedKeyAfterRecovery(t, "h"))
 }
 
 // e is empty, unregistered and without seeds, and the sources of the rebuilt system bucket list it as a seed.

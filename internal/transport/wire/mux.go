@@ -54,7 +54,7 @@ func (m *Mux) ServeCall(ctx context.Context, call *rpc.Call) {
 	var err error
 	switch handle := m.handlers[call.Method]; {
 	case !m.Identity.acceptCall(call):
-		err = errMisdirected
+		err = m.Identity.refuseCall(call)
 	case handle == nil:
 		err = NewError(CodeInvalid, "unknown method %d", call.Method)
 	case IsPeerMethod(call.Method) && !call.Principal.IsPeer:

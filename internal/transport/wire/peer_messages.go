@@ -220,8 +220,8 @@ type ConfigPaxosReply struct {
 type ExchangeConfigRequest struct {
 	PartitionID routing.PartitionID
 	Config      *routing.Config // Nil if the sender knows none.
-	// ForcedBase is set if Config is not chosen, but forced from ForcedBase with the receiver as its survivor.
-	ForcedBase *routing.Config
+	// ForcedBallot is set if Config is not chosen, but forced under this ballot with the receiver as its survivor.
+	ForcedBallot *paxos.Ballot
 }
 
 // ExchangeConfigReply is sent after the offered config is durable, if it concerns the node.

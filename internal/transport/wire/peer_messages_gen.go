@@ -4,6 +4,7 @@ package wire
 
 import (
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/paxos"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -889,12 +890,12 @@ func (z *ExchangeConfigRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	if z.ForcedBase == nil {
+	if z.ForcedBallot == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.ForcedBase.MarshalMsg(o)
+		o, err = z.ForcedBallot.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "ForcedBase")
+			err = msgp.WrapError(err, "ForcedBallot")
 			return
 		}
 	}
@@ -942,14 +943,14 @@ func (z *ExchangeConfigRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
-			z.ForcedBase = nil
+			z.ForcedBallot = nil
 		} else {
-			if z.ForcedBase == nil {
-				z.ForcedBase = new(routing.Config)
+			if z.ForcedBallot == nil {
+				z.ForcedBallot = new(paxos.Ballot)
 			}
-			bts, err = z.ForcedBase.UnmarshalMsg(bts)
+			bts, err = z.ForcedBallot.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "ForcedBase")
+				err = msgp.WrapError(err, "ForcedBallot")
 				return
 			}
 		}
@@ -976,10 +977,10 @@ func (z *ExchangeConfigRequest) Msgsize() (s int) {
 	} else {
 		s += z.Config.Msgsize()
 	}
-	if z.ForcedBase == nil {
+	if z.ForcedBallot == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.ForcedBase.Msgsize()
+		s += z.ForcedBallot.Msgsize()
 	}
 	return
 }

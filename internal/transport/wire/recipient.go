@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -38,6 +39,25 @@ func HashNodeID(nodeID routing.NodeID) uint32 {
 type Identity struct {
 	nodeHash  uint32
 	clusterID atomic.Uint32
+	// invitations is replaced as a whole. See SetInvitations.
+	invitations atomic.Pointer[[]Invitation]
+	// GetSystemConfig returns the newest known config of the system bucket. It is set before the first call. A node with
+	// a former ID of the cluster gets it with the refusal of MethodExchangeConfig, and so adopts the new ID or exits.
+	GetSystemConfig func() *routing.Config
+}
+
+// Invitation lets a node that has answered a forced recovery of the system bucket follow it to a new cluster ID (R19).
+type Invitation struct{ FromID, ToID uint32 }
+
+// SetInvitations replaces the invitations, which must be durable.
+func (i *Identity) SetInvitations(invitations []Invitation) { i.invitations.Store(&invitations) }
+
+// GetInvitations returns the last argument of SetInvitations.
+func (i *Identity) GetInvitations() []Invitation {
+	if invitations := i.invitations.Load(); invitations != nil {
+		return *invitations
+	}
+	return nil
 }
 
 // NewIdentity returns the identity of a node that is in no cluster yet.
@@ -46,9 +66,25 @@ func NewIdentity(nodeID routing.NodeID) *Identity { return &Identity{nodeHash: H
 // GetClusterID returns 0 until the node has joined a cluster.
 func (i *Identity) GetClusterID() uint32 { return i.clusterID.Load() }
 
-// JoinCluster makes the node a member of clusterID. It returns false if the node is in another cluster.
+// JoinCluster makes the node a member of clusterID. It returns false if the node is in another cluster, and not invited.
 func (i *Identity) JoinCluster(clusterID uint32) (isMember bool) {
-	return i.clusterID.Load() == clusterID || i.clusterID.CompareAndSwap(0, clusterID) || i.clusterID.Load() == clusterID
+	if current := i.clusterID.Load(); current == clusterID {
+		return true
+	} else if current == 0 || slices.Contains(i.GetInvitations(), Invitation{current, clusterID}) {
+		i.clusterID.CompareAndSwap(current, clusterID)
+	}
+	return i.clusterID.Load() == clusterID
+}
+
+// refuseCall returns the answer to a call that acceptCall has not accepted.
+func (i *Identity) refuseCall(call *rpc.Call) error {
+	isFormerID := func(invitation Invitation) bool { return invitation.FromID == call.Recipient.ClusterID }
+	if call.Method == MethodExchangeConfig && slices.ContainsFunc(i.GetInvitations(), isFormerID) {
+		if system := i.GetSystemConfig(); system != nil && system.GetClusterID() != call.Recipient.ClusterID {
+			return &Status{Code: CodeUnavailable, Message: "a forced recovery has given the cluster a new ID", Config: system}
+		}
+	}
+	return errMisdirected
 }
 
 // acceptCall reports whether call is meant for this node. A node that has lost its disk rejoins the first cluster that
@@ -60,7 +96,6 @@ func (i *Identity) acceptCall(call *rpc.Call) bool {
 	case recipient.NodeHash != 0:
 		return recipient.NodeHash == i.nodeHash && (recipient.ClusterID == 0 || i.JoinCluster(recipient.ClusterID))
 	default:
-		clusterID := i.GetClusterID()
-		return clusterID == 0 || recipient.ClusterID == clusterID
+		return i.GetClusterID() == 0 || i.JoinCluster(recipient.ClusterID)
 	}
 }
