@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"encoding/xml"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -45,7 +47,13 @@ func (r *request) refreshConfig() (err error) {
 }
 
 func (r *request) updateSettings(update func(*routing.Settings)) error {
-	if err := r.server.options.Admin.UpdateSettings(r.beginCommand(), r.bucket, update); err != nil {
+	command := r.beginCommand()
+	ctx := requester.WithWaitCheck(command, func(context.Context) error {
+		// The copy of the directory has at least the config that the change will replace.
+		current := r.server.options.Directory.GetConfigByName(r.bucket)
+		return cmp.Or(requester.CheckWaiting(command), r.confirmReplacement(current.GetBucketID(), current.Version))
+	})
+	if err := r.server.options.Admin.UpdateSettings(ctx, r.bucket, update); err != nil {
 		return err
 	}
 	_ = r.refreshConfig() // It only updates the response's headers. The change has taken effect.

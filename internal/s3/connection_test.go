@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/xml"
 	"errors"
 	"io"
@@ -64,4 +65,36 @@ func TestLongCopySendsWhiteSpaceUntilItsResult(t *testing.T) {
 			require.True(t, strings.HasPrefix(strings.TrimSpace(string(rest)), expected), string(rest))
 		})
 	}
+}
+
+func TestLongCopySendsNoChunksToHTTP10Client(t *testing.T) {
+	finished := make(chan struct{})
+	address := startServer(t, &mockNode{Dispatcher: new(outageDispatcher), write: func(dispatch.WriteOptions) error {
+		<-finished
+		return nil
+	}}, Options{ClientTimeout: 2 * time.Second}, nil)
+	recorder, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer recorder.Close()
+	require.NoError(t, startRequest(t, recorder.Addr().String(), http.MethodPut, "/healthy/key?x-amz-copy-source=healthy/source", "\r\n").Close())
+	recorded, err := recorder.Accept()
+	require.NoError(t, err)
+	signed, err := io.ReadAll(recorded)
+	require.NoError(t, errors.Join(err, recorded.Close()))
+
+	connection, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, connection.SetDeadline(time.Now().Add(waitTimeout)))
+	_, err = connection.Write(bytes.Replace(signed, []byte("HTTP/1.1"), []byte("HTTP/1.0"), 1))
+	require.NoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	close(finished)
+	require.NoError(t, err)
+	require.Empty(t, response.TransferEncoding)
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	var result struct{ XMLName xml.Name }
+	require.NoError(t, xml.Unmarshal(body, &result))
+	require.Equal(t, "CopyObjectResult", result.XMLName.Local)
 }

@@ -3,8 +3,11 @@ package s3
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
+	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +30,15 @@ type copyResult struct {
 // space, as in Amazon S3, so that the client's read timeout does not expire. A later failure truncates the response within an Error element,
 // because some clients take any complete document for the result.
 func (r *request) serveCopy(key string, run func(*request) (*xmlDocument, error)) error {
+	if !r.mayProbeClient() { // No redirect can follow the start of the response.
+		token, err := r.readToken(key)
+		if err == nil && !token.ReadVersion.IsZero() {
+			err = r.confirmReplacement(token.ReadVersion)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	// The copy may outlive r and its fasthttp.RequestCtx, which are pooled. It takes over the admission.
 	detached, results := *r, make(chan copyResult, 1)
 	detached.Headers, detached.Query, detached.http = slices.Clone(r.Headers), slices.Clone(r.Query), nil
@@ -55,9 +67,24 @@ func (r *request) serveCopy(key string, run func(*request) (*xmlDocument, error)
 		}
 		detached.probedVersion.Store(&token.ReadVersion)
 		r.http.SetContentType("application/xml")
-		r.http.SetBodyStream(&copyStream{request: &detached, connection: r.connection, interval: interval, results: results, unread: []byte(xmlDeclaration)}, -1)
+		stream := &copyStream{request: &detached, connection: r.connection, interval: interval, results: results, unread: []byte(xmlDeclaration)}
+		if r.http.Request.Header.IsHTTP11() {
+			r.http.SetBodyStream(stream, -1)
+		} else {
+			r.streamUntilClose(stream)
+		}
 		return nil
 	}
+}
+
+// streamUntilClose responds to an HTTP/1.0 client, which knows no chunked encoding. fasthttp has no other way to stream a body.
+func (r *request) streamUntilClose(body io.Reader) {
+	r.connection.AllowProbes(false)
+	head := fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Type: application/xml\r\nConnection: close\r\nx-amz-request-id: %s\r\n\r\n", r.id[:])
+	_ = r.connection.SetWriteDeadline(time.Now().Add(r.server.options.ClientTimeout))
+	_, _ = io.Copy(struct{ io.Writer }{r.connection}, io.MultiReader(strings.NewReader(head), body)) // After a failure, the body has no valid end.
+	r.http.HijackSetNoResponse(true)
+	r.http.Hijack(func(net.Conn) {})
 }
 
 // copyStream is the body of the response to a copy that is still running.

@@ -1,7 +1,9 @@
 package s3
 
 import (
+	"cmp"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
@@ -40,7 +42,7 @@ func (r *request) getDelayedArrival() time.Time {
 // checkOverwrite runs between the token and the storing of a write that replaces one of modifiedAt. The client may have
 // made that write after it gave up this request, and the network or a proxy may hide its close. It is safe for concurrent use.
 func (r *request) checkOverwrite(version object.Version, modifiedAt time.Time) error {
-	if err := r.checkDelay(version, modifiedAt); err != nil {
+	if err := cmp.Or(r.checkDelay(version, modifiedAt), r.confirmReplacement(version)); err != nil {
 		return err
 	}
 	if err := r.probeClient(); err != nil || r.probedVersion == nil {
@@ -103,7 +105,8 @@ func (r *request) probeClient() error {
 // a TCP proxy may turn the reset of a crash into a close. A CORS request fails on such a response, which lacks the CORS headers.
 func (r *request) mayProbeClient() bool {
 	site := r.Headers.Get("sec-fetch-site")
-	return !r.Headers.Has("origin") || r.Headers.Get("sec-fetch-mode") == "cors" && (site == "cross-site" || site == "same-site")
+	isBrowser := r.Headers.Has("origin") && (site != "" || strings.HasPrefix(r.Headers.Get("user-agent"), "Mozilla/"))
+	return !isBrowser || r.Headers.Get("sec-fetch-mode") == "cors" && (site == "cross-site" || site == "same-site")
 }
 
 // yieldToOthers gives up what other requests may wait for, once a probe has taken elapsed. The request's memory then

@@ -108,7 +108,7 @@ func affectsEveryKey(err error) bool {
 }
 
 // probeForTargets takes a token for each target, and then probes the client once for all.
-func (r *request) probeForTargets(targets []*deleteTarget) ([]probedToken, error) {
+func (r *request) probeForTargets(targets []*deleteTarget, isFirstRound bool) ([]probedToken, error) {
 	tokens := make([]probedToken, len(targets))
 	reads, readCtx := errgroup.WithContext(r.ctx)
 	reads.SetLimit(deleteConcurrency)
@@ -128,13 +128,26 @@ func (r *request) probeForTargets(targets []*deleteTarget) ([]probedToken, error
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
+	versions := make([]any, len(tokens))
+	for index, token := range tokens {
+		if token.Token != nil {
+			versions[index] = token.ReadVersion
+		}
+	}
+	if isFirstRound { // A redirect must precede the first delete.
+		if err := r.confirmReplacement(versions...); err != nil {
+			return nil, err
+		}
+	} else if !r.mayProbeClient() {
+		return nil, errContendedRequest
+	}
 	return tokens, r.probeClient()
 }
 
 // deleteInRounds stores the result of each of pending in it. All keys that change during one round share the probe of the next.
 func (r *request) deleteInRounds(pending []*deleteTarget) error {
 	for round := 1; len(pending) > 0; round++ {
-		tokens, err := r.probeForTargets(pending)
+		tokens, err := r.probeForTargets(pending, round == 1)
 		if err == nil {
 			err = r.deleteTargets(pending, tokens, round < deleteRoundCount)
 		} else if round == 1 {

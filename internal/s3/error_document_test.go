@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -20,4 +21,13 @@ func TestErrorDocumentIsValidXMLForAnyKey(t *testing.T) {
 		require.Equal(t, "NoSuchKey", decoded.Code)
 		require.Equal(t, expected, decoded.Key)
 	}
+}
+
+func TestErrorDocumentNamesNoHiddenKey(t *testing.T) {
+	r := &request{bucket: "clips", key: `a"b`}
+	copy(r.id[:], strings.Repeat("0", len(r.id)))
+	failure := wire.NewError(wire.CodeUnavailable, "key %q is outside the interval of %q", object.PartPrefix+`a"b`+object.KeySeparator+"id/00001", "clips")
+	var decoded struct{ Message string }
+	require.NoError(t, xml.Unmarshal(r.createErrorDocument(failure).finishDocument(), &decoded))
+	require.Equal(t, `unavailable: key "a\"b" is outside the interval of "clips"`, decoded.Message)
 }

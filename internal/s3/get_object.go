@@ -151,7 +151,7 @@ func (r *request) setObjectHeaders(entry *object.Entry, partNumber int, isPartia
 	if isPartOfMany {
 		r.setHeader("x-amz-mp-parts-count", fmt.Sprint(entry.PartCount))
 	}
-	if r.Headers.Get(payload.ModeHeader) != "ENABLED" {
+	if !strings.EqualFold(r.Headers.Get(payload.ModeHeader), "ENABLED") {
 		return
 	}
 	// An SDK compares the checksum with the bytes that it receives, so a range has none.

@@ -318,13 +318,12 @@ func TestLostCloseOfBrowserIsNoticed(t *testing.T) {
 		return <-results
 	}
 	require.ErrorContains(t, abandonPut(crossOriginHeaders), "the client closed")
-	err := abandonPut(sameOriginHeaders)
-	knownbug.ExpectFailure(t, "An abandoned S3 request can undo a later one", func(t require.TestingT) { require.Error(t, err) })
+	require.ErrorIs(t, abandonPut(sameOriginHeaders), errRedirected)
 }
 
 // A browser takes a response that a crash has truncated for status 200, even an interim one.
 func TestBrowserGetsNoBytesBeforeOutcomeIsKnown(t *testing.T) {
-	for _, headers := range []string{sameOriginHeaders, "Origin: null\r\n", strings.Replace(crossOriginHeaders, "cors", "navigate", 1)} {
+	for _, headers := range []string{sameOriginHeaders, "Origin: null\r\nUser-Agent: Mozilla/5.0\r\n", strings.Replace(crossOriginHeaders, "cors", "navigate", 1)} {
 		probed, checked := make(chan error, 1), make(chan struct{})
 		address := startServer(t, &mockNode{Dispatcher: new(pausingNode), write: func(options dispatch.WriteOptions) error {
 			probed <- options.BeforeOverwrite(object.Version{}, time.Unix(1, 0))
@@ -332,7 +331,7 @@ func TestBrowserGetsNoBytesBeforeOutcomeIsKnown(t *testing.T) {
 			return nil
 		}}, Options{}, nil)
 		connection := startRequest(t, address, http.MethodPut, "/bucket/key", headers+formatBody(0))
-		assert.NoError(t, <-probed) // So the client's kernel holds whatever has been sent.
+		assert.ErrorIs(t, <-probed, errRedirected) // So the client's kernel holds whatever has been sent.
 		assert.NoError(t, connection.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
 		early, _ := io.ReadAll(connection)
 		close(checked)

@@ -43,7 +43,7 @@ func (r *request) readCompletion() (c completion, err error) {
 	if c.checksum, err = payload.FindChecksum(r.Headers); err != nil {
 		return c, err
 	}
-	c.checksumType, c.size = r.Headers.Get(payload.TypeHeader), r.Headers.Get(objectSizeHeader)
+	c.checksumType, c.size = strings.ToUpper(r.Headers.Get(payload.TypeHeader)), r.Headers.Get(objectSizeHeader)
 	// Here a checksum header describes the object, not the request's body.
 	r.Headers = slices.DeleteFunc(r.Headers, func(header message.Field) bool { return strings.HasPrefix(header.Name, payload.ChecksumHeaderPrefix) })
 	var input completeDocument

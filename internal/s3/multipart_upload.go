@@ -2,6 +2,8 @@ package s3
 
 import (
 	"context"
+	"strings"
+
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/s3/message"
@@ -31,7 +33,7 @@ func (r *request) createUpload() error {
 	if err != nil {
 		return err
 	}
-	if checksumType := r.Headers.Get(payload.TypeHeader); algorithm != nil {
+	if checksumType := strings.ToUpper(r.Headers.Get(payload.TypeHeader)); algorithm != nil {
 		if checksumType, err = algorithm.SelectType(checksumType); err != nil {
 			return err
 		}

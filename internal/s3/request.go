@@ -38,6 +38,8 @@ type request struct {
 	// delayedSince is the arrival of a request that has waited in the kernel for minClientTimeout, and otherwise zero.
 	delayedSince time.Time
 
+	replacedDigest string // The value of replacesParameter.
+
 	operation   *operation
 	bucket, key string
 	hostBucket  string // Equal to bucket with virtual-host addressing, and "" otherwise.
@@ -138,7 +140,9 @@ func (r *request) runRecovering(run func() error) (err error) {
 // prepareOperation does everything that precedes the body.
 func (r *request) prepareOperation(shouldAdmit bool) error {
 	header := &r.http.Request.Header
-	if err := r.Parse(getMethod(header.Method()), header.RequestURI(), header.RawHeaders()); err != nil {
+	var target []byte
+	target, r.replacedDigest = cutReplacedDigest(header.RequestURI())
+	if err := r.Parse(getMethod(header.Method()), target, header.RawHeaders()); err != nil {
 		return err
 	}
 	if err := cmp.Or(r.checkFraming(), r.selectRoute()); err != nil {

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -117,6 +118,9 @@ func (r *request) writeError(err error) s3error.Code {
 	} else if failure.Code == s3error.SlowDown && r.http.Response.Header.Peek("Retry-After") == nil {
 		r.setRetryAfter(limiter.MaxWait)
 	}
+	if redirect, isRedirect := errors.AsType[redirectError](err); isRedirect {
+		r.setRedirectLocation(redirect.digest)
+	}
 	r.http.SetStatusCode(failure.Code.Status)
 	switch failure.Code {
 	case s3error.NoSuchKey:
@@ -130,6 +134,9 @@ func (r *request) writeError(err error) s3error.Code {
 	return failure.Code
 }
 
+// hiddenKeyPattern matches a quoted hidden key, such as that of a part. A user knows it by the key of its object.
+var hiddenKeyPattern = regexp.MustCompile(`"\\xff(?:[^"\\]|\\.)*"`)
+
 // createErrorDocument also logs an internal error.
 func (r *request) createErrorDocument(err error) *xmlDocument {
 	if status, isStatus := errors.AsType[*wire.Status](err); isStatus && status.Code == wire.CodeInternal {
@@ -137,7 +144,7 @@ func (r *request) createErrorDocument(err error) *xmlDocument {
 	}
 	failure, document := convertError(err), startDocument("Error")
 	document.addText("Code", failure.Code.Name)
-	document.addText("Message", replaceInvalidXML(failure.Message))
+	document.addText("Message", replaceInvalidXML(hiddenKeyPattern.ReplaceAllLiteralString(failure.Message, strconv.Quote(r.key))))
 	document.addOptionalText("BucketName", replaceInvalidXML(r.bucket))
 	document.addOptionalText("Key", replaceInvalidXML(r.key))
 	document.addText("RequestId", string(r.id[:]))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"html"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -55,7 +56,7 @@ func createVideo(t *testing.T) []byte {
 }
 
 func TestVideoSeeksInChromiumDuringFaults(t *testing.T) {
-	chromium, video := findProgram(t, "chromium"), createVideo(t)
+	video := createVideo(t)
 	client, bucket, key := newSDKClient(), createBucket(t), "clip.mp4"
 	_, err := client.PutBucketCors(t.Context(), &s3.PutBucketCorsInput{Bucket: &bucket, CORSConfiguration: &types.CORSConfiguration{
 		CORSRules: []types.CORSRule{{AllowedOrigins: []string{"*"}, AllowedMethods: []string{"GET"}}}}})
@@ -85,17 +86,75 @@ func TestVideoSeeksInChromiumDuringFaults(t *testing.T) {
 	}))
 	defer page.Close()
 
+	require.Equal(t, "BRG", readPageOutput(t, page.URL))
+	require.Positive(t, seekCount.Load())
+	t.Logf("the video has %d bytes; %d responses started within it", len(video), seekCount.Load())
+}
+
+// readPageOutput opens pageURL in Chromium, and waits for the text of its output element.
+func readPageOutput(t *testing.T, pageURL string) string {
 	ctx, cancelTimeout := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancelTimeout()
-	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium), chromedp.DisableGPU,
+	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findProgram(t, "chromium")), chromedp.DisableGPU,
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
 	defer cancelAllocator()
 	ctx, cancelTab := chromedp.NewContext(ctx)
 	defer cancelTab()
-	require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(page.URL), chromedp.WaitVisible(chromedp.CSS("output"))))
-	channels, err := chromedp.Run(ctx, chromedp.Evaluate[string](`document.querySelector("output").textContent`))
+	require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(pageURL), chromedp.WaitVisible(chromedp.CSS("output"))))
+	text, err := chromedp.Run(ctx, chromedp.Evaluate[string](`document.querySelector("output").textContent`))
 	require.NoError(t, err)
-	require.Equal(t, "BRG", channels)
-	require.Positive(t, seekCount.Load())
-	t.Logf("the video has %d bytes; %d responses started within it", len(video), seekCount.Load())
+	return text
+}
+
+// uploadPage overwrites an object twice. The proxy tells it to abandon the first request, before or after its redirect.
+const uploadPage = `<!doctype html><script>
+const url = %q, controller = new AbortController();
+fetch("/held").then(() => controller.abort());
+fetch(url, {method: "PUT", body: "abandoned", signal: controller.signal}).catch(async () => {
+	const response = await fetch(url, {method: "PUT", body: "last"});
+	document.body.insertAdjacentHTML("beforeend", "<output>" + response.status + "</output>");
+});
+</script><body>`
+
+func TestAbandonedUploadOfChromiumDoesNotUndoLaterOne(t *testing.T) {
+	backend, err := url.Parse(gateway.S3Endpoint)
+	require.NoError(t, err)
+	for name, heldNumber := range map[string]int32{"before the redirect": 1, "after the redirect": 2} {
+		t.Run(name, func(t *testing.T) {
+			bucket, key, forwarder := createBucket(t), "key", httputil.NewSingleHostReverseProxy(backend)
+			require.NoError(t, putText(t, newSDKClient(), bucket, key, "first"))
+			var putCount atomic.Int32
+			var signedURL string
+			isHeld, held := make(chan struct{}), make(chan []byte, 1)
+			proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+				switch {
+				case request.URL.Path == "/held":
+					<-isHeld
+				case request.Method != http.MethodPut:
+					fmt.Fprintf(response, uploadPage, signedURL)
+				case putCount.Add(1) == heldNumber:
+					dump, _ := httputil.DumpRequest(request, true)
+					held <- dump
+					close(isHeld)
+					<-request.Context().Done()
+				default:
+					forwarder.ServeHTTP(response, request)
+				}
+			}))
+			defer proxy.Close()
+			signed, err := s3.NewPresignClient(newSDKClient(func(options *s3.Options) { options.BaseEndpoint = &proxy.URL })).
+				PresignPutObject(t.Context(), &s3.PutObjectInput{Bucket: &bucket, Key: &key})
+			require.NoError(t, err)
+			signedURL = signed.URL
+			require.Equal(t, "200", readPageOutput(t, proxy.URL))
+
+			connection, err := net.Dial("tcp", backend.Host)
+			require.NoError(t, err)
+			defer connection.Close()
+			_, err = connection.Write(<-held)
+			require.NoError(t, err)
+			require.Equal(t, http.StatusTemporaryRedirect, readStatus(t, connection))
+			require.Equal(t, "last", readTextOrAbsent(t, bucket, key))
+		})
+	}
 }

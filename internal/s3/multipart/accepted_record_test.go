@@ -132,3 +132,17 @@ func TestAcceptedRecordDoesNotDiscardLaterPart(t *testing.T) {
 		})
 	}
 }
+
+func TestListPartsDoesNotShowUploadWhoseInterruptedAbortWins(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		upload, parts := f.createUpload("key", "a")
+		require.ErrorIs(f, f.createAcceptingService(upload).Abort(f.Context(), upload.Name), errCrashed)
+		current, err := f.GetUpload(f.Context(), upload.Name)
+		if err == nil {
+			_, _, err = f.ListParts(f.Context(), current, 0, 10)
+		}
+		_, completeErr := f.Complete(f.Context(), upload.Name, parts, blind)
+		require.ErrorIs(f, completeErr, ErrNoSuchUpload)
+		require.ErrorIs(f, err, ErrNoSuchUpload)
+	})
+}

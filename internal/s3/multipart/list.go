@@ -9,6 +9,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 const (
@@ -40,6 +41,11 @@ func (s *Service) listPartNumbers(ctx context.Context, bucket, prefix string, af
 func (s *Service) ListParts(ctx context.Context, upload *Upload, afterNumber, limit int) (parts []Part, isTruncated bool, err error) {
 	if limit == 0 {
 		return nil, false, nil
+	}
+	if !upload.isSettled() { // An interrupted Abort or Complete may have been accepted.
+		if err := s.settleUpload(ctx, upload.Name); err != nil && wire.GetCode(err) != wire.CodeDiskFull {
+			return nil, false, err
+		}
 	}
 	if err := s.migrateParts(ctx, upload.Name); err != nil {
 		return nil, false, err

@@ -54,6 +54,7 @@ var (
 	NoSuchKey                    = Code{"NoSuchKey", 404}
 	NoSuchUpload                 = Code{"NoSuchUpload", 404}
 	NotImplemented               = Code{"NotImplemented", 501}
+	TemporaryRedirect            = Code{"TemporaryRedirect", 307}
 	PreconditionFailed           = Code{"PreconditionFailed", 412}
 	RequestHeaderSectionTooLarge = Code{"RequestHeaderSectionTooLarge", 400}
 	RequestTimeTooSkewed         = Code{"RequestTimeTooSkewed", 403}

@@ -109,6 +109,9 @@ func (v *Verifier) Verify(claim *Claim, secret string, request *message.Request,
 		if err := claim.checkHeadersSigned(request.Headers[:request.SentHeaderCount]); err != nil {
 			return err
 		}
+		if claim.isHeaderSigned("content-length") && !request.Headers.Has("content-length") && !request.Headers.Has("transfer-encoding") {
+			request.SetHeader("content-length", "0") // A proxy may drop that header. The signature shows whether it was sent.
+		}
 		claim.key = v.keys.getKey(secret, claim.scope)
 		isValid = claim.matchesV4Request(request)
 	case schemeV4Form:
