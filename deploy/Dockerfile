@@ -2,7 +2,7 @@
 #
 # Bind-mount a directory of the host's tmpfs at /run/reelstore. The high-water mark then survives the restart and the
 # replacement of the container, and not a reboot of the host. Docker's --tmpfs and /dev/shm are emptied at each restart
-# of the container, which is safe but makes the node recover each time. Without any mount the server refuses to start.
+# of the container, which is safe but hides a restore of a disk image. Without any mount the server refuses to start.
 FROM golang:1.26 AS build
 WORKDIR /source
 COPY go.mod go.sum ./

@@ -21,7 +21,8 @@ func (s *Store) finishBodyCheck() error {
 		s.options.Logger.Info("verifying log segments", "segment_count", len(suspects))
 	}
 	scrubber := &scrubber{store: s}
-	for _, segment := range suspects {
+	for index, segment := range suspects {
+		s.reportProgress("verifying log segment %d of %d", index+1, len(suspects))
 		err := s.visitLoggedOperations(segment, scrubber.verifyBody)
 		if errors.Is(err, errMetadataDamaged) {
 			err = s.visitIndexedRows(segment, scrubber.verifyBody)

@@ -28,6 +28,8 @@ type Options struct {
 	SimulatesResume bool
 	Logger          *slog.Logger
 
+	// OnProgress, unless nil, receives a description of each long step of Open.
+	OnProgress func(string)
 	// OnFatal is called once, after a failed write or fsync or on index corruption. No Update succeeds afterwards; the
 	// store must be closed and opened again. It must not block or call Close.
 	OnFatal func(error)

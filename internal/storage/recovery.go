@@ -293,3 +293,9 @@ func (r *recovery) loadTables(start checkpoint) error {
 		return nil
 	}))
 }
+
+func (s *Store) reportProgress(format string, arguments ...any) {
+	if s.options.OnProgress != nil {
+		s.options.OnProgress(fmt.Sprintf(format, arguments...))
+	}
+}

@@ -29,6 +29,7 @@ func (r *recovery) replayLog(start checkpoint, bundleCount uint32) error {
 		if id < start.position.GetSegment() {
 			continue
 		}
+		r.reportProgress("replaying log segment %d of %d", index+1, len(r.segments))
 		if err := r.replaySegment(max(start.position, seglog.NewPosition(id, 0)), index == len(r.segments)-1); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,9 +25,38 @@ const (
 	adminClientTimeout = time.Minute
 )
 
-// newAdminServer returns the HTTP server for health checks, metrics, profiles and the console.
-func (s *server) newAdminServer() *http.Server {
-	admin := adminapi.NewClient(s.peerPool, []string{s.config.Address})
+// adminPort is the HTTP server for health checks, metrics, profiles and the console. It listens before the node has started.
+type adminPort struct {
+	*http.Server
+	handler  atomic.Pointer[http.ServeMux] // Nil until the node has started.
+	progress atomic.Pointer[string]
+}
+
+func newAdminPort(logger *slog.Logger) *adminPort {
+	p := new(adminPort)
+	p.setProgress("opening the data directory")
+	p.Server = &http.Server{Handler: p, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		ReadTimeout: adminClientTimeout, WriteTimeout: adminClientTimeout, ConnState: new(adminConnections).observeState,
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
+	return p
+}
+
+func (p *adminPort) setProgress(progress string) { p.progress.Store(&progress) }
+
+// ServeHTTP passes only /healthz during the start, so that a liveness probe does not kill a node that reads its log.
+func (p *adminPort) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	if handler := p.handler.Load(); handler != nil {
+		handler.ServeHTTP(w, request)
+	} else if request.URL.Path == "/healthz" {
+		fmt.Fprintln(w, "starting:", *p.progress.Load())
+	} else {
+		http.Error(w, "starting: "+*p.progress.Load(), http.StatusServiceUnavailable)
+	}
+}
+
+// newAdminHandler returns the routes of the admin port of a node that has started.
+func (s *server) newAdminHandler() *http.ServeMux {
+	admin := adminapi.NewClient(s.unprovenPool, []string{s.config.Address})
 	site := console.New(console.Options{Admin: admin, LookupAdminSecret: s.lookupAdminSecret, Logger: s.logger})
 
 	profiles := http.NewServeMux()
@@ -46,9 +76,7 @@ func (s *server) newAdminServer() *http.Server {
 		defer cancel()
 		return admin.GetStatus(ctx, adminapi.StatusRequest{BucketLimit: 1})
 	})))
-	return &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
-		ReadTimeout: adminClientTimeout, WriteTimeout: adminClientTimeout, ConnState: new(adminConnections).observeState,
-		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug)}
+	return mux
 }
 
 func newMetricsHandler(sources ...prometheus.Collector) http.Handler {

@@ -1,17 +1,20 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
 	"github.com/spf13/pflag"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/runenames"
 )
 
 // Load fills in the settings that the command line left out from the TOML file at path, unless path is "", and
@@ -55,6 +58,9 @@ func applyConfigFile(flags *pflag.FlagSet, path string) (map[string]int, error) 
 	if err := toml.Unmarshal(content, &values); err != nil {
 		if decodeError, hasPosition := errors.AsType[*toml.DecodeError](err); hasPosition {
 			line, column := decodeError.Position()
+			if character, isFound := findNonASCII(content, line, column); isFound { // The parser names its first byte instead.
+				err = fmt.Errorf("unexpected character %#U (%s); TOML needs plain spaces and straight quotes", character, strings.ToLower(runenames.Name(character)))
+			}
 			return nil, fmt.Errorf("%s: line %d, column %d: %w", path, line, column, err)
 		}
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -82,6 +88,13 @@ func applyConfigFile(flags *pflag.FlagSet, path string) (map[string]int, error) 
 		lineNumbers[flag.Name] = line
 	}
 	return lineNumbers, nil
+}
+
+// findNonASCII returns the character at line and column, which count bytes from 1, if it is valid and not ASCII.
+func findNonASCII(content []byte, line, column int) (character rune, isFound bool) {
+	text := bytes.Split(content, []byte("\n"))[line-1]
+	character, size := utf8.DecodeRune(text[min(column-1, len(text)):])
+	return character, size > 1
 }
 
 // setFlag stores a decoded TOML value in flag. A relative path is resolved against baseDirectory.

@@ -86,7 +86,7 @@ func (s *server) diagnoseWait(ctx context.Context) string {
 		if seed == s.config.Address {
 			continue
 		}
-		err := adminapi.Send(ctx, s.peerPool, seed, seedPingTimeout, adminapi.Envelope{Operation: adminapi.OperationPing}, nil, nil)
+		err := adminapi.Send(ctx, s.unprovenPool, seed, seedPingTimeout, adminapi.Envelope{Operation: adminapi.OperationPing}, nil, nil)
 		switch {
 		case err == nil:
 			return fmt.Sprintf("%s answers and is in no cluster; waiting for `reelstore cluster init`", seed)

@@ -34,15 +34,16 @@ type server struct {
 	config Config
 	logger *slog.Logger
 
-	descriptors *descriptorBudget
-	memory      membudget.Budget
-	eventLoop   *rpc.EventLoop
-	peerPool    *rpc.Pool
-	continuity  *continuity.Monitor
-	node        *node.Node
-	requests    *metrics.Requests
-	calls       *callHandler
-	rpcServer   *rpc.Server
+	descriptors  *descriptorBudget
+	memory       membudget.Budget
+	eventLoop    *rpc.EventLoop
+	peerPool     *rpc.Pool
+	unprovenPool *rpc.Pool // For heartbeats and commands, which carry no vote and so need no proof of continuity.
+	continuity   *continuity.Monitor
+	node         *node.Node
+	requests     *metrics.Requests
+	calls        *callHandler
+	rpcServer    *rpc.Server
 	// drainS3 stops accepting S3 requests and waits for the active ones. It is nil if S3 is off.
 	drainS3 func(context.Context) error
 
@@ -109,7 +110,12 @@ func (s *server) startServices() error {
 		return err
 	}
 	s.addCloser(sockets.close)
-	if err := s.startNode(secret); err != nil {
+	admin := newAdminPort(s.logger)
+	if sockets.admin != nil {
+		s.closers = append(s.closers, admin.Close)
+		s.serveListener(sockets.admin, admin.Serve)
+	}
+	if err := s.startNode(secret, admin.setProgress); err != nil {
 		return err
 	}
 	s.requests = metrics.NewRequests()
@@ -130,11 +136,8 @@ func (s *server) startServices() error {
 	s.startTask(s.trackFreeMemory)
 	s.startTask(s.sweepUploads)
 	s.startTask(s.reportReadiness)
-	if sockets.admin != nil {
-		adminServer := s.newAdminServer()
-		s.closers = append(s.closers, adminServer.Close)
-		s.serveListener(sockets.admin, adminServer.Serve)
-	}
+	admin.handler.Store(s.newAdminHandler())
+	s.closers = append(s.closers, admin.Close) // It must close before the node, whose store its handlers read.
 	if s.config.IsPlaintext {
 		s.logger.Warn("the native protocol runs without TLS, because of --plaintext")
 	}
@@ -143,7 +146,7 @@ func (s *server) startServices() error {
 	return nil
 }
 
-func (s *server) startNode(secret auth.Secret) (err error) {
+func (s *server) startNode(secret auth.Secret, setProgress func(string)) (err error) {
 	config := &s.config
 	if config.DataDirectory, err = filepath.Abs(config.DataDirectory); err != nil {
 		return err
@@ -163,8 +166,8 @@ func (s *server) startNode(secret auth.Secret) (err error) {
 	s.addCloser(s.eventLoop.Close)
 	s.continuity = continuity.NewMonitor(continuity.State{})
 	poolOptions := rpc.PoolOptions{EventLoop: s.eventLoop, Dial: rpc.DialPriorityTCP, Credentials: rpc.NewPeerCredentials(secret), IsPlaintext: config.IsPlaintext}
-	heartbeatPool := rpc.NewPool(poolOptions)
-	s.addCloser(heartbeatPool.Close)
+	s.unprovenPool = rpc.NewPool(poolOptions)
+	s.addCloser(s.unprovenPool.Close)
 	poolOptions.ProveContinuity = s.continuity.Prove
 	s.peerPool = rpc.NewPool(poolOptions)
 	s.addCloser(s.peerPool.Close)
@@ -173,8 +176,8 @@ func (s *server) startNode(secret auth.Secret) (err error) {
 	s.node, err = node.Start(node.Options{
 		ID: routing.NodeID(config.NodeID), Address: config.Address, Zone: config.Zone, S3Endpoint: config.getS3Endpoint(),
 		Seeds: config.Seeds, Secret: secret, Transport: s.peerPool, EventLoop: s.eventLoop, Clock: time.Now, Logger: s.logger,
-		Continuity: s.continuity, HeartbeatTransport: heartbeatPool,
-		Store: storage.Options{Directory: config.DataDirectory, Mark: mark, CacheBytes: storeCacheBytes,
+		Continuity: s.continuity, HeartbeatTransport: s.unprovenPool,
+		Store: storage.Options{Directory: config.DataDirectory, Mark: mark, OnProgress: setProgress, CacheBytes: storeCacheBytes,
 			CapacityBytes: int64(config.DiskCapacity), MaxOpenFiles: s.descriptors.storeFileCount},
 		Admission: admission.Options{IsDisabled: config.IsAdmissionDisabled, MemoryBudget: &s.memory},
 		Timing:    node.Timing{DiscardGrace: config.DiscardGrace, AbortTimeout: config.AbortTimeout, DeadTimeout: config.DeadTimeout},

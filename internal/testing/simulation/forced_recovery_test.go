@@ -14,7 +14,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -242,14 +241,13 @@ func TestCutOffSourcesMustBeNamedAndStopVotingOnContact(t *testing.T) {
 	})
 }
 
-func TestForcedRecoveryWorksWithoutSystemBucket(t *testing.T) {
-	var err error
+// R19: only the directory knows every source, so the command changes nothing without it.
+func TestForcedRecoveryNeedsSystemBucket(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.crashMachines("a", "b", "f", "g")
-		err = s.forceRecovery("c", "d", "e")
+		require.ErrorContains(t, s.forceRecovery("c", "d", "e"), "it must be recovered first")
+		require.False(t, s.getConfig().WasForced())
+		s.startMachines("f", "g")
+		s.waitForCheck(func() error { return s.forceRecovery("c", "d", "e") })
 	})
-	if err != nil {
-		require.ErrorContains(t, err, "it must be recovered first")
-	}
-	knownbug.ExpectFailure(t, "A forced recovery needs the system bucket", func(t require.TestingT) { require.NoError(t, err) })
 }

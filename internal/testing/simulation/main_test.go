@@ -19,7 +19,7 @@ import (
 var slowTestPattern = regexp.MustCompile(`Growth|SlowFirstContact|EachStep|Seeds|Refill|Outpace|FaultBound|FullFaults|StaleGateway`)
 
 // TestMain runs each test in its own process, unless -run selects tests. A bubble mostly uses one core, and shares a large
-// heap badly with others: journal/parallel-ci.md has the times.
+// heap badly with others: journal/parallel-ci.md has the times. Its clock is simulated, so it yields to the tests of other packages.
 func TestMain(m *testing.M) {
 	flag.Parse()
 	isSelected := func(name string) bool { return flag.Lookup(name).Value.String() != "" }
@@ -49,7 +49,7 @@ func runTestsInProcesses() error {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, name := range names {
 		group.Go(func() error {
-			command := exec.Command(os.Args[0], append([]string{"-test.run", "^" + name + "$"}, arguments...)...)
+			command := exec.Command("nice", append([]string{"-n", "19", os.Args[0], "-test.run", "^" + name + "$"}, arguments...)...)
 			command.Env = append(os.Environ(), "GOMAXPROCS=2")
 			output, err := command.CombinedOutput()
 			mutex.Lock()
