@@ -28,8 +28,8 @@ a quorum, the command is refused (`TestForcedRecoveryRefusesQuorumThatIsOnlyCutO
 
 ## What remains
 
-Two sources that keep running behind a partition, out of reach of those nodes and of the operator, go on serving (`TestAbandonedSourcesBehindPartitionLoseTheirQuorum`, an
-expected failure). They receive exactly the messages that they would if the third source and the system bucket were down and
+Two sources that keep running behind a partition, out of reach of those nodes and of the operator, go on serving (`TestCutOffSourcesDoNotAffectRecoveredBucket`
+shows what does hold). They receive exactly the messages that they would if the third source and the system bucket were down and
 nobody had forced a recovery. There they must serve for any length of time, so no rule on their side can stop them, and the
 other side cannot reach them. A lease would end that promise, and make safety depend on clocks.
 

@@ -2,8 +2,8 @@
 
 **Found by** a check of the documents: the runbook of `2fac5f8` lists `force-recover` among the commands that work without the system bucket.
 
-**Symptom.** While `_system` has no quorum, `bucket force-recover` of another bucket is refused. `TestForcedRecoveryWorksWithoutSystemBucket`
-is the expected failure.
+**Symptom.** While `_system` has no quorum, `bucket force-recover` of another bucket is refused. `TestForcedRecoveryIsRefusedWithoutSystemBucket`
+shows it. That stays, because only the directory knows every source that must answer.
 
 **Why no equally safe check exists.** The command uses the directory twice. No replacement was built, because each use has a case
 that the reachable nodes cannot tell from a harmless one.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 
@@ -28,7 +27,7 @@ func newForceRecoverCommand() *cobra.Command {
 			}
 			err = selectPrinter(reply.IsStarted)(cmd, reply, func(w io.Writer) { printRecoveries(w, reply.Partitions) })
 			if !reply.IsStarted {
-				return errors.New("nothing was changed; repeat the command with --yes to accept the loss")
+				return fmt.Errorf("nothing was changed; to accept the loss, run: %s --yes", request.FormatCommand())
 			}
 			for _, recovery := range reply.Partitions {
 				if recovery.Error != "" {
@@ -38,7 +37,7 @@ func newForceRecoverCommand() *cobra.Command {
 			return err
 		})
 	cmd.Flags().StringVar((*string)(&request.Survivor), "survivor", "", "`NODE_ID` of the copies to keep (default: the most complete one of each partition)")
-	cmd.Flags().StringSliceVar(&destroyed, "destroyed", nil, "`NODE_ID`s that never return with their data; every other source, or for _system every other node, must answer")
+	cmd.Flags().StringSliceVar(&destroyed, "destroyed", nil, "`NODE_ID`s that never return with their data; every other source (for _system: node) must answer")
 	cmd.Flags().BoolVar(&request.IsConfirmed, "yes", false, "accept the loss; without it the command only states what may be lost")
 	return cmd
 }

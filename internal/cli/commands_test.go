@@ -250,10 +250,11 @@ func TestRecoveryCommands(t *testing.T) {
 	waitForOutput("content", "get", "clips/key")
 
 	require.NoError(t, cluster.KillNode(nodeIDs[1]))
-	waitForOutput("reelstore bucket force-recover clips", "cluster", "status")
-	r.requireFailure("add --destroyed ", "bucket", "force-recover", "clips", "--yes")
-	destroyed := "--destroyed=" + nodeIDs[0] + "," + nodeIDs[1]
-	r.requireFailure("nothing was changed", "bucket", "force-recover", "clips", destroyed)
-	require.Equal(t, nodeIDs[2], string(requireJSON[adminapi.ForceRecoverReply](r, "bucket", "force-recover", "clips", destroyed, "--yes").Survivor))
+	destroyed := nodeIDs[0] + "," + nodeIDs[1]
+	expectedCommand := "reelstore bucket force-recover clips --destroyed " + destroyed
+	waitForOutput(expectedCommand, "cluster", "status")
+	r.requireFailure("never return with their data, run: "+expectedCommand, "bucket", "force-recover", "clips", "--yes")
+	r.requireFailure("nothing was changed; to accept the loss, run: "+expectedCommand+" --yes", "bucket", "force-recover", "clips", "--destroyed", destroyed)
+	require.Equal(t, nodeIDs[2], string(requireJSON[adminapi.ForceRecoverReply](r, "bucket", "force-recover", "clips", "--destroyed", destroyed, "--yes").Survivor))
 	require.Equal(t, "content", r.requireSuccess("get", "clips/key"))
 }

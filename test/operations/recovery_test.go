@@ -48,13 +48,15 @@ func TestStatusWorksWithoutAnySystemSource(t *testing.T) {
 func TestForceRecoverRebuildsFromOneCopy(t *testing.T) {
 	c := startCluster(t, 6)
 	c.createBuckets(1, 50, "node-4", "node-5", "node-6")
-	request := adminapi.ForceRecoverRequest{Name: "bucket-000", Destroyed: []routing.NodeID{"node-5", "node-6"}}
+	request := adminapi.ForceRecoverRequest{Name: "bucket-000"}
 	c.requireCode(wire.CodePreconditionFailed, getError(c.admin.ForceRecover(c.ctx, request)))
 	c.waitForStatus(func(status *adminapi.Status) bool { return findNode(status, "node-4").ObjectCount == 50 })
 	require.NoError(t, c.WipeNode("node-5"))
 	require.NoError(t, c.WipeNode("node-6"))
-	assert.Equal(t, "reelstore bucket force-recover bucket-000", c.waitForHealth(adminapi.HealthWaiting).Buckets[0].Command)
+	assert.Equal(t, "reelstore bucket force-recover bucket-000 --destroyed node-5,node-6", c.waitForHealth(adminapi.HealthWaiting).Buckets[0].Command)
+	require.ErrorContains(t, getError(c.admin.ForceRecover(c.ctx, request)), "nodes [node-5 node-6] do not answer")
 
+	request.Destroyed = []routing.NodeID{"node-5", "node-6"}
 	statement, err := c.admin.ForceRecover(c.ctx, request)
 	require.NoError(t, err)
 	assert.True(t, !statement.IsStarted && statement.Survivor == "node-4" && statement.ObjectCount == 50, "%+v", statement)
@@ -75,7 +77,7 @@ func TestForceRecoverRebuildsTheSystemBucket(t *testing.T) {
 	for _, nodeID := range []string{"node-1", "node-2", "node-3"} {
 		require.NoError(t, c.WipeNode(nodeID))
 	}
-	assert.Equal(t, "reelstore bucket force-recover _system", c.waitForHealth(adminapi.HealthWaiting).Buckets[0].Command)
+	assert.Equal(t, "reelstore bucket force-recover _system --destroyed node-1,node-2,node-3", c.waitForHealth(adminapi.HealthWaiting).Buckets[0].Command)
 	started, err := c.admin.ForceRecover(c.ctx, adminapi.ForceRecoverRequest{Name: routing.SystemBucketName, Destroyed: []routing.NodeID{"node-1", "node-2", "node-3"}, IsConfirmed: true})
 	require.NoError(t, err)
 	require.NoError(t, getError(c.admin.WaitForMove(c.ctx, started.Config, nil)))

@@ -195,11 +195,11 @@ func TestForceRecoverRebuildsOnlyPartitionsWithoutAQuorum(t *testing.T) {
 	c.waitForStatus(func(status *adminapi.Status) bool { return findNode(status, "node-4").ObjectCount == 39 })
 	require.NoError(t, c.WipeNode("node-5"))
 	require.NoError(t, c.WipeNode("node-6"))
-	assert.Equal(t, "reelstore bucket force-recover bucket-000", c.waitForHealth(adminapi.HealthWaiting).Buckets[0].Command)
+	assert.Equal(t, "reelstore bucket force-recover bucket-000 --destroyed node-5,node-6", c.waitForHealth(adminapi.HealthWaiting).Buckets[0].Command)
 	request := adminapi.ForceRecoverRequest{Name: name, IsConfirmed: true, Destroyed: []routing.NodeID{"node-9"}}
 	c.requireCode(wire.CodeNotFound, getError(c.admin.ForceRecover(c.ctx, request)))
 	request.Destroyed = []routing.NodeID{"node-5"}
-	require.ErrorContains(t, getError(c.admin.ForceRecover(c.ctx, request)), "--destroyed node-6")
+	require.ErrorContains(t, getError(c.admin.ForceRecover(c.ctx, request)), "--destroyed node-5,node-6")
 	request.Destroyed = append(request.Destroyed, "node-6")
 	started, err := c.admin.ForceRecover(c.ctx, request)
 	require.NoError(t, err)

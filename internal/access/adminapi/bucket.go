@@ -248,7 +248,8 @@ type ForceRecoverRequest struct {
 	// Survivor is kept in each partition of which it is a source. Elsewhere, or if it is "", the reachable copy that looks
 	// most complete is.
 	Survivor routing.NodeID `json:"survivor,omitempty"`
-	// Destroyed names the nodes that never return with their data. Each other source must answer, and for the system bucket each other node.
+	// Destroyed names nodes that never return with their data. Each other source of a recovered partition or of its split must
+	// answer; for the system bucket, each other node. A named node that answers is treated like any other.
 	Destroyed []routing.NodeID `json:"destroyed,omitempty"`
 	// IsConfirmed accepts the loss. Without it the operation changes nothing and only states what may be lost.
 	IsConfirmed bool `json:"confirmed,omitempty"`

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -18,18 +19,27 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.ForceRecoverRequest) (*adminapi.ForceRecoverReply, error) {
+// maxRecoveryAttemptCount bounds how often a command plans again because a config has changed.
+const maxRecoveryAttemptCount = 3
+
+func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.ForceRecoverRequest) (reply *adminapi.ForceRecoverReply, err error) {
+	for range maxRecoveryAttemptCount {
+		if reply, err = s.attemptRecovery(ctx, request); wire.GetCode(err) != wire.CodeConflict {
+			break
+		}
+	}
+	return reply, err
+}
+
+func (s *Service) attemptRecovery(ctx context.Context, request *adminapi.ForceRecoverRequest) (*adminapi.ForceRecoverReply, error) {
 	snapshot, _, err := s.pollCluster(ctx)
 	if err != nil {
 		return nil, err
 	}
-	partitions, err := s.pollPartitions(ctx, request.Name, "", math.MaxInt)
+	partitions, err := s.pollPartitionsWithoutQuorum(ctx, request.Name)
 	if err != nil {
 		return nil, err
 	}
-	partitions = slices.DeleteFunc(partitions, func(partition polledPartition) bool {
-		return partition.config.HasQuorum(partition.view.SelectVoters(partition.config))
-	})
 	if err := checkRecoveryRequest(request, partitions, snapshot); err != nil {
 		return nil, err
 	}
@@ -45,20 +55,30 @@ func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.
 			return nil, err
 		}
 	}
+	var silentNodeIDs []routing.NodeID
+	for index, partition := range partitions {
+		if recoveries[index].err = recoveries[index].plan(partition, request, snapshot, candidates); recoveries[index].err == nil {
+			silentNodeIDs = slices.Concat(silentNodeIDs, recoveries[index].silentNodeIDs)
+		}
+	}
+	if err := checkSilentNodes(request, silentNodeIDs); err != nil {
+		return nil, err
+	}
 	syncContext, cancel := context.WithTimeout(ctx, survivorSyncTimeout)
 	defer cancel()
 	var group errgroup.Group
 	group.SetLimit(partitionConcurrency)
 	for index, partition := range partitions {
-		planned := &recoveries[index]
-		if planned.err = planned.plan(partition, request, candidates); planned.err == nil && request.IsConfirmed {
+		if planned := &recoveries[index]; planned.err == nil && request.IsConfirmed {
 			group.Go(func() error {
-				if planned.err = s.syncSurvivor(syncContext, partition.config.PartitionID, planned); planned.err != nil {
+				if planned.err = s.syncSurvivor(syncContext, partition.config, planned); planned.err != nil {
 					return nil
 				}
-				planned.forced, planned.err = s.options.Reconfigurer.ForceRecover(ctx, partition.config.PartitionID,
-					reconfig.Forcing{Survivor: planned.survivor, Destinations: planned.destinations, Destroyed: shared.Destroyed,
-						SyncedVersion: partition.config.Version, ClusterID: shared.ClusterID})
+				planned.forced, planned.err = s.options.Reconfigurer.ForceRecover(ctx, partition.config.PartitionID, reconfig.Forcing{Survivor: planned.survivor,
+					Destinations: planned.destinations, Destroyed: shared.Destroyed, SyncedVersion: partition.config.Version, ClusterID: shared.ClusterID})
+				if silent, isSilent := errors.AsType[*reconfig.SilentNodesError](planned.err); isSilent {
+					planned.err = cmp.Or(checkSilentNodes(request, silent.NodeIDs), planned.err)
+				}
 				return nil
 			})
 		}
@@ -71,6 +91,34 @@ func (s *Service) forceRecover(ctx context.Context, _ caller, request *adminapi.
 	return reply, err
 }
 
+// pollPartitionsWithoutQuorum returns reports under the newest configs: that of a source which is behind may describe a
+// copy that the source has yet to replace, or to find outdated.
+func (s *Service) pollPartitionsWithoutQuorum(ctx context.Context, name string) ([]polledPartition, error) {
+	partitions, err := s.pollPartitions(ctx, name, "", math.MaxInt)
+	hasQuorum := func(partition polledPartition) bool {
+		return partition.config.HasQuorum(partition.view.SelectVoters(partition.config))
+	}
+	partitions = slices.DeleteFunc(partitions, func(partition polledPartition) bool { return err != nil || hasQuorum(partition) })
+	var group errgroup.Group
+	group.SetLimit(partitionConcurrency)
+	for index, partition := range partitions {
+		config := partition.config
+		behind := config.SelectSources(func(source *routing.Source) bool {
+			node := partition.view.GetNode(source.NodeID)
+			return !node.IsDown() && node.Copies[config.PartitionID].ConfigVersion < config.Version
+		})
+		if behind != 0 {
+			group.Go(func() error {
+				_, _ = s.options.Reconfigurer.Caller.Probe(ctx, config, behind, nil) // Pushes config. The next poll shows the result.
+				partitions[index] = s.pollPartition(ctx, config)
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // No task returns an error.
+	return slices.DeleteFunc(partitions, hasQuorum), err
+}
+
 // checkRecoveryRequest returns an error if request cannot apply to partitions, which are those without a quorum.
 func checkRecoveryRequest(request *adminapi.ForceRecoverRequest, partitions []polledPartition, snapshot *monitor.Snapshot) error {
 	if len(partitions) == 0 {
@@ -80,8 +128,9 @@ func checkRecoveryRequest(request *adminapi.ForceRecoverRequest, partitions []po
 		return newNoSurvivorError(partitions[0].config, request.Survivor)
 	}
 	for _, nodeID := range request.Destroyed {
-		// Only other nodes may know a node that the system bucket has lost.
-		if request.Name != routing.SystemBucketName && !slices.ContainsFunc(snapshot.Nodes, func(record *directory.NodeRecord) bool { return record.NodeID == nodeID }) {
+		isRegistered := slices.ContainsFunc(snapshot.Nodes, func(record *directory.NodeRecord) bool { return record.NodeID == nodeID })
+		isSource := slices.ContainsFunc(partitions, func(partition polledPartition) bool { return partition.view[nodeID] != nil })
+		if !isRegistered && !isSource && request.Name != routing.SystemBucketName { // Only other nodes may know one that the system bucket has lost.
 			return wire.NewError(wire.CodeNotFound, "node %q is not in the cluster", nodeID)
 		}
 	}
@@ -93,26 +142,29 @@ type recovery struct {
 	statement       adminapi.Recovery
 	survivor        routing.Destination
 	destinations    []routing.Destination
-	intactNodeIDs   []routing.NodeID // The other copies, from which the survivor syncs first.
-	isSurvivorNamed bool             // The request names the survivor, and so gives up what it fails to sync.
-	forced          *routing.Config  // nil until it has started.
+	otherCopies     []routing.Destination // From which the survivor syncs first.
+	silentNodeIDs   []routing.NodeID      // Those that may hold a copy.
+	isSurvivorNamed bool                  // The request names the survivor, and so gives up what it fails to sync.
+	forced          *routing.Config       // nil until it has started.
 	err             error
 }
 
 // plan chooses the survivor and the destinations, and counts the new sources in candidates.
-func (r *recovery) plan(partition polledPartition, request *adminapi.ForceRecoverRequest, candidates []*placement.Node) (err error) {
+func (r *recovery) plan(partition polledPartition, request *adminapi.ForceRecoverRequest, snapshot *monitor.Snapshot, candidates []*placement.Node) (err error) {
 	config, view, statement := partition.config, partition.view, &r.statement
 	statement.Start, statement.End = config.Interval.Start, config.Interval.End
 	if r.survivor, err = chooseSurvivor(config, view, request.Survivor); err != nil {
 		return err
 	}
-	if err := reconfig.CheckAnswered(config.Name, listDownNodes(partition), request.Destroyed); err != nil {
-		return err
-	}
-	if r.destinations, err = chooseRebuildDestinations(candidates, config, r.survivor, view.GetLoad(config).EstimateDiskBytes()); err != nil {
-		return err
-	}
 	survivorID := r.survivor.NodeID
+	abandonedCopies, silentNodeIDs := listAbandonedCopies(partition, snapshot)
+	r.otherCopies, r.silentNodeIDs = slices.Concat(listOtherIntactCopies(partition, survivorID), abandonedCopies), slices.Concat(view.ListDownSources(config), silentNodeIDs)
+	hasObjects := func(nodeID routing.NodeID) bool {
+		return snapshot.GetNode(nodeID).Copies[config.PartitionID].ObjectCount > 0
+	}
+	if r.destinations, err = chooseRebuildDestinations(candidates, config, r.survivor, view.GetLoad(config).EstimateDiskBytes(), hasObjects); err != nil {
+		return err
+	}
 	report := view.GetNode(survivorID).Copies[config.PartitionID]
 	statement.Survivor, statement.ObjectCount, statement.ByteCount = survivorID, report.ObjectCount, report.ByteCount
 	statement.Abandoned = slices.DeleteFunc(listSourceNodes(config), func(nodeID routing.NodeID) bool { return nodeID == survivorID })
@@ -120,32 +172,28 @@ func (r *recovery) plan(partition polledPartition, request *adminapi.ForceRecove
 		statement.Destinations = append(statement.Destinations, destination.NodeID)
 	}
 	statement.Warning = fmt.Sprintf("The %s is rebuilt from the %d objects on %s alone. Every acknowledged upload or delete that had not reached %s is lost, "+
-		"so objects may be missing, out of date or back after their deletion. The copies on %v are abandoned. "+
-		"The destroyed nodes must be stopped, not cut off.",
+		"so objects may be missing, out of date or back after their deletion. The copies on %v are abandoned.",
 		adminapi.DescribePartition(config.Name, config.Interval), report.ObjectCount, survivorID, survivorID, statement.Abandoned)
-	r.intactNodeIDs, r.isSurvivorNamed = listOtherIntactCopies(partition, survivorID), request.Survivor == survivorID
-	if report.HasRowsOfEarlierEpoch && len(r.intactNodeIDs) > 0 {
-		return wire.NewError(wire.CodePreconditionFailed, "the disk of survivor %s is from before a forced recovery that the copies on %v have followed, "+
-			"and its rows could hide theirs; choose another survivor, or start %s with an empty data directory", survivorID, r.intactNodeIDs, survivorID)
+	if len(r.silentNodeIDs) > 0 {
+		statement.Warning += fmt.Sprintf(" Nodes %v must be stopped, not cut off: whatever they hold or accept later is lost.", r.silentNodeIDs)
 	}
-	if len(r.intactNodeIDs) > 0 && r.isSurvivorNamed {
-		statement.Warning += fmt.Sprintf(" %s first copies what it can from %v within %s; because of --survivor, the rest is lost.", survivorID, r.intactNodeIDs, survivorSyncTimeout)
-	} else if len(r.intactNodeIDs) > 0 {
-		statement.Warning += fmt.Sprintf(" But %s first copies what it lacks from %v, so those writes are kept.", survivorID, r.intactNodeIDs)
+	otherNodeIDs := listDestinationIDs(r.otherCopies)
+	r.isSurvivorNamed = request.Survivor == survivorID
+	if len(otherNodeIDs) > 0 && r.isSurvivorNamed {
+		statement.Warning += fmt.Sprintf(" %s first copies what it can from %v within %s; because of --survivor, the rest is lost.", survivorID, otherNodeIDs, survivorSyncTimeout)
+	} else if len(otherNodeIDs) > 0 {
+		statement.Warning += fmt.Sprintf(" But %s first copies what it lacks from %v, so those writes are kept.", survivorID, otherNodeIDs)
 	}
 	if report.IsLost {
 		statement.Warning += fmt.Sprintf(" The disk of %s was itself erased, restored or damaged, so it may lack data of any age.", survivorID)
+	}
+	if outdatedNodeIDs, _ := listOutdatedCopies(config, view); len(outdatedNodeIDs) > 0 {
+		statement.Warning += fmt.Sprintf(" The copies on %v predate a forced recovery, and are not used.", outdatedNodeIDs)
 	}
 	if lag := view.DescribeLag(config, config.FindIndex(survivorID)); lag != "" {
 		statement.Warning += fmt.Sprintf(" The copy on %s %s.", survivorID, lag)
 	}
 	return nil
-}
-
-// listDownNodes returns the nodes of partition that are down, those that receive a split included.
-func listDownNodes(partition polledPartition) []routing.NodeID {
-	nodeIDs := listSourceNodes(cmp.Or(partition.config.GetChildView(), partition.config))
-	return slices.DeleteFunc(nodeIDs, func(nodeID routing.NodeID) bool { return !partition.view.GetNode(nodeID).IsDown() })
 }
 
 // summarizeRecoveries returns the first error if every recovery has failed. The configs of the reply have name, under
@@ -173,51 +221,20 @@ func summarizeRecoveries(name string, recoveries []recovery) (*adminapi.ForceRec
 	return reply, nil
 }
 
-func newNoSurvivorError(config *routing.Config, requested routing.NodeID) error {
-	return wire.NewError(wire.CodePreconditionFailed, "%s holds no reachable copy of %s, whose sources are on %v",
-		cmp.Or(string(requested), "the cluster"), adminapi.DescribePartition(config.Name, config.Interval), listSourceNodes(config))
-}
-
-// chooseSurvivor returns requested or, if that is no source, the reachable copy that looks most complete.
-func chooseSurvivor(config *routing.Config, view monitor.View, requested routing.NodeID) (routing.Destination, error) {
-	if config.FindSource(requested) == nil {
-		requested = ""
-	}
-	var best *routing.Source
-	var bestRank []int64
-	for index := range config.GetMembers().All() {
-		source := &config.Sources[index]
-		report, hasCopy := view.GetNode(source.NodeID).Copies[config.PartitionID]
-		if !hasCopy || requested != "" && requested != source.NodeID {
-			continue
-		}
-		rank := []int64{1, 1, 1, int64(report.ConfigVersion), -int64(report.Lag.Duration), report.ObjectCount}
-		if report.IsLost {
-			rank[0] = 0
-		}
-		if source.State == routing.StateJoining {
-			rank[2] = 0
-		}
-		if report.HasRowsOfEarlierEpoch {
-			rank[1] = 0
-		}
-		if slices.Compare(rank, bestRank) > 0 {
-			best, bestRank = source, rank
-		}
-	}
-	if best == nil {
-		return routing.Destination{}, newNoSurvivorError(config, requested)
-	}
-	return routing.Destination{NodeID: best.NodeID, Incarnation: view.GetNode(best.NodeID).Report.Incarnation, Address: best.Address, Zone: best.Zone}, nil
-}
-
 // chooseRebuildDestinations returns the nodes that bring the bucket from survivor back to its number of sources, or to
-// routing.CopyCount if too few nodes are left for a system bucket of five.
-func chooseRebuildDestinations(candidates []*placement.Node, config *routing.Config, survivor routing.Destination, byteCount int64) ([]routing.Destination, error) {
+// routing.CopyCount if too few nodes are left for a system bucket of five. It avoids the nodes that satisfy hasObjects: a new
+// source hides their copies from a later recovery.
+func chooseRebuildDestinations(candidates []*placement.Node, config *routing.Config, survivor routing.Destination, byteCount int64,
+	hasObjects func(routing.NodeID) bool,
+) ([]routing.Destination, error) {
+	preferred := slices.DeleteFunc(slices.Clone(candidates), func(node *placement.Node) bool { return hasObjects(node.NodeID) })
 	rebuilt := &routing.Config{Name: config.Name, Sources: []routing.Source{{NodeID: survivor.NodeID, Zone: survivor.Zone}}}
 	var destinations []routing.Destination
 	for len(rebuilt.Sources) < config.GetNewSet().Count() {
-		node, err := placement.ChooseReplacement(candidates, rebuilt, "", byteCount)
+		node, err := placement.ChooseReplacement(preferred, rebuilt, "", byteCount)
+		if err != nil {
+			node, err = placement.ChooseReplacement(candidates, rebuilt, "", byteCount)
+		}
 		if err != nil && len(rebuilt.Sources) >= routing.CopyCount {
 			return destinations[:routing.CopyCount-1], nil
 		} else if err != nil {

@@ -108,5 +108,5 @@ func (s *Service) planSystemRecovery(ctx context.Context, system *routing.Config
 		invitation.ToID = max(rand.Uint32(), 1)
 	}
 	silent := s.inviteNodes(ctx, invitation)
-	return reconfig.Forcing{Destroyed: silent, ClusterID: invitation.ToID}, reconfig.CheckAnswered(system.Name, silent, request.Destroyed)
+	return reconfig.Forcing{Destroyed: silent, ClusterID: invitation.ToID}, checkSilentNodes(request, silent)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/control/monitor"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -17,18 +18,18 @@ const (
 )
 
 type syncSurvivorRequest struct {
-	PartitionID routing.PartitionID `json:"partition_id"`
-	NodeIDs     []routing.NodeID    `json:"node_ids"`
+	Base  wire.Fence            `json:"base"`
+	Nodes []routing.Destination `json:"nodes"`
 }
 
 // listOtherIntactCopies returns the nodes besides survivorID that serve a feed of partition from a disk that is not lost.
 // They include the destinations of a split in progress.
-func listOtherIntactCopies(partition polledPartition, survivorID routing.NodeID) (nodeIDs []routing.NodeID) {
+func listOtherIntactCopies(partition polledPartition, survivorID routing.NodeID) (nodes []routing.Destination) {
 	addIntactSources := func(partitionID routing.PartitionID, sources []routing.Source) {
 		for _, source := range sources {
 			report, hasCopy := partition.view.GetNode(source.NodeID).Copies[partitionID]
 			if hasCopy && source.NodeID != survivorID && !source.IsLost && !report.IsLost {
-				nodeIDs = append(nodeIDs, source.NodeID)
+				nodes = append(nodes, routing.Destination{NodeID: source.NodeID, Address: source.Address})
 			}
 		}
 	}
@@ -36,26 +37,57 @@ func listOtherIntactCopies(partition polledPartition, survivorID routing.NodeID)
 	if partition.config.IsSplitting() {
 		addIntactSources(partition.config.Split.ChildID, partition.config.Split.Sources)
 	}
+	return nodes
+}
+
+// listAbandonedCopies returns the nodes that keep a copy which the unfinished rebuild of partition has abandoned, if its
+// survivor has no intact copy any more. The destinations may lack most of it. No config lists those nodes, so it also
+// returns each node that is down.
+func listAbandonedCopies(partition polledPartition, snapshot *monitor.Snapshot) (nodes []routing.Destination, silentNodeIDs []routing.NodeID) {
+	config := partition.config
+	if !partition.view.HasLostSurvivor(config) {
+		return nil, nil
+	}
+	for _, record := range snapshot.Nodes {
+		node := snapshot.GetNode(record.NodeID)
+		switch report := node.Copies[config.PartitionID]; {
+		case record.IsRemoved || config.FindSource(record.NodeID) != nil:
+		case node.IsDown():
+			silentNodeIDs = append(silentNodeIDs, record.NodeID)
+		case report.ObjectCount > 0 && !report.HasRowsOfEarlierEpoch:
+			nodes = append(nodes, record.Destination)
+		}
+	}
+	return nodes, silentNodeIDs
+}
+
+func listDestinationIDs(nodes []routing.Destination) (nodeIDs []routing.NodeID) {
+	for _, node := range nodes {
+		nodeIDs = append(nodeIDs, node.NodeID)
+	}
 	return nodeIDs
 }
 
 // syncSurvivor makes the survivor import the writes of the intact copies that planned is about to abandon.
-func (s *Service) syncSurvivor(ctx context.Context, partitionID routing.PartitionID, planned *recovery) error {
-	if len(planned.intactNodeIDs) == 0 {
+func (s *Service) syncSurvivor(ctx context.Context, config *routing.Config, planned *recovery) error {
+	if len(planned.otherCopies) == 0 {
 		return nil
 	}
 	survivorID := planned.survivor.NodeID
 	err := s.callPeer(ctx, s.options.Addresses.Resolve(survivorID, planned.survivor.Address), survivorSyncTimeout,
-		adminapi.Envelope{Operation: operationSyncSurvivor}, &syncSurvivorRequest{PartitionID: partitionID, NodeIDs: planned.intactNodeIDs}, nil)
-	if err != nil && planned.isSurvivorNamed {
+		adminapi.Envelope{Operation: operationSyncSurvivor}, &syncSurvivorRequest{Base: wire.NewFence(config), Nodes: planned.otherCopies}, nil)
+	if wire.GetCode(err) == wire.CodeConflict {
+		return wire.NewError(wire.CodeConflict, "the config has changed during the forced recovery; repeat the command: %v", err)
+	} else if err != nil && planned.isSurvivorNamed {
+		s.options.Logger.Warn("a forced recovery goes on without the writes that its survivor has failed to copy", "survivor", survivorID, "bucket", config.Name, "error", err)
 		planned.statement.Warning += fmt.Sprintf(" That copy has failed: %v.", err)
 	} else if err != nil {
 		return wire.NewError(wire.CodePreconditionFailed, "survivor %s has not yet copied the writes on %v (%v); repeat the command, or give them up with --survivor %s",
-			survivorID, planned.intactNodeIDs, err, survivorID)
+			survivorID, listDestinationIDs(planned.otherCopies), err, survivorID)
 	}
 	return nil
 }
 
 func (s *Service) serveSyncSurvivor(ctx context.Context, _ caller, request *syncSurvivorRequest) (empty, error) {
-	return empty{}, s.options.Reconfigurer.SyncSurvivor(ctx, request.PartitionID, request.NodeIDs)
+	return empty{}, s.options.Reconfigurer.SyncSurvivor(ctx, request.Base, request.Nodes)
 }

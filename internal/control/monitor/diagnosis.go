@@ -172,12 +172,12 @@ func (v View) findRecoveryStep(config *routing.Config, voters routing.Set) (reco
 		unproven := listNodeIDs(config, intact&^voters&^confirmed)[:members.Count()/2+1-((voters|confirmed)&members).Count()]
 		return fmt.Sprintf("%s, or confirm that the disk of %s was not restored from a backup", start, strings.Join(unproven, " and ")),
 			"reelstore node confirm-disk " + strings.Join(unproven, " && reelstore node confirm-disk ")
-	case members&^down == 0:
+	case config.GetMembers()&^down == 0:
 		return "no copy is reachable: " + start, ""
 	case down&members == 0:
-		return "too few copies are intact; a forced recovery may lose writes", "reelstore bucket force-recover " + config.Name
+		return "too few copies are intact; a forced recovery may lose writes", v.formatForceCommand(config)
 	}
-	return start + "; if that is impossible, force a recovery, which may lose writes", "reelstore bucket force-recover " + config.Name
+	return start + "; if that is impossible, force a recovery, which may lose writes", v.formatForceCommand(config)
 }
 
 func (v View) describeMove(config *routing.Config, incoming *CopyReport, now time.Time) string {

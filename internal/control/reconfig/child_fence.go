@@ -37,10 +37,8 @@ func (r *Reconfigurer) serveFenceChild(_ context.Context, _ *rpc.Call, request *
 		return wire.Reply{}, err
 	}
 	if local := r.Replicas.GetReplica(parent.Split.ChildID); local != nil {
-		for local.GetConfig().IsView() && local.GetSurvivor() != request.Survivor {
-			if err := local.ReplaceSurvivor(local.GetSurvivor(), request.Survivor); err != nil {
-				return wire.Reply{}, err
-			}
+		if err := local.SetFence(request.Survivor, true); err != nil {
+			return wire.Reply{}, err
 		}
 		r.Directory.AdvanceConfig(local.GetConfig())
 	}
@@ -67,7 +65,7 @@ func (t *task) resolveFence(ctx context.Context) (time.Duration, error) {
 			return minRetryDelay, nil
 		}
 	}
-	if err := t.local.ReplaceSurvivor(survivorID, ""); err != nil {
+	if err := t.local.SetFence(survivorID, false); err != nil {
 		return 0, err
 	}
 	return minRetryDelay, t.Caller.Install(parent)

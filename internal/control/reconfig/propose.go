@@ -199,13 +199,18 @@ func (r *Reconfigurer) runPhase(ctx context.Context, config *routing.Config, bal
 	}
 	switch {
 	case err != nil && peer.GetNewerConfig(config, err) == nil && granted.HasRecoveryQuorumOf(oldSet, replies.Lost):
-		return promises, r.checkEveryNode(ctx, config, granted&^replies.Lost)
+		err = r.checkEveryNode(ctx, config, granted&^replies.Lost)
 	case err != nil || hasMajority:
-		return promises, err
 	case hasRecoveryQuorum:
-		return promises, r.checkDirectory(ctx, config)
+		err = r.checkDirectory(ctx, config)
+	default:
+		err = peer.ErrPreempted
 	}
-	return promises, peer.ErrPreempted
+	if err != nil || value != nil {
+		return promises, err
+	}
+	survivorPromises, err := r.preemptForcedProposals(ctx, config, ballot, replies, granted)
+	return append(promises, survivorPromises...), err
 }
 
 // checkDirectory returns an error unless the directory confirms that it holds no version above config (R12).

@@ -11,31 +11,40 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// SyncSurvivor applies the feeds of the sources on nodeIDs to this node's source of partitionID (R8). It needs no quorum,
-// and unlike anti-entropy it also reads the destinations of a move or a split. It continues after a failed node or a
-// damaged body, and then returns the first error. A later call continues an interrupted one.
-func (r *Reconfigurer) SyncSurvivor(ctx context.Context, partitionID routing.PartitionID, nodeIDs []routing.NodeID) error {
-	local := r.Replicas.GetReplica(partitionID)
+// SyncSurvivor applies the feeds of the copies on nodes to this node's source under the config base (R8). It needs no quorum,
+// and unlike anti-entropy it also reads the destinations of a move or a split, and the copies that an unfinished rebuild has abandoned.
+// It continues after a failed node or a damaged body, and then returns the first error. A later call continues an interrupted one.
+func (r *Reconfigurer) SyncSurvivor(ctx context.Context, base wire.Fence, nodes []routing.Destination) error {
+	local := r.Replicas.GetReplica(base.PartitionID)
 	if local == nil {
-		return wire.NewError(wire.CodeUnavailable, "node %s has no source of partition %s", r.Caller.NodeID, partitionID)
+		return wire.NewError(wire.CodeUnavailable, "node %s has no source of partition %s", r.Caller.NodeID, base.PartitionID)
+	}
+	installed := local.GetConfig()
+	if installed.Version != base.ConfigVersion {
+		return wire.NewError(wire.CodeConflict, "node %s has installed %s, not version %d", r.Caller.NodeID, installed, base.ConfigVersion)
 	}
 	var skipped replication.SkippedRows
 	var firstErr error
-	var view *routing.Config // Stays set if a sync installs the commit of the split.
-	for _, nodeID := range nodeIDs {
-		config := local.GetConfig()
-		if view = cmp.Or(config.GetChildView(), view); view != nil && config.FindIndex(nodeID) < 0 {
-			config = view
+	for _, node := range nodes {
+		config := installed
+		if config.IsSplitting() && config.FindIndex(node.NodeID) < 0 {
+			config = config.GetChildView()
 		}
-		firstErr = cmp.Or(firstErr, r.syncFromNode(ctx, local, config, nodeID, &skipped))
+		firstErr = cmp.Or(firstErr, r.syncFromNode(ctx, local, config, node, &skipped))
 	}
 	return cmp.Or(firstErr, skipped.CheckImported(local))
 }
 
-func (r *Reconfigurer) syncFromNode(ctx context.Context, local *replica.Replica, config *routing.Config, nodeID routing.NodeID, skipped *replication.SkippedRows) error {
-	index := config.FindIndex(nodeID)
+func (r *Reconfigurer) syncFromNode(ctx context.Context, local *replica.Replica, config *routing.Config, node routing.Destination, skipped *replication.SkippedRows) error {
+	if config.IsRebuilding() && config.FindIndex(node.NodeID) < 0 {
+		if _, err := r.Caller.ExchangeConfig(ctx, node.NodeID, node.Address, config.PartitionID, config); err != nil {
+			return err
+		}
+		config = config.AddAbandonedSource(node)
+	}
+	index := config.FindIndex(node.NodeID)
 	if index < 0 {
-		return wire.NewError(wire.CodeUnavailable, "config %s has no source on node %s", config, nodeID)
+		return wire.NewError(wire.CodeUnavailable, "config %s has no source on node %s", config, node.NodeID)
 	}
 	err := r.Puller.SyncReadableRows(ctx, local, config, index, skipped)
 	if newer := peer.GetNewerConfig(config, err); config.IsView() && newer != nil &&

@@ -89,7 +89,10 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 	if r.pending != nil {
 		next.SourceID, next.StoredEnd, next.DamageCount = r.pending.SourceID, r.pending.StoredEnd, r.pending.DamageCount
 		if next.ReplacedIDs = r.pending.ReplacedIDs; config.IsView() {
-			next.Survivor = r.pending.Survivor
+			next.Survivor, next.EarlierSurvivors = r.pending.Survivor, r.pending.EarlierSurvivors
+		}
+		if config.FindSource(r.registry.nodeID) == nil {
+			next.HasRowsOfEarlierEpoch = r.pending.HasRowsOfEarlierEpoch
 		}
 	}
 	if source := config.FindSource(r.registry.nodeID); source != nil {
@@ -186,6 +189,11 @@ func (r *Replica) VoteOnConfig(request *wire.ConfigPaxosRequest) (*wire.ConfigPa
 			return nil, wire.NewError(wire.CodeInvalid, "%s is not a valid successor of version %d: %v", value, request.ConfigVersion, err)
 		}
 	}
+	if proposal := request.ForcedProposal; proposal != nil {
+		if err := proposal.Validate(); err != nil || proposal.PartitionID != r.partitionID || !proposal.IsRebuilding() {
+			return nil, wire.NewError(wire.CodeInvalid, "%s is not a valid forced config: %v", proposal, err)
+		}
+	}
 	reply := new(wire.ConfigPaxosReply)
 	return reply, r.updateFenced(request.ConfigVersion, 0, func(transaction *storage.Transaction, _ routing.SourceID) error {
 		next := *r.pending
@@ -193,12 +201,15 @@ func (r *Replica) VoteOnConfig(request *wire.ConfigPaxosRequest) (*wire.ConfigPa
 			if request.Value != nil {
 				next.AcceptedValue = request.Value
 			}
+			if request.ForcedProposal != nil {
+				next.ForcedProposals = addForcedProposal(next.ForcedProposals, request.ForcedProposal)
+			}
 			r.saveState(transaction, &next)
 			if request.Value != nil {
 				transaction.OnCommit(func() { r.registry.OnAccept(r) })
 			}
 		}
-		reply.Acceptor, reply.Value = next.Acceptor, next.AcceptedValue
+		reply.Acceptor, reply.Value, reply.ForcedProposals = next.Acceptor, next.AcceptedValue, next.ForcedProposals
 		return nil
 	})
 }

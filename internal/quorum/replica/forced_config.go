@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/reelhouse/reelstore/internal/model/paxos"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
@@ -18,8 +20,8 @@ func (r *Registry) InstallForced(ballot paxos.Ballot, forced *routing.Config) er
 			return nil
 		case installed != nil && installed.Config.IsForcedAfter(ballot.ConfigVersion):
 			return newOtherRecoveryError(installed.Config)
-		case installed == nil || installed.Config.Version != ballot.ConfigVersion || installed.Acceptor.Promised != ballot:
-			return wire.NewError(wire.CodeConflict, "node %s has another config or a higher promise than the forced recovery of bucket %s", r.nodeID, forced.Name)
+		case installed == nil || installed.Config.Version != ballot.ConfigVersion || installed.Acceptor.Promised != ballot || !r.IsVoter(forced):
+			return wire.NewError(wire.CodeConflict, "node %s has another incarnation, another config or a higher promise than the forced recovery of bucket %s", r.nodeID, forced.Name)
 		}
 		return r.installIfNewer(transaction, forced)
 	})
@@ -35,4 +37,12 @@ func NewOvertakenError(base, newer *routing.Config) error {
 
 func newOtherRecoveryError(installed *routing.Config) error {
 	return wire.NewError(wire.CodeAlreadyExists, "%s is installed, of another forced recovery", installed)
+}
+
+// addForcedProposal returns proposals with added, which replaces those on the same nodes whose epoch is lower.
+func addForcedProposal(proposals []*routing.Config, added *routing.Config) []*routing.Config {
+	return append(slices.DeleteFunc(slices.Clone(proposals), func(other *routing.Config) bool {
+		return other.Epoch < added.Epoch && slices.EqualFunc(other.Sources, added.Sources, func(first, second routing.Source) bool { return first.NodeID == second.NodeID }) ||
+			other.IsEqual(added)
+	}), added)
 }

@@ -34,8 +34,12 @@ type state struct {
 	// SettledIncarnation is the incarnation that the source had before it began to recover, however many configs have
 	// named since. It is 0 if the source is not recovering, or was recovering in its first recorded config.
 	SettledIncarnation routing.Incarnation
-	// HasRowsOfEarlierEpoch is set while a lost source holds data from before a forced recovery.
+	// HasRowsOfEarlierEpoch is set while a lost source, which may have been removed since, holds data from before a forced recovery.
 	HasRowsOfEarlierEpoch bool
+	// ForcedProposals are the forced configs whose ballots Acceptor has promised. Their survivors may have installed them (R19).
+	ForcedProposals []*routing.Config
+	// EarlierSurvivors are the nodes for which the child source was fenced before Survivor, and still is.
+	EarlierSurvivors []routing.NodeID
 }
 
 // cursorRecord holds a source's positions in its peers' feeds. It is valid only for the data that it was saved with.

@@ -114,8 +114,8 @@ func (z *cursorRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	if z.Config == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -165,6 +165,26 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.HasRowsOfEarlierEpoch)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ForcedProposals)))
+	for za0002 := range z.ForcedProposals {
+		if z.ForcedProposals[za0002] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.ForcedProposals[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "ForcedProposals", za0002)
+				return
+			}
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.EarlierSurvivors)))
+	for za0003 := range z.EarlierSurvivors {
+		o, err = z.EarlierSurvivors[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierSurvivors", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -292,6 +312,59 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForcedProposals")
+			return
+		}
+		if cap(z.ForcedProposals) >= int(zb0003) {
+			z.ForcedProposals = (z.ForcedProposals)[:zb0003]
+		} else {
+			z.ForcedProposals = make([]*routing.Config, zb0003)
+		}
+		for za0002 := range z.ForcedProposals {
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ForcedProposals[za0002] = nil
+			} else {
+				if z.ForcedProposals[za0002] == nil {
+					z.ForcedProposals[za0002] = new(routing.Config)
+				}
+				bts, err = z.ForcedProposals[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ForcedProposals", za0002)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EarlierSurvivors")
+			return
+		}
+		if cap(z.EarlierSurvivors) >= int(zb0004) {
+			z.EarlierSurvivors = (z.EarlierSurvivors)[:zb0004]
+		} else {
+			z.EarlierSurvivors = make([]routing.NodeID, zb0004)
+		}
+		for za0003 := range z.EarlierSurvivors {
+			bts, err = z.EarlierSurvivors[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EarlierSurvivors", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -322,6 +395,17 @@ func (z *state) Msgsize() (s int) {
 	for za0001 := range z.ReplacedIDs {
 		s += z.ReplacedIDs[za0001].Msgsize()
 	}
-	s += z.SettledIncarnation.Msgsize() + msgp.BoolSize
+	s += z.SettledIncarnation.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.ForcedProposals {
+		if z.ForcedProposals[za0002] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.ForcedProposals[za0002].Msgsize()
+		}
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.EarlierSurvivors {
+		s += z.EarlierSurvivors[za0003].Msgsize()
+	}
 	return
 }

@@ -10,11 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/app/node"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -226,30 +226,34 @@ func TestAbandonedSourcesDoNotServeAfterRestart(t *testing.T) {
 	})
 }
 
-// a and b keep running behind a partition. The fault model does not cover what they accept once they are named as destroyed.
-func TestCutOffSourcesMustBeNamedAndStopVotingOnContact(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		kept := s.putOn("a", "c")
+// a and b keep running behind a partition, which the operator has mistaken for their destruction. What they accept is lost,
+// but it never reaches the recovered bucket, and they stop once they reach any other node.
+func TestCutOffSourcesDoNotAffectRecoveredBucket(t *testing.T) {
+	runUndoneConfigScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		s.writeText("c", testKey, "before")
+		time.Sleep(time.Second) // The third source stores the write.
+		abandoned := s.getConfig()
 		s.isolateMachines("a", "b")
-		_, err := s.forceRecover("e", s.partitionID, "c", []string{"d", "e"}, "a")
-		require.ErrorContains(t, err, "--destroyed b")
-		require.False(t, s.getConfig().WasForced())
-		_, err = s.forceRecover("e", s.partitionID, "c", []string{"d", "e"}, "a", "b")
-		require.NoError(t, err)
+		s.requireSilentNodes("e", adminapi.ForceRecoverRequest{Name: mainBucket}, "a b", "main --destroyed a,b")
+		_, err := s.forceRecover("e", s.partitionID, "c", []string{"d", "e"}, "a", "b")
+		require.NoError(s.t, err)
+		s.waitForSources("cde")
+		s.writeText("c", testKey, "recovered")
+		s.writeText("a", testKey, "cut off")
+		s.writeText("a", testKey, "cut off again")
 		s.healCluster()
-		require.False(t, s.getReplica("a").IsVoter() || s.getReplica("b").IsVoter())
-		s.requireRead(kept)
+		require.Equal(s.t, "recovered", s.readTestKeyText(s.newDispatcherWithConfig(abandoned)))
+		require.NoError(s.t, s.writeWithConfig(abandoned, "redirected"))
+		require.Equal(s.t, "redirected", s.readTestKeyText(s.getMachine("c").getNode().Dispatcher))
 	})
 }
 
-func TestForcedRecoveryWorksWithoutSystemBucket(t *testing.T) {
-	var err error
+// Only the directory knows every source that must answer.
+func TestForcedRecoveryIsRefusedWithoutSystemBucket(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.crashMachines("a", "b", "f", "g")
-		err = s.forceRecovery("c", "d", "e")
+		require.ErrorContains(s.t, s.forceRecovery("c", "d", "e"), "it must be recovered first")
+		require.False(s.t, s.getConfig().WasForced())
 	})
-	if err != nil {
-		require.ErrorContains(t, err, "it must be recovered first")
-	}
-	knownbug.ExpectFailure(t, "A forced recovery needs the system bucket", func(t require.TestingT) { require.NoError(t, err) })
 }

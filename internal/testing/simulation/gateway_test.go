@@ -60,8 +60,8 @@ func (g gateway) assertStatus(expected int, key *adminapi.Key, method, path stri
 	g.t.Helper()
 	request, err := http.NewRequestWithContext(g.t.Context(), method, g.url+path, nil)
 	require.NoError(g.t, err)
-	if len(header) > 0 {
-		request.Header.Set(header[0], header[1])
+	for index := 0; index < len(header); index += 2 {
+		request.Header.Set(header[index], header[index+1])
 	}
 	if request.Close = true; key != nil {
 		request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")

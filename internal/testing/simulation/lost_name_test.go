@@ -209,7 +209,7 @@ func TestSoleSourceOfBucketWhoseNameWasTakenCanBeRecovered(t *testing.T) {
 		operator, newName := s.newAdminVia("h"), lost.DeriveRecoveredName()
 		shown, err := operator.ShowBucket(s.t.Context(), adminapi.ShowBucketRequest{Name: newName})
 		require.NoError(s.t, err)
-		require.Equal(s.t, "reelstore bucket force-recover "+newName, shown.Command)
+		require.Equal(s.t, "reelstore bucket force-recover "+newName+" --destroyed b,c", shown.Command)
 		_, err = operator.ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: newName, Destroyed: s.listStoppedNodes()})
 		require.NoError(s.t, err)
 		reply, err := operator.ForceRecover(s.t.Context(), adminapi.ForceRecoverRequest{Name: newName, Destroyed: s.listStoppedNodes(), IsConfirmed: true})

@@ -50,10 +50,15 @@ func TestDateOfLostWriteDoesNotValidateKeptObject(t *testing.T) {
 func TestDateOfLostWriteDoesNotValidateKeptObjectOfSameSecond(t *testing.T) {
 	s := startGatewayScenario(t)
 	owner := s.createKey(mainBucket, adminapi.RightAdmin)
-	kept := s.writeUnrecordedEntry("c", false)
+	kept, g := s.writeUnrecordedEntry("c", false), s.startGateway("g")
+	lostDate := formatHTTPDate(kept, 0) // No node knows the lost write, so it may have any date from this one on.
+	g.assertStatus(http.StatusNotModified, owner, http.MethodGet, objectPath, "If-Modified-Since", lostDate)
+	// The object is empty, so a range that applies is not satisfiable.
+	g.assertStatus(http.StatusRequestedRangeNotSatisfiable, owner, http.MethodGet, objectPath, "Range", "bytes=0-0", "If-Range", lostDate)
 	s.loseOverwrite()
-	g, date := s.startGateway("c"), formatHTTPDate(kept, 0) // The lost write may have this date too.
-	g.assertStatus(http.StatusOK, owner, http.MethodGet, objectPath, "If-Modified-Since", date)
-	g.assertStatus(http.StatusPreconditionFailed, owner, http.MethodPut, objectPath, "If-Unmodified-Since", date)
-	g.assertStatus(http.StatusOK, owner, http.MethodGet, objectPath, "If-Range", date, "Range", "bytes=0-0")
+	g.assertStatus(http.StatusOK, owner, http.MethodGet, objectPath, "If-Modified-Since", lostDate)
+	g.assertStatus(http.StatusOK, owner, http.MethodGet, objectPath, "Range", "bytes=0-0", "If-Range", lostDate)
+	g.assertStatus(http.StatusPreconditionFailed, owner, http.MethodPut, objectPath, "If-Unmodified-Since", lostDate)
+	g.assertStatus(http.StatusPreconditionFailed, owner, http.MethodDelete, objectPath, "X-Amz-If-Match-Last-Modified-Time", lostDate)
+	g.assertStatus(http.StatusNotModified, owner, http.MethodGet, objectPath, "If-None-Match", kept.GetETag())
 }

@@ -40,6 +40,7 @@ type runOptions struct {
 	hasDrains       bool
 	hasFullVoters   bool
 	forcedRate      float64 // The share of the seeds with forced recoveries.
+	disasterRate    float64 // The share of the seeds that lose two sources of a partition. No other option applies to those.
 	hasLegacyBucket bool    // The main bucket dates from disk format 2.
 }
 

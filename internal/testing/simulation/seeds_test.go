@@ -25,6 +25,7 @@ var (
 	shouldExceedBound = flag.Bool("exceed-bound", false, "let TestSeedRange wipe any number of disks, and check safety only")
 	splitRate         = flag.Float64("split-rate", .5, "the `share` of the seeds of TestSeedRange whose buckets split")
 	forcedRate        = flag.Float64("forced-rate", .1, "the `share` of the seeds of TestSeedRange with forced recoveries")
+	disasterRate      = flag.Float64("disaster-rate", .1, "the `share` of the seeds of TestSeedRange that lose two sources of a partition, and force its recovery")
 	hasFullFaults     = flag.Bool("full-faults", false, "let the seeds of TestSeedRange with splits have all kinds of fault, at their full length")
 	hasDrains         = flag.Bool("drains", false, "let the seeds of TestSeedRange drain nodes")
 	hasFullVoters     = flag.Bool("full-voters", false, "let the writes of TestSeedRange race on nearly full disks")
@@ -95,6 +96,10 @@ func runSeeds(t *testing.T, seeds []uint64, options runOptions) map[string]int {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			simulated := runInBubble(t, func(t *testing.T, setCluster func(*cluster)) {
+				if newRandom(seed).drawEvent(options.disasterRate) {
+					simulateDisasterSeed(t, seed, setCluster)
+					return
+				}
 				seeded := newRun(seed, options)
 				setCluster(seeded.cluster)
 				if err := seeded.simulateSeed(); err != nil {
@@ -228,7 +233,7 @@ func TestSeedRange(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(searchMemoryLimit))
 	start := time.Now()
 	totals := runSeeds(t, seeds, runOptions{isBoundExceeded: *shouldExceedBound, splitRate: *splitRate, hasFullFaults: *hasFullFaults, hasDrains: *hasDrains,
-		forcedRate: *forcedRate, hasFullVoters: *hasFullVoters, hasLegacyBucket: *hasLegacyBucket})
+		forcedRate: *forcedRate, disasterRate: *disasterRate, hasFullVoters: *hasFullVoters, hasLegacyBucket: *hasLegacyBucket})
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		fmt.Printf("count %9d %s\n", totals[name], name)
 	}

@@ -6,13 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
 )
 
 func TestSyncedWriteReplacesRowOfEarlierEpoch(t *testing.T) {
 	expected := object.Version{CASCount: 1} // 2fac5f8 gave this version to a conditional write of an absent key.
-	var actual object.Version
 	runLegacyScenario(t, func(s *scenario) {
 		s.waitForRegistration()
 		s.storeEmptyObject(testKey, object.Version{Timestamp: 1})
@@ -29,16 +29,13 @@ func TestSyncedWriteReplacesRowOfEarlierEpoch(t *testing.T) {
 		s.startMachines("c", "e")
 		time.Sleep(2 * observationTime)
 		_, err := s.runForceRecoverCommand("c")
-		require.ErrorContains(t, err, "is from before a forced recovery")
-		s.getMachine("c").wipeDisk()
-		s.startMachines("c")
-		s.waitForCheck(func() error {
-			_, err := s.runForceRecoverCommand("c")
-			return err
-		})
-		stored, err := s.getMachine("c").getNode().Store.GetEntry(s.getReplica("c").GetSourceID(), testKey)
+		require.ErrorContains(s.t, err, "the copy on c predates a forced recovery, and would undo later writes that [f] hold")
+		reply, err := s.runForceRecoverCommand("")
 		require.NoError(s.t, err)
-		actual = stored.Version
+		require.Contains(s.t, reply.Warning, "The copies on [c] predate a forced recovery")
+		s.healCluster()
+		found, err := s.getMachine("e").getNode().Dispatcher.Get(s.t.Context(), mainBucket, testKey, dispatch.GetOptions{})
+		require.NoError(s.t, err)
+		require.Equal(s.t, expected, found.Entry.Version)
 	})
-	require.Equal(t, expected, actual)
 }

@@ -207,13 +207,16 @@ type ConfigPaxosRequest struct {
 	Fence
 	Ballot paxos.Ballot
 	Value  *routing.Config // Nil in the prepare phase.
+	// ForcedProposal is set in the prepare phase of a forced recovery. An acceptor that grants Ballot records it (R19).
+	ForcedProposal *routing.Config
 }
 
 // ConfigPaxosReply is the acceptor's state after the phase.
 type ConfigPaxosReply struct {
 	Vote
-	Acceptor paxos.Acceptor
-	Value    *routing.Config
+	Acceptor        paxos.Acceptor
+	Value           *routing.Config
+	ForcedProposals []*routing.Config
 }
 
 // ExchangeConfigRequest offers a chosen config, and asks for a newer one. It is not fenced.

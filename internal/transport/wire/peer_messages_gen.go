@@ -407,8 +407,8 @@ func (z *Announcement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ConfigPaxosReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Vote.NodeID.MarshalMsg(o)
@@ -433,6 +433,18 @@ func (z *ConfigPaxosReply) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Value")
 			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ForcedProposals)))
+	for za0001 := range z.ForcedProposals {
+		if z.ForcedProposals[za0001] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.ForcedProposals[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "ForcedProposals", za0001)
+				return
+			}
 		}
 	}
 	return
@@ -508,6 +520,42 @@ func (z *ConfigPaxosReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForcedProposals")
+			return
+		}
+		if zb0003 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.ForcedProposals) >= int(zb0003) {
+			z.ForcedProposals = (z.ForcedProposals)[:zb0003]
+		} else {
+			z.ForcedProposals = make([]*routing.Config, zb0003)
+		}
+		for za0001 := range z.ForcedProposals {
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ForcedProposals[za0001] = nil
+			} else {
+				if z.ForcedProposals[za0001] == nil {
+					z.ForcedProposals[za0001] = new(routing.Config)
+				}
+				bts, err = z.ForcedProposals[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ForcedProposals", za0001)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -528,14 +576,22 @@ func (z *ConfigPaxosReply) Msgsize() (s int) {
 	} else {
 		s += z.Value.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0001 := range z.ForcedProposals {
+		if z.ForcedProposals[za0001] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.ForcedProposals[za0001].Msgsize()
+		}
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ConfigPaxosRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Fence.PartitionID.MarshalMsg(o)
@@ -560,6 +616,15 @@ func (z *ConfigPaxosRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Value.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Value")
+			return
+		}
+	}
+	if z.ForcedProposal == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ForcedProposal.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ForcedProposal")
 			return
 		}
 	}
@@ -644,6 +709,25 @@ func (z *ConfigPaxosRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.ForcedProposal = nil
+		} else {
+			if z.ForcedProposal == nil {
+				z.ForcedProposal = new(routing.Config)
+			}
+			bts, err = z.ForcedProposal.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForcedProposal")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -663,6 +747,11 @@ func (z *ConfigPaxosRequest) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Value.Msgsize()
+	}
+	if z.ForcedProposal == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ForcedProposal.Msgsize()
 	}
 	return
 }
