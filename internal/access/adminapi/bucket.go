@@ -279,7 +279,8 @@ type ForceRecoverReply struct {
 }
 
 // ForceRecover fails with CodePreconditionFailed if every partition has a quorum, if none of the others can be recovered,
-// or if one of those has a quorum that is only cut off from the cluster, and that this client reaches.
+// or if one of those has a quorum that is only cut off from the cluster, and that this client reaches. It fails with
+// CodeOutcomeUnknown if an attempt without an answer may have forced the recovery.
 func (c *Client) ForceRecover(ctx context.Context, request ForceRecoverRequest) (*ForceRecoverReply, error) {
 	dryRun := request
 	dryRun.IsConfirmed = false
@@ -293,5 +294,11 @@ func (c *Client) ForceRecover(ctx context.Context, request ForceRecoverRequest) 
 	case !request.IsConfirmed:
 		return reply, nil
 	}
-	return callOperation[ForceRecoverReply](ctx, c, OperationForceRecover, request)
+	reply = new(ForceRecoverReply)
+	if isRepeated, err := c.callWithFailover(ctx, OperationForceRecover, request, reply); err != nil && isRepeated {
+		return nil, wire.NewError(wire.CodeOutcomeUnknown, "an interrupted attempt may have forced the recovery; see `reelstore bucket show %s`; last error: %v", request.Name, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return reply, nil
 }

@@ -35,7 +35,7 @@ type Forcing struct {
 	// Destroyed names the nodes that need not answer, because they never return with their data.
 	Destroyed []routing.NodeID
 	// SyncedVersion, unless 0, is the config version under which the survivor has synced. A later one may have had a quorum,
-	// and writes, so it ends the recovery with CodeConflict.
+	// and writes, so it ends the recovery with CodeConflict. So does another incarnation than that of Survivor, whose disk may lack the sync.
 	SyncedVersion uint64
 	// ClusterID is that of the cluster after a forced recovery of the system bucket. Each node that stays has been invited to it.
 	ClusterID uint32
@@ -65,12 +65,15 @@ func (r *Reconfigurer) ForceRecover(ctx context.Context, partitionID routing.Par
 	}
 }
 
-// forceSuccessor replaces config by a forced one. It returns CodeConflict if it has met a newer config.
+// forceSuccessor replaces config by a forced one. It returns CodeConflict if it has met a newer config, or a restarted survivor.
 func (r *Reconfigurer) forceSuccessor(ctx context.Context, config *routing.Config, plan Forcing) (*routing.Config, error) {
 	survivor, destroyed := plan.Survivor, plan.Destroyed
 	responders, err := r.probeBeforeForcing(ctx, config, &survivor, destroyed)
 	if err != nil {
 		return nil, err
+	}
+	if plan.SyncedVersion != 0 && survivor.Incarnation != plan.Survivor.Incarnation {
+		return nil, wire.NewError(wire.CodeConflict, "survivor %s of bucket %s has restarted during the forced recovery; repeat the command", survivor.NodeID, config.Name)
 	}
 	base, err := r.includeCommittedChild(ctx, config, survivor.NodeID, destroyed)
 	if err != nil {
