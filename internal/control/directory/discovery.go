@@ -7,17 +7,20 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 const (
-	discoveryConcurrency = 64
-	discoverySampleSize  = 3
+	discoveryConcurrency      = 64
+	discoverySampleSize       = 3
+	recoveryDiscoveryInterval = 2 * time.Second
 )
 
 // listNodes returns all known nodes, and the other seeds without a node ID.
@@ -71,6 +74,16 @@ func (d *Directory) discoverSystemConfig(ctx context.Context, nodes []routing.De
 	}
 	_ = group.Wait() // No task returns an error.
 	return failures
+}
+
+// discoverWhileRecovering asks other nodes for the system config while this node's source of it does not vote, until ctx ends.
+// Sources that a forced recovery has excluded can follow each other's feeds, so no failed poll would start a discovery (R19).
+func (d *Directory) discoverWhileRecovering(ctx context.Context) {
+	for clock.Sleep(ctx, recoveryDiscoveryInterval) == nil {
+		if local := d.options.Replicas.GetReplica(routing.SystemBucketID); local != nil && local.HasData() && !local.IsVoter() {
+			d.discoverSystemConfig(ctx, d.sampleNodes())
+		}
+	}
 }
 
 // JoinCluster learns the system config from the node at address, as from a seed.

@@ -58,6 +58,7 @@ func (d *Directory) Run(ctx context.Context) {
 	background.Go(func() { d.runRestorations(ctx) })
 	background.Go(func() { d.runAnnouncements(ctx) })
 	background.Go(func() { d.runTakeovers(ctx) })
+	background.Go(func() { d.discoverWhileRecovering(ctx) })
 	background.Go(func() { d.fetchRevocationsAfterRecovery(ctx) })
 	f := &follower{Directory: d, pollCount: rand.N(routing.MaxSourceCount) * pollsPerSource}
 	for startedAt := time.Now(); ; {
