@@ -458,7 +458,10 @@ func TestSplitSurvivesNewAddressesOfAllItsSources(t *testing.T) {
 				childID, _ := s.stopSplitBefore(step)
 				s.restartAt(map[string]string{"a": "a2", "b": "b2", "c": "c2", "i": "i2", "j": "j2", "k": "k2"})
 				s.healCluster()
-				require.Contains(s.t, []routing.PartitionID{childID, s.partitionID}, s.getOwner(testKey).PartitionID) // The restart of a child source may abort the split.
+				if s.getOwner(testKey).IsRoot() { // The restart of a child source has aborted the split.
+					childID = s.completeSplit(splitPoint, childSourceNames)
+				}
+				require.Equal(s.t, childID, s.getOwner(testKey).PartitionID)
 				s.waitForCheck(func() error { return s.checkAddresses(s.getOwner(testKey)) })
 				s.requireServed(cached, expected)
 			})
