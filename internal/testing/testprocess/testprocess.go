@@ -32,8 +32,8 @@ var verdictPattern = regexp.MustCompile(`(?m)^\x16?(PASS|FAIL|testing: warning: 
 
 // RunTests is the body of a TestMain, and returns the exit code. The processes use about -parallel threads in all. The tests
 // whose names match longTests start first. The tests stay in this process if -run selects one test or names a subtest, and
-// with a flag for profiles, coverage or benchmarks.
-func RunTests(m *testing.M, longTests *regexp.Regexp) (exitCode int) {
+// with a flag for profiles, coverage or benchmarks. Otherwise the tests in omittedNames run only if -run selects them.
+func RunTests(m *testing.M, longTests *regexp.Regexp, omittedNames ...string) (exitCode int) {
 	flag.Parse()
 	if os.Getenv(childVariable) != "" {
 		go exitWithParent()
@@ -49,6 +49,9 @@ func RunTests(m *testing.M, longTests *regexp.Regexp) (exitCode int) {
 	}
 	if len(names) <= 1 {
 		return m.Run()
+	}
+	if getFlag[string]("run") == "" {
+		names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(omittedNames, name) })
 	}
 	if !runConcurrently(names) {
 		fmt.Println(getMarker() + "FAIL")

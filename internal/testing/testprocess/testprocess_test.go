@@ -46,6 +46,7 @@ func TestFlagsKeepTheirMeaning(t *testing.T) {
 		"-run=Long|Skips -count=2":     {"pass TestLong", "pass TestLong", "skip TestSkips", "skip TestSkips", "pass"},
 		"-run=Fails|Skips -failfast":   {"fail TestFails", "fail"},
 		"-run=Hangs|Skips -timeout=3s": {"fail TestHangs", "fail"},
+		"-run=Omitted|Skips":           {"skip TestSkips", "pass TestOmitted", "pass"},
 		"-run=Missing":                 {"pass"},
 		"-run=(":                       {"fail"},
 	} {

@@ -15,7 +15,9 @@ import (
 
 var directory = flag.String("directory", "", "where each TestBarrier creates its file")
 
-func TestMain(m *testing.M) { os.Exit(testprocess.RunTests(m, regexp.MustCompile("Long"))) }
+func TestMain(m *testing.M) {
+	os.Exit(testprocess.RunTests(m, regexp.MustCompile("Long"), "TestOmitted"))
+}
 
 func TestFails(t *testing.T) { t.Error("the reason") }
 
@@ -31,6 +33,8 @@ func TestPasses(t *testing.T) {
 func TestSkips(t *testing.T) { t.Skip() }
 
 func TestLong(*testing.T) {}
+
+func TestOmitted(*testing.T) {}
 
 func TestBarrierFirst(t *testing.T) { waitForOtherProcess(t) }
 
