@@ -47,7 +47,7 @@ func (r *request) getObject() error {
 	}
 	isHead := r.Method == http.MethodHead
 	found, err := r.readObject(dispatch.GetOptions{Range: selected, IsHeadOnly: isHead})
-	if err == nil && isPartial && !matchesIfRange(r.Headers.Get("if-range"), &found.Entry) {
+	if err == nil && isPartial && !matchesIfRange(r.Headers.Get("if-range"), &found.Entry, r.getLostWriteBound(&readConditions, found)) {
 		selected, isPartial = object.Range{}, false
 		found, err = r.readObject(dispatch.GetOptions{IsHeadOnly: isHead})
 	}
@@ -151,7 +151,7 @@ func (r *request) setObjectHeaders(entry *object.Entry, partNumber int, isPartia
 	if isPartOfMany {
 		r.setHeader("x-amz-mp-parts-count", fmt.Sprint(entry.PartCount))
 	}
-	if r.Headers.Get(payload.ModeHeader) != "ENABLED" {
+	if !strings.EqualFold(r.Headers.Get(payload.ModeHeader), "ENABLED") {
 		return
 	}
 	// An SDK compares the checksum with the bytes that it receives, so a range has none.

@@ -2,6 +2,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/continuity"
 	"github.com/reelhouse/reelstore/internal/serving/admission"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/transport/auth"
@@ -32,14 +34,16 @@ type server struct {
 	config Config
 	logger *slog.Logger
 
-	descriptors *descriptorBudget
-	memory      membudget.Budget
-	eventLoop   *rpc.EventLoop
-	peerPool    *rpc.Pool
-	node        *node.Node
-	requests    *metrics.Requests
-	calls       *callHandler
-	rpcServer   *rpc.Server
+	descriptors  *descriptorBudget
+	memory       membudget.Budget
+	eventLoop    *rpc.EventLoop
+	peerPool     *rpc.Pool
+	unprovenPool *rpc.Pool // For heartbeats and commands, which carry no vote and so need no proof of continuity.
+	continuity   *continuity.Monitor
+	node         *node.Node
+	requests     *metrics.Requests
+	calls        *callHandler
+	rpcServer    *rpc.Server
 	// drainS3 stops accepting S3 requests and waits for the active ones. It is nil if S3 is off.
 	drainS3 func(context.Context) error
 
@@ -51,6 +55,15 @@ type server struct {
 // Run serves until ctx ends, and then shuts down gracefully. After a failed write or fsync it returns an error at once,
 // and the process must exit. config has been validated by Load.
 func Run(ctx context.Context, config Config, logger *slog.Logger) error {
+	for {
+		if err := runIncarnation(ctx, config, logger); !errors.Is(err, continuity.ErrBroken) {
+			return err
+		}
+	}
+}
+
+// runIncarnation is Run for one start of the node. It returns continuity.ErrBroken once it has released everything.
+func runIncarnation(ctx context.Context, config Config, logger *slog.Logger) error {
 	s := &server{config: config, logger: logger.With("node", config.NodeID), serveFailures: make(chan error, 1)}
 	if err := s.startServices(); err != nil {
 		return errors.Join(err, s.close())
@@ -64,6 +77,11 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 		return err
 	case failure = <-s.node.Failed():
 	case failure = <-s.serveFailures:
+	}
+	if errors.Is(failure, continuity.ErrBroken) {
+		s.logger.Warn("restarting with a new incarnation", "reason", failure)
+		s.isStopping.Store(true)
+		return cmp.Or(s.close(), failure)
 	}
 	s.logger.Error("stopping after a failure", "error", failure)
 	closed := make(chan struct{})
@@ -92,14 +110,19 @@ func (s *server) startServices() error {
 		return err
 	}
 	s.addCloser(sockets.close)
-	if err := s.startNode(secret); err != nil {
+	admin := newAdminPort(s.logger)
+	if sockets.admin != nil {
+		s.closers = append(s.closers, admin.Close)
+		s.serveListener(sockets.admin, admin.Serve)
+	}
+	if err := s.startNode(secret, admin.setProgress); err != nil {
 		return err
 	}
 	s.requests = metrics.NewRequests()
 	s.node.Admin.SetTrafficSource(s.requests.NewTrafficSource())
 	s.calls = newCallHandler(s.node.Handler(), s.requests)
 	s.rpcServer, err = rpc.NewServer(rpc.ServerOptions{Secret: secret, LookupAccessSecret: s.node.LookupAccessSecret,
-		Handler: s.calls, EventLoop: s.eventLoop, GetLoad: s.node.Admission.GetLoad, ShouldLimitAccepts: s.node.Admission.IsLimitingClients,
+		ProveContinuity: s.continuity.Prove, Handler: s.calls, EventLoop: s.eventLoop, GetLoad: s.node.Admission.GetLoad, ShouldLimitAccepts: s.node.Admission.IsLimitingClients,
 		GetConnectionLimit: s.descriptors.getNativeLimit, MemoryBudget: &s.memory, IsPlaintext: s.config.IsPlaintext, Logger: s.logger})
 	if err != nil {
 		return err
@@ -113,11 +136,8 @@ func (s *server) startServices() error {
 	s.startTask(s.trackFreeMemory)
 	s.startTask(s.sweepUploads)
 	s.startTask(s.reportReadiness)
-	if sockets.admin != nil {
-		adminServer := s.newAdminServer()
-		s.closers = append(s.closers, adminServer.Close)
-		s.serveListener(sockets.admin, adminServer.Serve)
-	}
+	admin.handler.Store(s.newAdminHandler())
+	s.closers = append(s.closers, admin.Close) // It must close before the node, whose store its handlers read.
 	if s.config.IsPlaintext {
 		s.logger.Warn("the native protocol runs without TLS, because of --plaintext")
 	}
@@ -126,7 +146,7 @@ func (s *server) startServices() error {
 	return nil
 }
 
-func (s *server) startNode(secret auth.Secret) (err error) {
+func (s *server) startNode(secret auth.Secret, setProgress func(string)) (err error) {
 	config := &s.config
 	if config.DataDirectory, err = filepath.Abs(config.DataDirectory); err != nil {
 		return err
@@ -144,14 +164,20 @@ func (s *server) startNode(secret auth.Secret) (err error) {
 		return err
 	}
 	s.addCloser(s.eventLoop.Close)
-	s.peerPool = rpc.NewPool(rpc.PoolOptions{EventLoop: s.eventLoop, Dial: rpc.DialPriorityTCP, Credentials: rpc.NewPeerCredentials(secret), IsPlaintext: config.IsPlaintext})
+	s.continuity = continuity.NewMonitor(continuity.State{})
+	poolOptions := rpc.PoolOptions{EventLoop: s.eventLoop, Dial: rpc.DialPriorityTCP, Credentials: rpc.NewPeerCredentials(secret), IsPlaintext: config.IsPlaintext}
+	s.unprovenPool = rpc.NewPool(poolOptions)
+	s.addCloser(s.unprovenPool.Close)
+	poolOptions.ProveContinuity = s.continuity.Prove
+	s.peerPool = rpc.NewPool(poolOptions)
 	s.addCloser(s.peerPool.Close)
 	// The node adds a cache of hot objects, a quarter the size of the store's. Both together make up --cache-size.
 	storeCacheBytes := config.getStoreCacheBytes()
 	s.node, err = node.Start(node.Options{
 		ID: routing.NodeID(config.NodeID), Address: config.Address, Zone: config.Zone, S3Endpoint: config.getS3Endpoint(),
 		Seeds: config.Seeds, Secret: secret, Transport: s.peerPool, EventLoop: s.eventLoop, Clock: time.Now, Logger: s.logger,
-		Store: storage.Options{Directory: config.DataDirectory, Mark: mark, CacheBytes: storeCacheBytes,
+		Continuity: s.continuity, HeartbeatTransport: s.unprovenPool,
+		Store: storage.Options{Directory: config.DataDirectory, Mark: mark, OnProgress: setProgress, CacheBytes: storeCacheBytes,
 			CapacityBytes: int64(config.DiskCapacity), MaxOpenFiles: s.descriptors.storeFileCount},
 		Admission: admission.Options{IsDisabled: config.IsAdmissionDisabled, MemoryBudget: &s.memory},
 		Timing:    node.Timing{DiscardGrace: config.DiscardGrace, AbortTimeout: config.AbortTimeout, DeadTimeout: config.DeadTimeout},

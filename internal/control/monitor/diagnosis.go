@@ -47,9 +47,6 @@ func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout 
 	switch {
 	case !config.HasQuorum(voters) && config.HasQuorum(voters|v.selectFenced(config)):
 		reasons = append(reasons, "start or drain the survivor of that recovery")
-	case !config.HasQuorum(voters) && config.HasQuorum(v.SelectVoters(config)):
-		resumptionStep, command := v.findResumptionStep(config, voters)
-		reasons, condition.Command = append(reasons, resumptionStep), command
 	case !config.HasQuorum(voters):
 		recoveryStep, command := v.findRecoveryStep(config, v.SelectVoters(config))
 		reasons, condition.Command = append(reasons, recoveryStep), command
@@ -123,6 +120,8 @@ func (v View) describeNonVoter(config *routing.Config, source *routing.Source) s
 	switch {
 	case node.IsDown():
 		return fmt.Sprintf("%s is down", source.NodeID)
+	case report.IsLost && report.IsConfirmable:
+		description = fmt.Sprintf("%s runs on a copy of its data directory, which may be a backup", source.NodeID)
 	case report.IsLost || source.IsLost || !hasCopy:
 		description = fmt.Sprintf("%s lost its disk and has not recovered", source.NodeID)
 	case source.IsRecovering:
@@ -131,10 +130,8 @@ func (v View) describeNonVoter(config *routing.Config, source *routing.Source) s
 		description = fmt.Sprintf("%s is at %s, and the config still lists it at %s", source.NodeID, node.Report.Address, source.Address)
 	case report.Phase == wire.PhaseFenced:
 		description = fmt.Sprintf("%s is fenced by a forced recovery", source.NodeID)
-	case report.IsSuspended:
-		description = fmt.Sprintf("%s has restarted and not yet ruled out a forced recovery", source.NodeID)
 	default:
-		description = fmt.Sprintf("%s restarted with a disk that is not proven current", source.NodeID)
+		description = fmt.Sprintf("%s has restarted, and must sync from its peers before it votes", source.NodeID)
 	}
 	if report.WaitReason != "" {
 		description += " (" + report.WaitReason + ")"
@@ -142,23 +139,15 @@ func (v View) describeNonVoter(config *routing.Config, source *routing.Source) s
 	return description
 }
 
-// findResumptionStep is findRecoveryStep for a bucket whose suspended sources would complete a quorum.
-func (v View) findResumptionStep(config *routing.Config, serving routing.Set) (resumptionStep, command string) {
-	absent := listNodeIDs(config, config.GetMembers()&^v.SelectVoters(config))
-	if serving != 0 || len(absent) == 0 {
-		return "the sources that are up resume by themselves", ""
-	}
-	return fmt.Sprintf("they resume once the system bucket or an intact copy on %s answers, or after you confirm that no recovery was forced", strings.Join(absent, " and ")),
-		"reelstore node confirm-disk " + listNodeIDs(config, v.SelectVoters(config))[0]
-}
-
 // findRecoveryStep tells what gives a quorum back to a bucket that has none, and the command for it if there is one.
 func (v View) findRecoveryStep(config *routing.Config, voters routing.Set) (recoveryStep, command string) {
 	members, down := config.GetOldSet(), v.SelectDown(config)
-	var lost, confirmed routing.Set
+	var lost, copied, confirmed routing.Set
 	for index := range (config.GetMembers() &^ down &^ voters).All() {
 		report, hasCopy := v.GetNode(config.Sources[index].NodeID).Copies[config.PartitionID]
-		if !hasCopy || report.IsLost || config.Sources[index].IsLost {
+		if report.IsLost && report.IsConfirmable {
+			copied |= routing.NewSet(index)
+		} else if !hasCopy || report.IsLost || config.Sources[index].IsLost {
 			lost |= routing.NewSet(index)
 		} else if report.IsConfirmed {
 			confirmed |= routing.NewSet(index)
@@ -172,10 +161,12 @@ func (v View) findRecoveryStep(config *routing.Config, voters routing.Set) (reco
 	switch {
 	case voters.HasMajorityOf(members) && !config.IsRebuilding():
 		return "the new set of the move has no majority, and the old set has one", "reelstore bucket abort-move " + config.Name
-	case (voters | confirmed).HasMajorityOf(members) || (members&^down).HasRecoveryQuorumOf(members, lost) && (lost == 0 || config.PartitionID != routing.SystemBucketID):
+	case (voters | confirmed).HasMajorityOf(members) || (members&^down).HasRecoveryQuorumOf(members, lost|copied) && (lost == 0 || config.PartitionID != routing.SystemBucketID):
 		return "the sources that are up recover by themselves", ""
 	case intact.HasMajorityOf(members):
-		if down&members == 0 { // R12 for the system bucket.
+		if down&members == 0 && copied != 0 {
+			start = "start the nodes on their original disks, force a recovery"
+		} else if down&members == 0 { // R12 for the system bucket.
 			start = "start every node of the cluster"
 		}
 		unproven := listNodeIDs(config, intact&^voters&^confirmed)[:members.Count()/2+1-((voters|confirmed)&members).Count()]

@@ -25,21 +25,22 @@ type Registry struct {
 	// AskWitnesses returns once other nodes have had the chance to prove a restore by UpdateCheckpoints. It is set like OnInstall.
 	AskWitnesses func()
 
-	nodeID        routing.NodeID
-	store         *storage.Store
-	logger        *slog.Logger
-	identity      storage.Identity
-	isConfirmed   atomic.Bool
-	restoredCount atomic.Int64 // The length of the part of the lineage that precedes the last known restore of the disk.
-	replicas      idmap.Map[routing.PartitionID, Replica]
-	deleted       deletedTable
-	closed        closedInstanceTable
-	priorities    priorityTable
-	origins       originTable
-	importedSlots *semaphore.Weighted // The budget of all importedSets.
+	nodeID           routing.NodeID
+	store            *storage.Store
+	logger           *slog.Logger
+	identity         storage.Identity
+	isConfirmed      atomic.Bool
+	restoredCount    atomic.Int64 // The length of the part of the lineage that precedes the last known restore of the disk.
+	copiedCount      atomic.Int64 // The same for the last copy of its files, until ConfirmDisk.
+	isCopyUnrecorded bool
+	replicas         idmap.Map[routing.PartitionID, Replica]
+	deleted          deletedTable
+	closed           closedInstanceTable
+	priorities       priorityTable
+	origins          originTable
+	importedSlots    *semaphore.Weighted // The budget of all importedSets.
 
-	isSnapshotRestored atomic.Bool // Suspends every source until the process has stopped.
-	forkCheckRequests  chan struct{}
+	isSnapshotRestored atomic.Bool // Fences every source until the process has stopped.
 
 	changedMutex sync.Mutex
 	changed      []*Replica
@@ -48,7 +49,7 @@ type Registry struct {
 // Open loads the replicas in store.
 func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Registry, error) {
 	r := &Registry{nodeID: nodeID, store: store, logger: logger, identity: store.GetIdentity(), importedSlots: semaphore.NewWeighted(maxImportedSlots),
-		OnInstall: func(*Replica) {}, OnAccept: func(*Replica) {}, AskWitnesses: func() {}, forkCheckRequests: make(chan struct{}, 1)}
+		OnInstall: func(*Replica) {}, OnAccept: func(*Replica) {}, AskWitnesses: func() {}}
 	byRecordID := map[string]*Replica{}
 	loaders := []struct {
 		prefix string
@@ -77,7 +78,8 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 		{promisePrefix, func(suffix string, _ []byte) error {
 			return byRecordID[suffix[:partitionIDLength]].loadInstance(suffix[partitionIDLength:])
 		}},
-		{restoredKey, func(_ string, value []byte) error { return r.loadRestore(value) }},
+		{restoredKey, func(_ string, value []byte) error { return r.loadLineageCount(&r.restoredCount, value) }},
+		{copiedKey, func(_ string, value []byte) error { return r.loadLineageCount(&r.copiedCount, value) }},
 		{confirmedKey, func(_ string, value []byte) error {
 			var confirmed routing.Incarnation
 			_, err := confirmed.UnmarshalMsg(value)
@@ -91,7 +93,7 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 			return nil, fmt.Errorf("load records with prefix %s: %w", loader.prefix, err)
 		}
 	}
-	return r, nil
+	return r, r.detectCopy()
 }
 
 // partitionIDLength is the length of routing.PartitionID.String.
@@ -142,14 +144,15 @@ func (r *Registry) IsInLineage(incarnation routing.Incarnation) bool {
 }
 
 // ConfirmDisk records an operator's assertion that this disk was not restored from a backup. It holds until the node
-// takes another incarnation, and has no effect on a source whose disk is known to be lost. It also ends every suspension.
+// takes another incarnation, and has no effect on a source whose disk is known to be lost.
 func (r *Registry) ConfirmDisk() error {
 	return r.store.Update(func(transaction *storage.Transaction) error {
 		transaction.PutRecord(confirmedKey, wire.Encode(r.identity.Incarnation))
+		transaction.DeleteRecord(copiedKey)
 		transaction.OnCommit(func() {
+			r.copiedCount.Store(0)
 			r.isConfirmed.Store(true)
 			for _, replica := range r.ListReplicas() {
-				replica.SetSuspended(false)
 				r.OnInstall(replica)
 			}
 		})
