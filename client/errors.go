@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -90,7 +91,7 @@ func wrapError(ctx context.Context, operation, bucket, key string, err error) er
 	if err == nil {
 		return nil
 	}
-	wrapped := &Error{Operation: operation, Bucket: bucket, Key: key, message: err.Error()}
+	wrapped := &Error{Operation: operation, Bucket: bucket, Key: key, message: object.ReplaceHiddenKeys(err.Error())}
 	status, isStatus := err.(*wire.Status) //nolint:errorlint // A wrapped status comes from the caller's reader.
 	switch {
 	case !isStatus:
