@@ -12,8 +12,7 @@ import (
 // maxReadAheadBytes bounds the unread plaintext, such as pipelined requests, behind which a close_notify alert is found.
 const maxReadAheadBytes = 4 << 10
 
-// Read implements net.Conn.
-func (c *Connection) Read(buffer []byte) (int, error) {
+func (c *Connection) readPlaintext(buffer []byte) (int, error) {
 	if c.readAhead.Len() == 0 {
 		return c.Conn.Read(buffer)
 	}
