@@ -39,13 +39,13 @@ func (s *Service) listPartNumbers(ctx context.Context, bucket, prefix string, af
 
 // ListParts returns up to limit parts whose numbers are above afterNumber.
 func (s *Service) ListParts(ctx context.Context, upload *Upload, afterNumber, limit int) (parts []Part, isTruncated bool, err error) {
-	if limit == 0 {
-		return nil, false, nil
-	}
-	if !upload.isSettled() { // An interrupted Abort or Complete may have been accepted.
-		if err := s.settleUpload(ctx, upload.Name); err != nil && wire.GetCode(err) != wire.CodeDiskFull {
+	if !upload.isSettled() {
+		if err := s.settleBeforeListing(ctx, upload.Name); err != nil {
 			return nil, false, err
 		}
+	}
+	if limit == 0 {
+		return nil, false, nil
 	}
 	if err := s.migrateParts(ctx, upload.Name); err != nil {
 		return nil, false, err
@@ -90,13 +90,19 @@ func (s *Service) ListUploads(ctx context.Context, bucket string, options ListOp
 		for _, item := range page.Items {
 			scan.StartAfter = item.Key
 			name, isValid := parseHiddenKey(bucket, item.Key)
-			if !isValid || !strings.HasPrefix(name.Key, options.Prefix) || s.hasEnded(ctx, name, state(item.PartCount)) {
+			if !isValid || !strings.HasPrefix(name.Key, options.Prefix) {
 				continue
 			}
-			if commonPrefix := options.findCommonPrefix(name.Key); commonPrefix != "" {
-				if commonPrefix == lastPrefix {
-					continue
-				}
+			commonPrefix := options.findCommonPrefix(name.Key)
+			if commonPrefix != "" && commonPrefix == lastPrefix {
+				continue
+			}
+			if hasEnded, err := s.hasEnded(ctx, name, &item); err != nil {
+				return nil, false, err
+			} else if hasEnded {
+				continue
+			}
+			if commonPrefix != "" {
 				name, lastPrefix = Name{Bucket: bucket, Key: commonPrefix}, commonPrefix
 			}
 			if len(names) == options.Limit {
@@ -111,13 +117,17 @@ func (s *Service) ListUploads(ctx context.Context, bucket string, options ListOp
 	return names, false, nil
 }
 
-// hasEnded reports whether an upload that was listed in state listed can no longer accept parts.
-func (s *Service) hasEnded(ctx context.Context, name Name, listed state) bool {
-	if listed != stateDecided {
-		return listed == stateCompleted
+// hasEnded reports whether the upload with the listed record can no longer accept parts.
+func (s *Service) hasEnded(ctx context.Context, name Name, record *wire.ListItem) (bool, error) {
+	listed := state(record.PartCount)
+	if listed == stateCompleted || listed == stateOpen && record.MD5 == object.SettledUploadMD5 {
+		return listed == stateCompleted, nil
 	}
-	_, err := s.GetUpload(ctx, name)
-	return errors.Is(err, ErrNoSuchUpload)
+	err := s.settleBeforeListing(ctx, name)
+	if hasEnded := errors.Is(err, ErrNoSuchUpload); hasEnded || listed == stateDecided { // One unfinished decision must not fail every listing.
+		return hasEnded, nil
+	}
+	return false, err
 }
 
 // findCommonPrefix returns key up to the first delimiter after the prefix, or "".

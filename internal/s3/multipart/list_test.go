@@ -2,7 +2,9 @@ package multipart
 
 import (
 	"slices"
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,4 +52,30 @@ func TestUploadOfDiskFormat2KeepsItsHiddenKeys(t *testing.T) {
 	parsed, isValid := parseHiddenKey(testBucket, formatPartKey(name.getPartPrefix(), 1))
 	require.True(t, isValid)
 	require.Equal(t, name, parsed)
+}
+
+func TestListUploadsDoesNotShowUploadWhoseInterruptedRequestWins(t *testing.T) {
+	runWithCluster(t, func(f *fixture) {
+		aborted, _ := f.createUpload("aborted", "a")
+		require.ErrorIs(f, f.createAcceptingService(aborted).Abort(f.Context(), aborted.Name), errCrashed)
+		completed, parts := f.createUpload("completed", "a")
+		f.acceptBlindDecision(completed, parts[0])
+		f.createUpload("open", "a")
+		require.Equal(f, []string{"open"}, f.listUploadKeys(ListOptions{Limit: 10}))
+		require.Equal(f, "a", f.readObject("completed"))
+	})
+}
+
+func TestListUploadsWaitsOnceForManyInterruptedAborts(t *testing.T) {
+	const uploadCount = 20
+	runWithCluster(t, func(f *fixture) {
+		for index := range uploadCount {
+			upload, _ := f.createUpload(strconv.Itoa(index))
+			_, err := f.rewriteOpenRecord(f.Context(), upload, object.FencedUploadMD5, false) // The Abort ends before its proposal.
+			require.NoError(f, err)
+		}
+		startedAt := time.Now() // The clock is simulated.
+		require.Len(f, f.listUploadKeys(ListOptions{Limit: 100}), uploadCount)
+		require.Less(f, time.Since(startedAt), 2*proposalTimeout)
+	})
 }

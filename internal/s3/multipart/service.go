@@ -126,7 +126,7 @@ func (s *Service) AddPart(ctx context.Context, upload *Upload, part Part, option
 		return err
 	}
 	// If the upload has ended in the meantime, its cleanup may have missed this part.
-	err := s.settleUpload(ctx, upload.Name)
+	err := s.settleUpload(ctx, upload.Name, s.computeSettleDelay)
 	if errors.Is(err, ErrNoSuchUpload) {
 		_ = s.deleteEntry(ctx, upload.Bucket, entry.Key) // After a failure, the Sweeper deletes it.
 	} else if err != nil && wire.GetCode(err) != wire.CodeNoSuchBucket {

@@ -43,17 +43,36 @@ func createReservation(attemptedAt time.Time) [16]byte {
 // between proposalTimeout and maxReservationDuration.
 func (s *Service) computeSettleDelay(upload *Upload) time.Duration {
 	duration, _ := object.DecodeUploadReservation(upload.record.MD5)
-	age := max(s.Clock().Sub(time.Unix(0, upload.record.ModifiedAt)), 0)
-	return max(duration-age, proposalTimeout)
+	return max(duration-s.computeRecordAge(upload), proposalTimeout)
+}
+
+// computeListingDelay is computeSettleDelay without its minimum, so that the delays of a listing's uploads do not add up.
+func (s *Service) computeListingDelay(upload *Upload) time.Duration {
+	duration, _ := object.DecodeUploadReservation(upload.record.MD5)
+	return max(duration, proposalTimeout) - s.computeRecordAge(upload)
+}
+
+func (s *Service) computeRecordAge(upload *Upload) time.Duration {
+	return max(s.Clock().Sub(time.Unix(0, upload.record.ModifiedAt)), 0)
+}
+
+// settleBeforeListing is settleUpload for a listing, which must not show an upload whose accepted Abort or Complete wins
+// later. Full disks stop no listing, because a user needs it to free space.
+func (s *Service) settleBeforeListing(ctx context.Context, name Name) error {
+	if err := s.settleUpload(ctx, name, s.computeListingDelay); wire.GetCode(err) != wire.CodeDiskFull {
+		return err
+	}
+	return nil
 }
 
 // settleUpload returns nil once no Complete or Abort can take effect that was proposed before the call, and ErrNoSuchUpload if one has.
-func (s *Service) settleUpload(ctx context.Context, name Name) error {
+// It waits for computeDelay of the current record before it rewrites that.
+func (s *Service) settleUpload(ctx context.Context, name Name, computeDelay func(*Upload) time.Duration) error {
 	first, err := s.GetUpload(ctx, name)
 	if err != nil {
 		return err
 	}
-	deadline := time.Now().Add(s.computeSettleDelay(first))
+	deadline := time.Now().Add(computeDelay(first))
 	// A later open version rules out the proposals on first. A call that proposes on it reads the parts and checks its client afterwards.
 	for upload := first; err == nil && !upload.isSettled() && !first.record.Version.IsBelow(upload.record.Version); upload, err = s.GetUpload(ctx, name) {
 		if time.Now().Before(deadline) {
