@@ -210,9 +210,7 @@ func (r *request) deleteObjects() error {
 			document.addText("VersionId", *target.VersionID)
 		}
 		if target.failure != nil {
-			failure := convertError(target.failure)
-			document.addText("Code", failure.Code.Name)
-			document.addText("Message", failure.Message)
+			document.addFailure(convertError(target.failure))
 		}
 		document.closeElement(element)
 	}

@@ -24,7 +24,7 @@ func TestErrorDocumentIsValidXMLForAnyKey(t *testing.T) {
 }
 
 func TestErrorDocumentNamesNoHiddenKey(t *testing.T) {
-	r := &request{bucket: "clips", key: `a"b`}
+	r := &request{bucket: "clips"} // A listing of uploads has no key.
 	copy(r.id[:], strings.Repeat("0", len(r.id)))
 	failure := wire.NewError(wire.CodeUnavailable, "key %q is outside the interval of %q", object.PartPrefix+`a"b`+object.KeySeparator+"id/00001", "clips")
 	var decoded struct{ Message string }

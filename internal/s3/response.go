@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"net/http"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -134,21 +133,22 @@ func (r *request) writeError(err error) s3error.Code {
 	return failure.Code
 }
 
-// hiddenKeyPattern matches a quoted hidden key, such as that of a part. A user knows it by the key of its object.
-var hiddenKeyPattern = regexp.MustCompile(`"\\xff(?:[^"\\]|\\.)*"`)
-
 // createErrorDocument also logs an internal error.
 func (r *request) createErrorDocument(err error) *xmlDocument {
 	if status, isStatus := errors.AsType[*wire.Status](err); isStatus && status.Code == wire.CodeInternal {
 		r.server.options.Logger.Error("S3 request failed", "operation", r.operation.name, "request_id", string(r.id[:]), "error", err)
 	}
 	failure, document := convertError(err), startDocument("Error")
-	document.addText("Code", failure.Code.Name)
-	document.addText("Message", replaceInvalidXML(hiddenKeyPattern.ReplaceAllLiteralString(failure.Message, strconv.Quote(r.key))))
+	document.addFailure(failure)
 	document.addOptionalText("BucketName", replaceInvalidXML(r.bucket))
 	document.addOptionalText("Key", replaceInvalidXML(r.key))
 	document.addText("RequestId", string(r.id[:]))
 	return document
+}
+
+func (d *xmlDocument) addFailure(failure *s3error.Error) {
+	d.addText("Code", failure.Code.Name)
+	d.addText("Message", replaceInvalidXML(object.ReplaceHiddenKeys(failure.Message)))
 }
 
 // writeDocument makes document the response's body. It returns nil, for the convenience of handlers.
