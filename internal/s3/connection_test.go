@@ -92,6 +92,7 @@ func TestLongCopySendsNoChunksToHTTP10Client(t *testing.T) {
 	close(finished)
 	require.NoError(t, err)
 	require.Empty(t, response.TransferEncoding)
+	require.Equal(t, "nosniff", response.Header.Get("X-Content-Type-Options"), "the response has the headers of any other")
 	body, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
 	var result struct{ XMLName xml.Name }

@@ -3,11 +3,9 @@ package s3
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -71,18 +69,18 @@ func (r *request) serveCopy(key string, run func(*request) (*xmlDocument, error)
 		if r.http.Request.Header.IsHTTP11() {
 			r.http.SetBodyStream(stream, -1)
 		} else {
-			r.streamUntilClose(stream)
+			r.bodyUntilClose = stream
 		}
 		return nil
 	}
 }
 
-// streamUntilClose responds to an HTTP/1.0 client, which knows no chunked encoding. fasthttp has no other way to stream a body.
-func (r *request) streamUntilClose(body io.Reader) {
-	r.connection.AllowProbes(false)
-	head := fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Type: application/xml\r\nConnection: close\r\nx-amz-request-id: %s\r\n\r\n", r.id[:])
-	_ = r.connection.SetWriteDeadline(time.Now().Add(r.server.options.ClientTimeout))
-	_, _ = io.Copy(struct{ io.Writer }{r.connection}, io.MultiReader(strings.NewReader(head), body)) // After a failure, the body has no valid end.
+// streamUntilClose sends the finished headers and bodyUntilClose. fasthttp streams a body of unknown length only in chunks.
+func (r *request) streamUntilClose() {
+	const lengthUntilClose = -2
+	header := &r.http.Response.Header
+	header.SetContentLength(lengthUntilClose)
+	_, _ = io.Copy(struct{ io.Writer }{r.connection}, io.MultiReader(bytes.NewReader(header.Header()), r.bodyUntilClose)) // After a failure, the body has no valid end.
 	r.http.HijackSetNoResponse(true)
 	r.http.Hijack(func(net.Conn) {})
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"runtime/debug"
@@ -38,7 +39,8 @@ type request struct {
 	// delayedSince is the arrival of a request that has waited in the kernel for minClientTimeout, and otherwise zero.
 	delayedSince time.Time
 
-	replacedDigest string // The value of replacesParameter.
+	replacedDigest string    // The value of replacesParameter.
+	bodyUntilClose io.Reader // Not nil for a response of unknown length to an HTTP/1.0 client, which knows no chunked encoding.
 
 	operation   *operation
 	bucket, key string
@@ -87,6 +89,9 @@ func (s *Server) serveRequest(httpCtx *fasthttp.RequestCtx) {
 	})
 	r.connection.AllowProbes(false)
 	r.finishResponse(err, startedAt)
+	if r.bodyUntilClose != nil {
+		r.streamUntilClose()
+	}
 	s.requests.Put(r)
 }
 
@@ -113,6 +118,8 @@ func (s *Server) serveMalformedRequest(httpCtx *fasthttp.RequestCtx, err error) 
 	r.Request = message.Request{}
 	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
 		err = s3error.New(s3error.RequestHeaderSectionTooLarge, "the request line and headers exceed %d bytes", maxHeaderBytes)
+	} else if errors.Is(err, fasthttp.ErrDuplicateContentLength) {
+		err = s3error.New(s3error.BadRequest, "the request has more than one Content-Length header")
 	} else if isTimeout(err) {
 		err = convertReadError(err)
 	} else {
