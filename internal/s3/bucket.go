@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"cmp"
 	"context"
 	"encoding/xml"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
-	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -47,13 +45,7 @@ func (r *request) refreshConfig() (err error) {
 }
 
 func (r *request) updateSettings(update func(*routing.Settings)) error {
-	command := r.beginCommand()
-	ctx := requester.WithWaitCheck(command, func(context.Context) error {
-		// The copy of the directory has at least the config that the change will replace.
-		current := r.server.options.Directory.GetConfigByName(r.bucket)
-		return cmp.Or(requester.CheckWaiting(command), r.confirmReplacement(current.GetBucketID(), current.Version))
-	})
-	if err := r.server.options.Admin.UpdateSettings(ctx, r.bucket, update); err != nil {
+	if err := r.server.options.Admin.UpdateSettings(r.beginCommand(), r.bucket, update); err != nil {
 		return err
 	}
 	_ = r.refreshConfig() // It only updates the response's headers. The change has taken effect.

@@ -21,8 +21,14 @@ func (r *request) beginCommand() context.Context {
 	deadline := time.Now().Add(minClientTimeout - connection.GetTimeSinceInput())
 	isKnownInTime := time.Now().Before(deadline)
 	return requester.WithWaitCheck(r.ctx, func(context.Context) error {
-		if time.Now().After(deadline) && (!isKnownInTime || directory.GetConfigByName(bucket).GetVersion() != knownVersion) {
+		current := directory.GetConfigByName(bucket) // The copy of the directory has at least the config that the change will replace.
+		if time.Now().After(deadline) && (!isKnownInTime || current.GetVersion() != knownVersion) {
 			return s3error.New(s3error.ServiceUnavailable, "the request has waited for more than %v, and might undo a later change of bucket %q; send it again", minClientTimeout, bucket)
+		}
+		if current != nil {
+			if err := r.confirmReplacement(current.GetBucketID(), current.Version); err != nil {
+				return err
+			}
 		}
 		return convertProbeError(connection.ProbeClient(func(time.Duration) {}),
 			s3error.New(s3error.RequestTimeout, "the client closed its connection or stopped responding before the bucket was changed"))

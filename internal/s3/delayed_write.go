@@ -42,7 +42,7 @@ func (r *request) getDelayedArrival() time.Time {
 // checkOverwrite runs between the token and the storing of a write that replaces one of modifiedAt. The client may have
 // made that write after it gave up this request, and the network or a proxy may hide its close. It is safe for concurrent use.
 func (r *request) checkOverwrite(version object.Version, modifiedAt time.Time) error {
-	if err := cmp.Or(r.checkDelay(version, modifiedAt), r.confirmReplacement(version)); err != nil {
+	if err := r.checkWithoutProbe(version, modifiedAt); err != nil {
 		return err
 	}
 	if err := r.probeClient(); err != nil || r.probedVersion == nil {
@@ -59,7 +59,12 @@ func (r *request) readToken(key string) (wire.Token, error) {
 	return r.server.options.Dispatcher.CreateToken(r.ctx, r.bucket, &object.Entry{Key: key, IsTombstone: true}, dispatch.WriteOptions{ShouldReserve: true})
 }
 
-// checkDelay is checkOverwrite for a write whose client is probed by other means.
+// checkWithoutProbe is checkOverwrite for a write whose client is probed by other means.
+func (r *request) checkWithoutProbe(version object.Version, modifiedAt time.Time) error {
+	return cmp.Or(r.checkDelay(version, modifiedAt), r.confirmReplacement(version))
+}
+
+// checkDelay refuses a request that has waited for minClientTimeout, if the write of modifiedAt followed its arrival.
 func (r *request) checkDelay(_ object.Version, modifiedAt time.Time) error {
 	arrivedAt := r.delayedSince
 	if arrivedAt.IsZero() {

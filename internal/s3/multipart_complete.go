@@ -96,7 +96,7 @@ func (r *request) completeUpload() error {
 			attributes, err := completion.verifyParts(upload, parts)
 			return attributes, cmp.Or(err, violation)
 		}
-		options.BeforeOverwrite = r.checkDelay // The decision follows the token, and probes the client.
+		options.BeforeOverwrite = r.checkWithoutProbe // The decision follows the token, and probes the client.
 		result, err = r.server.uploads.Complete(r.createWaitContext(r.probeClient), name, references, multipart.CompleteOptions{Write: options, Finalize: finalize})
 		return err
 	})

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -62,6 +63,18 @@ func (r *request) checkAbortDelay() error {
 		return errDelayedRequest
 	}
 	return nil
+}
+
+// checkAbortWaiting is probeClient for an abort, which replaces the upload's parts.
+func (r *request) checkAbortWaiting() error {
+	if r.mayProbeClient() {
+		return r.probeClient()
+	}
+	versions, err := r.server.uploads.ListPartVersions(r.ctx, r.getUploadName())
+	if err != nil {
+		return err
+	}
+	return cmp.Or(r.probeClient(), r.confirmReplacement(versions))
 }
 
 func startUploadResult(root string, name multipart.Name) *xmlDocument {
@@ -126,7 +139,7 @@ func (r *request) uploadPart() error {
 }
 
 func (r *request) abortUpload() error {
-	if err := r.server.uploads.AbortUnlessResumed(r.createWaitContext(r.probeClient), r.getUploadName(), r.checkAbortDelay); err != nil {
+	if err := r.server.uploads.AbortUnlessResumed(r.createWaitContext(r.checkAbortWaiting), r.getUploadName(), r.checkAbortDelay); err != nil {
 		return err
 	}
 	return r.writeNoContent()

@@ -21,7 +21,7 @@ func (s *Service) AbortUnlessResumed(ctx context.Context, name Name, checkDelay 
 	listingCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	listing.Go(func() {
-		if versions, err := s.listPartVersions(listingCtx, name); err == nil && checkDelay() == nil {
+		if versions, err := s.ListPartVersions(listingCtx, name); err == nil && checkDelay() == nil {
 			initial = versions
 		}
 	})
@@ -31,7 +31,7 @@ func (s *Service) AbortUnlessResumed(ctx context.Context, name Name, checkDelay 
 				return delayErr
 			}
 			// The record is unsettled, so a part that this listing misses is acknowledged only if the proposal fails (R6).
-			if current, err := s.listPartVersions(ctx, name); err != nil || !maps.Equal(initial, current) {
+			if current, err := s.ListPartVersions(ctx, name); err != nil || !maps.Equal(initial, current) {
 				return delayErr
 			}
 		}
@@ -39,8 +39,8 @@ func (s *Service) AbortUnlessResumed(ctx context.Context, name Name, checkDelay 
 	}), name)
 }
 
-// listPartVersions returns the version of each part by its hidden key.
-func (s *Service) listPartVersions(ctx context.Context, name Name) (map[string]object.Version, error) {
+// ListPartVersions returns the version of each part by its hidden key.
+func (s *Service) ListPartVersions(ctx context.Context, name Name) (map[string]object.Version, error) {
 	versions := make(map[string]object.Version)
 	for options := (dispatch.ListOptions{Prefix: name.getPartPrefix(), Limit: wire.MaxListLimit}); ; {
 		page, err := s.Dispatcher.List(ctx, name.Bucket, options)
