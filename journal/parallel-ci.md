@@ -1,0 +1,46 @@
+# The duration of CI
+
+`.ci/run` took 39 minutes on 32 mostly idle cores, and `go test ./...` needed `-timeout 30m`. The goals: 15 minutes, plain
+`go test ./...` on 32 cores and on 2, and no test removed, shortened or loosened.
+
+Each figure is from one run on a 32-core AMD EPYC VM that also ran other jobs, so it is rough.
+
+## Where the time went
+
+| Step | Wall time | Processor time | Bound by |
+|---|---|---|---|
+| `go test ./...`, simulation | not run to its end | 560 s | 487 tests in sequence; `TestControlTrafficGrowth` alone takes 176 to 191 s |
+| `go test ./...`, other packages | 219 s | | `test/promises`, in sequence |
+| Unit tests with `-race`, 11 cores | about 8.5 minutes for the longest package | | `storage` 499 s, `test/upgrade` 230 s, `multipart` 180 s, `workload` 131 s |
+| `test/promises` with `-race`, 9 shared cores | 726 s | 2,680 s | one test of splits, 353 s while the load average was above 100 |
+
+## The simulation
+
+| Option | Result |
+|---|---|
+| `t.Parallel` in the harness | Not built. Tests enter the harness several times or sum up their subtests, two measure the heap, and the watchdog's panic would end all tests. |
+| Make the harness faster | The profiles of the seeds and of `TestControlTrafficGrowth` are flat. `GOGC=400` changed the processor time by less than 5%. |
+| One process per test, from `TestMain` (chosen) | No test changes. The `-short` tests take 40 s on 32 cores. |
+
+A second thread costs 47% more processor time (11.0 against 7.5 s for `TestSlowBackfillCopiesEachChunkOnce`) and saves no wall
+time. It lets goroutines run in parallel, so the processes get it from four cores on.
+
+The expectation that this suffices on two cores was wrong. The package beside the simulation takes half of the processor time, and
+the simulation ran for 550 of its 600 s. With the three largest tests in the adjacent package `large`, the two run beside each
+other, for 302 and 263 s.
+
+`nice -n 19` for the simulation's processes stretched `TestControlTrafficGrowth` to 369 s on a loaded machine. Only the race run,
+which has its own timeout, has a low priority.
+
+## The schedule
+
+The static checks run first, concurrently. `go generate` precedes them, because it rewrites their input.
+
+| Schedule of the tests | Result |
+|---|---|
+| In sequence | 39 minutes in all |
+| Three sequences on shared cores | 677 s under other load, without the race run of `test/promises`. The demo of `check-install` can fail there, when its load generator falls behind. |
+| Disjoint cores (chosen) | `go test ./...` and then `check-install` get 50%, `test/promises` with `-race` 28%, and the unit tests with `-race` 22%, longest package first. The simulation with `-race` runs on all cores under `SCHED_IDLE`. |
+
+Each share equals a smaller machine, on which the tests must pass anyway. Below 24 cores the steps run in sequence. No ports
+collide: local clusters reserve free ones, and `test/upgrade` waits for its fixed ones.
