@@ -21,7 +21,8 @@ func (s *Store) finishBodyCheck() error {
 		s.options.Logger.Info("verifying log segments", "segment_count", len(suspects))
 	}
 	scrubber := &scrubber{store: s}
-	for _, segment := range suspects {
+	for index, segment := range suspects {
+		s.reportProgress("verifying log segment %d of %d", index+1, len(suspects))
 		err := s.visitLoggedOperations(segment, scrubber.verifyBody)
 		if errors.Is(err, errMetadataDamaged) {
 			err = s.visitIndexedRows(segment, scrubber.verifyBody)
@@ -56,6 +57,7 @@ func (s *Store) listUnverifiedSegments() (suspects []seglog.SegmentID, stamps []
 		if isCopy, err = s.IsCopy(); err != nil {
 			return nil, nil, err
 		}
+		isCopy = isCopy || s.identity.foundFormatVersion == 3 // Its stamp does not tell a copy from a change of owner.
 	}
 	for _, usage := range s.usage.listSegments(func(*segmentUsage) bool { return true }) {
 		stamp, err := s.log.ReadStamp(usage.id)

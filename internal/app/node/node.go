@@ -21,6 +21,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/control/reconfig"
 	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/continuity"
 	"github.com/reelhouse/reelstore/internal/quorum/coordinator"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
@@ -58,9 +59,12 @@ type Options struct {
 	Admission                 admission.Options // Start sets Serve, TryServe and OnRefusal.
 	Transport                 rpc.Transport     // Authenticates with the peer credential.
 	EventLoop                 *rpc.EventLoop    // That of Transport, or nil.
-	Clock                     clock.Clock       // Default: time.Now.
-	Logger                    *slog.Logger      // Default: discard.
-	Timing                    Timing
+	// Continuity gates the new peer connections of Transport and of the node's server, but not those of HeartbeatTransport (R18).
+	Continuity         *continuity.Monitor
+	HeartbeatTransport rpc.Transport
+	Clock              clock.Clock  // Default: time.Now.
+	Logger             *slog.Logger // Default: discard.
+	Timing             Timing
 }
 
 // Node is one running server.
@@ -86,6 +90,7 @@ type Node struct {
 	busyShare atomic.Uint64 // The bits of a float64: see recordUtilization.
 
 	identity         *wire.Identity
+	invitationMutex  sync.Mutex // Orders the calls of loadInvitations, which do not wait for a commit.
 	isClusterIDSaved atomic.Bool
 	isReady          atomic.Bool
 	isServing        atomic.Bool
@@ -116,7 +121,7 @@ func Start(options Options) (*Node, error) {
 	if err := n.resumeWork(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
-	for _, task := range append(tasks, n.sweepDeletedBuckets) {
+	for _, task := range append(tasks, n.sweepDeletedBuckets, n.renewStamps) {
 		n.tasks.Go(func() { task(n.ctx) })
 	}
 	return n, nil
@@ -169,7 +174,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.repairer.Store(replication.NewRepairer(n.Puller, n.advanceConfig))
 	snapshots := replication.NewSnapshotDetector(caller, n.Replicas, options.Logger, mux)
 	n.Reconfigurer = reconfig.New(reconfig.Options{Store: n.Store, Address: options.Address, Zone: options.Zone, Caller: caller, Replicas: n.Replicas, Coordinator: quorums,
-		Puller: n.Puller, Snapshots: snapshots, Directory: n.Directory, Clock: options.Clock, Logger: options.Logger,
+		Puller: n.Puller, Directory: n.Directory, Clock: options.Clock, Logger: options.Logger,
 		DiscardGrace: options.Timing.DiscardGrace, AbortTimeout: options.Timing.AbortTimeout, DeadTimeout: options.Timing.DeadTimeout}, mux)
 	n.Replicas.AskWitnesses = func() { snapshots.AskWitnesses(n.ctx, n.listWitnesses) }
 	n.Replicas.OnAccept = n.Reconfigurer.WatchProposal
@@ -189,9 +194,11 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 		Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
 		Store: n.Store, Transport: n.loopback, Dispatcher: n.Dispatcher, Clock: options.Clock, Logger: options.Logger,
 		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit, ListUnreachedPeers: antiEntropy.ListUnreachedPeers,
+		AcceptInvitation:    n.acceptInvitation,
 		HasUnrepairedDamage: n.repairer.Load().HasUnrepairedDamage, RemoveProvisionalLimit: n.Puller.SetProvisionalBandwidthLimit()})
 
 	n.Replicas.Register(mux, n.Puller.StoreWithChunks)
+	options.Continuity.Register(mux)
 	quorums.Register(mux)
 	n.Directory.Register(mux)
 	clients.Register(mux)
@@ -202,7 +209,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	reportUtilization := func(ctx context.Context) { n.reportUtilization(ctx, clients.GetBalancer()) }
 	detectSnapshots := func(ctx context.Context) { snapshots.Run(ctx, n.listWitnesses) }
 	return []func(context.Context){n.Directory.Run, exchanger.Run, antiEntropy.Run, clients.ExchangeSlowReports, n.registerSelf, n.Admin.Run, reportUtilization,
-		detectSnapshots, n.Reconfigurer.RepairForkedKeys}, nil
+		detectSnapshots, n.sendHeartbeats}, nil
 }
 
 // advanceConfig has an unchanged successor chosen, which fences the requests of earlier versions.
@@ -242,6 +249,7 @@ func (n *Node) resumeWork() error {
 func (n *Node) Handler() rpc.Handler { return n.Admission }
 
 // Failed delivers the error of a store that accepts no more writes, or of a duplicate node ID. The process must then stop.
+// After continuity.ErrBroken it must start the node again.
 func (n *Node) Failed() <-chan error { return n.failures }
 
 func (n *Node) reportFailure(err error) {

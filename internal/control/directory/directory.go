@@ -58,7 +58,6 @@ type Directory struct {
 	mirror        *mirror
 	restoration   restoration
 	announcements announcements
-	isStoreCopy   bool // storage.Store.IsCopy at the start of the process.
 
 	mutex    sync.RWMutex
 	configs  map[routing.PartitionID]knownConfig
@@ -72,7 +71,6 @@ type Directory struct {
 	earlierRootIDs map[routing.PartitionID]routing.PartitionID // See reused_names.go.
 	livePartitions atomic.Pointer[[]*routing.Config]           // The result of ListPartitions, until advanceConfig runs.
 
-	forkedVersions  sync.Map      // Of uint64, by partition ID. See forked_configs.go.
 	sortedTables    sync.Map      // Of []*record, by table.
 	nodeChangeCount atomic.Uint64 // Rises with each change of Nodes.
 	hasRelay        atomic.Bool
@@ -107,17 +105,10 @@ func Open(options Options) (*Directory, error) {
 		return nil, fmt.Errorf("load the restored epoch of the directory: %w", err)
 	}
 	d.adoptUpgradedCopy()
-	var err error
-	if d.isStoreCopy, err = options.Store.IsCopy(); err != nil {
-		return nil, err
-	}
 	for _, local := range options.Replicas.ListReplicas() {
 		d.AdvanceConfig(local.GetConfig())
 	}
 	options.Replicas.VisitPackedConfigs(d.AdvanceConfig)
-	if d.HasRefreshedInIncarnation() {
-		d.keys.firstRefreshEpoch.Store(new(d.GetSystemConfig().GetEpoch()))
-	}
 	return d, nil
 }
 

@@ -46,8 +46,8 @@ func (d *Directory) ApplyRevocation(revocation []byte) error {
 		return wire.NewError(wire.CodeInvalid, "the revocation is not the tombstone of an access key")
 	}
 	err := d.mirror.Apply(0, replica.Item{Entry: entry})
-	if err == nil && d.HasRefreshedInIncarnation() {
-		d.renewStamp()
+	if err == nil && d.HasRefreshed() {
+		d.options.Replicas.RenewStamp()
 	}
 	return err
 }

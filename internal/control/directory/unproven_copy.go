@@ -19,11 +19,11 @@ const voterCheckInterval = 500 * time.Millisecond
 // filled since the disk was empty or lost.
 func (d *Directory) checkCopy() error {
 	switch nodeID := d.options.Caller.NodeID; {
-	case d.HasRefreshedInIncarnation():
+	case d.HasRefreshed():
 		return nil
 	case !d.hasRefreshedInLineage():
 		return wire.NewError(wire.CodeUnavailable, "node %s has not copied the directory", nodeID)
-	case (d.isStoreCopy || d.options.Replicas.WasRestoredSince(d.readRefreshedIncarnation())) && !d.hasVoter():
+	case d.options.Replicas.WasRestoredSince(d.readRefreshedIncarnation()) && !d.hasVoter():
 		return wire.NewError(wire.CodeConflict, "the data directory of node %s has been restored or copied", nodeID)
 	default:
 		return wire.NewError(wire.CodePreconditionFailed, "the disk of node %s may have been restored", nodeID)
@@ -44,19 +44,12 @@ func (d *Directory) hasVoter() bool {
 // fetchRevocationsAfterRecovery confirms every access key if a source of this node recovers while no refresh succeeds.
 // The peers that hold the revocations may be restored next, or be down when a key is used.
 func (d *Directory) fetchRevocationsAfterRecovery(ctx context.Context) {
-	for clock.Sleep(ctx, voterCheckInterval) == nil && !d.HasRefreshedInIncarnation() {
+	for clock.Sleep(ctx, voterCheckInterval) == nil && !d.HasRefreshed() {
 		if d.hasVoter() {
 			for _, key := range d.AccessKeys.List() {
 				d.keys.attempts.Add(key.ID)
 			}
 			return
 		}
-	}
-}
-
-// renewStamp makes the restore of any earlier backup of the node's files detectable. The copy must have been refreshed.
-func (d *Directory) renewStamp() {
-	if err := d.options.Store.RenewStamp(); err != nil {
-		d.options.Logger.Warn("the stamp of the data directory was not renewed", "error", err)
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/base/workqueue"
 	"github.com/reelhouse/reelstore/internal/control/directory"
@@ -44,7 +42,6 @@ type Options struct {
 	Replicas    *replica.Registry
 	Coordinator *coordinator.Coordinator
 	Puller      *replication.Puller
-	Snapshots   *replication.SnapshotDetector
 	Directory   *directory.Directory
 	Clock       clock.Clock
 	Logger      *slog.Logger
@@ -68,10 +65,8 @@ type Reconfigurer struct {
 	discards     *workqueue.Queue[replacedSource]
 
 	directoryWait directoryWait
-	resumption    *resumption
 
-	mergePositions sync.Map            // The last merged key, by the routing.SourceID of an unfinished merge.
-	mergeSlots     *semaphore.Weighted // Bounds the bodies in memory for all merges.
+	forkedSources sync.Map // The routing.SourceIDs for which ForkMessage has been logged.
 
 	mutex sync.Mutex
 	tasks map[routing.PartitionID]*task
@@ -102,8 +97,6 @@ func New(options Options, mux *wire.Mux) *Reconfigurer {
 	r.publications = workqueue.New(publicationConcurrency, r.publishConfig)
 	r.takeovers = workqueue.New(publicationConcurrency, r.finishProposal)
 	r.discards = workqueue.New(publicationConcurrency, r.discardReplacedSource)
-	r.mergeSlots = semaphore.NewWeighted(mergeConcurrency)
-	r.resumption = r.suspendVoters()
 	options.Directory.OnStateChange = func(partitionID routing.PartitionID) {
 		if r.Replicas.GetReplica(partitionID) != nil {
 			r.steps.Add(partitionID)
@@ -116,8 +109,6 @@ func New(options Options, mux *wire.Mux) *Reconfigurer {
 
 // Close stops all background work.
 func (r *Reconfigurer) Close() {
-	r.resumption.checks.Close()
-	r.resumption.systemChecks.Close()
 	r.steps.Close()
 	r.systemSteps.Close()
 	r.takeovers.Close()
@@ -128,7 +119,6 @@ func (r *Reconfigurer) Close() {
 // Observe schedules the work that local's installed config calls for. It does not block.
 func (r *Reconfigurer) Observe(local *replica.Replica) {
 	r.WatchProposal(local)
-	r.resumption.scheduleCheck(local)
 	for _, sourceID := range local.ListReplacedSources() {
 		r.discards.Add(replacedSource{local: local, sourceID: sourceID})
 	}
@@ -169,8 +159,6 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 		return phaseRecovery, (*task).renewSourceID
 	case source.IsRecovering:
 		return phaseRecovery, (*task).recoverSource
-	case r.Directory.IsForked(config):
-		return phaseWatch, (*task).raiseForkedVersion
 	case source.State == routing.StateActive && config.LacksForcedEpoch():
 		return phaseWatch, (*task).raiseEpoch
 	case source.State == routing.StateActive && !config.IsRoot() && config.LacksState(r.Directory.GetConfig(config.RootID)):
@@ -193,6 +181,8 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 		return "settle", (*task).settleSplit
 	case local.NeedsTrim():
 		return "trim", (*task).trimSource
+	case config.Status == routing.StatusOpen && config.SelectUnread()&^routing.NewSet(config.FindIndex(source.NodeID)) != 0:
+		return phaseWatch, (*task).readUnreadSources
 	}
 	return "", nil
 }

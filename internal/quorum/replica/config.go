@@ -67,9 +67,6 @@ func (r *Registry) installIfNewer(transaction *storage.Transaction, config *rout
 	if replica.pending != nil && replica.pending.Survivor != "" && !config.IsView() && config.Epoch <= replica.pending.Config.Epoch {
 		return nil
 	}
-	if err := r.checkForcedInterval(replica.pending, config); err != nil {
-		return err
-	}
 	if r.isChildSource(config) {
 		if err := r.installIfNewer(transaction, config.GetChildView()); err != nil {
 			return err
@@ -110,9 +107,6 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 		}
 		if !config.IsView() {
 			r.recordHistory(transaction, source.ID, config)
-			if r.registry.needsForkCheck(r.pending, config) {
-				r.registry.requestForkCheck(transaction, r.partitionID)
-			}
 		}
 	}
 	transaction.OnCommit(func() { r.trackImports(config) })

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -24,7 +25,7 @@ func TestWipedSurvivorDoesNotResumeAbandonedSources(t *testing.T) {
 		s.isolateMachines("a", "b", "c")
 		s.startMachines("a", "b", "c")
 		time.Sleep(observationTime)
-		require.True(s.t, s.getReplica("a").IsSuspended() && s.getReplica("b").IsSuspended())
+		require.False(s.t, s.getReplica("a").IsVoter() || s.getReplica("b").IsVoter())
 		s.healCluster()
 		s.requireRead(written)
 	})
@@ -41,7 +42,7 @@ func TestForcedRecoveryRefusesQuorumThatIsOnlyCutOff(t *testing.T) {
 				both := slices.Concat(cutOff, []string{"a", "b"})
 				s.network.rejectMessages(matchCrossing("a", "b"), matchSender(both...), matchReceiver(both...))
 				time.Sleep(observationTime)
-				admin, request := adminapi.NewClient(s.newKeyTransport(accessKeyID), []string{"f"}), adminapi.ForceRecoverRequest{Name: mainBucket, IsConfirmed: true}
+				admin, request := adminapi.NewClient(s.newKeyTransport(accessKeyID), []string{"f"}), adminapi.ForceRecoverRequest{Name: mainBucket, Destroyed: []routing.NodeID{"a", "b"}, IsConfirmed: true}
 				_, err := admin.ForceRecover(s.t.Context(), request)
 				require.Equal(s.t, wire.CodePreconditionFailed, wire.GetCode(err), "%v", err)
 				require.ErrorContains(s.t, err, "still acknowledges writes")
@@ -63,7 +64,7 @@ func TestForcedRecoveryRefusesSourcesThatDoNotKnowTheKey(t *testing.T) {
 		key, err := s.newAdminVia("e").CreateKey(s.t.Context(), "", map[string]adminapi.Right{adminapi.AllBuckets: adminapi.RightAdmin})
 		require.NoError(s.t, err)
 		time.Sleep(observationTime)
-		admin, request := adminapi.NewClient(s.newKeyTransport(key.AccessKey), []string{"f"}), adminapi.ForceRecoverRequest{Name: mainBucket, IsConfirmed: true}
+		admin, request := adminapi.NewClient(s.newKeyTransport(key.AccessKey), []string{"f"}), adminapi.ForceRecoverRequest{Name: mainBucket, Destroyed: []routing.NodeID{"a", "b"}, IsConfirmed: true}
 		_, err = admin.ForceRecover(s.t.Context(), request)
 		require.Equal(s.t, wire.CodePreconditionFailed, wire.GetCode(err), "%v", err)
 		require.ErrorContains(s.t, err, "nodes at [a b] are running")
@@ -72,5 +73,23 @@ func TestForcedRecoveryRefusesSourcesThatDoNotKnowTheKey(t *testing.T) {
 		reply, err := admin.ForceRecover(s.t.Context(), request)
 		require.NoError(s.t, err)
 		require.True(s.t, reply.IsStarted)
+	})
+}
+
+// R12: for 1.5 s, f and g see what they would if the other nodes were down and no recovery had been forced.
+func TestAbandonedSystemSourcesWaitForSlowNodes(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		s.crashMachines("f", "g")
+		forced, err := s.forceRecover("h", routing.SystemBucketID, "h", []string{"d", "e"}, s.listStoppedSources(routing.SystemBucketID)...)
+		require.NoError(s.t, err)
+		time.Sleep(observationTime) // The pushes to f and g time out.
+		delayed := s.network.holdMessages(matchCrossing("f", "g"))
+		s.startMachines("f", "g")
+		time.Sleep(1500 * time.Millisecond)
+		local := s.getMachine("f").getNode().Replicas.GetReplica(routing.SystemBucketID)
+		require.False(s.t, local.IsVoter(), "an abandoned source votes")
+		delayed.releaseMessages()
+		s.waitForCondition("f has the forced config", func() bool { return local.GetConfig().Version >= forced.Version })
 	})
 }

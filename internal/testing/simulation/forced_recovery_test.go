@@ -14,7 +14,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -38,12 +37,12 @@ func (s *scenario) loseDirectoryWrites(write func()) {
 
 func (s *scenario) forceSystemRecovery() {
 	s.t.Helper()
-	_, err := s.runConfigCommand("h", func(ctx context.Context, running *node.Node) (*routing.Config, error) {
-		return running.Reconfigurer.ForceRecover(ctx, routing.SystemBucketID, s.getMachine("h").getDestination(), s.listDestinations([]string{"f", "g"}))
+	s.waitForCheck(func() error { // A node that has lost all its heartbeat partners restarts first.
+		_, err := s.forceRecover("h", routing.SystemBucketID, "h", []string{"f", "g"}, s.listStoppedSources(routing.SystemBucketID)...)
+		return err
 	})
-	require.NoError(s.t, err)
 	s.waitForCondition("h serves", func() bool {
-		return !s.getMachine("h").getNode().Replicas.GetReplica(routing.SystemBucketID).IsSuspended()
+		return s.getMachine("h").getNode().Replicas.GetReplica(routing.SystemBucketID).IsVoter()
 	})
 }
 
@@ -226,72 +225,29 @@ func TestAbandonedSourcesDoNotServeAfterRestart(t *testing.T) {
 	})
 }
 
-func TestRestartedSourcesResume(t *testing.T) {
-	for name, test := range map[string]struct{ stopped, restarted []string }{
-		"by a running peer": {[]string{"c", "f", "g"}, []string{"a"}},
-		"by all peers":      {[]string{"f", "g"}, []string{"a", "b", "c"}},
-		"by the directory":  {[]string{"c", "f"}, []string{"a", "b", "g", "h"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(s *scenario) {
-				written := s.putOn("a", "b")
-				s.crashMachines(slices.Concat(test.stopped, test.restarted)...)
-				s.startMachines(test.restarted...)
-				s.waitForCheck(func() error {
-					_, err := s.readVia("a")
-					return err
-				})
-				s.requireRead(written, "a")
-			})
-		})
-	}
-}
-
-func TestConfirmedDiskEndsSuspension(t *testing.T) {
+// a and b keep running behind a partition. The fault model does not cover what they accept once they are named as destroyed.
+func TestCutOffSourcesMustBeNamedAndStopVotingOnContact(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.putOn("a", "b")
-		s.crashMachines("a", "b", "c", "f", "g")
-		s.startMachines("a", "b")
-		time.Sleep(observationTime)
-		require.False(t, s.getReplica("b").IsVoter())
-		require.NoError(t, s.confirmDisk("a"))
-		s.waitForVoter("b")
-	})
-}
-
-func TestRestartedQuorumServesWithoutThirdSourceAndSystemBucket(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.putOn("a", "b")
-		s.crashMachines("a", "b", "c", "f", "g")
-		s.startMachines("a", "b")
-		time.Sleep(observationTime)
-		_, err := s.readVia("a", "b")
-		knownbug.ExpectFailure(s.t, "Two restarted sources wait while the third and the system bucket are down", func(t require.TestingT) { require.NoError(t, err) })
-	})
-}
-
-// a and b keep running behind a partition, which the operator has mistaken for their destruction.
-func TestAbandonedSourcesBehindPartitionLoseTheirQuorum(t *testing.T) {
-	var err error
-	runScenario(t, func(s *scenario) {
-		abandoned := s.getConfig()
+		kept := s.putOn("a", "c")
 		s.isolateMachines("a", "b")
-		require.NoError(t, s.forceRecovery("c", "d", "e"))
-		s.waitForSources("cde")
-		time.Sleep(observationTime)
-		_, err = s.getMachine("a").getNode().Directory.ConfirmOpen(s.t.Context(), abandoned)
+		_, err := s.forceRecover("e", s.partitionID, "c", []string{"d", "e"}, "a")
+		require.ErrorContains(t, err, "--destroyed b")
+		require.False(t, s.getConfig().WasForced())
+		_, err = s.forceRecover("e", s.partitionID, "c", []string{"d", "e"}, "a", "b")
+		require.NoError(t, err)
+		s.healCluster()
+		require.False(t, s.getReplica("a").IsVoter() || s.getReplica("b").IsVoter())
+		s.requireRead(kept)
 	})
-	knownbug.ExpectFailure(t, "Sources that are cut off during a forced recovery go on serving", func(t require.TestingT) { require.Error(t, err) })
 }
 
-func TestForcedRecoveryWorksWithoutSystemBucket(t *testing.T) {
-	var err error
+// R19: only the directory knows every source, so the command changes nothing without it.
+func TestForcedRecoveryNeedsSystemBucket(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.crashMachines("a", "b", "f", "g")
-		err = s.forceRecovery("c", "d", "e")
+		require.ErrorContains(t, s.forceRecovery("c", "d", "e"), "it must be recovered first")
+		require.False(t, s.getConfig().WasForced())
+		s.startMachines("f", "g")
+		s.waitForCheck(func() error { return s.forceRecovery("c", "d", "e") })
 	})
-	if err != nil {
-		require.ErrorContains(t, err, "it must be recovered first")
-	}
-	knownbug.ExpectFailure(t, "A forced recovery needs the system bucket", func(t require.TestingT) { require.NoError(t, err) })
 }

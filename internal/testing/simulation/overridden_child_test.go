@@ -11,7 +11,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 )
 
 var overriddenSourceNames = []string{"d", "i", "j"}
@@ -88,23 +87,6 @@ func TestOverriddenChildRedirectsClients(t *testing.T) {
 	})
 }
 
-func TestOverriddenChildOfReplacedBranchRedirectsClients(t *testing.T) {
-	runUndoneConfigScenario(t, func(s *scenario) {
-		var childID routing.PartitionID
-		s.forkConfigs(configBranch{undoneMoves[:1], func(via string) {
-			childID = s.completeSplit(splitPoint, "fgh")
-			s.writeText(via, testKey, "child")
-		}}, configBranch{laterMoves[:2], func(via string) {
-			for s.getReplica(via).GetConfig().Version <= s.getReplica("b").GetConfig().Version+2 { // The recovery of a adds two versions.
-				_, err := s.getMachine(via).getNode().Reconfigurer.RaiseVersion(s.t.Context(), s.partitionID)
-				require.NoError(s.t, err)
-			}
-		}})
-		s.waitForSingleBranch(s.partitionID)
-		s.requireChildRedirects(s.getPartitionReplica("f", childID).GetConfig())
-	})
-}
-
 func TestOverriddenChildWithoutDirectoryLosesNoWrite(t *testing.T) {
 	var isWriteLost bool
 	runUndoneConfigScenario(t, func(s *scenario) {
@@ -112,22 +94,11 @@ func TestOverriddenChildWithoutDirectoryLosesNoWrite(t *testing.T) {
 		s.writeText("c", testKey, "root")
 		s.isolateMachines(overriddenSourceNames...)
 		s.startMachines(overriddenSourceNames...)
-		time.Sleep(observationTime) // The sources confirm the config to each other.
+		time.Sleep(observationTime)
 		err := s.writeWithConfig(child, "isolated")
 		s.removeFaults()
 		time.Sleep(observationTime)
 		isWriteLost = err == nil && s.readTestKeyText(s.getMachine("c").getNode().Dispatcher) != "isolated"
 	})
-	knownbug.ExpectFailure(t, "Sources that are cut off during a forced recovery go on serving", func(t require.TestingT) { require.False(t, isWriteLost) })
-}
-
-func TestOverriddenChildKeepsEarlierWritesReadable(t *testing.T) {
-	var readErr error
-	runUndoneConfigScenario(t, func(s *scenario) {
-		s.overrideStoppedChild()
-		s.startMachines(overriddenSourceNames...)
-		time.Sleep(observationTime)
-		_, readErr = s.getMachine("c").getNode().Dispatcher.Get(s.t.Context(), mainBucket, testKey, dispatch.GetOptions{})
-	})
-	knownbug.ExpectFailure(t, "A forced recovery from before a split hides the child's writes", func(t require.TestingT) { require.NoError(t, readErr) })
+	require.False(t, isWriteLost)
 }
