@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // putOverReserve writes more bytes on holders than the reserve of another source takes.
@@ -69,6 +70,7 @@ func TestFullSourcesRecoverWriteThatOnePeerHolds(t *testing.T) {
 		s.putOverReserve("a", "c")
 		s.putOverReserve("b", "c")
 		s.syncBallast()
+		s.network.rejectMessages(matchRequests(wire.MethodExchangeCheckpoints)) // A source whose restore is proven needs space for every row.
 		backup := s.getMachine("a").takeSnapshot()
 		expected := s.putOn("a", "c")
 		s.getMachine("a").restoreDisk(backup)
