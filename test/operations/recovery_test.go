@@ -18,19 +18,23 @@ func TestConfirmDiskEndsTheWaitWhileTheSystemBucketIsDown(t *testing.T) {
 	require.NoError(t, c.KillNode("node-1"))
 	require.NoError(t, c.RebootNode("node-2"))
 	require.NoError(t, c.StartNode("node-2"))
+	// node-3 has outlived both of its heartbeat partners, so it restarts too (R18).
+	const command = "reelstore node confirm-disk node-2 && reelstore node confirm-disk node-3"
 	status := c.waitForStatus(func(status *adminapi.Status) bool {
-		return status.WaitingCount == 4 && findNode(status, "node-2").State == adminapi.NodeUp
+		return status.WaitingCount == 4 && status.Buckets[0].Command == command
 	})
 	assert.False(t, status.IsDirectoryAvailable)
 	for _, bucket := range status.Buckets {
-		assert.Equal(t, "reelstore node confirm-disk node-2", bucket.Command, bucket.Reason)
+		assert.Equal(t, command, bucket.Command, bucket.Reason)
 	}
 	nodes, err := c.admin.ListNodes(c.ctx)
 	require.NoError(t, err)
 	assert.Equal(t, adminapi.NodeDown, nodes[0].State)
-	assert.Equal(t, "reelstore node confirm-disk node-2", c.showBucket("bucket-000").Command)
+	assert.Equal(t, command, c.showBucket("bucket-000").Command)
 
 	require.NoError(t, c.admin.ConfirmDisk(c.ctx, "node-2"))
+	assert.Equal(t, adminapi.HealthWaiting, c.showBucket("bucket-000").Health)
+	require.NoError(t, c.admin.ConfirmDisk(c.ctx, "node-3"))
 	assert.True(t, c.waitForHealth(adminapi.HealthDegraded).IsDirectoryAvailable)
 	c.requireContent(3, 10)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
 )
 
 func (c *testCluster) waitForSuccess(check func(context.Context) error) {
@@ -30,15 +31,18 @@ func TestForceRecoverRebuildsTheSystemBucketOnUnregisteredNodes(t *testing.T) {
 		added, _ := c.AddNode(canceled) // The node cannot become ready yet.
 		require.True(t, c.IsNodeRunning(added.ID))
 	}
+	// node-3 has outlived all of its heartbeat partners, so it restarts (R18), and can then confirm no access key.
+	operator := adminapi.NewClient(c.openPoolWith(rpc.NewPeerCredentials(c.Secret)), c.GetFile().ListAddresses()[:3])
 	for _, name := range []string{routing.SystemBucketName, "bucket-000"} {
 		var started *adminapi.ForceRecoverReply
 		c.waitForSuccess(func(ctx context.Context) (err error) {
-			started, err = c.admin.ForceRecover(ctx, adminapi.ForceRecoverRequest{Name: name, Destroyed: []routing.NodeID{"node-1", "node-2"}, IsConfirmed: true})
+			started, err = operator.ForceRecover(ctx, adminapi.ForceRecoverRequest{Name: name, Destroyed: []routing.NodeID{"node-1", "node-2"}, IsConfirmed: true})
 			return err
 		})
 		require.ElementsMatch(t, []routing.NodeID{"node-4", "node-5"}, started.Destinations)
-		require.NoError(t, getError(c.admin.WaitForMove(c.ctx, started.Config, nil)))
+		require.NoError(t, getError(operator.WaitForMove(c.ctx, started.Config, nil)))
 	}
+	c.requireContent(1, 5)
 }
 
 func TestAddressesAreListedWhileTheSystemBucketWaits(t *testing.T) {

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -161,7 +162,9 @@ func (v View) findRecoveryStep(config *routing.Config, voters routing.Set) (reco
 	switch {
 	case voters.HasMajorityOf(members) && !config.IsRebuilding():
 		return "the new set of the move has no majority, and the old set has one", "reelstore bucket abort-move " + config.Name
-	case (voters | confirmed).HasMajorityOf(members) || (members&^down).HasRecoveryQuorumOf(members, lost|copied) && (lost == 0 || config.PartitionID != routing.SystemBucketID):
+	case !(voters | confirmed).HasMajorityOf(members) && (members&^down).HasRecoveryQuorumOf(members, lost|copied) && config.PartitionID != routing.SystemBucketID: // R12
+		return "the sources that are up recover by themselves, provided that bucket " + routing.SystemBucketName + " serves", ""
+	case (voters | confirmed).HasMajorityOf(members) || (members&^down).HasRecoveryQuorumOf(members, lost|copied) && lost == 0:
 		return "the sources that are up recover by themselves", ""
 	case intact.HasMajorityOf(members):
 		if down&members == 0 && copied != 0 {
@@ -169,7 +172,7 @@ func (v View) findRecoveryStep(config *routing.Config, voters routing.Set) (reco
 		} else if down&members == 0 { // R12 for the system bucket.
 			start = "start every node of the cluster"
 		}
-		unproven := listNodeIDs(config, intact&^voters&^confirmed)[:members.Count()/2+1-((voters|confirmed)&members).Count()]
+		unproven := slices.Sorted(slices.Values(listNodeIDs(config, intact&^voters&^confirmed)))[:members.Count()/2+1-((voters|confirmed)&members).Count()]
 		return fmt.Sprintf("%s, or confirm that the disk of %s was not restored from a backup", start, strings.Join(unproven, " and ")),
 			"reelstore node confirm-disk " + strings.Join(unproven, " && reelstore node confirm-disk ")
 	case members&^down == 0:
