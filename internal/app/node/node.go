@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -233,11 +232,7 @@ func (n *Node) installConfigs(configs ...*routing.Config) error {
 
 // resumeWork schedules the moves, recoveries and repairs that the stored state calls for.
 func (n *Node) resumeWork() error {
-	// Nodes that restart together rarely propose for one bucket at once if each takes its buckets in another order.
-	replicas := n.Replicas.ListReplicas()
-	for _, index := range rand.Perm(len(replicas)) {
-		n.Reconfigurer.Observe(replicas[index])
-	}
+	n.Reconfigurer.ObserveAll()
 	damages, err := n.Store.ListDamage()
 	for _, damage := range damages {
 		n.repairer.Load().AddDamage(damage)

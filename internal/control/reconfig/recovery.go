@@ -2,11 +2,15 @@ package reconfig
 
 import (
 	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
+	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -19,11 +23,37 @@ const (
 	directoryWaitTimeout = 10 * time.Second
 )
 
-// computeRecoveryDelay is 0 for one source of each bucket. After a power cut each node so begins with its own share of
-// the buckets, and proposals rarely compete.
-func (r *Reconfigurer) computeRecoveryDelay(config *routing.Config) time.Duration {
-	rank := (uint64(config.PartitionID) + uint64(config.FindIndex(r.Caller.NodeID))) % uint64(len(config.Sources))
+// computeProposalDelay is 0 for one among this node's source and proposers, which would propose the same step. After a
+// power cut each node so begins with its own share of the buckets, and proposals rarely compete.
+func (r *Reconfigurer) computeProposalDelay(config *routing.Config, proposers routing.Set) time.Duration {
+	ownIndex := config.FindIndex(r.Caller.NodeID)
+	if ownIndex < 0 {
+		return 0
+	}
+	indexes := slices.Collect((proposers | routing.NewSet(ownIndex)).All())
+	rank := (uint64(config.PartitionID) + uint64(slices.Index(indexes, ownIndex))) % uint64(len(indexes))
 	return time.Duration(rank) * recoveryStagger
+}
+
+// computeRecoveryDelay is computeProposalDelay among the recovering sources, so a node that restarts alone never waits.
+func (r *Reconfigurer) computeRecoveryDelay(config *routing.Config) time.Duration {
+	return r.computeProposalDelay(config, config.SelectSources(func(source *routing.Source) bool { return source.IsRecovering }))
+}
+
+// ObserveAll is Observe for each replica, at the node's start. Nodes that start together rarely propose for one bucket at
+// once, because each queues its own share first.
+func (r *Reconfigurer) ObserveAll() {
+	byDelay := map[time.Duration][]*replica.Replica{}
+	for _, local := range r.Replicas.ListReplicas() {
+		config := local.GetConfig()
+		delay := r.computeProposalDelay(config, config.GetAllSources())
+		byDelay[delay] = append(byDelay[delay], local)
+	}
+	for _, delay := range slices.Sorted(maps.Keys(byDelay)) {
+		for _, index := range rand.Perm(len(byDelay[delay])) {
+			r.Observe(byDelay[delay][index])
+		}
+	}
 }
 
 // directoryWait keeps thousands of proposals that would fail for lack of the directory from delaying its recovery.
@@ -70,8 +100,30 @@ func (t *task) nameIncarnations(ctx context.Context) (time.Duration, error) {
 	}
 	standings[t.ownIndex] = t.local.GetVote(config).Standing
 	successor := config.NameIncarnations(replies.Responders|own, standings)
+	if err := checkRecoverable(config, successor, replies.Responders|own, standings); err != nil {
+		return 0, err
+	}
+	if delay := t.computeRecoveryDelay(successor) - time.Since(t.startedAt); delay > 0 {
+		return delay, nil
+	}
 	successor.Sources[t.ownIndex].Address, successor.Sources[t.ownIndex].Zone = t.Address, t.Zone
 	return t.proposeSuccessor(ctx, successor)
+}
+
+// checkRecoverable refuses a successor in which most of the old set is lost, unless the acceptors among reporters can choose it.
+// Otherwise only a `node confirm-disk` during its rounds would let it be chosen, and it would void that confirmation.
+func checkRecoverable(config, successor *routing.Config, reporters routing.Set, standings []routing.Standing) error {
+	var acceptors routing.Set
+	for index := range reporters.All() {
+		if config.IsAcceptor(index, standings[index]) {
+			acceptors |= routing.NewSet(index)
+		}
+	}
+	oldSet, intact := config.GetOldSet(), successor.SelectSources(func(source *routing.Source) bool { return !source.IsLost })
+	if intact.HasMajorityOf(oldSet) || acceptors.HasMajorityOf(oldSet) {
+		return nil
+	}
+	return wire.NewError(wire.CodeUnavailable, "only %d of the %d sources of bucket %s have intact disks", (intact & oldSet).Count(), oldSet.Count(), config.Name)
 }
 
 // recoverSource syncs and then proposes the end of the recovery (R11), for this source and for any other that finishes

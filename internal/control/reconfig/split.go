@@ -149,7 +149,7 @@ func (t *task) resolveOmittedChild(ctx context.Context) (time.Duration, error) {
 
 // settleSplit runs on the parent's sources. It omits the child once that no longer depends on the parent's config.
 func (t *task) settleSplit(ctx context.Context) (time.Duration, error) {
-	if delay := t.computeRecoveryDelay(t.config) - time.Since(t.transfer.startedAt); delay > 0 {
+	if delay := t.computeProposalDelay(t.config, t.config.GetAllSources()) - time.Since(t.transfer.startedAt); delay > 0 {
 		return delay, nil
 	}
 	if child := t.config.GetCarriedChild(); t.transfer.checks.independentChildID != child.PartitionID {

@@ -103,7 +103,7 @@ func (r *Reconfigurer) confirmInstalled(ctx context.Context, config *routing.Con
 
 // adoptState runs on the sources of a partition whose root has a later state in this node's copy of the directory.
 func (t *task) adoptState(ctx context.Context) (time.Duration, error) {
-	if delay := adoptionDelay + t.computeRecoveryDelay(t.config) - time.Since(t.startedAt); delay > 0 {
+	if delay := adoptionDelay + t.computeProposalDelay(t.config, t.config.GetAllSources()) - time.Since(t.startedAt); delay > 0 {
 		return delay, nil
 	}
 	return t.proposeSuccessor(ctx, t.config.AdoptState(t.Directory.GetConfig(t.config.RootID)))
