@@ -110,7 +110,7 @@ func (t *task) nameIncarnations(ctx context.Context) (time.Duration, error) {
 	return t.proposeSuccessor(ctx, successor)
 }
 
-// checkRecoverable refuses a successor in which most of the old set is lost, unless the acceptors among reporters can choose it.
+// checkRecoverable refuses a successor whose old set has no recovery quorum, unless the acceptors among reporters can choose it.
 // Otherwise only a `node confirm-disk` during its rounds would let it be chosen, and it would void that confirmation.
 func checkRecoverable(config, successor *routing.Config, reporters routing.Set, standings []routing.Standing) error {
 	var acceptors routing.Set
@@ -119,11 +119,11 @@ func checkRecoverable(config, successor *routing.Config, reporters routing.Set, 
 			acceptors |= routing.NewSet(index)
 		}
 	}
-	oldSet, intact := config.GetOldSet(), successor.SelectSources(func(source *routing.Source) bool { return !source.IsLost })
-	if intact.HasMajorityOf(oldSet) || acceptors.HasMajorityOf(oldSet) {
+	oldSet, lost := config.GetOldSet(), successor.SelectSources(func(source *routing.Source) bool { return source.IsLost })
+	if oldSet.HasRecoveryQuorumOf(oldSet, lost) || acceptors.HasMajorityOf(oldSet) {
 		return nil
 	}
-	return wire.NewError(wire.CodeUnavailable, "only %d of the %d sources of bucket %s have intact disks", (intact & oldSet).Count(), oldSet.Count(), config.Name)
+	return wire.NewError(wire.CodeUnavailable, "%d of the %d sources of bucket %s are lost", (lost & oldSet).Count(), oldSet.Count(), config.Name)
 }
 
 // recoverSource syncs and then proposes the end of the recovery (R11), for this source and for any other that finishes
