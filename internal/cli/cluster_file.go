@@ -73,7 +73,7 @@ func recoverKey(cmd *cobra.Command, addresses []string, options *initOptions) er
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	pool := rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewPeerCredentials(secret), IsPlaintext: options.isPlaintext, Dial: rpc.DialPriorityTCP})
+	pool := rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewOperatorCredentials(secret), IsPlaintext: options.isPlaintext, Dial: rpc.DialPriorityTCP})
 	defer pool.Close()
 	admin := adminapi.NewClient(pool, addresses)
 	nodes, err := admin.ListAddresses(cmd.Context())

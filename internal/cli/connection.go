@@ -42,7 +42,7 @@ func openPool(cmd *cobra.Command) (*rpc.Pool, *clusterfile.File, error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		return rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewPeerCredentials(secret), IsPlaintext: file.IsPlaintext, Dial: rpc.DialPriorityTCP}), file, nil
+		return rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewOperatorCredentials(secret), IsPlaintext: file.IsPlaintext, Dial: rpc.DialPriorityTCP}), file, nil
 	}
 	pool, err := newPool(file)
 	return pool, file, err

@@ -20,7 +20,7 @@ const initializeRetryInterval = 500 * time.Millisecond
 // such failure to onWait.
 func InitializeCluster(ctx context.Context, secret auth.Secret, addresses []string, isPlaintext bool,
 	onWait func(reason error)) (file *clusterfile.File, isCreated bool, err error) {
-	pool := rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewPeerCredentials(secret), IsPlaintext: isPlaintext})
+	pool := rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewOperatorCredentials(secret), IsPlaintext: isPlaintext})
 	defer pool.Close()
 	admin := adminapi.NewClient(pool, addresses)
 	reply, err := admin.InitializeCluster(ctx, addresses)

@@ -12,9 +12,10 @@ const maxAccessKeyLength = 255
 
 // Credentials identify a caller and the cluster that it trusts. Printing them reveals no key.
 type Credentials struct {
-	principal Principal
-	roots     *x509.CertPool
-	keys      *callerKeys // Package fmt prints a nested pointer as an address.
+	principal       Principal
+	roots           *x509.CertPool
+	keys            *callerKeys // Package fmt prints a nested pointer as an address.
+	protocolVersion uint8
 }
 
 type callerKeys struct {
@@ -29,13 +30,20 @@ func derivePeerKeys(secret auth.Secret) *callerKeys {
 	}
 }
 
-// NewPeerCredentials returns the credentials of a holder of the cluster secret.
+// NewPeerCredentials returns the credentials of a node.
 func NewPeerCredentials(secret auth.Secret) Credentials {
 	roots, err := auth.ParseCACertificate(secret.GetCACertificate())
 	if err != nil {
 		panic(fmt.Sprintf("parse derived CA certificate: %v", err))
 	}
-	return Credentials{principal: Principal{IsPeer: true}, roots: roots, keys: derivePeerKeys(secret)}
+	return Credentials{principal: Principal{IsPeer: true}, roots: roots, keys: derivePeerKeys(secret), protocolVersion: peerProtocolVersion}
+}
+
+// NewOperatorCredentials returns the credentials of a holder of the cluster secret that calls no peer method.
+func NewOperatorCredentials(secret auth.Secret) Credentials {
+	credentials := NewPeerCredentials(secret)
+	credentials.protocolVersion = clientProtocolVersion
+	return credentials
 }
 
 // NewClientCredentials returns the credentials of an access key, for the cluster whose CA certificate is caPEM.
@@ -50,7 +58,7 @@ func NewClientCredentials(caPEM, accessKey, secretKey string) (Credentials, erro
 	if err != nil {
 		return Credentials{}, err
 	}
-	return Credentials{Principal{AccessKey: accessKey}, roots, &callerKeys{proofKey: []byte(secretKey)}}, nil
+	return Credentials{Principal{AccessKey: accessKey}, roots, &callerKeys{proofKey: []byte(secretKey)}, clientProtocolVersion}, nil
 }
 
 func (c Credentials) String() string {

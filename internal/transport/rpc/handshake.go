@@ -12,11 +12,16 @@ import (
 // The handshake delays the first request by one round trip after TCP's; docs/protocol.md describes its messages.
 const (
 	protocolMagic    = "REEL"
-	protocolVersion  = 3
 	priorityTagSize  = 16
 	nonceSize        = 16
 	exporterLabel    = "EXPORTER-reelstore-authentication"
 	handshakeTimeout = 5 * time.Second
+)
+
+// A server speaks both versions. They are separate so that a change of the messages between nodes keeps clients working.
+const (
+	clientProtocolVersion = 3 // Of Go clients and the command line. Nodes of disk format 3 also used it for each other.
+	peerProtocolVersion   = 4
 )
 
 const (
@@ -73,8 +78,8 @@ func IsKeyRefused(err error) bool {
 
 func getMagic() [len(protocolMagic)]byte { return [len(protocolMagic)]byte([]byte(protocolMagic)) }
 
-// checkCompatibility returns an error unless the greeting lets the handshake continue.
-func (g *greeting) checkCompatibility() error {
+// checkCompatibility returns an error unless the greeting lets the handshake of a caller with callerVersion continue.
+func (g *greeting) checkCompatibility(callerVersion uint8) error {
 	switch {
 	case g.Magic != getMagic():
 		return fmt.Errorf("server does not speak the reelstore protocol: its greeting starts with %q", g.Magic[:])
@@ -83,7 +88,7 @@ func (g *greeting) checkCompatibility() error {
 	case g.Status == statusBusy:
 		return ErrBusy
 	case g.Status == statusUnsupportedVersion:
-		return newVersionError("server", g.Version)
+		return newVersionError("server", g.Version, callerVersion)
 	case g.Status == statusTLSMismatch:
 		return errors.New("only one of the caller and the server is configured for plaintext")
 	}
@@ -91,12 +96,12 @@ func (g *greeting) checkCompatibility() error {
 }
 
 // newVersionError says which side to upgrade. remoteRole names the other side, which speaks remoteVersion.
-func newVersionError(remoteRole string, remoteVersion uint8) error {
+func newVersionError(remoteRole string, remoteVersion, localVersion uint8) error {
 	outdated := "the " + remoteRole
-	if remoteVersion > protocolVersion {
+	if remoteVersion > localVersion {
 		outdated = "this program"
 	}
-	return fmt.Errorf("the %s speaks protocol version %d, and this program version %d: upgrade %s", remoteRole, remoteVersion, protocolVersion, outdated)
+	return fmt.Errorf("the %s speaks protocol version %d, and this program version %d: upgrade %s", remoteRole, remoteVersion, localVersion, outdated)
 }
 
 // transcript is what a proof covers. The TLS exporter binds the proof to one session, so it cannot be relayed.

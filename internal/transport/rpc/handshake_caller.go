@@ -34,7 +34,7 @@ func openLink(ctx context.Context, conn net.Conn, credentials Credentials, tlsCo
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	h := callerHandshake{socket: newSocket(conn), credentials: credentials, isGreeted: isGreeted}
 	h.accessKey = credentials.principal.AccessKey
-	h.preamble = preamble{Magic: getMagic(), Version: protocolVersion, PriorityTag: credentials.keys.priorityTag}
+	h.preamble = preamble{Magic: getMagic(), Version: credentials.protocolVersion, PriorityTag: credentials.keys.priorityTag}
 	if isBulk {
 		h.preamble.Flags |= flagBulk
 	}
@@ -81,7 +81,7 @@ func (h *callerHandshake) readGreeting() error {
 		return fmt.Errorf("read greeting: %w", err)
 	}
 	h.isGreeted.Store(h.greeting.Status == statusAccepted)
-	return h.greeting.checkCompatibility()
+	return h.greeting.checkCompatibility(h.preamble.Version)
 }
 
 func (h *callerHandshake) proveIdentity(link *link) error {

@@ -42,6 +42,8 @@ type session struct {
 	principal    Principal
 	accessSecret string // To detect the replacement of the access key.
 	isBulk       bool
+	// usesClientProtocol: see Call.
+	usesClientProtocol bool
 }
 
 // acceptLink authenticates the caller on conn.
@@ -73,12 +75,13 @@ func (h *serverHandshake) negotiateLink() (*link, error) {
 	if h.preamble.Magic != getMagic() {
 		return nil, fmt.Errorf("caller does not speak the reelstore protocol: it sent %q", h.preamble.Magic[:])
 	}
-	h.greeting = greeting{Magic: getMagic(), Version: protocolVersion, Status: h.decideStatus()}
-	if err := h.greeting.checkCompatibility(); err != nil {
+	h.greeting = greeting{Magic: getMagic(), Version: min(max(h.preamble.Version, clientProtocolVersion), peerProtocolVersion)}
+	h.greeting.Status = h.decideStatus()
+	if err := h.greeting.checkCompatibility(h.preamble.Version); err != nil {
 		_ = binary.Write(h.conn, binary.BigEndian, &h.greeting)
 		h.discardInput()
 		if h.greeting.Status == statusUnsupportedVersion {
-			err = newVersionError("caller", h.preamble.Version)
+			err = newVersionError("caller", h.preamble.Version, h.greeting.Version)
 		}
 		return nil, err
 	}
@@ -115,7 +118,7 @@ func (h *serverHandshake) negotiateLink() (*link, error) {
 func (h *serverHandshake) decideStatus() handshakeStatus {
 	s := h.server
 	switch {
-	case h.preamble.Version != protocolVersion:
+	case h.preamble.Version != h.greeting.Version:
 		return statusUnsupportedVersion
 	case (h.preamble.Flags&flagTLS != 0) != (s.tlsConfig != nil):
 		return statusTLSMismatch
@@ -148,7 +151,7 @@ func (h *serverHandshake) verifyIdentity(link *link) (*session, error) {
 		return nil, fmt.Errorf("read access key: %w", err)
 	}
 	h.accessKey = string(accessKey)
-	result := &session{link: link, isBulk: h.preamble.Flags&flagBulk != 0}
+	result := &session{link: link, isBulk: h.preamble.Flags&flagBulk != 0, usesClientProtocol: h.preamble.Version == clientProtocolVersion}
 	result.principal = Principal{IsPeer: h.accessKey == "", AccessKey: h.accessKey}
 	key, isKnown := h.server.peerKeys.proofKey, true
 	var lookupErr error

@@ -33,9 +33,9 @@ func TestWrongCredentialsAreRejected(t *testing.T) {
 		server := startServer(t, ServerOptions{IsPlaintext: isPlaintext, Handler: handlerFunc(func(*Call) { t.Error("handler ran") })})
 		valid := server.getClientCredentials(t)
 		for name, credentials := range map[string]Credentials{
-			"wrong secret key":              {valid.principal, valid.roots, &callerKeys{proofKey: []byte("wrong")}},
-			"unknown key with empty secret": {Principal{AccessKey: "unknown"}, valid.roots, &callerKeys{}},
-			"client that claims to be peer": {Principal{IsPeer: true}, valid.roots, &callerKeys{valid.keys.proofKey, server.peerKeys.priorityTag}},
+			"wrong secret key":              {valid.principal, valid.roots, &callerKeys{proofKey: []byte("wrong")}, clientProtocolVersion},
+			"unknown key with empty secret": {Principal{AccessKey: "unknown"}, valid.roots, &callerKeys{}, clientProtocolVersion},
+			"client that claims to be peer": {Principal{IsPeer: true}, valid.roots, &callerKeys{valid.keys.proofKey, server.peerKeys.priorityTag}, peerProtocolVersion},
 			"peer of another cluster":       NewPeerCredentials(auth.GenerateSecret()),
 		} {
 			require.ErrorIs(t, sendPing(server.newPool(t, PoolOptions{Credentials: credentials}), server.address), ErrUnauthenticated, name)
@@ -99,7 +99,7 @@ func TestIncompatibleCallersAreToldWhy(t *testing.T) {
 	conn, err := DialTCP(t.Context(), server.address)
 	require.NoError(t, err)
 	defer conn.Close()
-	require.NoError(t, binary.Write(conn, binary.BigEndian, preamble{Magic: getMagic(), Version: protocolVersion + 1}))
+	require.NoError(t, binary.Write(conn, binary.BigEndian, preamble{Magic: getMagic(), Version: peerProtocolVersion + 1}))
 	var answer greeting
 	require.NoError(t, binary.Read(conn, binary.BigEndian, &answer))
 	require.Equal(t, statusUnsupportedVersion, answer.Status)
@@ -111,8 +111,8 @@ func TestVersionMismatchNamesTheSideToUpgrade(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, ServerOptions{})
 	for version, expected := range map[uint8][2]string{
-		protocolVersion - 1: {"upgrade the caller", "upgrade the server"},
-		protocolVersion + 1: {"upgrade this program", "upgrade this program"},
+		clientProtocolVersion - 1: {"upgrade the caller", "upgrade the server"},
+		peerProtocolVersion + 1: {"upgrade this program", "upgrade this program"},
 	} {
 		local, remote := net.Pipe()
 		go func() {
@@ -133,6 +133,23 @@ func TestVersionMismatchNamesTheSideToUpgrade(t *testing.T) {
 		}})
 		require.ErrorContains(t, sendPing(pool, server.address), expected[1])
 	}
+}
+
+func TestOnlyNodesUseThePeerProtocolVersion(t *testing.T) {
+	t.Parallel()
+	calls := make(chan bool, 1)
+	server := startServer(t, ServerOptions{Handler: handlerFunc(func(call *Call) {
+		calls <- call.UsesClientProtocol
+		echoCall(call)
+	})})
+	node := NewPeerCredentials(server.options.Secret)
+	for credentials, expected := range map[Credentials]bool{node: false, NewOperatorCredentials(server.options.Secret): true, server.getClientCredentials(t): true} {
+		require.NoError(t, sendPing(server.newPool(t, PoolOptions{Credentials: credentials}), server.address))
+		require.Equal(t, expected, <-calls, credentials)
+	}
+	node.protocolVersion++
+	require.ErrorContains(t, sendPing(server.newPool(t, PoolOptions{Credentials: node}), server.address),
+		fmt.Sprintf("the server speaks protocol version %d, and this program version %d: upgrade the server", peerProtocolVersion, node.protocolVersion))
 }
 
 func TestCallsCarryTheirRecipient(t *testing.T) {

@@ -45,7 +45,7 @@ func TestCallerTellsAQueuedHandshakeFromASilentServer(t *testing.T) {
 	require.NoError(t, err)
 	defer conn.Close()
 	require.False(t, pool.IsHandshakeQueued(address))
-	require.NoError(t, binary.Write(conn, binary.BigEndian, greeting{Magic: getMagic(), Version: protocolVersion}))
+	require.NoError(t, binary.Write(conn, binary.BigEndian, greeting{Magic: getMagic(), Version: clientProtocolVersion}))
 	require.Eventually(t, func() bool { return pool.IsHandshakeQueued(address) }, longTimeout, pollInterval)
 	require.False(t, pool.IsConnected(address))
 }

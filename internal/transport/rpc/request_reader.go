@@ -194,11 +194,12 @@ func (r *requestReader) deliverRequest(p *prefix) error {
 	r.server.options.Handler.HandleCall(&Call{
 		Request: Request{Method: p.method, Header: header, Body: body, Timeout: r.deadline - completedAt, IsBulk: r.session.isBulk, IsRetry: p.isRetry,
 			Recipient: p.recipient},
-		Principal:     r.session.principal,
-		ReceivedAt:    epoch.Add(completedAt),
-		HasPassedGate: r.server.gate != nil,
-		Respond:       func(response Response) { c.sendResponse(id, method, response) },
-		pooledPayload: pooledPayload,
+		Principal:          r.session.principal,
+		UsesClientProtocol: r.session.usesClientProtocol,
+		ReceivedAt:         epoch.Add(completedAt),
+		HasPassedGate:      r.server.gate != nil,
+		Respond:            func(response Response) { c.sendResponse(id, method, response) },
+		pooledPayload:      pooledPayload,
 	})
 	return nil
 }

@@ -102,6 +102,8 @@ type Call struct {
 	Principal     Principal
 	ReceivedAt    time.Time
 	HasPassedGate bool // The Handler is a Gate, and has admitted this call.
+	// UsesClientProtocol is set unless the sender has the peer protocol version of this build.
+	UsesClientProtocol bool
 	// Respond must be called exactly once. It does not block.
 	Respond func(Response)
 	// OwnsBuffer makes ReleasePayload release Buffer. Only a transport that delivers a request once may set it.

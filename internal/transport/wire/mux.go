@@ -31,7 +31,8 @@ func (m *Mux) RegisterNonBlocking(method rpc.Method, handle NonBlockingHandler) 
 // TryServeCall is the NonBlockingHandler of all methods.
 func (m *Mux) TryServeCall(call *rpc.Call, requeue func(*rpc.Call)) (isTaken bool) {
 	handle := m.nonBlockingHandlers[call.Method]
-	return handle != nil && (call.Principal.IsPeer || !IsPeerMethod(call.Method)) && m.Identity.acceptCall(call) && handle(call, requeue)
+	return handle != nil && (call.Principal.IsPeer || !IsPeerMethod(call.Method)) && !isFromOutdatedNode(call) &&
+		m.Identity.acceptCall(call) && handle(call, requeue)
 }
 
 // Register makes handle serve method. handle may block until ctx ends, which is at the request's timeout.
@@ -53,6 +54,8 @@ func (m *Mux) ServeCall(ctx context.Context, call *rpc.Call) {
 	var reply Reply
 	var err error
 	switch handle := m.handlers[call.Method]; {
+	case isFromOutdatedNode(call):
+		err = errOutdatedNode
 	case !m.Identity.acceptCall(call):
 		err = errMisdirected
 	case handle == nil:
