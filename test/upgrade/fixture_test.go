@@ -64,6 +64,8 @@ func TestMain(m *testing.M) { os.Exit(localcluster.RunTests(m, &binaryPath)) }
 type manifest struct {
 	Snapshot *snapshot
 	Marks    map[string]storage.MarkValue // By node ID. A mark's file is valid only until a reboot.
+	// formatVersion is that of the data directories.
+	formatVersion int
 }
 
 // workspace is a cluster's directory and the binary that operates it.

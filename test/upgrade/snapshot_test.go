@@ -99,6 +99,9 @@ func (w *workspace) takeSnapshot(c s3Client) *snapshot {
 	listed, err := c.ListBuckets(w.t.Context(), nil)
 	require.NoError(w.t, err)
 	for _, bucket := range listed.Buckets {
+		if *bucket.Name == acceptedBucket || *bucket.Name == jointBucket { // They change at the first start.
+			continue
+		}
 		state := &bucketState{Config: w.readConfig(*bucket.Name), Objects: c.readObjects(*bucket.Name), Uploads: c.readUploads(*bucket.Name)}
 		acl, err := c.GetBucketAcl(w.t.Context(), &s3.GetBucketAclInput{Bucket: bucket.Name})
 		require.NoError(w.t, err)

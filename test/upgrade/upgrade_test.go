@@ -1,10 +1,12 @@
 package upgrade
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"math"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -65,6 +67,9 @@ func checkUpgrade(t *testing.T, archivePath string, mode restart) {
 	w.checkRights(cluster)
 
 	c := openS3(t, cluster.File.Nodes[0], w.loadClusterFile(adminFile))
+	if written.formatVersion >= 3 {
+		w.checkOpenInstances(c)
+	}
 	moving := written.Snapshot.Buckets[movingBucket]
 	w.runCommand("bucket", "move", movingBucket, "--from", moving.Config.Move.From, "--to", moving.Config.Move.To, "--at", "now")
 	require.Equal(t, "committed", w.readConfig(movingBucket).Move.State)
@@ -72,7 +77,9 @@ func checkUpgrade(t *testing.T, archivePath string, mode restart) {
 	c.completeUpload(movingBucket, openUploadKey, moving.Uploads[openUploadKey])
 	for _, bucket := range []string{objectsBucket, movedBucket, movingBucket} {
 		require.Empty(t, c.putObject(bucket, deletedKey, "upgraded", 100, addIfAbsent))
-		w.checkWriteSortsAboveTimestamps(bucket, deletedKey)
+		if written.formatVersion < 3 {
+			w.checkWriteSortsAboveTimestamps(bucket, deletedKey)
+		}
 		c.writeObjects(bucket, "upgraded")
 	}
 	w.runCommand("bucket", "create", deletedBucket)
@@ -98,6 +105,10 @@ func (w *workspace) extractFixture(archivePath string, mode restart) manifest {
 	output, err := exec.Command("tar", "--no-same-owner", "-xzf", archivePath, "-C", w.directory).CombinedOutput()
 	require.NoError(w.t, err, string(output))
 	written := readJSON[manifest](w.t, w.getPath(manifestName))
+	identity, err := os.ReadFile(w.getPath("node-1/IDENTITY"))
+	require.NoError(w.t, err)
+	identity, _, _ = bytes.Cut(identity, []byte("\n"))
+	written.formatVersion = decodeJSON[struct{ FormatVersion int }](w.t, identity).FormatVersion
 	for nodeID, value := range written.Marks {
 		if !mode.isRebooted {
 			w.useMark(nodeID, func(mark *storage.FileMark) { mark.Reset(value) })

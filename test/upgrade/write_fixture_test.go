@@ -23,7 +23,7 @@ var (
 	releaseName   = flag.String("release-name", "", "TestWriteFixture writes testdata/NAME.tar.gz")
 )
 
-// TestWriteFixture uses only the release's command line and S3 API, because its wire version may differ from this tree's.
+// TestWriteFixture uses only the release's command line and S3 API, except in writeOpenInstances.
 func TestWriteFixture(t *testing.T) {
 	if *releaseBinary == "" || *releaseName == "" {
 		t.Skip("-release-binary and -release-name are not set")
@@ -41,6 +41,10 @@ func TestWriteFixture(t *testing.T) {
 	w.runCommand("bucket", "move", movedBucket, "--from", "node-3", "--to", "node-4")
 	w.runCommand("bucket", "move", movingBucket, "--from", "node-3", "--to", "node-5", "--at", "2100-01-01T00:00:00Z", "--no-wait")
 	c.writeObjects(movingBucket, "second")
+	w.runCommand("bucket", "create", acceptedBucket, "--nodes", "node-1,node-2,node-4")
+	w.runCommand("bucket", "create", jointBucket, "--nodes", "node-1,node-2,node-4")
+	require.Empty(t, c.putObject(jointBucket, "before", "first", 1_100_000))
+	w.runCommand("bucket", "move", jointBucket, "--from", "node-4", "--to", "node-3", "--at", "2100-01-01T00:00:00Z", "--no-wait")
 	for _, bucket := range []string{objectsBucket, publicBucket, recreatedBucket, movedBucket, movingBucket} {
 		w.waitForMatchingCopies(bucket)
 	}
@@ -50,6 +54,7 @@ func TestWriteFixture(t *testing.T) {
 	c.deleteObject(objectsBucket, "chunked")
 	require.Empty(t, c.putObject(objectsBucket, "inline", "third", 1000))
 	written := manifest{Snapshot: w.takeSnapshot(c), Marks: map[string]storage.MarkValue{}}
+	w.writeOpenInstances(c, file)
 	for _, node := range file.Nodes {
 		if node.ID != "node-3" {
 			require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))

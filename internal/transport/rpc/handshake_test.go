@@ -112,7 +112,7 @@ func TestVersionMismatchNamesTheSideToUpgrade(t *testing.T) {
 	server := startServer(t, ServerOptions{})
 	for version, expected := range map[uint8][2]string{
 		clientProtocolVersion - 1: {"upgrade the caller", "upgrade the server"},
-		peerProtocolVersion + 1: {"upgrade this program", "upgrade this program"},
+		peerProtocolVersion + 1:   {"upgrade this program", "upgrade this program"},
 	} {
 		local, remote := net.Pipe()
 		go func() {
