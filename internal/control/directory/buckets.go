@@ -78,6 +78,9 @@ func (d *Directory) advanceConfig(config *routing.Config, recordedVersion uint64
 		d.systemConfigSet <- struct{}{} // Happens once, and the channel has room.
 	}
 	if known.config.GetVersion() < config.Version {
+		if known.config != nil && config.IsRoot() && known.config.Name != config.Name {
+			defer d.releaseName(known.config.Name)
+		}
 		known.config = config
 		d.removeOverriddenChildren(config)
 	}
@@ -89,14 +92,11 @@ func (d *Directory) advanceConfig(config *routing.Config, recordedVersion uint64
 		return
 	}
 	previous := d.loadNamedConfig(config.Name)
-	d.detectReusedName(previous, known.config)
-	if earlierID, isFound := d.earlierRootIDs[config.PartitionID]; isFound {
-		d.OnStateChange(earlierID)
-	}
 	if previous == nil || previous.PartitionID != config.PartitionID || previous.StateVersion < config.StateVersion {
 		d.reportStateChange(config)
 	}
-	if previous == nil || cmp.Or(routing.CompareBuckets(previous, config), cmp.Compare(previous.Version, config.Version)) < 0 {
+	if previous == nil || !d.hasFormerName(config) &&
+		(d.hasFormerName(previous) || cmp.Or(routing.CompareBuckets(previous, config), cmp.Compare(previous.Version, config.Version)) < 0) {
 		if isLive(previous) && previous.PartitionID != config.PartitionID {
 			d.OnStateChange(previous.PartitionID)
 		}

@@ -69,10 +69,10 @@ type Directory struct {
 	shardedNames   [wire.NameShardCount][]string
 	packedConfigs  map[routing.PartitionID]routing.PackedConfig // See deleted.go.
 	packedNames    map[string]routing.PackedConfig
-	earlierRootIDs map[routing.PartitionID]routing.PartitionID // See reused_names.go.
-	livePartitions atomic.Pointer[[]*routing.Config]           // The result of ListPartitions, until advanceConfig runs.
+	livePartitions atomic.Pointer[[]*routing.Config] // The result of ListPartitions, until advanceConfig runs.
 
 	forkedVersions  sync.Map      // Of uint64, by partition ID. See forked_configs.go.
+	nameChecks      sync.Map      // Of the result of CheckName, by partition ID.
 	sortedTables    sync.Map      // Of []*record, by table.
 	nodeChangeCount atomic.Uint64 // Rises with each change of Nodes.
 	hasRelay        atomic.Bool
@@ -95,7 +95,6 @@ func Open(options Options) (*Directory, error) {
 		packedConfigs: map[routing.PartitionID]routing.PackedConfig{}, packedNames: map[string]routing.PackedConfig{},
 		children: map[routing.PartitionID]routing.PartitionMap[routing.PartitionID]{}, OnStateChange: func(routing.PartitionID) {},
 		tables: map[string]map[string]*record{}, refreshLock: make(chan struct{}, 1), systemConfigSet: make(chan struct{}, 1)}
-	d.earlierRootIDs = map[routing.PartitionID]routing.PartitionID{}
 	d.Nodes, d.AccessKeys = NewTable[NodeRecord](d, nodeTable), NewTable[AccessKey](d, keyTable)
 	d.keys.attempts = workqueue.New(keyConfirmationConcurrency, d.confirmKey)
 	d.announcements.startedAt = time.Now()

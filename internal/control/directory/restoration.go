@@ -301,6 +301,8 @@ func (d *Directory) restoreBuckets(ctx context.Context, versions map[string]entr
 			if err := d.RecordNameOwner(ctx, config.Name); err != nil {
 				return err
 			}
+		}
+		if d.IsSuperseded(config) || d.NeedsNameCheck(config) {
 			d.OnStateChange(config.PartitionID)
 		}
 	}
@@ -317,60 +319,4 @@ func (d *Directory) readCopiedName(name string, versions map[string]entryVersion
 		return config
 	}
 	return nil
-}
-
-// AssignName stores root, a chosen config, as the owner of name, unless a later bucket has that name.
-func (d *Directory) AssignName(ctx context.Context, name string, root *routing.Config) error {
-	current, err := d.readStoredItem(ctx, nameTable+name)
-	if err != nil {
-		return err
-	}
-	if current.Entry.IsLive() {
-		if named, err := decodeConfig(current.Body); err != nil || routing.CompareBuckets(named, root) >= 0 {
-			return err
-		}
-	}
-	err = d.replaceItem(ctx, current.Entry.Version, newItem(nameTable+name, wire.Encode(root)))
-	if code := wire.GetCode(err); code == wire.CodeConflict || code == wire.CodeSuperseded || code == wire.CodePreconditionFailed {
-		return d.AssignName(ctx, name, root) // Another node has written the name.
-	}
-	return err
-}
-
-// RecordNameOwner stores the bucket that has name in this node's copy as its owner, and records its config. The entry of name
-// may hold a superseded bucket under the same version, which no feed replaces.
-func (d *Directory) RecordNameOwner(ctx context.Context, name string) error {
-	owner := d.GetConfigByName(name)
-	if err := d.RecordConfig(ctx, owner); err != nil {
-		return err
-	}
-	return d.AssignName(ctx, name, owner)
-}
-
-// IsSuperseded reports whether root is live although a bucket has taken its name after a forced recovery of the system
-// bucket. That happens only if each node that knew root was unreachable, and also unregistered, draining or abandoned,
-// or in disk format 2. Two buckets of disk format 1 have no stable order, so neither supersedes the other.
-func (d *Directory) IsSuperseded(root *routing.Config) bool {
-	system, named := d.GetSystemConfig(), d.GetConfigByName(root.Name)
-	return system.WasForced() && root.IsRoot() && isLive(root) && named != nil &&
-		named.FirstVersion > 0 && routing.CompareBuckets(named, root) > 0
-}
-
-// FindSuperseded returns the superseded root that is to be called name but has not been renamed yet, or nil.
-func (d *Directory) FindSuperseded(name string) *routing.Config {
-	if !d.GetSystemConfig().WasForced() {
-		return nil
-	}
-	var found *routing.Config
-	d.mutex.RLock()
-	for _, known := range d.configs {
-		if root := known.config; isLive(root) && root.IsRoot() && !d.isCurrent(root) && root.DeriveRecoveredName() == name {
-			found = root
-		}
-	}
-	d.mutex.RUnlock()
-	if found == nil || !d.IsSuperseded(found) {
-		return nil
-	}
-	return found
 }

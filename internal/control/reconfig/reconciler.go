@@ -175,8 +175,8 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 		return phaseWatch, (*task).raiseEpoch
 	case source.State == routing.StateActive && !config.IsRoot() && config.LacksState(r.Directory.GetConfig(config.RootID)):
 		return phaseWatch, (*task).adoptState
-	case source.State == routing.StateActive && r.Directory.FindUnorderedRoot(config) != nil:
-		return phaseWatch, (*task).assignFirstVersion
+	case source.State == routing.StateActive && r.Directory.NeedsNameCheck(config) && !r.Directory.IsSuperseded(config):
+		return phaseWatch, (*task).claimName
 	case r.Directory.IsSuperseded(config):
 		return "seal", (*task).renameSuperseded
 	case config.Status == routing.StatusSealed && config.IsRoot():

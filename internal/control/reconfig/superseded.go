@@ -48,8 +48,12 @@ func (t *task) warnOfPendingRename() {
 	}
 }
 
-// assignFirstVersion makes a bucket of disk format 1 supersede an older one with its name. A stale config of a deleted
-// bucket may cause this too, which keeps their order. R2 gives a deleted bucket no successor.
-func (t *task) assignFirstVersion(ctx context.Context) (time.Duration, error) {
+// claimName makes a bucket of disk format 1 supersede the others with its name, if the name's record holds it. Otherwise its
+// next step is renameSuperseded. R2 gives the stale config of a deleted bucket no successor.
+func (t *task) claimName(ctx context.Context) (time.Duration, error) {
+	isOwner, err := t.Directory.CheckName(ctx, t.config)
+	if err != nil || !isOwner || t.config.Status != routing.StatusOpen {
+		return time.Nanosecond, err
+	}
 	return t.proposeSuccessor(ctx, t.config.AssignFirstVersion())
 }
