@@ -20,7 +20,7 @@ A stale config of a deleted bucket now counts as superseded as well. R2 refuses 
 **Cost.** A renaming takes one more read and write of the directory.
 
 **Disk format 1.** Two buckets that c646be4 created have no first version, so only their config versions order them. That order changes with each seal.
-Creation times cannot replace it: after a wrong clock, a deleted bucket would displace its successor. So the later bucket chooses first version 1 by R2, which a deleted one cannot do.
+Creation times cannot replace it: after a wrong clock, a deleted bucket would displace its successor. So the later bucket chose first version 1 by R2, which a deleted one cannot do. [The name's record](bug-deleted-reused-name-hides-bucket.md) has since replaced that comparison.
 
 **Tests.** `legacy_force_test.go` in `internal/testing/simulation`, and `TestBucketsWithOneFirstVersionKeepTheirOrder`.
 With processes of 2fac5f8, the fork showed before the fix, and in neither of two runs after it.

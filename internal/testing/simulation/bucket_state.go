@@ -67,7 +67,9 @@ func (m *monitor) recordSettings(label string) (olderConfigs []*routing.Config, 
 // checkSealed checks that every partition of a bucket had the seal that the root's config deleted succeeds (R17). The caller
 // holds the mutex.
 func (m *monitor) checkSealed(bucket *bucketRecord, deleted *routing.Config) {
-	sealed := m.configs[configKey{deleted.Name, 0, deleted.Version - 1}]
+	key := newConfigKey(deleted)
+	key.version--
+	sealed := m.configs[key]
 	for _, config := range bucket.configs {
 		hasSeal := func(other *routing.Config) bool {
 			return other.Status == routing.StatusSealed && other.StateVersion == sealed.StateVersion &&

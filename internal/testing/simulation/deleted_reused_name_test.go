@@ -15,7 +15,7 @@ import (
 
 // loseBucketAndDeleteSuccessor leaves a live bucket of disk format 1 at lostVersion, which only the stopped nodes a, b and c know.
 // The bucket that has reused its name is deleted at version 12.
-func (s *scenario) loseBucketAndDeleteSuccessor(lostVersion uint64) (lost *routing.Config) {
+func (s *scenario) loseBucketAndDeleteSuccessor(lostVersion uint64) (lost *routing.Config, nameItem replica.Item) {
 	require.NoError(s.t, s.clearEpoch(routing.SystemBucketID))
 	s.waitForRegistration()
 	s.loseDirectoryWrites(func() {
@@ -30,19 +30,14 @@ func (s *scenario) loseBucketAndDeleteSuccessor(lostVersion uint64) (lost *routi
 	for _, name := range []string{"d", "e", "h"} {
 		require.NoError(s.t, s.getMachine(name).getNode().Replicas.Install(deleted))
 	}
-	s.storeNameOnSurvivor(item)
-	return lost
+	return lost, item
 }
 
-// storeNameOnSurvivor stores item as a creation of disk format 1 on the survivor h does.
-func (s *scenario) storeNameOnSurvivor(item replica.Item) {
-	system := s.getMachine("h").getNode().Replicas.GetReplica(routing.SystemBucketID)
-	require.NoError(s.t, system.Apply(system.GetConfig().Version, item))
-}
-
-// checkBeforeAndAfterRestart runs check with all nodes up.
-func (s *scenario) checkBeforeAndAfterRestart(check func()) {
+// checkUpgradeAndRestart upgrades a cluster whose forced system bucket has nameItem. It runs check before and after a restart.
+func (s *scenario) checkUpgradeAndRestart(nameItem replica.Item, check func()) {
 	s.forceLegacySystemRecovery()
+	system := s.getMachine("h").getNode().Replicas.GetReplica(routing.SystemBucketID)
+	s.waitForCheck(func() error { return system.Apply(system.GetConfig().Version, nameItem) })
 	s.startMachines("a", "b", "c")
 	check()
 	s.crashMachines(s.names...)
@@ -57,8 +52,8 @@ func TestBucketIsRenamedAfterDeletionOfBucketThatReusedItsName(t *testing.T) {
 	for _, lostVersion := range lostVersions {
 		t.Run(fmt.Sprint("version ", lostVersion), func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
-				lost := s.loseBucketAndDeleteSuccessor(lostVersion)
-				s.checkBeforeAndAfterRestart(func() {
+				lost, item := s.loseBucketAndDeleteSuccessor(lostVersion)
+				s.checkUpgradeAndRestart(item, func() {
 					require.NoError(s.t, s.waitForObjectOnAllNodes(lost.DeriveRecoveredName(), "lost"))
 					s.waitForEveryDirectory("no live bucket has the name", func(copied *directory.Directory) bool {
 						return !slices.ContainsFunc(copied.ListConfigs(), func(config *routing.Config) bool { return config.Name == lostBucket })
@@ -77,12 +72,11 @@ func TestThirdBucketWithOneNameKeepsIt(t *testing.T) {
 	for _, lostVersion := range lostVersions {
 		t.Run(fmt.Sprint("version ", lostVersion), func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
-				lost := s.loseBucketAndDeleteSuccessor(lostVersion)
+				lost, _ := s.loseBucketAndDeleteSuccessor(lostVersion)
 				time.Sleep(time.Second)
 				_, item := s.installLegacyBucket(legacyBucket{0, 13, "third"}, lostBucketID+1, "d", "e", "h")
 				item.Entry.Version.CASCount++
-				s.storeNameOnSurvivor(item)
-				s.checkBeforeAndAfterRestart(func() {
+				s.checkUpgradeAndRestart(item, func() {
 					require.NoError(s.t, s.waitForObjectOnAllNodes(lost.DeriveRecoveredName(), "lost"))
 					require.NoError(s.t, s.waitForObjectOnAllNodes(lostBucket, "third"))
 				})
@@ -94,9 +88,9 @@ func TestThirdBucketWithOneNameKeepsIt(t *testing.T) {
 // The survivor's record still holds the deleted predecessor, because the forced recovery has lost the creation.
 func TestLostSuccessorOfDeletedBucketKeepsItsName(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.loseBucketAndDeleteSuccessor(1)
+		_, item := s.loseBucketAndDeleteSuccessor(1)
 		time.Sleep(time.Second)
 		s.installLegacyBucket(legacyBucket{0, 13, "successor"}, lostBucketID+1, "d", "e", "h")
-		s.checkBeforeAndAfterRestart(func() { require.NoError(s.t, s.waitForObjectOnAllNodes(lostBucket, "successor")) })
+		s.checkUpgradeAndRestart(item, func() { require.NoError(s.t, s.waitForObjectOnAllNodes(lostBucket, "successor")) })
 	})
 }

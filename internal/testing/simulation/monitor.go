@@ -35,7 +35,7 @@ type configKey struct {
 }
 
 func newConfigKey(config *routing.Config) configKey {
-	if config.IsRoot() {
+	if config.IsRoot() && config.FirstVersion > 0 { // Disk format 1 has reused lost names with their version numbers.
 		return configKey{config.Name, 0, config.Version}
 	}
 	return configKey{config.Name, config.PartitionID, config.Version}
