@@ -14,7 +14,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -238,6 +237,7 @@ func TestLegacyDecisionThatHasLostKeepsParts(t *testing.T) {
 }
 
 // The two histories leave the same data: the earlier release has deleted either the decision's object or that of another write.
+// So in both the outcome is unknown, and no retry writes the object.
 func TestLegacyDecisionBelowLegacyDelete(t *testing.T) {
 	for name, hasWon := range map[string]bool{"won": true, "lost": false} {
 		t.Run(name, func(t *testing.T) {
@@ -254,11 +254,10 @@ func TestLegacyDecisionBelowLegacyDelete(t *testing.T) {
 				require.NoError(f, err)
 				tombstone := &object.Entry{Key: "key", IsTombstone: true, Version: createTimestampedToken().Version}
 				require.NoError(f, f.node.Reconfigurer.Coordinator.WriteVersioned(f.Context(), config, replica.Item{Entry: tombstone}))
-				if err = legacy.retryComplete(ifAbsent); hasWon {
-					require.Equal(f, absent, f.readObject("key"))
-					return
-				}
-				knownbug.ExpectFailure(f.T, "A Complete that an earlier release left unfinished can lose its upload", func(t require.TestingT) { require.NoError(t, err) })
+				err = legacy.retryComplete(ifAbsent)
+				require.Equal(f, wire.CodeOutcomeUnknown, wire.GetCode(err), "%v", err)
+				require.Error(f, legacy.retryComplete(ifAbsent))
+				require.Equal(f, absent, f.readObject("key"))
 			})
 		})
 	}
