@@ -1,13 +1,23 @@
-# One in 1,000 objects of `c646be4` fails date conditions
+# One in 1,000 objects of `c646be4` failed date conditions
 
-Found by an independent model-run test of the upgrade. Open.
+Found by an independent model-run test of the upgrade.
 
 **Symptom.** 11 and 14 of 10,000 objects, each written once by `c646be4`, got 412 for `If-Unmodified-Since` with their own `Last-Modified`.
 
 **Cause.** `c646be4` stored the clock's nanoseconds. Since `2fac5f8`, a time that ends in 999 marks a second write within one second.
+A first write of `c646be4` has a version timestamp equal to its time, but so has a second write of `2fac5f8` whose clock read 999.
 
-**Why no complete fix exists.** Entries do not record their format. A first write of `c646be4` has a version timestamp equal to its time,
-but so has a second write of `2fac5f8` whose clock read 999. The two entries are identical, and one needs 200 and the other 412. The refusal is
-kept, because a wrong 200 can overwrite a later write.
+**Wrong guess.** We concluded that no fix exists, since one entry needs 200 and an identical one 412. That holds only while the reported date stays the same.
 
-**Test.** `TestFirstWriteInFormat1HasUnambiguousDate`, as an expected failure.
+**Fix.** Such an entry is reported with the start of the next second, which no earlier content has. The stored date then gets 412, and the reported one 200.
+A token takes the reported time as that of its base, so an overwrite in that second is marked as ambiguous.
+
+| entries that move | result |
+|---|---|
+| every ambiguous one of formats 1 and 2 | changes the date of every same-second overwrite of `2fac5f8`, which tools that compare dates would copy again |
+| every ambiguous timestamped one | the same, and misses the conditional creations of `c646be4`, which have no timestamp |
+| those whose timestamp equals their time, and conditional creations | Chosen. It covers every first write of `c646be4`, and one in 1,000 overwrites of `2fac5f8`. |
+
+**Limit.** An interrupted write of `2fac5f8` that surfaces after the upgrade may have the reported second as its own, unmarked date.
+
+**Test.** `TestFirstWriteInFormat1HasUnambiguousDate` in `internal/testing/simulation`.

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -41,6 +42,9 @@ func (d *Dispatcher) List(ctx context.Context, bucket string, options ListOption
 		page, isLast, err := d.listNextItems(ctx, bucket, options.Partition, &request, &readAhead)
 		if err != nil {
 			return nil, err
+		}
+		for index, item := range page.Items {
+			page.Items[index].ModifiedAt = object.CorrectModifiedAt(item.Key, item.Version, item.ModifiedAt)
 		}
 		if items == nil {
 			items = page.Items

@@ -58,6 +58,18 @@ func (d *Dispatcher) findReadCache(bucket, key string) (ReadCache, *routing.Conf
 
 // Get reads key (R4). It returns CodeNotFound unless the key is live.
 func (d *Dispatcher) Get(ctx context.Context, bucket, key string, options GetOptions) (*Object, error) {
+	found, err := d.getPreferringCache(ctx, bucket, key, options)
+	if err != nil {
+		return found, err
+	}
+	if modifiedAt := object.CorrectModifiedAt(key, found.Entry.Version, found.Entry.ModifiedAt); modifiedAt != found.Entry.ModifiedAt {
+		found = new(*found) // A cache may share it.
+		found.Entry.ModifiedAt = modifiedAt
+	}
+	return found, nil
+}
+
+func (d *Dispatcher) getPreferringCache(ctx context.Context, bucket, key string, options GetOptions) (*Object, error) {
 	if cache, config := d.findReadCache(bucket, key); cache != nil && requester.Authorize(ctx, config) == nil {
 		if found, err := cache.Get(ctx, config, key, options); wire.GetCode(err) != wire.CodeNoSuchBucket {
 			return found, err

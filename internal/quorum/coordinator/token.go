@@ -44,9 +44,9 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 			return err
 		}
 		token.WriterID, token.ReadVersion, token.ReadWriterID = token.Version.OperationID, base.Version, base.WriterID
-		token.ReadModifiedAt = base.ModifiedAt
+		token.ReadModifiedAt = object.CorrectModifiedAt(request.Key, base.Version, base.ModifiedAt)
 		token.Version = computeSuccessor(config, request.Key, base.Version)
-		token.ModifiedAt = computeModifiedAt(config, request.Key, base.ModifiedAt, token.ModifiedAt)
+		token.ModifiedAt = computeModifiedAt(config, request.Key, token.ReadModifiedAt, token.ModifiedAt)
 		if !isConfirmed { // A read may still miss base, so no write may be acknowledged as overwritten by it.
 			token.ReadWriterID = 0
 		}
