@@ -2,6 +2,7 @@
 package upgrade
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -117,6 +118,18 @@ func (w *workspace) loadClusterFile(name string) *clusterfile.File {
 	file, err := clusterfile.Load(w.getPath(name))
 	require.NoError(w.t, err)
 	return file
+}
+
+type identityFile struct {
+	FormatVersion int
+	storage.Identity
+}
+
+func (w *workspace) readIdentity(nodeID string) identityFile {
+	content, err := os.ReadFile(filepath.Join(w.getPath(nodeID), "IDENTITY"))
+	require.NoError(w.t, err)
+	line, _, _ := bytes.Cut(content, []byte("\n"))
+	return decodeJSON[identityFile](w.t, line)
 }
 
 func (w *workspace) useMark(nodeID string, use func(*storage.FileMark)) {

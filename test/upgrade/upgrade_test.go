@@ -1,12 +1,10 @@
 package upgrade
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"math"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -93,10 +91,10 @@ func checkUpgrade(t *testing.T, archivePath string, mode restart) {
 	}
 	require.NoError(t, cluster.Close())
 	for nodeID, before := range written.Marks {
-		// A node also takes a new incarnation if it finds its disk damaged or behind its mark.
-		w.useMark(nodeID, func(mark *storage.FileMark) {
-			require.Equal(t, mode.isRebooted, mark.Load().Incarnation != before.Incarnation, nodeID)
-		})
+		// A node clears its lineage if it finds its disk damaged or behind its mark.
+		require.True(t, slices.ContainsFunc(w.readIdentity(nodeID).Lineage, func(end storage.IncarnationEnd) bool {
+			return end.Incarnation == before.Incarnation
+		}), nodeID)
 	}
 	w.requireSnapshot(w.startCluster(changed), changed)
 }
@@ -105,10 +103,7 @@ func (w *workspace) extractFixture(archivePath string, mode restart) manifest {
 	output, err := exec.Command("tar", "--no-same-owner", "-xzf", archivePath, "-C", w.directory).CombinedOutput()
 	require.NoError(w.t, err, string(output))
 	written := readJSON[manifest](w.t, w.getPath(manifestName))
-	identity, err := os.ReadFile(w.getPath("node-1/IDENTITY"))
-	require.NoError(w.t, err)
-	identity, _, _ = bytes.Cut(identity, []byte("\n"))
-	written.formatVersion = decodeJSON[struct{ FormatVersion int }](w.t, identity).FormatVersion
+	written.formatVersion = w.readIdentity("node-1").FormatVersion
 	for nodeID, value := range written.Marks {
 		if !mode.isRebooted {
 			w.useMark(nodeID, func(mark *storage.FileMark) { mark.Reset(value) })
