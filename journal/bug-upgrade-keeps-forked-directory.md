@@ -12,7 +12,7 @@ the directory wait for that.
 
 **Cost.** The waits of a forced recovery follow the upgrade once. The nodes that the old recovery abandoned must run or be drained.
 
-**Not covered.** Both sides of the old recovery wrote in epoch 0. If it already changed a lost record, the higher version wins on all nodes.
+**Not covered.** Both sides of the old recovery wrote in epoch 0. If it already changed a lost record, the higher version won on all nodes, until [forks were detected](earlier-forks.md).
 A [reused name](bug-upgrade-keeps-reused-name.md) needed a further fix.
 
 **Test.** `TestDirectoryIsRestoredAfterForcedRecoveryOfEarlierRelease`.

@@ -220,7 +220,8 @@ func (d *Directory) hasRestoredEntries(epoch uint64) bool {
 // entryVersion identifies the content of an entry. A forced recovery of disk format 1 or 2 repeats versions.
 type entryVersion struct {
 	object.Version
-	checksum uint32
+	checksum   uint32
+	modifiedAt int64
 }
 
 // scanVersions returns the version of each intact entry on one active source of the system bucket, by key.
@@ -242,7 +243,7 @@ func (d *Directory) scanVersions(ctx context.Context) (map[string]entryVersion, 
 			}
 			for _, row := range page.Rows {
 				if request.StartAfter = row.Key; !row.IsDamaged {
-					versions[row.Key] = entryVersion{row.Version, row.Checksum}
+					versions[row.Key] = entryVersion{row.Version, row.Checksum, row.ModifiedAt}
 				}
 			}
 			if !page.IsTruncated {
@@ -258,7 +259,7 @@ func (d *Directory) restoreRecords(ctx context.Context, versions map[string]entr
 	d.mutex.RLock()
 	for table, records := range d.tables {
 		for id, stored := range records {
-			if versions[table+id].IsBelow(stored.version) {
+			if current := versions[table+id]; current.IsBelow(stored.version) || current.isForkedFrom(stored.version, stored.value, stored.modifiedAt) {
 				item := newItem(table+id, stored.value)
 				item.Entry.Version, item.Entry.ModifiedAt, item.Entry.WriterID = stored.version, stored.modifiedAt, stored.writerID
 				items = append(items, item)
@@ -267,7 +268,7 @@ func (d *Directory) restoreRecords(ctx context.Context, versions map[string]entr
 	}
 	d.mutex.RUnlock()
 	for _, item := range items {
-		if err := d.options.Coordinator.WriteVersioned(ctx, d.GetSystemConfig(), item); err != nil {
+		if err := d.restoreRecord(ctx, item, versions[item.Entry.Key]); err != nil {
 			return err
 		}
 	}
@@ -312,7 +313,7 @@ func (d *Directory) restoreBuckets(ctx context.Context, versions map[string]entr
 // readCopiedName returns the config in the system bucket's entry of name, or nil if the copy on disk does not hold that entry.
 func (d *Directory) readCopiedName(name string, versions map[string]entryVersion) *routing.Config {
 	stored, body, err := d.options.Store.ReadEntry(routing.MirrorSourceID, nameTable+name, object.Range{})
-	if err != nil || (entryVersion{stored.Version, stored.Checksum}) != versions[nameTable+name] {
+	if err != nil || (entryVersion{stored.Version, stored.Checksum, stored.ModifiedAt}) != versions[nameTable+name] {
 		return nil
 	}
 	if config, err := decodeConfig(body); err == nil {
