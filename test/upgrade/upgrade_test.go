@@ -63,6 +63,7 @@ func checkUpgrade(t *testing.T, archivePath string, mode restart) {
 	w.requireSnapshot(cluster, written.Snapshot)
 	w.checkNativeReads(written.Snapshot, mode)
 	w.checkRights(cluster)
+	openS3(t, cluster.File.Nodes[0], w.loadClusterFile(adminFile)).checkInterruptedWrites(written.AcknowledgedCounts)
 
 	c := openS3(t, cluster.File.Nodes[0], w.loadClusterFile(adminFile))
 	if written.formatVersion >= 3 {

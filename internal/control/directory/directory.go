@@ -58,7 +58,6 @@ type Directory struct {
 	mirror        *mirror
 	restoration   restoration
 	announcements announcements
-	isStoreCopy   bool // storage.Store.IsCopy at the start of the process.
 
 	mutex    sync.RWMutex
 	configs  map[routing.PartitionID]knownConfig
@@ -71,7 +70,6 @@ type Directory struct {
 	packedNames    map[string]routing.PackedConfig
 	livePartitions atomic.Pointer[[]*routing.Config] // The result of ListPartitions, until advanceConfig runs.
 
-	forkedVersions  sync.Map      // Of uint64, by partition ID. See forked_configs.go.
 	nameChecks      sync.Map      // Of the result of CheckName, by partition ID.
 	sortedTables    sync.Map      // Of []*record, by table.
 	nodeChangeCount atomic.Uint64 // Rises with each change of Nodes.
@@ -106,10 +104,6 @@ func Open(options Options) (*Directory, error) {
 		return nil, fmt.Errorf("load the restored epoch of the directory: %w", err)
 	}
 	d.adoptUpgradedCopy()
-	var err error
-	if d.isStoreCopy, err = options.Store.IsCopy(); err != nil {
-		return nil, err
-	}
 	for _, local := range options.Replicas.ListReplicas() {
 		d.AdvanceConfig(local.GetConfig())
 	}

@@ -58,6 +58,7 @@ func startSizedScenario(t *testing.T, setCluster func(*cluster), machineCount in
 	require.NoError(t, err)
 	s.partitionID = config.PartitionID
 	s.waitForCheck(s.checkSettled)
+	s.waitForCheck(s.checkSessionsOpen)
 	s.network.dropMessages(matchRequests(wire.MethodAnnounce))
 	return s
 }
@@ -274,4 +275,12 @@ func startCall(call func() error) (wait func() error) {
 			return errors.New("the call has not returned")
 		}
 	}
+}
+
+// listStoppedSources returns the stopped nodes among the sources of the partition's newest config.
+func (s *scenario) listStoppedSources(partitionID routing.PartitionID) []routing.NodeID {
+	config := s.monitor.getNewestByID(partitionID)
+	return slices.DeleteFunc(s.listStoppedNodes(), func(nodeID routing.NodeID) bool {
+		return config.FindSource(nodeID) == nil
+	})
 }

@@ -16,6 +16,7 @@ const (
 	nonceSize        = 16
 	exporterLabel    = "EXPORTER-reelstore-authentication"
 	handshakeTimeout = 5 * time.Second
+	proofTimeout     = handshakeTimeout / 2 // Of ProveContinuity.
 )
 
 // A server speaks both versions. They are separate so that a change of the messages between nodes keeps clients working.
@@ -27,6 +28,7 @@ const (
 const (
 	flagTLS = 1 << iota
 	flagBulk
+	flagNeedsProof // The caller is a node, and the connection may carry votes.
 )
 
 // preamble is the caller's first message. It precedes TLS, so that a server can refuse or favour the caller before any

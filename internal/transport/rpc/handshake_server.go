@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/tls"
@@ -64,6 +65,13 @@ func (s *Server) acceptLink(conn net.Conn) (*session, error) {
 	result, err := h.verifyIdentity(link)
 	if err != nil {
 		return nil, err
+	}
+	if prove := s.options.ProveContinuity; prove != nil && result.principal.IsPeer && h.preamble.Flags&flagNeedsProof != 0 {
+		ctx, cancel := context.WithTimeout(s.ctx, proofTimeout)
+		defer cancel()
+		if err := prove(ctx); err != nil {
+			return nil, err
+		}
 	}
 	return result, conn.SetDeadline(time.Time{})
 }

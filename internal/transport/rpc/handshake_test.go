@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -171,4 +172,19 @@ func TestPrintedCredentialsHoldNoKey(t *testing.T) {
 	text := fmt.Sprintf("%v %+v %v", credentials, PoolOptions{Credentials: credentials}, nested)
 	require.NotContains(t, text, testSecretKey)
 	require.NotContains(t, text, fmt.Sprintf("%d", []byte(testSecretKey)))
+}
+
+func TestPeerConnectionCarriesNoCallBeforeBothProofs(t *testing.T) {
+	t.Parallel()
+	errNoProof := errors.New("no proof")
+	for name, test := range map[string]struct{ callerErr, serverErr error }{"both": {}, "caller fails": {errNoProof, nil}, "server fails": {nil, errNoProof}} {
+		t.Run(name, func(t *testing.T) {
+			server := startServer(t, ServerOptions{ProveContinuity: func(context.Context) error { return test.serverErr }})
+			options := PoolOptions{Credentials: NewPeerCredentials(server.options.Secret)}
+			require.NoError(t, sendPing(server.newPool(t, options), server.address), "a heartbeat or an operator needs no proof")
+			options.ProveContinuity = func(context.Context) error { return test.callerErr }
+			err := sendPing(server.newPool(t, options), server.address)
+			require.Equal(t, test.callerErr == nil && test.serverErr == nil, err == nil, "%v", err)
+		})
+	}
 }

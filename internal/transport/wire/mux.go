@@ -57,7 +57,7 @@ func (m *Mux) ServeCall(ctx context.Context, call *rpc.Call) {
 	case isFromOutdatedNode(call):
 		err = errOutdatedNode
 	case !m.Identity.acceptCall(call):
-		err = errMisdirected
+		err = m.Identity.refuseCall(call)
 	case handle == nil:
 		err = NewError(CodeInvalid, "unknown method %d", call.Method)
 	case IsPeerMethod(call.Method) && !call.Principal.IsPeer:
