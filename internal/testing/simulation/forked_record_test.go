@@ -46,7 +46,7 @@ func TestUpgradeKeepsBothSidesOfForkedRecord(t *testing.T) {
 				s.forceLegacySystemRecovery()
 				system, surviving := s.getMachine("h").getNode().Replicas.GetReplica(routing.SystemBucketID), createLegacyRecord("surviving", 2, time.Now().Add(-test.survivorAge))
 				s.waitForCheck(func() error { return system.Apply(system.GetConfig().Version, surviving) })
-				s.waitForCondition("the rebuild ends", func() bool { return !system.GetConfig().IsJoint() })
+				s.waitForCondition("the rebuild ends", func() bool { return !s.monitor.getNewestConfig(routing.SystemBucketName).IsJoint() })
 				s.healCluster()
 				s.waitForEveryDirectory("each copy has the expected value, and keeps the other", func(copied *directory.Directory) bool {
 					value, isFound := directory.NewTable[string](copied, "test").Get("id")
