@@ -165,7 +165,7 @@ func (c *Config) CommitSplit(record MoveRecord) (*Config, error) {
 		return nil, fmt.Errorf("bucket %s is %s", c.Name, c.Status)
 	}
 	successor := c.changeSplitStep(SplitCommitted)
-	child := successor.createChild()
+	child := successor.createChild().inheritUnread(c)
 	successor.Interval.End = c.Split.Point
 	successor.Split.Child, successor.Split.Sources, successor.Split.Record = child, nil, record
 	return successor, nil

@@ -90,7 +90,9 @@ func (c *Config) switchWindows(switchAt int64, incomingState, outgoingState Stat
 }
 
 // CommitMove makes the new set the only set. The caller must have established R9.
-func (c *Config) CommitMove(record MoveRecord) *Config { return c.endMove(c.GetNewSet(), record) }
+func (c *Config) CommitMove(record MoveRecord) *Config {
+	return c.endMove(c.GetNewSet(), record).inheritUnread(c)
+}
 
 // AbortMove makes the old set the only set.
 func (c *Config) AbortMove(reason string, now int64) (*Config, error) {
