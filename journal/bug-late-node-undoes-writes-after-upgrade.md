@@ -18,7 +18,7 @@ The test's script lost keys in 5 of 6 runs before, and in none of 6 after. 1,600
 
 **Cost.** No message or fsync on keys without old uploads.
 
-**Open.** A conditional first write is tested against the version that its token read. If the late node starts before that write is stored, a read can return the
+**Left open, and [fixed later](conditional-first-writes.md).** A conditional first write is tested against the version that its token read. If the late node starts before that write is stored, a read can return the
 interrupted write, and the conditional one still succeeds. No acknowledged put is lost. Before the fix, that write failed its condition.
 
 One attempt failed. A read that would write a timestamped entry back proposed a copy of it in the upgrade base's instance instead. With the feed blocked, the conditional write then
@@ -29,5 +29,5 @@ The copy also gives one write two versions. Two designs have not been tried:
   that may itself wait for that feed (R11).
 - The proposer could read the key again, and propose a copy of a changed entry. That only shortens the window, and gives one write two versions.
 
-**Tests.** `late_timestamp_test.go` in `internal/testing/simulation`, where `TestConditionalWriteFailsAfterInterruptedWriteWasRead` is an expected failure, and
+**Tests.** `late_timestamp_test.go` in `internal/testing/simulation`, and
 `upgrade_base_test.go` in `internal/s3/multipart`. `test/upgrade` checks the version on the data of both releases.

@@ -12,7 +12,7 @@ A tombstone of one source that replaces the row of another also makes the first 
 **Fix.** Each start without proof stores a new salt for the frames from the end of the log on, before it resets the mark. Each salt therefore has one history,
 and frames of another fail their header checksum. The index checkpoint holds the salt of its last frame. Segments or an index of another history make the disk lost,
 and the rows that remain are of one history. `Scan` no longer derives a negative capacity from `ObjectCount`.
-An identity without salt changes reads as before, so two histories that were both written by earlier builds cannot be distinguished.
+An identity without salt changes reads as before, so two histories that were both written by earlier builds needed [another check](earlier-forks.md).
 
 **Tests.** `TestBackupOverAnotherHistoryMixesNoSources`, `TestSaltChangesSurviveCrashesAndCompaction`, `TestScanAcceptsNegativeObjectCount`.
 

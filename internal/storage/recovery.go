@@ -116,6 +116,8 @@ func (r *recovery) openDirectory() (err error) {
 	}
 	if len(r.segments) == 0 {
 		return r.setStanding(diskEmpty, checkpoint{})
+	} else if err := r.checkSingleHistory(); err != nil {
+		return err
 	} else if needsSave {
 		return r.saveIdentity()
 	}
@@ -209,7 +211,7 @@ func (r *recovery) replayIntoExistingIndex() error {
 		return r.replayLog(r.getLogStart(), 0)
 	}
 	start, salt, bundleCount := decodeCheckpoint(value)
-	if salt != r.getCheckpointSalt(start) || len(r.segments) == 0 {
+	if salt != r.getCheckpointSalt(start) || len(r.segments) == 0 || r.contradictsCheckpoint(start) {
 		// The log may belong to the index and not to the identity, so that its last frames are invalid.
 		r.hasForeignIndex = true
 		return fmt.Errorf("%w: it belongs to another log", errIndexUnusable)

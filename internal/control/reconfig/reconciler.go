@@ -155,7 +155,7 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 		return "", nil
 	case source.Incarnation != r.Replicas.GetIncarnation() || source.Address != r.Address || source.Zone != r.Zone:
 		return phaseRecovery, (*task).nameIncarnations
-	case source.IsRecovering && local.HasRowsOfEarlierEpoch():
+	case source.IsRecovering && (local.HasRowsOfEarlierEpoch() || local.IsBackupOfEarlierRelease()):
 		return phaseRecovery, (*task).renewSourceID
 	case source.IsRecovering:
 		return phaseRecovery, (*task).recoverSource

@@ -93,6 +93,7 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 		}
 	}
 	if source := config.FindSource(r.registry.nodeID); source != nil {
+		next.IsUpgraded = config.Epoch == 0 && (next.SourceID != source.ID || r.pending.IsUpgraded || r.registry.IsVoter(config))
 		if next.SourceID == source.ID {
 			next.HasRowsOfEarlierEpoch = r.detectEarlierEpoch(config, source)
 		}

@@ -33,6 +33,9 @@ func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
 		if r.HasRowsOfEarlierEpoch() {
 			return wire.NewError(wire.CodeUnavailable, "the copy of bucket %s on node %s predates a forced recovery", config.Name, r.registry.nodeID)
 		}
+		if r.IsBackupOfEarlierRelease() && !request.IsForSurvivor {
+			return wire.NewError(wire.CodeUnavailable, "the lost copy of bucket %s on node %s predates the upgrade", config.Name, r.registry.nodeID)
+		}
 		reply.Cursor = wire.Cursor{SourceID: sourceID, Incarnation: r.registry.identity.Incarnation}
 		summary := r.registry.store.GetSummary(sourceID)
 		if len(request.Synced) > 0 { // The first is the puller's own head.

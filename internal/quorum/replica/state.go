@@ -36,6 +36,8 @@ type state struct {
 	SettledIncarnation routing.Incarnation
 	// HasRowsOfEarlierEpoch is set while a lost source holds data from before a forced recovery.
 	HasRowsOfEarlierEpoch bool
+	// IsUpgraded is set in a bucket of disk format 1 or 2 once the source has recovered, or has started empty, under format 4.
+	IsUpgraded bool
 }
 
 // cursorRecord holds a source's positions in its peers' feeds. It is valid only for the data that it was saved with.

@@ -114,8 +114,8 @@ func (z *cursorRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	if z.Config == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -165,6 +165,7 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.HasRowsOfEarlierEpoch)
+	o = msgp.AppendBool(o, z.IsUpgraded)
 	return
 }
 
@@ -292,6 +293,14 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUpgraded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUpgraded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -322,6 +331,6 @@ func (z *state) Msgsize() (s int) {
 	for za0001 := range z.ReplacedIDs {
 		s += z.ReplacedIDs[za0001].Msgsize()
 	}
-	s += z.SettledIncarnation.Msgsize() + msgp.BoolSize
+	s += z.SettledIncarnation.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }

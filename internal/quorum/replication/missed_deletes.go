@@ -51,7 +51,7 @@ func (p *Puller) importMissedDeletes(ctx context.Context, local *replica.Replica
 		cursor = saved.(wire.Cursor)
 	}
 	for {
-		page, err := p.readPage(ctx, local, config, index, cursor)
+		page, err := p.newBackfill(local, config, index, nil).readPage(ctx, cursor)
 		if err != nil {
 			return err
 		}

@@ -81,11 +81,11 @@ func (p *Puller) newRequest(config *routing.Config, index int, method rpc.Method
 func (t transfer) applyFeed(ctx context.Context) (routing.Standing, error) {
 	p, sink, config, index := t.Puller, t.sink, t.config, t.index
 	t.awaited = p.getAwaitedBlobs(config.PartitionID)
-	page, err := p.readPage(ctx, sink, config, index, sink.GetCursor(config.Sources[index].ID))
+	page, err := t.readPage(ctx, sink.GetCursor(config.Sources[index].ID))
 	finishPrevious := func() error { return nil }
 	for err == nil {
 		t.regulator.recordPage(page)
-		next := p.prefetchPage(ctx, sink, config, index, page)
+		next := t.prefetchPage(ctx, page)
 		finish := t.startPage(ctx, page, finishPrevious)
 		// The next page starts before this one ends, unless its entries could refer to chunks of this one.
 		err, finishPrevious = finishPrevious(), finish
@@ -137,8 +137,9 @@ func (t transfer) importPage(ctx context.Context, page *wire.FeedReply) error {
 	return nil
 }
 
-func (p *Puller) readPage(ctx context.Context, sink Sink, config *routing.Config, index int, cursor wire.Cursor) (*wire.FeedReply, error) {
-	request := &wire.FeedRequest{Fence: wire.NewFence(config), Cursor: cursor, Fingerprint: sink.GetSummary().Fingerprint}
+func (t transfer) readPage(ctx context.Context, cursor wire.Cursor) (*wire.FeedReply, error) {
+	p, sink, config, index := t.Puller, t.sink, t.config, t.index
+	request := &wire.FeedRequest{Fence: wire.NewFence(config), Cursor: cursor, Fingerprint: sink.GetSummary().Fingerprint, IsForSurvivor: t.skipped != nil}
 	if source, isSource := sink.(sourceSink); isSource {
 		if request.Synced = source.ListSyncedCursors(); source.GetConfig().Version > config.Version {
 			request.Synced = nil // They may cover rows of a later config; see replica.Replica.RecordPeerSync.
@@ -152,7 +153,7 @@ func (p *Puller) readPage(ctx context.Context, sink Sink, config *routing.Config
 }
 
 // prefetchPage starts to read the page after previous, and returns a function that waits for it.
-func (p *Puller) prefetchPage(ctx context.Context, sink Sink, config *routing.Config, index int, previous *wire.FeedReply) func() (*wire.FeedReply, error) {
+func (t transfer) prefetchPage(ctx context.Context, previous *wire.FeedReply) func() (*wire.FeedReply, error) {
 	if previous.IsEnd {
 		return nil
 	}
@@ -160,7 +161,7 @@ func (p *Puller) prefetchPage(ctx context.Context, sink Sink, config *routing.Co
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		page, err = p.readPage(ctx, sink, config, index, previous.Cursor)
+		page, err = t.readPage(ctx, previous.Cursor)
 		done <- err
 	}()
 	return func() (*wire.FeedReply, error) {

@@ -155,7 +155,7 @@ func TestFixedSeedsWithLegacyBucket(t *testing.T) {
 	seeds, err := parseSeeds("1-20", "")
 	require.NoError(t, err)
 	totals := runSeeds(t, seeds, runOptions{splitRate: .5, hasLegacyBucket: true})
-	for _, name := range []string{"write interrupted by the upgrade", "conditional put succeeded", "write abandoned"} {
+	for _, name := range []string{"write interrupted by the upgrade", "conditional write refused for an interrupted write", "conditional put succeeded", "write abandoned"} {
 		require.Positive(t, totals[name], "count of %q", name)
 	}
 }

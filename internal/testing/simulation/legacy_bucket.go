@@ -2,14 +2,24 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
+	"github.com/reelhouse/reelstore/internal/tools/history"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+// The late source starts within maxLateStartDelay, and so while the write of raceLateSource is delayed.
+const (
+	maxLateStartDelay = 100 * time.Millisecond
+	maxCreationDelay  = time.Second
 )
 
 // clearEpoch turns an empty bucket into one of disk format 2.
@@ -42,21 +52,70 @@ func (c *client) storeInterruptedWrite(w write, holder string, clockLead time.Du
 	return err
 }
 
-// setUpLegacyBucket gives the main bucket the state that an upgrade leaves. Only seeds without conditional writes get interrupted
-// ones; see TestConditionalWriteFailsAfterInterruptedWriteWasRead.
-func (r *run) setUpLegacyBucket() error {
+// setUpLegacyBucket gives the main bucket the state that an upgrade leaves: one source alone holds an interrupted write of each
+// key, and starts while the clients are writing. It returns an actor that races with that start.
+func (r *run) setUpLegacyBucket() (actor func(deadline time.Time), err error) {
 	if err := waitUntil(progressTimeout, r.checkSettled); err != nil {
-		return err
+		return nil, err
 	}
 	config, stream, writer := r.monitor.getNewestConfig(mainBucket), r.random.deriveStream(), r.newClient(dispatch.Options{}, false)
-	if err := r.clearEpoch(config.PartitionID); err != nil || r.profile.conditionalRate > 0 {
-		return err
+	if err := r.clearEpoch(config.PartitionID); err != nil {
+		return nil, err
 	}
-	for _, key := range objectKeys[:r.profile.keyCount] {
-		interrupted := write{bucket: mainBucket, key: key, content: pickValue(stream, nil, r.contents.createContent(key, 0, false))}
-		if err := writer.storeInterruptedWrite(interrupted, pickValue(stream, config.Sources...).Address, r.drawClockOffset(stream)); err != nil {
-			return fmt.Errorf("store the interrupted write of key %s: %w", key, err)
+	holder := r.getMachine(pickValue(stream, config.Sources...).Address)
+	feeds := r.network.dropMessages(matchRequests(wire.MethodFeed), matchBucket(config.PartitionID))
+	racedKey := formatNewKey(r.newKeyCount.Add(1))
+	for _, key := range append([]string{racedKey}, objectKeys[:r.profile.keyCount]...) {
+		interrupted := write{bucket: mainBucket, key: key}
+		if key == racedKey || stream.drawEvent(.5) {
+			interrupted.content = r.contents.createContent(key, 0, false)
+		}
+		if err := writer.storeInterruptedWrite(interrupted, holder.name, r.drawClockOffset(stream)); err != nil {
+			return nil, fmt.Errorf("store the interrupted write of key %s: %w", key, err)
 		}
 	}
-	return nil
+	holder.crashProcess()
+	feeds.stopCapturing()
+	if err := r.upgradeWithout(holder); err != nil {
+		return nil, err
+	}
+	time.AfterFunc(stream.drawUniform(maxLateStartDelay), holder.startProcess)
+	return func(time.Time) { r.raceLateSource(racedKey, stream.drawUniform(maxCreationDelay)) }, nil
+}
+
+// raceLateSource creates key conditionally, and reads it while the write is delayed after its token.
+func (r *run) raceLateSource(key string, delay time.Duration) {
+	creator, reader := r.newClient(dispatch.Options{}, false), r.newClient(dispatch.Options{}, false)
+	puts := r.network.holdMessages(matchRequests(wire.MethodPut), matchSender(creator.name))
+	var creation sync.WaitGroup
+	creation.Go(func() {
+		err := creator.writeObject(write{bucket: mainBucket, key: key, content: r.contents.createContent(key, 0, false), condition: history.IfAbsent})
+		if wire.GetCode(err) == wire.CodePreconditionFailed {
+			r.monitor.countEvent("conditional write refused for an interrupted write")
+		}
+	})
+	time.Sleep(delay)
+	_, _ = reader.getObject(mainBucket, key, dispatch.GetOptions{}) // The history holds the outcome.
+	puts.releaseMessages()
+	creation.Wait()
+}
+
+// upgradeWithout restarts all nodes but stopped, as an upgrade does. It confirms their disks, as an operator must then.
+func (r *run) upgradeWithout(stopped *machine) error {
+	others := slices.DeleteFunc(slices.Clone(r.machines), func(host *machine) bool { return host == stopped })
+	for _, host := range others {
+		host.crashProcess()
+	}
+	for _, host := range others {
+		host.startProcess()
+	}
+	return waitUntil(progressTimeout, func() (err error) {
+		config := r.monitor.getNewestConfig(mainBucket)
+		for _, host := range others {
+			if err = errors.Join(err, r.confirmDisk(host.name)); config.FindSource(host.getNodeID()) != nil {
+				err = errors.Join(err, host.checkVoter(config))
+			}
+		}
+		return err
+	})
 }

@@ -74,11 +74,6 @@ func (r *run) simulateSeed() error {
 			return fmt.Errorf("create bucket %s: %w", bucket, err)
 		}
 	}
-	if r.profile.hasLegacyBucket {
-		if err := r.setUpLegacyBucket(); err != nil {
-			return err
-		}
-	}
 	if r.profile.hasSplits {
 		err := r.runCommand(r.names[0], func(ctx context.Context, running *node.Node) error {
 			return storeAccessKey(ctx, running, &directory.AccessKey{ID: guestKeyID})
@@ -88,6 +83,13 @@ func (r *run) simulateSeed() error {
 		}
 	}
 	var actors []func(deadline time.Time)
+	if r.profile.hasLegacyBucket {
+		actor, err := r.setUpLegacyBucket()
+		if err != nil {
+			return err
+		}
+		actors = append(actors, actor)
+	}
 	for range r.profile.clientCount {
 		actors = append(actors, newWorkload(r).runOperations)
 	}

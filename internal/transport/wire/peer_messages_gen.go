@@ -1174,8 +1174,8 @@ func (z *FeedReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FeedRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Fence.PartitionID.MarshalMsg(o)
@@ -1215,6 +1215,7 @@ func (z *FeedRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsForSurvivor)
 	return
 }
 
@@ -1355,6 +1356,14 @@ func (z *FeedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsForSurvivor, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsForSurvivor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1377,6 +1386,7 @@ func (z *FeedRequest) Msgsize() (s int) {
 	for za0003 := range z.Witnessed {
 		s += z.Witnessed[za0003].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
