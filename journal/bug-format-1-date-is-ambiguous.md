@@ -15,8 +15,8 @@ A token takes the reported time as that of its base, so an overwrite in that sec
 | entries that move | result |
 |---|---|
 | every ambiguous timestamped one | misses the conditional creations of `c646be4`, which have no timestamp |
-| those whose timestamp equals their time, and conditional creations | Built in 79f371c. It moves the fewest dates, but leaves one in 1,000 overwrites of `c646be4` ambiguous. |
-| every ambiguous one of formats 1 and 2 | Chosen, as one rule. It also moves the date of each same-second overwrite of `2fac5f8`, once. |
+| those whose timestamp equals their time, and conditional creations | Chosen. It covers every first write of `c646be4`. An overwrite of that release may be ambiguous in any case. |
+| every ambiguous one of formats 1 and 2 | Moved the date of each same-second overwrite of `2fac5f8`, which `test/upgrade` detected. |
 
 **Limit.** An interrupted write of `2fac5f8` that surfaces after the upgrade may have the reported second as its own, unmarked date.
 

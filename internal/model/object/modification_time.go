@@ -63,9 +63,10 @@ func isAmbiguous(modifiedAt int64) bool { return modifiedAt%microsecond == share
 func (e *Entry) GetReportedTime() int64 { return ComputeReportedTime(e.Version, e.ModifiedAt) }
 
 // ComputeReportedTime returns the time of an entry that S3 reports, and that its successor follows. Disk format 1 stored a
-// clock's nanoseconds, which may look like the mark of a shared second. The next second is unambiguous in either case.
+// clock's nanoseconds, so a key's first write may look like one in a shared second. The next second is unambiguous in either case.
 func ComputeReportedTime(version Version, modifiedAt int64) int64 {
-	if isOfEarlierFormat := version.Timestamp != 0 && !version.IsUpgraded() || version.OperationID == 0 && version.CASCount != 0; isOfEarlierFormat && version.GetEpoch() == 0 && isAmbiguous(modifiedAt) {
+	mayBeFirstWrite := version == Version{CASCount: 1} || version.CASCount == 0 && version.Timestamp == uint64(modifiedAt)
+	if mayBeFirstWrite && isAmbiguous(modifiedAt) {
 		return (modifiedAt/second + 1) * second
 	}
 	return modifiedAt
