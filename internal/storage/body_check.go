@@ -48,23 +48,22 @@ func (s *Store) finishBodyCheck() error {
 }
 
 // listUnverifiedSegments returns the segments whose stamps have changed and, after a start without proof, those that have
-// none or are at least UncheckedSegment, or all if IsCopy. stamps are the changes that
+// none or are at least UncheckedSegment, or all if mayBeRewritten. stamps are the changes that
 // bring the stamps of the sealed segments up to date.
 func (s *Store) listUnverifiedSegments() (suspects []seglog.SegmentID, stamps []usageChange, err error) {
 	unchecked, open := s.identity.UncheckedSegment, s.usage.getEnd().GetSegment()
-	var isCopy bool // A restore can overwrite a segment in place, and reset its modification time.
+	var mayBeRewritten bool // A restore can overwrite a segment in place, and reset its modification time.
 	if unchecked != 0 {
-		if isCopy, err = s.IsCopy(); err != nil {
+		if mayBeRewritten, err = s.mayBeRewritten(); err != nil {
 			return nil, nil, err
 		}
-		isCopy = isCopy || s.identity.foundFormatVersion == 3 // Its stamp does not tell a copy from a change of owner.
 	}
 	for _, usage := range s.usage.listSegments(func(*segmentUsage) bool { return true }) {
 		stamp, err := s.log.ReadStamp(usage.id)
 		if err != nil {
 			return nil, nil, err
 		}
-		if usage.stamp != 0 && usage.stamp != stamp || unchecked != 0 && (isCopy || usage.stamp == 0 || usage.id >= unchecked) {
+		if usage.stamp != 0 && usage.stamp != stamp || unchecked != 0 && (mayBeRewritten || usage.stamp == 0 || usage.id >= unchecked) {
 			suspects = append(suspects, usage.id)
 		}
 		if usage.id < open && usage.stamp != stamp {

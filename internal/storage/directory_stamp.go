@@ -16,6 +16,8 @@ const (
 	stampFileName          = "STAMP"
 	alternateStampFileName = "STAMP.alternate"
 	stampKey               = "directory-birth" // The record of that time.
+	// stampChangeKey is the record of the file's ctime, which a restore in place changes too. Format 3 has only this record.
+	stampChangeKey = "directory-stamp"
 )
 
 // RenewStamp records that the directory is the original. It replaces the file, so that a restore which skips unchanged
@@ -24,7 +26,7 @@ func (s *Store) RenewStamp() error {
 	s.stampLock <- struct{}{}
 	defer func() { <-s.stampLock }()
 	previousName, nextName := stampFileName, alternateStampFileName
-	if recordedName, _, err := s.findRecordedStamp(); err != nil {
+	if recordedName, _, err := s.findRecordedStamp(stampKey, s.readDirectoryStamp); err != nil {
 		return err
 	} else if recordedName == nextName {
 		previousName, nextName = nextName, previousName
@@ -37,11 +39,13 @@ func (s *Store) RenewStamp() error {
 		return err
 	}
 	stamp, err := s.readDirectoryStamp(nextName)
-	if err != nil {
+	changeTime, changeErr := s.readStampChangeTime(nextName)
+	if err = errors.Join(err, changeErr); err != nil {
 		return err
 	}
 	err = s.Update(func(transaction *Transaction) error {
 		transaction.PutRecord(stampKey, stamp)
+		transaction.PutRecord(stampChangeKey, changeTime)
 		return nil
 	})
 	if err != nil {
@@ -53,16 +57,22 @@ func (s *Store) RenewStamp() error {
 // IsCopy reports whether the directory's files have been copied or restored since the last RenewStamp. Neither a change of
 // their owner or mode nor the restore of a disk image counts.
 func (s *Store) IsCopy() (bool, error) {
-	name, hasRecord, err := s.findRecordedStamp()
+	name, hasRecord, err := s.findRecordedStamp(stampKey, s.readDirectoryStamp)
 	return hasRecord && name == "", err
 }
 
-// findRecordedStamp returns the name of the file that has the recorded time, or "".
-func (s *Store) findRecordedStamp() (recordedName string, hasRecord bool, err error) {
-	err = s.ScanRecords(stampKey, func(_ string, recorded []byte) error {
+// mayBeRewritten is IsCopy, but also holds after a restore that has kept the inodes, and after a change of the files' owner or mode.
+func (s *Store) mayBeRewritten() (bool, error) {
+	name, hasRecord, err := s.findRecordedStamp(stampChangeKey, s.readStampChangeTime)
+	return hasRecord && name == "", err
+}
+
+// findRecordedStamp returns the name of the file for which readTime returns the record of key, or "".
+func (s *Store) findRecordedStamp(key string, readTime func(name string) ([]byte, error)) (recordedName string, hasRecord bool, err error) {
+	err = s.ScanRecords(key, func(_ string, recorded []byte) error {
 		hasRecord = true
 		for _, name := range []string{stampFileName, alternateStampFileName} {
-			if stamp, err := s.readDirectoryStamp(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if stamp, err := readTime(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return fmt.Errorf("read the stamp of the data directory: %w", err)
 			} else if bytes.Equal(stamp, recorded) {
 				recordedName = name
@@ -79,4 +89,12 @@ func (s *Store) readDirectoryStamp(name string) ([]byte, error) {
 		return nil, err
 	}
 	return encodeWords(uint64(getBirthTime(s.getPath(name), info))), nil
+}
+
+func (s *Store) readStampChangeTime(name string) ([]byte, error) {
+	info, err := s.options.FS.Stat(s.getPath(name))
+	if err != nil {
+		return nil, err
+	}
+	return encodeWords(uint64(getChangeTime(info))), nil
 }

@@ -70,8 +70,8 @@ func TestZerosInsideSealedSegmentAreDamageAtStart(t *testing.T) {
 			clear(content[offset-restore.headerBytes : offset+int64(len(body))])
 			if restore.keepsInode {
 				require.NoError(t, errors.Join(os.WriteFile(path, content, 0o600), os.Chtimes(path, time.Time{}, info.ModTime())))
-				recorded, err := f.readDirectoryStamp(alternateStampFileName)
-				for current := recorded; err == nil && bytes.Equal(current, recorded); current, err = f.readDirectoryStamp(alternateStampFileName) { // A ctime is coarse.
+				recorded, err := f.readStampChangeTime(alternateStampFileName)
+				for current := recorded; err == nil && bytes.Equal(current, recorded); current, err = f.readStampChangeTime(alternateStampFileName) { // A ctime is coarse.
 					require.NoError(t, os.WriteFile(f.getPath(alternateStampFileName), nil, 0o600))
 				}
 				require.NoError(t, err)
