@@ -228,7 +228,7 @@ func chooseRebuildDestinations(candidates []*placement.Node, config *routing.Con
 	hasObjects func(routing.NodeID) bool,
 ) ([]routing.Destination, error) {
 	preferred := slices.DeleteFunc(slices.Clone(candidates), func(node *placement.Node) bool { return hasObjects(node.NodeID) })
-	rebuilt := &routing.Config{Name: config.Name, Sources: []routing.Source{{NodeID: survivor.NodeID, Zone: survivor.Zone}}}
+	rebuilt := &routing.Config{Name: config.Name, Sources: []routing.Source{{NodeID: survivor.NodeID, Address: survivor.Address, Zone: survivor.Zone}}}
 	var destinations []routing.Destination
 	for len(rebuilt.Sources) < config.GetNewSet().Count() {
 		node, err := placement.ChooseReplacement(preferred, rebuilt, "", byteCount)
@@ -241,7 +241,7 @@ func chooseRebuildDestinations(candidates []*placement.Node, config *routing.Con
 			return nil, wire.NewError(wire.CodePreconditionFailed, "%v; start more nodes first", err)
 		}
 		node.AddSource(byteCount)
-		rebuilt.Sources, destinations = append(rebuilt.Sources, routing.Source{NodeID: node.NodeID, Zone: node.Zone}), append(destinations, node.Destination)
+		rebuilt.Sources, destinations = append(rebuilt.Sources, routing.Source{NodeID: node.NodeID, Address: node.Address, Zone: node.Zone}), append(destinations, node.Destination)
 	}
 	return destinations, nil
 }

@@ -26,7 +26,7 @@ type Child struct {
 }
 
 // FindChildNodes returns routing.CopyCount of nodes that hold no source of parent and have room for child. Like
-// ChooseReplacement, it uses as many zones as possible, and returns ErrBusy rather than give up a zone. It prefers empty
+// ChooseReplacement, it uses as many zones and hosts as possible, and returns ErrBusy rather than give one up. It prefers empty
 // disks, few sources of the same bucket and, the more load the child brings, nodes with little load.
 func FindChildNodes(nodes []*Node, parent *routing.Config, child Child) ([]*Node, error) {
 	computeCost := child.createCostFunction(nodes)
@@ -37,7 +37,7 @@ func FindChildNodes(nodes []*Node, parent *routing.Config, child Child) ([]*Node
 			if parent.FindSource(node.NodeID) != nil || slices.Contains(chosen, node) || node.SpareBytes < child.ByteCount {
 				continue
 			}
-			if best == nil || cmp.Or(cmp.Compare(countInZone(chosen, node.Zone), countInZone(chosen, best.Zone)),
+			if best == nil || cmp.Or(cmp.Compare(node.measureOverlap(chosen), best.measureOverlap(chosen)),
 				compareBools(node.IsDown || node.IsBusy, best.IsDown || best.IsBusy), cmp.Compare(computeCost(node), computeCost(best))) < 0 {
 				best = node
 			}

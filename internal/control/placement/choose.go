@@ -80,8 +80,8 @@ func NewChooser(nodes []*Node, random *rand.Rand) *Chooser {
 	return chooser
 }
 
-// ChooseSources returns routing.CopyCount distinct nodes, in distinct zones where there are enough. It takes at most one
-// node that is down, and only to reach another zone or the number of copies.
+// ChooseSources returns routing.CopyCount distinct nodes, in distinct zones, or else hosts, where there are enough. It takes at most one
+// node that is down, and only to reach another zone or host, or the number of copies.
 func (c *Chooser) ChooseSources() ([]routing.Destination, error) {
 	var chosen []*Node
 	for len(chosen) < routing.CopyCount {
@@ -137,7 +137,7 @@ func (c *Chooser) scanNodes(chosen []*Node) *Node {
 			continue
 		}
 		if best == nil || cmp.Or(compareBools(node.SpareBytes < 0, best.SpareBytes < 0),
-			cmp.Compare(countInZone(chosen, node.Zone), countInZone(chosen, best.Zone)),
+			cmp.Compare(node.measureOverlap(chosen), best.measureOverlap(chosen)),
 			compareBools(node.IsDown, best.IsDown), compareForCreation(node, best)) < 0 {
 			best = node
 		}
@@ -169,7 +169,7 @@ func compareBools(left, right bool) int {
 // Sizes of the system bucket.
 const systemCopyCount = 5
 
-// ChooseSystemSources returns five of candidates, or three if there are fewer than five, spread over as many zones as
+// ChooseSystemSources returns five of candidates, or three if there are fewer than five, spread over as many zones and hosts as
 // possible. The result always includes candidates[0].
 func ChooseSystemSources(candidates []routing.Destination) ([]routing.Destination, error) {
 	count := systemCopyCount
@@ -179,25 +179,27 @@ func ChooseSystemSources(candidates []routing.Destination) ([]routing.Destinatio
 	if len(candidates) < count {
 		return nil, fmt.Errorf("%w: a cluster needs at least %d nodes; found %d", ErrTooFewNodes, count, len(candidates))
 	}
-	remaining, zoneCounts := slices.Clone(candidates), map[string]int{}
-	var chosen []routing.Destination
-	for len(chosen) < count {
-		next := slices.MinFunc(remaining, func(left, right routing.Destination) int {
-			return cmp.Compare(zoneCounts[left.Zone], zoneCounts[right.Zone])
-		})
-		chosen = append(chosen, next)
-		zoneCounts[next.Zone]++
-		remaining = slices.DeleteFunc(remaining, func(candidate routing.Destination) bool { return candidate == next })
+	var remaining, chosen []*Node
+	for _, candidate := range candidates {
+		remaining = append(remaining, &Node{Destination: candidate})
 	}
-	return chosen, nil
+	destinations := make([]routing.Destination, count)
+	for index := range destinations {
+		next := slices.MinFunc(remaining, func(left, right *Node) int {
+			return cmp.Compare(left.measureOverlap(chosen), right.measureOverlap(chosen))
+		})
+		chosen, destinations[index] = append(chosen, next), next.Destination
+		remaining = slices.DeleteFunc(remaining, func(candidate *Node) bool { return candidate == next })
+	}
+	return destinations, nil
 }
 
 // ChooseReplacement returns the node that should take over the source of byteCount bytes that config has on from. It
-// keeps the sources in as many zones as possible, and returns ErrBusy rather than give up a zone for a node that is
-// available now. Within those zones it takes the node whose disk is least full after the move.
+// keeps the sources in as many zones and hosts as possible, and returns ErrBusy rather than give one up for a node that is
+// available now. Among those it takes the node whose disk is least full after the move.
 func ChooseReplacement(nodes []*Node, config *routing.Config, from routing.NodeID, byteCount int64) (*Node, error) {
 	var best *Node
-	bestZoneCount, maxSpareBytes := 0, int64(0)
+	bestOverlap, maxSpareBytes := 0, int64(0)
 	for _, node := range nodes {
 		if config.FindSource(node.NodeID) != nil {
 			continue
@@ -205,10 +207,10 @@ func ChooseReplacement(nodes []*Node, config *routing.Config, from routing.NodeI
 		if maxSpareBytes = max(maxSpareBytes, node.SpareBytes); node.SpareBytes < byteCount {
 			continue
 		}
-		zoneCount := CountOthersInZone(config, from, node.Zone)
-		if best == nil || cmp.Or(cmp.Compare(zoneCount, bestZoneCount), compareBools(node.IsDown || node.IsBusy, best.IsDown || best.IsBusy),
+		overlap := MeasureOverlap(config, from, node.GetLocation())
+		if best == nil || cmp.Or(cmp.Compare(overlap, bestOverlap), compareBools(node.IsDown || node.IsBusy, best.IsDown || best.IsBusy),
 			compareFill(node, best, byteCount)) < 0 {
-			best, bestZoneCount = node, zoneCount
+			best, bestOverlap = node, overlap
 		}
 	}
 	switch {
@@ -219,11 +221,6 @@ func ChooseReplacement(nodes []*Node, config *routing.Config, from routing.NodeI
 		return nil, fmt.Errorf("%w, such as %s", ErrBusy, best.NodeID)
 	}
 	return best, nil
-}
-
-// CountOthersInZone returns how many sources of config, apart from the one on nodeID, are in zone.
-func CountOthersInZone(config *routing.Config, nodeID routing.NodeID, zone string) int {
-	return config.SelectSources(func(source *routing.Source) bool { return source.NodeID != nodeID && source.Zone == zone }).Count()
 }
 
 // compareFill orders nodes by bytes per capacity after a move of byteCount bytes, or by sources per capacity for an

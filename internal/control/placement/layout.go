@@ -46,7 +46,7 @@ type pool struct {
 
 type layoutNode struct {
 	id            routing.NodeID
-	zone          string
+	location      Location
 	pool          *pool
 	spareBytes    int64
 	capacityBytes int64
@@ -81,13 +81,13 @@ func (p *pool) computeShares() {
 
 type layoutBucket struct {
 	*Bucket
-	zones  []string // Of each source, after the moves planned so far.
-	copies []*layoutCopy
+	locations []Location // Of each source, after the moves planned so far.
+	copies    []*layoutCopy
 }
 
 type layoutCopy struct {
 	bucket *layoutBucket
-	index  int // Into bucket.zones.
+	index  int // Into bucket.locations.
 	origin *layoutNode
 	node   *layoutNode // After the moves planned so far.
 	weight vector
@@ -98,7 +98,7 @@ func newLayout(nodes []*Node, buckets []Bucket) *layout {
 	result := &layout{}
 	nodesByID, zones := map[routing.NodeID]*layoutNode{}, map[string][]*layoutNode{}
 	for _, node := range nodes {
-		added := &layoutNode{id: node.NodeID, zone: node.Zone, spareBytes: node.SpareBytes, capacityBytes: node.CapacityBytes}
+		added := &layoutNode{id: node.NodeID, location: node.GetLocation(), spareBytes: node.SpareBytes, capacityBytes: node.CapacityBytes}
 		result.nodes, nodesByID[node.NodeID], zones[node.Zone] = append(result.nodes, added), added, append(zones[node.Zone], added)
 	}
 	if result.zoneCount = len(zones); len(zones) != routing.CopyCount {
@@ -115,7 +115,7 @@ func newLayout(nodes []*Node, buckets []Bucket) *layout {
 	for index := range buckets {
 		bucket := &layoutBucket{Bucket: &buckets[index]}
 		for sourceIndex, source := range bucket.Sources {
-			bucket.zones = append(bucket.zones, source.Zone)
+			bucket.locations = append(bucket.locations, GetLocation(source.Zone, source.Address))
 			if node := nodesByID[source.NodeID]; node != nil {
 				bucket.copies = append(bucket.copies, &layoutCopy{bucket: bucket, index: sourceIndex, origin: node, node: node})
 			}
@@ -202,26 +202,32 @@ func (l *layout) measureImbalance() Imbalance {
 	return Imbalance{Bytes: worst[bytesDimension], Requests: worst[requestsDimension]}
 }
 
-// countOthersInZone returns how many other sources of the copy's bucket are in zone.
-func (c *layoutCopy) countOthersInZone(zone string) int {
-	count := 0
-	for index, other := range c.bucket.zones {
-		if index != c.index && other == zone {
-			count++
+// measureOverlap returns the overlap that the copy would have on node with the other sources of its bucket.
+func (c *layoutCopy) measureOverlap(node *layoutNode) (overlap int) {
+	for index, other := range c.bucket.locations {
+		if index != c.index {
+			overlap += node.location.measureOverlap(other)
 		}
 	}
-	return count
+	return overlap
 }
 
-// canMoveTo reports whether node has room for the copy, and taking it keeps the bucket in as many zones. A copy that
-// the plan already moves may be redirected, or sent back, only within its new zone: the bucket's other moves rely on it.
+// isEquivalent reports whether the copy may be on node instead of its present one whatever the order of its bucket's moves:
+// node is on the same host, or in the same zone and on a host that no other source has before or after the plan.
+func (c *layoutCopy) isEquivalent(node *layoutNode) bool {
+	return node.location == c.node.location || node.location.Zone == c.node.location.Zone && !sharesHost(c.measureOverlap(node)) &&
+		!slices.ContainsFunc(c.bucket.copies, func(other *layoutCopy) bool { return other != c && other.origin.location == node.location })
+}
+
+// canMoveTo reports whether node has room for the copy, and taking it raises no overlap. A copy that the plan already
+// moves may be redirected, or sent back, only to an equivalent node: the bucket's other moves rely on it.
 func (c *layoutCopy) canMoveTo(node *layoutNode) bool {
 	if node == c.origin {
-		return node.zone == c.node.zone
+		return c.isEquivalent(node)
 	}
 	return node.spareBytes >= c.bucket.ByteCount &&
 		!slices.ContainsFunc(c.bucket.copies, func(other *layoutCopy) bool { return other.node == node || other.origin == node }) &&
-		(node.zone == c.node.zone || c.node == c.origin && c.countOthersInZone(node.zone) <= c.countOthersInZone(c.node.zone))
+		(c.isEquivalent(node) || c.node == c.origin && c.measureOverlap(node) <= c.measureOverlap(c.node))
 }
 
 // moveTo applies a move. The origin's spare bytes do not rise, because it keeps the data until the discard (R10).
@@ -236,5 +242,5 @@ func (c *layoutCopy) moveTo(node *layoutNode) {
 	if node != c.origin {
 		node.spareBytes -= c.bucket.ByteCount
 	}
-	c.node, c.bucket.zones[c.index] = node, node.zone
+	c.node, c.bucket.locations[c.index] = node, node.location
 }

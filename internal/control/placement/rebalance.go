@@ -61,14 +61,14 @@ type Plan struct {
 	Before, After Imbalance
 }
 
-// PlanRebalance returns moves that first spread each bucket over as many zones as possible, and then bring the bytes
+// PlanRebalance returns moves that first spread each bucket over as many zones and hosts as possible, and then bring the bytes
 // and request load of nodes, per byte of capacity, within Tolerance of the mean, as far as bucket sizes allow. It moves no
 // copy twice and exceeds no node's SpareBytes. Sources on other nodes than nodes stay. Equal input gives an equal plan.
 func PlanRebalance(nodes []*Node, buckets []Bucket) Plan {
 	current := &planner{layout: newLayout(nodes, buckets), random: rand.New(rand.NewPCG(1, 1))}
 	plan := Plan{Before: current.measureImbalance()}
 	current.computeDeviations(true)
-	current.spreadZones()
+	current.spreadCopies()
 	current.computeDeviations(true)
 	current.balanceNodes()
 	plan.Moves, plan.After = current.listMoves(), current.measureImbalance()
@@ -107,8 +107,8 @@ func (p *planner) listMoves() []Move {
 	return moves
 }
 
-// spreadZones lists the unpinned copies as movable, and moves those that share a zone.
-func (p *planner) spreadZones() {
+// spreadCopies lists the unpinned copies as movable, and moves those that share a zone or a host.
+func (p *planner) spreadCopies() {
 	copyCount := 0
 	for _, bucket := range p.buckets {
 		copyCount += len(bucket.copies)
@@ -121,7 +121,7 @@ func (p *planner) spreadZones() {
 		})
 		for _, held := range bucket.copies {
 			held.node.copies = append(held.node.copies, held)
-			if destination := p.findEmptierZone(held); destination != nil {
+			if destination := p.findLessOverlap(held); destination != nil {
 				p.applyStep(held, destination)
 			}
 		}
@@ -129,18 +129,18 @@ func (p *planner) spreadZones() {
 	p.fixedCost = fixedMoveCost * float64(len(p.nodes)) / float64(max(copyCount, 1))
 }
 
-// findEmptierZone returns the best node in a zone with fewer sources of the copy's bucket than its own, or nil.
-func (p *planner) findEmptierZone(held *layoutCopy) *layoutNode {
-	bestCount := held.countOthersInZone(held.node.zone)
-	if bestCount == 0 || p.zoneCount == 1 {
+// findLessOverlap returns the best node on which the copy has less overlap than on its own, or nil.
+func (p *planner) findLessOverlap(held *layoutCopy) *layoutNode {
+	bestOverlap := held.measureOverlap(held.node)
+	if bestOverlap == 0 || p.zoneCount == 1 && !sharesHost(bestOverlap) {
 		return nil
 	}
 	var best *layoutNode
 	for _, node := range p.nodes {
-		count := held.countOthersInZone(node.zone)
-		if (count < bestCount || count == bestCount && best != nil && node.deviation[bytesDimension] < best.deviation[bytesDimension]) &&
+		overlap := held.measureOverlap(node)
+		if (overlap < bestOverlap || overlap == bestOverlap && best != nil && node.deviation[bytesDimension] < best.deviation[bytesDimension]) &&
 			held.canMoveTo(node) {
-			best, bestCount = node, count
+			best, bestOverlap = node, overlap
 		}
 	}
 	return best
@@ -251,7 +251,7 @@ func findPartners(node *layoutNode, count int) []*layoutNode {
 	var ranked [2][]partner
 	for _, other := range node.pool.nodes {
 		group, score := 0, bytesPriority*excess[0]*other.deviation[0]+excess[1]*other.deviation[1]
-		if other.zone != node.zone {
+		if other.location.Zone != node.location.Zone {
 			group = 1
 		}
 		list := ranked[group]

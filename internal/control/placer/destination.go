@@ -35,7 +35,8 @@ func (p *pass) chooseDestination(needed replacement) (*placement.Node, error) {
 	if err != nil || slices.Contains(p.unloadedCandidates, emptiest) {
 		return emptiest, err
 	}
-	if other, err := placement.ChooseReplacement(p.unloadedCandidates, needed.config, needed.from, byteCount); err == nil && other.Zone == emptiest.Zone {
+	if other, err := placement.ChooseReplacement(p.unloadedCandidates, needed.config, needed.from, byteCount); err == nil && other.Zone == emptiest.Zone &&
+		placement.MeasureOverlap(needed.config, needed.from, other.GetLocation()) <= placement.MeasureOverlap(needed.config, needed.from, emptiest.GetLocation()) {
 		return other, nil
 	}
 	return emptiest, nil

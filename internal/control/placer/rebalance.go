@@ -45,7 +45,7 @@ func PlanRebalance(snapshot *monitor.Snapshot) placement.Plan {
 			source := &config.Sources[index]
 			_, isEvacuated := evacuations[source.NodeID]
 			bucket.IsPinned = bucket.IsPinned || isEvacuated
-			bucket.Sources = append(bucket.Sources, routing.Destination{NodeID: source.NodeID, Zone: source.Zone})
+			bucket.Sources = append(bucket.Sources, routing.Destination{NodeID: source.NodeID, Address: source.Address, Zone: source.Zone})
 		}
 		if config.PartitionID != routing.SystemBucketID {
 			buckets = append(buckets, bucket)
@@ -59,25 +59,25 @@ func PlanRebalance(snapshot *monitor.Snapshot) placement.Plan {
 	return plan
 }
 
-// planZoneSpread returns the moves that spread the sources of config evenly over the zones. Unlike
+// planZoneSpread returns the moves that spread the sources of config evenly over the zones and hosts. Unlike
 // placement.PlanRebalance, it also moves sources off nodes that are no candidates, as the dedicated ones of the system bucket.
 func planZoneSpread(snapshot *monitor.Snapshot, config *routing.Config) (moves []placement.Move) {
 	planned := &routing.Config{Name: config.Name}
 	for index := range monitor.SelectFinalSources(config).All() {
-		planned.Sources = append(planned.Sources, routing.Source{NodeID: config.Sources[index].NodeID, Zone: config.Sources[index].Zone, State: routing.StateActive})
+		planned.Sources = append(planned.Sources, config.Sources[index])
 	}
-	countOthers := func(source routing.Source) int {
-		return placement.CountOthersInZone(planned, source.NodeID, source.Zone)
+	measureOverlap := func(source routing.Source) int {
+		return placement.MeasureOverlap(planned, source.NodeID, placement.GetLocation(source.Zone, source.Address))
 	}
 	for candidates, load := snapshot.ListLiveCandidates(), snapshot.GetLoad(config); ; {
-		from := slices.MaxFunc(planned.Sources, func(left, right routing.Source) int { return cmp.Compare(countOthers(left), countOthers(right)) })
+		from := slices.MaxFunc(planned.Sources, func(left, right routing.Source) int { return cmp.Compare(measureOverlap(left), measureOverlap(right)) })
 		destination, err := placement.ChooseReplacement(candidates, planned, from.NodeID, load.EstimateDiskBytes())
-		if err != nil || placement.CountOthersInZone(planned, from.NodeID, destination.Zone) >= countOthers(from) {
+		if err != nil || placement.MeasureOverlap(planned, from.NodeID, destination.GetLocation()) >= measureOverlap(from) {
 			return moves
 		}
 		moves = append(moves, placement.Move{PartitionID: config.PartitionID, From: from.NodeID, To: destination.NodeID, ByteCount: load.ByteCount})
 		moved := planned.FindSource(from.NodeID)
-		moved.NodeID, moved.Zone = destination.NodeID, destination.Zone
+		moved.NodeID, moved.Address, moved.Zone = destination.NodeID, destination.Address, destination.Zone
 	}
 }
 
@@ -140,11 +140,11 @@ func (p *pass) planRebalance(current *rebalance) {
 	})
 }
 
-// isMoveValid reports whether config, which may have changed since the plan, allows a move that loses no zone.
+// isMoveValid reports whether config, which may have changed since the plan, allows a move that loses no zone or host.
 func isMoveValid(config *routing.Config, from routing.NodeID, destination *placement.Node) bool {
 	outgoing := config.FindSource(from)
 	return outgoing != nil && config.FindSource(destination.NodeID) == nil &&
-		placement.CountOthersInZone(config, from, destination.Zone) <= placement.CountOthersInZone(config, from, outgoing.Zone)
+		placement.MeasureOverlap(config, from, destination.GetLocation()) <= placement.MeasureOverlap(config, from, placement.GetLocation(outgoing.Zone, outgoing.Address))
 }
 
 func indexConfigs(configs []*routing.Config) map[routing.PartitionID]*routing.Config {
