@@ -59,8 +59,7 @@ type Config struct {
 	IsAdmissionDisabled bool
 }
 
-// RegisterFlags defines a flag for each field and stores its default. A flag with the placeholder "file" or "directory"
-// holds a path, which the TOML file gives relative to itself.
+// RegisterFlags defines a flag for each field and stores its default.
 func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	hostname, _ := os.Hostname() // Without one, validation asks for --id.
 	flags.StringVar(&c.NodeID, "id", hostname, "unique and permanent `name` of this node")

@@ -57,11 +57,7 @@ func applyConfigFile(flags *pflag.FlagSet, path string) (map[string]int, error) 
 	var values map[string]any
 	if err := toml.Unmarshal(content, &values); err != nil {
 		if decodeError, hasPosition := errors.AsType[*toml.DecodeError](err); hasPosition {
-			line, column := decodeError.Position()
-			if character, isFound := findNonASCII(content, line, column); isFound { // The parser names its first byte instead.
-				err = fmt.Errorf("unexpected character %#U (%s); TOML needs plain spaces and straight quotes", character, strings.ToLower(runenames.Name(character)))
-			}
-			return nil, fmt.Errorf("%s: line %d, column %d: %w", path, line, column, err)
+			return nil, fmt.Errorf("%s: %w", path, describeSyntaxError(content, decodeError))
 		}
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -80,7 +76,10 @@ func applyConfigFile(flags *pflag.FlagSet, path string) (map[string]int, error) 
 		case lineNumbers[flag.Name] != 0:
 			err = fmt.Errorf("already set on line %d", lineNumbers[flag.Name])
 		case !flag.Changed:
-			err = setFlag(flag, values[key], filepath.Dir(path))
+			err = setFlag(flag, values[key])
+			if paths, isPath := flag.Value.(pathResolver); isPath {
+				paths.resolvePaths(filepath.Dir(path))
+			}
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: line %d: %s: %w", path, line, key, err)
@@ -90,37 +89,41 @@ func applyConfigFile(flags *pflag.FlagSet, path string) (map[string]int, error) 
 	return lineNumbers, nil
 }
 
-// findNonASCII returns the character at line and column, which count bytes from 1, if it is valid and not ASCII.
-func findNonASCII(content []byte, line, column int) (character rune, isFound bool) {
-	text := bytes.Split(content, []byte("\n"))[line-1]
-	character, size := utf8.DecodeRune(text[min(column-1, len(text)):])
-	return character, size > 1
+// describeSyntaxError adds the position to err. The parser reports single bytes, so a character outside ASCII is named here.
+func describeSyntaxError(content []byte, err *toml.DecodeError) error {
+	line, byteColumn := err.Position()
+	text := bytes.TrimSuffix(bytes.Split(content, []byte("\n"))[line-1], []byte("\r"))
+	offset := min(byteColumn-1, len(text))
+	if quoteOffset := bytes.LastIndexAny(text, "“”‘’"); offset == len(text) && quoteOffset >= 0 { // It has not closed its string.
+		offset = quoteOffset
+	}
+	position := fmt.Sprintf("line %d, column %d", line, utf8.RuneCount(text[:offset])+1)
+	switch character, size := utf8.DecodeRune(text[offset:]); {
+	case size > 1:
+		return fmt.Errorf("%s: unexpected character %U (%s); TOML syntax has only ASCII spaces, quotes and hyphens",
+			position, character, strings.ToLower(runenames.Name(character)))
+	case size == 1 && character == utf8.RuneError:
+		return fmt.Errorf("%s: the byte %#x is not valid UTF-8; save the file as UTF-8", position, text[offset])
+	}
+	return fmt.Errorf("%s: %w", position, err)
 }
 
-// setFlag stores a decoded TOML value in flag. A relative path is resolved against baseDirectory.
-func setFlag(flag *pflag.Flag, value any, baseDirectory string) error {
+// setFlag stores a decoded TOML value in flag.
+func setFlag(flag *pflag.Flag, value any) error {
 	switch value := value.(type) {
 	case []any:
 		if _, isList := flag.Value.(pflag.SliceValue); !isList {
 			return errors.New("expected one value, not an array")
 		}
 		for _, element := range value {
-			if err := setFlag(flag, element, baseDirectory); err != nil {
+			if err := setFlag(flag, element); err != nil {
 				return err
 			}
 		}
 		return nil
 	case string, int64, bool:
-		text := fmt.Sprint(value)
-		placeholder, _ := pflag.UnquoteUsage(flag)
-		isPath := (placeholder == "file" || placeholder == "directory") && text != "" && text != noMarkDirectory
-		if isPath && !filepath.IsAbs(text) && !hasTildePrefix(text) { // pathValue refuses a tilde.
-			if text = filepath.Join(baseDirectory, text); hasTildePrefix(text) {
-				text = "./" + text // Join has removed this prefix.
-			}
-		}
-		if err := flag.Value.Set(text); err != nil {
-			return fmt.Errorf("invalid value %q: %w", text, err)
+		if err := flag.Value.Set(fmt.Sprint(value)); err != nil {
+			return fmt.Errorf("invalid value %q: %w", fmt.Sprint(value), err)
 		}
 		return nil
 	}

@@ -62,6 +62,16 @@ plaintext = true
 func TestConfigErrorsNameTheLine(t *testing.T) {
 	for thirdLine, expectedMessage := range map[string]string{
 		`zone = a`:                     "line 3, column 8",
+		"zone =\u00a0\"a\"":            "line 3, column 7: unexpected character U+00A0 (no-break space)",
+		"\u00a0zone = \"a\"":           "line 3, column 1: unexpected character U+00A0 (no-break space)",
+		"zone\u00a0= \"a\"":            "line 3, column 5: unexpected character U+00A0 (no-break space)",
+		"zone = \"é\"\u200b":           "line 3, column 11: unexpected character U+200B (zero width space)",
+		"zone = “a”":                   "line 3, column 8: unexpected character U+201C (left double quotation mark)",
+		"zone = \"a”":                  "line 3, column 10: unexpected character U+201D (right double quotation mark)",
+		"zone =\xa0\"a\"":              "line 3, column 7: the byte 0xa0 is not valid UTF-8",
+		`mark_dir = "$HOME/marks"`:     `line 3: mark_dir: invalid value "$HOME/marks": "$HOME" is not expanded`,
+		`mark_dir = "/run/n-${ID}"`:    `line 3: mark_dir: invalid value "/run/n-${ID}": "${ID}" is not expanded`,
+		"mark_dir = \"/run/a\u00a0\"":  `line 3: mark_dir: invalid value "/run/a\u00a0": the path starts or ends with white space`,
 		`zonee = "a"`:                  "line 3: zonee: unknown setting",
 		"[s3]\nlisten = \"a:1\"":       "line 3: s3: unknown setting",
 		`data_dir = "other"`:           "line 3",

@@ -3,29 +3,37 @@ package server
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"regexp"
 	"strings"
 )
 
-var (
-	variablePattern = regexp.MustCompile(`\$(\w+|\{\w+\})`)
-	// pathListPattern matches the ways in which other stores list several disks.
-	pathListPattern = regexp.MustCompile(`[,;:] ?/|\{.*(\.\.|,).*\}|\*`)
-)
+// pathResolver is a flag value whose paths the TOML file gives relative to itself.
+type pathResolver interface{ resolvePaths(baseDirectory string) }
+
+var variablePattern = regexp.MustCompile(`\$[{(]?[A-Za-z_]\w*[})]?`)
 
 // pathValue is a flag value that holds one path.
 type pathValue string
 
-// Set implements pflag.Value.
+// Set implements pflag.Value. It refuses what only a shell expands, which would otherwise name a new, empty directory.
 func (p *pathValue) Set(path string) error {
-	if hasTildePrefix(path) {
+	switch variable := variablePattern.FindString(path); {
+	case strings.HasPrefix(path, "~"):
 		return errors.New(`"~" is not expanded: give an absolute path, or start with "./~" for a file of that name`)
-	}
-	if variable := variablePattern.FindString(path); variable != "" {
-		return fmt.Errorf("%q is not expanded: give the path itself", variable)
+	case variable != "":
+		return fmt.Errorf("%q is not expanded: write out its value, or rename a file that has it in its name", variable)
+	case strings.TrimSpace(path) != path:
+		return errors.New("the path starts or ends with white space")
 	}
 	*p = pathValue(path)
 	return nil
+}
+
+func (p *pathValue) resolvePaths(baseDirectory string) {
+	if path := p.String(); path != "" && path != noMarkDirectory && !filepath.IsAbs(path) {
+		*p = pathValue(filepath.Join(baseDirectory, path))
+	}
 }
 
 func (p *pathValue) String() string { return string(*p) }
@@ -38,13 +46,8 @@ type dataDirectoryValue struct{ *pathValue }
 
 // Set implements pflag.Value.
 func (d dataDirectoryValue) Set(path string) error {
-	if list := pathListPattern.FindString(path); list != "" {
-		return fmt.Errorf("a node has one data directory, and %q looks like a list of them; run one node for each disk", list)
-	}
 	if d.String() != "" && d.String() != path {
 		return fmt.Errorf("a node has one data directory, which is already set to %q", d.String())
 	}
 	return d.pathValue.Set(path)
 }
-
-func hasTildePrefix(path string) bool { return strings.HasPrefix(path, "~") }

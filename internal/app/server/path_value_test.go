@@ -19,17 +19,21 @@ func TestAmbiguousPathsAreRefused(t *testing.T) {
 	require.Equal(t, "~", filepath.Base(config.DataDirectory))
 
 	for expectedMessage, arguments := range map[string][]string{
-		"is not expanded":      {"--mark-dir=~/marks"},
-		`"$HOME" is not`:       {"--data-dir=$HOME/data"},
-		`"${HOME}" is not`:     {"--secret-file=/${HOME}/secret"},
-		`",/" looks like`:      {"--data-dir=/x1,/x2"},
-		`"{1...4}" looks like`: {"--data-dir=/x{1...4}"},
-		"one data directory":   {"--data-dir=/disk1", "--data-dir=/disk2"},
+		"is not expanded":    {"--mark-dir=~/marks"},
+		"one data directory": {"--data-dir=/disk1", "--data-dir=/disk2"},
 	} {
 		flags := pflag.NewFlagSet("server", pflag.ContinueOnError)
 		new(Config).RegisterFlags(flags)
 		require.ErrorContains(t, flags.Parse(arguments), expectedMessage)
 	}
+}
+
+func TestDirectoryOfConfigFileMayLookLikeVariable(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "$HOME")
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	config, err := loadConfig(t, directory, minimalConfig)
+	require.NoError(t, err)
+	require.Equal(t, filepath.Join(directory, "data"), config.DataDirectory)
 }
 
 func TestSecretFileMayStartWithByteOrderMark(t *testing.T) {
@@ -38,15 +42,4 @@ func TestSecretFileMayStartWithByteOrderMark(t *testing.T) {
 	actual, err := ReadSecretFile(path)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
-}
-
-func TestConfigErrorNamesTheRealCharacter(t *testing.T) {
-	for line, expected := range map[string]string{
-		"data_dir\u00a0= \"data\"":    "line 2, column 9: unexpected character U+00A0 (no-break space)",
-		"data_dir =\u00a0\"data\"":    "line 2, column 11: unexpected character U+00A0 (no-break space)",
-		"data_dir = \u201cdata\u201d": "line 2, column 12: unexpected character U+201C '\u201c' (left double quotation mark)",
-	} {
-		_, err := loadConfig(t, t.TempDir(), "secret_file = \"secret\"\n"+line+"\n")
-		require.ErrorContains(t, err, expected)
-	}
 }
