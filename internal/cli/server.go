@@ -3,11 +3,15 @@ package cli
 import (
 	"fmt"
 	"io"
+	"log/slog"
+	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/reelhouse/reelstore/internal/app/server"
+	"github.com/reelhouse/reelstore/internal/app/supervisor"
 )
 
 func newServerCommand() *cobra.Command {
@@ -16,7 +20,7 @@ func newServerCommand() *cobra.Command {
 	var isCheckOnly bool
 	settings := pflag.NewFlagSet("server", pflag.ContinueOnError)
 	config.RegisterFlags(settings)
-	cmd := newCommand("server", "Run one node", func(cmd *cobra.Command, _ []string) error {
+	cmd := newCommand("server", "Run one node for each data directory", func(cmd *cobra.Command, _ []string) error {
 		if err := config.Load(settings, configPath); err != nil {
 			return err
 		}
@@ -28,10 +32,19 @@ func newServerCommand() *cobra.Command {
 			if _, err := server.LoadHTTPSConfig(&config, logger); err != nil {
 				return err
 			}
-			if err := server.ValidateMarkDirectory(&config); err != nil {
-				return fmt.Errorf("--mark-dir: %w", err)
+			for _, number := range config.ListDisks() {
+				disk := config.SelectDisk(number)
+				if err := disk.CheckDiskDirectory(); err != nil {
+					return err
+				}
+				if err := server.ValidateMarkDirectory(&disk); err != nil {
+					return fmt.Errorf("--mark-dir: %w", err)
+				}
 			}
 			return printSettings(cmd, settings)
+		}
+		if config.IsSupervisor() {
+			return superviseDisks(cmd, &config, logger)
 		}
 		server.ConfigureGarbageCollector(&config)
 		return server.Run(cmd.Context(), config, logger)
@@ -43,6 +56,18 @@ func newServerCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&isCheckOnly, "check", false, "validate the settings, the secret file and the certificate, print the settings, and exit")
 	cmd.Flags().AddFlagSet(settings)
 	return cmd
+}
+
+// superviseDisks runs this program with its arguments again for each disk.
+func superviseDisks(cmd *cobra.Command, config *server.Config, logger *slog.Logger) error {
+	program, err := os.Executable()
+	if err != nil {
+		return fmt.Errorf("find the program for the nodes of the disks: %w", err)
+	}
+	return supervisor.Run(cmd.Context(), supervisor.Options{Disks: config.ListDisks(), Output: os.Stderr, Logger: logger,
+		GetCommand: func(disk int) []string {
+			return slices.Concat([]string{program}, os.Args[1:], []string{fmt.Sprint("--disk=", disk)})
+		}})
 }
 
 func printSettings(cmd *cobra.Command, settings *pflag.FlagSet) error {

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -25,14 +26,16 @@ import (
 
 // Config holds the settings of one server. Each field has a flag, and a key in the TOML file that is named after it.
 type Config struct {
-	NodeID        string
-	Zone          string
-	DataDirectory string
-	MarkDirectory string
-	SecretFile    string
-	Address       string
-	ListenAddress string
-	Seeds         []string
+	NodeID          string
+	Zone            string
+	DataDirectories []string // One for each disk. An empty one is a retired disk.
+	Disk            int      // The number, from 1, of the disk whose node this process runs, or 0.
+	DataDirectory   string   // Set by Load, unless IsSupervisor.
+	MarkDirectory   string
+	SecretFile      string
+	Address         string
+	ListenAddress   string
+	Seeds           []string
 
 	S3ListenAddress    string
 	S3Endpoint         string
@@ -64,7 +67,8 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	hostname, _ := os.Hostname() // Without one, validation asks for --id.
 	flags.StringVar(&c.NodeID, "id", hostname, "unique and permanent `name` of this node")
 	flags.StringVar(&c.Zone, "zone", "default", "`name` of this node's failure domain")
-	flags.Var(dataDirectoryValue{(*pathValue)(&c.DataDirectory)}, "data-dir", "`directory` for this node's data (required)")
+	flags.Var((*pathListValue)(&c.DataDirectories), "data-dir", "`directory` for the data (required); a list, or /mnt/disk{1...12}/data, runs a node for each")
+	flags.IntVar(&c.Disk, "disk", 0, "run only the node of the directory with this `number` in --data-dir, from 1")
 	flags.Var((*pathValue)(&c.MarkDirectory), "mark-dir",
 		"tmpfs `directory` for the high-water mark, or \""+noMarkDirectory+"\" (default /dev/shm/reelstore-UID)")
 	flags.Var((*pathValue)(&c.SecretFile), "secret-file", "`file` that holds the cluster secret, mode 0600 (required)")
@@ -116,7 +120,8 @@ func (c *Config) validateSettings() *settingError {
 	checks := []settingError{
 		{"id", validateName(c.NodeID)},
 		{"zone", validateName(c.Zone)},
-		{"data-dir", checkCondition(c.DataDirectory != "", "a directory is required")},
+		{"data-dir", checkCondition(strings.Join(c.DataDirectories, "") != "", "a directory is required")},
+		{"disk", checkCondition(c.Disk == 0 || slices.Contains(c.ListDisks(), c.Disk), "data-dir has no directory with the number %d", c.Disk)},
 		{"secret-file", checkCondition(c.SecretFile != "", "a file is required; `reelstore cluster create-secret FILE` writes one")},
 		{"address", ValidateAddress(c.Address)},
 		{"listen", validateListenAddress(c.ListenAddress)},

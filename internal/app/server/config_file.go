@@ -28,8 +28,14 @@ func (c *Config) Load(flags *pflag.FlagSet, path string) error {
 		}
 	}
 	invalid := c.validateSettings()
+	if invalid == nil {
+		invalid = c.validateDisks()
+	}
 	switch {
 	case invalid == nil:
+		if !c.IsSupervisor() {
+			*c = c.SelectDisk(max(c.Disk, 1))
+		}
 		return nil
 	case path == "" || flags.Changed(invalid.name):
 		return invalid
@@ -112,7 +118,7 @@ func describeSyntaxError(content []byte, err *toml.DecodeError) error {
 func setFlag(flag *pflag.Flag, value any) error {
 	switch value := value.(type) {
 	case []any:
-		if _, isList := flag.Value.(pflag.SliceValue); !isList {
+		if flag.Value.Type() != listType {
 			return errors.New("expected one value, not an array")
 		}
 		for _, element := range value {

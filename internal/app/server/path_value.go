@@ -40,14 +40,3 @@ func (p *pathValue) String() string { return string(*p) }
 
 // Type implements pflag.Value.
 func (*pathValue) Type() string { return "string" }
-
-// dataDirectoryValue also refuses a second path, because a node does not spread its data over several directories.
-type dataDirectoryValue struct{ *pathValue }
-
-// Set implements pflag.Value.
-func (d dataDirectoryValue) Set(path string) error {
-	if d.String() != "" && d.String() != path {
-		return fmt.Errorf("a node has one data directory, which is already set to %q", d.String())
-	}
-	return d.pathValue.Set(path)
-}

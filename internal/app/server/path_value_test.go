@@ -19,12 +19,36 @@ func TestAmbiguousPathsAreRefused(t *testing.T) {
 	require.Equal(t, "~", filepath.Base(config.DataDirectory))
 
 	for expectedMessage, arguments := range map[string][]string{
-		"is not expanded":    {"--mark-dir=~/marks"},
-		"one data directory": {"--data-dir=/disk1", "--data-dir=/disk2"},
+		"is not expanded":  {"--mark-dir=~/marks"},
+		"write a range as": {"--data-dir=/disk{a,b}"},
+		"is empty":         {"--data-dir=/disk{4...1}"},
+		"at most 128":      {"--data-dir=/disk{1...999999999}"},
 	} {
 		flags := pflag.NewFlagSet("server", pflag.ContinueOnError)
 		new(Config).RegisterFlags(flags)
 		require.ErrorContains(t, flags.Parse(arguments), expectedMessage)
+	}
+}
+
+func TestEachDataDirectoryHasItsOwnNode(t *testing.T) {
+	const common = "secret_file = \"secret\"\nid = \"s\"\ns3_listen = \"127.0.0.1:7401\"\n"
+	for _, list := range []string{`["/x09", "/x10", "/x11"]`, `"/x09,/x10,/x11"`, `"/x{09...11}"`, `["", "/x{10..11}"]`} {
+		config, err := loadConfig(t, t.TempDir(), common+"data_dir = "+list)
+		require.NoError(t, err)
+		require.True(t, config.IsSupervisor())
+		config, err = loadConfig(t, t.TempDir(), common+"data_dir = "+list, "--disk=3")
+		require.NoError(t, err)
+		require.Equal(t, []any{"s-disk3", "/x11", "127.0.0.1:7420", "127.0.0.1:7421", "", []string{"127.0.0.1:7400"}},
+			[]any{config.NodeID, config.DataDirectory, config.Address, config.S3ListenAddress, config.AdminListenAddress, config.Seeds})
+	}
+	for lines, expectedMessage := range map[string]string{
+		`data_dir = ["/x", "/x/"]`:                                `line 4: data_dir: "/x" is listed twice`,
+		"data_dir = \"/x,/y\"\nadmin_listen = \"127.0.0.1:7410\"": `for disk 2 "127.0.0.1:7410" uses the port of disk 1`,
+		"data_dir = \"/x,/y\"\naddress = \"host:65530\"":          `line 5: address: for disk 2: "host:65540"`,
+		"data_dir = \"/x,,/y\"\ndisk = 2":                         "no directory with the number 2",
+	} {
+		_, err := loadConfig(t, t.TempDir(), common+lines)
+		require.ErrorContains(t, err, expectedMessage)
 	}
 }
 

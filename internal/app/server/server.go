@@ -9,10 +9,12 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/app/metrics"
@@ -55,6 +57,7 @@ type server struct {
 // Run serves until ctx ends, and then shuts down gracefully. After a failed write or fsync it returns an error at once,
 // and the process must exit. config has been validated by Load.
 func Run(ctx context.Context, config Config, logger *slog.Logger) error {
+	signal.Ignore(syscall.SIGHUP) // The systemd unit sends it for a supervisor.
 	for {
 		if err := runIncarnation(ctx, config, logger); !errors.Is(err, continuity.ErrBroken) {
 			return err
@@ -149,6 +152,9 @@ func (s *server) startServices() error {
 func (s *server) startNode(secret auth.Secret, setProgress func(string)) (err error) {
 	config := &s.config
 	if config.DataDirectory, err = filepath.Abs(config.DataDirectory); err != nil {
+		return err
+	}
+	if err := config.CheckDiskDirectory(); err != nil {
 		return err
 	}
 	mark, closeMark, err := openMark(config, s.logger)

@@ -127,7 +127,7 @@ func (c *Cluster) launchNode(n *node) error {
 	return nil
 }
 
-// waitForNodes blocks until each node answers a GET of path with status 200. It fails as soon as a node exits.
+// waitForNodes blocks until each node has opened its store, and answers a GET of path with status 200. It fails as soon as a node exits.
 func (c *Cluster) waitForNodes(ctx context.Context, nodes []*node, path string) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -165,8 +165,9 @@ func probeEndpoint(client *http.Client, url string) error {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s answers %s", url, response.Status)
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK || strings.HasPrefix(string(body), "starting:") {
+		return fmt.Errorf("%s answers %s: %s", url, response.Status, strings.TrimSpace(string(body)))
 	}
-	return nil
+	return err
 }

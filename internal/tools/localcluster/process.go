@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/reelhouse/reelstore/internal/base/childprocess"
 )
 
 // stopTimeout bounds a graceful stop, after which the process is killed.
@@ -35,7 +37,7 @@ func startProcess(command, environment []string, logPath string, cpus []int) (*p
 	child := exec.Command(command[0], command[1:]...)
 	child.Stdout, child.Stderr = logFile, logFile
 	child.Env = append(os.Environ(), environment...)
-	child.SysProcAttr = newProcessAttributes()
+	child.SysProcAttr = childprocess.NewAttributes()
 
 	started := &process{logPath: logPath, exited: make(chan struct{})}
 	startErrors := make(chan error)

@@ -3,16 +3,9 @@ package localcluster
 import (
 	"errors"
 	"fmt"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
-
-// newProcessAttributes makes the kernel kill a node when its parent dies. The separate process group keeps a terminal's
-// SIGINT away from the node, so that the parent decides the order of the shutdown.
-func newProcessAttributes() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-}
 
 func setThreadAffinity(cpus []int) error {
 	if len(cpus) == 0 {

@@ -4,11 +4,7 @@ package localcluster
 
 import (
 	"errors"
-	"syscall"
 )
-
-// newProcessAttributes leaves a node in its parent's process group, since only Linux can tie it to the parent's life.
-func newProcessAttributes() *syscall.SysProcAttr { return nil }
 
 func setThreadAffinity(cpus []int) error {
 	if len(cpus) > 0 {
