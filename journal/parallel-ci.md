@@ -44,3 +44,16 @@ The static checks run first, concurrently. `go generate` precedes them, because 
 
 Each share equals a smaller machine, on which the tests must pass anyway. Below 24 cores the steps run in sequence. No ports
 collide: local clusters reserve free ones, and `test/upgrade` waits for its fixed ones.
+
+## Open: two cores
+
+`go test ./...` took 21 minutes on two cores, where the longest package after the simulation was `test/promises` with 379 s.
+`TestManyBucketsRestartAndRecover` failed in all three runs there, on a host whose other cores were saturated:
+
+| Package beside it | Creation of 20,000 buckets | Failure |
+|---|---|---|
+| The simulation, before its split | 57 s | A read after the reboot timed out. |
+| `test/operations` | 163 s | After the reboot. `TestStaleClientsOfManyPartitions` failed too. |
+| None, by a lock in `localcluster.RunTests`; with a new incarnation at every start | 109 s | A read after the restart was refused as overloaded. |
+
+The lock was dropped. It did not make the test pass, and `go test` counts the wait when it kills a package after 11 minutes.
