@@ -40,6 +40,8 @@ type state struct {
 	ForcedProposals []*routing.Config
 	// EarlierSurvivors are the nodes for which the child source was fenced before Survivor, and still is.
 	EarlierSurvivors []routing.NodeID
+	// IsUpgraded is set in a bucket of disk format 1 or 2 once the source has recovered, or has started empty, under format 4.
+	IsUpgraded bool
 }
 
 // cursorRecord holds a source's positions in its peers' feeds. It is valid only for the data that it was saved with.

@@ -114,8 +114,8 @@ func (z *cursorRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	if z.Config == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -185,6 +185,7 @@ func (z *state) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IsUpgraded)
 	return
 }
 
@@ -365,6 +366,14 @@ func (z *state) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUpgraded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUpgraded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -407,5 +416,6 @@ func (z *state) Msgsize() (s int) {
 	for za0003 := range z.EarlierSurvivors {
 		s += z.EarlierSurvivors[za0003].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }

@@ -43,6 +43,8 @@ type session struct {
 	principal    Principal
 	accessSecret string // To detect the replacement of the access key.
 	isBulk       bool
+	// usesClientProtocol: see Call.
+	usesClientProtocol bool
 }
 
 // acceptLink authenticates the caller on conn.
@@ -81,12 +83,13 @@ func (h *serverHandshake) negotiateLink() (*link, error) {
 	if h.preamble.Magic != getMagic() {
 		return nil, fmt.Errorf("caller does not speak the reelstore protocol: it sent %q", h.preamble.Magic[:])
 	}
-	h.greeting = greeting{Magic: getMagic(), Version: protocolVersion, Status: h.decideStatus()}
-	if err := h.greeting.checkCompatibility(); err != nil {
+	h.greeting = greeting{Magic: getMagic(), Version: min(max(h.preamble.Version, clientProtocolVersion), peerProtocolVersion)}
+	h.greeting.Status = h.decideStatus()
+	if err := h.greeting.checkCompatibility(h.preamble.Version); err != nil {
 		_ = binary.Write(h.conn, binary.BigEndian, &h.greeting)
 		h.discardInput()
 		if h.greeting.Status == statusUnsupportedVersion {
-			err = newVersionError("caller", h.preamble.Version)
+			err = newVersionError("caller", h.preamble.Version, h.greeting.Version)
 		}
 		return nil, err
 	}
@@ -122,13 +125,12 @@ func (h *serverHandshake) negotiateLink() (*link, error) {
 // decideStatus admits peers at once, and delays or refuses clients to keep within the server's limits.
 func (h *serverHandshake) decideStatus() handshakeStatus {
 	s := h.server
-	isPeer := hmac.Equal(h.preamble.PriorityTag[:], s.peerKeys.priorityTag[:])
 	switch {
-	case h.preamble.Version != protocolVersion && (isPeer || h.preamble.Version != clientVersion):
+	case h.preamble.Version != h.greeting.Version:
 		return statusUnsupportedVersion
 	case (h.preamble.Flags&flagTLS != 0) != (s.tlsConfig != nil):
 		return statusTLSMismatch
-	case isPeer:
+	case hmac.Equal(h.preamble.PriorityTag[:], s.peerKeys.priorityTag[:]):
 		return statusAccepted
 	}
 	h.hasSlot = true
@@ -157,7 +159,7 @@ func (h *serverHandshake) verifyIdentity(link *link) (*session, error) {
 		return nil, fmt.Errorf("read access key: %w", err)
 	}
 	h.accessKey = string(accessKey)
-	result := &session{link: link, isBulk: h.preamble.Flags&flagBulk != 0}
+	result := &session{link: link, isBulk: h.preamble.Flags&flagBulk != 0, usesClientProtocol: h.preamble.Version == clientProtocolVersion}
 	result.principal = Principal{IsPeer: h.accessKey == "", AccessKey: h.accessKey}
 	key, isKnown := h.server.peerKeys.proofKey, true
 	var lookupErr error
