@@ -14,7 +14,9 @@ import (
 )
 
 // runUndoneConfigScenario is runSplitScenario without the final check of the promises, which an undone config violates at once.
-func runUndoneConfigScenario(t *testing.T, script func(*scenario)) { runUncheckedScenario(t, 10, script) }
+func runUndoneConfigScenario(t *testing.T, script func(*scenario)) {
+	runUncheckedScenario(t, 10, script)
+}
 
 func runUncheckedScenario(t *testing.T, machineCount int, script func(*scenario)) {
 	synctest.Test(t, func(t *testing.T) {
