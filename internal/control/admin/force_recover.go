@@ -75,7 +75,8 @@ func (s *Service) attemptRecovery(ctx context.Context, request *adminapi.ForceRe
 					return nil
 				}
 				planned.forced, planned.err = s.options.Reconfigurer.ForceRecover(ctx, partition.config.PartitionID, reconfig.Forcing{Survivor: planned.survivor,
-					Destinations: planned.destinations, Destroyed: shared.Destroyed, SyncedVersion: partition.config.Version, ClusterID: shared.ClusterID})
+					Destinations: planned.destinations, Destroyed: shared.Destroyed, SyncedVersion: partition.config.Version,
+					UnsyncedNodeIDs: planned.silentNodeIDs, ClusterID: shared.ClusterID})
 				if silent, isSilent := errors.AsType[*reconfig.SilentNodesError](planned.err); isSilent {
 					planned.err = cmp.Or(checkSilentNodes(request, silent.NodeIDs), planned.err)
 				}

@@ -3,6 +3,7 @@ package reconfig
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -37,8 +38,24 @@ type Forcing struct {
 	// SyncedVersion, unless 0, is the config version under which the survivor has synced. A later one may have had a quorum,
 	// and writes, so it ends the recovery with CodeConflict. So does another incarnation than that of Survivor, whose disk may lack the sync.
 	SyncedVersion uint64
+	// UnsyncedNodeIDs are the sources from which the survivor has not synced, because they were silent. An answer from one ends the
+	// recovery with CodeConflict.
+	UnsyncedNodeIDs []routing.NodeID
 	// ClusterID is that of the cluster after a forced recovery of the system bucket. Each node that stays has been invited to it.
 	ClusterID uint32
+}
+
+// stalePlanError is a conflict that no further attempt with the same Forcing can resolve.
+type stalePlanError struct{ error }
+
+func (e stalePlanError) Unwrap() error { return e.error }
+
+// checkSynced returns CodeConflict if responderID is in UnsyncedNodeIDs.
+func (f *Forcing) checkSynced(responderID routing.NodeID) error {
+	if slices.Contains(f.UnsyncedNodeIDs, responderID) {
+		return stalePlanError{wire.NewError(wire.CodeConflict, "node %s has begun to answer during the forced recovery; repeat the command, or stop that node", responderID)}
+	}
+	return nil
 }
 
 // ForceRecover rebuilds a partition from its survivor alone. Writes that the survivor lacks are lost. It refuses while
@@ -59,13 +76,14 @@ func (r *Reconfigurer) ForceRecover(ctx context.Context, partitionID routing.Par
 		if first = cmp.Or(first, config); config.WasForcedSince(first) || plan.SyncedVersion != 0 && config.Version != plan.SyncedVersion {
 			return nil, replica.NewOvertakenError(first, config)
 		}
-		if forced, err := r.forceSuccessor(ctx, config, plan); wire.GetCode(err) != wire.CodeConflict || attempt == maxRoundCount {
+		forced, err := r.forceSuccessor(ctx, config, plan)
+		if _, isStale := errors.AsType[stalePlanError](err); isStale || wire.GetCode(err) != wire.CodeConflict || attempt == maxRoundCount {
 			return forced, err
 		}
 	}
 }
 
-// forceSuccessor replaces config by a forced one. It returns CodeConflict if it has met a newer config, or a restarted survivor.
+// forceSuccessor replaces config by a forced one. It returns CodeConflict if it has met a newer config, a restarted survivor, or an unsynced source.
 func (r *Reconfigurer) forceSuccessor(ctx context.Context, config *routing.Config, plan Forcing) (*routing.Config, error) {
 	survivor, destroyed := plan.Survivor, plan.Destroyed
 	responders, err := r.probeBeforeForcing(ctx, config, &survivor, destroyed)
@@ -73,9 +91,14 @@ func (r *Reconfigurer) forceSuccessor(ctx context.Context, config *routing.Confi
 		return nil, err
 	}
 	if plan.SyncedVersion != 0 && survivor.Incarnation != plan.Survivor.Incarnation {
-		return nil, wire.NewError(wire.CodeConflict, "survivor %s of bucket %s has restarted during the forced recovery; repeat the command", survivor.NodeID, config.Name)
+		return nil, stalePlanError{wire.NewError(wire.CodeConflict, "survivor %s of bucket %s has restarted during the forced recovery; repeat the command", survivor.NodeID, config.Name)}
 	}
-	base, err := r.includeCommittedChild(ctx, config, survivor.NodeID, destroyed)
+	for index := range responders.All() {
+		if err := plan.checkSynced(config.Sources[index].NodeID); err != nil {
+			return nil, err
+		}
+	}
+	base, err := r.includeCommittedChild(ctx, config, plan)
 	if err != nil {
 		return nil, err
 	}
@@ -134,17 +157,19 @@ func (r *Reconfigurer) probeBeforeForcing(ctx context.Context, config *routing.C
 
 // includeCommittedChild returns config, or config without the child's interval if its split has committed unnoticed.
 // In the first case no child source can still install the commit, unless the survivor does so before the forced config.
-func (r *Reconfigurer) includeCommittedChild(ctx context.Context, config *routing.Config, survivorID routing.NodeID, destroyed []routing.NodeID) (*routing.Config, error) {
+func (r *Reconfigurer) includeCommittedChild(ctx context.Context, config *routing.Config, plan Forcing) (*routing.Config, error) {
 	if !config.IsSplitting() {
 		return config, nil
 	}
 	var silentNodeIDs []routing.NodeID
 	for _, source := range config.Split.Sources {
-		if err := r.fenceChild(ctx, &source, config, survivorID); err != nil {
+		if err := r.fenceChild(ctx, &source, config, plan.Survivor.NodeID); err != nil {
 			silentNodeIDs = append(silentNodeIDs, source.NodeID)
+		} else if err := plan.checkSynced(source.NodeID); err != nil {
+			return nil, err
 		}
 	}
-	if err := checkDestroyed(silentNodeIDs, destroyed); err != nil {
+	if err := checkDestroyed(silentNodeIDs, plan.Destroyed); err != nil {
 		return nil, err
 	}
 	child, err := r.Directory.ReadConfig(ctx, config.Split.ChildID)

@@ -7,6 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -99,6 +102,31 @@ func TestConfirmedDisksOfAbandonedSourcesDoNotServe(t *testing.T) {
 		require.NoError(s.t, s.confirmDisk("b"))
 		require.Error(s.t, s.writeWithConfig(abandoned, "lost"))
 		s.healCluster()
+		s.requireRead(expected)
+	})
+}
+
+// R19: b is named as destroyed, but starts between the command's poll and its ballot. It alone holds the write.
+func TestNamedSourceThatStartsDuringCommandIsSynced(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		expected := s.putOn("a", "b")
+		s.crashMachines("a", "b")
+		time.Sleep(observationTime)
+		checks := s.network.holdMessages(matchRequests(wire.MethodAdmin), matchSender(s.names...), func(m *message) bool {
+			return bytes.Contains(m.request.Header, []byte(adminapi.OperationCheckQuorum))
+		})
+		operator := &endpoint{network: s.network, name: "operator", principal: rpc.Principal{IsPeer: true}}
+		waitForCommand := startCall(func() error {
+			return adminapi.Send(s.t.Context(), operator, "e", stepTimeout, adminapi.Envelope{Operation: adminapi.OperationForceRecover},
+				adminapi.ForceRecoverRequest{Name: mainBucket, Destroyed: []routing.NodeID{"a", "b"}, IsConfirmed: true}, nil)
+		})
+		s.waitForCapture(checks)
+		s.startMachines("b")
+		time.Sleep(time.Second)
+		checks.releaseMessages()
+		require.NoError(s.t, waitForCommand())
+		s.waitForCondition("the rebuild has ended", func() bool { return !s.getConfig().IsMoving() })
 		s.requireRead(expected)
 	})
 }
