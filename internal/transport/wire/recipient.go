@@ -70,10 +70,25 @@ func (i *Identity) GetClusterID() uint32 { return i.clusterID.Load() }
 func (i *Identity) JoinCluster(clusterID uint32) (isMember bool) {
 	if current := i.clusterID.Load(); current == clusterID {
 		return true
-	} else if current == 0 || slices.Contains(i.GetInvitations(), Invitation{current, clusterID}) {
+	} else if current == 0 || hasInvitationChain(i.GetInvitations(), current, clusterID) {
 		i.clusterID.CompareAndSwap(current, clusterID)
 	}
 	return i.clusterID.Load() == clusterID
+}
+
+// hasInvitationChain reports whether invitations lead from fromID to toID. A node can answer a forced recovery before it
+// has stored the config of the previous one.
+func hasInvitationChain(invitations []Invitation, fromID, toID uint32) bool {
+	for range invitations { // Each ToID occurs once, so this bounds the length of a chain.
+		index := slices.IndexFunc(invitations, func(invitation Invitation) bool { return invitation.ToID == toID })
+		if index < 0 {
+			return false
+		}
+		if toID = invitations[index].FromID; toID == fromID {
+			return true
+		}
+	}
+	return false
 }
 
 // refuseCall returns the answer to a call that acceptCall has not accepted.

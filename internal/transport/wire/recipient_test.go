@@ -38,3 +38,12 @@ func TestOnlyTheRecipientRunsACall(t *testing.T) {
 		require.Equal(t, step.expectedClusterID, mux.Identity.GetClusterID(), "step %d", index)
 	}
 }
+
+func TestNodeFollowsOnlyChainsOfItsInvitations(t *testing.T) {
+	for clusterID, isMember := range map[uint32]bool{1: false, 2: true, 3: true, 4: true, 5: false, 6: false, 7: false} {
+		identity := NewIdentity("a")
+		identity.JoinCluster(2)
+		identity.SetInvitations([]Invitation{{3, 4}, {1, 2}, {2, 3}, {1, 5}, {6, 7}})
+		require.Equal(t, isMember, identity.JoinCluster(clusterID), "cluster %d", clusterID)
+	}
+}
