@@ -49,7 +49,7 @@ Found by a review.
 
 ## What remains
 
-**No fix exists if only nodes hold the entry that are unknown and unreachable** (`TestCollectionIncludesUnregisteredNodesThatAreCutOff`, an expected failure). Take two runs from the
+**No fix exists if only nodes hold the entry that are unknown and unreachable** (now part of the [fault model](../docs/guarantees.md#executions-that-look-the-same); such nodes are [excluded](cluster-id.md)). Take two runs from the
 same backup. In one, all other disks are destroyed at once. In the other, nodes first join, a key is revoked or a bucket created, and those nodes are then stopped or cut off.
 The survivor and its destinations have the same disks and receive the same messages in both. In the first they must accept the backup's keys and list its buckets. So they do in the second.
 Messages that take longer than the 2 s count as cut off; any other bound has the same limit.

@@ -54,24 +54,10 @@ as an error. The simulation reports such a repair without a restored mark as a v
 
 **Tests.** `internal/testing/simulation/fork_repair_test.go`, `TestForkConvergesWithoutRestoredDisk` and `TestSelectForkedContent`.
 
-## What remains
+## Prevention replaced the repair
 
-**No fix exists without a witness** (`TestSourceWithRestoredMarkDoesNotVoteWithoutWitness`, an expected failure). Take two runs. In one, B fails and A pauses at the instant
-of the snapshot. In the other, A and B first acknowledge a write while their messages to all others are lost; B then fails, and A is restored. Every running node has
-the same memory and disk in both. In the first, A and C are a connected quorum and must serve. So they serve in the second, without the write.
+The repair left five cases without a fix: a node that met no witness, undone writes with a higher version, a resumed process that voted until its next checkpoint,
+a restore shorter than one turn through the witnesses, and forked configs. One attempt (`991948f`) took a higher version with an earlier time for an undone write. With the restored
+node's clock 60 s ahead it undid a put and a delete in 3 of 3 runs, and was reverted: times cannot tell an undone write from its successor.
 
-**Undone writes with a higher version replace a later write** (`TestWriteAfterRestoredMarkOutlastsTwoUndoneWrites` and
-`TestWriteAfterRestoredMarkOutlastsImportBeforeDetection`, expected failures).
-
-One attempt failed, and was reverted (`991948f`). It took a higher version with an earlier time for an undone write, and wrote the restored node's entry over it.
-An independent model-run test of that repair set the restored node's clock 60 s ahead. A put and a delete that the two intact sources acknowledged after the
-node's exit then had earlier times too, and the repair undid both in 3 of 3 runs. Times cannot tell an undone write from its successor.
-`TestForkRepairKeepsLaterWriteDespiteClockSkew` covers that case.
-
-These have had no attempt:
-
-- A process image that resumes votes until its next exchange with a witness, which is 0.5 s if all answer. A witness's checkpoint is also up to one turn through its peers old.
-  To close both, every vote would have to carry a checkpoint.
-- A restore that no witness can prove, because it undid less than one such turn, starts no comparison. `bucket verify` shows its forks.
-- A forked config needs no repair if the restored node recovers or is replaced, since that chooses a higher version for all sources. The history keeps both, and the
-  change in one of them is lost. Two branches that have each completed a move [are merged](bug-restored-machine-forks-bucket.md).
+A restored node now [does not vote](../docs/snapshots.md), so it forks nothing. The repair and its tests were deleted in `0f594cf`; the checkpoints stay.

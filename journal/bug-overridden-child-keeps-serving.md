@@ -1,6 +1,6 @@
 # A child that a forced recovery has overridden kept serving
 
-Fixed, with the exceptions below. Found by an independent model-run test of backups and forced recovery.
+Fixed. Found by an independent model-run test of backups and forced recovery.
 
 **How it showed.** A bucket and the system bucket were forced from a backup that precedes a split, while the child's three nodes were stopped.
 After those had started, Go clients that had cached the child's config kept using it. 20 of 20 acknowledged puts got 404 on all gateways, and reads returned overwritten values.
@@ -17,11 +17,7 @@ So without a forced recovery or a fork, no other partition covers it under a hig
 
 **Tests.** `TestOverriddenChildRedirectsClients` and `TestOverriddenChildOfReplacedBranchRedirectsClients`.
 
-## What remains
+## The cause
 
-These have had no attempt:
-
-- Sources that restart confirm the child's config to each other, and serve until their copies of the directory have the forced config
-  (`TestOverriddenChildWithoutDirectoryLosesNoWrite`, an expected failure). Waiting for the directory would stop every legitimate child that restarts while the system bucket is down.
-- The child's earlier writes are not merged into the recovered bucket (`TestOverriddenChildKeepsEarlierWritesReadable`, an expected failure).
-  Its sources keep the rows and still count as voters (`TestChildOfReplacedBranchStopsVoting`, an expected failure).
+The redirect left two cases: restarted sources confirmed the child's config to each other until they had the forced config, and the child's earlier writes were lost.
+Both came from a forced recovery that did not know the child. It now [needs the directory, and an answer from every source](forced-recovery-ballot.md).

@@ -1,6 +1,9 @@
 # A machine that is restored with its memory can fork a bucket
 
-Repaired once the two sides meet, with the exceptions below. Found by a review of [the detection of such restores](bug-machine-restored-with-memory.md), and reproduced in the simulation only.
+[R18](../docs/snapshots.md) now prevents the fork, and the merge that this entry describes was deleted in `0f594cf`. The claim below that no fix exists was wrong:
+the rollback breaks the node's connections, which a pause does not.
+
+The merge repaired the fork once the two sides met, with the exceptions below. Found by a review of [the detection of such restores](bug-machine-restored-with-memory.md), and reproduced in the simulation only.
 
 **How it showed.** A, B and C hold a bucket and the system bucket. C and two spare nodes are cut off, and A and B move the bucket. A is restored with its mark to before
 those moves, and then reaches only C and the spare nodes. They move the bucket too. Then the network heals, and A detects its restore.
@@ -41,7 +44,7 @@ Found by an independent model-run test of the merge on real processes.
 | A source of one forced recovery merged a delete that a second one had given up. | Earlier releases gave both one epoch. | No merge unless the new set has the source's first config of that epoch. It costs one more fetch after a fork is found. | `TestBranchesOfTwoForcedRecoveriesAreNotMerged` |
 | In a bucket with an earlier forced recovery, the replaced side's open uploads were dropped. | Their versions have no epoch, so they counted as lost by that recovery. | Timestamped hidden entries are always merged. | `TestIsMergeableAfterForcedRecovery` |
 
-## What remains
+## What the merge left
 
 These follow from the fork itself, since both sides have acknowledged their writes:
 
