@@ -34,10 +34,7 @@ func openLink(ctx context.Context, conn net.Conn, credentials Credentials, tlsCo
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	h := callerHandshake{socket: newSocket(conn), credentials: credentials, isGreeted: isGreeted}
 	h.accessKey = credentials.principal.AccessKey
-	h.preamble = preamble{Magic: getMagic(), Version: clientVersion, Flags: flags, PriorityTag: credentials.keys.priorityTag}
-	if credentials.principal.IsPeer {
-		h.preamble.Version = protocolVersion
-	}
+	h.preamble = preamble{Magic: getMagic(), Version: credentials.protocolVersion, Flags: flags, PriorityTag: credentials.keys.priorityTag}
 	if tlsConfig != nil {
 		h.preamble.Flags |= flagTLS
 		h.tlsConn = tls.Client(h.socket, tlsConfig)
@@ -81,7 +78,7 @@ func (h *callerHandshake) readGreeting() error {
 		return fmt.Errorf("read greeting: %w", err)
 	}
 	h.isGreeted.Store(h.greeting.Status == statusAccepted)
-	return h.greeting.checkCompatibility()
+	return h.greeting.checkCompatibility(h.preamble.Version)
 }
 
 func (h *callerHandshake) proveIdentity(link *link) error {
