@@ -51,7 +51,8 @@ func (s *Store) RenewStamp() error {
 	if err != nil {
 		return err
 	}
-	return s.options.FS.RemoveAll(s.getPath(previousName))
+	// If a power cut brought the previous file back, it would match the record in a backup.
+	return errors.Join(s.options.FS.RemoveAll(s.getPath(previousName)), seglog.SyncDirectory(s.options.FS, s.options.Directory))
 }
 
 // IsCopy reports whether the directory's files have been copied or restored since the last RenewStamp. Neither a change of
