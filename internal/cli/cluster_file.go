@@ -28,13 +28,31 @@ func newRefreshCommand() *cobra.Command {
 		if err := saveAddresses(cmd, pool, file, path, slices.Concat(addresses, file.ListAddresses())); err != nil {
 			return err
 		}
+		if err := saveCertificates(cmd, file, path); err != nil {
+			return err
+		}
 		return printConfirmation(cmd, map[string]any{"cluster_file": path, "node_count": len(file.Nodes)}, "%s lists %d nodes", path, len(file.Nodes))
 	})
 	cmd.Long = `Write the current addresses of all nodes to the cluster file, which keeps its access key. Any key may do this.
 
-If no node is still at an address in the file, pass the host:port address of one.`
+If no node is still at an address in the file, pass the host:port address of one. With --secret-file, the file also gets
+the CA certificates of the secrets in that file, as a rotation of the cluster secret needs.`
 	addSecretFileFlag(cmd)
 	return cmd
+}
+
+// saveCertificates makes the file at path trust exactly the secrets of --secret-file, if that is given.
+func saveCertificates(cmd *cobra.Command, file *clusterfile.File, path string) error {
+	secretPath, _ := cmd.Flags().GetString("secret-file")
+	if secretPath == "" {
+		return nil
+	}
+	secrets, err := server.ReadSecretFile(secretPath)
+	if err != nil || file.CACertificate == secrets.GetCACertificates() {
+		return err
+	}
+	file.CACertificate = secrets.GetCACertificates()
+	return file.Save(path)
 }
 
 // refreshFile is saveAddresses with the key of file.
@@ -66,14 +84,14 @@ func newRecoverKeyCommand() *cobra.Command {
 
 func recoverKey(cmd *cobra.Command, addresses []string, options *initOptions) error {
 	path, _ := getClusterPath(cmd)
-	secret, err := server.ReadSecretFile(options.secretPath)
+	secrets, err := server.ReadSecretFile(options.secretPath)
 	if err = cmp.Or(validateAddresses(addresses), checkAbsent(path), err); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	pool := rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewOperatorCredentials(secret), IsPlaintext: options.isPlaintext, Dial: rpc.DialPriorityTCP})
+	pool := rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewOperatorCredentials(secrets...), IsPlaintext: options.isPlaintext, Dial: rpc.DialPriorityTCP})
 	defer pool.Close()
 	admin := adminapi.NewClient(pool, addresses)
 	nodes, err := admin.ListAddresses(cmd.Context())
@@ -84,7 +102,7 @@ func recoverKey(cmd *cobra.Command, addresses []string, options *initOptions) er
 	if err != nil {
 		return err
 	}
-	file := &clusterfile.File{AccessKey: key.AccessKey, SecretKey: key.SecretKey, CACertificate: secret.GetCACertificate(), IsPlaintext: options.isPlaintext}
+	file := &clusterfile.File{AccessKey: key.AccessKey, SecretKey: key.SecretKey, CACertificate: secrets.GetCACertificates(), IsPlaintext: options.isPlaintext}
 	server.SetNodes(file, nodes)
 	if err := file.Save(path); err != nil {
 		return revokeUndeliveredKey(cmd, admin, key, err)

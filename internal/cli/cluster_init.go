@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -61,13 +62,13 @@ func initializeCluster(cmd *cobra.Command, addresses []string, options *initOpti
 	} else if !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	secret, err := server.ReadSecretFile(options.secretPath)
+	secrets, err := server.ReadSecretFile(options.secretPath)
 	if err != nil {
 		return err
 	}
 	path, _ := getClusterPath(cmd)
 	existing, err := clusterfile.Load(path)
-	if !errors.Is(err, fs.ErrNotExist) && (err != nil || existing.CACertificate != secret.GetCACertificate()) {
+	if !errors.Is(err, fs.ErrNotExist) && (err != nil || !strings.Contains(existing.CACertificate, secrets[0].GetCACertificate())) {
 		return fmt.Errorf("%s exists and is not a file of this cluster; name another one with --cluster", path)
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
@@ -77,7 +78,7 @@ func initializeCluster(cmd *cobra.Command, addresses []string, options *initOpti
 	ctx, cancel := context.WithTimeout(cmd.Context(), options.timeout)
 	defer cancel()
 	reporter := newWaitReporter(cmd)
-	file, isCreated, err := server.InitializeCluster(ctx, secret, addresses, options.isPlaintext, func(reason error) {
+	file, isCreated, err := server.InitializeCluster(ctx, secrets, addresses, options.isPlaintext, func(reason error) {
 		reporter.showProgress(0, "waiting for the nodes", reason.Error())
 	})
 	reporter.close()

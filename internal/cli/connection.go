@@ -38,11 +38,11 @@ func openPool(cmd *cobra.Command) (*rpc.Pool, *clusterfile.File, error) {
 		return nil, nil, err
 	}
 	if secretPath, _ := cmd.Flags().GetString("secret-file"); secretPath != "" {
-		secret, err := server.ReadSecretFile(secretPath)
+		secrets, err := server.ReadSecretFile(secretPath)
 		if err != nil {
 			return nil, nil, err
 		}
-		return rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewOperatorCredentials(secret), IsPlaintext: file.IsPlaintext, Dial: rpc.DialPriorityTCP}), file, nil
+		return rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewOperatorCredentials(secrets...), IsPlaintext: file.IsPlaintext, Dial: rpc.DialPriorityTCP}), file, nil
 	}
 	pool, err := newPool(file)
 	return pool, file, err

@@ -54,7 +54,7 @@ func (p *proposer) chooseConfig(config, successor *routing.Config) {
 func (w *workspace) writeOpenInstances(c s3Client, file *clusterfile.File) {
 	secret, err := server.ReadSecretFile(w.getPath("cluster.secret"))
 	require.NoError(w.t, err)
-	pool := rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewOperatorCredentials(secret)}) // The peer protocol version of 3f307f1.
+	pool := rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewOperatorCredentials(secret...)}) // The peer protocol version of 3f307f1.
 	defer pool.Close()
 	p := &proposer{t: w.t, transport: pool, ballot: paxos.Ballot{Round: 7, Nonce: 1}}
 	dispatcher := dispatch.New(dispatch.Options{Transport: pool, Seeds: []string{file.Nodes[0].Address}})

@@ -54,6 +54,7 @@ type Options struct {
 	Address, Zone, S3Endpoint string
 	Seeds                     []string
 	Secret                    auth.Secret
+	OtherSecrets              auth.Secrets      // Those that other nodes may use during a rotation.
 	Store                     storage.Options   // Start sets NodeID, Logger and the callbacks.
 	Admission                 admission.Options // Start sets Serve, TryServe and OnRefusal.
 	Transport                 rpc.Transport     // Authenticates with the peer credential.
@@ -160,10 +161,12 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	caller := &peer.Caller{NodeID: options.ID, Transport: n.loopback, EventLoop: options.EventLoop, Health: new(health.Tracker),
 		Addresses: n.addresses, Install: n.installConfigs}
 	quorums := &coordinator.Coordinator{Context: n.ctx, Caller: caller, Replicas: n.Replicas, Clock: options.Clock, TokenKey: options.Secret.DeriveKey("write token"),
+		OtherTokenKeys: options.OtherSecrets.DeriveKeys("write token"),
 		GetKnownConfig: func(partitionID routing.PartitionID) *routing.Config { return n.Directory.GetConfig(partitionID) }}
 	n.Puller = replication.NewPuller(caller, n.Replicas, options.Logger, n.Admission.YieldToForeground)
 	n.Directory, err = directory.Open(directory.Options{Seeds: options.Seeds, Store: n.Store, Replicas: n.Replicas, Caller: caller,
-		Coordinator: quorums, Puller: n.Puller, Clock: options.Clock, Logger: options.Logger, BucketIDKey: options.Secret.DeriveKey("bucket ID")})
+		Coordinator: quorums, Puller: n.Puller, Clock: options.Clock, Logger: options.Logger, BucketIDKey: options.Secret.DeriveKey("bucket ID"),
+		OtherBucketIDKeys: options.OtherSecrets.DeriveKeys("bucket ID")})
 	if err == nil {
 		err = n.loadClusterID()
 	}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,16 +18,23 @@ func TestSecretFileIsPrivateAndNeverOverwritten(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorIs(t, CreateSecretFile(path), fs.ErrExist)
 
-	require.NoError(t, os.WriteFile(path, []byte(secret.Format()+"\r\n"), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(secret[0].Format()+"\r\n"), 0o600))
 	reread, err := ReadSecretFile(path)
 	require.NoError(t, err)
 	require.Equal(t, secret, reread)
 
-	truncated := secret.Format()[:len(secret.Format())-4]
+	truncated := secret[0].Format()[:len(secret[0].Format())-4]
 	require.NoError(t, os.WriteFile(path, []byte(truncated), 0o600))
 	_, err = ReadSecretFile(path)
 	require.ErrorContains(t, err, path)
 	require.NotContains(t, err.Error(), truncated)
+
+	for content, expectedMessage := range map[string]string{"\n": "holds 0 secrets", secret[0].Format() + "\n\n" + truncated: "line 3",
+		strings.Repeat(secret[0].Format()+"\n", 3): "holds 3 secrets"} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		_, err = ReadSecretFile(path)
+		require.ErrorContains(t, err, expectedMessage)
+	}
 
 	require.NoError(t, os.Chmod(path, 0o644))
 	_, err = ReadSecretFile(path)

@@ -18,9 +18,9 @@ const initializeRetryInterval = 500 * time.Millisecond
 // InitializeCluster creates the cluster from the servers at addresses, and returns its cluster file with the first admin
 // key, or without a key if that has been revoked. It retries until ctx ends while a server is unreachable, and passes each
 // such failure to onWait.
-func InitializeCluster(ctx context.Context, secret auth.Secret, addresses []string, isPlaintext bool,
+func InitializeCluster(ctx context.Context, secrets auth.Secrets, addresses []string, isPlaintext bool,
 	onWait func(reason error)) (file *clusterfile.File, isCreated bool, err error) {
-	pool := rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewOperatorCredentials(secret), IsPlaintext: isPlaintext})
+	pool := rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewOperatorCredentials(secrets...), IsPlaintext: isPlaintext})
 	defer pool.Close()
 	admin := adminapi.NewClient(pool, addresses)
 	reply, err := admin.InitializeCluster(ctx, addresses)
@@ -37,7 +37,7 @@ func InitializeCluster(ctx context.Context, secret auth.Secret, addresses []stri
 	if err != nil {
 		return nil, false, fmt.Errorf("initialize the cluster: %w", err)
 	}
-	file = &clusterfile.File{AccessKey: reply.AccessKey, SecretKey: reply.SecretKey, CACertificate: secret.GetCACertificate(), IsPlaintext: isPlaintext}
+	file = &clusterfile.File{AccessKey: reply.AccessKey, SecretKey: reply.SecretKey, CACertificate: secrets.GetCACertificates(), IsPlaintext: isPlaintext}
 	SetNodes(file, reply.Nodes)
 	return file, reply.IsCreated, nil
 }

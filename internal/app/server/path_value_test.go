@@ -65,5 +65,5 @@ func TestSecretFileMayStartWithByteOrderMark(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("\uFEFF"+expected.Format()+"\r\n"), 0o600))
 	actual, err := ReadSecretFile(path)
 	require.NoError(t, err)
-	require.Equal(t, expected, actual)
+	require.Equal(t, auth.Secrets{expected}, actual)
 }

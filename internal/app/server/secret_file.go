@@ -9,25 +9,37 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/auth"
 )
 
-// ReadSecretFile returns the cluster secret in the file at path, which only its owner and group may be able to read.
-func ReadSecretFile(path string) (auth.Secret, error) {
+const maxSecretCount = 2
+
+// ReadSecretFile returns the cluster secrets in the file at path, one for each line and at least one. Only its owner and
+// group may be able to read the file.
+func ReadSecretFile(path string) (secrets auth.Secrets, err error) {
 	info, err := os.Stat(path)
 	if err != nil {
-		return auth.Secret{}, fmt.Errorf("read cluster secret: %w", err)
+		return nil, fmt.Errorf("read cluster secret: %w", err)
 	}
 	if info.Mode().Perm()&0o027 != 0 {
-		return auth.Secret{}, fmt.Errorf("secret file %s has mode %04o, which opens it to other users: run chmod 600 on it",
+		return nil, fmt.Errorf("secret file %s has mode %04o, which opens it to other users: run chmod 600 on it",
 			path, info.Mode().Perm())
 	}
 	content, err := readTextFile(path)
 	if err != nil {
-		return auth.Secret{}, fmt.Errorf("read cluster secret: %w", err)
+		return nil, fmt.Errorf("read cluster secret: %w", err)
 	}
-	secret, err := auth.ParseSecret(strings.TrimSpace(string(content)))
-	if err != nil {
-		return auth.Secret{}, fmt.Errorf("secret file %s: %w", path, err)
+	for index, line := range strings.Split(string(content), "\n") {
+		if strings.TrimSpace(line) == "" {
+			continue
+		}
+		secret, err := auth.ParseSecret(line)
+		if err != nil {
+			return nil, fmt.Errorf("secret file %s: line %d: %w", path, index+1, err)
+		}
+		secrets = append(secrets, secret)
 	}
-	return secret, nil
+	if len(secrets) == 0 || len(secrets) > maxSecretCount {
+		return nil, fmt.Errorf("secret file %s holds %d secrets, expected one, or two during a rotation", path, len(secrets))
+	}
+	return secrets, nil
 }
 
 // CreateSecretFile writes a new cluster secret to path. If the file exists, the error wraps fs.ErrExist.

@@ -100,7 +100,7 @@ func runIncarnation(ctx context.Context, config Config, logger *slog.Logger) err
 }
 
 func (s *server) startServices() error {
-	secret, err := ReadSecretFile(s.config.SecretFile)
+	secrets, err := ReadSecretFile(s.config.SecretFile)
 	if err != nil {
 		return err
 	}
@@ -118,13 +118,13 @@ func (s *server) startServices() error {
 		s.closers = append(s.closers, admin.Close)
 		s.serveListener(sockets.admin, admin.Serve)
 	}
-	if err := s.startNode(secret, admin.setProgress); err != nil {
+	if err := s.startNode(secrets, admin.setProgress); err != nil {
 		return err
 	}
 	s.requests = metrics.NewRequests()
 	s.node.Admin.SetTrafficSource(s.requests.NewTrafficSource())
 	s.calls = newCallHandler(s.node.Handler(), s.requests)
-	s.rpcServer, err = rpc.NewServer(rpc.ServerOptions{Secret: secret, LookupAccessSecret: s.node.LookupAccessSecret,
+	s.rpcServer, err = rpc.NewServer(rpc.ServerOptions{Secret: secrets[0], OtherSecrets: secrets[1:], LookupAccessSecret: s.node.LookupAccessSecret,
 		ProveContinuity: s.continuity.Prove, Handler: s.calls, EventLoop: s.eventLoop, GetLoad: s.node.Admission.GetLoad, ShouldLimitAccepts: s.node.Admission.IsLimitingClients,
 		GetConnectionLimit: s.descriptors.getNativeLimit, MemoryBudget: &s.memory, IsPlaintext: s.config.IsPlaintext, Logger: s.logger})
 	if err != nil {
@@ -149,7 +149,7 @@ func (s *server) startServices() error {
 	return nil
 }
 
-func (s *server) startNode(secret auth.Secret, setProgress func(string)) (err error) {
+func (s *server) startNode(secrets auth.Secrets, setProgress func(string)) (err error) {
 	config := &s.config
 	if config.DataDirectory, err = filepath.Abs(config.DataDirectory); err != nil {
 		return err
@@ -171,7 +171,7 @@ func (s *server) startNode(secret auth.Secret, setProgress func(string)) (err er
 	}
 	s.addCloser(s.eventLoop.Close)
 	s.continuity = continuity.NewMonitor(continuity.State{})
-	poolOptions := rpc.PoolOptions{EventLoop: s.eventLoop, Dial: rpc.DialPriorityTCP, Credentials: rpc.NewPeerCredentials(secret), IsPlaintext: config.IsPlaintext}
+	poolOptions := rpc.PoolOptions{EventLoop: s.eventLoop, Dial: rpc.DialPriorityTCP, Credentials: rpc.NewPeerCredentials(secrets...), IsPlaintext: config.IsPlaintext}
 	s.unprovenPool = rpc.NewPool(poolOptions)
 	s.addCloser(s.unprovenPool.Close)
 	poolOptions.ProveContinuity = s.continuity.Prove
@@ -181,7 +181,7 @@ func (s *server) startNode(secret auth.Secret, setProgress func(string)) (err er
 	storeCacheBytes := config.getStoreCacheBytes()
 	s.node, err = node.Start(node.Options{
 		ID: routing.NodeID(config.NodeID), Address: config.Address, Zone: config.Zone, S3Endpoint: config.getS3Endpoint(),
-		Seeds: config.Seeds, Secret: secret, Transport: s.peerPool, EventLoop: s.eventLoop, Clock: time.Now, Logger: s.logger,
+		Seeds: config.Seeds, Secret: secrets[0], OtherSecrets: secrets[1:], Transport: s.peerPool, EventLoop: s.eventLoop, Clock: time.Now, Logger: s.logger,
 		Continuity: s.continuity, HeartbeatTransport: s.unprovenPool,
 		Store: storage.Options{Directory: config.DataDirectory, Mark: mark, OnProgress: setProgress, CacheBytes: storeCacheBytes,
 			CapacityBytes: int64(config.DiskCapacity), MaxOpenFiles: s.descriptors.storeFileCount},

@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"crypto/hmac"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -67,7 +66,7 @@ func (s *Service) revokeKey(ctx context.Context, _ caller, request *adminapi.Rev
 
 // serveDeliveredRevocation checks the MAC, because a client could otherwise revoke the last admin key on this node.
 func (s *Service) serveDeliveredRevocation(_ context.Context, _ caller, request *adminapi.SignedRevocation) (routing.NodeID, error) {
-	if !hmac.Equal(request.MAC, s.options.Directory.SignRevocation(request.Tombstone)) {
+	if !s.options.Directory.IsRevocationSigned(request.Tombstone, request.MAC) {
 		return "", wire.NewError(wire.CodeInvalid, "the revocation was not issued by this cluster")
 	}
 	return s.options.Self.NodeID, s.options.Directory.ApplyRevocation(request.Tombstone)

@@ -34,12 +34,14 @@ func (d *Directory) CreateBucketOnce(ctx context.Context, request Creation) (*ro
 		return nil, wire.WrapInvalid(err)
 	}
 	var config *routing.Config
-	bucketID := d.deriveBucketID(request.Name, request.RequestID)
+	bucketID := deriveBucketID(d.options.BucketIDKey, request)
 	err := d.updateItem(ctx, nameTable+request.Name, func(current []byte) (_ []byte, err error) {
 		var previous *routing.Config
 		if current != nil {
-			if config, err = d.ReadConfig(ctx, bucketID); err != nil || config != nil {
-				return current, err
+			for _, key := range d.listBucketIDKeys() {
+				if config, err = d.ReadConfig(ctx, deriveBucketID(key, request)); err != nil || config != nil {
+					return current, err
+				}
 			}
 			if previous, err = d.confirmDeletion(ctx, current); err != nil {
 				return nil, err
@@ -103,10 +105,14 @@ func (d *Directory) chooseFirstVersion(ctx context.Context, previous *routing.Co
 	return highest + splitVersionGap, err
 }
 
-// deriveBucketID is keyed, so that a client cannot choose a requestID that yields the ID of another bucket.
-func (d *Directory) deriveBucketID(name string, requestID uint64) routing.PartitionID {
-	mac := hmac.New(sha256.New, d.options.BucketIDKey)
-	mac.Write(binary.BigEndian.AppendUint64([]byte(name), requestID))
+func (d *Directory) listBucketIDKeys() [][]byte {
+	return append([][]byte{d.options.BucketIDKey}, d.options.OtherBucketIDKeys...)
+}
+
+// deriveBucketID is keyed, so that a client cannot choose a RequestID that yields the ID of another bucket.
+func deriveBucketID(key []byte, request Creation) routing.PartitionID {
+	mac := hmac.New(sha256.New, key)
+	mac.Write(binary.BigEndian.AppendUint64([]byte(request.Name), request.RequestID))
 	return routing.PartitionID(binary.BigEndian.Uint64(mac.Sum(nil)) | 1<<63) // Outside the reserved low values.
 }
 

@@ -35,15 +35,16 @@ const (
 
 // Options are the parts of a node that the directory uses.
 type Options struct {
-	Seeds       []string
-	Store       *storage.Store
-	Replicas    *replica.Registry
-	Caller      *peer.Caller
-	Coordinator *coordinator.Coordinator
-	Puller      *replication.Puller
-	Clock       clock.Clock
-	Logger      *slog.Logger
-	BucketIDKey []byte // The same on every node.
+	Seeds             []string
+	Store             *storage.Store
+	Replicas          *replica.Registry
+	Caller            *peer.Caller
+	Coordinator       *coordinator.Coordinator
+	Puller            *replication.Puller
+	Clock             clock.Clock
+	Logger            *slog.Logger
+	BucketIDKey       []byte   // The same on every node, except while the cluster secret rotates.
+	OtherBucketIDKeys [][]byte // Those that other nodes may use then.
 }
 
 // Directory is one node's access to the directory. Methods without a context read the node's copy.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"slices"
 	"strings"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
@@ -29,7 +30,16 @@ func (d *Directory) ReadRevocation(ctx context.Context, id string) ([]byte, erro
 
 // SignRevocation returns the MAC of a result of ReadRevocation. No bucket name has a slash, so it is no MAC of deriveBucketID.
 func (d *Directory) SignRevocation(revocation []byte) []byte {
-	mac := hmac.New(sha256.New, d.options.BucketIDKey)
+	return computeRevocationMAC(d.options.BucketIDKey, revocation)
+}
+
+// IsRevocationSigned reports whether mac is the result of SignRevocation on some node.
+func (d *Directory) IsRevocationSigned(revocation, mac []byte) bool {
+	return slices.ContainsFunc(d.listBucketIDKeys(), func(key []byte) bool { return hmac.Equal(mac, computeRevocationMAC(key, revocation)) })
+}
+
+func computeRevocationMAC(key, revocation []byte) []byte {
+	mac := hmac.New(sha256.New, key)
 	mac.Write(append([]byte(keyTable), revocation...))
 	return mac.Sum(nil)
 }

@@ -29,6 +29,8 @@ type Coordinator struct {
 	Replicas *replica.Registry
 	Clock    clock.Clock
 	TokenKey []byte
+	// OtherTokenKeys are accepted too. Other nodes issue tokens with them while the cluster secret rotates.
+	OtherTokenKeys [][]byte
 	// GetKnownConfig returns the newest config in this node's copy of the directory, or nil.
 	GetKnownConfig func(routing.PartitionID) *routing.Config
 

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -21,12 +22,28 @@ func (c *Coordinator) writeDecidedUpload(ctx context.Context, config *routing.Co
 		if decision.Token.Version != computeSuccessor(config, key, base.Version) { // The decision has lost its base.
 			return nil
 		}
-		write, err := c.prepareWrite(config, decision, nil)
+		write, err := prepareWrite(decision, nil)
 		if err != nil {
 			return err
 		}
 		return c.writeConditionally(ctx, config, write, true)
 	})
+}
+
+// checkDecision returns CodeInvalid unless request is the write that a decided upload has stored. The MAC of its token may
+// date from a cluster secret that has been retired since.
+func (c *Coordinator) checkDecision(ctx context.Context, config *routing.Config, request *wire.PutRequest) (err error) {
+	isDecided := false
+	if request.Entry.PartCount > 0 {
+		err = c.visitDecisions(ctx, config, request.Entry.Key, func(string) bool { return true }, func(_ string, decision *wire.PutRequest) error {
+			isDecided = isDecided || decision.Token == request.Token && decision.Entry.ComputeDigest(nil) == request.Entry.ComputeDigest(nil)
+			return nil
+		})
+	}
+	if isDecided {
+		return nil
+	}
+	return cmp.Or(err, error(wire.NewError(wire.CodeInvalid, "the write token was not issued for this bucket, key and content")))
 }
 
 // visitDecisions calls visit, until it fails, with the write of each decided upload of key whose ID satisfies isSelected.

@@ -80,7 +80,7 @@ func (c *Coordinator) writeTimestampedUploads(ctx context.Context, config *routi
 		if decision.Token.WriterID != 0 || !base.Version.IsBelow(decision.Token.Version) || decision.Token.IsBypassed(base.Version) {
 			return nil
 		}
-		if write, err := c.prepareWrite(config, decision, nil); err == nil { // No call can write an invalid decision.
+		if write, err := prepareWrite(decision, nil); err == nil { // No call can write an invalid decision.
 			return c.writeBack(ctx, config, write, 0)
 		}
 		return nil
@@ -94,7 +94,7 @@ func (c *Coordinator) resolveLegacyInstance(ctx context.Context, config *routing
 		return nil
 	}
 	return c.visitDecisions(ctx, config, key, object.IsValidUploadID, func(id string, decision *wire.PutRequest) error {
-		write, err := c.prepareWrite(config, decision, nil)
+		write, err := prepareWrite(decision, nil)
 		if err != nil || decision.Token.Version != computeDirectSuccessor(config, base.Version) {
 			return nil //nolint:nilerr // No call can write an invalid decision.
 		}

@@ -155,7 +155,10 @@ const macSuffix = 0xff
 func (c *Coordinator) isTokenValid(bucketID routing.PartitionID, token *wire.Token, entry *object.Entry, body []byte) bool {
 	hasMAC := func(digest []byte) bool {
 		expected := c.computeMAC(bucketID, entry.Key, digest, token)
-		return hmac.Equal(expected[:], token.MAC[:])
+		return hmac.Equal(expected[:], token.MAC[:]) || slices.ContainsFunc(c.OtherTokenKeys, func(tokenKey []byte) bool {
+			expected := computeTokenMAC(hmac.New(sha256.New, tokenKey), bucketID, entry.Key, digest, token)
+			return hmac.Equal(expected[:], token.MAC[:])
+		})
 	}
 	digest := entry.ComputeDigest(body)
 	return hasMAC(digest[:]) || entry.PartCount > 0 && !entry.IsInline() && hasMAC(binary.BigEndian.AppendUint64(nil, entry.ComputeLegacyDigest()))
@@ -163,17 +166,21 @@ func (c *Coordinator) isTokenValid(bucketID routing.PartitionID, token *wire.Tok
 
 // computeMAC binds a token to one bucket, key and content, so that a client can neither invent a version nor use one twice.
 func (c *Coordinator) computeMAC(bucketID routing.PartitionID, key string, digest []byte, token *wire.Token) [16]byte {
-	message := append(binary.BigEndian.AppendUint64(make([]byte, 0, 48+len(digest)+1+len(key)), uint64(bucketID)), digest...)
-	for _, field := range [...]uint64{token.Version.Timestamp, token.Version.OperationID,
-		token.Version.CASCount, token.WriterID, uint64(token.ModifiedAt)} {
-		message = binary.BigEndian.AppendUint64(message, field)
-	}
 	mac, isFound := c.macs.Get().(hash.Hash)
 	if !isFound {
 		mac = hmac.New(sha256.New, c.TokenKey)
 	}
 	defer c.macs.Put(mac)
 	mac.Reset()
+	return computeTokenMAC(mac, bucketID, key, digest, token)
+}
+
+func computeTokenMAC(mac hash.Hash, bucketID routing.PartitionID, key string, digest []byte, token *wire.Token) [16]byte {
+	message := append(binary.BigEndian.AppendUint64(make([]byte, 0, 48+len(digest)+1+len(key)), uint64(bucketID)), digest...)
+	for _, field := range [...]uint64{token.Version.Timestamp, token.Version.OperationID,
+		token.Version.CASCount, token.WriterID, uint64(token.ModifiedAt)} {
+		message = binary.BigEndian.AppendUint64(message, field)
+	}
 	message = append(message, key...)
 	if len(digest) == sha256.Size {
 		message = append(message, macSuffix)

@@ -15,7 +15,12 @@ const bulkBodySize = 64 << 10
 
 // Write stores the request's entry at its token's version, and returns once a quorum has made it durable (R5, R7).
 func (c *Coordinator) Write(ctx context.Context, config *routing.Config, request *wire.PutRequest, body []byte) error {
-	item, err := c.prepareWrite(config, request, body)
+	if !c.isTokenValid(config.GetBucketID(), &request.Token, &request.Entry, body) {
+		if err := c.checkDecision(ctx, config, request); err != nil {
+			return err
+		}
+	}
+	item, err := prepareWrite(request, body)
 	if err == nil {
 		err = c.waitForWriteLimit(ctx, config, len(body))
 	}
@@ -28,12 +33,9 @@ func (c *Coordinator) Write(ctx context.Context, config *routing.Config, request
 	return c.WriteVersioned(ctx, config, item)
 }
 
-// prepareWrite checks the token and the content, and returns what the sources are to store.
-func (c *Coordinator) prepareWrite(config *routing.Config, request *wire.PutRequest, body []byte) (item replica.Item, err error) {
+// prepareWrite checks the content, and returns what the sources are to store. The token has a valid MAC, or is that of a stored decision.
+func prepareWrite(request *wire.PutRequest, body []byte) (item replica.Item, err error) {
 	entry, token := request.Entry, &request.Token
-	if !c.isTokenValid(config.GetBucketID(), token, &entry, body) {
-		return item, wire.NewError(wire.CodeInvalid, "the write token was not issued for this bucket, key and content")
-	}
 	if err := entry.ValidateContent(body); err != nil {
 		return item, wire.WrapInvalid(err)
 	}

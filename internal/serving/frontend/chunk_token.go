@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"github.com/reelhouse/reelstore/internal/control/directory"
@@ -56,7 +57,7 @@ func (f *Frontend) serveChunkToken(ctx context.Context, call *rpc.Call, request 
 		return wire.Reply{}, err
 	}
 	chunk := f.openBlobs.grantChunkID(request.Next, request.IsLast)
-	return f.completeReply(admitted, wire.Reply{Message: &wire.ChunkToken{Chunk: chunk, MAC: f.computeChunkMAC(chunk, request.Digest)}}, nil)
+	return f.completeReply(admitted, wire.Reply{Message: &wire.ChunkToken{Chunk: chunk, MAC: computeChunkMAC(f.options.Coordinator.TokenKey, chunk, request.Digest)}}, nil)
 }
 
 // checkChunkToken trusts a peer, which draws its own blob IDs or has checked the token of the client that it forwards.
@@ -67,15 +68,20 @@ func (f *Frontend) checkChunkToken(principal rpc.Principal, request *wire.PutChu
 	if request.MAC == [16]byte{} {
 		return wire.NewError(wire.CodeInvalid, "chunk %s has no token, so the client is older than the server: upgrade the client", request.Chunk)
 	}
-	if expected := f.computeChunkMAC(request.Chunk, sha256.Sum256(body)); !hmac.Equal(expected[:], request.MAC[:]) {
+	digest := sha256.Sum256(body)
+	hasIssued := func(tokenKey []byte) bool {
+		expected := computeChunkMAC(tokenKey, request.Chunk, digest)
+		return hmac.Equal(expected[:], request.MAC[:])
+	}
+	if !hasIssued(f.options.Coordinator.TokenKey) && !slices.ContainsFunc(f.options.Coordinator.OtherTokenKeys, hasIssued) {
 		return wire.NewError(wire.CodeInvalid, "the token of chunk %s was not issued for this ID and body", request.Chunk)
 	}
 	return nil
 }
 
 // computeChunkMAC shares its key with write tokens, whose messages are all longer.
-func (f *Frontend) computeChunkMAC(chunk object.ChunkID, digest [sha256.Size]byte) [16]byte {
-	mac := hmac.New(sha256.New, f.options.Coordinator.TokenKey)
+func computeChunkMAC(tokenKey []byte, chunk object.ChunkID, digest [sha256.Size]byte) [16]byte {
+	mac := hmac.New(sha256.New, tokenKey)
 	mac.Write(append(binary.BigEndian.AppendUint32(chunk.Blob[:], chunk.Index), digest[:]...))
 	return [16]byte(mac.Sum(nil))
 }

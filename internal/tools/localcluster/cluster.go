@@ -109,9 +109,11 @@ func (c *Cluster) openDirectory() (err error) {
 	if err := server.CreateSecretFile(c.getSecretPath()); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	if c.Secret, err = server.ReadSecretFile(c.getSecretPath()); err != nil {
+	secrets, err := server.ReadSecretFile(c.getSecretPath())
+	if err != nil {
 		return err
 	}
+	c.Secret = secrets[0]
 	c.markDirectory, err = prepareMarkDirectory(c.Directory)
 	return err
 }
@@ -169,7 +171,7 @@ func (c *Cluster) initializeNodes(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	file, _, err := server.InitializeCluster(ctx, c.Secret, addresses, c.options.IsPlaintext, func(error) {})
+	file, _, err := server.InitializeCluster(ctx, auth.Secrets{c.Secret}, addresses, c.options.IsPlaintext, func(error) {})
 	if err != nil {
 		return fmt.Errorf("%w; the logs are in %s", err, c.Directory)
 	}

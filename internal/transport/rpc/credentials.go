@@ -30,18 +30,18 @@ func derivePeerKeys(secret auth.Secret) *callerKeys {
 	}
 }
 
-// NewPeerCredentials returns the credentials of a node.
-func NewPeerCredentials(secret auth.Secret) Credentials {
-	roots, err := auth.ParseCACertificate(secret.GetCACertificate())
+// NewPeerCredentials returns the credentials of a node. It proves the first of secrets, and trusts the servers of all.
+func NewPeerCredentials(secrets ...auth.Secret) Credentials {
+	roots, err := auth.ParseCACertificate(auth.Secrets(secrets).GetCACertificates())
 	if err != nil {
 		panic(fmt.Sprintf("parse derived CA certificate: %v", err))
 	}
-	return Credentials{principal: Principal{IsPeer: true}, roots: roots, keys: derivePeerKeys(secret), protocolVersion: peerProtocolVersion}
+	return Credentials{principal: Principal{IsPeer: true}, roots: roots, keys: derivePeerKeys(secrets[0]), protocolVersion: peerProtocolVersion}
 }
 
 // NewOperatorCredentials returns the credentials of a holder of the cluster secret that calls no peer method.
-func NewOperatorCredentials(secret auth.Secret) Credentials {
-	credentials := NewPeerCredentials(secret)
+func NewOperatorCredentials(secrets ...auth.Secret) Credentials {
+	credentials := NewPeerCredentials(secrets...)
 	credentials.protocolVersion = clientProtocolVersion
 	return credentials
 }

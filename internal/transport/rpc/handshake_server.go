@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -122,6 +123,16 @@ func (h *serverHandshake) negotiateLink() (*link, error) {
 	return newLink(socket, h.tlsConn), nil
 }
 
+// findPeerKeys returns the keys of the secret whose priority tag the caller has sent, or nil.
+func (h *serverHandshake) findPeerKeys() *callerKeys {
+	for _, keys := range h.server.peerKeys {
+		if hmac.Equal(h.preamble.PriorityTag[:], keys.priorityTag[:]) {
+			return keys
+		}
+	}
+	return nil
+}
+
 // decideStatus admits peers at once, and delays or refuses clients to keep within the server's limits.
 func (h *serverHandshake) decideStatus() handshakeStatus {
 	s := h.server
@@ -130,7 +141,7 @@ func (h *serverHandshake) decideStatus() handshakeStatus {
 		return statusUnsupportedVersion
 	case (h.preamble.Flags&flagTLS != 0) != (s.tlsConfig != nil):
 		return statusTLSMismatch
-	case hmac.Equal(h.preamble.PriorityTag[:], s.peerKeys.priorityTag[:]):
+	case h.findPeerKeys() != nil:
 		return statusAccepted
 	}
 	h.hasSlot = true
@@ -161,7 +172,7 @@ func (h *serverHandshake) verifyIdentity(link *link) (*session, error) {
 	h.accessKey = string(accessKey)
 	result := &session{link: link, isBulk: h.preamble.Flags&flagBulk != 0, usesClientProtocol: h.preamble.Version == clientProtocolVersion}
 	result.principal = Principal{IsPeer: h.accessKey == "", AccessKey: h.accessKey}
-	key, isKnown := h.server.peerKeys.proofKey, true
+	key, isKnown := cmp.Or(h.findPeerKeys(), h.server.peerKeys[0]).proofKey, true
 	var lookupErr error
 	if !result.principal.IsPeer {
 		result.accessSecret, isKnown, lookupErr = h.server.lookupAccessSecret(h.accessKey)

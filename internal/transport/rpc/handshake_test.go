@@ -36,7 +36,7 @@ func TestWrongCredentialsAreRejected(t *testing.T) {
 		for name, credentials := range map[string]Credentials{
 			"wrong secret key":              {valid.principal, valid.roots, &callerKeys{proofKey: []byte("wrong")}, clientProtocolVersion},
 			"unknown key with empty secret": {Principal{AccessKey: "unknown"}, valid.roots, &callerKeys{}, clientProtocolVersion},
-			"client that claims to be peer": {Principal{IsPeer: true}, valid.roots, &callerKeys{valid.keys.proofKey, server.peerKeys.priorityTag}, peerProtocolVersion},
+			"client that claims to be peer": {Principal{IsPeer: true}, valid.roots, &callerKeys{valid.keys.proofKey, server.peerKeys[0].priorityTag}, peerProtocolVersion},
 			"peer of another cluster":       NewPeerCredentials(auth.GenerateSecret()),
 		} {
 			require.ErrorIs(t, sendPing(server.newPool(t, PoolOptions{Credentials: credentials}), server.address), ErrUnauthenticated, name)

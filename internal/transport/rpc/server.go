@@ -34,7 +34,8 @@ const (
 
 // ServerOptions configure a Server. Zero fields other than Secret and Handler take defaults.
 type ServerOptions struct {
-	Secret auth.Secret
+	Secret       auth.Secret
+	OtherSecrets auth.Secrets // Peers may prove these too, during a rotation.
 	// LookupAccessSecret is called by each handshake, and once a second for each key that has connected. It may
 	// block briefly for an unknown key, and returns an error if it cannot tell whether the key exists.
 	// If it is nil, only peers can connect.
@@ -84,7 +85,7 @@ type Server struct {
 	options          ServerOptions
 	gate             Gate        // Nil unless the Handler is one.
 	tlsConfig        *tls.Config // Nil for plaintext.
-	peerKeys         *callerKeys
+	peerKeys         []*callerKeys
 	ctx              context.Context // It ends at Close.
 	cancel           context.CancelFunc
 	goroutines       sync.WaitGroup
@@ -119,13 +120,15 @@ func NewServer(options ServerOptions) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{
 		options:          options,
-		peerKeys:         derivePeerKeys(options.Secret),
 		connections:      connectionSet{maxCount: options.MaxConnections, getDescriptorLimit: options.GetConnectionLimit, members: map[*serverConnection]struct{}{}},
 		handshakeLimiter: rate.NewLimiter(rate.Limit(options.HandshakeRate), min(handshakeBurst, options.HandshakeRate)),
 		bulkBudget:       newReceiveBudget(options.MaxBufferedBytes / 4),
 		ordinaryBudget:   newReceiveBudget(options.MaxBufferedBytes / 3),
 		memoryPressure:   make(chan struct{}, 1),
 		logLimiter:       rate.Sometimes{Interval: 10 * time.Second},
+	}
+	for _, secret := range append(auth.Secrets{options.Secret}, options.OtherSecrets...) {
+		s.peerKeys = append(s.peerKeys, derivePeerKeys(secret))
 	}
 	options.MemoryBudget.SetCounter(&s.queuedBytes)
 	s.gate, _ = options.Handler.(Gate)
