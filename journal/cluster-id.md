@@ -12,7 +12,8 @@ Each earlier fix ordered one more pair of histories, by epochs and then by clock
 The nodes cannot change their ID at one instant. Each that answers first stores an invitation to the new ID, and adopts it at its first contact with a node that has it.
 A command that fails after the invitations changes nothing.
 
-An independent model-run test added two cases: a node that is down across two recoveries follows the chain of invitations, and excluded sources of the system bucket must still find the new ID.
+An independent model-run test found two defects. A node that had answered two recoveries, and restarted before it stored the first config, exited as if it had been given up; it now follows the chain of invitations.
+Sources restored from before a recovery followed only each other, and never met the new ID; they now ask other nodes.
 
 **Cost.** A destroyed node, or a backup from before the recovery, rejoins only with an empty data directory.
 
