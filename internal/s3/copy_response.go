@@ -41,13 +41,14 @@ func (r *request) serveCopy(key string, run func(*request) (*xmlDocument, error)
 	detached, results := *r, make(chan copyResult, 1)
 	detached.Headers, detached.Query, detached.http = slices.Clone(r.Headers), slices.Clone(r.Query), nil
 	detached.probedVersion = new(atomic.Pointer[object.Version])
-	r.hasSlot, r.endAdmission = false, nil
+	r.hasSlot, r.endAdmission, r.isAudited = false, nil, true
 	go func() {
 		var result copyResult
 		result.err = detached.runRecovering(func() (err error) {
 			result.document, err = run(&detached)
 			return err
 		})
+		detached.auditRequest(result.err)
 		results <- result
 	}()
 	interval := r.server.options.ClientTimeout / keepAlivesPerTimeout

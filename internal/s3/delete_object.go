@@ -191,7 +191,11 @@ func (r *request) deleteObjects() error {
 	if count := len(input.Objects); count == 0 || count > maxDeleteKeyCount {
 		return s3error.New(s3error.MalformedXML, "the request names %d objects, expected 1 to %d", count, maxDeleteKeyCount)
 	}
-	if err := r.deleteInRounds(slices.Clone(input.Objects)); err != nil {
+	err := r.deleteInRounds(slices.Clone(input.Objects))
+	for _, target := range input.Objects {
+		r.auditKey(target.Key, cmp.Or(err, target.failure))
+	}
+	if r.isAudited = true; err != nil {
 		return err
 	}
 

@@ -59,6 +59,7 @@ type request struct {
 	upload             *transfer.Upload // Of an object that is being written, or nil.
 	hasEvictableMemory bool             // See yieldToOthers.
 	entryBytes         int64            // Held by a download, besides its buffers.
+	isAudited          bool             // The operation has written its own audit records.
 	scratch            [64]byte         // For formatting header values.
 
 	probedVersion *atomic.Pointer[object.Version] // Only a copy has it. It is set after the last probe: see serveCopy.
@@ -227,6 +228,7 @@ func (r *request) observeConfigVersion(version uint64) {
 }
 
 func (r *request) finishResponse(err error, startedAt time.Time) {
+	r.auditRequest(err)
 	isOverloaded := false
 	if err != nil {
 		isOverloaded = r.writeError(err) == s3error.SlowDown

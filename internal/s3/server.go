@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/base/audit"
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
@@ -114,8 +115,9 @@ type Options struct {
 	// ClientTimeout closes a connection that is idle, or makes no progress with a body, for this long.
 	ClientTimeout time.Duration
 
-	Clock  clock.Clock
-	Logger *slog.Logger
+	Clock    clock.Clock
+	Logger   *slog.Logger
+	AuditLog *audit.Log // May be nil.
 	// OnRequest is called for each request, before its response is sent. operation is from a fixed set.
 	OnRequest func(operation string, statusCode int, isOverloaded bool, duration time.Duration)
 }

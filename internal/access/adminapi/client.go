@@ -216,7 +216,7 @@ func (c *Client) sendAttempt(ctx context.Context, address string, shouldPing boo
 	if deadline, _ := ctx.Deadline(); c.Timeout > 0 {
 		timeout = min(timeout, time.Until(deadline))
 	}
-	err = Send(ctx, c.transport, address, timeout, Envelope{Operation: operation}, request, reply)
+	err = Send(ctx, c.transport, address, timeout, Envelope{Operation: operation, AccessKey: getAccessKey(ctx)}, request, reply)
 	return !errors.Is(err, rpc.ErrNotSent) && !errors.Is(err, rpc.ErrUnauthenticated), err
 }
 

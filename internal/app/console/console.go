@@ -113,7 +113,7 @@ func registerAction[Request, Reply any](c *Console, mux *http.ServeMux, name str
 		// failed, so do these calls and the reply.
 		controller := http.NewResponseController(w)
 		_ = controller.SetWriteDeadline(time.Time{})
-		reply, err := action(r.Context(), request)
+		reply, err := action(adminapi.WithAccessKey(r.Context(), accessKey), request)
 		_ = controller.SetWriteDeadline(time.Now().Add(replyTimeout))
 		c.options.Logger.Info("console action", "action", name, "access_key", accessKey, "request", request, "result", wire.GetCode(err).String())
 		writeReply(w, reply, err)

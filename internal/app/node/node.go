@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/base/audit"
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/control/admin"
 	"github.com/reelhouse/reelstore/internal/control/directory"
@@ -64,6 +65,7 @@ type Options struct {
 	HeartbeatTransport rpc.Transport
 	Clock              clock.Clock  // Default: time.Now.
 	Logger             *slog.Logger // Default: discard.
+	AuditLog           *audit.Log   // May be nil.
 	Timing             Timing
 }
 
@@ -186,13 +188,13 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	}
 	n.Dispatcher = dispatch.New(dispatch.Options{Transport: n.loopback, Clock: options.Clock, LocalAddress: options.Address, Lookup: n.Directory.Lookup,
 		GetKnownRoot: n.Directory.GetConfigByName})
-	clients := frontend.New(frontend.Options{NodeID: options.ID, Logger: options.Logger, Coordinator: quorums, Directory: n.Directory, Replicas: n.Replicas,
+	clients := frontend.New(frontend.Options{NodeID: options.ID, AuditLog: options.AuditLog, Logger: options.Logger, Coordinator: quorums, Directory: n.Directory, Replicas: n.Replicas,
 		Dispatcher: n.Dispatcher, Admission: n.Admission, Meter: n.meter, Health: caller.Health, CacheBytes: options.Store.CacheBytes / 4})
 	exchanger := &addressbook.Exchanger{Book: n.addresses, Identity: n.identity, Transport: n.loopback, Seeds: options.Seeds, Logger: options.Logger,
 		ListNodes: n.listNodes, ListPeers: n.listPeers}
 	exchanger.Register(mux)
 	antiEntropy := replication.NewAntiEntropy(n.Puller, mux)
-	n.Admin = admin.NewService(admin.Options{Self: n.getDestination(), Addresses: n.addresses,
+	n.Admin = admin.NewService(admin.Options{Self: n.getDestination(), Addresses: n.addresses, AuditLog: options.AuditLog,
 		Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
 		Store: n.Store, Transport: n.loopback, Dispatcher: n.Dispatcher, Clock: options.Clock, Logger: options.Logger,
 		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit, ListUnreachedPeers: antiEntropy.ListUnreachedPeers,

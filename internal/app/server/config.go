@@ -57,6 +57,8 @@ type Config struct {
 	ShutdownTimeout time.Duration
 	LogLevel        slog.Level
 	LogFormat       string
+	AuditFile       string
+	IsDataAudited   bool
 
 	IsPlaintext         bool
 	IsAdmissionDisabled bool
@@ -97,6 +99,8 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.ShutdownTimeout, "shutdown-timeout", 10*time.Second, "how long a shutdown waits for requests in progress")
 	flags.TextVar(&c.LogLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.StringVar(&c.LogFormat, "log-format", "json", "`format` of the log on standard error: json or text")
+	flags.Var((*pathValue)(&c.AuditFile), "audit-file", "`file` to which the audit log is appended (default standard error)")
+	flags.BoolVar(&c.IsDataAudited, "audit-data", false, "also record each write and delete of an object in the audit log")
 
 	flags.BoolVar(&c.IsPlaintext, "plaintext", false, "turn off TLS on the native protocol; only to compare with stores that have none")
 	flags.BoolVar(&c.IsAdmissionDisabled, "no-admission", false, "turn off overload control; only to measure what it gains")

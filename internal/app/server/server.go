@@ -19,6 +19,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/app/metrics"
 	"github.com/reelhouse/reelstore/internal/app/node"
+	"github.com/reelhouse/reelstore/internal/base/audit"
 	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -36,6 +37,7 @@ type server struct {
 	config Config
 	logger *slog.Logger
 
+	auditLog     *audit.Log
 	descriptors  *descriptorBudget
 	memory       membudget.Budget
 	eventLoop    *rpc.EventLoop
@@ -105,6 +107,9 @@ func (s *server) startServices() error {
 		return err
 	}
 	if s.descriptors, err = readDescriptorBudget(); err != nil {
+		return err
+	}
+	if err := s.openAuditLog(); err != nil {
 		return err
 	}
 	// A port that is in use is found before the disk is touched.
@@ -182,7 +187,7 @@ func (s *server) startNode(secrets auth.Secrets, setProgress func(string)) (err 
 	s.node, err = node.Start(node.Options{
 		ID: routing.NodeID(config.NodeID), Address: config.Address, Zone: config.Zone, S3Endpoint: config.getS3Endpoint(),
 		Seeds: config.Seeds, Secret: secrets[0], OtherSecrets: secrets[1:], Transport: s.peerPool, EventLoop: s.eventLoop, Clock: time.Now, Logger: s.logger,
-		Continuity: s.continuity, HeartbeatTransport: s.unprovenPool,
+		Continuity: s.continuity, HeartbeatTransport: s.unprovenPool, AuditLog: s.auditLog,
 		Store: storage.Options{Directory: config.DataDirectory, Mark: mark, OnProgress: setProgress, CacheBytes: storeCacheBytes,
 			CapacityBytes: int64(config.DiskCapacity), MaxOpenFiles: s.descriptors.storeFileCount},
 		Admission: admission.Options{IsDisabled: config.IsAdmissionDisabled, MemoryBudget: &s.memory},

@@ -99,6 +99,7 @@ func (s *Service) serveCall(ctx context.Context, call *rpc.Call, envelope *admin
 	}
 	principal, err := authorize(ctx)
 	if err != nil {
+		s.auditOperation(call, envelope, nil, err)
 		return wire.Reply{}, err
 	}
 	return s.commands.startCommand(call, func(ctx context.Context, checkWaiting func(context.Context) error) ([]byte, error) {
@@ -110,7 +111,9 @@ func (s *Service) serveCall(ctx context.Context, call *rpc.Call, envelope *admin
 			}
 			return err
 		})
-		return s.executeOperation(ctx, current, principal, call, envelope)
+		reply, err := s.executeOperation(ctx, current, principal, call, envelope)
+		s.auditOperation(call, envelope, reply, err)
+		return reply, err
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/base/audit"
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/control/keysample"
@@ -42,6 +43,7 @@ type Options struct {
 	Dispatcher       *dispatch.Dispatcher
 	Clock            clock.Clock
 	Logger           *slog.Logger
+	AuditLog         *audit.Log // May be nil.
 	// DeadTimeout is how long a node must be down before its sources are replaced.
 	DeadTimeout time.Duration
 	// SetBandwidthLimit receives the limit of backfill in bytes per second, or 0 for none, whenever it changes.

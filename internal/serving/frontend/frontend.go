@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/base/audit"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/control/keysample"
 	"github.com/reelhouse/reelstore/internal/flow/health"
@@ -27,6 +28,7 @@ type Options struct {
 	Coordinator *coordinator.Coordinator
 	Directory   *directory.Directory
 	Replicas    *replica.Registry
+	AuditLog    *audit.Log // May be nil.
 	// Dispatcher forwards requests. New installs the read cache in it, so that the S3 gateway uses the cache too.
 	Dispatcher *dispatch.Dispatcher
 	Admission  interface{ GetLoad() uint8 }
@@ -75,7 +77,7 @@ func (f *Frontend) Register(mux *wire.Mux) {
 	wire.Register(mux, wire.MethodPutChunk, f.servePutChunk)
 	wire.Register(mux, wire.MethodRenewBlob, f.serveRenewBlob)
 	wire.Register(mux, wire.MethodToken, resolveTarget(f, f.serveToken))
-	wire.Register(mux, wire.MethodPut, resolveTarget(f, f.servePut))
+	wire.Register(mux, wire.MethodPut, resolveTarget(f, f.serveAuditedPut))
 	wire.Register(mux, wire.MethodList, resolveTarget(f, f.serveList))
 	wire.Register(mux, wire.MethodGetBatch, f.serveGetBatch)
 	wire.Register(mux, wire.MethodGetHotBatch, f.serveGetBatch)

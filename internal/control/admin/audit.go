@@ -1,0 +1,44 @@
+package admin
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/base/audit"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+// unauditedOperations change nothing, or are a step of one that is recorded. So a new operation is recorded by default.
+var unauditedOperations = []string{
+	adminapi.OperationPing, adminapi.OperationGetStatus, adminapi.OperationListNodes, adminapi.OperationListAddresses, adminapi.OperationGetDrain,
+	adminapi.OperationListBuckets, adminapi.OperationListNames, adminapi.OperationListConfigs, adminapi.OperationShowBucket,
+	adminapi.OperationGetSplit, adminapi.OperationCheckQuorum, adminapi.OperationListKeys, adminapi.OperationDeliverRevocation,
+}
+
+// maxRefusedArgumentBytes keeps requests that fail from filling the audit log.
+const maxRefusedArgumentBytes = 4 << 10
+
+// auditOperation records a command on the node that its client has called.
+func (s *Service) auditOperation(call *rpc.Call, envelope *adminapi.Envelope, reply []byte, err error) {
+	isInternal := s.operations[envelope.Operation].accessLevel == forPeers && envelope.Operation != adminapi.OperationInitialize
+	if isInternal || envelope.IsForwarded || slices.Contains(unauditedOperations, envelope.Operation) {
+		return
+	}
+	record := audit.Record{Protocol: "admin", Operation: envelope.Operation, AccessKey: envelope.AccessKey, Outcome: audit.OutcomeOK}
+	if err == nil || len(call.Body) <= maxRefusedArgumentBytes {
+		decoder := json.NewDecoder(bytes.NewReader(call.Body))
+		decoder.UseNumber()
+		_ = decoder.Decode(&record.Arguments)  // A malformed request has none.
+		delete(record.Arguments, "request_id") // Its repetition returns the secret of a new key.
+	}
+	var created adminapi.Key
+	if err != nil {
+		record.Outcome = wire.GetCode(err).String()
+	} else if envelope.Operation == adminapi.OperationCreateKey && record.Arguments != nil && json.Unmarshal(reply, &created) == nil {
+		record.Arguments["access_key"] = created.AccessKey
+	}
+	s.options.AuditLog.WriteRecord(record)
+}
