@@ -5,7 +5,6 @@ import (
 	"io"
 	"math"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -67,6 +66,9 @@ func checkUpgrade(t *testing.T, archivePath string, mode restart) {
 	openS3(t, cluster.File.Nodes[0], w.loadClusterFile(adminFile)).checkInterruptedWrites(written.AcknowledgedCounts)
 
 	c := openS3(t, cluster.File.Nodes[0], w.loadClusterFile(adminFile))
+	if written.formatVersion >= 3 {
+		w.checkOpenInstances(c)
+	}
 	moving := written.Snapshot.Buckets[movingBucket]
 	w.runCommand("bucket", "move", movingBucket, "--from", moving.Config.Move.From, "--to", moving.Config.Move.To, "--at", "now")
 	require.Equal(t, "committed", w.readConfig(movingBucket).Move.State)
@@ -74,7 +76,9 @@ func checkUpgrade(t *testing.T, archivePath string, mode restart) {
 	c.completeUpload(movingBucket, openUploadKey, moving.Uploads[openUploadKey])
 	for _, bucket := range []string{objectsBucket, movedBucket, movingBucket} {
 		require.Empty(t, c.putObject(bucket, deletedKey, "upgraded", 100, addIfAbsent))
-		w.checkWriteSortsAboveTimestamps(bucket, deletedKey)
+		if written.formatVersion < 3 {
+			w.checkWriteSortsAboveTimestamps(bucket, deletedKey)
+		}
 		c.writeObjects(bucket, "upgraded")
 	}
 	w.runCommand("bucket", "create", deletedBucket)
@@ -88,9 +92,10 @@ func checkUpgrade(t *testing.T, archivePath string, mode restart) {
 	}
 	require.NoError(t, cluster.Close())
 	for nodeID, before := range written.Marks {
-		identity, err := os.ReadFile(w.getPath(filepath.Join(nodeID, "IDENTITY")))
-		require.NoError(t, err)
-		require.Contains(t, string(identity), fmt.Sprintf(`{"Incarnation":%d,`, uint64(before.Incarnation)), "the lineage of %s shows a lost disk", nodeID)
+		// A node clears its lineage if it finds its disk damaged or behind its mark.
+		require.True(t, slices.ContainsFunc(w.readIdentity(nodeID).Lineage, func(end storage.IncarnationEnd) bool {
+			return end.Incarnation == before.Incarnation
+		}), nodeID)
 	}
 	w.requireSnapshot(w.startCluster(changed), changed)
 }
@@ -99,6 +104,7 @@ func (w *workspace) extractFixture(archivePath string, mode restart) manifest {
 	output, err := exec.Command("tar", "--no-same-owner", "-xzf", archivePath, "-C", w.directory).CombinedOutput()
 	require.NoError(w.t, err, string(output))
 	written := readJSON[manifest](w.t, w.getPath(manifestName))
+	written.formatVersion = w.readIdentity("node-1").FormatVersion
 	for nodeID, value := range written.Marks {
 		if !mode.isRebooted {
 			w.useMark(nodeID, func(mark *storage.FileMark) { mark.Reset(value) })

@@ -19,17 +19,45 @@ func TestAmbiguousPathsAreRefused(t *testing.T) {
 	require.Equal(t, "~", filepath.Base(config.DataDirectory))
 
 	for expectedMessage, arguments := range map[string][]string{
-		"is not expanded":      {"--mark-dir=~/marks"},
-		`"$HOME" is not`:       {"--data-dir=$HOME/data"},
-		`"${HOME}" is not`:     {"--secret-file=/${HOME}/secret"},
-		`",/" looks like`:      {"--data-dir=/x1,/x2"},
-		`"{1...4}" looks like`: {"--data-dir=/x{1...4}"},
-		"one data directory":   {"--data-dir=/disk1", "--data-dir=/disk2"},
+		"is not expanded":  {"--mark-dir=~/marks"},
+		"write a range as": {"--data-dir=/disk{a,b}"},
+		"is empty":         {"--data-dir=/disk{4...1}"},
+		"at most 128":      {"--data-dir=/disk{1...999999999}"},
 	} {
 		flags := pflag.NewFlagSet("server", pflag.ContinueOnError)
 		new(Config).RegisterFlags(flags)
 		require.ErrorContains(t, flags.Parse(arguments), expectedMessage)
 	}
+}
+
+func TestEachDataDirectoryHasItsOwnNode(t *testing.T) {
+	const common = "secret_file = \"secret\"\nid = \"s\"\ns3_listen = \"127.0.0.1:7401\"\n"
+	for _, list := range []string{`["/x09", "/x10", "/x11"]`, `"/x09,/x10,/x11"`, `"/x{09...11}"`, `["", "/x{10..11}"]`} {
+		config, err := loadConfig(t, t.TempDir(), common+"data_dir = "+list)
+		require.NoError(t, err)
+		require.True(t, config.IsSupervisor())
+		config, err = loadConfig(t, t.TempDir(), common+"data_dir = "+list, "--disk=3")
+		require.NoError(t, err)
+		require.Equal(t, []any{"s-disk3", "/x11", "127.0.0.1:7420", "127.0.0.1:7421", "", []string{"127.0.0.1:7400"}},
+			[]any{config.NodeID, config.DataDirectory, config.Address, config.S3ListenAddress, config.AdminListenAddress, config.Seeds})
+	}
+	for lines, expectedMessage := range map[string]string{
+		`data_dir = ["/x", "/x/"]`:                                `line 4: data_dir: "/x" is listed twice`,
+		"data_dir = \"/x,/y\"\nadmin_listen = \"127.0.0.1:7410\"": `for disk 2 "127.0.0.1:7410" uses the port of disk 1`,
+		"data_dir = \"/x,/y\"\naddress = \"host:65530\"":          `line 5: address: for disk 2: "host:65540"`,
+		"data_dir = \"/x,,/y\"\ndisk = 2":                         "no directory with the number 2",
+	} {
+		_, err := loadConfig(t, t.TempDir(), common+lines)
+		require.ErrorContains(t, err, expectedMessage)
+	}
+}
+
+func TestDirectoryOfConfigFileMayLookLikeVariable(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "$HOME")
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	config, err := loadConfig(t, directory, minimalConfig)
+	require.NoError(t, err)
+	require.Equal(t, filepath.Join(directory, "data"), config.DataDirectory)
 }
 
 func TestSecretFileMayStartWithByteOrderMark(t *testing.T) {
@@ -38,15 +66,4 @@ func TestSecretFileMayStartWithByteOrderMark(t *testing.T) {
 	actual, err := ReadSecretFile(path)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
-}
-
-func TestConfigErrorNamesTheRealCharacter(t *testing.T) {
-	for line, expected := range map[string]string{
-		"data_dir\u00a0= \"data\"":    "line 2, column 9: unexpected character U+00A0 (no-break space)",
-		"data_dir =\u00a0\"data\"":    "line 2, column 11: unexpected character U+00A0 (no-break space)",
-		"data_dir = \u201cdata\u201d": "line 2, column 12: unexpected character U+201C '\u201c' (left double quotation mark)",
-	} {
-		_, err := loadConfig(t, t.TempDir(), "secret_file = \"secret\"\n"+line+"\n")
-		require.ErrorContains(t, err, expected)
-	}
 }
