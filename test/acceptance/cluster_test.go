@@ -32,7 +32,7 @@ var binaryPath string
 
 func TestMain(m *testing.M) { os.Exit(localcluster.RunTests(m, &binaryPath)) }
 
-// testCluster is six processes, and the record of everything that clients and copies reported.
+// testCluster is a set of processes, and the record of everything that clients and copies reported.
 type testCluster struct {
 	*localcluster.Cluster
 	t     *testing.T
@@ -47,9 +47,14 @@ type testCluster struct {
 
 func startCluster(t *testing.T, serverArguments ...string) *testCluster {
 	t.Helper()
+	return startSizedCluster(t, 6, serverArguments...)
+}
+
+func startSizedCluster(t *testing.T, nodeCount int, serverArguments ...string) *testCluster {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	cluster, err := localcluster.Start(ctx, localcluster.Options{Binary: binaryPath, Directory: t.TempDir(),
+	cluster, err := localcluster.Start(ctx, localcluster.Options{Binary: binaryPath, Directory: t.TempDir(), NodeCount: nodeCount,
 		ServerArguments: append([]string{"--discard-grace=200ms"}, serverArguments...)})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, cluster.Destroy()) })

@@ -19,7 +19,10 @@ const (
 	// minInterval applies after a start, while the node learns of its candidates.
 	minInterval      = 50 * time.Millisecond
 	heartbeatTimeout = 2 * time.Second
-	// maxFailedProofCount counts attempts rather than time, so that a pause of the process does not exhaust it.
+	// hedgeDelay is how long a proof between two periodic rounds waits for one partner before it asks all.
+	hedgeDelay = 20 * time.Millisecond
+	// maxFailedProofCount counts attempts rather than time, so that a pause of the process does not exhaust it. Only a
+	// round for which a connection still waits counts, so that an outage of the network does not exhaust it either.
 	maxFailedProofCount = 5
 )
 
@@ -46,11 +49,14 @@ type Monitor struct {
 	wakeups chan struct{}
 	failed  chan struct{}
 	failure atomic.Pointer[error] // Set before failed is closed.
+	// waiterCount is the number of calls of Prove that wait for a proof.
+	waiterCount atomic.Int32
 
-	mutex     sync.Mutex
-	state     State
-	nextProof chan struct{} // Closed by a proof that has not begun yet. Nil while nobody waits for one.
-	partners  partnerSelector
+	mutex          sync.Mutex
+	state          State
+	nextProof      chan struct{} // Closed by a proof that has not begun yet. Nil while nobody waits for one.
+	partners       partnerSelector
+	firstSessionAt time.Time // When this process opened its first session.
 }
 
 // NewMonitor returns a Monitor that continues state, which is zero in a new process.
@@ -77,6 +83,8 @@ func (m *Monitor) Prove(ctx context.Context) error {
 		m.nextProof = make(chan struct{})
 	}
 	proof := m.nextProof
+	m.waiterCount.Add(1)
+	defer m.waiterCount.Add(-1)
 	m.mutex.Unlock()
 	m.wake()
 	select {
@@ -119,9 +127,15 @@ func (m *Monitor) Register(mux *wire.Mux) {
 }
 
 // serveOpening needs a proof, so that a node which is about to restart does not become the only partner of another.
+// A node that is still opening its first sessions needs none: two such nodes would both depend on their first partner.
 func (m *Monitor) serveOpening(ctx context.Context) (wire.Reply, error) {
-	if err := m.Prove(ctx); err != nil {
-		return wire.Reply{}, wire.NewError(wire.CodeUnavailable, "%v", err)
+	m.mutex.Lock()
+	needsProof := time.Since(m.firstSessionAt) > heartbeatTimeout
+	m.mutex.Unlock()
+	if needsProof {
+		if err := m.Prove(ctx); err != nil {
+			return wire.Reply{}, wire.NewError(wire.CodeUnavailable, "%v", err)
+		}
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -133,6 +147,7 @@ func (m *Monitor) serveOpening(ctx context.Context) (wire.Reply, error) {
 // Run sends heartbeats until ctx ends or the monitor fails.
 func (m *Monitor) Run(ctx context.Context, options Options) {
 	var waiting []chan struct{}
+	var fullRoundAt time.Time // When all partners were last asked.
 	for failedCount, startedAt := 0, time.Now(); ; {
 		interval, roundStart := min(max(time.Since(startedAt)/4, minInterval), heartbeatInterval), time.Now()
 		m.openSessions(options)
@@ -143,31 +158,42 @@ func (m *Monitor) Run(ctx context.Context, options Options) {
 		m.state.expirePartnerSessions(time.Now())
 		sessions := maps.Clone(m.state.Sessions)
 		m.mutex.Unlock()
-		isProven := m.sendHeartbeats(ctx, options, sessions)
+		var result verdict
+		if roundStart.Sub(fullRoundAt) < interval {
+			result = m.askOnePartner(ctx, options, sessions)
+		}
+		if result < verdictContinuous {
+			fullRoundAt, result = roundStart, m.sendHeartbeats(ctx, options, sessions)
+		}
 		m.mutex.Lock()
-		if isProven {
+		if result == verdictContinuous {
 			m.state.trustSessions(sessions)
 		}
 		hasTrustedSession := m.state.hasTrustedSession()
 		m.mutex.Unlock()
 
 		wakeups := m.wakeups
-		if isProven {
+		switch {
+		case result == verdictContinuous:
 			for _, proof := range waiting {
 				close(proof)
 			}
 			waiting, failedCount = nil, 0
-		} else if len(waiting) > 0 { // Without a new connection, a restart would gain nothing.
+		case result == verdictDeferred: // Further wakeups would make the other partners count as silent too early.
+			failedCount, wakeups, interval = 0, nil, heartbeatInterval
+		case len(waiting) > 0 && m.waiterCount.Load() > 0: // Without a new connection, a restart would gain nothing.
 			if failedCount, wakeups, interval = failedCount+1, nil, heartbeatInterval; failedCount == maxFailedProofCount || !hasTrustedSession {
 				m.fail(ErrBroken)
 			}
+		default:
+			failedCount = 0
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-m.failed:
 		case <-wakeups:
-		case <-time.After(interval - time.Since(roundStart)):
+		case <-time.After(interval - time.Since(fullRoundAt)):
 		}
 		if err := m.failure.Load(); err != nil {
 			options.OnFailure(*err)
@@ -176,8 +202,20 @@ func (m *Monitor) Run(ctx context.Context, options Options) {
 	}
 }
 
-// sendHeartbeats returns true at the first proof, and false once all of sessions have ended without one.
-func (m *Monitor) sendHeartbeats(ctx context.Context, options Options, sessions map[routing.NodeID]Session) bool {
+// askOnePartner waits hedgeDelay for a proof through any one of sessions that has had no interruption.
+func (m *Monitor) askOnePartner(ctx context.Context, options Options, sessions map[routing.NodeID]Session) verdict {
+	for partnerID, session := range sessions {
+		if session.IsTrusted && !session.IsInterrupted {
+			ctx, cancel := context.WithTimeout(ctx, hedgeDelay)
+			defer cancel()
+			return m.sendHeartbeats(ctx, options, map[routing.NodeID]Session{partnerID: session})
+		}
+	}
+	return verdictNone
+}
+
+// sendHeartbeats returns at the first proof or evidence of a rollback, or else once each of sessions has a result.
+func (m *Monitor) sendHeartbeats(ctx context.Context, options Options, sessions map[routing.NodeID]Session) (strongest verdict) {
 	results := make(chan verdict, len(sessions))
 	for partnerID, session := range sessions {
 		request := Heartbeat{session.ID, session.AcknowledgedNumber + 1}
@@ -196,14 +234,14 @@ func (m *Monitor) sendHeartbeats(ctx context.Context, options Options, sessions 
 	for range sessions {
 		select {
 		case <-ctx.Done():
-			return false
+			return verdictNone
 		case result := <-results:
-			if result != verdictNone {
-				return result == verdictContinuous
+			if strongest = max(strongest, result); strongest >= verdictContinuous {
+				return strongest
 			}
 		}
 	}
-	return false
+	return strongest
 }
 
 // openSessions replaces the partners that are missing. It does not block.
@@ -226,6 +264,9 @@ func (m *Monitor) openSessions(options Options) {
 			if delete(m.partners.isOpening, candidate.NodeID); reply == nil {
 				m.partners.hasFailed[candidate.NodeID] = true
 				return
+			}
+			if !m.state.HasOpenedSession {
+				m.firstSessionAt = time.Now()
 			}
 			m.state.openSession(candidate, reply.SessionID, isInitial)
 			m.wake()

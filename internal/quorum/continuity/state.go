@@ -21,6 +21,10 @@ import (
 // meanwhile, so this bounds the rollbacks that it can miss. A node that is cut off for longer restarts.
 const SessionTimeout = time.Minute
 
+// silentFailureCount is the FailureCount from which a partner counts as silent. After a rollback, two heartbeats
+// time out before the transport replaces the broken connection.
+const silentFailureCount = 4
+
 // Heartbeat is the request and the reply of wire.MethodHeartbeat.
 type Heartbeat struct {
 	// SessionID is 0 in a request that opens a session, and in a reply of a partner that does not have the session.
@@ -47,21 +51,25 @@ type Session struct {
 	IsTrusted bool
 	// FailureCount is the number of consecutive heartbeats without an answer.
 	FailureCount int
+	// IsInterrupted is set from a heartbeat without an answer until the next proof. The partner may have missed the
+	// history that a rollback has erased.
+	IsInterrupted bool
 }
 
 // PartnerSession is the partner's side of a session.
 type PartnerSession struct {
 	HighestNumber uint64
-	ReceivedAt    time.Time
+	ReceivedAt    time.Time // Of the first request with HighestNumber. A repeated one shows no later state.
 }
 
 func (s Session) isWorking() bool { return s.IsTrusted && s.FailureCount == 0 }
 
-// verdict is what one heartbeat shows about the node that evaluates it.
+// verdict is what one heartbeat shows about the node that evaluates it. A higher one takes precedence.
 type verdict uint8
 
 const (
-	verdictNone verdict = iota
+	verdictNone     verdict = iota
+	verdictDeferred         // An interrupted session continues, but another partner may yet contradict it.
 	verdictContinuous
 	verdictRolledBack
 )
@@ -81,8 +89,9 @@ func (s *State) receiveRequest(request Heartbeat, now time.Time) (Heartbeat, ver
 		return Heartbeat{}, verdictNone
 	case request.Number > session.HighestNumber+1: // This node has acknowledged a number that it does not remember.
 		return Heartbeat{}, verdictRolledBack
+	case request.Number > session.HighestNumber:
+		s.PartnerSessions[request.SessionID] = PartnerSession{request.Number, now}
 	}
-	s.PartnerSessions[request.SessionID] = PartnerSession{max(session.HighestNumber, request.Number), now}
 	return Heartbeat{request.SessionID, session.HighestNumber}, verdictNone
 }
 
@@ -93,7 +102,7 @@ func (s *State) receiveReply(partnerID routing.NodeID, request Heartbeat, reply 
 	case session.ID != request.SessionID:
 		return verdictNone
 	case reply == nil:
-		session.FailureCount++
+		session.FailureCount, session.IsInterrupted = session.FailureCount+1, true
 		s.Sessions[partnerID] = session
 		return verdictNone
 	case reply.SessionID == 0:
@@ -103,10 +112,24 @@ func (s *State) receiveReply(partnerID routing.NodeID, request Heartbeat, reply 
 		return verdictRolledBack
 	}
 	session.AcknowledgedNumber, session.FailureCount = max(session.AcknowledgedNumber, request.Number), 0
-	if s.Sessions[partnerID] = session; session.IsTrusted {
-		return verdictContinuous
+	switch s.Sessions[partnerID] = session; {
+	case !session.IsTrusted:
+		return verdictNone
+	case session.IsInterrupted && s.hasAwaitedPartner():
+		return verdictDeferred
 	}
-	return verdictNone
+	return verdictContinuous
+}
+
+// hasAwaitedPartner reports whether the partner of a trusted session is neither silent nor has answered after an interruption.
+func (s *State) hasAwaitedPartner() bool {
+	for _, session := range s.Sessions {
+		hasAnswered := session.IsInterrupted && session.FailureCount == 0
+		if session.IsTrusted && !hasAnswered && session.FailureCount < silentFailureCount {
+			return true
+		}
+	}
+	return false
 }
 
 // openSession applies the reply to an opening. isInitial means that HasOpenedSession was false when the opening was sent.
@@ -119,7 +142,7 @@ func (s *State) openSession(partner routing.Destination, sessionID uint64, isIni
 func (s *State) trustSessions(earlier map[routing.NodeID]Session) {
 	for partnerID, session := range s.Sessions {
 		if session.ID == earlier[partnerID].ID {
-			session.IsTrusted = true
+			session.IsTrusted, session.IsInterrupted = true, session.FailureCount > 0
 			s.Sessions[partnerID] = session
 		}
 	}

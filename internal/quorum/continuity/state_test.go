@@ -46,3 +46,15 @@ func TestHeartbeatVerdicts(t *testing.T) {
 	own, _ = exchange(&node, &partner, false)
 	require.Equal(t, verdictNone, own, "a session that was opened without a proof proves nothing")
 }
+
+// The node's number does not advance while the replies are lost, so a snapshot of any age continues this session.
+func TestRepeatedHeartbeatDoesNotExtendSession(t *testing.T) {
+	openedAt, partner := time.Unix(0, 0), new(State).clone()
+	partner.PartnerSessions[7] = PartnerSession{ReceivedAt: openedAt}
+	for elapsed := time.Duration(0); elapsed <= SessionTimeout; elapsed += heartbeatInterval {
+		reply, _ := partner.receiveRequest(Heartbeat{7, 1}, openedAt.Add(elapsed))
+		require.EqualValues(t, 7, reply.SessionID)
+	}
+	reply, _ := partner.receiveRequest(Heartbeat{7, 1}, openedAt.Add(SessionTimeout+heartbeatInterval))
+	require.Zero(t, reply.SessionID)
+}

@@ -100,7 +100,8 @@ func (m *monitor) checkQuorumsHold(bucketID routing.PartitionID, key string, ver
 // selectVoters returns the running voters of config that satisfy predicate.
 func (c *cluster) selectVoters(config *routing.Config, predicate func(*node.Node, *routing.Source) bool) routing.Set {
 	return config.SelectSources(func(source *routing.Source) bool {
-		running := c.getMachine(string(source.NodeID)).getNode()
-		return running != nil && running.Replicas.IsVoter(config) && predicate(running, source)
+		host := c.getMachine(string(source.NodeID))
+		running := host.getNode()
+		return running != nil && !host.isAwaitingProof() && running.Replicas.IsVoter(config) && predicate(running, source)
 	})
 }

@@ -214,6 +214,9 @@ func (f *faultInjector) rollBackMemory(host *machine) {
 		}
 	} else if f.diskBound.permitLoss(host, func() { host.restoreMemory(pickValue(f.random, covered...)) }) {
 		f.monitor.countEvent("fault: memory rollback")
+		// The heartbeats' connections are broken too. Otherwise the first heartbeat would stop the node before any request.
+		brokenConnections := f.network.dropMessages(matchHeartbeats(), matchCrossing(host.name))
+		time.AfterFunc(f.random.drawUniform(4*time.Second), brokenConnections.releaseMessages)
 		host.resumeProcess()
 	}
 }

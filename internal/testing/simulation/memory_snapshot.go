@@ -42,6 +42,12 @@ func (m *machine) restoreMemory(snapshot *memorySnapshot) {
 	m.isRolledBack.Store(true)
 }
 
+// isAwaitingProof reports whether the node has been rolled back and has had no peer connection since. It is in no quorum (R18).
+func (m *machine) isAwaitingProof() bool {
+	running := m.process.Load()
+	return running != nil && m.isRolledBack.Load() && !running.endpoint.hasPeerConnection.Load()
+}
+
 func (m *machine) getSessions() continuity.State {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

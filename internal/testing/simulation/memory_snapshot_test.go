@@ -127,6 +127,7 @@ func TestRolledBackAcceptorChoosesNoSecondConfig(t *testing.T) {
 			time.Sleep(3 * time.Second)
 			s.crashMachines("b")
 		})
+		s.network.dropMessages(matchHeartbeats(), matchCrossing("a")) // Otherwise the first one stops a before any request.
 		s.resumeMachines("a")
 		_, err := s.proposeLabel("c", "Y")
 		require.Error(t, err)

@@ -62,6 +62,11 @@ func matchRequests(methods ...rpc.Method) filter {
 	return func(m *message) bool { return m.response == nil && slices.Contains(methods, m.request.Method) }
 }
 
+// matchHeartbeats selects heartbeats and their replies.
+func matchHeartbeats() filter {
+	return func(m *message) bool { return m.request.Method == wire.MethodHeartbeat }
+}
+
 func matchSender(names ...string) filter {
 	return func(m *message) bool { return slices.Contains(names, m.from) }
 }

@@ -62,8 +62,9 @@ type endpoint struct {
 	handler    rpc.Handler
 	isClosed   atomic.Bool
 	// continuity is nil unless the endpoint is a node's. connections holds the processes that this node may call.
-	continuity  *continuity.Monitor
-	connections sync.Map // Of *endpoint.
+	continuity        *continuity.Monitor
+	connections       sync.Map    // Of *endpoint.
+	hasPeerConnection atomic.Bool // In either direction.
 }
 
 func (e *endpoint) startListening(handler rpc.Handler) {
@@ -153,6 +154,8 @@ func (e *endpoint) deliverRequest(request *message, isDuplicate bool) {
 			return
 		}
 		e.connections.Store(receiver, true)
+		e.hasPeerConnection.Store(true)
+		receiver.hasPeerConnection.Store(true)
 		e.callHandler(receiver, request, isDuplicate)
 	}()
 }
