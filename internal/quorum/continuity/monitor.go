@@ -57,6 +57,7 @@ type Monitor struct {
 	nextProof      chan struct{} // Closed by a proof that has not begun yet. Nil while nobody waits for one.
 	partners       partnerSelector
 	firstSessionAt time.Time // When this process opened its first session.
+	needsFullRound bool
 }
 
 // NewMonitor returns a Monitor that continues state, which is zero in a new process.
@@ -114,7 +115,7 @@ func (m *Monitor) fail(err error) {
 func (m *Monitor) Register(mux *wire.Mux) {
 	wire.Register(mux, wire.MethodHeartbeat, func(ctx context.Context, _ *rpc.Call, request *Heartbeat) (wire.Reply, error) {
 		if request.SessionID == 0 {
-			return m.serveOpening(ctx)
+			return m.serveOpening(ctx, request.OpenerID)
 		}
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
@@ -128,9 +129,13 @@ func (m *Monitor) Register(mux *wire.Mux) {
 
 // serveOpening needs a proof, so that a node which is about to restart does not become the only partner of another.
 // A node that is still opening its first sessions needs none: two such nodes would both depend on their first partner.
-func (m *Monitor) serveOpening(ctx context.Context) (wire.Reply, error) {
+func (m *Monitor) serveOpening(ctx context.Context, openerID routing.NodeID) (wire.Reply, error) {
 	m.mutex.Lock()
 	needsProof := time.Since(m.firstSessionAt) > heartbeatTimeout
+	if _, isPartner := m.state.Sessions[openerID]; isPartner { // It may have restarted, and the other partners may follow.
+		m.needsFullRound = true
+		m.wake()
+	}
 	m.mutex.Unlock()
 	if needsProof {
 		if err := m.Prove(ctx); err != nil {
@@ -156,10 +161,11 @@ func (m *Monitor) Run(ctx context.Context, options Options) {
 			waiting, m.nextProof = append(waiting, m.nextProof), nil
 		}
 		m.state.expirePartnerSessions(time.Now())
-		sessions := maps.Clone(m.state.Sessions)
+		sessions, needsFullRound := maps.Clone(m.state.Sessions), m.needsFullRound
+		m.needsFullRound = false
 		m.mutex.Unlock()
 		var result verdict
-		if roundStart.Sub(fullRoundAt) < interval {
+		if !needsFullRound && roundStart.Sub(fullRoundAt) < interval {
 			result = m.askOnePartner(ctx, options, sessions)
 		}
 		if result < verdictContinuous {
@@ -218,7 +224,7 @@ func (m *Monitor) askOnePartner(ctx context.Context, options Options, sessions m
 func (m *Monitor) sendHeartbeats(ctx context.Context, options Options, sessions map[routing.NodeID]Session) (strongest verdict) {
 	results := make(chan verdict, len(sessions))
 	for partnerID, session := range sessions {
-		request := Heartbeat{session.ID, session.AcknowledgedNumber + 1}
+		request := Heartbeat{SessionID: session.ID, Number: session.AcknowledgedNumber + 1}
 		sendHeartbeat(options, partnerID, session.Address, request, func(reply *Heartbeat) {
 			m.mutex.Lock()
 			defer m.mutex.Unlock()
@@ -258,7 +264,7 @@ func (m *Monitor) openSessions(options Options) {
 	openings, isInitial := m.partners.selectOpenings(&m.state), !m.state.HasOpenedSession
 	m.mutex.Unlock()
 	for _, candidate := range openings {
-		sendHeartbeat(options, candidate.NodeID, candidate.Address, Heartbeat{}, func(reply *Heartbeat) {
+		sendHeartbeat(options, candidate.NodeID, candidate.Address, Heartbeat{OpenerID: options.NodeID}, func(reply *Heartbeat) {
 			m.mutex.Lock()
 			defer m.mutex.Unlock()
 			if delete(m.partners.isOpening, candidate.NodeID); reply == nil {

@@ -31,6 +31,8 @@ type Heartbeat struct {
 	SessionID uint64
 	// Number is one above the last acknowledged number in a request. In a reply it is the highest one before that request.
 	Number uint64
+	// OpenerID is the sender of a request that opens a session.
+	OpenerID routing.NodeID
 }
 
 // State is the memory of one process. Its methods do no I/O.
@@ -92,7 +94,7 @@ func (s *State) receiveRequest(request Heartbeat, now time.Time) (Heartbeat, ver
 	case request.Number > session.HighestNumber:
 		s.PartnerSessions[request.SessionID] = PartnerSession{request.Number, now}
 	}
-	return Heartbeat{request.SessionID, session.HighestNumber}, verdictNone
+	return Heartbeat{SessionID: request.SessionID, Number: session.HighestNumber}, verdictNone
 }
 
 // receiveReply applies the result of request. reply is nil if partnerID has not answered.

@@ -7,12 +7,17 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.SessionID)
 	o = msgp.AppendUint64(o, z.Number)
+	o, err = z.OpenerID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "OpenerID")
+		return
+	}
 	return
 }
 
@@ -41,6 +46,14 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.OpenerID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OpenerID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -54,7 +67,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Heartbeat) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+func (z *Heartbeat) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.OpenerID.Msgsize()
 	return
 }
