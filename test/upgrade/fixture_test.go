@@ -2,6 +2,7 @@
 package upgrade
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -66,6 +67,8 @@ type manifest struct {
 	Marks    map[string]storage.MarkValue // By node ID. A mark's file is valid only until a reboot.
 	// AcknowledgedCounts is the result of interruptWrites. The fixtures of formats 1 and 2 have none.
 	AcknowledgedCounts []int
+	// formatVersion is that of the data directories.
+	formatVersion int
 }
 
 // workspace is a cluster's directory and the binary that operates it.
@@ -117,6 +120,18 @@ func (w *workspace) loadClusterFile(name string) *clusterfile.File {
 	file, err := clusterfile.Load(w.getPath(name))
 	require.NoError(w.t, err)
 	return file
+}
+
+type identityFile struct {
+	FormatVersion int
+	storage.Identity
+}
+
+func (w *workspace) readIdentity(nodeID string) identityFile {
+	content, err := os.ReadFile(filepath.Join(w.getPath(nodeID), "IDENTITY"))
+	require.NoError(w.t, err)
+	line, _, _ := bytes.Cut(content, []byte("\n"))
+	return decodeJSON[identityFile](w.t, line)
 }
 
 func (w *workspace) useMark(nodeID string, use func(*storage.FileMark)) {

@@ -220,7 +220,8 @@ func (d *Directory) hasRestoredEntries(epoch uint64) bool {
 // entryVersion identifies the content of an entry. A forced recovery of disk format 1 or 2 repeats versions.
 type entryVersion struct {
 	object.Version
-	checksum uint32
+	checksum   uint32
+	modifiedAt int64
 }
 
 // scanVersions returns the version of each intact entry on one active source of the system bucket, by key.
@@ -242,7 +243,7 @@ func (d *Directory) scanVersions(ctx context.Context) (map[string]entryVersion, 
 			}
 			for _, row := range page.Rows {
 				if request.StartAfter = row.Key; !row.IsDamaged {
-					versions[row.Key] = entryVersion{row.Version, row.Checksum}
+					versions[row.Key] = entryVersion{row.Version, row.Checksum, row.ModifiedAt}
 				}
 			}
 			if !page.IsTruncated {
@@ -258,7 +259,7 @@ func (d *Directory) restoreRecords(ctx context.Context, versions map[string]entr
 	d.mutex.RLock()
 	for table, records := range d.tables {
 		for id, stored := range records {
-			if versions[table+id].IsBelow(stored.version) {
+			if current := versions[table+id]; current.IsBelow(stored.version) || current.isForkedFrom(stored.version, stored.value, stored.modifiedAt) {
 				item := newItem(table+id, stored.value)
 				item.Entry.Version, item.Entry.ModifiedAt, item.Entry.WriterID = stored.version, stored.modifiedAt, stored.writerID
 				items = append(items, item)
@@ -267,7 +268,7 @@ func (d *Directory) restoreRecords(ctx context.Context, versions map[string]entr
 	}
 	d.mutex.RUnlock()
 	for _, item := range items {
-		if err := d.options.Coordinator.WriteVersioned(ctx, d.GetSystemConfig(), item); err != nil {
+		if err := d.restoreRecord(ctx, item, versions[item.Entry.Key]); err != nil {
 			return err
 		}
 	}
@@ -301,6 +302,8 @@ func (d *Directory) restoreBuckets(ctx context.Context, versions map[string]entr
 			if err := d.RecordNameOwner(ctx, config.Name); err != nil {
 				return err
 			}
+		}
+		if d.IsSuperseded(config) || d.NeedsNameCheck(config) {
 			d.OnStateChange(config.PartitionID)
 		}
 	}
@@ -310,67 +313,11 @@ func (d *Directory) restoreBuckets(ctx context.Context, versions map[string]entr
 // readCopiedName returns the config in the system bucket's entry of name, or nil if the copy on disk does not hold that entry.
 func (d *Directory) readCopiedName(name string, versions map[string]entryVersion) *routing.Config {
 	stored, body, err := d.options.Store.ReadEntry(routing.MirrorSourceID, nameTable+name, object.Range{})
-	if err != nil || (entryVersion{stored.Version, stored.Checksum}) != versions[nameTable+name] {
+	if err != nil || (entryVersion{stored.Version, stored.Checksum, stored.ModifiedAt}) != versions[nameTable+name] {
 		return nil
 	}
 	if config, err := decodeConfig(body); err == nil {
 		return config
 	}
 	return nil
-}
-
-// AssignName stores root, a chosen config, as the owner of name, unless a later bucket has that name.
-func (d *Directory) AssignName(ctx context.Context, name string, root *routing.Config) error {
-	current, err := d.readStoredItem(ctx, nameTable+name)
-	if err != nil {
-		return err
-	}
-	if current.Entry.IsLive() {
-		if named, err := decodeConfig(current.Body); err != nil || routing.CompareBuckets(named, root) >= 0 {
-			return err
-		}
-	}
-	err = d.replaceItem(ctx, current.Entry.Version, newItem(nameTable+name, wire.Encode(root)))
-	if code := wire.GetCode(err); code == wire.CodeConflict || code == wire.CodeSuperseded || code == wire.CodePreconditionFailed {
-		return d.AssignName(ctx, name, root) // Another node has written the name.
-	}
-	return err
-}
-
-// RecordNameOwner stores the bucket that has name in this node's copy as its owner, and records its config. The entry of name
-// may hold a superseded bucket under the same version, which no feed replaces.
-func (d *Directory) RecordNameOwner(ctx context.Context, name string) error {
-	owner := d.GetConfigByName(name)
-	if err := d.RecordConfig(ctx, owner); err != nil {
-		return err
-	}
-	return d.AssignName(ctx, name, owner)
-}
-
-// IsSuperseded reports whether root is live although a bucket has taken its name after a forced recovery of the system
-// bucket. That happens only if each node that knew root was unreachable, and also unregistered, draining or abandoned,
-// or in disk format 2. Two live buckets of disk format 1 have no stable order, so neither supersedes the other.
-func (d *Directory) IsSuperseded(root *routing.Config) bool {
-	system, named := d.GetSystemConfig(), d.GetConfigByName(root.Name)
-	return system.WasForced() && root.IsRoot() && isLive(root) && named != nil &&
-		(named.FirstVersion > 0 || !isLive(named)) && routing.CompareBuckets(named, root) > 0
-}
-
-// FindSuperseded returns the superseded root that is to be called name but has not been renamed yet, or nil.
-func (d *Directory) FindSuperseded(name string) *routing.Config {
-	if !d.GetSystemConfig().WasForced() {
-		return nil
-	}
-	var found *routing.Config
-	d.mutex.RLock()
-	for _, known := range d.configs {
-		if root := known.config; isLive(root) && root.IsRoot() && !d.isCurrent(root) && root.DeriveRecoveredName() == name {
-			found = root
-		}
-	}
-	d.mutex.RUnlock()
-	if found == nil || !d.IsSuperseded(found) {
-		return nil
-	}
-	return found
 }

@@ -155,7 +155,7 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 		return "", nil
 	case source.Incarnation != r.Replicas.GetIncarnation() || source.Address != r.Address || source.Zone != r.Zone:
 		return phaseRecovery, (*task).nameIncarnations
-	case source.IsRecovering && local.HasRowsOfEarlierEpoch():
+	case source.IsRecovering && (local.HasRowsOfEarlierEpoch() || local.IsBackupOfEarlierRelease()):
 		return phaseRecovery, (*task).renewSourceID
 	case source.IsRecovering:
 		return phaseRecovery, (*task).recoverSource
@@ -163,8 +163,8 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 		return phaseWatch, (*task).raiseEpoch
 	case source.State == routing.StateActive && !config.IsRoot() && config.LacksState(r.Directory.GetConfig(config.RootID)):
 		return phaseWatch, (*task).adoptState
-	case source.State == routing.StateActive && r.Directory.FindUnorderedRoot(config) != nil:
-		return phaseWatch, (*task).assignFirstVersion
+	case source.State == routing.StateActive && r.Directory.NeedsNameCheck(config) && !r.Directory.IsSuperseded(config):
+		return phaseWatch, (*task).claimName
 	case r.Directory.IsSuperseded(config):
 		return "seal", (*task).renameSuperseded
 	case config.Status == routing.StatusSealed && config.IsRoot():
