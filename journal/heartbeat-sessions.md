@@ -1,0 +1,49 @@
+# Heartbeat sessions
+
+Problem: a machine that resumes from a snapshot of its memory keeps its incarnation and has forgotten its later votes. Checkpoints
+found that only after it had voted again, so about 700 lines repaired forked keys and merged forked configs.
+
+## Decision
+
+A rollback breaks connections, so a new peer connection waits for a proof (R18), and the repairs are deleted.
+
+| option | result |
+|---|---|
+| VM generation ID | older kernels lack an interface, and the notification races with requests |
+| clock jumps | a guest's clock can resume unchanged |
+| checkpoints | they lag behind the votes |
+| a round trip on an older TCP connection | the transport replaces a connection after 3 s of silence, so each such fault would restart the node |
+| **numbered sessions, which outlive a connection by 60 s** | chosen |
+
+The first four were reasoned, not built.
+
+## Wrong guesses
+
+| guess | what happened | rule |
+|---|---|---|
+| Four random partners suffice, or those that a node learns of first. | Restarts cascaded. | Eight, by hash, with the zones in turn. |
+| Only the first session of a process needs trust. | The node depended on one partner. | All openings that precede the first session are trusted. |
+| Any trusted session is a proof. | A partner that had missed heartbeats since before the snapshot answered first, and a read was stale. Its connection is new, while the others must time out. | An interrupted session counts once the other partners have answered or are silent. |
+| Any heartbeat keeps a session alive. | With the replies lost, the number stood still, and a snapshot of any age continued the session. | Only a new number extends it. |
+| Five failed rounds after a request for a proof mean that the partners are gone. | The connection had timed out with the network. Three outages of 12 s, 0.3 s apart, caused 41 restarts in eight clusters of six processes. | Only consecutive rounds with a waiting connection count: 0 restarts. |
+| A proof may ask all partners. | Initializing 1,000 nodes cost the median node 250 heartbeat messages, and the first node 25,022. | It asks one, and all after 20 ms: 50, and under 5,000. |
+| One partner always suffices. | A fast rolling restart of three nodes went unnoticed until no session was left. | An opening from a partner makes the node ask all. |
+| Every opening can wait for a proof. | Two new nodes waited for their common first partner, which had crashed. | Not in the 2 s after a node's first session. |
+
+The outages were an nftables rule that dropped all TCP packets of `reelstore dev`, in a network namespace. On three and six nodes, 70 s with 30%
+packet loss restarted no node. An outage of 70 s restarted each node once, and the cluster was healthy 1.4 and 2.4 s after its end.
+
+## Removing each rule
+
+| removed | a test that fails |
+|---|---|
+| the proof | `TestRollbackBetweenPrepareAndAcceptChoosesNoLowerBallot`, six more scripted tests, and 7 of the seeds 1-600 |
+| the caller's proof, or the receiver's | `TestRolledBackSourceServesNoRequest` |
+| a new session is untrusted | `TestRollbackOutlastsSessionsOfPartnersThatWereCutOff` |
+| sessions expire; only a new number extends them | `TestRollbackAfterLongLossOfHeartbeatRepliesServesNoStaleRead` |
+| an interrupted session waits for the others | `TestInterruptedSessionDoesNotOutrunEvidenceOfRollback` |
+| that wait ends | `TestInterruptedSessionSufficesOnceOtherPartnersAreSilent` |
+| only consecutive rounds with a waiting connection count | `TestConnectionThatHasTimedOutRestartsNoNode` |
+
+At first no seed failed without the proof: the first periodic heartbeat stopped the node before any request. A simulated rollback now also loses
+the node's heartbeats for up to 4 s, as its broken connections would.
