@@ -34,7 +34,8 @@ func newLargeCluster(t *testing.T, nodeCount int) *largeCluster {
 	c.seeds = c.names[nodeCount-routing.CopyCount:]
 	for index := range adminClientCount {
 		transport := &endpoint{network: c.network, name: fmt.Sprint("admin-", index), principal: rpc.Principal{IsPeer: true}}
-		c.admins = append(c.admins, adminapi.NewClient(transport, c.names[index:index+1]))
+		addresses := []string{c.names[index], c.names[(index+1)%nodeCount]} // A node that was cut off for a minute restarts.
+		c.admins = append(c.admins, adminapi.NewClient(transport, addresses))
 	}
 	return c
 }

@@ -151,6 +151,7 @@ func (m *machine) handleFailure(failed *process, err error) {
 		return
 	}
 	m.cluster.trace.addEvent("fault: %s fails: %v", m.name, err)
+	defer failed.endpoint.resetCalls()
 	if errors.Is(err, continuity.ErrRolledBack) {
 		if m.cluster.monitor.countEvent("rollback detected"); !m.isRolledBack.Load() {
 			m.cluster.monitor.reportViolation("node %s reported a rollback that has not happened: %v", m.name, err)

@@ -61,6 +61,8 @@ type endpoint struct {
 	beforeSend func() // May be nil.
 	handler    rpc.Handler
 	isClosed   atomic.Bool
+	hasExited  atomic.Bool // See resetCalls.
+	openCalls  sync.Map    // Of *message.
 	// continuity is nil unless the endpoint is a node's. connections holds the processes that this node may call.
 	continuity        *continuity.Monitor
 	connections       sync.Map    // Of *endpoint.
@@ -137,6 +139,7 @@ func (e *endpoint) drawDuplicate(request *message) {
 func (e *endpoint) deliverRequest(request *message, isDuplicate bool) {
 	receiver := e.network.findListener(request.address)
 	if receiver == nil {
+		e.network.resetIfExited(request)
 		return
 	}
 	if _, isConnected := e.connections.Load(receiver); isConnected || e.continuity == nil || request.request.Method == wire.MethodHeartbeat {
@@ -161,8 +164,9 @@ func (e *endpoint) deliverRequest(request *message, isDuplicate bool) {
 }
 
 func (e *endpoint) callHandler(receiver *endpoint, request *message, isDuplicate bool) {
+	endCall := receiver.trackCall(request)
 	receiver.handler.HandleCall(&rpc.Call{Request: *request.request, Principal: e.principal, ReceivedAt: time.Now(), Respond: func(response rpc.Response) {
-		if isDuplicate {
+		if endCall(); isDuplicate {
 			return
 		}
 		receiver.sendMessage(&message{request.id, receiver.name, request.from, request.address, request.request, &response, request.finish}, func() {
