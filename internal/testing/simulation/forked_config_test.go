@@ -55,6 +55,9 @@ func TestRemovedSourceOfOtherBranchIsNeitherMergedNorDiscarded(t *testing.T) {
 			config, err := s.getMachine("a").getNode().Reconfigurer.RaiseVersion(s.t.Context(), s.partitionID)
 			return err == nil && config.Version > 8
 		})
+		for _, name := range []string{"a", "b", "c"} { // If d returned earlier, its checkpoints would prove the restores, and the bucket would wait.
+			s.waitForVoter(name)
+		}
 		s.startMachines("d")
 		s.waitForCondition("d names both branches", func() bool {
 			return strings.Contains(s.getReplica("d").GetProgress().WaitReason, "d:active] does not precede")
