@@ -20,6 +20,7 @@ const (
 // diskFaults are the faults of one machine's disk. They outlive its processes.
 type diskFaults struct {
 	extraLatency   atomic.Int64 // Nanoseconds added to each fsync of the log, at most.
+	pauseEnd       atomic.Int64 // Unix nanoseconds. An fsync that begins during a pause of the process does not outlast it.
 	isFull         atomic.Bool
 	isReserveUsed  atomic.Bool  // Only the ballast is available.
 	deficitBytes   atomic.Int64 // With isReserveUsed, the part of the ballast that is not available either.
@@ -85,7 +86,11 @@ func (f *logFile) ReadAt(buffer []byte, offset int64) (int, error) {
 // SyncData implements vfs.File. The data become durable at the end of the delay, so a crash can interrupt it.
 func (f *logFile) SyncData() error {
 	faults := f.disk.faults
-	timer := time.NewTimer(f.disk.random.drawUniform(baseSyncLatency + time.Duration(faults.extraLatency.Load())))
+	latency := f.disk.random.drawUniform(baseSyncLatency + time.Duration(faults.extraLatency.Load()))
+	if remaining := time.Until(time.Unix(0, faults.pauseEnd.Load())); remaining > 0 {
+		latency = min(latency, remaining)
+	}
+	timer := time.NewTimer(latency)
 	defer timer.Stop()
 	select {
 	case <-timer.C:

@@ -237,6 +237,7 @@ func (m *machine) pauseProcess(duration time.Duration) {
 	m.cluster.trace.addEvent("fault: %s pauses for %v", m.name, duration)
 	hold := m.cluster.network.holdMessages(matchCrossing(m.name))
 	m.diskFaults.extraLatency.Store(int64(duration))
+	m.diskFaults.pauseEnd.Store(time.Now().Add(duration).UnixNano())
 	time.AfterFunc(duration, func() {
 		m.diskFaults.extraLatency.Store(0)
 		hold.releaseMessages()

@@ -213,7 +213,8 @@ func TestFaultsStartNoCascadeOfRestarts(t *testing.T) {
 					s.waitForRegistration()
 					time.Sleep(observationTime)
 					injectFault(s)
-					s.healCluster()
+					s.removeFaults()
+					require.NoError(t, waitUntil(time.Minute, s.checkSettled)) // Promise 5. Lost messages raise the timeout of transfers above stepTimeout.
 					time.Sleep(observationTime)
 					require.False(t, strings.Contains(s.trace.String(), continuity.ErrBroken.Error()), "a node has restarted by itself")
 				})

@@ -54,6 +54,10 @@ func TestNodeFollowsTwoInvitationsAtOnce(t *testing.T) {
 		s.waitForRegistration()
 		s.loseDirectoryWrites(func() {})
 		time.Sleep(observationTime)
+		for _, name := range s.names { // Every node connects to a now, since a new connection needs a heartbeat (R18).
+			_, err := s.newAdminVia(name).GetStatus(s.t.Context(), adminapi.StatusRequest{})
+			require.NoError(s.t, err)
+		}
 		formerID := s.getClusterID("a")
 		isNotAdmin := func(m *message) bool { return m.request.Method != wire.MethodAdmin }
 		inbound := s.network.rejectMessages(isNotAdmin, matchReceiver("a"))
