@@ -32,11 +32,11 @@ func newServerCommand() *cobra.Command {
 			if _, err := server.LoadHTTPSConfig(&config, logger); err != nil {
 				return err
 			}
+			if err := config.CheckDiskDirectories(); err != nil {
+				return err
+			}
 			for _, number := range config.ListDisks() {
 				disk := config.SelectDisk(number)
-				if err := disk.CheckDiskDirectory(); err != nil {
-					return err
-				}
 				if err := server.ValidateMarkDirectory(&disk); err != nil {
 					return fmt.Errorf("--mark-dir: %w", err)
 				}

@@ -77,3 +77,24 @@ func (c *Config) CheckDiskDirectory() error {
 	}
 	return nil
 }
+
+// CheckDiskDirectories fails if a disk's path is not a directory, or if two lead to the same one through a link or a mount.
+// It reads every disk, so a node does not call it: a hung disk would block the start of the others.
+func (c *Config) CheckDiskDirectories() error {
+	infos := make([]os.FileInfo, len(c.DataDirectories))
+	for _, number := range c.ListDisks() {
+		disk := c.SelectDisk(number)
+		info, err := os.Stat(disk.DataDirectory)
+		if err != nil {
+			return disk.CheckDiskDirectory()
+		}
+		if !info.IsDir() {
+			return fmt.Errorf("--data-dir: %q is not a directory", disk.DataDirectory)
+		}
+		if index := slices.IndexFunc(infos, func(other os.FileInfo) bool { return os.SameFile(info, other) }); index >= 0 {
+			return fmt.Errorf("--data-dir: %q and %q are the same directory", c.DataDirectories[index], disk.DataDirectory)
+		}
+		infos[number-1] = info
+	}
+	return nil
+}
