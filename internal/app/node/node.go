@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/base/audit"
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/control/admin"
 	"github.com/reelhouse/reelstore/internal/control/directory"
@@ -54,6 +55,7 @@ type Options struct {
 	Address, Zone, S3Endpoint string
 	Seeds                     []string
 	Secret                    auth.Secret
+	OtherSecrets              auth.Secrets      // Those that other nodes may use during a rotation.
 	Store                     storage.Options   // Start sets NodeID, Logger and the callbacks.
 	Admission                 admission.Options // Start sets Serve, TryServe and OnRefusal.
 	Transport                 rpc.Transport     // Authenticates with the peer credential.
@@ -63,6 +65,7 @@ type Options struct {
 	HeartbeatTransport rpc.Transport
 	Clock              clock.Clock  // Default: time.Now.
 	Logger             *slog.Logger // Default: discard.
+	AuditLog           *audit.Log   // May be nil.
 	Timing             Timing
 }
 
@@ -160,10 +163,12 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	caller := &peer.Caller{NodeID: options.ID, Transport: n.loopback, EventLoop: options.EventLoop, Health: new(health.Tracker),
 		Addresses: n.addresses, Install: n.installConfigs}
 	quorums := &coordinator.Coordinator{Context: n.ctx, Caller: caller, Replicas: n.Replicas, Clock: options.Clock, TokenKey: options.Secret.DeriveKey("write token"),
+		OtherTokenKeys: options.OtherSecrets.DeriveKeys("write token"),
 		GetKnownConfig: func(partitionID routing.PartitionID) *routing.Config { return n.Directory.GetConfig(partitionID) }}
 	n.Puller = replication.NewPuller(caller, n.Replicas, options.Logger, n.Admission.YieldToForeground)
 	n.Directory, err = directory.Open(directory.Options{Seeds: options.Seeds, Store: n.Store, Replicas: n.Replicas, Caller: caller,
-		Coordinator: quorums, Puller: n.Puller, Clock: options.Clock, Logger: options.Logger, BucketIDKey: options.Secret.DeriveKey("bucket ID")})
+		Coordinator: quorums, Puller: n.Puller, Clock: options.Clock, Logger: options.Logger, BucketIDKey: options.Secret.DeriveKey("bucket ID"),
+		OtherBucketIDKeys: options.OtherSecrets.DeriveKeys("bucket ID")})
 	if err == nil {
 		err = n.loadClusterID()
 	}
@@ -183,13 +188,13 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	}
 	n.Dispatcher = dispatch.New(dispatch.Options{Transport: n.loopback, Clock: options.Clock, LocalAddress: options.Address, Lookup: n.Directory.Lookup,
 		GetKnownRoot: n.Directory.GetConfigByName})
-	clients := frontend.New(frontend.Options{NodeID: options.ID, Logger: options.Logger, Coordinator: quorums, Directory: n.Directory, Replicas: n.Replicas,
+	clients := frontend.New(frontend.Options{NodeID: options.ID, AuditLog: options.AuditLog, Logger: options.Logger, Coordinator: quorums, Directory: n.Directory, Replicas: n.Replicas,
 		Dispatcher: n.Dispatcher, Admission: n.Admission, Meter: n.meter, Health: caller.Health, CacheBytes: options.Store.CacheBytes / 4})
 	exchanger := &addressbook.Exchanger{Book: n.addresses, Identity: n.identity, Transport: n.loopback, Seeds: options.Seeds, Logger: options.Logger,
 		ListNodes: n.listNodes, ListPeers: n.listPeers}
 	exchanger.Register(mux)
 	antiEntropy := replication.NewAntiEntropy(n.Puller, mux)
-	n.Admin = admin.NewService(admin.Options{Self: n.getDestination(), Addresses: n.addresses,
+	n.Admin = admin.NewService(admin.Options{Self: n.getDestination(), Addresses: n.addresses, AuditLog: options.AuditLog,
 		Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
 		Store: n.Store, Transport: n.loopback, Dispatcher: n.Dispatcher, Clock: options.Clock, Logger: options.Logger,
 		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit, ListUnreachedPeers: antiEntropy.ListUnreachedPeers,
