@@ -64,7 +64,7 @@ func (h *callerHandshake) negotiateLink(ctx context.Context) error {
 	h.socket.beforeRead = h.readGreeting
 	err := h.tlsConn.HandshakeContext(context.WithoutCancel(ctx)) // The end of ctx closes the connection.
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
-		return fmt.Errorf("%w: server belongs to another cluster: %w", ErrUnauthenticated, err)
+		return fmt.Errorf("%w: server belongs to another cluster, or the cluster secret was rotated: %w", ErrUnauthenticated, err)
 	}
 	return err
 }
