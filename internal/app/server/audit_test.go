@@ -14,6 +14,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/client"
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/base/audit"
 	"github.com/reelhouse/reelstore/internal/tools/localcluster"
@@ -98,6 +99,21 @@ func TestAuditFileHasDataRequestsAndFollowsRotation(t *testing.T) {
 	require.Equal(t, []string{accessKey + " CopyObject clips/copy ok", accessKey + " PutObject absent/key NoSuchBucket",
 		accessKey + " DeleteObjects clips/copy ok", accessKey + " DeleteObjects clips/other ok"},
 		slices.DeleteFunc(summaries, func(summary string) bool { return !strings.Contains(summary, "Object") }))
+
+	reader, err := cluster.admin.CreateKey(ctx, "", map[string]adminapi.Right{adminapi.AllBuckets: adminapi.RightRead})
+	require.NoError(t, err)
+	readerClient, err := client.New(client.Options{Addresses: cluster.File.ListAddresses(), CACertificate: cluster.File.CACertificate,
+		AccessKey: reader.AccessKey, SecretKey: reader.SecretKey})
+	require.NoError(t, err)
+	defer readerClient.Close()
+	for key, size := range map[string]int{"inline": 1, "chunked": 3 << 20} {
+		_, err = readerClient.Put(ctx, bucketName, key, strings.NewReader(strings.Repeat("x", size)), nil)
+		require.Error(t, err)
+	}
+	require.Error(t, readerClient.Delete(ctx, bucketName, "kept", nil))
+	_, summaries = readAuditLog(t, path)
+	require.Subset(t, summaries, []string{reader.AccessKey + " Put clips/inline access denied",
+		reader.AccessKey + " Put clips/chunked access denied", reader.AccessKey + " Delete clips/kept access denied"})
 
 	require.NoError(t, os.Rename(path, path+".1"))
 	require.Eventually(t, func() bool {

@@ -50,6 +50,9 @@ func (f *Frontend) admitRequest(ctx context.Context, principal rpc.Principal, re
 		denial = cmp.Or(f.authorizeKey(ctx, principal, revealed.Name, right, func(*directory.AccessKey) bool { return true }),
 			error(wire.NewError(wire.CodeNoSuchBucket, "bucket ID %s was deleted", revealed.GetBucketID())))
 	}
+	if denial != nil {
+		f.auditDeniedToken(principal, request, revealed.Name, denial)
+	}
 	return admitted, cmp.Or(denial, err)
 }
 

@@ -28,3 +28,22 @@ func (f *Frontend) serveAuditedPut(ctx context.Context, call *rpc.Call, request 
 	f.options.AuditLog.WriteRecord(record)
 	return reply, err
 }
+
+// auditDeniedToken records a write that lacks its right. Such a write ends at its request for a token, and never reaches serveAuditedPut.
+func (f *Frontend) auditDeniedToken(principal rpc.Principal, request wire.RoutedRequest, bucketName string, denial error) {
+	if !f.options.AuditLog.IsDataEnabled() || wire.GetCode(denial) != wire.CodeDenied {
+		return
+	}
+	record := audit.Record{Protocol: "native", Operation: "Put", AccessKey: principal.AccessKey, Bucket: bucketName, Outcome: wire.CodeDenied.String()}
+	switch request := request.(type) {
+	case *wire.TokenRequest:
+		if record.Key = request.Key; request.Write == wire.WriteTombstone {
+			record.Operation = "Delete"
+		}
+	case *wire.ChunkTokenRequest:
+		record.Key = request.Key
+	default:
+		return
+	}
+	f.options.AuditLog.WriteRecord(record)
+}
