@@ -15,10 +15,14 @@ import (
 
 // runUndoneConfigScenario is runSplitScenario without the final check of the promises, which an undone config violates at once.
 func runUndoneConfigScenario(t *testing.T, script func(*scenario)) {
+	runUncheckedScenario(t, 10, script)
+}
+
+func runUncheckedScenario(t *testing.T, machineCount int, script func(*scenario)) {
 	synctest.Test(t, func(t *testing.T) {
 		var simulated *cluster
 		defer func() { simulated.close() }()
-		script(startSizedScenario(t, func(created *cluster) { simulated = created }, 10))
+		script(startSizedScenario(t, func(created *cluster) { simulated = created }, machineCount))
 	})
 }
 
@@ -51,6 +55,9 @@ func TestRemovedSourceOfOtherBranchIsNeitherMergedNorDiscarded(t *testing.T) {
 			config, err := s.getMachine("a").getNode().Reconfigurer.RaiseVersion(s.t.Context(), s.partitionID)
 			return err == nil && config.Version > 8
 		})
+		for _, name := range []string{"a", "b", "c"} { // If d returned earlier, its checkpoints would prove the restores, and the bucket would wait.
+			s.waitForVoter(name)
+		}
 		s.startMachines("d")
 		s.waitForCondition("d names both branches", func() bool {
 			return strings.Contains(s.getReplica("d").GetProgress().WaitReason, "d:active] does not precede")
