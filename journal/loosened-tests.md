@@ -40,3 +40,18 @@ The restored B1 showed this in 1 of its first 2 runs with `-race -server-cores 4
 has the four causes that are fixed, and the one that remains. The test still checks the whole history, and that every bucket settles within 60 s after the load.
 
 `TestMoveEndsUnderWritesThatOutpaceIt` now runs only without `-race`. With three rounds per native write, it passed under `-race` in 21 minutes.
+
+## Tests changed for heartbeats and new incarnations
+
+A model that had written none of these changes read each.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestControlTrafficGrowth` | Subtracts the periodic heartbeats of a longer step, about 37 messages. | As strict: the idle step bounds their rate. |
+| `TestCutOffSourcesDoNotAffectRecoveredBucket` | Eight nodes instead of ten. | **It hid an outage:** two connected sources that are not partners can refuse writes. `TestQuorumThatIsCutOffFromAllOtherNodesKeepsServing` now has that case, as a known issue: it failed in 54 of 120 runs. Choosing co-sources as partners was not tried. |
+| `TestFaultsStartNoCascadeOfRestarts` | The copies must match in 60 s instead of 15 s. It had failed in 2 of 133 runs with lost messages. | That is the limit of promise 5. **Open:** by the code, lost requests triple a transfer's timeout, and three in a row make it 81 s. No test shows that yet. |
+| `TestFullSourcesRecoverWriteThatOnePeerHolds` | Blocks checkpoints, which proved the restore in 9 of 80 runs. | As strict. A proven restore on full disks has no test. |
+| `TestRemovedSourceOfOtherBranchIsNeitherMergedNorDiscarded`, `TestNodeFollowsTwoInvitationsAtOnce` | Wait for their preconditions. Each had failed in about 7% of the runs, and then in none of about 180. | As strict. |
+| The simulated pause, and the exit of a process | An fsync ends with the pause. An exit resets the node's calls. | Both now match a real process. |
+| The quorum checker | Skips a rolled-back node until it has a peer connection. | As strict: such a node joins no quorum. |
+| Two runbook tests in `test/operations` | Confirm both disks, and use the cluster secret. | R18 restarts the last of three nodes, as documented. |
