@@ -45,6 +45,10 @@ The static checks run first, concurrently. `go generate` precedes them, because 
 Each share equals a smaller machine, on which the tests must pass anyway. Below 24 cores the steps run in sequence. No ports
 collide: local clusters reserve free ones, and `test/upgrade` waits for its fixed ones.
 
+One whole run of that schedule, with other jobs beside its first minutes, took 977 s: static checks 67 s, `go test ./...` 554 s, `check-install` 186 s, and with `-race`
+the unit tests 587 s, `test/promises` 738 s and the simulation 910 s. So the 15 minutes are not met.
+It also disproved that no simulation depends on the processor's speed: those with an S3 gateway use the real clock, and one timed out under `SCHED_IDLE`. They now follow the unit tests.
+
 ## Open: two cores
 
 `go test ./...` took 21 minutes on two cores, where the longest package after the simulation was `test/promises` with 379 s.

@@ -14,6 +14,9 @@ import (
 // pauseDuration exceeds the silence after which a node replaces a connection, and then the rounds of one proof.
 const pauseDuration = 15 * time.Second
 
+// firstSessionPeriod exceeds the 2 s after its first session in which a node becomes a partner without a proof (R18).
+const firstSessionPeriod = 3 * time.Second
+
 // countOwnRestarts returns how often each node has restarted for lack of a heartbeat partner.
 func (c *testCluster) countOwnRestarts() (restartCounts []int) {
 	for _, node := range c.GetFile().Nodes {
@@ -33,6 +36,7 @@ func TestNodeThatOutlivesItsPartnersRestartsInsideItsProcess(t *testing.T) {
 			config := c.createBucket("clips")
 			c.fillBucket("clips", 100)
 			incarnation := c.inspectCopy(getNodeID(1), config.PartitionID).Standing.Incarnation
+			time.Sleep(firstSessionPeriod)
 			c.applyToNodes(c.KillNode, 2, 3)
 			c.applyToNodes(c.StartNode, returning...)
 			c.waitUntil("node 1 has a new incarnation", func() bool {
