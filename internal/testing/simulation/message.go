@@ -112,6 +112,7 @@ var methodTypes = map[rpc.Method]methodType{
 	wire.MethodFetchChunk:       describeMethod[wire.FetchChunkRequest, wire.FetchChunkReply]("FetchChunk"),
 	wire.MethodScan:             describeMethod[wire.ScanRequest, wire.ScanReply]("Scan"),
 	wire.MethodInstancePaxos:    describeMethod[wire.InstancePaxosRequest, wire.InstancePaxosReply]("InstancePaxos"),
+	wire.MethodCommit:           describeMethod[wire.CommitRequest, struct{}]("Commit"),
 	wire.MethodConfigPaxos:      describeMethod[wire.ConfigPaxosRequest, wire.ConfigPaxosReply]("ConfigPaxos"),
 	wire.MethodExchangeConfig:   describeMethod[wire.ExchangeConfigRequest, wire.ExchangeConfigReply]("ExchangeConfig"),
 	wire.MethodSync:             describeMethod[wire.Fence, wire.Vote]("Sync"),

@@ -47,6 +47,7 @@ const (
 	MethodReplicateTombstones rpc.Method = 86
 	MethodAnnounceNode        rpc.Method = 87 // Its header is an addressbook.Claim.
 	MethodHeartbeat           rpc.Method = 88 // Its header is a continuity.Heartbeat.
+	MethodCommit              rpc.Method = 96
 )
 
 // Methods for peers that run in the background.

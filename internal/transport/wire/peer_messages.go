@@ -13,6 +13,7 @@ import (
 //msgp:vartuple FetchRequest FetchedEntry FetchReply FetchChunkRequest FetchChunkReply ScanRequest DeletedKey ScanReply
 //msgp:vartuple InstancePaxosRequest InstancePaxosReply ConfigPaxosRequest ConfigPaxosReply
 //msgp:vartuple ExchangeConfigRequest ExchangeConfigReply Cursor FeedRequest FeedRow FeedReply
+//msgp:vartuple AcceptedValue CommitNotice CommitRequest
 //msgp:vartuple Announcement AnnounceRequest AnnounceReply
 //msgp:limit arrays:16384
 
@@ -53,6 +54,8 @@ type VersionQuery struct {
 	// IsForToken asks for VersionAnswer.Preceding, because the token of an object will follow.
 	IsForToken     bool
 	PriorityMillis uint32 // See TokenRequest.
+	// Prepare is nil, or asks for a promise of this ballot in every instance of Key (W1).
+	Prepare *paxos.Ballot
 }
 
 // PrecedingWrites is a set of the kinds of unfinished writes that a new write of their key should follow.
@@ -79,6 +82,38 @@ type VersionAnswer struct {
 	ModifiedAt int64
 	LacksSpace bool // For the query's Write.
 	Preceding  PrecedingWrites
+	// Accepted is the value of the key's highest open instance, or nil. The source reads it before the entry (W5).
+	Accepted *AcceptedValue
+	// IsPromised is set if the source promised the query's Prepare before it read Accepted, and had no unsynced accept then.
+	IsPromised bool
+}
+
+// AcceptedValue describes a durable value that a source has accepted in an R7 instance, and has not committed.
+type AcceptedValue struct {
+	Version    object.Version // The successor of the instance's base.
+	Ballot     paxos.Ballot
+	WriterID   uint64
+	ModifiedAt int64
+	// IsVote is set if the source's process has accepted the value from a proposer at Ballot, and knows of no damage to it.
+	// A value that was imported, or loaded at start-up, is no vote.
+	IsVote bool
+	// IsChosen is set if the source has received the value's CommitNotice, and knows of no damage to the value.
+	IsChosen bool
+}
+
+// CommitNotice says that a quorum has accepted the value of WriterID as Version of Key, at Ballot (W4). It holds under
+// every config version, so Fence only selects the replica.
+type CommitNotice struct {
+	Fence
+	Key      string
+	Version  object.Version
+	Ballot   paxos.Ballot
+	WriterID uint64
+}
+
+// CommitRequest is a batch of notices across keys and buckets. Its reply has no message, and does not wait for the disk.
+type CommitRequest struct {
+	Notices []CommitNotice
 }
 
 // VersionsReply answers each query, in order.
@@ -87,6 +122,7 @@ type VersionsReply struct {
 	Incarnation  routing.Incarnation
 	IsNearlyFull bool
 	Answers      []VersionAnswer
+	HighestRound uint64 // The node has promised no ballot above this round.
 }
 
 // ReplicateRequest stores Entry, whose inline body is the request body. The reply is a Vote.
@@ -172,7 +208,15 @@ type ScanReply struct {
 	// QuorumSequence is a position in the source's feed through which a quorum is known to have stored every row, or 0.
 	QuorumSequence uint64
 	LastDeletedAt  int64 // The highest ModifiedAt of the source's tombstones.
+	// AcceptedKeys are the keys of objects that have an accepted value and match the request's Prefix, StartAfter and From,
+	// in ascending order. The source reads them before Rows (W5). It may omit those above the last row of a truncated page.
+	AcceptedKeys []string
+	// HasMoreAcceptedKeys is set if AcceptedKeys was cut at MaxAcceptedKeyCount.
+	HasMoreAcceptedKeys bool
 }
+
+// MaxAcceptedKeyCount bounds ScanReply.AcceptedKeys.
+const MaxAcceptedKeyCount = 1024
 
 // InstancePaxosRequest is one phase of the instance that chooses the successor of (Key, Base) (R7).
 type InstancePaxosRequest struct {

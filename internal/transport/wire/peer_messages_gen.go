@@ -15,6 +15,103 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AcceptedValue) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o, err = z.Ballot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ballot")
+		return
+	}
+	o = msgp.AppendUint64(o, z.WriterID)
+	o = msgp.AppendInt64(o, z.ModifiedAt)
+	o = msgp.AppendBool(o, z.IsVote)
+	o = msgp.AppendBool(o, z.IsChosen)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AcceptedValue) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Ballot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ballot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WriterID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WriterID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ModifiedAt, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ModifiedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsVote, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsVote")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsChosen, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsChosen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AcceptedValue) Msgsize() (s int) {
+	s = 1 + z.Version.Msgsize() + z.Ballot.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *AnnounceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -401,6 +498,211 @@ func (z *Announcement) Msgsize() (s int) {
 		s += z.Config.Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CommitNotice) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Fence.PartitionID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fence", "PartitionID")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Fence.ConfigVersion)
+	o, err = z.Fence.ChildID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fence", "ChildID")
+		return
+	}
+	o = msgp.AppendString(o, z.Key)
+	o, err = z.Version.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o, err = z.Ballot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ballot")
+		return
+	}
+	o = msgp.AppendUint64(o, z.WriterID)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CommitNotice) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fence")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Fence.PartitionID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "PartitionID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Fence.ConfigVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ConfigVersion")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.Fence.ChildID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence", "ChildID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Version.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Ballot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ballot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WriterID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WriterID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CommitNotice) Msgsize() (s int) {
+	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Key) + z.Version.Msgsize() + z.Ballot.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CommitRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Notices)))
+	for za0001 := range z.Notices {
+		o, err = z.Notices[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Notices", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CommitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Notices")
+			return
+		}
+		if zb0002 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Notices) >= int(zb0002) {
+			z.Notices = (z.Notices)[:zb0002]
+		} else {
+			z.Notices = make([]CommitNotice, zb0002)
+		}
+		for za0001 := range z.Notices {
+			bts, err = z.Notices[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Notices", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CommitRequest) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Notices {
+		s += z.Notices[za0001].Msgsize()
+	}
 	return
 }
 
@@ -2792,8 +3094,8 @@ func (z *ReplicateRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Vote.NodeID.MarshalMsg(o)
@@ -2829,6 +3131,11 @@ func (z *ScanReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.QuorumSequence)
 	o = msgp.AppendInt64(o, z.LastDeletedAt)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AcceptedKeys)))
+	for za0004 := range z.AcceptedKeys {
+		o = msgp.AppendString(o, z.AcceptedKeys[za0004])
+	}
+	o = msgp.AppendBool(o, z.HasMoreAcceptedKeys)
 	return
 }
 
@@ -2969,6 +3276,39 @@ func (z *ScanReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptedKeys")
+			return
+		}
+		if zb0006 > z9bd02a10limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.AcceptedKeys) >= int(zb0006) {
+			z.AcceptedKeys = (z.AcceptedKeys)[:zb0006]
+		} else {
+			z.AcceptedKeys = make([]string, zb0006)
+		}
+		for za0004 := range z.AcceptedKeys {
+			z.AcceptedKeys[za0004], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AcceptedKeys", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasMoreAcceptedKeys, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasMoreAcceptedKeys")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2991,7 +3331,11 @@ func (z *ScanReply) Msgsize() (s int) {
 	for za0002 := range z.Synced {
 		s += z.Synced[za0002].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Int64Size
+	s += msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0004 := range z.AcceptedKeys {
+		s += msgp.StringPrefixSize + len(z.AcceptedKeys[za0004])
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -3253,8 +3597,8 @@ func (z *ScanRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VersionAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Code.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Code")
@@ -3278,6 +3622,16 @@ func (z *VersionAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ModifiedAt)
 	o = msgp.AppendBool(o, z.LacksSpace)
 	o = msgp.AppendUint8(o, uint8(z.Preceding))
+	if z.Accepted == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Accepted.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Accepted")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsPromised)
 	return
 }
 
@@ -3361,6 +3715,33 @@ func (z *VersionAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Accepted = nil
+		} else {
+			if z.Accepted == nil {
+				z.Accepted = new(AcceptedValue)
+			}
+			bts, err = z.Accepted.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Accepted")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsPromised, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsPromised")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3382,14 +3763,20 @@ func (z *VersionAnswer) Msgsize() (s int) {
 		s += z.Config.Msgsize()
 	}
 	s += z.Version.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.Uint8Size
+	if z.Accepted == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Accepted.Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *VersionQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Fence.PartitionID.MarshalMsg(o)
@@ -3411,6 +3798,15 @@ func (z *VersionQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsForToken)
 	o = msgp.AppendUint32(o, z.PriorityMillis)
+	if z.Prepare == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Prepare.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Prepare")
+			return
+		}
+	}
 	return
 }
 
@@ -3497,6 +3893,25 @@ func (z *VersionQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Prepare = nil
+		} else {
+			if z.Prepare == nil {
+				z.Prepare = new(paxos.Ballot)
+			}
+			bts, err = z.Prepare.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Prepare")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3512,14 +3927,19 @@ func (z *VersionQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *VersionQuery) Msgsize() (s int) {
 	s = 1 + 1 + z.Fence.PartitionID.Msgsize() + msgp.Uint64Size + z.Fence.ChildID.Msgsize() + msgp.StringPrefixSize + len(z.Key) + z.Write.Msgsize() + msgp.BoolSize + msgp.Uint32Size
+	if z.Prepare == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Prepare.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *VersionsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.NodeID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "NodeID")
@@ -3539,6 +3959,7 @@ func (z *VersionsReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.HighestRound)
 	return
 }
 
@@ -3600,6 +4021,14 @@ func (z *VersionsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HighestRound, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HighestRound")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3618,6 +4047,7 @@ func (z *VersionsReply) Msgsize() (s int) {
 	for za0001 := range z.Answers {
 		s += z.Answers[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 
