@@ -127,6 +127,23 @@ func HasConfirmedBase(writerID uint64) bool {
 	return IsBlindWriter(writerID) && writerID&confirmedBaseBit != 0
 }
 
+// The writers of a group (W6) have the same ID, except for the member's index above the three bits of flags.
+const (
+	memberShift = 3
+	// MaxGroupSize bounds the indexes of a group's members.
+	MaxGroupSize = 1 << 12
+)
+
+// CreateMemberID returns the random bits for the writer at memberIndex of the group that has drawn randomBits.
+func CreateMemberID(randomBits uint64, memberIndex int) uint64 {
+	return randomBits ^ uint64(memberIndex)<<memberShift
+}
+
+// IsSameGroup reports whether two writers have received their tokens from one round.
+func IsSameGroup(writerID, otherID uint64) bool {
+	return (writerID^otherID)&^((MaxGroupSize-1)<<memberShift) == 0
+}
+
 // IsLive reports whether the entry exists and is not a tombstone.
 func (e *Entry) IsLive() bool { return !e.IsTombstone && !e.Version.IsZero() }
 

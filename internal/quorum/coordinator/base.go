@@ -2,11 +2,11 @@ package coordinator
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -14,14 +14,22 @@ import (
 // baseWriteBackTimeout bounds how long a blind write waits for a source to fetch the chunks of the entry that it replaces.
 const baseWriteBackTimeout = 100 * time.Millisecond
 
-// readBase returns the entry that the write of request succeeds (R7), and whether a quorum holds it. A blind write does
-// not need that of a base which R7 has chosen: a later write that misses the base learns it from the base's own instance.
+// tokenBase is the result of a token's round. The members of a group share it, and do not modify it.
+type tokenBase struct {
+	entry       *object.Entry // The write succeeds it (R7).
+	isConfirmed bool          // Every later read returns entry or a higher version.
+	preceding   wire.PrecedingWrites
+	draft       wire.Token // See createDraftToken.
+}
+
+// readBase runs the round of a token, which also prepares the ballot of its put (W1). A blind write need not confirm a base
+// which R7 has chosen: a later write that misses the base learns it from the base's own instance.
 // Nor does a write on the upgrade base, in whose instance every later write competes, unless a receipt depends on the entry.
-func (c *Coordinator) readBase(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (base *object.Entry, isConfirmed bool, preceding wire.PrecedingWrites, err error) {
-	isBlind, isConfirmed := request.Condition.Kind == wire.Unconditional, true
-	options := &readOptions{acceptsDamage: isBlind}
+func (c *Coordinator) readBase(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (_ *tokenBase, err error) {
+	isBlind := request.Condition.Kind == wire.Unconditional
+	base, options := &tokenBase{isConfirmed: true, draft: c.createDraftToken()}, &readOptions{acceptsDamage: isBlind}
 	writeBack := func(ctx context.Context, config *routing.Config, item replica.Item, holders routing.Set) error {
-		isOrdered := item.Entry.WriterID != 0 || needsUpgradeBase(config, request.Key, item.Entry.Version) && options.preceding&wire.PrecedingUpload == 0
+		isOrdered := item.Entry.WriterID != 0 || consensus.NeedsUpgradeBase(config, request.Key, item.Entry.Version) && options.versions.Preceding&wire.PrecedingUpload == 0
 		if !isBlind || request.Write == wire.WriteNothing || item.Entry.IsInline() || !isOrdered {
 			return c.writeBack(ctx, config, item, holders)
 		}
@@ -30,32 +38,36 @@ func (c *Coordinator) readBase(ctx context.Context, config *routing.Config, requ
 		if err := c.writeBack(ctx, config, item, holders); wire.GetCode(err) != wire.CodeUnavailable {
 			return err
 		}
-		isConfirmed = false
+		base.isConfirmed = false
 		return nil
 	}
-	if request.Write != wire.WriteNothing && !object.IsHiddenKey(request.Key) && config.PartitionID != routing.SystemBucketID {
+	if isObjectWrite(config, request) {
 		options.token = request
 	}
-	base, _, err = c.readEntry(ctx, config, &wire.GetRequest{Key: request.Key, IsHeadOnly: true}, options, writeBack)
-	return base, isConfirmed, options.preceding, err
-}
-
-// needsUpgradeBase reports whether a disk outside the quorum may hold a timestamped write of disk format 1 or 2 above version
-// of key. Buckets of those formats have epoch 0, and after a forced recovery any bucket may be one. Those formats changed
-// directory entries and upload records by R7, so their instances must continue.
-func needsUpgradeBase(config *routing.Config, key string, version object.Version) bool {
-	return (config.Epoch == 0 || config.WasForced()) && !version.IsUpgraded() && config.PartitionID != routing.SystemBucketID && !strings.HasPrefix(key, object.UploadPrefix)
-}
-
-// computeSuccessor returns the version of the write that succeeds base as the version of key (R7).
-func computeSuccessor(config *routing.Config, key string, base object.Version) object.Version {
-	if needsUpgradeBase(config, key, base) {
-		base = object.GetUpgradeBase(uint64(config.GetBucketID()))
+	var state *keyState
+	now := time.Now()
+	if request.Write != wire.WriteNothing {
+		state = c.keys.lockState(config, request.Key, now)
+		options.prepare = new(state.prepared.BeginRound(c.Replicas.Promises, config.Version))
+		state.unlock()
 	}
-	return computeDirectSuccessor(config, base)
+	base.entry, _, err = c.readEntry(ctx, config, &wire.GetRequest{Key: request.Key, IsHeadOnly: true}, options, writeBack)
+	if err != nil {
+		return nil, err
+	}
+	if state != nil {
+		successor := consensus.ComputeSuccessor(config, request.Key, base.entry.Version)
+		state.lock()
+		state.prepared.EndRound(*options.prepare, successor, options.versions.IsPrepared(config, successor))
+		state.preparedAt = now
+		state.unusedTokenCount++
+		state.unlock()
+	}
+	base.preceding = options.versions.Preceding
+	return base, nil
 }
 
-// computeDirectSuccessor returns the version that base's own instance chooses.
-func computeDirectSuccessor(config *routing.Config, base object.Version) object.Version {
-	return base.GetInstanceBase(uint64(config.GetBucketID()), config.Epoch).GetSuccessor()
+// isObjectWrite reports whether request announces a write of a user's object.
+func isObjectWrite(config *routing.Config, request *wire.TokenRequest) bool {
+	return request.Write != wire.WriteNothing && !object.IsHiddenKey(request.Key) && config.PartitionID != routing.SystemBucketID
 }

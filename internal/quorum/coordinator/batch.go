@@ -56,7 +56,7 @@ func (c *Coordinator) readAgreedKeys(ctx context.Context, config *routing.Config
 	indexes, keys, versions := make([]int, 0, len(queries)), make([]string, 0, len(queries)), make([]object.Version, 0, len(queries))
 	byteCount := 0
 	for index, query := range queries {
-		if !config.DecidesKey(query.Key) {
+		if !config.DecidesKey(query.Key) || local.FindAccepted(query.Key) != nil { // It is read before the entry (W5).
 			continue
 		}
 		stored, err := local.GetEntry(config.Version, query.Key)

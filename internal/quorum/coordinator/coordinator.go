@@ -39,6 +39,7 @@ type Coordinator struct {
 	waitingBodyBytes atomic.Int64
 	writeBackBytes   atomic.Int64
 	writeLimits      writeLimits
+	keys             keyTable
 }
 
 // AdmitClient decides whether this node serves a client's request, and returns the config to serve it under. An active

@@ -7,11 +7,28 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
+	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // decidedUploadTimeout bounds how long a write waits for the object of a decided upload that precedes it.
 const decidedUploadTimeout = time.Second
+
+// finishUploads precedes the token of request if a source has reported wire.PrecedingUpload. It returns the base that follows previous.
+func (c *Coordinator) finishUploads(ctx context.Context, config *routing.Config, request *wire.TokenRequest, previous *object.Entry) (*tokenBase, error) {
+	if err := c.finishLegacyUploads(ctx, config, request, previous); err != nil {
+		return nil, err
+	}
+	if err := c.writeDecidedUpload(ctx, config, request.Key, previous); peer.GetNewerConfig(config, err) != nil {
+		return nil, err
+	}
+	base, err := c.readBase(ctx, config, request)
+	if err != nil {
+		return nil, err
+	}
+	return base, c.storeLegacyReceipts(ctx, config, request.Key, base.entry)
+}
 
 // writeDecidedUpload writes the object of an upload whose Complete has been decided on base, so that a later write of
 // the key follows it (R6). After a failure the two compete in base's instance, and the upload is reopened if it loses.
@@ -19,7 +36,7 @@ func (c *Coordinator) writeDecidedUpload(ctx context.Context, config *routing.Co
 	ctx, cancel := context.WithTimeout(ctx, decidedUploadTimeout)
 	defer cancel()
 	return c.visitDecisions(ctx, config, key, func(string) bool { return true }, func(_ string, decision *wire.PutRequest) error {
-		if decision.Token.Version != computeSuccessor(config, key, base.Version) { // The decision has lost its base.
+		if decision.Token.Version != consensus.ComputeSuccessor(config, key, base.Version) { // The decision has lost its base.
 			return nil
 		}
 		write, err := prepareWrite(decision, nil)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -33,7 +34,7 @@ func (c *Coordinator) finishLegacyUploads(ctx context.Context, config *routing.C
 	}
 	// A delete must get through on full disks. Above the upgrade base, a blind one hides these objects whenever they are written.
 	isBlindDelete := request.Condition.Kind == wire.Unconditional && request.Write == wire.WriteTombstone
-	if isBlindDelete && computeSuccessor(config, request.Key, base.Version).IsUpgraded() && peer.GetNewerConfig(config, err) == nil {
+	if isBlindDelete && consensus.ComputeSuccessor(config, request.Key, base.Version).IsUpgraded() && peer.GetNewerConfig(config, err) == nil {
 		return nil
 	}
 	return err
@@ -62,7 +63,7 @@ func (c *Coordinator) fenceRecord(ctx context.Context, config *routing.Config, k
 		return err
 	}
 	fenced := *record
-	fenced.Version, fenced.WriterID, fenced.MD5 = computeSuccessor(config, recordKey, record.Version), c.createDraftToken().Version.OperationID, object.FencedUploadMD5
+	fenced.Version, fenced.WriterID, fenced.MD5 = consensus.ComputeSuccessor(config, recordKey, record.Version), c.createDraftToken().Version.OperationID, object.FencedUploadMD5
 	switch err := c.writeConditionally(ctx, config, replica.Item{Entry: &fenced}, false); wire.GetCode(err) {
 	case wire.CodeOK, wire.CodeConflict:
 		return nil
@@ -90,12 +91,12 @@ func (c *Coordinator) writeTimestampedUploads(ctx context.Context, config *routi
 // resolveLegacyInstance finishes the decisions in base's own instance, if the next write of key takes the upgrade base and so does not
 // compete with them. A token must not be issued after an error: both writes could succeed on a condition that only base satisfies.
 func (c *Coordinator) resolveLegacyInstance(ctx context.Context, config *routing.Config, key string, base *object.Entry) error {
-	if !needsUpgradeBase(config, key, base.Version) {
+	if !consensus.NeedsUpgradeBase(config, key, base.Version) {
 		return nil
 	}
 	return c.visitDecisions(ctx, config, key, object.IsValidUploadID, func(id string, decision *wire.PutRequest) error {
 		write, err := prepareWrite(decision, nil)
-		if err != nil || decision.Token.Version != computeDirectSuccessor(config, base.Version) {
+		if err != nil || decision.Token.Version != consensus.ComputeDirectSuccessor(config, base.Version) {
 			return nil //nolint:nilerr // No call can write an invalid decision.
 		}
 		switch err := c.writeConditionally(ctx, config, write, true); wire.GetCode(err) {
@@ -115,7 +116,7 @@ func (c *Coordinator) resolveLegacyInstance(ctx context.Context, config *routing
 func (c *Coordinator) storeLegacyReceipts(ctx context.Context, config *routing.Config, key string, base *object.Entry) error {
 	return c.visitDecisions(ctx, config, key, isLegacyUploadID, func(id string, decision *wire.PutRequest) error {
 		switch {
-		case decision.Token.WriterID == 0 && needsUpgradeBase(config, key, base.Version) && !base.Version.IsBelow(decision.Token.Version):
+		case decision.Token.WriterID == 0 && consensus.NeedsUpgradeBase(config, key, base.Version) && !base.Version.IsBelow(decision.Token.Version):
 			return c.storeReceipt(ctx, config, object.FormatReceiptKey(key, id))
 		case decision.Token.Version != base.Version || base.WriterID == 0 || decision.Entry.GetAttribute(object.UploadIDAttribute) != "":
 			return nil

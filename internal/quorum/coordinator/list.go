@@ -64,11 +64,17 @@ func (c *Coordinator) scanPages(ctx context.Context, config *routing.Config, req
 			lastDeletedAt = max(lastDeletedAt, replies.Messages[index].LastDeletedAt)
 		}
 		candidates, isTruncated := mergePages(config, replies.Voters, replies.Messages)
+		candidates, isTruncated = addAcceptedKeys(candidates, isTruncated, replies.Voters, replies.Messages)
 		if queue != nil && isTruncated {
 			queue.addTombstones(candidates)
 		}
 		if err := c.resolveCandidates(ctx, config, candidates); err != nil {
 			return nil, err
+		}
+		for index := range candidates { // A tombstone that is only accepted is in no voter's LastDeletedAt.
+			if candidates[index].isAccepted && !candidates[index].isLive {
+				lastDeletedAt = max(lastDeletedAt, candidates[index].ModifiedAt)
+			}
 		}
 		listing.addCandidates(candidates, isTruncated)
 		extraRowCount = min(scanGrowthFactor*countMissedDeletes(candidates), maxExtraRowCount)

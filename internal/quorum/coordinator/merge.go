@@ -15,6 +15,7 @@ type candidate struct {
 	hasLiveRow         bool // Some voter lists the key as live.
 	isTombstone        bool // The highest listed version is a tombstone.
 	holderIndex        int  // Of a voter that lists the highest version.
+	isAccepted         bool // Some voter has an accepted value of the key.
 }
 
 // mergePages merges the voters' pages, only up to the smallest last key of the truncated ones. A candidate is resolved
@@ -62,8 +63,38 @@ func mergePages(config *routing.Config, voters routing.Set, pages []*wire.ScanRe
 			knownQuorum = holders
 		}
 		isResolved := holders == knownQuorum || next.IsTombstone && next.Sequence > 0 && next.Sequence <= pages[holderIndex].QuorumSequence
-		candidates = append(candidates, candidate{next.ListItem, isResolved, isResolved && !next.IsTombstone, hasLiveRow, next.IsTombstone, holderIndex})
+		candidates = append(candidates, candidate{next.ListItem, isResolved, isResolved && !next.IsTombstone, hasLiveRow, next.IsTombstone, holderIndex, false})
 	}
+}
+
+// addAcceptedKeys leaves each key that has an accepted value to a read (W5). Its arguments include the results of mergePages.
+func addAcceptedKeys(candidates []candidate, isTruncated bool, voters routing.Set, pages []*wire.ScanReply) ([]candidate, bool) {
+	var keys []string
+	var lastKey string // Of the range that every page covers, if isTruncated.
+	if isTruncated && len(candidates) > 0 {
+		lastKey = candidates[len(candidates)-1].Key
+	}
+	for index := range voters.All() {
+		accepted := pages[index].AcceptedKeys
+		if keys = append(keys, accepted...); pages[index].HasMoreAcceptedKeys && (!isTruncated || accepted[len(accepted)-1] < lastKey) {
+			lastKey, isTruncated = accepted[len(accepted)-1], true
+		}
+	}
+	if len(keys) == 0 {
+		return candidates, isTruncated
+	}
+	slices.Sort(keys)
+	merged := make([]candidate, 0, len(candidates)+len(keys))
+	for _, key := range slices.Compact(keys) {
+		position, isListed := slices.BinarySearchFunc(candidates, key, func(c candidate, key string) int { return strings.Compare(c.Key, key) })
+		merged, candidates = append(merged, candidates[:position]...), candidates[position:]
+		accepted := candidate{ListItem: wire.ListItem{Key: key}, isAccepted: true}
+		if isListed {
+			accepted.hasLiveRow, candidates = candidates[0].hasLiveRow, candidates[1:]
+		}
+		merged = append(merged, accepted)
+	}
+	return slices.DeleteFunc(append(merged, candidates...), func(c candidate) bool { return isTruncated && c.Key > lastKey }), isTruncated
 }
 
 // listing accumulates one page from resolved candidates.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -35,7 +36,7 @@ type StartedRead struct {
 func (c *Coordinator) StartReadInto(read *StartedRead, getBuffer func(size int) []byte, local *replica.Replica, config *routing.Config,
 	request *wire.GetRequest, handler ReadHandler,
 ) (isStarted bool) {
-	if !c.servesKey(config, request.Key) {
+	if !c.servesKey(config, request.Key) || local.FindAccepted(request.Key) != nil { // It is read before the entry (W5).
 		return false
 	}
 	stored, body, isRead := local.TryReadEntryInto(getBuffer, config.Version, request.Key, request.Range)
@@ -50,6 +51,7 @@ func (c *Coordinator) StartReadInto(read *StartedRead, getBuffer func(size int) 
 }
 
 // HandleVersions implements peer.VersionsHandler.
-func (r *StartedRead) HandleVersions(versions peer.Versions, isComplete bool) {
-	r.handler.HandleRead(isComplete && isLocalCopyConfirmed(&r.confirmation.Round, &versions))
+func (r *StartedRead) HandleVersions(versions consensus.Versions, isComplete bool) {
+	round := &r.confirmation.Round
+	r.handler.HandleRead(isComplete && versions.IsConfirmed(round.Config, round.Key, round.Known.Voters))
 }

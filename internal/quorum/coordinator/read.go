@@ -2,10 +2,14 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/paxos"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/storage"
@@ -17,6 +21,8 @@ const (
 	// A fetch that no holder answers is abandoned after fetchTimeout, so that the read can use another quorum.
 	fetchTimeout     = 250 * time.Millisecond
 	readAttemptCount = 3
+	// maxRaceCount bounds the further attempts of a read whose completion of an instance has met another proposer.
+	maxRaceCount = 16
 )
 
 // Read returns the entry of request.Key and the requested range of its inline body (R4). The entry may be a tombstone,
@@ -27,11 +33,6 @@ func (c *Coordinator) Read(ctx context.Context, config *routing.Config, request 
 		return err
 	})
 	return entry, body, err
-}
-
-// isLocalCopyConfirmed reports whether a quorum that includes this node holds the highest version.
-func isLocalCopyConfirmed(round *peer.VersionRound, versions *peer.Versions) bool {
-	return versions.Holders&round.Known.Voters != 0 && round.Config.HasQuorum(versions.Holders)
 }
 
 // readKey implements R4 under one config version.
@@ -47,82 +48,125 @@ type readOptions struct {
 	// acceptsDamage returns an entry that a quorum holds damaged with only its key, version and time, so that a blind
 	// write can replace it.
 	acceptsDamage bool
-	// token is the request for which an object's base is read, or nil. preceding then receives the quorum's report.
-	token     *wire.TokenRequest
-	preceding wire.PrecedingWrites
+	// token is the request for which an object's base is read, or nil.
+	token *wire.TokenRequest
+	// prepare is nil, or a ballot that the sources are asked to promise (W1).
+	prepare *paxos.Ballot
+	// versions receives the result of the last round.
+	versions consensus.Versions
 }
 
 // readEntry is readKey with options.
 func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, request *wire.GetRequest, options *readOptions, writeBack writeBackFunc) (*object.Entry, []byte, error) {
-	for attempt := 1; ; attempt++ {
-		round := &peer.VersionRound{Config: config, Key: request.Key, IsRead: true, AcceptsDamage: options.acceptsDamage}
+	var excluded routing.Set
+	for attempt, raceCount := 1, 0; ; {
+		round := &peer.VersionRound{Config: config, Key: request.Key, IsRead: true, AcceptsDamage: options.acceptsDamage, Prepare: options.prepare, Excluded: excluded}
 		if options.token != nil {
 			round.IsForToken, round.PriorityMillis = true, options.token.PriorityMillis
-			round.Known.Preceding = c.Replicas.AnswerQuery(new(round.GetQuery())).Preceding
 		}
 		stored, body, err := c.readLocalCopy(round, request)
 		if err != nil {
 			return nil, nil, err
 		}
 		body, isHeld := c.holdWaitingBody(body)
-		versions, err := c.Caller.CollectVersions(ctx, round)
+		options.versions, err = c.Caller.CollectVersions(ctx, round)
 		if c.releaseWaitingBody(body); err != nil {
 			return nil, nil, err
 		}
-		options.preceding = versions.Preceding
-		if isLocalCopyConfirmed(round, &versions) || versions.Highest.IsZero() && stored.Version.IsZero() {
-			if !isHeld {
-				body, isHeld = c.reloadBody(config, request, stored.Version)
+		versions := &options.versions
+		var item replica.Item
+		if pending := versions.FindPending(config, request.Key); pending != nil {
+			start := time.Now()
+			item, err = c.readPending(ctx, round, versions, pending, request.IsHeadOnly, attempt)
+			if (errors.Is(err, peer.ErrPreempted) || errors.Is(err, errSuperseded)) && raceCount < maxRaceCount {
+				if clock.Sleep(ctx, paxos.ComputeBackoff(raceCount, time.Since(start), maxRoundBackoff)) == nil {
+					raceCount++
+					continue
+				}
 			}
-			if isHeld {
-				return &stored.Entry, body, nil
+			if excluded = 0; errors.Is(err, errValueUnavailable) && config.HasQuorum(config.GetPossibleVoters()&^pending.Reporters) {
+				excluded = pending.Reporters
+			}
+		} else {
+			if versions.IsConfirmed(config, request.Key, round.Known.Voters) || versions.Highest.IsZero() && stored.Version.IsZero() {
+				if !isHeld {
+					body, isHeld = c.reloadBody(config, request, stored.Version)
+				}
+				if isHeld {
+					return &stored.Entry, body, nil
+				}
+			}
+			if options.acceptsDamage && versions.Holders == 0 {
+				return &object.Entry{Key: request.Key, Version: versions.Highest, ModifiedAt: versions.ModifiedAt}, nil, nil
+			}
+			var holders routing.Set
+			item, holders, err = c.fetchHighest(ctx, config, request.Key, versions, attempt)
+			if err == nil && !config.HasQuorum(holders) && !item.Entry.Version.IsZero() {
+				if err := writeBack(ctx, config, item, holders); err != nil {
+					return nil, nil, err
+				}
 			}
 		}
-		if options.acceptsDamage && versions.Holders == 0 {
-			return &object.Entry{Key: request.Key, Version: versions.Highest, ModifiedAt: versions.ModifiedAt}, nil, nil
-		}
-		item, holders, err := c.fetchHighest(ctx, config, request.Key, versions, attempt)
-		if wire.GetCode(err) == wire.CodeUnavailable && attempt < readAttemptCount && ctx.Err() == nil {
-			continue
-		}
-		if err == nil && !config.HasQuorum(holders) && !item.Entry.Version.IsZero() {
-			err = writeBack(ctx, config, item, holders)
-		}
-		if err != nil {
+		switch {
+		case wire.GetCode(err) == wire.CodeUnavailable && attempt < readAttemptCount && ctx.Err() == nil:
+			attempt++
+		case err != nil:
 			return nil, nil, err
-		}
-		if request.IsHeadOnly {
+		case request.IsHeadOnly:
 			return item.Entry, nil, nil
+		default:
+			return item.Entry, request.Range.Slice(item.Body), nil
 		}
-		return item.Entry, request.Range.Slice(item.Body), nil
 	}
 }
 
 // readLocalCopy reads this node's own entry, if it is a voter, and records its answer in round.
 func (c *Coordinator) readLocalCopy(round *peer.VersionRound, request *wire.GetRequest) (stored storage.Stored, body []byte, err error) {
 	config := round.Config
-	local := c.getLocalVoter(config)
-	switch {
-	case local == nil:
+	local, index := c.getLocalVoter(config), config.FindIndex(c.Caller.NodeID)
+	if local == nil || round.Excluded.Contains(index) {
 		return stored, nil, nil
+	}
+	var answer wire.VersionAnswer
+	if round.IsForToken || round.Prepare != nil {
+		if answer = c.Replicas.AnswerQuery(new(round.GetQuery())); answer.Code != wire.CodeOK {
+			return stored, nil, nil // CollectVersions asks this node again like any other, and handles the cause.
+		} else if answer.Version.IsZero() {
+			round.Known.Add(index, &answer)
+			return storage.Stored{Entry: object.Entry{Key: request.Key}}, nil, nil
+		}
+	} else {
+		answer.Accepted = local.FindAccepted(request.Key) // A commit between the two reads must not hide the value (W5).
+	}
+	stored, body, isRead, err := c.readLocalEntry(config, request)
+	if isRead { // Otherwise the other voters can still form a quorum.
+		answer.Version, answer.IsDamaged, answer.ModifiedAt = stored.Version, stored.IsDamaged, stored.ModifiedAt
+		round.Known.Add(index, &answer)
+	}
+	return stored, body, err
+}
+
+// readLocalEntry reads this node's own entry, if it is a voter. The only error is a newer config.
+func (c *Coordinator) readLocalEntry(config *routing.Config, request *wire.GetRequest) (stored storage.Stored, body []byte, isRead bool, err error) {
+	switch local := c.getLocalVoter(config); {
+	case local == nil:
+		return stored, nil, false, nil
 	case request.IsHeadOnly:
 		stored, err = local.GetEntry(config.Version, request.Key)
 	default:
 		stored, body, err = local.ReadEntry(config.Version, request.Key, request.Range)
 	}
 	if peer.GetNewerConfig(config, err) != nil {
-		return storage.Stored{}, nil, err
+		return storage.Stored{}, nil, false, err
+	} else if err != nil {
+		return storage.Stored{}, nil, false, nil
 	}
-	if err != nil { // The other voters can still form a quorum.
-		return storage.Stored{}, nil, nil
-	}
-	round.Known.Add(config.FindIndex(c.Caller.NodeID), &wire.VersionAnswer{Version: stored.Version, IsDamaged: stored.IsDamaged, ModifiedAt: stored.ModifiedAt})
-	return stored, body, nil
+	return stored, body, true, nil
 }
 
 // fetchHighest returns a whole entry whose version is at least versions.Highest, and the voters known to hold it. Every
 // voter may answer, because the holders may have fallen silent since they reported the version.
-func (c *Coordinator) fetchHighest(ctx context.Context, config *routing.Config, key string, versions peer.Versions, attempt int) (replica.Item, routing.Set, error) {
+func (c *Coordinator) fetchHighest(ctx context.Context, config *routing.Config, key string, versions *consensus.Versions, attempt int) (replica.Item, routing.Set, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout<<attempt/2)
 	defer cancel()
 	var item replica.Item
@@ -140,7 +184,7 @@ func (c *Coordinator) fetchHighest(ctx context.Context, config *routing.Config, 
 
 // selectFetched returns the entry that a read may return after a write-back, or a nil Entry if more replies are needed.
 // That is the highest fetched entry, once it reaches versions.Highest or the replies form a quorum of their own.
-func selectFetched(config *routing.Config, replies *peer.Replies[wire.FetchReply], versions peer.Versions) (highest replica.Item, holders routing.Set) {
+func selectFetched(config *routing.Config, replies *peer.Replies[wire.FetchReply], versions *consensus.Versions) (highest replica.Item, holders routing.Set) {
 	var intact routing.Set
 	for index := range replies.Voters.All() {
 		items, err := replica.SplitFetched(replies.Messages[index], replies.Bodies[index])
@@ -159,7 +203,7 @@ func selectFetched(config *routing.Config, replies *peer.Replies[wire.FetchReply
 	case highest.Entry == nil || highest.Entry.Version.IsBelow(versions.Highest) && !config.HasQuorum(intact):
 		return replica.Item{}, 0
 	case highest.Entry.Version == versions.Highest:
-		holders |= versions.Holders
+		holders |= versions.SelectConfirmers(config, highest.Entry.Key)
 	}
 	return highest, holders
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -20,33 +21,19 @@ import (
 func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (wire.Token, error) {
 	var token wire.Token
 	err := runOperation(config, config.Interval.ComputeRoutingKey(request.Key), func(config *routing.Config) error {
-		token = c.createDraftToken()
 		if isTimestamped(request) {
+			token = c.createDraftToken()
 			return c.pickTimestamp(ctx, config, request, &token)
 		}
-		base, isConfirmed, preceding, err := c.readBase(ctx, config, request)
-		hasPrecedingUpload := preceding&wire.PrecedingUpload != 0
-		if err == nil && hasPrecedingUpload {
-			if err := c.finishLegacyUploads(ctx, config, request, base); err != nil {
-				return err
-			}
-			if err := c.writeDecidedUpload(ctx, config, request.Key, base); peer.GetNewerConfig(config, err) != nil {
-				return err
-			}
-			base, isConfirmed, preceding, err = c.readBase(ctx, config, request)
-		}
-		if err == nil && hasPrecedingUpload {
-			err = c.storeLegacyReceipts(ctx, config, request.Key, base)
-		}
+		found, memberIndex, err := c.findBase(ctx, config, request)
 		if err != nil {
 			return err
 		}
-		if err := c.storeUploadReceipt(ctx, config, base); err != nil {
-			return err
-		}
-		token.WriterID, token.ReadVersion, token.ReadWriterID = token.Version.OperationID, base.Version, base.WriterID
+		base, isConfirmed := found.entry, found.isConfirmed
+		token = found.draft
+		token.WriterID, token.ReadVersion, token.ReadWriterID = object.CreateMemberID(token.Version.OperationID, memberIndex), base.Version, base.WriterID
 		token.ReadModifiedAt = base.ModifiedAt
-		token.Version = computeSuccessor(config, request.Key, base.Version)
+		token.Version = consensus.ComputeSuccessor(config, request.Key, base.Version)
 		token.ModifiedAt = computeModifiedAt(config, request.Key, base.GetReportedTime(), token.ModifiedAt)
 		if !isConfirmed { // A read may still miss base, so no write may be acknowledged as overwritten by it.
 			token.ReadWriterID = 0
@@ -55,11 +42,11 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 			token.WriterID = object.CreateBlindWriterID(token.WriterID, isConfirmed)
 			return c.checkFreeSpace(ctx, config, request.Key, request.Write)
 		}
-		if unread := config.SelectUnread(); unread != 0 && needsUpgradeBase(config, request.Key, base.Version) {
+		if unread := config.SelectUnread(); unread != 0 && consensus.NeedsUpgradeBase(config, request.Key, base.Version) {
 			return wire.NewError(wire.CodeUnavailable, "node %s may hold a write of an earlier release that this condition would miss; start it, or replace its copy",
 				config.Sources[slices.Collect(unread.All())[0]].NodeID)
 		}
-		token.ShouldYield = preceding&wire.PrecedingBlindWrite != 0
+		token.ShouldYield = found.preceding&wire.PrecedingBlindWrite != 0
 		if err := CheckCondition(request.Condition, base); err != nil {
 			return err
 		}
@@ -70,6 +57,23 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 	}
 	token.MAC = c.computeMAC(config.GetBucketID(), request.Key, request.Digest[:], &token)
 	return token, nil
+}
+
+// findBase returns the base of the write of request, once the uploads that precede it have had their effect (R6).
+func (c *Coordinator) findBase(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (base *tokenBase, memberIndex int, err error) {
+	if request.Condition.Kind == wire.Unconditional && request.PriorityMillis == 0 && isObjectWrite(config, request) {
+		base, memberIndex, err = c.readGroupBase(ctx, config, request)
+	} else {
+		base, err = c.readBase(ctx, config, request)
+	}
+	if err == nil && base.preceding&wire.PrecedingUpload != 0 {
+		memberIndex = 0
+		base, err = c.finishUploads(ctx, config, request, base.entry)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	return base, memberIndex, c.storeUploadReceipt(ctx, config, base.entry)
 }
 
 // computeModifiedAt returns the time of a write of key whose base has the time previous. The write also follows those that
@@ -95,7 +99,7 @@ func (c *Coordinator) createDraftToken() wire.Token {
 
 // raiseTimestamp puts a draft token's timestamp above every version and modification time of a quorum. The
 // timestamp becomes the modification time, so that overlapping writes have their times in the order of their versions.
-func raiseTimestamp(token *wire.Token, versions *peer.Versions) {
+func raiseTimestamp(token *wire.Token, versions *consensus.Versions) {
 	now := token.ModifiedAt
 	earliest := object.ComputeEarliestModifiedAt(versions.ModifiedAt, now)
 	token.Version.Timestamp = max(token.Version.Timestamp, versions.Highest.Timestamp+1, uint64(earliest))
@@ -114,7 +118,7 @@ func (c *Coordinator) pickTimestamp(ctx context.Context, config *routing.Config,
 	return err
 }
 
-func (c *Coordinator) queryVersions(ctx context.Context, config *routing.Config, key string, kind wire.WriteKind) (peer.Versions, error) {
+func (c *Coordinator) queryVersions(ctx context.Context, config *routing.Config, key string, kind wire.WriteKind) (consensus.Versions, error) {
 	round := &peer.VersionRound{Config: config, Key: key, Write: kind}
 	if c.Replicas.IsVoter(config) {
 		// After a failure, CollectVersions asks this node again like any other, and handles the cause.

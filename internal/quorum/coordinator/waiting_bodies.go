@@ -5,7 +5,6 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
-	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -39,17 +38,29 @@ func (c *Coordinator) releaseWaitingBody(held []byte) {
 
 // writeBackWithinLimit is writeBack, or fails with wire.CodeOverloaded beyond maxWriteBackBytes.
 func (c *Coordinator) writeBackWithinLimit(ctx context.Context, config *routing.Config, item replica.Item, holders routing.Set) error {
-	if size := int64(len(item.Body)); size > maxUncountedBodySize {
-		defer c.writeBackBytes.Add(-size)
-		if c.writeBackBytes.Add(size) > maxWriteBackBytes {
-			return wire.NewError(wire.CodeOverloaded, "the write-backs of node %s exceed %d bytes", c.Caller.NodeID, maxWriteBackBytes)
-		}
+	release, err := c.reserveWriteBack(len(item.Body))
+	if err != nil {
+		return err
 	}
+	defer release()
 	return c.writeBack(ctx, config, item, holders)
+}
+
+// reserveWriteBack counts a body of bodySize toward maxWriteBackBytes until release is called.
+func (c *Coordinator) reserveWriteBack(bodySize int) (release func(), err error) {
+	if bodySize <= maxUncountedBodySize {
+		return func() {}, nil
+	}
+	release = func() { c.writeBackBytes.Add(-int64(bodySize)) }
+	if c.writeBackBytes.Add(int64(bodySize)) > maxWriteBackBytes {
+		release()
+		return nil, wire.NewError(wire.CodeOverloaded, "the write-backs of node %s exceed %d bytes", c.Caller.NodeID, maxWriteBackBytes)
+	}
+	return release, nil
 }
 
 // reloadBody returns the body that a read has dropped, if this node still holds version intact.
 func (c *Coordinator) reloadBody(config *routing.Config, request *wire.GetRequest, version object.Version) (body []byte, isLoaded bool) {
-	stored, body, err := c.readLocalCopy(&peer.VersionRound{Config: config}, request)
-	return body, err == nil && stored.Version == version && !stored.IsDamaged
+	stored, body, isRead, _ := c.readLocalEntry(config, request) // The read's next step meets a newer config again.
+	return body, isRead && stored.Version == version && !stored.IsDamaged
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -24,14 +25,15 @@ func (b *batchVersions) UnmarshalMsg(encoded []byte) ([]byte, error) {
 }
 
 // ConfirmVersions is the common case of R4 for many keys at once. This node is a voter of config, and holds each key
-// undamaged at its element of versions. The result tells for each key whether a quorum does; for the others, the caller
-// must use CollectVersions. Errors are those of Gather.
+// undamaged at its element of versions, without an accepted value. The result tells for each key whether a read may return
+// that version; for the others, the caller must use CollectVersions. Errors are those of Gather.
 func (c *Caller) ConfirmVersions(ctx context.Context, config *routing.Config, keys []string, versions []object.Version) ([]bool, error) {
 	request := &wire.VersionsRequest{Queries: make([]wire.VersionQuery, len(keys))}
 	for position, key := range keys {
 		request.Queries[position] = wire.VersionQuery{Fence: wire.NewFence(config), Key: key}
 	}
-	own := routing.NewSet(config.FindIndex(c.NodeID))
+	ownIndex := config.FindIndex(c.NodeID)
+	own := routing.NewSet(ownIndex)
 	targets, hedgeDelay := c.SelectQuorum(config)&^own, minHedgeDelay
 	for index := range targets.All() {
 		hedgeDelay = max(hedgeDelay, c.getVersionQueue(config.Sources[index].NodeID).getHedgeDelay())
@@ -44,14 +46,14 @@ func (c *Caller) ConfirmVersions(ctx context.Context, config *routing.Config, ke
 	}
 	isConfirmed := make([]bool, len(keys))
 	for position := range keys {
-		holders := own
+		var collected consensus.Versions
+		collected.Add(ownIndex, &wire.VersionAnswer{Version: versions[position]})
 		for index := range replies.Voters.All() {
-			if answers := replies.Messages[index].answers; len(answers) == len(keys) && answers[position].Code == wire.CodeOK &&
-				!answers[position].IsDamaged && answers[position].Version == versions[position] {
-				holders |= routing.NewSet(index)
+			if answers := replies.Messages[index].answers; len(answers) == len(keys) && answers[position].Code == wire.CodeOK {
+				collected.Add(index, &answers[position])
 			}
 		}
-		isConfirmed[position] = config.HasQuorum(holders)
+		isConfirmed[position] = collected.IsComplete(config, true) && collected.IsConfirmed(config, keys[position], own)
 	}
 	return isConfirmed, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/model/paxos"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/transport/addressbook"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -25,10 +26,11 @@ const probeTimeout = 50 * time.Millisecond
 // Caller is one node's connection to its peers.
 type Caller struct {
 	NodeID    routing.NodeID
-	Transport rpc.Transport     // Must also reach the node itself.
-	EventLoop *rpc.EventLoop    // The version queries of one of its passes share a message. It may be nil.
-	Health    *health.Tracker   // By node ID.
-	Addresses *addressbook.Book // May be nil.
+	Transport rpc.Transport           // Must also reach the node itself.
+	EventLoop *rpc.EventLoop          // The version queries of one of its passes share a message. It may be nil.
+	Health    *health.Tracker         // By node ID.
+	Addresses *addressbook.Book       // May be nil.
+	Promises  *consensus.PromiseTable // Observes the rounds that peers report. It may be nil.
 	// Install receives each chosen config that a peer reveals, and returns once it is durable.
 	Install func(configs ...*routing.Config) error
 
@@ -36,6 +38,7 @@ type Caller struct {
 	pushes map[pushKey][]func(error)
 	queues sync.Map // Of *versionQueue, by node ID.
 
+	commits           commitQueue
 	transferTimeouts  transferTimeouts
 	confirmationCount atomic.Int32
 	backlogBytes      atomic.Int64 // Of all endpoints.

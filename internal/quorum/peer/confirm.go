@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 type VersionsHandler interface {
 	// HandleVersions receives what CollectVersions would return. Unless isComplete is set, there is no result, and the
 	// operation must start again with CollectVersions.
-	HandleVersions(versions Versions, isComplete bool)
+	HandleVersions(versions consensus.Versions, isComplete bool)
 }
 
 // Confirmation is the common case of a round of version queries, for which no goroutine waits: Round.Known holds the
@@ -79,7 +80,7 @@ func (c *Confirmation) finishRound(result versionResult) {
 	if result.isVoter {
 		versions.Add(result.index, &result.answer)
 	}
-	isComplete := versions.isComplete(c.Round.Config, c.Round.IsRead)
+	isComplete := versions.IsComplete(c.Round.Config, c.Round.IsRead)
 	c.Handler.HandleVersions(versions, isComplete)
 }
 

@@ -8,8 +8,9 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
-	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/paxos"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -26,57 +27,6 @@ const (
 	maxHedgeDelay       = 20 * time.Millisecond
 )
 
-// Versions is the result of one round of version queries for a key (R4).
-type Versions struct {
-	Voters  routing.Set
-	Highest object.Version
-	Holders routing.Set // The voters that hold Highest undamaged.
-	// Reporters are the voters that hold the highest of all reported versions, damaged or not.
-	Reporters routing.Set
-	// ModifiedAt is the latest of the voters' entries.
-	ModifiedAt int64
-	Preceding  wire.PrecedingWrites // As any voter has reported them.
-	full       routing.Set          // The voters that lack space for the round's Write.
-	// intactVoters and highestIntact leave out the voters whose entry is damaged.
-	intactVoters  routing.Set
-	highestIntact object.Version
-}
-
-// Add records the answer of the voter at index.
-func (v *Versions) Add(index int, answer *wire.VersionAnswer) {
-	v.Voters |= routing.NewSet(index)
-	v.ModifiedAt = max(v.ModifiedAt, answer.ModifiedAt)
-	v.Preceding |= answer.Preceding
-	if answer.LacksSpace {
-		v.full |= routing.NewSet(index)
-	}
-	if v.Highest.IsBelow(answer.Version) {
-		v.Highest, v.Reporters = answer.Version, 0
-	}
-	if answer.Version == v.Highest {
-		v.Reporters |= routing.NewSet(index)
-	}
-	if answer.IsDamaged {
-		return
-	}
-	v.intactVoters |= routing.NewSet(index)
-	if v.highestIntact.IsBelow(answer.Version) {
-		v.highestIntact, v.Holders = answer.Version, 0
-	}
-	if answer.Version == v.highestIntact {
-		v.Holders |= routing.NewSet(index)
-	}
-}
-
-// isComplete reports whether a quorum with space has answered. For a read, the highest version must also have an undamaged
-// holder; if it has none, a quorum without the damaged voters decides.
-func (v *Versions) isComplete(config *routing.Config, isRead bool) bool {
-	if isRead && config.HasQuorum(v.intactVoters) {
-		v.Highest = v.highestIntact
-	}
-	return config.HasQuorum(v.Voters&^v.full) && (!isRead || v.Highest == v.highestIntact)
-}
-
 // VersionRound describes one round of version queries.
 type VersionRound struct {
 	Config *routing.Config
@@ -88,13 +38,26 @@ type VersionRound struct {
 	// See wire.VersionQuery.
 	IsForToken     bool
 	PriorityMillis uint32
+	Prepare        *paxos.Ballot
+	// Excluded are not asked, because their accepted value is known not to be chosen.
+	Excluded routing.Set
 	// Known holds this node's own answer, if the caller has read it since the client's request arrived.
-	Known Versions
+	Known consensus.Versions
 }
 
 // GetQuery returns the query that each source receives.
 func (r *VersionRound) GetQuery() wire.VersionQuery {
-	return wire.VersionQuery{Fence: wire.NewFence(r.Config), Key: r.Key, Write: r.Write, IsForToken: r.IsForToken, PriorityMillis: r.PriorityMillis}
+	return wire.VersionQuery{Fence: wire.NewFence(r.Config), Key: r.Key, Write: r.Write, IsForToken: r.IsForToken, PriorityMillis: r.PriorityMillis,
+		Prepare: r.Prepare}
+}
+
+// needsMoreAnswers reports whether further answers to a complete round could spare its caller a Paxos phase.
+func (r *VersionRound) needsMoreAnswers(versions *consensus.Versions) bool {
+	if !r.IsRead {
+		return false
+	}
+	pending := versions.FindPending(r.Config, r.Key)
+	return pending != nil && !pending.IsDecided() || r.Prepare != nil && !versions.HasPromises(r.Config)
 }
 
 type versionResult struct {
@@ -115,10 +78,10 @@ type versionWaiter struct {
 
 // CollectVersions asks the fastest quorum for a key's version, and the other voters too if one is slow or fails.
 // Errors are those of Gather, and CodeDiskFull.
-func (c *Caller) CollectVersions(ctx context.Context, round *VersionRound) (Versions, error) {
+func (c *Caller) CollectVersions(ctx context.Context, round *VersionRound) (consensus.Versions, error) {
 	config, versions := round.Config, round.Known
 	results := make(chan versionResult, len(config.Sources))
-	sent, answered := versions.Voters, versions.Voters
+	sent, answered := versions.Voters|round.Excluded, versions.Voters|round.Excluded
 	hedgeDelay := minHedgeDelay
 	sendTo := func(targets routing.Set) {
 		for index := range (targets &^ sent).All() {
@@ -132,22 +95,35 @@ func (c *Caller) CollectVersions(ctx context.Context, round *VersionRound) (Vers
 	hedge := time.NewTimer(hedgeDelay)
 	defer hedge.Stop()
 	var errs [routing.MaxSourceCount]error
-	for !versions.isComplete(config, round.IsRead) {
-		if round.AcceptsDamage && config.HasQuorum(versions.Reporters) {
-			versions.Holders = 0
-			break
-		}
-		if versions.full != 0 && !config.HasQuorum(config.GetMembers()&^versions.full) {
-			return versions, describeFullSources(config, versions.full)
-		}
-		for index := range versions.full.All() {
-			errs[index] = errLacksSpace
-		}
-		if answered != versions.Voters&^versions.full || answered == sent {
-			sendTo(config.GetPossibleVoters())
-		}
-		if answered == sent {
-			return versions, DescribeFailure(config, config.GetMembers(), versions.intactVoters&^versions.full, answered|config.GetMembers()&^sent, errs[:])
+	// A complete round is extended by one hedge delay if it needs more answers.
+	for isExtended, hasExpired := false, false; ; {
+		isComplete := versions.IsComplete(config, round.IsRead)
+		switch isDamaged := !isComplete && round.AcceptsDamage && config.HasQuorum(versions.Reporters); {
+		case isComplete || isDamaged:
+			mayWait := !hasExpired && round.needsMoreAnswers(&versions)
+			if mayWait && !isExtended {
+				sendTo(c.SelectReachable(config, config.GetPossibleVoters()))
+				hedge.Reset(hedgeDelay)
+				isExtended = true
+			}
+			if !mayWait || answered == sent {
+				if isDamaged {
+					versions.Holders = 0
+				}
+				return versions, nil
+			}
+		case versions.Full != 0 && !config.HasQuorum(config.GetMembers()&^versions.Full):
+			return versions, describeFullSources(config, versions.Full)
+		default:
+			for index := range versions.Full.All() {
+				errs[index] = errLacksSpace
+			}
+			if answered != versions.Voters&^versions.Full || answered == sent {
+				sendTo(config.GetPossibleVoters())
+			}
+			if answered == sent {
+				return versions, DescribeFailure(config, config.GetMembers(), versions.Intact&^versions.Full, answered|config.GetMembers()&^sent, errs[:])
+			}
 		}
 		select {
 		case result := <-results:
@@ -159,12 +135,12 @@ func (c *Caller) CollectVersions(ctx context.Context, round *VersionRound) (Vers
 				versions.Add(result.index, &result.answer)
 			}
 		case <-hedge.C:
+			hasExpired = isExtended
 			sendTo(config.GetPossibleVoters())
 		case <-ctx.Done():
-			return versions, DescribeFailure(config, sent, versions.intactVoters&^versions.full, answered, errs[:])
+			return versions, DescribeFailure(config, sent, versions.Intact&^versions.Full, answered, errs[:])
 		}
 	}
-	return versions, nil
 }
 
 var errLacksSpace = wire.NewError(wire.CodeDiskFull, "its disk is nearly full")
@@ -299,6 +275,9 @@ func (q *versionQueue) deliverAnswers(batch []versionWaiter, response rpc.Respon
 	}
 	if err == nil && len(reply.Answers) != len(batch) {
 		err = wire.NewError(wire.CodeInternal, "%d answers to %d version queries", len(reply.Answers), len(batch))
+	}
+	if q.caller.Promises != nil {
+		q.caller.Promises.ObserveRound(reply.HighestRound)
 	}
 	if reply.IsNearlyFull {
 		q.hasSpaceUntil.Store(0)

@@ -161,8 +161,8 @@ func (z *Hints) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Code))
 	o = msgp.AppendString(o, z.Message)
 	if z.Config == nil {
@@ -185,6 +185,7 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsWriteLimit)
+	o = msgp.AppendUint64(o, z.WinnerID)
 	return
 }
 
@@ -271,6 +272,14 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WinnerID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WinnerID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -297,6 +306,6 @@ func (z *Status) Msgsize() (s int) {
 	} else {
 		s += z.Hints.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint64Size
 	return
 }

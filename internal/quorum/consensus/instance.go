@@ -1,0 +1,47 @@
+package consensus
+
+import (
+	"strings"
+
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+)
+
+// NeedsUpgradeBase reports whether a disk outside the quorum may hold a timestamped write of disk format 1 or 2 above version
+// of key. Buckets of those formats have epoch 0, and after a forced recovery any bucket may be one. Those formats changed
+// directory entries and upload records by R7, so their instances must continue.
+func NeedsUpgradeBase(config *routing.Config, key string, version object.Version) bool {
+	return (config.Epoch == 0 || config.WasForced()) && !version.IsUpgraded() && config.PartitionID != routing.SystemBucketID && !strings.HasPrefix(key, object.UploadPrefix)
+}
+
+// ComputeSuccessor returns the version of the write that succeeds base as the version of key (R7).
+func ComputeSuccessor(config *routing.Config, key string, base object.Version) object.Version {
+	if NeedsUpgradeBase(config, key, base) {
+		base = object.GetUpgradeBase(uint64(config.GetBucketID()))
+	}
+	return ComputeDirectSuccessor(config, base)
+}
+
+// ComputeDirectSuccessor returns the version that base's own instance chooses.
+func ComputeDirectSuccessor(config *routing.Config, base object.Version) object.Version {
+	return base.GetInstanceBase(uint64(config.GetBucketID()), config.Epoch).GetSuccessor()
+}
+
+// ComputeBase returns the base of the instance that chooses version.
+func ComputeBase(version object.Version) object.Version {
+	version.CASCount--
+	return version
+}
+
+// IsObsolete reports whether new writes of key bypass the instance that chooses version. A value that is only accepted there
+// must not take effect, because a conditional write on the same base may have succeeded in another instance.
+func IsObsolete(config *routing.Config, key string, version object.Version) bool {
+	return version.GetEpoch() < config.Epoch || NeedsUpgradeBase(config, key, version)
+}
+
+// CommitsLazily reports whether version of key takes effect once a quorum has accepted it (W4), so that reads must honour
+// accepted values (W5). Any other version takes effect with its write-back, because nodes read hidden entries and the
+// system bucket from their own copies.
+func CommitsLazily(config *routing.Config, key string, version object.Version) bool {
+	return !object.IsHiddenKey(key) && config.PartitionID != routing.SystemBucketID && !IsObsolete(config, key, version)
+}

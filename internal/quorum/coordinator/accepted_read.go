@@ -1,0 +1,145 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/paxos"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
+	"github.com/reelhouse/reelstore/internal/quorum/peer"
+	"github.com/reelhouse/reelstore/internal/quorum/replica"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+// errValueUnavailable ends an attempt to read after which the other voters may decide without those that have the value.
+var errValueUnavailable = wire.NewError(wire.CodeUnavailable, "no source has sent its accepted value")
+
+// acceptedItem is the value of an instance, or a later entry of its key.
+type acceptedItem struct {
+	replica.Item
+	ballot paxos.Ballot // Zero for an entry.
+}
+
+// readPending returns the chosen value of pending's instance, or a later one (W5). If that is undecided, it completes the
+// instance, and may fail with peer.ErrPreempted or errSuperseded.
+func (c *Coordinator) readPending(ctx context.Context, round *peer.VersionRound, versions *consensus.Versions, pending *consensus.PendingValue,
+	isHeadOnly bool, attempt int) (replica.Item, error) {
+	config := round.Config
+	found, err := c.fetchAccepted(ctx, config, round.Key, pending, isHeadOnly && pending.IsDecided(), attempt)
+	if err != nil || pending.IsDecided() || found.ballot == (paxos.Ballot{}) {
+		return found.Item, err
+	}
+	release, err := c.reserveWriteBack(len(found.Body))
+	if err != nil {
+		return replica.Item{}, err
+	}
+	defer release()
+	completion := proposer{coordinator: c, own: found.Item, isOffered: true, ignoresSuperseded: versions.HasHiddenDamage()}
+	chosen := &completion.own
+	// Repeating the accept message preempts no writer. The promises of a token's round would refuse it.
+	err = peer.ErrPreempted
+	if found.ballot.ConfigVersion == config.Version && round.Prepare == nil {
+		err = completion.offerValue(ctx, config, found.ballot, chosen, false)
+	}
+	if errors.Is(err, peer.ErrPreempted) {
+		chosen, err = completion.runRound(ctx, config, chosen, false)
+	}
+	if err != nil {
+		return replica.Item{}, err
+	}
+	return *chosen, nil
+}
+
+// fetchAccepted returns what one of the holders of pending has now.
+func (c *Coordinator) fetchAccepted(ctx context.Context, config *routing.Config, key string, pending *consensus.PendingValue,
+	isHeadOnly bool, attempt int) (found acceptedItem, err error) {
+	// The commit replaces the first of these by the second, so they are read in this order.
+	keys := []string{replica.FormatInstanceKey(key, consensus.ComputeBase(pending.Version)), key}
+	if pending.Holders.Contains(config.FindIndex(c.Caller.NodeID)) {
+		for _, storedKey := range keys {
+			stored, body, isRead, err := c.readLocalEntry(config, &wire.GetRequest{Key: storedKey, IsHeadOnly: isHeadOnly})
+			if err != nil {
+				return found, err
+			} else if isRead && !stored.IsDamaged && found.selectItem(key, pending, replica.Item{Entry: &stored.Entry, Body: body}) {
+				return found, nil
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout<<attempt/2)
+	defer cancel()
+	_, err = peer.Gather(ctx, c.Caller, peer.Request{Config: config, Targets: routing.NewSet(c.Caller.SortByLatency(nil, config, pending.Holders)[0]),
+		Reserves: config.GetPossibleVoters(), HedgeDelay: fetchHedgeDelay,
+		Method: wire.MethodFetch, Message: &wire.FetchRequest{Fence: wire.NewFence(config), Keys: keys},
+	}, func(replies *peer.Replies[wire.FetchReply]) bool {
+		for index := range replies.Voters.All() {
+			items, _ := replica.SplitFetched(replies.Messages[index], replies.Bodies[index]) // Another voter may send a valid one.
+			for _, item := range items {
+				if item.Entry != nil && found.selectItem(key, pending, item) {
+					return true
+				}
+			}
+		}
+		return false
+	})
+	if wire.GetCode(err) == wire.CodeUnavailable {
+		err = errValueUnavailable
+	}
+	return found, err
+}
+
+// selectItem sets a to stored and returns true, if that is an entry of key at or above pending, or the accepted value of its
+// instance at its ballot or a higher one. Such an entry needs no write-back, since a quorum has accepted it.
+func (a *acceptedItem) selectItem(key string, pending *consensus.PendingValue, stored replica.Item) bool {
+	entry := *stored.Entry
+	var ballot paxos.Ballot
+	if entry.Key != key {
+		ballot = replica.GetAcceptedBallot(&entry)
+		if entry.Version.IsZero() || ballot.IsBelow(pending.Ballot) {
+			return false
+		}
+		entry.Key, entry.Version = key, pending.Version
+	} else if entry.Version.IsBelow(pending.Version) {
+		return false
+	}
+	*a = acceptedItem{replica.Item{Entry: &entry, Body: stored.Body}, ballot}
+	return true
+}
+
+// CommitAccepted resolves the instance that chooses version of key, in which this node holds a value whose commit notice is
+// overdue (W4). It returns nil once this node has stored that version or a higher one, and CodeSuperseded if the instance
+// is obsolete.
+func (c *Coordinator) CommitAccepted(ctx context.Context, config *routing.Config, key string, version object.Version) error {
+	config = config.SelectQuorums(config.Interval.ComputeRoutingKey(key))
+	if consensus.IsObsolete(config, key, version) {
+		return wire.NewError(wire.CodeSuperseded, "no write of key %q competes for version %s any more", key, version)
+	}
+	entry, body, err := c.readKey(ctx, config, &wire.GetRequest{Key: key})
+	if err == nil && entry.Version.IsBelow(version) { // A quorum lacks the value.
+		if err = c.proposeAccepted(ctx, config, key, version); err == nil {
+			entry, body, err = c.readKey(ctx, config, &wire.GetRequest{Key: key})
+		}
+	}
+	if err != nil {
+		return err
+	}
+	_, _, err = peer.Call[wire.Vote](ctx, c.Caller, config.FindIndex(c.Caller.NodeID),
+		createReplication(config, replica.Item{Entry: entry, Body: body}, 0, false, getTimeout(ctx)))
+	return err
+}
+
+// proposeAccepted offers the value that this node has accepted as version of key. Its writer's outcome is unknown.
+func (c *Coordinator) proposeAccepted(ctx context.Context, config *routing.Config, key string, version object.Version) error {
+	pending := &consensus.PendingValue{Holders: routing.NewSet(config.FindIndex(c.Caller.NodeID))}
+	pending.Version = version
+	found, err := c.fetchAccepted(ctx, config, key, pending, false, 1)
+	if err != nil || found.ballot == (paxos.Ballot{}) {
+		return err
+	}
+	completion := proposer{coordinator: c, own: found.Item, isOffered: true}
+	if _, err := completion.resolveOnce(ctx, config); wire.GetCode(err) != wire.CodeSuperseded {
+		return err
+	}
+	return nil
+}
