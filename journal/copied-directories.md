@@ -23,4 +23,4 @@ so each second, and only if the feed has advanced.
 **A wrong guess.** The previous stamp was unlinked without a sync of the directory. The simulation's crash brought it back, the restore skipped it
 as unchanged, and it matched the backup's record.
 
-**Tests.** `TestTwoRestoredDirectoriesWithoutWitnessBlockBucket` fails without that sync.
+**Tests.** `TestTwoRestoredDirectoriesWithoutWitnessBlockBucket` fails without that sync. Half of the seeds' restores copy files.

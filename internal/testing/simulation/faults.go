@@ -202,7 +202,8 @@ func (f *faultInjector) wipeAnyDisk(host *machine) {
 func (f *faultInjector) restoreDisk(host *machine) {
 	snapshots := f.snapshots[host]
 	snapshot := pickValue(f.random, pickValue(f.random, snapshots...), snapshots[len(snapshots)-1])
-	f.replaceDisk(host, "restore", func() { host.restoreDisk(snapshot) })
+	restore := pickValue(f.random, host.restoreDisk, host.restoreFiles)
+	f.replaceDisk(host, "restore", func() { restore(snapshot) })
 }
 
 // rollBackMemory resumes host from an earlier snapshot, or else takes one.
