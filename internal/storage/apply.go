@@ -1,5 +1,7 @@
 package storage
 
+import "github.com/reelhouse/reelstore/internal/model/routing"
+
 // This file derives index rows from operations. Updates, compaction and replay all go through applyOperation, so a
 // rebuild produces the same index.
 
@@ -12,27 +14,31 @@ func (t *Transaction) applyOperation(o *operation, encoded []byte, previous *ope
 	if o.isRemoval() && previous.Position.GetSegment() > o.RemovalSegment {
 		previous = absentRow // The removal was carried forward past a new row of its key.
 	}
+	isAccepted := o.isAccepted()
 	if previous.exists() {
 		t.addLiveBytes(previous, -1)
-		if o.isRemoval() || previous.Entry.IsTombstone != o.Entry.IsTombstone {
+		if !isAccepted && (o.isRemoval() || previous.Entry.IsTombstone != o.Entry.IsTombstone) {
 			t.setRow(buildRowKey(previous), nil)
 		}
 	}
 	t.addLiveBytes(o, 1)
 	if o.isRemoval() {
 		t.setRow(buildRemovalKey(o), encoded)
-	} else {
+	} else if !isAccepted {
 		t.setOperationRow(o, encoded)
 	}
 	isRelocation := !o.isRemoval() && previous.Sequence == o.Sequence && previous.IsDamaged == o.IsDamaged
 	switch {
 	case o.Kind == kindSource:
 		if t.getSourceState(o.Source).keyspace == o.Keyspace {
-			t.dropKeyspace(o.Keyspace)
+			t.dropKeyspace(o.Source, o.Keyspace)
 			t.setRow(buildTableKey(tableSource, o.Source), nil)
 		}
 	case o.Kind != kindRecord && !isRelocation:
 		t.updateSource(o, encoded, previous)
+	}
+	if isAccepted && (previous.exists() || !o.isRemoval()) {
+		t.setAccepted(o, encoded)
 	}
 }
 
@@ -41,7 +47,8 @@ func (t *Transaction) addLiveBytes(o *operation, sign int64) {
 }
 
 // dropKeyspace queues the rows of keyspace for the sweeper.
-func (t *Transaction) dropKeyspace(keyspace uint64) {
+func (t *Transaction) dropKeyspace(source routing.SourceID, keyspace uint64) {
+	t.dropAccepted(source)
 	t.setRow(buildTableKey(tableDropped, keyspace), buildKeyspaceKey(keyspace, subtableChunk, ""))
 }
 
@@ -51,25 +58,35 @@ func (t *Transaction) updateSource(o *operation, encoded []byte, previous *opera
 	if state.keyspace != o.Keyspace {
 		if state.keyspace != 0 {
 			// Only in a rebuild: compaction has moved the removal of the old keyspace past this operation.
-			t.dropKeyspace(state.keyspace)
+			t.dropKeyspace(o.Source, state.keyspace)
 		}
 		state = sourceState{keyspace: o.Keyspace}
 	}
 	state.Head = max(state.Head, o.Sequence)
+	if t.replaceSourceRow(o, encoded, previous, &state); o.RemovesAccepted {
+		t.removeCommitted(o, &state)
+	}
+	t.setRow(appendTableKey(make([]byte, 0, tableKeyLength), tableSource, o.Source), state.appendEncoding(make([]byte, 0, 96)))
+}
+
+// replaceSourceRow is updateSource without the write of state. The feed rows of accepted values are derived from their table.
+func (t *Transaction) replaceSourceRow(o *operation, encoded []byte, previous *operation, state *sourceState) {
+	hasFeedRow := !o.isAccepted()
 	if previous.exists() {
-		state.addRow(previous, -1)
-		t.setRow(buildFeedKey(o.Keyspace, previous.Sequence), nil)
+		if state.addRow(previous, -1); hasFeedRow {
+			t.setRow(buildFeedKey(o.Keyspace, previous.Sequence), nil)
+		}
 		if previous.IsDamaged {
 			t.setRow(buildDamageKey(previous), nil)
 		}
 	}
 	if !o.isRemoval() {
-		state.addRow(o, 1)
-		t.setRow(buildFeedKey(o.Keyspace, o.Sequence), appendFeedRow(make([]byte, 0, 128), o))
+		if state.addRow(o, 1); hasFeedRow {
+			t.setRow(buildFeedKey(o.Keyspace, o.Sequence), appendFeedRow(make([]byte, 0, 128), o))
+		}
 		if o.IsDamaged {
 			t.setRow(buildDamageKey(o), encoded)
 		}
 	}
-	t.updateBlobs(o, previous, &state)
-	t.setRow(buildTableKey(tableSource, o.Source), state.appendEncoding(make([]byte, 0, 72)))
+	t.updateBlobs(o, previous, state)
 }

@@ -18,7 +18,7 @@ const maxReadGap = 2048
 // the entry cache nor the body cache, and reads neighboring bodies together.
 func (s *Store) ReadEntries(source routing.SourceID, keys []string, maxBytes int64) ([]Stored, [][]byte, error) {
 	state := s.getSourceState(source)
-	rows, err := s.readEntryRows(state.keyspace, keys, maxBytes)
+	rows, err := s.readEntryRows(source, state.keyspace, keys, maxBytes)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -44,11 +44,17 @@ func (s *Store) ReadEntries(source routing.SourceID, keys []string, maxBytes int
 	return entries, bodies, nil
 }
 
-func (s *Store) readEntryRows(keyspace uint64, keys []string, maxBytes int64) (rows []*operation, err error) {
+func (s *Store) readEntryRows(source routing.SourceID, keyspace uint64, keys []string, maxBytes int64) (rows []*operation, err error) {
 	if err := s.beginRead(); err != nil {
 		return nil, err
 	}
 	defer s.endRead()
+	rows, found := make([]*operation, 0, len(keys)), make([]operation, len(keys))
+	for index, key := range keys { // Before the snapshot, which then has the entry that has superseded a missing value.
+		if object.IsInstanceKey(key) {
+			s.accepted.lookupRow(entryName{source, keyspace, key}, &found[index], false)
+		}
+	}
 	iterator, err := s.index.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return nil, err
@@ -57,11 +63,10 @@ func (s *Store) readEntryRows(keyspace uint64, keys []string, maxBytes int64) (r
 	if err != nil {
 		return nil, errors.Join(err, iterator.Close())
 	}
-	rows, found := make([]*operation, 0, len(keys)), make([]operation, len(keys))
 	ahead := newReadAhead(s.log, feed, keyspace, keys, found)
 	for byteCount := int64(0); len(rows) < len(keys) && byteCount <= maxBytes && err == nil; {
 		key, row := keys[len(rows)], &found[len(rows)]
-		if !row.exists() {
+		if !row.exists() && !object.IsInstanceKey(key) {
 			err = seekEntryRow(iterator, iterator, entryName{keyspace: keyspace, key: key}, row)
 			ahead.readAfter(row)
 		}

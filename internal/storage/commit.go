@@ -50,6 +50,8 @@ type groupContent struct {
 	metadata        []byte
 	deletedPrefixes [][]byte
 	usageChanges    []usageChange
+	acceptedChanges []acceptedChange
+	acceptedBytes   int64 // Of the operations in acceptedChanges.
 	callbacks       []func()
 	hasSmallWrite   bool
 	importedBytes   int64
@@ -121,7 +123,9 @@ func (a *appendState) openGroup(start checkpoint) {
 	}
 	a.spare.rows.truncate(0)
 	opened := newGroup(start, a.spare.rows)
-	opened.metadata, a.spare = a.spare.metadata[:0], nil
+	clear(a.spare.acceptedChanges)
+	opened.metadata, opened.usageChanges, opened.acceptedChanges = a.spare.metadata[:0], a.spare.usageChanges[:0], a.spare.acceptedChanges[:0]
+	a.spare = nil
 	a.groups = append(a.groups, opened)
 	a.groupOpened.Broadcast()
 }

@@ -172,7 +172,7 @@ func (s *Store) visitIndexedRows(segment seglog.SegmentID, visit func(*operation
 	if err := s.scanOperations([]byte{tableRecord}, visitInSegment); err != nil {
 		return err
 	}
-	return s.scanOperations([]byte{tableKeyspace}, visitInSegment)
+	return s.scanSourceRows(visitInSegment)
 }
 
 // deleteSegments deletes segments that hold no current row.
@@ -236,6 +236,12 @@ type relocation struct {
 func (r *relocator) addIfCurrent(o *operation) error {
 	s := r.store
 	if o.isRemoval() || o.Kind != kindRecord && s.getSourceState(o.Source).keyspace != o.Keyspace {
+		return nil
+	}
+	if o.isAccepted() {
+		if current := s.findCurrentAccepted(o); current != nil {
+			return r.addRow(current)
+		}
 		return nil
 	}
 	var cacheToken *cache.Token

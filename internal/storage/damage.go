@@ -103,7 +103,7 @@ func (s *Store) finishChunkCheck() error {
 
 // markMissingChunks adds a damaged row for each chunk that an entry names and untraced damage has erased.
 func (s *Store) markMissingChunks() error {
-	return s.scanOperations([]byte{tableKeyspace}, func(row *operation) error {
+	return s.scanSourceRows(func(row *operation) error {
 		if row.Entry.IsInline() {
 			return nil
 		}

@@ -29,25 +29,32 @@ func (d *deferredRows) deferChange(bundle []byte, rows *rowSet, change *rowChang
 	key, value := rows.getKey(change), rows.getValue(change)
 	isDeferred = key[0] == tableSource || isFeedRow(key) && value != nil
 	if isDeferred || isFeedRow(key) && d.rows.findChange(key, change.hash) != nil {
-		bundle = msgp.AppendBytes(msgp.AppendBytes(bundle, key), value)
+		bundle = appendBundleChange(bundle, key, value)
 	}
 	return bundle, isDeferred
 }
 
-// addBundle copies the changes of the next bundle.
-func (d *deferredRows) addBundle(bundle []byte) error {
+// addBundle copies the changes of the next bundle. It applies those of accepted values to unsaved, unless that is nil.
+func (d *deferredRows) addBundle(bundle []byte, unsaved map[uint64][]byte) error {
 	for len(bundle) > 0 {
 		key, rest, keyErr := msgp.ReadBytesZC(bundle)
 		value, rest, valueErr := msgp.ReadBytesZC(rest)
 		if keyErr != nil || valueErr != nil {
 			return fmt.Errorf("%w: bundle %d is malformed", errIndexUnusable, d.bundleCount)
 		}
-		keyspace := uint64(0)
-		if isFeedRow(key) {
-			keyspace = parseTableKey(key)
+		switch bundle = rest; {
+		case key[0] != tableAccepted:
+			keyspace := uint64(0)
+			if isFeedRow(key) {
+				keyspace = parseTableKey(key)
+			}
+			d.rows.addChange(key, value, nil, false)
+			d.keyspaces = append(d.keyspaces, keyspace)
+		case len(value) == 0:
+			delete(unsaved, parseTableKey(key))
+		case unsaved != nil:
+			unsaved[parseTableKey(key)] = value
 		}
-		d.rows.addChange(key, value, nil, false)
-		d.keyspaces, bundle = append(d.keyspaces, keyspace), rest
 	}
 	d.bundleCount++
 	return nil
@@ -86,9 +93,9 @@ func (d *deferredRows) listFeedRows(keyspace, afterSequence uint64) (rows []Feed
 	return rows
 }
 
-// loadDeferredRows reads the first bundleCount bundles from the index, and publishes the source states in them.
-func (s *Store) loadDeferredRows(bundleCount uint32) error {
-	d := &s.deferred
+// loadDeferredRows reads the first bundleCount bundles from the index, and publishes the source states and accepted values.
+func (r *recovery) loadDeferredRows(bundleCount uint32) error {
+	s, d, unsaved := r.Store, &r.deferred, map[uint64][]byte{}
 	for d.clearRows(); d.bundleCount < bundleCount; {
 		bundle, err := readValue(s.index, buildTableKey(tableBundle, d.bundleCount))
 		if err != nil {
@@ -96,10 +103,10 @@ func (s *Store) loadDeferredRows(bundleCount uint32) error {
 		} else if bundle == nil {
 			return fmt.Errorf("%w: bundle %d of %d is missing", errIndexUnusable, d.bundleCount, bundleCount)
 		}
-		if err := d.addBundle(bundle); err != nil {
+		if err := d.addBundle(bundle, unsaved); err != nil {
 			return err
 		}
 	}
 	s.publishSources(&d.rows, d.rows.listNewest(nil))
-	return nil
+	return r.loadAccepted(unsaved)
 }

@@ -68,6 +68,7 @@ func (w *keyspaceSweep) commitBatch() error {
 	defer func() { w.changes, w.damageKeys, w.cursors = nil, nil, nil }()
 	return w.store.Update(func(t *Transaction) error {
 		t.group.usageChanges = append(t.group.usageChanges, w.changes...)
+		w.store.accepted.removeEmptySets()
 		for _, key := range w.damageKeys {
 			t.setRow(key, nil)
 		}

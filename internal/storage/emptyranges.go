@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -29,6 +30,8 @@ type emptyRangeTable struct {
 
 	mutex  sync.RWMutex
 	ranges keyRanges
+	// isShared means that an iterator may hold ranges, so that the next change must copy them.
+	isShared atomic.Bool
 	// While a probe examines the subtable probedPrefix, the keys written to it collect in writtenKeys.
 	probedPrefix []byte
 	writtenKeys  [][]byte
@@ -41,10 +44,24 @@ func (t *emptyRangeTable) requestProbe(key []byte) {
 	}
 }
 
+// getWritableRanges, removeKey and setRanges require the write lock.
+func (t *emptyRangeTable) getWritableRanges() keyRanges {
+	if t.isShared.Swap(false) {
+		t.ranges = slices.Clone(t.ranges)
+	}
+	return t.ranges
+}
+
+func (t *emptyRangeTable) removeKey(key []byte) {
+	if t.ranges.hasKey(key) {
+		t.setRanges(t.getWritableRanges().removeKey(key))
+	}
+}
+
 func (t *emptyRangeTable) setRanges(ranges keyRanges) {
 	for len(ranges) > maxEmptyRanges {
 		evicted := rand.N(len(ranges))
-		ranges = slices.Concat(ranges[:evicted], ranges[evicted+1:])
+		ranges = slices.Delete(ranges, evicted, evicted+1)
 	}
 	t.ranges = ranges
 }
@@ -57,7 +74,7 @@ func (t *emptyRangeTable) commitBatch(batch *pebble.Batch, rows *rowSet, changes
 		switch key := rows.getKey(change); {
 		case key[0] != tableKeyspace || key[subtableOffset] != subtableLive:
 		case rows.getValue(change) != nil:
-			if t.setRanges(t.ranges.removeKey(key)); t.probedPrefix != nil && bytes.HasPrefix(key, t.probedPrefix) {
+			if t.removeKey(key); t.probedPrefix != nil && bytes.HasPrefix(key, t.probedPrefix) {
 				t.writtenKeys = append(t.writtenKeys, slices.Clone(key))
 			}
 		case rand.N(probeInterval) == 0 || len(sampledKeys) == 0 && t.ranges.isAdjacent(key):
@@ -76,6 +93,7 @@ func (t *emptyRangeTable) commitBatch(batch *pebble.Batch, rows *rowSet, changes
 func (t *emptyRangeTable) openIterator(index *pebble.DB) (skippingIterator, error) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
+	t.isShared.Store(true)
 	iterator, err := index.NewIter(nil)
 	return skippingIterator{Iterator: iterator, emptyRanges: t.ranges}, err
 }
@@ -96,9 +114,9 @@ func (t *emptyRangeTable) endProbe(found keyRange) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if found.start < found.end {
-		t.setRanges(t.ranges.addRange(found))
+		t.setRanges(t.getWritableRanges().addRange(found))
 		for _, key := range t.writtenKeys {
-			t.setRanges(t.ranges.removeKey(key))
+			t.removeKey(key)
 		}
 	}
 	t.probedPrefix, t.writtenKeys = nil, nil

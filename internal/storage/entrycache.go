@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/storage/cache"
 )
@@ -37,8 +38,12 @@ func appendCacheValue(buffer []byte, row operation) []byte {
 	return buffer
 }
 
-// lookupInMemory sets row, which must be zero, if the entry cache or the key filter knows it.
+// lookupInMemory sets row, which must be zero, if it is an accepted value, or the entry cache or the key filter knows it.
 func (s *Store) lookupInMemory(name entryName, row *operation) (token cache.Token, isKnown bool) {
+	if object.IsInstanceKey(name.key) {
+		s.accepted.lookupRow(name, row, false)
+		return token, true
+	}
 	var buffer [128]byte
 	var err error
 	cacheKey := name.appendCacheKey(buffer[:0])

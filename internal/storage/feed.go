@@ -89,7 +89,7 @@ func (s *Store) ReadFeed(source routing.SourceID, afterSequence uint64, limit in
 }
 
 // viewFeed returns the feed of source above afterSequence as of one batch: an iterator of the rows in the index, and the
-// deferred ones. Both are nil if head is not above afterSequence.
+// deferred ones with those of accepted values. Both are nil if head is not above afterSequence.
 func (s *Store) viewFeed(source routing.SourceID, afterSequence uint64) (head uint64, iterator *pebble.Iterator, deferred []FeedRow, err error) {
 	s.publishMutex.Lock()
 	defer s.publishMutex.Unlock()
@@ -99,5 +99,11 @@ func (s *Store) viewFeed(source routing.SourceID, afterSequence uint64) (head ui
 	}
 	iterator, err = s.index.NewIter(&pebble.IterOptions{
 		LowerBound: buildFeedKey(state.keyspace, afterSequence+1), UpperBound: buildFeedKey(state.keyspace, math.MaxUint64)})
-	return state.Head, iterator, s.deferred.listFeedRows(state.keyspace, afterSequence), err
+	deferred = s.deferred.listFeedRows(state.keyspace, afterSequence)
+	for _, value := range s.ListAccepted(source) {
+		if row := &value.row; row.Sequence > afterSequence {
+			deferred = append(deferred, decodeFeedRow(buildFeedKey(row.Keyspace, row.Sequence), appendFeedRow(nil, row)))
+		}
+	}
+	return state.Head, iterator, deferred, err
 }

@@ -66,7 +66,9 @@ func (m *model) applyRandomChange(t *Transaction, random *rand.Rand) error {
 	chunk, chunkBody := object.ChunkID{Blob: object.BlobID{byte(blobIndex)}}, generateBody(uint64(blobIndex), 500+blobIndex)
 	chunkKey := modelKey{key.source, encodeChunkID(chunk)}
 	timestamp := max(m.sequence+uint64(random.IntN(60)), 31) - 30
-	switch choice := random.IntN(200); {
+	switch choice := random.IntN(300); {
+	case choice >= 200:
+		return m.applyInstanceChange(t, key, timestamp, random)
 	case choice < 90:
 		body := generateBody(timestamp, random.IntN(3000))
 		return m.putEntry(t, key, buildEntry(key.key, timestamp, body), body, true)
@@ -111,9 +113,53 @@ func (m *model) putEntry(t *Transaction, key modelKey, entry *object.Entry, body
 		return errors.Join(err, fmt.Errorf("PutEntry of %v: isApplied is %v, expected %v", key, isApplied, isExpected))
 	}
 	if isApplied {
-		m.putRow(key, modelRow{entry: entry, body: body})
+		m.putEntryRow(key, entry, body)
 	}
 	return nil
+}
+
+// putEntryRow also removes the accepted values that entry supersedes.
+func (m *model) putEntryRow(key modelKey, entry *object.Entry, body []byte) {
+	m.putRow(key, modelRow{entry: entry, body: body})
+	maps.DeleteFunc(m.rows, func(other modelKey, row modelRow) bool {
+		objectKey, base, isInstance := object.ParseInstanceKey(other.key)
+		return row.entry != nil && isInstance && other.source == key.source && objectKey == key.key && base.IsBelow(entry.Version)
+	})
+}
+
+// applyInstanceChange accepts a value for the successor of the entry of key under ballot, or commits or removes that value.
+func (m *model) applyInstanceChange(t *Transaction, key modelKey, ballot uint64, random *rand.Rand) error {
+	base := cmp.Or(m.rows[key].entry, &object.Entry{}).Version
+	base.CASCount += uint64(random.IntN(8) / 7) // A source that has missed a write accepts a later instance.
+	instance := modelKey{key.source, object.FormatInstanceKey(key.key, base)}
+	switch held, choice := m.rows[instance], random.IntN(10); {
+	case held.entry != nil && choice == 0:
+		delete(m.rows, instance)
+		return t.RemoveEntry(instance.source, instance.key)
+	case held.entry != nil && choice > 2:
+		return m.commitAccepted(t, key, base, held.body)
+	}
+	body := generateBody(ballot, random.IntN(4)*random.IntN(1000))
+	entry := buildEntry(instance.key, ballot, body)
+	entry.IsTombstone = len(body) == 0
+	if err := m.putEntry(t, instance, entry, body, true); err != nil || random.IntN(2) == 0 {
+		return err
+	}
+	return m.commitAccepted(t, key, base, m.rows[instance].body)
+}
+
+func (m *model) commitAccepted(t *Transaction, key modelKey, base object.Version, body []byte) error {
+	value := FindAccepted(t.GetAccepted(key.source, key.key), base)
+	if value == nil {
+		return fmt.Errorf("%v has no accepted value for base %v", key, base)
+	}
+	entry := value.GetEntry()
+	_, err := t.CommitAccepted(value)
+	if errors.Is(err, ErrBodyRequired) {
+		_, err = t.PutEntry(key.source, &entry, body)
+	}
+	m.putEntryRow(key, &entry, body)
+	return err
 }
 
 // describeModel and describeStore produce equal lines if and only if the contents are equal.

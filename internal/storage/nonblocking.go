@@ -13,7 +13,7 @@ func (s *Store) IsEntryInMemory(source routing.SourceID, key string) bool {
 	var buffer [128]byte
 	keyspace := s.getSourceState(source).keyspace
 	cacheKey := appendKeyspaceKey(buffer[:0], keyspace, subtableLive, key)
-	return s.keyFilter.Load().isAbsent(keyspace, cacheKey) || s.entryCache.Contains(cacheKey)
+	return object.IsInstanceKey(key) || s.keyFilter.Load().isAbsent(keyspace, cacheKey) || s.entryCache.Contains(cacheKey)
 }
 
 // TryGetEntry is GetEntry for a key for which IsEntryInMemory holds. isKnown is false in every other case.

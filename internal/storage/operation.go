@@ -38,7 +38,7 @@ type operation struct {
 	Keyspace uint64
 	// Sequence is the feed sequence. A removal carries the source's head, which could otherwise vanish with the row.
 	Sequence uint64
-	// Position is that of the body. Without a body, only its segment is significant.
+	// Position is that of the body, which is in the segment of the operation. Without a body, only that segment is significant.
 	Position seglog.Position
 	// RemovalSegment is nonzero in a removal: the segment to which it was first written. Older operations on the same
 	// key can exist only up to that segment.
@@ -52,6 +52,9 @@ type operation struct {
 	// The earlier operations on the key that this one overrides are in the segments from FirstHolder to LastHolder. Both
 	// are 0 in formats 1 and 2. See setHolders.
 	FirstHolder, LastHolder seglog.SegmentID
+	// RemovesAccepted is set in an entry that also removes the accepted value of its version. Every operation on that value
+	// is in the same segment.
+	RemovesAccepted bool
 }
 
 func (o *operation) isRemoval() bool { return o.RemovalSegment != 0 }

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *operation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, uint64(z.Source))
 	o = msgp.AppendUint64(o, z.Keyspace)
@@ -28,6 +28,7 @@ func (z *operation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, z.Data)
 	o = msgp.AppendUint32(o, uint32(z.FirstHolder))
 	o = msgp.AppendUint32(o, uint32(z.LastHolder))
+	o = msgp.AppendBool(o, z.RemovesAccepted)
 	return
 }
 
@@ -152,6 +153,14 @@ func (z *operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RemovesAccepted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RemovesAccepted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -166,7 +175,7 @@ func (z *operation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *operation) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + z.Entry.Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BoolSize + z.Entry.Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
@@ -22,6 +23,9 @@ func (t *Transaction) runUpdate(fn func(*Transaction) error) error {
 	}
 	if err != nil {
 		g.rows.truncate(changeCount)
+		for _, change := range slices.Backward(g.acceptedChanges[len(savepoint.acceptedChanges):]) {
+			t.store.accepted.endChange(&change, false)
+		}
 		g.groupContent = savepoint
 		for _, undo := range slices.Backward(t.undoCallbacks) {
 			undo()
@@ -97,6 +101,10 @@ func (t *Transaction) getEntryRow(name entryName) (*operation, error) {
 
 // lookupEntry relies on every change of an entry leaving at most one of its two rows, and deleting the other if it exists.
 func (t *Transaction) lookupEntry(name entryName, row *operation) error {
+	if object.IsInstanceKey(name.key) {
+		t.store.accepted.lookupRow(name, row, true)
+		return nil
+	}
 	rowKey, isRemoved := name.appendCacheKey(make([]byte, 0, 128)), false
 	for _, subtable := range [...]byte{subtableLive, subtableTombstone} {
 		rowKey[subtableOffset] = subtable
@@ -133,8 +141,7 @@ func (t *Transaction) appendOperation(o *operation, body []byte, previous *opera
 	if !t.recordError(t.checkOperationSpace(o, previous)) {
 		return
 	}
-	o.Position = g.header.GetBodyEnd()
-	t.setHolders(o, previous)
+	o.Position, o.RemovesAccepted = g.header.GetBodyEnd(), false
 	if len(body) > 0 {
 		g.bodies = append(g.bodies, body)
 		g.header.BodyLength += uint32(len(body))
@@ -143,6 +150,13 @@ func (t *Transaction) appendOperation(o *operation, body []byte, previous *opera
 			t.store.appender.lastSmallWrite.Store(new(time.Now()))
 		}
 	}
+	t.logOperation(o, previous)
+}
+
+// logOperation is appendOperation for an operation that has its position.
+func (t *Transaction) logOperation(o, previous *operation) {
+	g := t.group
+	t.setHolders(o, previous)
 	start := len(g.metadata)
 	g.metadata, _ = o.MarshalMsg(g.metadata) // Encoding into memory cannot fail.
 	t.applyOperation(o, g.metadata[start:], previous)

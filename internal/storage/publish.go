@@ -40,7 +40,7 @@ func (p *publisher) publishGroup(s *Store, g *group) error {
 	p.changes = g.rows.listNewest(p.changes)
 	// A large group is a sorted batch already, and the deletion of a prefix must follow the rows that it covers.
 	limit := s.tuning.maxDeferredRows
-	mayDefer := len(s.deferred.rows.changes) < limit && len(p.changes) < limit/8 && len(g.deletedPrefixes) == 0
+	mayDefer := max(len(s.deferred.rows.changes), int(s.deferred.bundleCount)) < limit && len(p.changes) < limit/8 && len(g.deletedPrefixes) == 0
 	err := p.writeChanges(s, g, batch, mayDefer)
 	for _, prefix := range g.deletedPrefixes {
 		err = errors.Join(err, batch.DeleteRange(prefix, computePrefixEnd(prefix), nil))
@@ -52,7 +52,7 @@ func (p *publisher) publishGroup(s *Store, g *group) error {
 	indexBytes := int64(batch.Len()) + int64(batch.Count())*memtableNodeBytes
 
 	p.beginCacheWrites(s, g.rows)
-	if err := p.commitBatch(s, g.rows, batch, mayDefer); err != nil {
+	if err := p.commitBatch(s, g, batch, mayDefer); err != nil {
 		return err
 	}
 	for _, row := range p.cacheRows {
@@ -80,7 +80,9 @@ func (p *publisher) writeChanges(s *Store, g *group, batch *pebble.Batch, mayDef
 			err = errors.Join(err, writeRow(batch, g.rows.getKey(change), g.rows.getValue(change)))
 		}
 	}
-	if len(p.bundle) > 0 {
+	var acceptedErr error
+	p.bundle, acceptedErr = s.accepted.writeChanges(g.acceptedChanges, batch, p.bundle, mayDefer)
+	if err = errors.Join(err, acceptedErr); len(p.bundle) > 0 {
 		err = errors.Join(err, writeRow(batch, buildTableKey(tableBundle, bundleCount), p.bundle))
 		bundleCount++
 	}
@@ -95,7 +97,8 @@ func writeRow(batch *pebble.Batch, key, value []byte) error {
 	return batch.Set(key, value, nil)
 }
 
-func (p *publisher) commitBatch(s *Store, rows *rowSet, batch *pebble.Batch, mayDefer bool) error {
+func (p *publisher) commitBatch(s *Store, g *group, batch *pebble.Batch, mayDefer bool) error {
+	rows := g.rows
 	s.publishMutex.Lock()
 	defer s.publishMutex.Unlock()
 	filter := s.keyFilter.Load()
@@ -106,10 +109,13 @@ func (p *publisher) commitBatch(s *Store, rows *rowSet, batch *pebble.Batch, may
 		return err
 	}
 	s.publishSources(rows, p.changes)
+	for index := range g.acceptedChanges { // Last, so that a reader who misses a value finds the entry that has superseded it.
+		s.accepted.endChange(&g.acceptedChanges[index], true)
+	}
 	if !mayDefer {
 		s.deferred.clearRows()
 	} else if len(p.bundle) > 0 {
-		return s.deferred.addBundle(p.bundle)
+		return s.deferred.addBundle(p.bundle, nil)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
 )
 
@@ -38,7 +39,9 @@ func newReadAhead(log *seglog.Log, feed *pebble.Iterator, keyspace uint64, keys 
 	feed.SetBounds(buildFeedKey(keyspace, 0), buildFeedKey(keyspace, math.MaxUint64))
 	r.missing = make(map[string]*operation, len(keys))
 	for index, key := range keys {
-		r.missing[key] = &rows[index]
+		if !object.IsInstanceKey(key) {
+			r.missing[key] = &rows[index]
+		}
 	}
 	return r
 }
@@ -66,6 +69,8 @@ func (r *readAhead) readFrames(start seglog.Position) {
 			if metadata, err = logged.UnmarshalMsg(metadata); err == nil && r.isMissingRow(&logged) {
 				*r.missing[logged.Entry.Key], unrelatedCount = logged, 0
 				delete(r.missing, logged.Entry.Key)
+			} else if logged.isAccepted() && logged.Keyspace == r.keyspace {
+				unrelatedCount-- // Its entry follows.
 			}
 		}
 		if err != nil || len(r.missing) == 0 || unrelatedCount > maxUnrelatedOperations {

@@ -29,6 +29,8 @@ type recovery struct {
 	indexedEnd seglog.Position
 	// hasForeignIndex means that the discarded index had the salt of another log or history.
 	hasForeignIndex bool
+	// needsMigration means that the index has its accepted values among its entries.
+	needsMigration bool
 	// isFullReplay means that the index was empty before the replay.
 	isFullReplay bool
 	// surplus are the segments on disk that compaction has deleted.
@@ -219,6 +221,7 @@ func (r *recovery) replayIntoExistingIndex() error {
 	if r.indexedEnd = start.position; !r.canResumeAt(start.position) {
 		return fmt.Errorf("%w: the log does not continue at its checkpoint %v", errIndexUnusable, start.position)
 	}
+	r.needsMigration = decodeIndexLayout(value) < layoutAcceptedTable
 	return r.replayLog(start, bundleCount)
 }
 

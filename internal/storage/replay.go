@@ -20,6 +20,11 @@ func (r *recovery) replayLog(start checkpoint, bundleCount uint32) error {
 	if err := r.loadDeferredRows(bundleCount); err != nil {
 		return err
 	}
+	if r.needsMigration {
+		if err := r.migrateAccepted(); err != nil {
+			return err
+		}
+	}
 	if start.sequence > 0 {
 		if err := errors.Join(r.prefetchRecords(), r.prefetchEntries(start.position)); err != nil {
 			return err
@@ -83,7 +88,7 @@ func (r *recovery) replaySegment(position seglog.Position, isNewest bool) error 
 func (r *recovery) replayUnconfirmedFrame(frame *seglog.Frame) error {
 	operations, err := decodeOperations(frame.Metadata)
 	for _, o := range operations {
-		if err == nil {
+		if err == nil && o.Position >= frame.Position { // The body of an accepted value in an earlier frame was synced.
 			_, err = r.readBody(o, object.Range{}, nil)
 		}
 	}

@@ -55,8 +55,47 @@ func (o *ScanOptions) getCommonPrefix(key string) string {
 	return ""
 }
 
-// Scan returns durable entries of source in key order, from one consistent view.
+// Scan returns durable entries of source in key order, from one consistent view. Accepted values are read before the others.
 func (s *Store) Scan(source routing.SourceID, options ScanOptions) (rows []wire.Row, isTruncated bool, err error) {
+	accepted, err := s.scanAccepted(source, &options)
+	if err != nil {
+		return nil, false, err
+	}
+	if rows, isTruncated, err = s.scanIndex(source, options); err != nil || len(accepted) == 0 {
+		return rows, isTruncated, err
+	}
+	rows = append(rows, accepted...)
+	slices.SortFunc(rows, func(a, b wire.Row) int { return strings.Compare(a.Key, b.Key) })
+	if options.Limit > 0 && len(rows) > options.Limit {
+		return rows[:options.Limit], true, nil
+	}
+	return rows, false, nil
+}
+
+// scanAccepted returns the hidden entries of the accepted values that options select, in no particular order.
+func (s *Store) scanAccepted(source routing.SourceID, options *ScanOptions) (rows []wire.Row, err error) {
+	if !options.IncludeHidden && !object.IsHiddenKey(options.Prefix) {
+		return nil, nil
+	} else if length := min(len(options.Prefix), object.NamespaceLength); options.Prefix[:length] != object.InstancePrefix[:length] {
+		return nil, nil
+	}
+	for _, value := range s.ListAccepted(source) {
+		entry := &value.row.Entry
+		_, isRouted := object.GetObjectKey(entry.Key)
+		if !strings.HasPrefix(entry.Key, options.Prefix) || entry.Key <= options.StartAfter || !options.Interval.ContainsKey(entry.Key) ||
+			options.ExcludeUnrouted && !isRouted || entry.IsTombstone && !options.IncludeTombstones || !entry.IsTombstone && options.ExcludeLive {
+			continue
+		}
+		stored, err := buildStored(&value.row, "", s.getSourceState(source), s.getDurableValue)
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, buildRow(&stored))
+	}
+	return rows, nil
+}
+
+func (s *Store) scanIndex(source routing.SourceID, options ScanOptions) (rows []wire.Row, isTruncated bool, err error) {
 	if err := s.beginRead(); err != nil {
 		return nil, false, err
 	}

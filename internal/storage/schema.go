@@ -13,6 +13,7 @@ import (
 
 // First byte of an index key. Integers in keys are big-endian.
 const (
+	tableAccepted   = 'A' // sequence -> operation; see acceptedTable
 	tableBundle     = 'B' // number -> see deferredRows
 	tableCheckpoint = 'C' // -> checkpoint
 	tableDamage     = 'D' // row key -> operation
@@ -42,7 +43,11 @@ const (
 )
 
 func buildTableKey[ID ~uint64 | ~uint32](table byte, id ID) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, tableKeyLength), table), uint64(id))
+	return appendTableKey(make([]byte, 0, tableKeyLength), table, id)
+}
+
+func appendTableKey[ID ~uint64 | ~uint32](buffer []byte, table byte, id ID) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, table), uint64(id))
 }
 
 func parseTableKey(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
@@ -157,8 +162,13 @@ type checkpoint struct {
 
 // encode adds bundleCount to the salt, so that a version that does not read bundles rebuilds an index that has any.
 func (c checkpoint) encode(salt uint64, bundleCount uint32) []byte {
-	return encodeWords(salt+uint64(bundleCount), uint64(c.position), c.sequence, uint64(c.deletedCount), uint64(bundleCount))
+	return encodeWords(salt+uint64(bundleCount), uint64(c.position), c.sequence, uint64(c.deletedCount), uint64(bundleCount), layoutAcceptedTable)
 }
+
+// layoutAcceptedTable marks the checkpoint of an index that has no accepted values among its entries.
+const layoutAcceptedTable = 1
+
+func decodeIndexLayout(checkpointValue []byte) uint64 { return decodeWord(checkpointValue, 5) }
 
 func decodeCheckpoint(value []byte) (decoded checkpoint, salt uint64, bundleCount uint32) {
 	decoded = checkpoint{seglog.Position(decodeWord(value, 1)), decodeWord(value, 2), uint32(decodeWord(value, 3))}

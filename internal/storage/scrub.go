@@ -59,8 +59,15 @@ func (c *scrubber) paceBytes(byteCount int64) error {
 	return clock.Sleep(c.ctx, pause)
 }
 
+func (s *Store) isReplacedAccepted(o *operation) bool {
+	return o.isAccepted() && s.findCurrentAccepted(o) == nil
+}
+
 // verifyBody marks the row of o as damaged if its body fails its checksums.
 func (c *scrubber) verifyBody(o *operation) error {
+	if c.store.isReplacedAccepted(o) { // The entry that refers to its body follows.
+		return nil
+	}
 	c.buffer = slices.Grow(c.buffer, int(o.getBodySize()))
 	_, err := c.store.readBody(o, object.Range{}, c.buffer)
 	if errors.Is(err, ErrDamaged) {
@@ -73,7 +80,9 @@ func (c *scrubber) verifyBody(o *operation) error {
 func (c *scrubber) scrubSegment(segment seglog.SegmentID) error {
 	s := c.store
 	err := s.visitLoggedOperations(segment, func(o *operation) error {
-		if err := c.verifyBody(o); err != nil {
+		if s.isReplacedAccepted(o) {
+			return c.paceBytes(o.getLogSize() - o.getBodySize())
+		} else if err := c.verifyBody(o); err != nil {
 			return err
 		}
 		return c.paceBytes(o.getLogSize())

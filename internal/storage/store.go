@@ -40,9 +40,10 @@ type Store struct {
 	writer        *seglog.Writer
 
 	// Durable state, changed only by publishGroup.
-	publishMutex sync.Mutex // Held while a batch changes index, deferred and sources.
+	publishMutex sync.Mutex // Held while a batch changes index, deferred, accepted and sources.
 	index        *pebble.DB
 	deferred     deferredRows
+	accepted     acceptedTable
 	tableOptions sstable.ReaderOptions
 	sources      idmap.Map[routing.SourceID, sourceState]
 	usage        usageTable

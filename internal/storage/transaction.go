@@ -55,8 +55,13 @@ func (t *Transaction) GetEntry(source routing.SourceID, key string) (Stored, err
 
 // PutEntry stores entry and its inline body under a new feed row, if the key holds a lower version or a damaged copy of
 // the same one. It returns a *MissingChunksError, and changes nothing, unless source holds every chunk of the entry.
-// It returns CodeDiskFull, and changes nothing, if the entry's WriteClass has no space.
+// It returns CodeDiskFull, and changes nothing, if the entry's WriteClass has no space. A stored entry removes the
+// accepted values of its key whose bases are below it.
 func (t *Transaction) PutEntry(source routing.SourceID, entry *object.Entry, body []byte) (isApplied bool, err error) {
+	return t.putEntry(source, entry, body, true)
+}
+
+func (t *Transaction) putEntry(source routing.SourceID, entry *object.Entry, body []byte, hasBody bool) (isApplied bool, err error) {
 	state := t.getSourceState(source)
 	previous, err := t.getEntryRow(entryName{source, state.keyspace, entry.Key})
 	order := entry.Version.Compare(previous.Entry.Version)
@@ -75,7 +80,19 @@ func (t *Transaction) PutEntry(source routing.SourceID, entry *object.Entry, bod
 	case len(body) > object.MaxInlineSize:
 		return false, fmt.Errorf("inline body of %q has %d bytes; the limit is %d", entry.Key, len(body), object.MaxInlineSize)
 	}
-	return t.putRow(&operation{Kind: kindEntry, Source: source, Entry: *entry}, body, previous, state.keyspace)
+	o, values := &operation{Kind: kindEntry, Source: source, Entry: *entry}, t.GetAccepted(source, entry.Key)
+	if shared := t.findSharedValue(o, values); shared != nil {
+		isApplied, err = t.putSharingRow(o, previous, shared)
+	} else if hasBody || o.getBodySize() == 0 {
+		isApplied, err = t.putRow(o, body, previous, state.keyspace)
+	} else {
+		err = ErrBodyRequired
+	}
+	if err != nil {
+		return false, err
+	}
+	t.removeSuperseded(o, values)
+	return isApplied && t.err == nil, t.err
 }
 
 // PutChunk stores a chunk under a new feed row, unless source holds it undamaged. checksum is the CRC32C of body.
@@ -134,11 +151,15 @@ func (t *Transaction) RemoveEntry(source routing.SourceID, key string) error {
 // removeRow appends the removal of an entry, chunk or record, if it exists.
 func (t *Transaction) removeRow(row *operation) {
 	if row.exists() {
-		t.appendOperation(&operation{
-			Kind: row.Kind, Source: row.Source, Keyspace: row.Keyspace, Sequence: t.getSourceState(row.Source).Head,
-			RemovalSegment: t.group.header.Position.GetSegment(), Entry: object.Entry{Key: row.Entry.Key},
-		}, nil, row)
+		removal := t.buildRemoval(row)
+		removal.Sequence = t.getSourceState(row.Source).Head
+		t.appendOperation(&removal, nil, row)
 	}
+}
+
+func (t *Transaction) buildRemoval(row *operation) operation {
+	return operation{Kind: row.Kind, Source: row.Source, Keyspace: row.Keyspace, RemovalSegment: t.group.header.Position.GetSegment(),
+		Entry: object.Entry{Key: row.Entry.Key}}
 }
 
 // GetRecord returns the value of a record, or nil if there is none.
