@@ -42,9 +42,6 @@ func (a *Accepted) GetEntry() object.Entry {
 	return entry
 }
 
-// IsDamaged reports whether the inline body is damaged.
-func (a *Accepted) IsDamaged() bool { return a.row.IsDamaged }
-
 func (a *Accepted) getMemoryBytes() int64 {
 	if a == nil {
 		return 0
@@ -52,7 +49,9 @@ func (a *Accepted) getMemoryBytes() int64 {
 	return acceptedOverheadBytes + a.row.getLogSize() - a.row.getBodySize()
 }
 
-func (o *operation) isAccepted() bool { return o.Kind == kindEntry && object.IsInstanceKey(o.Entry.Key) }
+func (o *operation) isAccepted() bool {
+	return o.Kind == kindEntry && object.IsInstanceKey(o.Entry.Key)
+}
 
 // acceptedTable holds the accepted values of all sources.
 type acceptedTable struct {
@@ -75,8 +74,7 @@ type acceptedKey struct {
 	key string
 	// Transactions see pending, and readers see published.
 	pending, published []*Accepted
-	// unpublishedCount is the number of unpublished changes, and unsyncedCount that of those which add a value.
-	unpublishedCount, unsyncedCount int
+	unpublishedCount   int // Of the changes.
 }
 
 // acceptedChange replaces removed by added. One of them may be nil.
@@ -114,7 +112,6 @@ func (t *acceptedTable) beginChange(source routing.SourceID, key string, base ob
 		change.after = slices.Concat(lower, higher)
 	} else {
 		change.after = slices.Concat(lower, []*Accepted{added}, higher)
-		target.unsyncedCount++
 	}
 	target.pending = change.after
 	return change
@@ -130,9 +127,6 @@ func (t *acceptedTable) endChange(change *acceptedChange, isPublished bool) {
 		t.byteCount.Add(change.added.getMemoryBytes() - change.removed.getMemoryBytes())
 	} else {
 		target.pending = change.before
-	}
-	if change.added != nil {
-		target.unsyncedCount--
 	}
 	if target.unpublishedCount--; target.unpublishedCount == 0 && len(target.published) == 0 {
 		if delete(set.keys, target.key); set.keyCount.Add(-1) == 0 {
@@ -212,10 +206,15 @@ func FindAccepted(values []*Accepted, base object.Version) *Accepted {
 }
 
 // GetAccepted returns the durable accepted values of key, in ascending order of their bases. A value disappears only after
-// the entry that supersedes it has become visible. hasUnsyncedValue reports that an unpublished update adds one.
-func (s *Store) GetAccepted(source routing.SourceID, key string) (values []*Accepted, hasUnsyncedValue bool) {
-	state := s.accepted.getKey(source, key)
-	return state.published, state.unsyncedCount > 0
+// the entry that supersedes it has become visible.
+func (s *Store) GetAccepted(source routing.SourceID, key string) []*Accepted {
+	return s.accepted.getKey(source, key).published
+}
+
+// IsAcceptedIntact reports whether no damage to the body of value is known.
+func (s *Store) IsAcceptedIntact(value *Accepted) bool {
+	hasDamage, err := hasDamagedChunk(&value.row.Entry, s.getSourceState(value.row.Source), s.getDurableValue)
+	return !value.row.IsDamaged && !hasDamage && err == nil
 }
 
 // ListAccepted returns the durable accepted values of source, in no particular order.

@@ -7,8 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tinylib/msgp/msgp"
-
-	"github.com/reelhouse/reelstore/internal/model/object"
 )
 
 // Pebble may flush after any batch, and a replay starts at that batch's checkpoint. So the bundle of each batch (see
@@ -72,27 +70,6 @@ func (r *recovery) loadAccepted(unsaved map[uint64][]byte) error {
 		}
 	}
 	return err
-}
-
-// migrateAccepted moves the accepted values that an index of format 3 or earlier has among its entries into the table.
-// The batch that publishes this change has the first checkpoint with layoutAcceptedTable.
-func (r *recovery) migrateAccepted() error {
-	return r.appender.transaction.runUpdate(func(t *Transaction) (err error) {
-		moveRow := func(row *operation) error {
-			if row.isAccepted() {
-				t.setRow(buildRowKey(row), nil)
-				t.setRow(buildFeedKey(row.Keyspace, row.Sequence), nil)
-				t.setAccepted(row, row.encode())
-			}
-			return nil
-		}
-		for _, state := range r.sources.All {
-			for _, subtable := range [...]byte{subtableLive, subtableTombstone} {
-				err = errors.Join(err, r.scanOperations(buildKeyspaceKey(state.keyspace, subtable, object.InstancePrefix), moveRow))
-			}
-		}
-		return err
-	})
 }
 
 // scanSourceRows visits the durable entries and chunks of all sources, accepted values included.

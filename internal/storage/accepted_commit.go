@@ -9,13 +9,8 @@ import (
 // An entry removes the accepted values that it supersedes. If its own value is in the segment that it is written to, the
 // two operations are deleted together. So the entry refers to that body, and needs no operation for the removal.
 
-// ErrBodyRequired means that the body of an accepted value is damaged or in an earlier segment, so that its entry needs a copy.
-var ErrBodyRequired = errors.New("the entry cannot refer to the body of its accepted value")
-
-// CommitAccepted is PutEntry for the entry of value, without its body. It may return ErrBodyRequired.
-func (t *Transaction) CommitAccepted(value *Accepted) (isApplied bool, err error) {
-	return t.putEntry(value.row.Source, new(value.GetEntry()), nil, false)
-}
+// ErrBodyRequired means that PutEntry has received no body, and that the entry cannot refer to that of an accepted value.
+var ErrBodyRequired = errors.New("the entry has no body, and no intact accepted value in the open segment")
 
 // findSharedValue returns the element of values whose body o may refer to, or nil.
 func (t *Transaction) findSharedValue(o *operation, values []*Accepted) *Accepted {

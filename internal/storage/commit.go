@@ -22,6 +22,8 @@ const (
 	maxSharedBulkBytes = 4 << 20
 	smallWriteWindow   = 2 * time.Second
 	asyncLockTimeout   = 100 * time.Microsecond
+	// maxLazyDelay is how long the changes of UpdateLazily wait for another update, whose fdatasync they would share.
+	maxLazyDelay = 5 * time.Millisecond
 	// The buffers of a larger group are not reused.
 	maxSpareBytes = 4 << 20
 )
@@ -88,7 +90,8 @@ type appendState struct {
 	isStopping  bool
 	// wakeWriter is signaled by the first update of a group, and endDelay when it is ready.
 	wakeWriter, endDelay chan struct{}
-	spare                *group // A published group whose buffers the next one reuses.
+	lazyTimer            *time.Timer // Signals wakeWriter.
+	spare                *group      // A published group whose buffers the next one reuses.
 
 	// These are read without the lock.
 	isContended    atomic.Bool // The last tryLock timed out.
@@ -138,7 +141,7 @@ func (a *appendState) getOpenGroup() *group { return a.groups[len(a.groups)-1] }
 //
 // fn must not block, or call methods of the store that read bodies or write.
 func (s *Store) Update(fn func(*Transaction) error) error {
-	joined, err := s.runTransaction(fn, nil)
+	joined, err := s.runTransaction(fn, nil, false)
 	if joined == nil {
 		return err
 	}
@@ -152,8 +155,15 @@ func (s *Store) Update(fn func(*Transaction) error) error {
 // Update would return. done runs on the commit goroutine, so it must not block or call Update. Bodies are retained until
 // then. If it would wait for a long update or a full group, or the store has stopped, it calls neither and returns false.
 func (s *Store) TryUpdateAsync(fn func(*Transaction) error, done func(error)) (isStarted bool) {
-	joined, _ := s.runTransaction(fn, done) // done receives the error.
+	joined, _ := s.runTransaction(fn, done, false) // done receives the error.
 	return joined != nil
+}
+
+// UpdateLazily is Update for changes that a crash may undo. It returns after fn, and starts no fdatasync for maxLazyDelay.
+// Bodies are retained until the changes are durable.
+func (s *Store) UpdateLazily(fn func(*Transaction) error) error {
+	_, err := s.runTransaction(fn, nil, true)
+	return err
 }
 
 // UpdateBulk is Update for chunks and backfill batches that write about byteCount bytes. It queues them outside the
@@ -174,7 +184,7 @@ func (s *Store) UpdateBulk(ctx context.Context, byteCount int64, fn func(*Transa
 }
 
 // runTransaction returns the group to wait for, or nil if there is none. With done, it does not wait for a long update or a full group.
-func (s *Store) runTransaction(fn func(*Transaction) error, done func(error)) (*group, error) {
+func (s *Store) runTransaction(fn func(*Transaction) error, done func(error), isLazy bool) (*group, error) {
 	a := &s.appender
 	if done == nil {
 		a.mutex.Lock()
@@ -195,7 +205,7 @@ func (s *Store) runTransaction(fn func(*Transaction) error, done func(error)) (*
 	}
 	a.dropPublishedGroups()
 	open := a.getOpenGroup()
-	startBytes := open.getChargedBytes()
+	startBytes, hadFrame := open.getChargedBytes(), open.hasFrame()
 	s.counters.transactionStartedAt.Store(new(time.Now()))
 	err := a.transaction.runUpdate(fn)
 	s.chargeSpace(open.getChargedBytes() - startBytes)
@@ -203,7 +213,11 @@ func (s *Store) runTransaction(fn func(*Transaction) error, done func(error)) (*
 	if done != nil {
 		open.completions = append(open.completions, completion{done, err})
 	}
-	if open.updateCount++; open.updateCount == 1 {
+	if isLazy {
+		if open.updateCount == 0 && !hadFrame && open.hasFrame() {
+			a.lazyTimer.Reset(maxLazyDelay)
+		}
+	} else if open.updateCount++; open.updateCount == 1 {
 		notifyWaiter(a.wakeWriter)
 	} else if open.targetCount > 0 && open.isReady() {
 		notifyWaiter(a.endDelay)

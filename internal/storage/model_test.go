@@ -154,7 +154,7 @@ func (m *model) commitAccepted(t *Transaction, key modelKey, base object.Version
 		return fmt.Errorf("%v has no accepted value for base %v", key, base)
 	}
 	entry := value.GetEntry()
-	_, err := t.CommitAccepted(value)
+	_, err := t.PutEntry(key.source, &entry, nil)
 	if errors.Is(err, ErrBodyRequired) {
 		_, err = t.PutEntry(key.source, &entry, body)
 	}

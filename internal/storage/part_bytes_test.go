@@ -23,7 +23,7 @@ func TestPartBytes(t *testing.T) {
 
 func TestSourceRowWithoutPartBytesKeepsItsTotals(t *testing.T) {
 	state := decodeSourceState(encodeWords(1, 2, 3, 4, 5, 6, 7, 8, 9))
-	require.Equal(t, sourceState{Summary{1, [2]uint64{2, 3}, 4, 5}, 6, 7, 8, 9, 0, 0}, state)
+	require.Equal(t, sourceState{Summary{1, [2]uint64{2, 3}, 4, 5}, 6, 7, 8, 9, 0, 0, 0}, state)
 	state.addRow(&operation{Kind: kindEntry, Entry: object.Entry{Key: object.PartPrefix + "1", Size: 4}}, -1)
 	require.Zero(t, state.partBytes)
 }

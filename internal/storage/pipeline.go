@@ -30,6 +30,8 @@ type commitPipeline struct {
 func (s *Store) startPipeline() {
 	s.appender.groupOpened.L = &s.appender.mutex
 	s.appender.wakeWriter, s.appender.endDelay = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.appender.lazyTimer = time.AfterFunc(maxLazyDelay, func() { notifyWaiter(s.appender.wakeWriter) })
+	s.appender.lazyTimer.Stop()
 	p := &commitPipeline{Store: s, delayTimer: time.NewTimer(0), durableGroups: make(chan *group, 1)}
 	s.pipeline.Go(p.runWriter)
 	s.pipeline.Go(func() {
@@ -145,9 +147,10 @@ func (s *Store) sealGroup(needsFrame bool) (sealed *group, isStopping bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	sealed = a.getOpenGroup()
-	if sealed.updateCount == 0 && !needsFrame {
+	if sealed.updateCount == 0 && !needsFrame && !sealed.hasFrame() {
 		return nil, a.isStopping
 	}
+	a.lazyTimer.Stop()
 	sealed.needsFrame = sealed.needsFrame || needsFrame
 	if header := &sealed.header; sealed.hasFrame() {
 		header.MetadataLength = uint32(len(sealed.metadata))

@@ -29,7 +29,7 @@ type recovery struct {
 	indexedEnd seglog.Position
 	// hasForeignIndex means that the discarded index had the salt of another log or history.
 	hasForeignIndex bool
-	// needsMigration means that the index has its accepted values among its entries.
+	// needsMigration means that the index predates layoutAcceptedTable.
 	needsMigration bool
 	// isFullReplay means that the index was empty before the replay.
 	isFullReplay bool

@@ -21,7 +21,7 @@ func (r *recovery) replayLog(start checkpoint, bundleCount uint32) error {
 		return err
 	}
 	if r.needsMigration {
-		if err := r.migrateAccepted(); err != nil {
+		if err := r.migrateIndex(); err != nil {
 			return err
 		}
 	}

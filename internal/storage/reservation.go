@@ -75,6 +75,9 @@ func (t *Transaction) ReserveSpace(source routing.SourceID, key string, base obj
 // SelectReservation lets the transaction's operations, until the next call, use reserved space if key has a reservation.
 func (t *Transaction) SelectReservation(source routing.SourceID, key string) {
 	table := &t.store.space.reservations
+	if t.hasReservation = false; table.byteCount.Load() == 0 {
+		return
+	}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	t.hasReservation = table.byKey[reservationKey{source, key}] != nil

@@ -165,7 +165,8 @@ func (c checkpoint) encode(salt uint64, bundleCount uint32) []byte {
 	return encodeWords(salt+uint64(bundleCount), uint64(c.position), c.sequence, uint64(c.deletedCount), uint64(bundleCount), layoutAcceptedTable)
 }
 
-// layoutAcceptedTable marks the checkpoint of an index that has no accepted values among its entries.
+// layoutAcceptedTable marks the checkpoint of an index that has no accepted values among its entries, and counts the
+// preceding uploads of each source.
 const layoutAcceptedTable = 1
 
 func decodeIndexLayout(checkpointValue []byte) uint64 { return decodeWord(checkpointValue, 5) }
@@ -186,24 +187,26 @@ type Summary struct {
 // sourceState is zero for a source that has no data.
 type sourceState struct {
 	Summary
-	keyspace          uint64
-	tombstoneCount    int64
-	damagedChunkCount int64
-	unreferencedBytes int64
-	partBytes         int64 // Of open multipart uploads. It omits the parts in a row that predates this field.
-	lastDeletedAt     int64 // The highest ModifiedAt of an object's tombstone, with the same omission.
+	keyspace             uint64
+	tombstoneCount       int64
+	damagedChunkCount    int64
+	unreferencedBytes    int64
+	partBytes            int64 // Of open multipart uploads. It omits the parts in a row that predates this field.
+	lastDeletedAt        int64 // The highest ModifiedAt of an object's tombstone, with the same omission.
+	precedingUploadCount int64 // Of the records for which object.MayPrecedeWrite holds.
 }
 
 func (s *sourceState) appendEncoding(buffer []byte) []byte {
 	return appendWords(buffer, s.Head, s.Fingerprint[0], s.Fingerprint[1], uint64(s.ObjectCount), uint64(s.ByteCount),
-		s.keyspace, uint64(s.tombstoneCount), uint64(s.damagedChunkCount), uint64(s.unreferencedBytes), uint64(s.partBytes), uint64(s.lastDeletedAt))
+		s.keyspace, uint64(s.tombstoneCount), uint64(s.damagedChunkCount), uint64(s.unreferencedBytes), uint64(s.partBytes), uint64(s.lastDeletedAt),
+		uint64(s.precedingUploadCount))
 }
 
 func decodeSourceState(value []byte) sourceState {
 	fingerprint := [2]uint64{decodeWord(value, 1), decodeWord(value, 2)}
 	summary := Summary{decodeWord(value, 0), fingerprint, int64(decodeWord(value, 3)), int64(decodeWord(value, 4))}
 	return sourceState{summary, decodeWord(value, 5), int64(decodeWord(value, 6)), int64(decodeWord(value, 7)), int64(decodeWord(value, 8)),
-		int64(decodeWord(value, 9)), int64(decodeWord(value, 10))}
+		int64(decodeWord(value, 9)), int64(decodeWord(value, 10)), int64(decodeWord(value, 11))}
 }
 
 // addRow adds an entry or chunk to the totals if sign is 1, and subtracts it if sign is -1.
@@ -229,6 +232,8 @@ func (s *sourceState) addRow(o *operation, sign int64) {
 		s.ByteCount += sign * o.Entry.Size
 	case o.Kind == kindEntry && (strings.HasPrefix(o.Entry.Key, object.PartPrefix) || strings.HasPrefix(o.Entry.Key, object.LegacyPartPrefix)):
 		s.partBytes = max(s.partBytes+sign*o.Entry.Size, 0)
+	case o.Kind == kindEntry && object.MayPrecedeWrite(&o.Entry):
+		s.precedingUploadCount += sign
 	}
 }
 
@@ -246,6 +251,11 @@ func (s *Store) GetSummary(source routing.SourceID) Summary { return s.getSource
 // GetLastDeletedAt returns the highest ModifiedAt of the tombstones that source has stored, or 0.
 func (s *Store) GetLastDeletedAt(source routing.SourceID) int64 {
 	return s.getSourceState(source).lastDeletedAt
+}
+
+// HasPrecedingUploads reports whether source durably holds a record for which object.MayPrecedeWrite is true.
+func (s *Store) HasPrecedingUploads(source routing.SourceID) bool {
+	return s.getSourceState(source).precedingUploadCount != 0
 }
 
 // GetPartBytes returns the size of the parts of the open multipart uploads of source.

@@ -226,4 +226,6 @@ func (t *Transaction) checkOperationSpace(o, previous *operation) error {
 }
 
 // getChargedBytes estimates the bytes of g in the log and the index.
-func (g *group) getChargedBytes() int64 { return g.getSize() + int64(len(g.rows.arena)) + g.acceptedBytes }
+func (g *group) getChargedBytes() int64 {
+	return g.getSize() + int64(len(g.rows.arena)) + g.acceptedBytes
+}

@@ -56,12 +56,8 @@ func (t *Transaction) GetEntry(source routing.SourceID, key string) (Stored, err
 // PutEntry stores entry and its inline body under a new feed row, if the key holds a lower version or a damaged copy of
 // the same one. It returns a *MissingChunksError, and changes nothing, unless source holds every chunk of the entry.
 // It returns CodeDiskFull, and changes nothing, if the entry's WriteClass has no space. A stored entry removes the
-// accepted values of its key whose bases are below it.
+// accepted values of its key whose bases are below it. The entry of an accepted value may omit its body; see ErrBodyRequired.
 func (t *Transaction) PutEntry(source routing.SourceID, entry *object.Entry, body []byte) (isApplied bool, err error) {
-	return t.putEntry(source, entry, body, true)
-}
-
-func (t *Transaction) putEntry(source routing.SourceID, entry *object.Entry, body []byte, hasBody bool) (isApplied bool, err error) {
 	state := t.getSourceState(source)
 	previous, err := t.getEntryRow(entryName{source, state.keyspace, entry.Key})
 	order := entry.Version.Compare(previous.Entry.Version)
@@ -83,7 +79,7 @@ func (t *Transaction) putEntry(source routing.SourceID, entry *object.Entry, bod
 	o, values := &operation{Kind: kindEntry, Source: source, Entry: *entry}, t.GetAccepted(source, entry.Key)
 	if shared := t.findSharedValue(o, values); shared != nil {
 		isApplied, err = t.putSharingRow(o, previous, shared)
-	} else if hasBody || o.getBodySize() == 0 {
+	} else if body != nil || o.getBodySize() == 0 {
 		isApplied, err = t.putRow(o, body, previous, state.keyspace)
 	} else {
 		err = ErrBodyRequired

@@ -44,7 +44,7 @@ func (d *Directory) runTakeovers(ctx context.Context) {
 func (d *Directory) finishWrite(ctx context.Context, sourceID routing.SourceID, instanceKey string) error {
 	ctx, cancel := context.WithTimeout(ctx, peer.DefaultTimeout)
 	defer cancel()
-	key, base, _ := replica.ParseInstanceKey(instanceKey)
+	key, base, _ := object.ParseInstanceKey(instanceKey)
 	accepted, body, err := d.options.Store.ReadEntry(sourceID, instanceKey, object.Range{})
 	if err != nil || accepted.Version.IsZero() {
 		return err

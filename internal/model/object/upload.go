@@ -106,9 +106,18 @@ func IsUnsettledUploadMD5(md5 [16]byte) bool {
 // NeedsUploadFence reports whether the record with recordKey, partCount and md5 is that of an open upload of key in whose R7
 // instance an earlier release may have left a decision accepted.
 func NeedsUploadFence(key, recordKey string, partCount uint32, md5 [16]byte) bool {
+	return isUnfencedLegacyRecord(recordKey, partCount, md5) && recordKey == FormatUploadKey(UploadPrefix, key, GetUploadID(recordKey))
+}
+
+func isUnfencedLegacyRecord(recordKey string, partCount uint32, md5 [16]byte) bool {
 	id := GetUploadID(recordKey)
-	return partCount == 0 && !IsUnsettledUploadMD5(md5) && md5 != SettledUploadMD5 && !IsCurrentUploadID(id) && IsValidUploadID(id) &&
-		recordKey == FormatUploadKey(UploadPrefix, key, id)
+	return partCount == 0 && !IsUnsettledUploadMD5(md5) && md5 != SettledUploadMD5 && !IsCurrentUploadID(id) && IsValidUploadID(id)
+}
+
+// MayPrecedeWrite reports whether entry is a record for which IsDecidedUpload or NeedsUploadFence may hold with some key.
+func MayPrecedeWrite(entry *Entry) bool {
+	return !entry.IsTombstone && strings.HasPrefix(entry.Key, UploadPrefix) &&
+		(entry.PartCount == DecidedUploadState || isUnfencedLegacyRecord(entry.Key, entry.PartCount, entry.MD5))
 }
 
 // RemoveReservedAttributes returns those attributes of an upload's record or part that describe the object.

@@ -108,6 +108,16 @@ func (t *PromiseTable) GetPromise(index SlotIndex, configVersion uint64) paxos.B
 	return paxos.Ballot{ConfigVersion: configVersion, Round: s.round, Nonce: s.nonce}
 }
 
+// Merge adds the promises of other, which no longer changes. A simulation restores a machine's memory with it.
+func (t *PromiseTable) Merge(other *PromiseTable) {
+	t.ObserveRound(other.GetHighestRound())
+	for index := range SlotIndex(slotCount) {
+		if promise := other.GetPromise(index, 0); promise.Round != 0 {
+			t.Promise(index, promise)
+		}
+	}
+}
+
 // GetHighestRound returns the highest round that the node has drawn, promised or observed.
 func (t *PromiseTable) GetHighestRound() uint64 { return t.highestRound.Load() }
 

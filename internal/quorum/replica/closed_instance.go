@@ -1,12 +1,13 @@
 package replica
 
 import (
-	"cmp"
+	"slices"
 	"sync"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/paxos"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -14,80 +15,110 @@ import (
 // A version above its base closes an R7 instance. The acceptor then continues in memory, with a writer's ID as its value,
 // so that a proposer can still learn whether it has won. An acceptor that has lost this state refuses for good, which
 // Paxos permits. The feed does not carry the state, so it is valid under one config version only. A source that stores the chosen
-// entry itself keeps only its writer's ID, which is valid under every config version.
+// entry itself keeps only its writer's ID; see winnerTable.
 
 const (
 	// closedGenerationBytes bounds each of the two generations of a closedInstanceTable.
-	closedGenerationBytes       = 4 << 20
-	closedInstanceOverheadBytes = 160
+	closedGenerationBytes    = 4 << 20
+	closedRangeOverheadBytes = 256
 )
 
-type closedInstanceKey struct {
+type closedRangeKey struct {
 	partitionID   routing.PartitionID
-	configVersion uint64 // 0 for the record of a winner.
-	instanceKey   string
+	configVersion uint64
+	key           string
 }
 
 type closedInstance struct {
 	paxos.Acceptor
+	base     object.Version
 	writerID uint64 // Of the accepted value.
+}
+
+// closedRange is the instances that one entry has closed: those in instances, and all with a base from replaced up to,
+// but excluding, stored. One that is not in instances has the promise promised, and no accepted value.
+type closedRange struct {
+	replaced, stored object.Version
+	promised         paxos.Ballot
+	instances        []closedInstance
+}
+
+// findInstance returns nil if c lacks the instance of base.
+func (c *closedRange) findInstance(base object.Version) *closedInstance {
+	index := slices.IndexFunc(c.instances, func(instance closedInstance) bool { return instance.base == base })
+	if index < 0 {
+		if base.IsBelow(c.replaced) || !base.IsBelow(c.stored) {
+			return nil
+		}
+		index, c.instances = len(c.instances), append(c.instances, closedInstance{base: base})
+	}
+	c.instances[index].Vote(c.promised, false)
+	return &c.instances[index]
 }
 
 // closedInstanceTable holds the instances that a node has closed most recently.
 type closedInstanceTable struct {
 	mutex             sync.Mutex
-	current, previous map[closedInstanceKey]*closedInstance
+	current, previous map[closedRangeKey][]*closedRange
 	currentBytes      int
 }
 
-func (t *closedInstanceTable) addInstance(key closedInstanceKey, instance *closedInstance) {
+func (t *closedInstanceTable) addRange(key closedRangeKey, closed *closedRange) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.current == nil || t.currentBytes >= closedGenerationBytes {
-		t.previous, t.current, t.currentBytes = t.current, map[closedInstanceKey]*closedInstance{}, 0
+		t.previous, t.current, t.currentBytes = t.current, map[closedRangeKey][]*closedRange{}, 0
 	}
-	t.current[key] = instance
-	t.currentBytes += closedInstanceOverheadBytes + len(key.instanceKey)
+	t.current[key] = append(t.current[key], closed)
+	t.currentBytes += closedRangeOverheadBytes + len(key.key)
 }
 
-// findInstance returns nil if the table lacks key. The caller holds the mutex.
-func (t *closedInstanceTable) findInstance(key closedInstanceKey) *closedInstance {
-	return cmp.Or(t.current[key], t.previous[key])
+// findInstance returns nil if the table lacks the instance. The caller holds the mutex.
+func (t *closedInstanceTable) findInstance(key closedRangeKey, base object.Version) *closedInstance {
+	for _, ranges := range [...][]*closedRange{t.previous[key], t.current[key]} {
+		for _, closed := range ranges {
+			if instance := closed.findInstance(base); instance != nil {
+				return instance
+			}
+		}
+	}
+	return nil
 }
 
-// recordWinner keeps the writer of the entry that an instance has chosen, and that transaction stores.
-func (r *Replica) recordWinner(transaction *storage.Transaction, instanceKey string, writerID uint64) {
-	key := closedInstanceKey{partitionID: r.partitionID, instanceKey: instanceKey}
-	transaction.OnCommit(func() { r.registry.closed.addInstance(key, &closedInstance{writerID: writerID}) })
-}
-
-// closeInstance keeps the state of an instance that transaction is about to remove, unless that state is unreadable.
-func (r *Replica) closeInstance(transaction *storage.Transaction, sourceID routing.SourceID, instanceKey string) {
-	accepted, err := transaction.GetEntry(sourceID, instanceKey)
-	if err != nil || accepted.IsDamaged {
+// closeInstances keeps the state of the instances that stored has closed by replacing the version replaced. values were
+// the accepted values of its key.
+func (r *Replica) closeInstances(transaction *storage.Transaction, replaced object.Version, stored *object.Entry, values []*storage.Accepted) {
+	config := r.pending.Config
+	if len(values) == 0 && !r.registry.IsVoter(config) { // A backfill would only evict what proposers need.
 		return
 	}
-	instance := &closedInstance{Acceptor: paxos.Acceptor{Accepted: getAcceptedBallot(&accepted.Entry)}, writerID: accepted.WriterID}
-	promise, err := transaction.GetRecord(r.getPromiseKey(instanceKey))
-	if err == nil {
-		_, err = instance.Promised.UnmarshalMsg(promise)
+	if stored.WriterID != 0 {
+		r.registry.winners.addWinner(r.partitionID, stored.Key, stored.Version, stored.WriterID)
+		base := replaced.GetInstanceBase(uint64(config.GetBucketID()), config.Epoch)
+		if base.GetSuccessor() == stored.Version && (len(values) == 0 || !values[0].Base.IsBelow(base)) {
+			return
+		}
 	}
-	if err != nil {
-		return
+	closed, key := &closedRange{replaced: replaced, stored: stored.Version}, closedRangeKey{r.partitionID, config.Version, stored.Key}
+	for _, value := range values {
+		if ballot := getAcceptedBallot(value); value.Base.IsBelow(stored.Version) {
+			closed.instances = append(closed.instances, closedInstance{paxos.Acceptor{Promised: ballot, Accepted: ballot}, value.Base, value.GetHiddenEntry().WriterID})
+		}
 	}
-	instance.Vote(instance.Accepted, false) // An import raises the accepted ballot without the promise.
-	key := closedInstanceKey{r.partitionID, r.pending.Config.Version, instanceKey}
-	transaction.OnCommit(func() { r.registry.closed.addInstance(key, instance) })
+	transaction.OnCommit(func() { // Until stored is visible, a version query can still promise in these instances.
+		closed.promised = r.registry.Promises.GetPromise(consensus.FindSlot(config.GetBucketID(), key.key), config.Version)
+		r.registry.closed.addRange(key, closed)
+	})
 }
 
 func (r *Replica) voteOnClosedInstance(request *wire.InstancePaxosRequest) *wire.InstancePaxosReply {
-	table, key := &r.registry.closed, closedInstanceKey{r.partitionID, request.ConfigVersion, FormatInstanceKey(request.Key, request.Base)}
+	if winnerID := r.registry.winners.findWinner(r.partitionID, request.Key, request.Base.GetSuccessor()); winnerID != 0 {
+		return &wire.InstancePaxosReply{IsSuperseded: true, WinnerID: winnerID}
+	}
+	table := &r.registry.closed
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if winner := table.findInstance(closedInstanceKey{partitionID: key.partitionID, instanceKey: key.instanceKey}); winner != nil {
-		return &wire.InstancePaxosReply{IsSuperseded: true, WinnerID: winner.writerID}
-	}
-	instance := table.findInstance(key)
+	instance := table.findInstance(closedRangeKey{r.partitionID, request.ConfigVersion, request.Key}, request.Base)
 	if instance == nil {
 		return &wire.InstancePaxosReply{IsSuperseded: true}
 	}

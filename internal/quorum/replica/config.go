@@ -102,7 +102,7 @@ func (r *Replica) installConfig(transaction *storage.Transaction, config *routin
 		}
 		if next.SourceID != source.ID {
 			if next.SourceID != 0 {
-				r.dropSourceRecords(transaction)
+				r.dropCursors(transaction)
 				next.ReplacedIDs = append(slices.Clip(next.ReplacedIDs), next.SourceID)
 			}
 			next.SourceID, next.StoredEnd, next.DamageCount = source.ID, config.Interval.End, r.registry.identity.DamageCount
@@ -151,23 +151,13 @@ func (r *Replica) saveState(transaction *storage.Transaction, next *state) {
 func (r *Replica) dropData(transaction *storage.Transaction) {
 	if r.pending.SourceID != 0 {
 		transaction.DropSource(r.pending.SourceID)
-		r.dropSourceRecords(transaction)
+		r.dropCursors(transaction)
 	}
 }
 
-// dropSourceRecords deletes the cursors and the promises, which are valid only for the current source's data.
-func (r *Replica) dropSourceRecords(transaction *storage.Transaction) {
+// dropCursors deletes the cursors, which are valid only for the current source's data.
+func (r *Replica) dropCursors(transaction *storage.Transaction) {
 	transaction.DeleteRecord(cursorPrefix + r.partitionID.String())
-	for key := range r.instances {
-		r.dropPromises(transaction, key)
-	}
-}
-
-func (r *Replica) dropPromises(transaction *storage.Transaction, key string) {
-	for _, base := range r.instances[key] {
-		transaction.DeleteRecord(r.getPromiseKey(FormatInstanceKey(key, base)))
-	}
-	r.updateInstances(transaction, key, nil)
 }
 
 // Discard deletes the data of a removed source or of an aborted child, unless a config after version is installed. The

@@ -23,8 +23,8 @@ func (r *Replica) ApplyDamaged(version uint64, entry *object.Entry) error {
 		if err := checkKey(r.pending.Config, entry.Key); err != nil {
 			return err
 		}
-		if key, base, isInstance := ParseInstanceKey(entry.Key); isInstance {
-			if isOpen, err := r.openInstance(transaction, sourceID, key, base); err != nil || !isOpen {
+		if key, base, isInstance := object.ParseInstanceKey(entry.Key); isInstance {
+			if isOpen, err := isInstanceOpen(transaction, sourceID, key, base); err != nil || !isOpen {
 				return err
 			}
 		}

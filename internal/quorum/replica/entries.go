@@ -98,28 +98,31 @@ func (r *Replica) applyItem(transaction *storage.Transaction, sourceID routing.S
 	if err := checkKey(r.pending.Config, item.Entry.Key); err != nil {
 		return err
 	}
-	if key, base, isInstance := ParseInstanceKey(item.Entry.Key); isInstance {
-		transaction.SelectReservation(sourceID, key)
-		if isOpen, err := r.openInstance(transaction, sourceID, key, base); err != nil || !isOpen {
-			return err
-		}
-	} else {
-		transaction.SelectReservation(sourceID, item.Entry.Key)
+	entry := item.Entry
+	key, base, isInstance := object.ParseInstanceKey(entry.Key)
+	if !isInstance {
+		key = entry.Key
+	} else if isOpen, err := isInstanceOpen(transaction, sourceID, key, base); !isOpen {
+		return err
 	}
-	isApplied, err := transaction.PutEntry(sourceID, item.Entry, item.Body)
+	transaction.SelectReservation(sourceID, key)
+	held, err := transaction.GetEntry(sourceID, entry.Key)
 	if err != nil {
 		return err
 	}
-	if isApplied {
-		transaction.RetainBlobs(sourceID, item.Entry, item.Retention)
-		transaction.ReleaseSpace(sourceID, item.Entry)
-		return r.dropInstances(transaction, sourceID, item.Entry)
-	}
-	held, err := transaction.GetEntry(sourceID, item.Entry.Key)
-	if err == nil && held.IsDamaged {
+	values := transaction.GetAccepted(sourceID, entry.Key)
+	switch isApplied, err := transaction.PutEntry(sourceID, entry, item.Body); {
+	case err != nil:
+		return err
+	case !isApplied && held.IsDamaged:
 		return ErrHeldDamaged
+	case isApplied:
+		transaction.RetainBlobs(sourceID, entry, item.Retention)
+		if transaction.ReleaseSpace(sourceID, entry); !isInstance {
+			r.closeInstances(transaction, held.Version, entry, values)
+		}
 	}
-	return err
+	return nil
 }
 
 // RollBack replaces damaged by replacement, which has a lower version, or the zero version to leave no entry. It does
@@ -167,7 +170,7 @@ func (r *Replica) IsLacking(row *wire.FeedRow) (bool, error) {
 	if r.imported.hasVersion(row.Key, row.Version) {
 		return false, nil
 	}
-	if key, base, isInstance := ParseInstanceKey(row.Key); isInstance {
+	if key, base, isInstance := object.ParseInstanceKey(row.Key); isInstance {
 		if held, err := store.GetEntry(sourceID, key); err != nil || base.IsBelow(held.Version) {
 			return false, err
 		}
@@ -244,6 +247,7 @@ func (r *Replica) Scan(request *wire.ScanRequest) (*wire.ScanReply, error) {
 		options := storage.ScanOptions{Prefix: request.Prefix, Delimiter: request.Delimiter, StartAfter: request.StartAfter,
 			Limit: request.Limit, IncludeTombstones: request.IncludeAll, IncludeHidden: request.IncludeAll,
 			Interval: config.GetIntervalFrom(max(request.From, config.Interval.Start)), ExcludeUnrouted: config.IsView()}
+		reply.AcceptedKeys, reply.HasMoreAcceptedKeys = r.registry.listAcceptedKeys(sourceID, &options)
 		if len(request.TombstonesAfter) > 0 {
 			reply.Rows, reply.IsTruncated, err = r.findUnsyncedTombstones(sourceID, options, request)
 		} else {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -21,14 +20,4 @@ func TestCursorResumesOnlyOverAnIntactLog(t *testing.T) {
 	} {
 		require.Equal(t, expected, getResumeSequence(cursor, 9, identity), "%+v", cursor)
 	}
-}
-
-func TestInstanceKeyRoundTrips(t *testing.T) {
-	expected := object.Version{Timestamp: 1, OperationID: 2, CASCount: 3}
-	key, base, isInstance := ParseInstanceKey(FormatInstanceKey("clip/1", expected))
-	require.True(t, isInstance)
-	require.Equal(t, "clip/1", key)
-	require.Equal(t, expected, base)
-	_, _, isInstance = ParseInstanceKey(object.InstancePrefix + "short")
-	require.False(t, isInstance)
 }

@@ -89,18 +89,9 @@ func (r *Registry) Register(mux *wire.Mux, fetchChunks ChunkFetcher) {
 		return new(wire.Vote), nil, call.Replica.applyPushedChunk(request, call.Body)
 	})
 	RegisterFenced(r, mux, wire.MethodReplicateRenewal, serveRenewal)
-	RegisterFenced(r, mux, wire.MethodInstancePaxos, func(ctx context.Context, call FencedCall, request *wire.InstancePaxosRequest) (reply FencedReply, body []byte, err error) {
-		if request.Value != nil {
-			if err := request.Value.ValidateContent(call.Body); err != nil {
-				return nil, nil, wire.WrapInvalid(err)
-			}
-		}
-		err = fetchChunks(ctx, call.Replica, call.Config, getAcceptClass(request), func() (err error) {
-			reply, body, err = call.Replica.VoteOnInstance(request, call.Body)
-			return err
-		})
-		return reply, body, err
-	})
+	RegisterFenced(r, mux, wire.MethodInstancePaxos, r.createInstanceHandler(fetchChunks))
+	mux.RegisterNonBlocking(wire.MethodInstancePaxos, r.tryServeAccept)
+	wire.Register(mux, wire.MethodCommit, r.serveCommit)
 	RegisterFenced(r, mux, wire.MethodConfigPaxos, func(_ context.Context, call FencedCall, request *wire.ConfigPaxosRequest) (FencedReply, []byte, error) {
 		reply, err := call.Replica.VoteOnConfig(request)
 		return reply, nil, err

@@ -1,107 +1,33 @@
 package replica
 
 import (
-	"encoding/binary"
+	"context"
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/paxos"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// The acceptor of the R7 instance (key, base) has two parts. Its promise is a storage record, which stays on this
-// node. Its accepted value is a hidden entry whose version is the ballot, so the feed carries it, an import keeps the
-// higher ballot, and it pins its chunks like any other entry.
+// The acceptor of the R7 instance (key, base) has two parts. Its promise is in the node's consensus.PromiseTable. Its
+// accepted value is a hidden entry whose version is the ballot, so the feed carries it, an import keeps the higher
+// ballot, and it pins its chunks like any other entry. The store holds such entries in memory; see storage.Accepted.
 
-// FormatInstanceKey returns the hidden key of the value accepted for (key, base).
-func FormatInstanceKey(key string, base object.Version) string {
-	encoded, _ := binary.Append([]byte(object.InstancePrefix), binary.BigEndian, base) // Version has a fixed size.
-	return string(encoded) + key
+// isInstanceOpen reports whether the source holds no version of key above base.
+func isInstanceOpen(transaction *storage.Transaction, sourceID routing.SourceID, key string, base object.Version) (bool, error) {
+	held, err := transaction.GetEntry(sourceID, key)
+	return err == nil && !base.IsBelow(held.Version), err
 }
 
-// ParseInstanceKey is the inverse of FormatInstanceKey.
-func ParseInstanceKey(instanceKey string) (key string, base object.Version, isInstance bool) {
-	rest, hasPrefix := strings.CutPrefix(instanceKey, object.InstancePrefix)
-	if !hasPrefix {
-		return "", base, false
-	}
-	var decoded object.Version
-	if _, err := binary.Decode([]byte(rest), binary.BigEndian, &decoded); err != nil {
-		return "", base, false
-	}
-	return rest[object.EncodedVersionLength:], decoded, true
-}
-
-func (r *Replica) getPromiseKey(instanceKey string) string {
-	return promisePrefix + r.partitionID.String() + instanceKey
-}
-
-func (r *Replica) loadInstance(instanceKey string) error {
-	key, base, isInstance := ParseInstanceKey(instanceKey)
-	if !isInstance {
-		return fmt.Errorf("malformed instance key %q", instanceKey)
-	}
-	if r != nil { // Untraced damage can remove the bucket's own record.
-		r.setInstances(key, append(r.instances[key], base))
-	}
-	return nil
-}
-
-func (r *Replica) setInstances(key string, bases []object.Version) {
-	if len(bases) == 0 {
-		delete(r.instances, key)
-		return
-	}
-	if r.instances == nil {
-		r.instances = map[string][]object.Version{}
-	}
-	r.instances[key] = bases
-}
-
-// updateInstances is setInstances as a part of transaction.
-func (r *Replica) updateInstances(transaction *storage.Transaction, key string, bases []object.Version) {
-	previous := r.instances[key]
-	transaction.OnRollback(func() { r.setInstances(key, previous) })
-	r.setInstances(key, bases)
-}
-
-// openInstance creates the instance if necessary. It returns false if the source holds a version above base.
-func (r *Replica) openInstance(transaction *storage.Transaction, sourceID routing.SourceID, key string, base object.Version) (bool, error) {
-	if held, err := transaction.GetEntry(sourceID, key); err != nil || base.IsBelow(held.Version) {
-		return false, err
-	}
-	if !slices.Contains(r.instances[key], base) {
-		r.updateInstances(transaction, key, append(r.instances[key], base))
-		transaction.PutRecord(r.getPromiseKey(FormatInstanceKey(key, base)), wire.Encode(paxos.Ballot{}))
-	}
-	return true, nil
-}
-
-// dropInstances removes the instances that the newly stored entry supersedes.
-func (r *Replica) dropInstances(transaction *storage.Transaction, sourceID routing.SourceID, entry *object.Entry) error {
-	var open []object.Version
-	for _, base := range r.instances[entry.Key] {
-		if !base.IsBelow(entry.Version) {
-			open = append(open, base)
-			continue
-		}
-		instanceKey := FormatInstanceKey(entry.Key, base)
-		if entry.Version == base.GetSuccessor() && entry.WriterID != 0 {
-			r.recordWinner(transaction, instanceKey, entry.WriterID)
-		} else {
-			r.closeInstance(transaction, sourceID, instanceKey)
-		}
-		transaction.DeleteRecord(r.getPromiseKey(instanceKey))
-		if err := transaction.RemoveEntry(sourceID, instanceKey); err != nil {
-			return err
-		}
-	}
-	if len(open) < len(r.instances[entry.Key]) {
-		r.updateInstances(transaction, entry.Key, open)
+// checkBallot returns an error unless ballot belongs to the config version of its request, which fences the promises
+// that a restart has erased (W2).
+func checkBallot(ballot paxos.Ballot, fence wire.Fence) error {
+	if ballot.ConfigVersion != fence.ConfigVersion {
+		return wire.NewError(wire.CodeInvalid, "the ballot has config version %d, but its request has %d", ballot.ConfigVersion, fence.ConfigVersion)
 	}
 	return nil
 }
@@ -109,54 +35,80 @@ func (r *Replica) dropInstances(transaction *storage.Transaction, sourceID routi
 // VoteOnInstance runs one phase of R7. It returns the inline body of the reply's value, or *storage.MissingChunksError
 // if it cannot accept the value yet.
 func (r *Replica) VoteOnInstance(request *wire.InstancePaxosRequest, body []byte) (*wire.InstancePaxosReply, []byte, error) {
-	reply, instanceKey := new(wire.InstancePaxosReply), FormatInstanceKey(request.Key, request.Base)
+	reply := new(wire.InstancePaxosReply)
 	if request.ShouldReleaseSpace {
 		r.cancelReservation(request)
 		return reply, nil, nil
 	}
+	if err := checkBallot(request.Ballot, request.Fence); err != nil {
+		return nil, nil, err
+	}
 	if request.IsClosed {
 		return r.voteOnClosedInstance(request), nil, nil
 	}
-	var acceptError error
+	// A promise writes nothing, but the update waits until every earlier accept is visible.
 	err := r.updateFenced(request.ConfigVersion, len(body), func(transaction *storage.Transaction, sourceID routing.SourceID) error {
-		if err := r.checkVoteSpace(transaction, sourceID, request, len(body)); err != nil {
-			return err
-		}
-		isOpen, err := r.openInstance(transaction, sourceID, request.Key, request.Base)
-		if reply.IsSuperseded = !isOpen; err != nil || !isOpen {
-			return err
-		}
-		promise, err := transaction.GetRecord(r.getPromiseKey(instanceKey))
-		if err == nil && promise != nil {
-			_, err = reply.Acceptor.Promised.UnmarshalMsg(promise)
-		}
-		if err != nil || !reply.Acceptor.Vote(request.Ballot, request.Value != nil) {
-			return err
-		}
-		transaction.PutRecord(r.getPromiseKey(instanceKey), wire.Encode(request.Ballot))
-		if request.Value != nil {
-			accepted := *request.Value
-			accepted.Key, accepted.Version = instanceKey, object.Version{
-				Timestamp: request.Ballot.ConfigVersion, OperationID: request.Ballot.Round, CASCount: request.Ballot.Nonce}
-			acceptError = r.applyItem(transaction, sourceID, Item{Entry: &accepted, Body: body})
-			transaction.OnCommit(r.markChanged)
-		}
-		return nil
+		return r.runPhase(transaction, sourceID, request, body, reply)
 	})
-	if err == nil {
-		err = acceptError
-	}
-	if err != nil || request.Value != nil || reply.Acceptor.Promised != request.Ballot {
+	if err != nil || request.Value != nil || reply.IsSuperseded || reply.Acceptor.Promised != request.Ballot {
 		return reply, nil, err
 	}
 	body, err = r.readAcceptedValue(request, reply)
 	return reply, body, err
 }
 
-// readAcceptedValue completes a promise. It runs after the promise is durable, so a value that it finds is either the
-// one accepted before, or one with a higher ballot, which Paxos permits the proposer to adopt.
+// runPhase decides on request, stores its value if it has one, and fills reply.
+func (r *Replica) runPhase(transaction *storage.Transaction, sourceID routing.SourceID, request *wire.InstancePaxosRequest, body []byte, reply *wire.InstancePaxosReply) error {
+	config, promises := r.pending.Config, r.registry.Promises
+	if err := checkKey(config, request.Key); err != nil {
+		return err
+	}
+	held, err := transaction.GetEntry(sourceID, request.Key)
+	if reply.IsSuperseded = request.Base.IsBelow(held.Version); err != nil || reply.IsSuperseded {
+		return err
+	}
+	previous := storage.FindAccepted(transaction.GetAccepted(sourceID, request.Key), request.Base)
+	if err := r.checkVoteSpace(transaction, sourceID, request, held.IsLive(), previous != nil, len(body)); err != nil {
+		return err
+	}
+	slot, accepted := consensus.FindSlot(config.GetBucketID(), request.Key), getAcceptedBallot(previous)
+	switch {
+	case request.Value == nil && promises.Promise(slot, request.Ballot) != consensus.PromiseRefused && !request.Ballot.IsBelow(accepted):
+		reply.Acceptor.Promised = request.Ballot
+		return nil
+	case request.Value != nil && promises.BeginAccept(slot, request.Ballot, accepted):
+		endAccept := func() { promises.EndAccept(slot) }
+		transaction.OnRollback(endAccept)
+		transaction.OnCommit(endAccept)
+		reply.Acceptor = paxos.Acceptor{Promised: request.Ballot, Accepted: request.Ballot}
+		return r.acceptValue(transaction, sourceID, request, body)
+	}
+	reply.Acceptor.Promised = promises.GetPromise(slot, config.Version)
+	reply.Acceptor.Vote(accepted, false)
+	return nil
+}
+
+// acceptValue stores the value of request, whose ballot the acceptor has granted.
+func (r *Replica) acceptValue(transaction *storage.Transaction, sourceID routing.SourceID, request *wire.InstancePaxosRequest, body []byte) error {
+	hidden := *request.Value
+	hidden.Key = object.FormatInstanceKey(request.Key, request.Base)
+	hidden.Version = object.Version{Timestamp: request.Ballot.ConfigVersion, OperationID: request.Ballot.Round, CASCount: request.Ballot.Nonce}
+	if _, err := transaction.PutEntry(sourceID, &hidden, body); err != nil {
+		return err
+	}
+	value := storage.FindAccepted(transaction.GetAccepted(sourceID, request.Key), request.Base)
+	value.IsVote.Store(true)
+	transaction.OnCommit(r.markChanged)
+	if r.registry.winners.findWinner(r.partitionID, request.Key, request.Base.GetSuccessor()) == hidden.WriterID && hidden.WriterID != 0 {
+		r.commitValue(transaction, value, body) // The notice has overtaken this request.
+	}
+	return nil
+}
+
+// readAcceptedValue completes a promise. A value that it finds is either the one accepted before, or one with a higher
+// ballot, which Paxos permits the proposer to adopt.
 func (r *Replica) readAcceptedValue(request *wire.InstancePaxosRequest, reply *wire.InstancePaxosReply) ([]byte, error) {
-	accepted, body, err := r.ReadEntry(request.ConfigVersion, FormatInstanceKey(request.Key, request.Base), object.Range{})
+	accepted, body, err := r.ReadEntry(request.ConfigVersion, object.FormatInstanceKey(request.Key, request.Base), object.Range{})
 	switch {
 	case err != nil:
 		return nil, err
@@ -168,12 +120,84 @@ func (r *Replica) readAcceptedValue(request *wire.InstancePaxosRequest, reply *w
 		reply.IsSuperseded = request.Base.IsBelow(held.Version)
 		return nil, err
 	}
-	reply.Acceptor.Accepted = getAcceptedBallot(&accepted.Entry)
+	reply.Acceptor.Accepted = decodeBallot(accepted.Version)
 	reply.Value = &accepted.Entry
 	reply.Value.Key, reply.Value.Version = request.Key, request.Base.GetSuccessor()
 	return body, nil
 }
 
-func getAcceptedBallot(accepted *object.Entry) paxos.Ballot {
-	return paxos.Ballot{ConfigVersion: accepted.Version.Timestamp, Round: accepted.Version.OperationID, Nonce: accepted.Version.CASCount}
+func decodeBallot(version object.Version) paxos.Ballot {
+	return paxos.Ballot{ConfigVersion: version.Timestamp, Round: version.OperationID, Nonce: version.CASCount}
+}
+
+// getAcceptedBallot returns the zero ballot if value is nil.
+func getAcceptedBallot(value *storage.Accepted) paxos.Ballot {
+	if value == nil {
+		return paxos.Ballot{}
+	}
+	return decodeBallot(value.GetHiddenEntry().Version)
+}
+
+func (r *Registry) createInstanceHandler(fetchChunks ChunkFetcher) func(context.Context, FencedCall, *wire.InstancePaxosRequest) (FencedReply, []byte, error) {
+	return func(ctx context.Context, call FencedCall, request *wire.InstancePaxosRequest) (reply FencedReply, body []byte, err error) {
+		if request.Value != nil {
+			if err := request.Value.ValidateContent(call.Body); err != nil {
+				return nil, nil, wire.WrapInvalid(err)
+			}
+		}
+		err = fetchChunks(ctx, call.Replica, call.Config, getAcceptClass(request), func() (err error) {
+			reply, body, err = call.Replica.VoteOnInstance(request, call.Body)
+			return err
+		})
+		return reply, body, err
+	}
+}
+
+// tryServeAccept is the accept phase of a small inline value whose key needs no lookup in the index, as a
+// wire.NonBlockingHandler. The group commit responds.
+func (r *Registry) tryServeAccept(call *rpc.Call, _ func(*rpc.Call)) (isTaken bool) {
+	var request wire.InstancePaxosRequest
+	if _, err := request.UnmarshalMsg(call.Header); err != nil || request.Value == nil || request.IsClosed || request.ShouldReleaseSpace {
+		return false
+	}
+	// The store verifies the checksum of every body that it writes.
+	if len(call.Body) >= bulkUpdateBytes || !request.Value.IsInline() || request.Value.ValidateSizes(call.Body) != nil {
+		return false
+	}
+	replica, config, err := r.passFence(request.Fence)
+	if err != nil || checkBallot(request.Ballot, request.Fence) != nil || !r.store.IsEntryInMemory(replica.GetSourceID(), request.Key) {
+		return false
+	}
+	reply := new(wire.InstancePaxosReply)
+	return r.store.TryUpdateAsync(func(transaction *storage.Transaction) error {
+		if err := replica.checkFence(replica.pending, request.ConfigVersion); err != nil {
+			return err
+		}
+		return replica.runPhase(transaction, replica.pending.SourceID, &request, call.Body, reply)
+	}, func(err error) {
+		call.ReleasePayload()
+		reply.Vote = replica.GetVote(config)
+		call.Respond(wire.EncodeResponse(&wire.Reply{Message: reply}, err))
+	})
+}
+
+// deletePromiseRecords removes the durable promises of disk formats 1 to 3, which the next config version supersedes.
+func (r *Registry) deletePromiseRecords() error {
+	var keys []string
+	err := r.store.ScanRecords(legacyPromisePrefix, func(key string, _ []byte) error {
+		keys = append(keys, key)
+		return nil
+	})
+	if err == nil && len(keys) > 0 {
+		err = r.store.Update(func(transaction *storage.Transaction) error {
+			for _, key := range keys {
+				transaction.DeleteRecord(key)
+			}
+			return nil
+		})
+	}
+	if err != nil && wire.GetCode(err) != wire.CodeDiskFull { // The node must start, so that it can free space.
+		return fmt.Errorf("delete records with prefix %s: %w", legacyPromisePrefix, err)
+	}
+	return nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/base/idmap"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -24,6 +25,8 @@ type Registry struct {
 	OnInstall, OnAccept func(*Replica)
 	// AskWitnesses returns once other nodes have had the chance to prove a restore by UpdateCheckpoints. It is set like OnInstall.
 	AskWitnesses func()
+	// Promises holds the promises of all sources, and the rounds of the node's proposers.
+	Promises *consensus.PromiseTable
 
 	nodeID           routing.NodeID
 	store            *storage.Store
@@ -36,6 +39,7 @@ type Registry struct {
 	replicas         idmap.Map[routing.PartitionID, Replica]
 	deleted          deletedTable
 	closed           closedInstanceTable
+	winners          winnerTable
 	priorities       priorityTable
 	origins          originTable
 	importedSlots    *semaphore.Weighted // The budget of all importedSets.
@@ -49,7 +53,7 @@ type Registry struct {
 // Open loads the replicas in store.
 func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Registry, error) {
 	r := &Registry{nodeID: nodeID, store: store, logger: logger, identity: store.GetIdentity(), importedSlots: semaphore.NewWeighted(maxImportedSlots),
-		OnInstall: func(*Replica) {}, OnAccept: func(*Replica) {}, AskWitnesses: func() {}}
+		OnInstall: func(*Replica) {}, OnAccept: func(*Replica) {}, AskWitnesses: func() {}, Promises: new(consensus.PromiseTable)}
 	byRecordID := map[string]*Replica{}
 	loaders := []struct {
 		prefix string
@@ -75,9 +79,6 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 			return nil
 		}},
 		{cursorPrefix, func(suffix string, value []byte) error { return byRecordID[suffix].loadCursors(value) }},
-		{promisePrefix, func(suffix string, _ []byte) error {
-			return byRecordID[suffix[:partitionIDLength]].loadInstance(suffix[partitionIDLength:])
-		}},
 		{restoredKey, func(_ string, value []byte) error { return r.loadLineageCount(&r.restoredCount, value) }},
 		{copiedKey, func(_ string, value []byte) error { return r.loadLineageCount(&r.copiedCount, value) }},
 		{confirmedKey, func(_ string, value []byte) error {
@@ -93,11 +94,11 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 			return nil, fmt.Errorf("load records with prefix %s: %w", loader.prefix, err)
 		}
 	}
+	if err := r.deletePromiseRecords(); err != nil {
+		return nil, err
+	}
 	return r, r.detectCopy()
 }
-
-// partitionIDLength is the length of routing.PartitionID.String.
-const partitionIDLength = 16
 
 // getOrCreateReplica runs in Open or under the append lock.
 func (r *Registry) getOrCreateReplica(partitionID routing.PartitionID) *Replica {

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -22,9 +21,8 @@ type Replica struct {
 	durable         atomic.Pointer[state]
 	pendingSourceID atomic.Uint64 // That of pending.
 
-	// Guarded by the store's append lock, so they change in log order.
-	pending   *state
-	instances map[string][]object.Version // Bases of the open R7 instances, by key.
+	// Guarded by the store's append lock, so it changes in log order.
+	pending *state
 
 	imported                        importedSet
 	pushedChunks                    pushCounts

@@ -40,7 +40,7 @@ func TestAbortedTransactionLeavesMemoryUnchanged(t *testing.T) {
 	}
 	for name, change := range map[string]func(*Replica, *storage.Transaction) error{
 		"open an instance": func(r *Replica, transaction *storage.Transaction) error {
-			return r.applyItem(transaction, 1, buildItem(FormatInstanceKey("other", base), 1))
+			return r.applyItem(transaction, 1, buildItem(object.FormatInstanceKey("other", base), 1))
 		},
 		"drop an instance": func(r *Replica, transaction *storage.Transaction) error {
 			return r.applyItem(transaction, 1, buildItem("clip", 2))
@@ -52,13 +52,18 @@ func TestAbortedTransactionLeavesMemoryUnchanged(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			replica := openTestReplica(t, vfs.NewMem())
-			require.NoError(t, replica.Apply(1, buildItem(FormatInstanceKey("clip", base), 1)))
+			require.NoError(t, replica.Apply(1, buildItem(object.FormatInstanceKey("clip", base), 1)))
 			errAborted := errors.New("transaction aborted by the test")
 			require.ErrorIs(t, replica.registry.store.Update(func(transaction *storage.Transaction) error {
 				require.NoError(t, change(replica, transaction))
 				return errAborted
 			}), errAborted)
-			require.Equal(t, map[string][]object.Version{"clip": {base}}, replica.instances)
+			require.NoError(t, replica.registry.store.Update(func(transaction *storage.Transaction) error {
+				require.Empty(t, transaction.GetAccepted(1, "other"))
+				require.NotNil(t, storage.FindAccepted(transaction.GetAccepted(1, "clip"), base))
+				return nil
+			}))
+			require.Len(t, replica.registry.store.ListAccepted(1), 1)
 			require.Same(t, replica.durable.Load(), replica.pending)
 			_, err := replica.GetEntry(1, "clip")
 			require.NoError(t, err)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
@@ -90,22 +89,19 @@ func (r *Registry) lacksSpace(query *wire.VersionQuery, held *storage.Stored) bo
 // checkVoteSpace classifies one phase of R7. A vote may use the reserve only if its quorum needs it: only the key's entry
 // removes the instance, and a nearly full source may never store that. So the vote of a delete gets no more space than its tombstone.
 // A promise reserves the space of the accepted value and of the entry, because a put that fails later has an unknown outcome.
-func (r *Replica) checkVoteSpace(transaction *storage.Transaction, sourceID routing.SourceID, request *wire.InstancePaxosRequest, bodySize int) error {
-	held, err := transaction.GetEntry(sourceID, request.Key)
-	if err != nil || request.Base.IsBelow(held.Version) { // The refusal of a closed instance needs no space.
-		return err
-	}
+// isLive describes the key's entry, and hasValue the instance.
+func (r *Replica) checkVoteSpace(transaction *storage.Transaction, sourceID routing.SourceID, request *wire.InstancePaxosRequest, isLive, hasValue bool, bodySize int) error {
 	class := storage.ClassBody
 	switch {
 	case r.partitionID == routing.SystemBucketID:
 		class = storage.ClassControl
-	case request.MayUseReserve && held.IsLive() && (request.Value == nil && request.IsDelete || request.Value != nil && wire.GetWriteKind(request.Value) == wire.WriteTombstone):
+	case request.MayUseReserve && isLive && (request.Value == nil && request.IsDelete || request.Value != nil && wire.GetWriteKind(request.Value) == wire.WriteTombstone):
 		class = storage.ClassDelete
 	case request.MayUseReserve:
 		class = storage.ClassQuorum
 	case request.Value != nil:
-		class = storage.ClassifyWrite(wire.GetWriteKind(request.Value), held.IsLive())
-	case slices.Contains(r.instances[request.Key], request.Base): // The proposer may have to complete an accepted value.
+		class = storage.ClassifyWrite(wire.GetWriteKind(request.Value), isLive)
+	case hasValue: // The proposer may have to complete an accepted value.
 		class = storage.ClassQuorum
 	}
 	transaction.AllowClass(class)

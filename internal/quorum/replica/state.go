@@ -11,10 +11,10 @@ import (
 
 // Keys of this package's storage records.
 const (
-	statePrefix   = "bucket/"  // + bucket ID: state
-	cursorPrefix  = "cursors/" // + bucket ID: cursorRecord
-	promisePrefix = "promise/" // + bucket ID + instance key: paxos.Ballot
-	confirmedKey  = "confirmed-incarnation"
+	statePrefix         = "bucket/"  // + bucket ID: state
+	cursorPrefix        = "cursors/" // + bucket ID: cursorRecord
+	legacyPromisePrefix = "promise/" // Only in disk formats 1 to 3.
+	confirmedKey        = "confirmed-incarnation"
 )
 
 // state is a node's durable record of one bucket. It is immutable, and kept for good (R10).

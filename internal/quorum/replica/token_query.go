@@ -39,6 +39,9 @@ type priorityTable struct {
 func (t *priorityTable) updatePriority(query *wire.VersionQuery, stored *object.Entry) (hasPriority bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if query.PriorityMillis == 0 && len(t.byKey) == 0 {
+		return false
+	}
 	key, now := priorityKey{query.PartitionID, query.Key}, time.Now()
 	if query.PriorityMillis > 0 {
 		if t.byKey == nil {
@@ -61,6 +64,9 @@ func (t *priorityTable) updatePriority(query *wire.VersionQuery, stored *object.
 func (r *Registry) findPrecedingWrites(sourceID routing.SourceID, query *wire.VersionQuery, stored *object.Entry) (found wire.PrecedingWrites, err error) {
 	if r.priorities.updatePriority(query, stored) {
 		found |= wire.PrecedingBlindWrite
+	}
+	if !r.store.HasPrecedingUploads(sourceID) {
+		return found, nil
 	}
 	for _, prefix := range object.ListRecordPrefixes(query.Key) {
 		rows, _, err := r.store.Scan(sourceID, storage.ScanOptions{Prefix: prefix})

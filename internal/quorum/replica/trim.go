@@ -68,11 +68,6 @@ func removeMovedRow(transaction *storage.Transaction, sourceID routing.SourceID,
 func (r *Replica) finishTrim(transaction *storage.Transaction) {
 	trimmed := *r.pending
 	trimmed.StoredEnd, trimmed.DamageCount = trimmed.Config.Interval.End, r.registry.identity.DamageCount
-	for key := range r.instances {
-		if !trimmed.Config.HoldsKey(key) {
-			r.dropPromises(transaction, key)
-		}
-	}
 	r.saveState(transaction, &trimmed)
 	transaction.OnCommit(r.markChanged)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -25,22 +26,31 @@ func (r *Registry) answerQuery(query *wire.VersionQuery, mayBlock bool) (answer 
 	if replica == nil {
 		return wire.VersionAnswer{Code: wire.CodeUnknownBucket}, true
 	}
-	if query.IsForToken && !mayBlock {
+	if query.IsForToken && !mayBlock && r.store.HasPrecedingUploads(replica.GetSourceID()) {
 		return answer, false
 	}
 	var stored storage.Stored
-	var preceding wire.PrecedingWrites
 	err := replica.readFenced(query.ConfigVersion, func(sourceID routing.SourceID) (err error) {
-		if err := checkKey(replica.GetConfig(), query.Key); err != nil {
+		config := replica.GetConfig()
+		if err := checkKey(config, query.Key); err != nil {
 			return err
 		}
+		if query.Prepare != nil {
+			if err := checkBallot(*query.Prepare, query.Fence); err != nil {
+				return err
+			}
+			// On a nearly full disk, a write needs the prepare phase that reserves its space.
+			answer.IsPromised = !r.store.IsNearlyFull() &&
+				r.Promises.Promise(consensus.FindSlot(config.GetBucketID(), query.Key), *query.Prepare) == consensus.PromiseGranted
+		}
+		answer.Accepted = r.findAccepted(sourceID, query.Key)
 		if mayBlock {
 			stored, err = r.store.GetEntry(sourceID, query.Key)
 		} else {
 			stored, isKnown, err = r.store.TryGetEntry(sourceID, query.Key)
 		}
-		if err == nil && query.IsForToken {
-			preceding, err = r.findPrecedingWrites(sourceID, query, &stored.Entry)
+		if err == nil && query.IsForToken && (mayBlock || isKnown) {
+			answer.Preceding, err = r.findPrecedingWrites(sourceID, query, &stored.Entry)
 		}
 		return err
 	})
@@ -49,10 +59,10 @@ func (r *Registry) answerQuery(query *wire.VersionQuery, mayBlock bool) (answer 
 		status := wire.GetStatus(err)
 		return wire.VersionAnswer{Code: status.Code, Config: status.Config}, true
 	case !mayBlock && !isKnown:
-		return answer, false
+		return wire.VersionAnswer{}, false
 	}
-	return wire.VersionAnswer{Version: stored.Version, IsDamaged: stored.IsDamaged, ModifiedAt: stored.ModifiedAt,
-		LacksSpace: r.lacksSpace(query, &stored), Preceding: preceding}, true
+	answer.Version, answer.IsDamaged, answer.ModifiedAt, answer.LacksSpace = stored.Version, stored.IsDamaged, stored.ModifiedAt, r.lacksSpace(query, &stored)
+	return answer, true
 }
 
 func (r *Registry) createVersionsReply(answers []wire.VersionAnswer) wire.VersionsReply {
@@ -64,6 +74,7 @@ func (r *Registry) serveVersions(_ context.Context, _ *rpc.Call, request *wire.V
 	for index := range request.Queries {
 		reply.Answers[index] = r.AnswerQuery(&request.Queries[index])
 	}
+	reply.HighestRound = r.Promises.GetHighestRound()
 	return wire.Reply{Message: &reply}, nil
 }
 
@@ -83,6 +94,7 @@ func (r *Registry) tryServeVersions(call *rpc.Call, _ func(*rpc.Call)) (isTaken 
 		}
 		reply.Answers = append(reply.Answers, answer)
 	}
+	reply.HighestRound = r.Promises.GetHighestRound()
 	call.ReleasePayload()
 	call.Respond(wire.EncodeResponse(&wire.Reply{Message: reply}, nil))
 	return true

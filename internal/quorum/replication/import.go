@@ -207,7 +207,7 @@ func (t transfer) fetchEntries(ctx context.Context, index int, rows []*wire.Feed
 		var items []replica.Item
 		for position, item := range fetched {
 			row := queue[position]
-			key, base, isInstance := replica.ParseInstanceKey(row.Key)
+			key, base, isInstance := object.ParseInstanceKey(row.Key)
 			switch {
 			case item.Entry != nil && !item.Entry.Version.IsBelow(row.Version):
 				items = append(items, item)

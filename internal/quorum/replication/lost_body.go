@@ -60,14 +60,14 @@ func (t transfer) importDamagedEntry(ctx context.Context, row *wire.FeedRow) (is
 
 // isChosen reports whether entry is the successor that an R7 instance has chosen.
 func isChosen(entry *object.Entry) bool {
-	_, _, isInstance := replica.ParseInstanceKey(entry.Key)
+	_, _, isInstance := object.ParseInstanceKey(entry.Key)
 	return entry.WriterID != 0 && !isInstance
 }
 
 // formatChoosingInstanceKey returns the key of the instance that chooses version of key.
 func formatChoosingInstanceKey(key string, version object.Version) string {
 	version.CASCount--
-	return replica.FormatInstanceKey(key, version)
+	return object.FormatInstanceKey(key, version)
 }
 
 // listAcceptedWriters returns the writers of the intact values that the old set has accepted for the version of row.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
@@ -70,7 +71,7 @@ func (r *Repairer) fetchLowerEntry(ctx context.Context, local *replica.Replica, 
 // that key is that of an R7 instance, and that one of them holds a version above its base.
 func (r *Repairer) fetchHighestEntry(ctx context.Context, local *replica.Replica, config *routing.Config, key string) (highest replica.Item, isSuperseded bool, err error) {
 	keys := []string{key}
-	objectKey, base, isInstance := replica.ParseInstanceKey(key)
+	objectKey, base, isInstance := object.ParseInstanceKey(key)
 	if isInstance { // A source drops its accepted value only for the entry, so in this order no reply misses both.
 		keys = append(keys, objectKey)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/app/node"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/quorum/continuity"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
@@ -41,6 +42,7 @@ type machine struct {
 	isDestroyed    atomic.Bool // An operator has named it as destroyed.
 	// isRolledBack is set from the restore of a memory snapshot until the node has left that incarnation.
 	isRolledBack atomic.Bool
+	promises     atomic.Pointer[consensus.PromiseTable] // Those of the memory that resumeProcess continues.
 
 	mutex      sync.Mutex
 	filesystem *vfs.MemFS
@@ -127,6 +129,9 @@ func (m *machine) runProcess(running *process, options node.Options) error {
 		return err
 	}
 	defer started.Close()
+	if options.Store.SimulatesResume {
+		started.Replicas.Promises.Merge(m.promises.Load())
+	}
 	m.mutex.Lock()
 	if m.process.Load() == running {
 		m.incarnation.Store(uint64(started.Replicas.GetIncarnation()))
@@ -196,6 +201,9 @@ func (m *machine) stopLocked() {
 	m.stoppedAt.Store(time.Now().UnixNano())
 	running.endpoint.isClosed.Store(true)
 	m.sessions = running.endpoint.continuity.GetState()
+	if stopped := running.node.Load(); stopped != nil {
+		m.promises.Store(stopped.Replicas.Promises)
+	}
 	if !m.cluster.isClosed.Load() {
 		m.mark = m.mark.Clone()
 		m.filesystem = m.filesystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: pickValue(m.random, 0, 0, 50, 100), RNG: m.random.Rand})

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/quorum/continuity"
 	"github.com/reelhouse/reelstore/internal/storage"
 )
@@ -16,6 +17,7 @@ type memorySnapshot struct {
 	disk     *vfs.MemFS
 	mark     *storage.MemoryMark
 	sessions continuity.State
+	promises *consensus.PromiseTable
 }
 
 // takeMemorySnapshot returns nil unless the node runs. The node continues, with new connections.
@@ -26,7 +28,7 @@ func (m *machine) takeMemorySnapshot() *memorySnapshot {
 	m.cluster.trace.addEvent("fault: %s takes a snapshot with its memory", m.name)
 	m.mutex.Lock()
 	m.stopLocked()
-	snapshot := &memorySnapshot{m.filesystem.CrashClone(vfs.CrashCloneCfg{}), m.mark.Clone(), m.sessions}
+	snapshot := &memorySnapshot{m.filesystem.CrashClone(vfs.CrashCloneCfg{}), m.mark.Clone(), m.sessions, m.promises.Load()}
 	m.mutex.Unlock()
 	m.resumeProcess()
 	return snapshot
@@ -39,6 +41,7 @@ func (m *machine) restoreMemory(snapshot *memorySnapshot) {
 	defer m.mutex.Unlock()
 	m.cluster.trace.addEvent("fault: the memory of %s is rolled back", m.name)
 	m.mark, m.sessions = snapshot.mark.Clone(), snapshot.sessions
+	m.promises.Store(snapshot.promises)
 	m.isRolledBack.Store(true)
 }
 

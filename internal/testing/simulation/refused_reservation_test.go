@@ -29,6 +29,7 @@ func (s *scenario) prepareTwoSmallSources() {
 func (s *scenario) reserveAllSpace(name string) (reservationCount int) {
 	for ; ; reservationCount++ {
 		request := &wire.InstancePaxosRequest{Fence: wire.NewFence(s.getConfig()), Key: fmt.Sprint("other", reservationCount), BodySize: reservedBodySize, MayUseReserve: true}
+		request.Ballot.ConfigVersion = request.ConfigVersion
 		if _, _, err := s.getReplica(name).VoteOnInstance(request, nil); err != nil {
 			require.Equal(s.t, wire.CodeDiskFull, wire.GetCode(err), "%v", err)
 			return reservationCount
