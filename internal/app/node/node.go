@@ -161,7 +161,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.loopback = &loopback{Transport: options.Transport, address: options.Address, identity: n.identity, serve: serve,
 		tryServe: mux.TryServeCall, handoff: make(chan *rpc.Call)}
 	caller := &peer.Caller{NodeID: options.ID, Transport: n.loopback, EventLoop: options.EventLoop, Health: new(health.Tracker),
-		Addresses: n.addresses, Install: n.installConfigs}
+		Addresses: n.addresses, Promises: n.Replicas.Promises, Install: n.installConfigs}
 	quorums := &coordinator.Coordinator{Context: n.ctx, Caller: caller, Replicas: n.Replicas, Clock: options.Clock, TokenKey: options.Secret.DeriveKey("write token"),
 		OtherTokenKeys: options.OtherSecrets.DeriveKeys("write token"),
 		GetKnownConfig: func(partitionID routing.PartitionID) *routing.Config { return n.Directory.GetConfig(partitionID) }}

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/paxos"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
@@ -44,4 +45,14 @@ func IsObsolete(config *routing.Config, key string, version object.Version) bool
 // system bucket from their own copies.
 func CommitsLazily(config *routing.Config, key string, version object.Version) bool {
 	return !object.IsHiddenKey(key) && config.PartitionID != routing.SystemBucketID && !IsObsolete(config, key, version)
+}
+
+// EncodeBallot returns the version of the hidden entry that holds a value accepted at ballot.
+func EncodeBallot(ballot paxos.Ballot) object.Version {
+	return object.Version{Timestamp: ballot.ConfigVersion, OperationID: ballot.Round, CASCount: ballot.Nonce}
+}
+
+// DecodeBallot is the inverse of EncodeBallot.
+func DecodeBallot(version object.Version) paxos.Ballot {
+	return paxos.Ballot{ConfigVersion: version.Timestamp, Round: version.OperationID, Nonce: version.CASCount}
 }

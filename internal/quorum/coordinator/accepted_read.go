@@ -56,7 +56,7 @@ func (c *Coordinator) readPending(ctx context.Context, round *peer.VersionRound,
 func (c *Coordinator) fetchAccepted(ctx context.Context, config *routing.Config, key string, pending *consensus.PendingValue,
 	isHeadOnly bool, attempt int) (found acceptedItem, err error) {
 	// The commit replaces the first of these by the second, so they are read in this order.
-	keys := []string{replica.FormatInstanceKey(key, consensus.ComputeBase(pending.Version)), key}
+	keys := []string{object.FormatInstanceKey(key, consensus.ComputeBase(pending.Version)), key}
 	if pending.Holders.Contains(config.FindIndex(c.Caller.NodeID)) {
 		for _, storedKey := range keys {
 			stored, body, isRead, err := c.readLocalEntry(config, &wire.GetRequest{Key: storedKey, IsHeadOnly: isHeadOnly})
@@ -95,7 +95,7 @@ func (a *acceptedItem) selectItem(key string, pending *consensus.PendingValue, s
 	entry := *stored.Entry
 	var ballot paxos.Ballot
 	if entry.Key != key {
-		ballot = replica.GetAcceptedBallot(&entry)
+		ballot = consensus.DecodeBallot(entry.Version)
 		if entry.Version.IsZero() || ballot.IsBelow(pending.Ballot) {
 			return false
 		}

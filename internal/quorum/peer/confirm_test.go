@@ -9,6 +9,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -31,7 +32,7 @@ func (slowAndSilentPeers) Send(address string, request rpc.Request, done func(rp
 
 type completionChannel chan bool
 
-func (c completionChannel) HandleVersions(_ Versions, isComplete bool) { c <- isComplete }
+func (c completionChannel) HandleVersions(_ consensus.Versions, isComplete bool) { c <- isComplete }
 
 func createConfig(t *testing.T) *routing.Config {
 	t.Helper()

@@ -8,13 +8,24 @@ import (
 	"github.com/reelhouse/reelstore/internal/app/node"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/storage"
 )
 
-// isLacking reports whether a source certainly lacks version of key: it has a lower one, or the entry without all its
-// chunks (R6). Damage does not count, because the source knows of it.
-func isLacking(store *storage.Store, sourceID routing.SourceID, key string, version object.Version) bool {
+// isLacking reports whether a source certainly lacks version of key: it has only lower ones, or that one without all its
+// chunks (R6). An accepted value counts if reads honour it (W5). Damage does not count, because the source knows of it.
+func isLacking(store *storage.Store, sourceID routing.SourceID, config *routing.Config, key string, version object.Version) bool {
+	for _, value := range store.GetAccepted(sourceID, key) { // A commit replaces it by the entry, so it is read first.
+		if hidden := value.GetHiddenEntry(); !value.Base.GetSuccessor().IsBelow(version) && consensus.CommitsLazily(config, key, value.Base.GetSuccessor()) &&
+			!isEntryLacking(store, sourceID, hidden.Key, hidden.Version) {
+			return false
+		}
+	}
+	return isEntryLacking(store, sourceID, key, version)
+}
+
+func isEntryLacking(store *storage.Store, sourceID routing.SourceID, key string, version object.Version) bool {
 	stored, err := store.GetEntry(sourceID, key)
 	if err != nil || stored.Version.IsBelow(version) {
 		return err == nil
@@ -68,7 +79,7 @@ func (m *monitor) confirmVersion(name string, configVersion uint64, key string, 
 func (m *machine) isHolder(bucketID routing.PartitionID, key string, version object.Version) bool {
 	running := m.getNode()
 	return running != nil && slices.ContainsFunc(running.Replicas.ListReplicas(), func(local *replica.Replica) bool {
-		return local.GetConfig().GetBucketID() == bucketID && !isLacking(running.Store, local.GetSourceID(), key, version)
+		return local.GetConfig().GetBucketID() == bucketID && !isLacking(running.Store, local.GetSourceID(), local.GetConfig(), key, version)
 	})
 }
 
@@ -90,7 +101,7 @@ func (m *monitor) checkQuorumsHold(bucketID routing.PartitionID, key string, ver
 	owner := m.findOwner(bucketID, key)
 	config := owner.SelectQuorums(owner.Interval.ComputeRoutingKey(key))
 	lacking := m.cluster.selectVoters(config, func(running *node.Node, source *routing.Source) bool {
-		return isLacking(running.Store, source.ID, key, version)
+		return isLacking(running.Store, source.ID, config, key, version)
 	})
 	if config.HasQuorum(lacking) && m.findOwner(bucketID, key) == owner {
 		m.reportViolation("a quorum of %v (source indexes %b) lacks the acknowledged version %v of key %q", config, lacking, version, key)
