@@ -86,6 +86,7 @@ type Dispatcher struct {
 	budget               retryBudget
 	dialBudget           dialBudget
 	peakLatency          peakLatency
+	contendedKeys        contendedKeys
 	nextHedgeDialAt      atomicTime
 	backgroundDialsEndAt atomicTime
 	nextDialAt           atomicTime

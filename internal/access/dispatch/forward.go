@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -27,6 +28,9 @@ func (d *Dispatcher) Forward(ctx context.Context, config *routing.Config, reques
 		c = createListCall(request)
 	default:
 		return nil, wire.NewError(wire.CodeInvalid, "a request of type %T cannot be forwarded", request)
+	}
+	if c.method == wire.MethodToken || c.method == wire.MethodPut {
+		c.preferred = d.selectKeyCoordinator(d.getRoute(config), c.key, time.Now())
 	}
 	var reply msgp.Marshaler
 	c.bucketName, c.config, c.isForwarded, c.deadline = config.Name, config, true, d.computeDeadline(ctx)

@@ -42,7 +42,7 @@ type call struct {
 	config *routing.Config
 	// isForwarded leaves most retries to the client on whose behalf the request is made.
 	isForwarded bool
-	// preferred has just answered, so it is less likely to be silent than the other candidates. It may be nil.
+	// preferred can serve a write in fewer rounds than the other candidates; see write_affinity.go. It may be nil.
 	preferred *server
 	// pinned has state that the call needs, and so gets the first attempt unless it is unreachable. It may be nil.
 	pinned *server

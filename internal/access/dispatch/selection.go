@@ -12,7 +12,7 @@ import (
 const (
 	costJitter    = time.Millisecond       // Spreads requests over equal candidates.
 	costLocal     = -12 * time.Millisecond // Even a busy node spends less on serving a request than on sending it.
-	costPreferred = -2 * time.Millisecond
+	costPreferred = -26 * time.Millisecond // Outweighs any latency and load, and costLocal.
 	costUpstream  = -12 * time.Millisecond // Keeps the requests of a round together.
 	// costHotSource keeps the callers of a bucket with cache nodes away from its sources, hedges included.
 	costHotSource      = 40 * time.Millisecond

@@ -133,6 +133,11 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 		case code != wire.CodeConflict && code != wire.CodeSuperseded:
 			return result, err
 		}
+		d.contendedKeys.recordRace(entry.Key)
+		if winnerID := wire.GetStatus(err).WinnerID; token.IsOverwrittenBy(winnerID) {
+			token.ReadVersion, token.ReadWriterID, token.ReadModifiedAt = token.Version, winnerID, token.ModifiedAt // Those of its group.
+			return token.createResult(&first), nil
+		}
 		options.PriorityDuration = ComputePriorityDuration(&token.Token, time.Since(attemptedAt))
 		if options.MayStoreAsChunk && len(inline) >= minSlowBodySize && options.PriorityDuration > maxInlinePriorityDuration {
 			if entry, err = d.uploadInlineBody(ctx, bucket, *entry, inline); err != nil {
@@ -201,6 +206,7 @@ func (d *Dispatcher) WriteWithToken(ctx context.Context, bucket string, token wi
 func (d *Dispatcher) requestToken(ctx context.Context, bucket string, request *wire.TokenRequest, deadline time.Time) (token issuedToken, err error) {
 	c := createTokenCall(request)
 	c.bucketName, c.deadline, c.decodeReply = bucket, deadline, createDecoder(&token.Token)
+	c.preferred = d.selectRaceCoordinator(bucket, request.Key)
 	token.configVersion, err = d.executeCall(ctx, c)
 	token.issuer, token.isDelayedByLink = c.servedBy, c.deadline.After(deadline)
 	return token, err

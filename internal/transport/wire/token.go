@@ -17,6 +17,12 @@ func (t *Token) IsOverwritten(later *Token, isOutcomeUnknown bool) bool {
 	return object.HasConfirmedBase(later.ReadWriterID) || isTimestamped && (isOutcomeUnknown || timestamp > uint64(t.ModifiedAt))
 }
 
+// IsOverwrittenBy reports whether the blind write of t may be acknowledged without being stored, because winnerID has won its
+// instance (W6). That needs a blind write of the same group, whose client has received its token after the request for t.
+func (t *Token) IsOverwrittenBy(winnerID uint64) bool {
+	return object.HasConfirmedBase(winnerID) && object.IsSameGroup(t.WriterID, winnerID)
+}
+
 // IsBypassed reports whether the timestamped write of t sorts above current, although R7 chose that version. R7 ignores
 // timestamps, so current may be the later write, and that of t must not be stored. This also holds for every successor of current.
 func (t *Token) IsBypassed(current object.Version) bool {
