@@ -41,6 +41,7 @@ type server struct {
 	descriptors  *descriptorBudget
 	memory       membudget.Budget
 	eventLoop    *rpc.EventLoop
+	traffic      rpc.TrafficMeter
 	peerPool     *rpc.Pool
 	unprovenPool *rpc.Pool // For heartbeats and commands, which carry no vote and so need no proof of continuity.
 	continuity   *continuity.Monitor
@@ -131,7 +132,7 @@ func (s *server) startServices() error {
 	s.calls = newCallHandler(s.node.Handler(), s.requests)
 	s.rpcServer, err = rpc.NewServer(rpc.ServerOptions{Secret: secrets[0], OtherSecrets: secrets[1:], LookupAccessSecret: s.node.LookupAccessSecret,
 		ProveContinuity: s.continuity.Prove, Handler: s.calls, EventLoop: s.eventLoop, GetLoad: s.node.Admission.GetLoad, ShouldLimitAccepts: s.node.Admission.IsLimitingClients,
-		GetConnectionLimit: s.descriptors.getNativeLimit, MemoryBudget: &s.memory, IsPlaintext: s.config.IsPlaintext, Logger: s.logger})
+		GetConnectionLimit: s.descriptors.getNativeLimit, MemoryBudget: &s.memory, TrafficMeter: &s.traffic, IsPlaintext: s.config.IsPlaintext, Logger: s.logger})
 	if err != nil {
 		return err
 	}
@@ -176,7 +177,8 @@ func (s *server) startNode(secrets auth.Secrets, setProgress func(string)) (err 
 	}
 	s.addCloser(s.eventLoop.Close)
 	s.continuity = continuity.NewMonitor(continuity.State{})
-	poolOptions := rpc.PoolOptions{EventLoop: s.eventLoop, Dial: rpc.DialPriorityTCP, Credentials: rpc.NewPeerCredentials(secrets...), IsPlaintext: config.IsPlaintext}
+	poolOptions := rpc.PoolOptions{EventLoop: s.eventLoop, TrafficMeter: &s.traffic, Dial: rpc.DialPriorityTCP,
+		Credentials: rpc.NewPeerCredentials(secrets...), IsPlaintext: config.IsPlaintext}
 	s.unprovenPool = rpc.NewPool(poolOptions)
 	s.addCloser(s.unprovenPool.Close)
 	poolOptions.ProveContinuity = s.continuity.Prove

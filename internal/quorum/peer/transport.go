@@ -42,7 +42,7 @@ func (t NodeTransport) Send(listedAddress string, request rpc.Request, done func
 	request.Recipient.NodeHash = wire.HashNodeID(t.nodeID)
 	endpoint, size := c.Health.GetEndpoint(string(t.nodeID)), int64(len(request.Body))
 	c.addBacklog(endpoint, size)
-	if request.IsBulk || request.Method == wire.MethodSync || wire.IsBackgroundMethod(request.Method) {
+	if request.IsBulk || request.IsDeferrable || request.Method == wire.MethodSync || wire.IsBackgroundMethod(request.Method) {
 		sentAt, timeout, isTransfer := time.Now(), request.Timeout, isTransferRequest(&request)
 		c.Transport.Send(address, request, func(response rpc.Response, err error) {
 			c.addBacklog(endpoint, -size)

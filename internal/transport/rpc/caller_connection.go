@@ -37,6 +37,8 @@ var (
 type outstandingCall struct {
 	done             func(Response, error)
 	sentAt, deadline timestamp
+	writtenAt        timestamp // 0 while the request is in the queue.
+	method           Method
 	flow             string // For the scope of a throttle.
 	hasHeader        bool   // A ping has none.
 }
@@ -61,15 +63,16 @@ type callerConnection struct {
 	pausedUntil     atomicTimestamp // The server has announced that it may be silent until then.
 
 	// sender.mutex guards these.
-	calls        map[uint32]outstandingCall
-	throttles    throttleSet
-	lastID       uint32
-	usedAt       timestamp
-	waitingSince timestamp // When a call was sent on a connection that owed nothing.
-	probedAt     timestamp // When a throttled connection last sent a heartbeat.
-	timer        *time.Timer
-	dialErr      error // Set on closing, unless the connection was established. Constant afterwards.
-	timerAt      timestamp
+	calls         map[uint32]outstandingCall
+	throttles     throttleSet
+	lastID        uint32
+	usedAt        timestamp
+	waitingSince  timestamp // When a call was sent on a connection that owed nothing.
+	probedAt      timestamp // When a throttled connection last sent a heartbeat.
+	timer         *time.Timer
+	dialErr       error // Set on closing, unless the connection was established. Constant afterwards.
+	timerAt       timestamp
+	establishedAt timestamp // Constant once it is set.
 }
 
 func startCallerConnection(pool *Pool, target route) *callerConnection {
@@ -96,6 +99,7 @@ func (c *callerConnection) establishLink(ctx context.Context) {
 		_ = link.socket.Close()
 		return
 	}
+	link.socket.counters, c.establishedAt = c.pool.options.TrafficMeter.getCounters(true), getTimestamp()
 	c.attachLink(link, &c.receiver, c.pool.options.EventLoop, c.route.isBulk, phasePeerRequests)
 	c.frames.stream = link.stream
 	c.frames.isCaller, c.frames.reusesBodies = true, c.pool.options.ReusesBodies
@@ -151,9 +155,11 @@ func (c *callerConnection) sendRequest(request *Request, done func(Response, err
 		c.waitingSince = now
 	}
 	c.lastID = max(c.lastID+1, 1) // Frames with ID 0 belong to no call.
-	c.calls[c.lastID], c.usedAt = outstandingCall{done, now, deadline, request.Flow, len(request.Header) > 0}, now
+	c.calls[c.lastID] = outstandingCall{done: done, sentAt: now, deadline: deadline, method: request.Method, flow: request.Flow, hasHeader: len(request.Header) > 0}
+	c.usedAt = now
 	c.scheduleTimer(min(deadline, now+c.pool.options.SilenceTimeout))
-	c.enqueueAndUnlock(frame{kindRequest, request.Method, request.IsRetry, c.lastID, deadline, request.Header, request.Body, request.Buffer, request.Recipient}, isAlone)
+	c.enqueueAndUnlock(frame{kind: kindRequest, method: request.Method, isRetry: request.IsRetry, isDeferrable: request.IsDeferrable, id: c.lastID,
+		deadline: deadline, header: request.Header, body: request.Body, buffer: request.Buffer, recipient: request.Recipient}, isAlone)
 	return nil
 }
 
@@ -239,6 +245,7 @@ func (c *callerConnection) processInput() error {
 		}
 		c.recordTransit(&p, call.sentAt)
 		if isOutstanding {
+			c.recordCall(&call)
 			call.done(response, nil)
 		}
 	}
@@ -271,7 +278,7 @@ type completion struct {
 // removeCall fails a call with queuedErr if its request can no longer leave the queue, and otherwise with sentErr.
 func (c *callerConnection) removeCall(id uint32, queuedErr, sentErr error) completion {
 	failed := completion{done: c.calls[id].done, err: sentErr}
-	if int32(id-c.takenID) > 0 {
+	if c.calls[id].writtenAt == 0 {
 		failed.err = queuedErr
 	}
 	delete(c.calls, id)
@@ -384,6 +391,18 @@ func (c *callerConnection) closeUnlessShared() {
 }
 
 func (c *callerConnection) handleDrain() {}
+
+func (c *callerConnection) recordDequeue(batch []frame) {
+	now := getTimestamp()
+	for index := range batch {
+		if f := &batch[index]; f.kind == kindRequest {
+			if call, isOutstanding := c.calls[f.id]; isOutstanding {
+				call.writtenAt = now
+				c.calls[f.id] = call
+			}
+		}
+	}
+}
 
 func (c *callerConnection) close(cause error) {
 	c.mutex.Lock()

@@ -37,7 +37,7 @@ func (s *sender) deferWrite(f *frame, queuedBytes int64) bool {
 	}
 	now := getTimestamp()
 	isBusy := now-s.enqueuedAt < busyWritePeriod
-	if s.enqueuedAt = now; !isBusy || queuedBytes > maxInlineBytes || !slices.Contains(coalescing.Methods, f.method) {
+	if s.enqueuedAt = now; !isBusy || queuedBytes > maxInlineBytes || !f.isDeferrable && !slices.Contains(coalescing.Methods, f.method) {
 		return false
 	}
 	switch {

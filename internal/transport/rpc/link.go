@@ -75,6 +75,9 @@ func (l *link) encodeFrames(frames []frame) error {
 	defer recordBuffers.put(buffer)
 	writer := recordWriter{link: l, record: (*buffer)[:0]}
 	startedAt := getTimestamp()
+	if counters := l.socket.counters; counters != nil {
+		counters.SentFrameCount.Add(uint64(len(frames)))
+	}
 	for index := range frames {
 		f := &frames[index]
 		p := prefix{kind: f.kind, method: f.method, isRetry: f.isRetry, id: f.id, headerSize: len(f.header), bodySize: len(f.body),

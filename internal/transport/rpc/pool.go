@@ -52,7 +52,8 @@ type PoolOptions struct {
 	IgnoresThrottles bool
 	// ReusesBodies reads response bodies into buffers that the caller may pass to ReleaseBody.
 	ReusesBodies bool
-	EventLoop    *EventLoop // May be nil.
+	EventLoop    *EventLoop    // May be nil.
+	TrafficMeter *TrafficMeter // May be nil.
 	// ProveContinuity, unless nil, must succeed before a new connection carries a call, and so must the server's (R18).
 	ProveContinuity func(context.Context) error
 	Dial            func(ctx context.Context, address string) (net.Conn, error)

@@ -140,7 +140,7 @@ func TestQueueToStalledServerIsBoundedAndUnsentCallsSaySo(t *testing.T) {
 	waitUntil(t, "the write of the first call blocks", func() bool {
 		connection.mutex.Lock()
 		defer connection.mutex.Unlock()
-		return connection.takenID == connection.lastID && connection.link.socket.blockedSince.load() != 0
+		return connection.calls[connection.lastID].writtenAt != 0 && connection.link.socket.blockedSince.load() != 0
 	})
 	_, err = sendCall(pool, server.address, Request{Timeout: 10 * time.Millisecond})
 	require.ErrorIs(t, err, ErrNotSent)
@@ -241,7 +241,7 @@ func TestCallIDsSkipZeroWhenTheyWrap(t *testing.T) {
 	connection, err := pool.getConnection(route{address: server.address})
 	require.NoError(t, err)
 	connection.mutex.Lock()
-	connection.lastID, connection.takenID = math.MaxUint32, math.MaxUint32
+	connection.lastID = math.MaxUint32
 	connection.mutex.Unlock()
 	require.NoError(t, sendPing(pool, server.address))
 	require.EqualValues(t, 1, connection.lastID)

@@ -24,6 +24,7 @@ type frame struct {
 	kind         frameKind
 	method       Method
 	isRetry      bool
+	isDeferrable bool
 	id           uint32
 	deadline     timestamp // When a request expires or a throttle ends.
 	header, body []byte
@@ -37,6 +38,8 @@ func (f *frame) getSize() int64 { return int64(frameOverhead + len(f.header) + l
 type senderOwner interface {
 	// handleDrain follows every decrease of the queued bytes.
 	handleDrain()
+	// recordDequeue receives the frames that are about to be written. It alone is called with the mutex held.
+	recordDequeue(batch []frame)
 	close(cause error)
 }
 
@@ -54,7 +57,6 @@ type sender struct {
 	boundWriteInPass func()
 	queue            []frame
 	spareQueue       []frame
-	takenID          uint32    // Of the last frame that left the queue.
 	enqueuedAt       timestamp // Of the last frame, while the loop coalesces.
 	flushTimer       *time.Timer
 	isWriting        bool
@@ -166,9 +168,7 @@ func (s *sender) writeBatch(count int, mayBlock bool) (isComplete bool) {
 	batch, rest := s.queue[:count], s.queue[count:]
 	s.queue, s.spareQueue = append(s.spareQueue, rest...), nil
 	clear(rest)
-	if len(batch) > 0 {
-		s.takenID = batch[len(batch)-1].id
-	}
+	s.owner.recordDequeue(batch)
 	s.mutex.Unlock()
 	err := s.link.encodeFrames(batch)
 	if err == nil {

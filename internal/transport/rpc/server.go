@@ -43,7 +43,8 @@ type ServerOptions struct {
 	Handler            Handler // May also be a Gate.
 	IsPlaintext        bool    // See PoolOptions.IsPlaintext.
 	Logger             *slog.Logger
-	EventLoop          *EventLoop // May be nil.
+	EventLoop          *EventLoop    // May be nil.
+	TrafficMeter       *TrafficMeter // May be nil.
 	// ProveContinuity is the server's side of PoolOptions.ProveContinuity. It may be nil.
 	ProveContinuity func(context.Context) error
 	// MaxConnections defaults to 32,768. Peers may exceed it by a sixteenth.

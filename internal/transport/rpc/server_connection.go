@@ -78,6 +78,7 @@ func (c *serverConnection) authenticateCaller() {
 	if session.principal.IsPeer {
 		outputPhase = phasePeerResponses
 	}
+	session.link.socket.counters = c.server.options.TrafficMeter.getCounters(session.principal.IsPeer)
 	c.attachLink(session.link, &c.receiver, c.server.options.EventLoop, session.isBulk, outputPhase)
 	c.answeredAt.store(getTimestamp())
 	c.session.Store(session)
@@ -207,6 +208,8 @@ func (c *serverConnection) handleDrain() {
 		c.receiver.wakeReader()
 	}
 }
+
+func (c *serverConnection) recordDequeue([]frame) {}
 
 func notifyWaiter(channel chan<- struct{}) {
 	select {

@@ -26,7 +26,8 @@ const (
 // with one, and holds no buffer while it waits for input.
 type socket struct {
 	net.Conn
-	raw syscall.RawConn // Nil if Conn has no descriptor.
+	raw      syscall.RawConn  // Nil if Conn has no descriptor.
+	counters *TrafficCounters // May be nil.
 
 	// These serve a socket on an EventLoop, whose reads never block.
 	duplicate      *os.File      // Replaces Conn, which is closed.
@@ -150,6 +151,9 @@ func (s *socket) receiveBytes(destination []byte) (count int, err error) {
 	if count > 0 {
 		s.receivedBytes.Add(int64(count))
 		s.receivedAt.store(getTimestamp())
+		if s.counters != nil {
+			s.counters.ReadCount.Add(1)
+		}
 	}
 	return count, err
 }
@@ -269,6 +273,9 @@ func (s *socket) writeDirectly(data []byte) error {
 
 func (s *socket) attemptWrite(descriptor uintptr) (isDone bool) {
 	count, err := rawio.Write(descriptor, s.unsent)
+	if count > 0 && s.counters != nil {
+		s.counters.WriteCount.Add(1)
+	}
 	if s.unsent = s.unsent[count:]; len(s.unsent) == 0 {
 		return true
 	}

@@ -34,7 +34,6 @@ func (c *callerConnection) repeatRefusalAndUnlock(refusal []byte, delay time.Dur
 		c.waitingSince = now
 	}
 	c.scheduleTimer(now + c.pool.options.SilenceTimeout)
-	// The ID of the last call keeps sender.takenID from going back.
 	c.enqueueAndUnlock(frame{kind: kindHeartbeat, id: c.lastID}, true)
 }
 

@@ -28,6 +28,8 @@ type Request struct {
 	IsBulk    bool          // The request or its response is large, and must not delay other calls.
 	IsRetry   bool          // The request repeats or hedges another. An overloaded server refuses it first.
 	Recipient Recipient
+	// IsDeferrable is not sent. No client waits for the response, so the request may wait for a write that it can share.
+	IsDeferrable bool
 	// Flow and IsContinuation are not sent. A throttle covers the requests of one Flow or of all, but no continuation of
 	// work that a server has begun.
 	Flow           string

@@ -1,0 +1,58 @@
+package metrics
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/procfs"
+
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
+)
+
+// NewNetworkCollector returns the metrics of one node's packets, messages and calls to peers.
+func NewNetworkCollector(meter *rpc.TrafficMeter, peerPool *rpc.Pool) prometheus.Collector {
+	return sampler(func(s samples) {
+		s.addGauge("active_peers", "Nodes that this node has called in the last second.", float64(peerPool.CountActiveServers()))
+		sampleSockets(s, "client", &meter.Clients)
+		sampleSockets(s, "peer", &meter.Peers)
+		for method := range meter.Calls {
+			samplePeerCalls(s, method, &meter.Calls[method])
+		}
+		samplePackets(s)
+	})
+}
+
+func sampleSockets(s samples, party string, counters *rpc.TrafficCounters) {
+	labels := prometheus.Labels{"party": party}
+	s.addSample(prometheus.CounterValue, "socket_writes_total", "Writes to sockets of the native protocol.", float64(counters.WriteCount.Load()), labels)
+	s.addSample(prometheus.CounterValue, "socket_reads_total", "Reads from sockets of the native protocol.", float64(counters.ReadCount.Load()), labels)
+	s.addSample(prometheus.CounterValue, "messages_sent_total", "Frames of the native protocol.", float64(counters.SentFrameCount.Load()), labels)
+}
+
+func samplePeerCalls(s samples, method int, counters *rpc.CallCounters) {
+	callCount := counters.Count.Load()
+	if callCount == 0 {
+		return
+	}
+	labels := prometheus.Labels{"method": strconv.Itoa(method)}
+	addSeconds := func(name, help string, nanoseconds int64) {
+		s.addSample(prometheus.CounterValue, name, help, time.Duration(nanoseconds).Seconds(), labels)
+	}
+	s.addSample(prometheus.CounterValue, "peer_calls_total", "Answered calls to other nodes, except bulk ones.", float64(callCount), labels)
+	addSeconds("peer_call_seconds_total", "Duration of those calls.", counters.TotalTime.Load())
+	addSeconds("peer_dial_seconds_total", "Time for which those calls waited for a connection.", counters.DialTime.Load())
+	addSeconds("peer_queue_seconds_total", "Time for which those calls waited in the send queue of an open connection.", counters.QueueTime.Load())
+}
+
+// samplePackets adds nothing on a system without /proc.
+func samplePackets(s samples) {
+	process, err := procfs.Self()
+	if err != nil {
+		return
+	}
+	if snmp, err := process.Snmp(); err == nil && snmp.InSegs != nil && snmp.OutSegs != nil {
+		s.addCounters("network_packets_total", "TCP segments of all processes in the node's network namespace.", "direction",
+			map[string]float64{"received": *snmp.InSegs, "sent": *snmp.OutSegs})
+	}
+}
