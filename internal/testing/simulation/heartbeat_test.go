@@ -53,7 +53,7 @@ func TestRollbackAfterLongLossOfHeartbeatRepliesServesNoStaleRead(t *testing.T) 
 		replyLoss := s.network.dropMessages(matchHeartbeats(), matchReceiver("a"))
 		time.Sleep(observationTime)
 		host := s.getMachine("a")
-		snapshot := &memorySnapshot{sessions: host.getSessions()}
+		snapshot := &memorySnapshot{sessions: host.getSessions(), promises: host.getNode().Replicas.Promises}
 		host.mutex.Lock()
 		snapshot.mark = host.mark.Clone()
 		host.mutex.Unlock()
