@@ -55,7 +55,7 @@ func (c *Caller) sendCommits() {
 	c.commits.mutex.Unlock()
 	for nodeID, batch := range batches {
 		for notices := range slices.Chunk(batch.notices, maxBatchNotices) {
-			request := rpc.Request{Method: wire.MethodCommit, Header: wire.Encode(&wire.CommitRequest{Notices: notices}), Timeout: DefaultTimeout}
+			request := rpc.Request{Method: wire.MethodCommit, Header: wire.Encode(&wire.CommitRequest{Notices: notices}), Timeout: DefaultTimeout, IsDeferrable: true}
 			c.GetTransport(nodeID).Send(batch.address, request, func(rpc.Response, error) {})
 		}
 	}

@@ -63,7 +63,7 @@ func (t NodeTransport) Send(listedAddress string, request rpc.Request, done func
 		case err != nil && !errors.Is(err, rpc.ErrTimeout):
 		case method == wire.MethodVersions:
 			endpoint.RecordSample(health.KindQuery, latency)
-		case method == wire.MethodReplicate:
+		case method == wire.MethodReplicate || method == wire.MethodInstancePaxos:
 			endpoint.RecordSample(health.KindWrite, latency)
 		}
 		done(response, err)

@@ -10,6 +10,10 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
+// minUnreservedBytes is the spare space below which a version query gets no promise, so that its write runs the prepare
+// phase, which reserves space. It exceeds the puts that three coordinators admit at once.
+const minUnreservedBytes = 1 << 30
+
 // AnswerQuery returns this node's version of one key.
 func (r *Registry) AnswerQuery(query *wire.VersionQuery) wire.VersionAnswer {
 	answer, _ := r.answerQuery(query, true)
@@ -39,8 +43,7 @@ func (r *Registry) answerQuery(query *wire.VersionQuery, mayBlock bool) (answer 
 			if err := checkBallot(*query.Prepare, query.Fence); err != nil {
 				return err
 			}
-			// On a nearly full disk, a write needs the prepare phase that reserves its space.
-			answer.IsPromised = !r.store.IsNearlyFull() &&
+			answer.IsPromised = r.store.GetSpareBytes(storage.ClassBody) >= minUnreservedBytes &&
 				r.Promises.Promise(consensus.FindSlot(config.GetBucketID(), query.Key), *query.Prepare) == consensus.PromiseGranted
 		}
 		answer.Accepted = r.findAccepted(sourceID, query.Key)

@@ -22,7 +22,7 @@ func (s *scenario) writeChosenOnA(isChunked bool) *content {
 	put.isChunked = isChunked
 	votes := s.network.dropMessages(matchRequests(wire.MethodInstancePaxos), matchReceiver("c"))
 	defer votes.releaseMessages()
-	return s.writeOn(put, "a")
+	return s.writeCommittedOn(put, "a")
 }
 
 func TestDamagedChosenWriteDoesNotBlockRecovery(t *testing.T) {
@@ -119,7 +119,7 @@ func TestAcceptedValueIsNotRolledBackAfterPeerHasStoredIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				votes := s.network.dropMessages(matchRequests(wire.MethodInstancePaxos), matchReceiver("c"))
-				chosen := s.putOn("b")
+				chosen := s.writeCommittedOn(s.newPut(testKey), "b")
 				votes.releaseMessages()
 				s.network.rejectMessages(matchRequests(wire.MethodBackfill), matchSender("a"), func(m *message) bool {
 					return m.decodeRequest().(*wire.FetchRequest).Keys[0] == testKey
@@ -158,7 +158,7 @@ func TestSyncDeliversEntryOverwrittenByChosenWrite(t *testing.T) {
 		s.getMachine("a").wipeDisk()
 		s.startMachines("a")
 		s.waitForCapture(held)
-		overwrite := s.putOn("b")
+		overwrite := s.writeCommittedOn(s.newPut(testKey), "b")
 		held.releaseMessages()
 		s.waitForVoter("a")
 		s.requireHolder("a", overwrite)
@@ -239,22 +239,21 @@ func TestPreemptedPutReplacesLostEntry(t *testing.T) {
 
 // R13: a deletion of the bucket runs from start to end while one step of a put is delayed.
 func TestPutAndDeletionOfItsBucketNeverBothSucceed(t *testing.T) {
-	isPaxos, isReplication := matchRequests(wire.MethodInstancePaxos), matchRequests(wire.MethodReplicate)
+	isPaxos := matchRequests(wire.MethodInstancePaxos)
 	for name, test := range map[string]struct {
 		isDelayed filter
 		isStored  bool
 	}{
-		"put":                  {matchRequests(wire.MethodPut), false},
-		"prepare":              {isPaxos, false},
-		"accept":               {matchAll(isPaxos, (*message).isAccept), false},
-		"entry":                {isReplication, false},
-		"entry except on a, b": {matchAll(isReplication, matchReceiver("c")), true},
-		"votes for the entry":  {func(m *message) bool { return m.response != nil && m.request.Method == wire.MethodReplicate }, true},
+		"put":                   {matchRequests(wire.MethodPut), false},
+		"accept":                {isPaxos, false},
+		"accept except on a, b": {matchAll(isPaxos, matchReceiver("c")), true},
+		"votes":                 {func(m *message) bool { return m.response != nil && m.request.Method == wire.MethodInstancePaxos }, true},
+		"commit":                {matchRequests(wire.MethodCommit), true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				first, put := wire.NewFence(s.getConfig()), s.newPut(testKey)
-				delayed := s.network.holdMessages(test.isDelayed, func(m *message) bool { return m.getFence() == first })
+				delayed := s.network.holdMessages(test.isDelayed, func(m *message) bool { return m.getFence() == first || m.request.Method == wire.MethodCommit })
 				writer := s.newClientVia(dispatch.DefaultTimeout, "a")
 				waitForWrite := startCall(func() error { return writer.writeObject(put) })
 				s.waitForCapture(delayed)

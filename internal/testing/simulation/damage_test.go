@@ -84,7 +84,7 @@ func TestRollbackFencesVoteForDamagedWrite(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.putOn("a", "b", "c")
 		put, firstConfig := s.newPut(testKey), wire.NewFence(s.getConfig())
-		isFirstAttempt := matchAll(matchRequests(wire.MethodReplicate), func(m *message) bool { return m.getFence() == firstConfig })
+		isFirstAttempt := matchAll(matchValues(), func(m *message) bool { return m.getFence() == firstConfig })
 		delayed := s.network.holdMessages(isFirstAttempt, matchReceiver("b"))
 		s.network.dropMessages(isFirstAttempt, matchReceiver("c"))
 		writer := s.newClientVia(dispatch.DefaultTimeout, "a")
@@ -105,7 +105,7 @@ func TestRollbackFencesVoteForDamagedWrite(t *testing.T) {
 func TestDamagedConditionalWriteIsRebuiltFromAcceptors(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.network.dropMessages(matchRequests(wire.MethodInstancePaxos), matchReceiver("c"))
-		chosen := s.writeOn(s.newCreate(), "a")
+		chosen := s.writeCommittedOn(s.newCreate(), "a")
 		s.corruptBody("a", chosen.body)
 		s.healCluster()
 		s.requireRead(chosen)

@@ -74,7 +74,7 @@ func TestRecoveringSourceDoesNotAcknowledgeWrite(t *testing.T) {
 		s.getMachine("a").wipeDisk()
 		s.startMachines("a")
 		s.waitForRecovering("a")
-		s.network.dropMessages(matchRequests(wire.MethodReplicate), matchReceiver("b"))
+		s.network.dropMessages(matchValues(), matchReceiver("b"))
 		require.Equal(s.t, wire.CodeOutcomeUnknown, wire.GetCode(s.newClientVia(time.Second, "c").writeObject(s.newPut(testKey))))
 	})
 }
@@ -112,10 +112,12 @@ func TestDamagedCopyDoesNotConfirmBatch(t *testing.T) {
 // R5: both peers fail at once, after the coordinator has stored the write itself.
 func TestWriteOnCoordinatorAloneIsNotReportedAsRefused(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.network.rejectMessages(matchRequests(wire.MethodReplicate), matchSender("a"))
+		votes := s.network.rejectMessages(matchValues(), matchSender("a"))
 		put := s.newPut(testKey)
 		require.Equal(s.t, wire.CodeOutcomeUnknown, wire.GetCode(s.newClientVia(time.Second, "a").writeObject(put)))
-		s.requireHolder("a", put.content)
+		votes.releaseMessages()
+		s.isolateMachines("c")
+		s.requireRead(put.content, "a")
 	})
 }
 

@@ -51,7 +51,7 @@ func (s *scenario) forceBesideIntactMajority(canCatchUp bool) (isKept bool) {
 	childID := s.completeSplit(splitPoint, childSourceNames)
 	blockFeeds := func() { s.network.rejectMessages(matchRequests(wire.MethodFeed), matchBucket(childID)) }
 	blockFeeds()
-	pushes := s.network.rejectMessages(matchRequests(wire.MethodReplicate), matchReceiver("k"))
+	pushes := s.network.rejectMessages(matchValues(), matchReceiver("k"))
 	require.NoError(s.t, s.newClientVia(time.Second, "j").writeObject(s.newPut("other")))
 	require.NoError(s.t, s.newClientVia(time.Second, "j").writeObject(s.newPut("other/second"))) // The survivor has the most objects.
 	time.Sleep(time.Second)

@@ -103,8 +103,8 @@ func TestMoveIsAbortedWhenItsDestinationFillsUp(t *testing.T) {
 
 func TestCopyThatLagsForAnotherCauseIsDegradedAndReplaced(t *testing.T) {
 	for name, methods := range map[string]filter{
-		"failed pulls":     matchRequests(wire.MethodReplicate, wire.MethodBackfill),
-		"no announcements": matchRequests(wire.MethodReplicate, wire.MethodAnnounce),
+		"failed pulls":     matchRequests(wire.MethodInstancePaxos, wire.MethodBackfill),
+		"no announcements": matchRequests(wire.MethodInstancePaxos, wire.MethodAnnounce),
 	} {
 		t.Run(name, func(t *testing.T) {
 			runLagScenario(t, func(s *scenario) {

@@ -40,7 +40,7 @@ func TestListingDoesNotExposeTombstoneWithoutQuorum(t *testing.T) {
 				}
 				s.putOn("a", "b")
 				isolation := s.isolateMachines("c")
-				s.writeOn(write{bucket: mainBucket, key: testKey}, "a")
+				s.writeTimestampedOn(write{bucket: mainBucket, key: testKey}, "a")
 				isolation.releaseMessages()
 				require.Zero(s.t, countItemsVia("a", "b"))
 				require.Zero(s.t, countItemsVia("b", "a"), "the key returned without a write")
@@ -105,7 +105,7 @@ func TestListingDoesNotWriteBackTombstonesThatAQuorumHasStored(t *testing.T) {
 			s.resumeMachines("a")
 		}},
 		"cursor and missed deletes": {1500, func(s *scenario) {
-			s.writeOn(write{bucket: mainBucket, key: "only on b"}, "b")
+			s.writeTimestampedOn(write{bucket: mainBucket, key: "only on b"}, "b")
 			for range 2 {
 				require.NoError(s.t, s.syncCopy("b", "a"))
 			}
@@ -141,7 +141,7 @@ func TestListingWritesBackTombstoneBeyondPeersCursor(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.putOn("a", "b")
 		require.NoError(s.t, s.syncCopy("b", "a"))
-		s.writeOn(write{bucket: mainBucket, key: testKey}, "a")
+		s.writeTimestampedOn(write{bucket: mainBucket, key: testKey}, "a")
 		fetches := s.network.rejectMessages(matchRequests(wire.MethodBackfill), matchSender("b"))
 		require.Error(s.t, s.syncCopy("b", "a"))
 		fetches.releaseMessages()
@@ -232,7 +232,7 @@ func TestShortListingBehindManyMissedDeletesEndsInTime(t *testing.T) {
 func TestListingWritesTombstoneBackAfterFailedBatch(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.putOn("a", "b", "c")
-		s.writeOn(write{bucket: mainBucket, key: testKey}, "a")
+		s.writeTimestampedOn(write{bucket: mainBucket, key: testKey}, "a")
 		defer s.network.rejectMessages(matchRequests(wire.MethodReplicateTombstones)).releaseMessages()
 		defer s.isolateMachines("b").releaseMessages()
 		listed, err := s.newClientVia(3*time.Second, "a").listObjects(mainBucket, dispatch.ListOptions{})

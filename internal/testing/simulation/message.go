@@ -62,6 +62,13 @@ func matchRequests(methods ...rpc.Method) filter {
 	return func(m *message) bool { return m.response == nil && slices.Contains(methods, m.request.Method) }
 }
 
+// matchValues selects the requests by which a coordinator makes a source store an entry or accept a value.
+func matchValues() filter {
+	return func(m *message) bool {
+		return m.response == nil && (m.request.Method == wire.MethodReplicate || m.request.Method == wire.MethodInstancePaxos && m.isAccept())
+	}
+}
+
 // matchHeartbeats selects heartbeats and their replies.
 func matchHeartbeats() filter {
 	return func(m *message) bool { return m.request.Method == wire.MethodHeartbeat }

@@ -22,9 +22,9 @@ func TestWriteCannotLandOnOutgoingCopyAfterFinalSync(t *testing.T) {
 				put, firstConfig := s.newPut(testKey), wire.NewFence(s.getConfig())
 				put.isChunked = isChunked
 				s.network.dropMessages(matchRequests(wire.MethodReplicateChunk), matchReceiver("a"))
-				s.network.dropMessages(matchRequests(wire.MethodReplicate), matchReceiver("c"), func(m *message) bool { return m.getFence() == firstConfig })
+				s.network.dropMessages(matchValues(), matchReceiver("c"), func(m *message) bool { return m.getFence() == firstConfig })
 				delayed := s.network.holdMessages(matchReceiver("a"), func(m *message) bool {
-					return isChunked && m.request.Method == wire.MethodFetchChunk || !isChunked && m.request.Method == wire.MethodReplicate
+					return isChunked && m.request.Method == wire.MethodFetchChunk || !isChunked && matchValues()(m)
 				})
 				writer := s.newClientVia(dispatch.DefaultTimeout, "b")
 				waitForWrite := startCall(func() error { return writer.writeObject(put) })

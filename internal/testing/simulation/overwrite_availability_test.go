@@ -35,7 +35,7 @@ func TestAbandonedWriteOnUnconfirmedBaseDoesNotOverwriteLaterWrite(t *testing.T)
 	runScenario(t, func(s *scenario) {
 		base := s.newBlindPut()
 		base.isChunked = true
-		s.writeOn(base, "a")
+		s.writeCommittedOn(base, "a")
 		writeBacks := s.network.dropMessages(matchRequests(wire.MethodReplicate), matchBucket(s.partitionID))
 		abandoned, gateway := s.newBlindPut(), s.newClientVia(time.Second, "a")
 		entry, inline, err := gateway.uploadContent(s.t.Context(), abandoned)

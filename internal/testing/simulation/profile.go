@@ -148,6 +148,7 @@ func (p *profile) addSplits(r random, hasFullFaults bool) {
 func (p *profile) addMethodLosses(r random) {
 	rates := p.links.methodLossRates
 	rates[wire.MethodReplicateTombstones], rates[wire.MethodReplicateRenewal] = rates[wire.MethodReplicate], rates[wire.MethodReplicateChunk]
+	rates[wire.MethodCommit] = pickValue(r, 0, .3, .9) // Values then stay accepted until they are overdue.
 	lossyShare := pickValue(r, 0, 0, 0, .2)
 	for method := range rpc.Method(math.MaxUint8) {
 		if _, isNamed := rates[method]; r.drawEvent(lossyShare) && !isNamed {

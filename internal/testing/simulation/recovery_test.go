@@ -73,7 +73,7 @@ func TestCursorRestartsAfterRollback(t *testing.T) {
 		written, b := s.putOn("a", "b"), s.getMachine("b")
 		s.addFillerRows("a", "b", "c")
 		snapshot := b.takeSnapshot()
-		s.putOn("b")
+		s.writeTimestampedOn(s.newPut(testKey), "b")
 		secondPage := s.network.rejectMessages(matchRequests(wire.MethodFeed), matchSender("c"), matchBucket(s.partitionID),
 			func(m *message) bool { return m.decodeRequest().(*wire.FeedRequest).Cursor.Sequence > 3000 })
 		require.Error(s.t, s.syncCopy("c", "b"))

@@ -20,7 +20,7 @@ func TestRepeatedPrepareAdoptsAcceptedValue(t *testing.T) {
 		held := s.network.holdMessages(matchRequests(wire.MethodPut), matchReceiver("c"))
 		wait := startCall(func() error { return writer.writeObject(competing) })
 		s.waitForCapture(held)
-		chosen := s.putOn("b")
+		chosen := s.writeCommittedOn(s.newPut(testKey), "b")
 		isolation := s.isolateMachines("b")
 		s.delayMessages(func(*message) time.Duration { return 20 * time.Millisecond }, matchRequests(wire.MethodInstancePaxos), matchReceiver("a"))
 		held.releaseMessages()

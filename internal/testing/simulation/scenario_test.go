@@ -24,6 +24,8 @@ const (
 	testKey = "key"
 	// stepTimeout bounds the wait for a step that must happen.
 	stepTimeout = 15 * time.Second
+	// commitTime covers the requests that an acknowledgement does not wait for, and the fsync of the entries.
+	commitTime = 50 * time.Millisecond
 	// observationTime is how long a scenario watches for a step that must not happen.
 	observationTime = 5 * time.Second
 )
@@ -167,17 +169,27 @@ func (s *scenario) newPut(key string) write {
 	return write{bucket: mainBucket, key: key, content: s.contents.createContent(key, 100, false)}
 }
 
-// writeOn lets the write reach only holders, the first of which coordinates it. With one holder its outcome is unknown.
+// writeOn lets the write reach only holders, the first of which coordinates it. With one holder its outcome is unknown,
+// and its value is only accepted.
 func (s *scenario) writeOn(w write, holders ...string) *content {
 	s.t.Helper()
-	block := s.network.dropMessages(matchRequests(wire.MethodReplicate), matchBucket(s.partitionID), func(m *message) bool { return !slices.Contains(holders, m.to) })
+	block := s.network.dropMessages(matchValues(), matchBucket(s.partitionID), func(m *message) bool { return !slices.Contains(holders, m.to) })
 	defer block.releaseMessages()
 	if err := s.newClientVia(200*time.Millisecond, holders[0]).writeObject(w); len(holders) == 1 {
 		require.Equal(s.t, wire.CodeOutcomeUnknown, wire.GetCode(err), "write to one copy: %v", err)
 	} else {
 		require.NoError(s.t, err)
 	}
-	time.Sleep(10 * time.Millisecond) // The requests that the acknowledgement did not wait for.
+	time.Sleep(commitTime)
+	return w.content
+}
+
+// writeCommittedOn lets every reachable source accept the write, and only committer, its coordinator, learn that it is chosen.
+func (s *scenario) writeCommittedOn(w write, committer string) *content {
+	s.t.Helper()
+	defer s.network.dropMessages(matchRequests(wire.MethodCommit), matchSender(committer)).releaseMessages()
+	require.NoError(s.t, s.newClientVia(200*time.Millisecond, committer).writeObject(w))
+	time.Sleep(commitTime)
 	return w.content
 }
 

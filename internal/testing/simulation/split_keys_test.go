@@ -205,7 +205,7 @@ func TestLeftoverRowsAreNeitherServedNorCopied(t *testing.T) {
 func TestRestartedWriteFollowsItsKey(t *testing.T) {
 	runSplitScenario(t, func(s *scenario) {
 		w, writer := s.newPut(testKey), s.newClientVia(3*time.Second, "a")
-		delayed := s.network.holdMessages(matchRequests(wire.MethodReplicate), matchBucket(s.partitionID))
+		delayed := s.network.holdMessages(matchValues(), matchBucket(s.partitionID))
 		waitForWrite := startCall(func() error { return writer.writeObject(w) })
 		s.waitForCapture(delayed)
 		s.completeSplit(splitPoint, childSourceNames)

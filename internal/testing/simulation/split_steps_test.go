@@ -199,15 +199,15 @@ func TestJointSplitNeedsMajorityOfEachSet(t *testing.T) {
 
 // The token has its quorums. The method that stores the value misses j and k, which import nothing either.
 func TestJointSplitAcknowledgesNoWriteOnOneChildSource(t *testing.T) {
-	for name, method := range map[string]rpc.Method{"put": wire.MethodReplicate, "conditional put": wire.MethodInstancePaxos} {
+	for name, isConditional := range map[string]bool{"put": false, "conditional put": true} {
 		t.Run(name, func(t *testing.T) {
 			runSplitScenario(t, func(s *scenario) {
 				s.stopSplitBefore(routing.SplitCommitted)
-				s.network.rejectMessages(matchRequests(method), matchReceiver("j", "k"))
+				s.network.rejectMessages(matchValues(), matchReceiver("j", "k"))
 				s.network.rejectMessages(matchRequests(wire.MethodFeed, wire.MethodVerify), matchSender("j", "k"))
 				for key, isAcknowledged := range map[string]bool{testKey: false, lowerKey: true} {
 					w := s.newPut(key)
-					if method == wire.MethodInstancePaxos {
+					if isConditional {
 						w.condition = history.IfAbsent
 					}
 					err := s.newClientVia(time.Second, "a").writeObject(w)

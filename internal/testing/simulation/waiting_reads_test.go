@@ -63,7 +63,7 @@ func TestReadsThatWaitForAWriteBackHoldFewBodies(t *testing.T) {
 	const readCount, maxHeldCount = 300, 48 << 20 / object.MaxInlineSize
 	runScenario(t, func(s *scenario) {
 		transport, config := s.newKeyTransport(s.createKey(mainBucket, adminapi.RightRead).AccessKey), s.getConfig()
-		s.writeOn(write{bucket: mainBucket, key: testKey, content: s.contents.createContent(testKey, object.MaxInlineSize, false)}, "a")
+		s.writeTimestampedOn(write{bucket: mainBucket, key: testKey, content: s.contents.createContent(testKey, object.MaxInlineSize, false)}, "a")
 		request := rpc.Request{Method: wire.MethodGet, Timeout: time.Second,
 			Header: wire.Encode(&wire.GetRequest{Target: wire.Target{PartitionID: config.PartitionID, ConfigVersion: config.Version}, Key: testKey})}
 		writeBacks := s.network.holdMessages(matchRequests(wire.MethodReplicate), matchSender("a"))
