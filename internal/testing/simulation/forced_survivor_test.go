@@ -8,6 +8,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -30,9 +31,7 @@ func (s *scenario) isTestKeyKept() (isKept bool) {
 		isKept = false
 		for _, source := range config.Sources {
 			if host := s.getMachine(string(source.NodeID)); host.getNode() != nil && host.checkVoter(config) == nil {
-				stored, err := host.getNode().Store.GetEntry(source.ID, testKey)
-				require.NoError(s.t, err)
-				voterCount, isKept = voterCount+1, isKept || stored.Size > 0
+				voterCount, isKept = voterCount+1, isKept || !isLacking(host.getNode().Store, source.ID, config, testKey, object.Version{CASCount: 1})
 			}
 		}
 		return voterCount >= 2 && !config.IsMoving()

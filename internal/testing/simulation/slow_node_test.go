@@ -17,11 +17,11 @@ import (
 type phoneTransport struct {
 	rpc.Transport
 	connected       sync.Map
-	lastReadAddress string
+	lastReadAddress string // Of the first attempt. A hedge may go to any connected node.
 }
 
 func (p *phoneTransport) Send(address string, request rpc.Request, done func(rpc.Response, error)) {
-	if p.connected.Store(address, true); request.Method == wire.MethodGet {
+	if p.connected.Store(address, true); request.Method == wire.MethodGet && !request.IsRetry {
 		p.lastReadAddress = address
 	}
 	p.Transport.Send(address, request, done)

@@ -16,7 +16,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/tools/history"
-	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
