@@ -181,6 +181,9 @@ func (c *client) writeObject(w write) error {
 		if w.getOptions().NeedsVersion {
 			c.checkVersion(w.content, object.FormatWriteVersion(result.Version, result.OverwrittenWriterID))
 		}
+		if result.OverwrittenWriterID != 0 {
+			c.cluster.monitor.countEvent("write acknowledged as overwritten")
+		}
 		if !entry.IsInline() {
 			c.cluster.monitor.countEvent("chunked put succeeded")
 		}

@@ -20,6 +20,7 @@ const (
 // diskFaults are the faults of one machine's disk. They outlive its processes.
 type diskFaults struct {
 	extraLatency   atomic.Int64 // Nanoseconds added to each fsync of the log, at most.
+	syncLatency    atomic.Int64 // Nanoseconds added to each fsync of the log, always.
 	pauseEnd       atomic.Int64 // Unix nanoseconds. An fsync that begins during a pause of the process does not outlast it.
 	isFull         atomic.Bool
 	isReserveUsed  atomic.Bool  // Only the ballast is available.
@@ -86,7 +87,7 @@ func (f *logFile) ReadAt(buffer []byte, offset int64) (int, error) {
 // SyncData implements vfs.File. The data become durable at the end of the delay, so a crash can interrupt it.
 func (f *logFile) SyncData() error {
 	faults := f.disk.faults
-	latency := f.disk.random.drawUniform(baseSyncLatency + time.Duration(faults.extraLatency.Load()))
+	latency := time.Duration(faults.syncLatency.Load()) + f.disk.random.drawUniform(baseSyncLatency+time.Duration(faults.extraLatency.Load()))
 	if remaining := time.Until(time.Unix(0, faults.pauseEnd.Load())); remaining > 0 {
 		latency = min(latency, remaining)
 	}

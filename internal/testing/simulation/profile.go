@@ -53,6 +53,7 @@ type profile struct {
 	clientCount, keyCount int
 	clientInterval        time.Duration
 	// Probabilities of a write among operations, and of each kind among writes.
+	burstRate                                                                     float64
 	newKeyRate                                                                    float64 // A key that is written once keeps the evidence of a loss, which an overwrite would erase.
 	writeRate, deleteRate, conditionalRate, chunkedRate, largeRate, multipartRate float64
 }
@@ -149,6 +150,7 @@ func (p *profile) addMethodLosses(r random) {
 	rates := p.links.methodLossRates
 	rates[wire.MethodReplicateTombstones], rates[wire.MethodReplicateRenewal] = rates[wire.MethodReplicate], rates[wire.MethodReplicateChunk]
 	rates[wire.MethodCommit] = pickValue(r, 0, .3, .9) // Values then stay accepted until they are overdue.
+	p.burstRate = pickValue(r, 0, .1, .4)
 	lossyShare := pickValue(r, 0, 0, 0, .2)
 	for method := range rpc.Method(math.MaxUint8) {
 		if _, isNamed := rates[method]; r.drawEvent(lossyShare) && !isNamed {

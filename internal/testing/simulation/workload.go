@@ -71,6 +71,8 @@ func (w *workload) runOperation() {
 	switch isWrite := r.drawEvent(p.writeRate); {
 	case isWrite && r.drawEvent(p.multipartRate):
 		w.runUpload(bucket, key)
+	case isWrite && p.burstRate > 0 && r.drawEvent(p.burstRate):
+		w.runBurst(bucket, key)
 	case isWrite:
 		drawn := w.drawWrite(bucket, key, deleteRate)
 		if w.client.writeObject(drawn) == nil {
