@@ -10,7 +10,6 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
-	"github.com/reelhouse/reelstore/internal/model/paxos"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -21,9 +20,11 @@ func (f *fixture) acceptRecord(upload *Upload, record object.Entry) {
 	require.NoError(f, err)
 	base := upload.record.Version.GetInstanceBase(uint64(config.GetBucketID()), config.Epoch)
 	record.Version, record.WriterID = base.GetSuccessor(), 1
-	_, _, err = f.node.Replicas.GetReplica(config.PartitionID).VoteOnInstance(&wire.InstancePaxosRequest{Fence: wire.NewFence(config),
-		Key: record.Key, Base: base, Ballot: paxos.Ballot{ConfigVersion: config.Version, Nonce: 1}, Value: &record}, nil)
+	ballot := f.node.Replicas.Promises.DrawBallot(config.Version)
+	reply, _, err := f.node.Replicas.GetReplica(config.PartitionID).VoteOnInstance(&wire.InstancePaxosRequest{Fence: wire.NewFence(config),
+		Key: record.Key, Base: base, Ballot: ballot, Value: &record}, nil)
 	require.NoError(f, err)
+	require.Equal(f, ballot, reply.Acceptor.Accepted)
 	time.Sleep(2 * time.Second) // The feed carries the value to the other sources.
 }
 
