@@ -24,8 +24,9 @@ type Accepted struct {
 	Base object.Version
 	// AcceptedAt is when this process stored or loaded the value under its ballot.
 	AcceptedAt time.Time
-	// IsVote and IsChosen belong to the acceptor. They are in memory only, and last while the ballot stays the same.
+	// These belong to the acceptor, and are in memory only. IsVote and IsChosen last while the ballot stays the same.
 	IsVote, IsChosen atomic.Bool
+	RetryAge         atomic.Int64 // A time.Duration.
 	row              operation
 }
 
@@ -222,6 +223,19 @@ func (s *Store) ListAccepted(source routing.SourceID) []*Accepted {
 	return s.accepted.listValues(source, false)
 }
 
+// CountAcceptedKeys returns the number of keys of source that have an accepted value, durable or not.
+func (s *Store) CountAcceptedKeys(source routing.SourceID) int64 {
+	if set := s.accepted.sources.Load(source); set != nil {
+		return set.keyCount.Load()
+	}
+	return 0
+}
+
+// GetAcceptedFill returns the memory of the durable accepted values as a fraction of its limit, which the acceptor enforces.
+func (s *Store) GetAcceptedFill() float64 {
+	return float64(s.accepted.byteCount.Load()) / float64(s.tuning.maxAcceptedBytes)
+}
+
 // ListAllAccepted is ListAccepted for all sources.
 func (s *Store) ListAllAccepted() (values []*Accepted) {
 	if s.accepted.byteCount.Load() > 0 {
@@ -235,6 +249,11 @@ func (s *Store) ListAllAccepted() (values []*Accepted) {
 // GetAccepted returns the accepted values of key, in ascending order of their bases.
 func (t *Transaction) GetAccepted(source routing.SourceID, key string) []*Accepted {
 	return t.store.accepted.getKey(source, key).pending
+}
+
+// ListAccepted returns the accepted values of source, in no particular order.
+func (t *Transaction) ListAccepted(source routing.SourceID) []*Accepted {
+	return t.store.accepted.listValues(source, true)
 }
 
 // setAccepted applies o, an accepted value whose encoding is encoded or its removal, to the table.
@@ -257,7 +276,7 @@ func (t *Transaction) setAccepted(o *operation, encoded []byte) {
 
 // dropAccepted removes the accepted values of a source whose keyspace is being dropped.
 func (t *Transaction) dropAccepted(source routing.SourceID) {
-	for _, value := range t.store.accepted.listValues(source, true) {
+	for _, value := range t.ListAccepted(source) {
 		if t.addLiveBytes(&value.row, -1); value.row.IsDamaged {
 			t.setRow(buildDamageKey(&value.row), nil)
 		}

@@ -76,6 +76,7 @@ type tuning struct {
 	maxReplayBytes     int64 // Log bytes after which the index is flushed even if its memtable is not full.
 	prewriteBytes      int64
 	maxDeferredRows    int
+	maxAcceptedBytes   int64
 	tableBufferBytes   int
 	yield              func() // For a timeSlicer.
 	cacheShardCount    int
@@ -99,10 +100,10 @@ func (o *Options) applyDefaults() (tuning, error) {
 		o.FS = vfs.Default
 	}
 	sizes := tuning{memtableBytes: defaultMemtableBytes, maxReplayBytes: 512 << 20, prewriteBytes: 256 << 10, cacheShardCount: 512, keyFilterWordCount: 1 << 20,
-		tableBufferBytes: 128 << 10, maxDeferredRows: 8192, yield: yieldToNetwork}
+		tableBufferBytes: 128 << 10, maxDeferredRows: 8192, maxAcceptedBytes: 32 << 20, yield: yieldToNetwork}
 	if o.IsSimulation {
 		sizes = tuning{memtableBytes: 128 << 10, maxReplayBytes: 256 << 10, prewriteBytes: 4 << 10, cacheShardCount: 4, keyFilterWordCount: 16,
-			tableBufferBytes: 8 << 10, maxDeferredRows: 96}
+			tableBufferBytes: 8 << 10, maxDeferredRows: 96, maxAcceptedBytes: 1 << 20}
 		o.CacheBytes = cmp.Or(o.CacheBytes, 256<<10)
 		o.SegmentBytes = cmp.Or(o.SegmentBytes, 32<<10)
 		o.ScrubInterval = cmp.Or(o.ScrubInterval, time.Minute)

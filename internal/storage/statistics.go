@@ -94,6 +94,9 @@ func (s *Store) getUsedBytes() int64 {
 	return sample.usedBytes + s.counters.sumWrittenBytes() - sample.writtenBytes
 }
 
+// GetSyncLatency returns Statistics.SyncLatency.
+func (s *Store) GetSyncLatency() time.Duration { return time.Duration(s.counters.syncLatency.Load()) }
+
 // GetStatistics returns the current statistics. Sizes are up to a second old.
 func (s *Store) GetStatistics() Statistics {
 	c := &s.counters
@@ -103,7 +106,7 @@ func (s *Store) GetStatistics() Statistics {
 		LiveBytes: sample.liveBytes, IndexBytes: sample.indexBytes, SegmentCount: sample.segmentCount,
 		ReserveBytes: budget.reserveBytes, IsNearlyFull: s.IsNearlyFull(),
 		SyncCount: c.syncCount.Load(), SyncDuration: time.Duration(c.syncDuration.Load()),
-		SyncLatency: time.Duration(c.syncLatency.Load()), WrittenBytes: c.writtenBytes.Load(),
+		SyncLatency: s.GetSyncLatency(), WrittenBytes: c.writtenBytes.Load(),
 		CompactedSegmentCount: c.compactedSegmentCount.Load(), ScrubbedBytes: c.scrubbedBytes.Load(),
 		DamagedCount: c.damagedCount.Load(),
 		EntryCache:   s.entryCache.GetStatistics(), BodyCache: s.bodyCache.GetStatistics(),

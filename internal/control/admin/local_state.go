@@ -82,6 +82,7 @@ func (l *localState) ReadCopy(partitionID routing.PartitionID) (monitor.CopyRepo
 
 func (l *localState) readReplica(local *replica.Replica) (monitor.CopyReport, *routing.Config) {
 	config, progress, summary, standing := local.GetConfig(), local.GetProgress(), local.GetSummary(), local.GetStanding()
+	summary.ObjectCount = local.CountObjects()
 	return monitor.CopyReport{PartitionID: config.PartitionID, ConfigVersion: config.Version, HasData: local.HasData(),
 		IsVoter: local.IsVoter(), IsLost: standing.IsLost, IsConfirmed: standing.IsConfirmed, IsConfirmable: local.IsConfirmable(),
 		HasRowsOfEarlierEpoch: local.HasRowsOfEarlierEpoch() && summary.ObjectCount > 0,

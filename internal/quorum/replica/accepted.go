@@ -30,6 +30,18 @@ func (r *Registry) findAccepted(sourceID routing.SourceID, key string) *wire.Acc
 		ModifiedAt: hidden.ModifiedAt, IsVote: isIntact && value.IsVote.Load(), IsChosen: isIntact && value.IsChosen.Load()}
 }
 
+// CountObjects returns the number of live objects, or 1 if the copy has none but holds an accepted one. A forced recovery
+// must not take such a copy for an empty one.
+func (r *Replica) CountObjects() int64 {
+	count := r.GetSummary().ObjectCount
+	if count == 0 && slices.ContainsFunc(r.registry.store.ListAccepted(r.GetSourceID()), func(value *storage.Accepted) bool {
+		return mayBeAcknowledged(value) && !value.GetHiddenEntry().IsTombstone
+	}) {
+		return 1
+	}
+	return count
+}
+
 // listAcceptedKeys returns wire.ScanReply.AcceptedKeys and HasMoreAcceptedKeys for a scan with options.
 func (r *Registry) listAcceptedKeys(sourceID routing.SourceID, options *storage.ScanOptions) (keys []string, hasMore bool) {
 	for _, value := range r.store.ListAccepted(sourceID) {

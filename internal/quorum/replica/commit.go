@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -60,7 +61,7 @@ func (r *Registry) findChosenValue(transaction *storage.Transaction, notice *wir
 // changes nothing and returns true.
 func (r *Replica) commitValue(transaction *storage.Transaction, value *storage.Accepted, body []byte) (needsBody bool) {
 	config, sourceID, entry := r.pending.Config, value.GetSource(), value.GetEntry()
-	if r.pending.SourceID != sourceID || entry.Version.GetEpoch() < config.Epoch { // Reads ignore a value from before a forced recovery.
+	if r.pending.SourceID != sourceID || consensus.IsObsolete(config, entry.Key, entry.Version) {
 		return false
 	}
 	value.IsChosen.Store(true)

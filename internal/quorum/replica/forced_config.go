@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/reelhouse/reelstore/internal/model/paxos"
@@ -14,8 +15,26 @@ func (r *Registry) InstallForced(ballot paxos.Ballot, forced *routing.Config) er
 	if err := forced.Validate(); err != nil {
 		return wire.WrapInvalid(err)
 	}
+	for {
+		var bodies acceptedBodies
+		var err error
+		if survivor := r.GetReplica(forced.PartitionID); survivor != nil {
+			bodies, err = survivor.readAcceptedBodies()
+		}
+		if err == nil {
+			err = r.installForced(ballot, forced, bodies)
+		}
+		if !errors.Is(err, errBodyNotRead) {
+			return err
+		}
+	}
+}
+
+func (r *Registry) installForced(ballot paxos.Ballot, forced *routing.Config, bodies acceptedBodies) error {
 	return r.store.Update(func(transaction *storage.Transaction) error {
-		switch installed := r.getOrCreateReplica(forced.PartitionID).pending; {
+		survivor := r.getOrCreateReplica(forced.PartitionID)
+		installed := survivor.pending
+		switch {
 		case installed != nil && installed.Config.IsEqual(forced):
 			return nil
 		case installed != nil && installed.Config.IsForcedAfter(ballot.ConfigVersion):
@@ -23,7 +42,10 @@ func (r *Registry) InstallForced(ballot paxos.Ballot, forced *routing.Config) er
 		case installed == nil || installed.Config.Version != ballot.ConfigVersion || installed.Acceptor.Promised != ballot || !r.IsVoter(forced):
 			return wire.NewError(wire.CodeConflict, "node %s has another incarnation, another config or a higher promise than the forced recovery of bucket %s", r.nodeID, forced.Name)
 		}
-		return r.installIfNewer(transaction, forced)
+		if err := r.installIfNewer(transaction, forced); err != nil || survivor.pending.Config.Version != forced.Version {
+			return err
+		}
+		return survivor.adoptAcceptedValues(transaction, installed.Config, bodies)
 	})
 }
 

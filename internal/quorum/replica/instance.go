@@ -71,6 +71,11 @@ func (r *Replica) runPhase(transaction *storage.Transaction, sourceID routing.So
 	if err := r.checkVoteSpace(transaction, sourceID, request, held.IsLive(), previous != nil, len(body)); err != nil {
 		return err
 	}
+	if request.Value != nil && previous == nil {
+		if err := r.checkTableSpace(sourceID, acceptFill); err != nil {
+			return err
+		}
+	}
 	slot, accepted := consensus.FindSlot(config.GetBucketID(), request.Key), getAcceptedBallot(previous)
 	switch {
 	case request.Value == nil && promises.Promise(slot, request.Ballot) != consensus.PromiseRefused && !request.Ballot.IsBelow(accepted):
@@ -92,7 +97,7 @@ func (r *Replica) runPhase(transaction *storage.Transaction, sourceID routing.So
 func (r *Replica) acceptValue(transaction *storage.Transaction, sourceID routing.SourceID, request *wire.InstancePaxosRequest, body []byte) error {
 	hidden := *request.Value
 	hidden.Key = object.FormatInstanceKey(request.Key, request.Base)
-	hidden.Version = object.Version{Timestamp: request.Ballot.ConfigVersion, OperationID: request.Ballot.Round, CASCount: request.Ballot.Nonce}
+	hidden.Version = consensus.EncodeBallot(request.Ballot)
 	if _, err := transaction.PutEntry(sourceID, &hidden, body); err != nil {
 		return err
 	}
@@ -120,14 +125,10 @@ func (r *Replica) readAcceptedValue(request *wire.InstancePaxosRequest, reply *w
 		reply.IsSuperseded = request.Base.IsBelow(held.Version)
 		return nil, err
 	}
-	reply.Acceptor.Accepted = decodeBallot(accepted.Version)
+	reply.Acceptor.Accepted = consensus.DecodeBallot(accepted.Version)
 	reply.Value = &accepted.Entry
 	reply.Value.Key, reply.Value.Version = request.Key, request.Base.GetSuccessor()
 	return body, nil
-}
-
-func decodeBallot(version object.Version) paxos.Ballot {
-	return paxos.Ballot{ConfigVersion: version.Timestamp, Round: version.OperationID, Nonce: version.CASCount}
 }
 
 // getAcceptedBallot returns the zero ballot if value is nil.
@@ -135,7 +136,7 @@ func getAcceptedBallot(value *storage.Accepted) paxos.Ballot {
 	if value == nil {
 		return paxos.Ballot{}
 	}
-	return decodeBallot(value.GetHiddenEntry().Version)
+	return consensus.DecodeBallot(value.GetHiddenEntry().Version)
 }
 
 func (r *Registry) createInstanceHandler(fetchChunks ChunkFetcher) func(context.Context, FencedCall, *wire.InstancePaxosRequest) (FencedReply, []byte, error) {

@@ -35,6 +35,7 @@ type Replica struct {
 	endCursors      []wire.Cursor // The last cursors of end pages, newest first. They outlast their sources' removal.
 	progress        wire.Progress
 	lag             lagTracker
+	survivorSyncs   survivorSyncs
 }
 
 // GetConfig returns the installed config.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -40,7 +41,7 @@ func (r *Registry) answerQuery(query *wire.VersionQuery, mayBlock bool) (answer 
 			return err
 		}
 		if query.Prepare != nil {
-			if err := checkBallot(*query.Prepare, query.Fence); err != nil {
+			if err := cmp.Or(checkBallot(*query.Prepare, query.Fence), replica.checkTableSpace(sourceID, tokenFill)); err != nil {
 				return err
 			}
 			answer.IsPromised = r.store.GetSpareBytes(storage.ClassBody) >= minUnreservedBytes &&

@@ -54,7 +54,10 @@ func (s *SkippedRows) CheckImported(local *replica.Replica) error {
 func (p *Puller) SyncReadableRows(ctx context.Context, local *replica.Replica, config *routing.Config, index int, skipped *SkippedRows) error {
 	t := p.newBackfill(local, config, index, nil)
 	t.skipped = skipped
-	_, err := t.syncFeed(ctx)
+	standing, err := t.syncFeed(ctx)
+	if err == nil && t.canStoreCursor() {
+		local.RecordSurvivorSync(config, index, standing)
+	}
 	return err
 }
 
