@@ -86,7 +86,8 @@ func (r *Replica) adoptAcceptedValues(transaction *storage.Transaction, previous
 	values := transaction.ListAccepted(sourceID)
 	slices.SortFunc(values, func(a, b *storage.Accepted) int { return b.Base.Compare(a.Base) })
 	for _, value := range values {
-		if !mayBeAcknowledged(value) || !config.HoldsKey(value.Key) {
+		winnerID := r.registry.winners.findWinner(r.partitionID, value.Key, value.Base.GetSuccessor())
+		if !mayBeAcknowledged(value) || !config.HoldsKey(value.Key) || winnerID != 0 && winnerID != value.GetHiddenEntry().WriterID {
 			continue
 		}
 		// The first value of a key closes its lower instances. A damaged entry keeps the values that it supersedes.

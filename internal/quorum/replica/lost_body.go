@@ -12,8 +12,14 @@ import (
 const maxLostChunkCount = 16
 
 func serveLostBody(_ context.Context, call FencedCall, request *wire.LostBodyRequest) (FencedReply, []byte, error) {
-	reply, store := new(wire.LostBodyReply), call.Replica.registry.store
-	return reply, nil, call.Replica.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) error {
+	reply, err := call.Replica.FindLostBody(request)
+	return reply, nil, err
+}
+
+// FindLostBody reports the parts of a damaged entry that this source has read and found wrong or gone.
+func (r *Replica) FindLostBody(request *wire.LostBodyRequest) (*wire.LostBodyReply, error) {
+	reply, store := new(wire.LostBodyReply), r.registry.store
+	return reply, r.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) error {
 		stored, err := store.GetEntry(sourceID, request.Key)
 		if err != nil || !stored.IsDamaged || stored.Version != request.Version {
 			return err

@@ -18,7 +18,7 @@ func (r *Repairer) repairSoleCopy(ctx context.Context, local *replica.Replica, c
 	if !isChosen(&damaged.Entry) {
 		return r.rollBackEntry(ctx, local, config, damaged)
 	}
-	accepted, _, err := r.fetchHighestEntry(ctx, local, config, formatChoosingInstanceKey(damaged.Key, damaged.Version))
+	accepted, err := r.fetchHighestEntry(ctx, local, config, formatChoosingInstanceKey(damaged.Key, damaged.Version))
 	if err != nil {
 		return err
 	}
@@ -59,17 +59,37 @@ func (r *Repairer) rollBackEntry(ctx context.Context, local *replica.Replica, co
 // fetchLowerEntry is fetchHighestEntry, but returns an error unless the result is below damaged. An accepted value that a
 // source has dropped for a later entry may have been chosen.
 func (r *Repairer) fetchLowerEntry(ctx context.Context, local *replica.Replica, config *routing.Config, damaged *storage.Stored) (replica.Item, error) {
-	highest, isSuperseded, err := r.fetchHighestEntry(ctx, local, config, damaged.Key)
-	if err == nil && (isSuperseded || !highest.Entry.Version.IsBelow(damaged.Version)) {
+	highest, err := r.fetchHighestEntry(ctx, local, config, damaged.Key)
+	if err == nil && (highest.isSuperseded || !highest.Entry.Version.IsBelow(damaged.Version)) {
 		err = wire.NewError(wire.CodeUnavailable, "another source holds key %q at version %s or a successor, but its import failed", damaged.Key, damaged.Version)
 	}
-	return highest, err
+	if err == nil && !highest.hasQuorum && object.IsInstanceKey(damaged.Key) {
+		err = checkBodyLost(local, config, damaged)
+	}
+	return highest.Item, err
 }
 
-// fetchHighestEntry returns the highest entry of the other sources, whose version is zero if they have none. It returns
-// an error unless their replies would suffice for this source to recover from a lost disk (R11). isSuperseded reports
-// that key is that of an R7 instance, and that one of them holds a version above its base.
-func (r *Repairer) fetchHighestEntry(ctx context.Context, local *replica.Replica, config *routing.Config, key string) (highest replica.Item, isSuperseded bool, err error) {
+// checkBodyLost returns an error while the body of damaged, an accepted value, is only unreadable. That value may have been
+// acknowledged (W4) together with a source that has restarted since, and whose disk may have been restored.
+func checkBodyLost(local *replica.Replica, config *routing.Config, damaged *storage.Stored) error {
+	lost, err := local.FindLostBody(&wire.LostBodyRequest{Fence: wire.NewFence(config), Key: damaged.Key, Version: damaged.Version})
+	if err == nil && !lost.IsInlineBodyLost && len(lost.LostChunks) == 0 {
+		err = wire.NewError(wire.CodeUnavailable, "the accepted value of key %q may have been acknowledged, and its body may become readable again", damaged.Key)
+	}
+	return err
+}
+
+// highestEntry is the highest entry of the other sources, whose version is zero if they have none.
+type highestEntry struct {
+	replica.Item
+	// isSuperseded reports that the key is that of an R7 instance, and that one of them holds a version above its base.
+	isSuperseded bool
+	hasQuorum    bool // The voters among them form a quorum.
+}
+
+// fetchHighestEntry returns an error unless the replies of the other sources would suffice for this one to recover from a
+// lost disk (R11).
+func (r *Repairer) fetchHighestEntry(ctx context.Context, local *replica.Replica, config *routing.Config, key string) (highest highestEntry, err error) {
 	keys := []string{key}
 	objectKey, base, isInstance := object.ParseInstanceKey(key)
 	if isInstance { // A source drops its accepted value only for the entry, so in this order no reply misses both.
@@ -87,21 +107,21 @@ func (r *Repairer) fetchHighestEntry(ctx context.Context, local *replica.Replica
 		evidence = routing.SyncEvidence{Synced: own, Lost: own}
 		for index := range replies.Responders.All() {
 			if items, err := replica.SplitFetched(replies.Messages[index], replies.Bodies[index]); err == nil && len(items) == len(keys) && items[0].Entry != nil {
-				isSuperseded = isSuperseded || isInstance && base.IsBelow(replies.Messages[index].Entries[1].Entry.Version)
+				highest.isSuperseded = highest.isSuperseded || isInstance && base.IsBelow(replies.Messages[index].Entries[1].Entry.Version)
 				evidence.Add(config, index, replies.Messages[index].Standing)
 				if highest.Entry == nil || highest.Entry.Version.IsBelow(items[0].Entry.Version) {
-					highest = items[0]
+					highest.Item = items[0]
 				}
 			}
 		}
 		return isCovered()
 	})
-	if err != nil || config.HasQuorum(evidence.Voters) {
-		return highest, isSuperseded, err
+	if highest.hasQuorum = config.HasQuorum(evidence.Voters); err != nil || highest.hasQuorum {
+		return highest, err
 	}
 	restored, err := r.puller.findRestoredSources(ctx, local, config, evidence.Synced)
 	if evidence.Lost |= restored; err == nil && !isCovered() {
 		err = wire.NewError(wire.CodeUnavailable, "a source whose disk was restored may have held key %q", key)
 	}
-	return highest, isSuperseded, err
+	return highest, err
 }

@@ -163,6 +163,53 @@ func TestForcedRecoveryAdoptsUncommittedValueOfOtherSource(t *testing.T) {
 	})
 }
 
+func TestDamagedUncommittedValueIsRepaired(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		w := s.newPut(testKey)
+		resolution := s.writeUncommitted(w)
+		s.corruptBody("a", w.content.body)
+		isolation := s.isolateMachines("b")
+		resolution.releaseMessages()
+		s.requireReadRefused("a", "c")
+		isolation.releaseMessages()
+		s.healCluster()
+		s.isolateMachines("b")
+		s.requireRead(w.content, "a")
+	})
+}
+
+func TestBlindWriteReplacesUncommittedValueThatEverySourceHoldsDamaged(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		w := s.newPut(testKey)
+		resolution := s.writeUncommitted(w)
+		s.corruptBody("a", w.content.body)
+		s.corruptBody("b", w.content.body)
+		resolution.releaseMessages()
+		s.requireReadRefused("a")
+		s.requireRead(s.putOn("a", "b", "c"))
+	})
+}
+
+// The disk of b is restored to an earlier state during a reboot, and that of a fails all reads for a minute.
+func TestUnreadableUncommittedValueIsNotRolledBackOnWordOfRestoredSource(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		a, b := s.getMachine("a"), s.getMachine("b")
+		snapshot, w := b.takeSnapshot(), s.newPut(testKey)
+		s.writeUncommitted(w)
+		s.crashMachines("b")
+		a.diskFaults.isUnreadable.Store(true)
+		b.restoreDisk(snapshot)
+		b.cutPower()
+		s.startMachines("b")
+		s.network.removeFaults()
+		time.Sleep(time.Minute)
+		s.requireReadRefused("c")
+		a.diskFaults.isUnreadable.Store(false)
+		s.healCluster()
+		s.requireRead(w.content)
+	})
+}
+
 func TestSourcesCommitValueWhoseNoticesAreLost(t *testing.T) {
 	runUncommittedScenarios(t, func(s *scenario, _ *content, resolution *interceptor) {
 		version := s.getReplica("b").FindAccepted(testKey).Version
