@@ -14,7 +14,7 @@ import (
 )
 
 // errValueUnavailable ends an attempt to read after which the other voters may decide without those that have the value.
-var errValueUnavailable = wire.NewError(wire.CodeUnavailable, "no source has sent its accepted value")
+var errValueUnavailable = wire.NewError(wire.CodeUnavailable, "no source has sent the highest value of the key")
 
 // acceptedItem is the value of an instance, or a later entry of its key.
 type acceptedItem struct {

@@ -80,6 +80,9 @@ func (p *proposer) resolveInstance(ctx context.Context, config *routing.Config, 
 		} else if err == nil {
 			return chosen.Entry.WriterID, p.coordinator.writeBack(ctx, config, *chosen, 0)
 		}
+		if p.winnerID != 0 && consensus.CommitsLazily(config, p.own.Entry.Key, successorVersion) {
+			return p.winnerID, nil
+		}
 		isPreempted := errors.Is(err, peer.ErrPreempted)
 		// Leave the other proposer about as long as a round takes. A source that holds a higher version damaged
 		// refuses every round until it is repaired.
@@ -93,11 +96,9 @@ func (p *proposer) resolveInstance(ctx context.Context, config *routing.Config, 
 		}
 		// A read of the base itself would wait for its chunks, or fail if it is damaged.
 		if isPreempted {
-			if versions, err := p.coordinator.queryVersions(ctx, config, p.own.Entry.Key, wire.WriteNothing); err != nil {
-				return 0, err
-			} else if pending := versions.FindPending(config, p.own.Entry.Key); pending != nil && pending.IsDecided() && pending.Version == successorVersion {
-				return pending.WriterID, nil
-			} else if versions.Highest.IsBelow(successorVersion) {
+			if winnerID, isSuperseded, err := p.queryWinner(ctx, config); err != nil || winnerID != 0 {
+				return winnerID, err
+			} else if !isSuperseded {
 				continue
 			}
 		}
@@ -115,6 +116,24 @@ func (p *proposer) resolveInstance(ctx context.Context, config *routing.Config, 
 			return 0, errSuperseded
 		}
 	}
+}
+
+// queryWinner returns the writer of the instance's value if a quorum's answers show that it is chosen, and otherwise 0.
+// isSuperseded reports that they show a higher version, or an entry of the same one.
+func (p *proposer) queryWinner(ctx context.Context, config *routing.Config) (winnerID uint64, isSuperseded bool, err error) {
+	own := p.own.Entry
+	versions, err := p.coordinator.queryVersions(ctx, config, own.Key, wire.WriteNothing)
+	if err != nil {
+		return 0, false, err
+	}
+	pending := versions.FindPending(config, own.Key)
+	if pending == nil || !pending.IsDecided() {
+		return 0, !versions.Highest.IsBelow(own.Version), nil
+	} else if pending.Version == own.Version {
+		p.queueCommit(config, pending.Ballot, pending.WriterID) // Its proposer may have failed.
+		return pending.WriterID, false, nil
+	}
+	return 0, own.Version.IsBelow(pending.Version), nil
 }
 
 // resolveClosedInstance returns the ID of the winner of an instance whose successor has been overwritten at a quorum, or
@@ -151,6 +170,15 @@ func (p *proposer) runRound(ctx context.Context, config *routing.Config, propose
 	if err != nil {
 		return nil, err
 	}
+	if accepted != nil && !isClosed && consensus.CommitsLazily(config, accepted.Entry.Key, accepted.Entry.Version) {
+		// A hedge usually finds a chosen value. Another accept phase would cost an fsync, and its retries would preempt the next write.
+		winnerID, isSuperseded, err := p.queryWinner(ctx, config)
+		if err != nil || winnerID == accepted.Entry.WriterID {
+			return accepted, err
+		} else if winnerID != 0 || isSuperseded && !p.ignoresSuperseded {
+			return nil, errSuperseded
+		}
+	}
 	value := cmp.Or(accepted, proposed)
 	return value, p.offerValue(ctx, config, ballot, value, isClosed)
 }
@@ -159,10 +187,14 @@ func (p *proposer) runRound(ctx context.Context, config *routing.Config, propose
 func (p *proposer) offerValue(ctx context.Context, config *routing.Config, ballot paxos.Ballot, value *replica.Item, isClosed bool) error {
 	_, err := p.runPhase(ctx, config, ballot, value, isClosed)
 	if own := p.own.Entry; err == nil && !isClosed && consensus.CommitsLazily(config, own.Key, own.Version) {
-		p.coordinator.Caller.QueueCommit(config, wire.CommitNotice{Fence: wire.NewFence(config), Key: own.Key, Version: own.Version,
-			Ballot: ballot, WriterID: value.Entry.WriterID})
+		p.queueCommit(config, ballot, value.Entry.WriterID)
 	}
 	return err
+}
+
+func (p *proposer) queueCommit(config *routing.Config, ballot paxos.Ballot, writerID uint64) {
+	p.coordinator.Caller.QueueCommit(config, wire.CommitNotice{Fence: wire.NewFence(config), Key: p.own.Entry.Key, Version: p.own.Entry.Version,
+		Ballot: ballot, WriterID: writerID})
 }
 
 // runPhase sends ballot, with value in the accept phase and nil in the prepare phase. It fails unless a quorum grants ballot,

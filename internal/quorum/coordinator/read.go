@@ -75,6 +75,7 @@ func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, req
 		}
 		versions := &options.versions
 		var item replica.Item
+		reporters := versions.Holders
 		if pending := versions.FindPending(config, request.Key); pending != nil {
 			start := time.Now()
 			item, err = c.readPending(ctx, round, versions, pending, request.IsHeadOnly, attempt)
@@ -84,9 +85,7 @@ func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, req
 					continue
 				}
 			}
-			if excluded = 0; errors.Is(err, errValueUnavailable) && config.HasQuorum(config.GetPossibleVoters()&^pending.Reporters) {
-				excluded = pending.Reporters
-			}
+			reporters = pending.Reporters
 		} else {
 			if versions.IsConfirmed(config, request.Key, round.Known.Voters) || versions.Highest.IsZero() && stored.Version.IsZero() {
 				if !isHeld {
@@ -106,6 +105,9 @@ func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, req
 					return nil, nil, err
 				}
 			}
+		}
+		if excluded = 0; errors.Is(err, errValueUnavailable) && config.HasQuorum(config.GetPossibleVoters()&^reporters) {
+			excluded = reporters
 		}
 		switch {
 		case wire.GetCode(err) == wire.CodeUnavailable && attempt < readAttemptCount && ctx.Err() == nil:
@@ -165,7 +167,8 @@ func (c *Coordinator) readLocalEntry(config *routing.Config, request *wire.GetRe
 }
 
 // fetchHighest returns a whole entry whose version is at least versions.Highest, and the voters known to hold it. Every
-// voter may answer, because the holders may have fallen silent since they reported the version.
+// voter may answer, because the holders may have fallen silent since they reported the version. If a quorum has lower
+// entries, the error is errValueUnavailable: only a round of version queries shows whether it has accepted a higher one.
 func (c *Coordinator) fetchHighest(ctx context.Context, config *routing.Config, key string, versions *consensus.Versions, attempt int) (replica.Item, routing.Set, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout<<attempt/2)
 	defer cancel()
@@ -176,16 +179,19 @@ func (c *Coordinator) fetchHighest(ctx context.Context, config *routing.Config, 
 		Reserves: config.GetPossibleVoters(), HedgeDelay: fetchHedgeDelay,
 		Method: wire.MethodFetch, Message: &wire.FetchRequest{Fence: wire.NewFence(config), Keys: []string{key}},
 	}, func(replies *peer.Replies[wire.FetchReply]) bool {
-		item, holders = selectFetched(config, replies, versions)
-		return item.Entry != nil
+		var intact routing.Set
+		item, holders, intact = selectFetched(config, replies, versions)
+		return item.Entry != nil || config.HasQuorum(intact)
 	})
+	if err == nil && item.Entry == nil {
+		err = errValueUnavailable
+	}
 	return item, holders, err
 }
 
-// selectFetched returns the entry that a read may return after a write-back, or a nil Entry if more replies are needed.
-// That is the highest fetched entry, once it reaches versions.Highest or the replies form a quorum of their own.
-func selectFetched(config *routing.Config, replies *peer.Replies[wire.FetchReply], versions *consensus.Versions) (highest replica.Item, holders routing.Set) {
-	var intact routing.Set
+// selectFetched returns the highest fetched entry if it reaches versions.Highest, and otherwise a nil Entry. intact are the
+// voters that have sent an undamaged one.
+func selectFetched(config *routing.Config, replies *peer.Replies[wire.FetchReply], versions *consensus.Versions) (highest replica.Item, holders, intact routing.Set) {
 	for index := range replies.Voters.All() {
 		items, err := replica.SplitFetched(replies.Messages[index], replies.Bodies[index])
 		if err != nil || items[0].Entry == nil {
@@ -200,10 +206,10 @@ func selectFetched(config *routing.Config, replies *peer.Replies[wire.FetchReply
 		}
 	}
 	switch {
-	case highest.Entry == nil || highest.Entry.Version.IsBelow(versions.Highest) && !config.HasQuorum(intact):
-		return replica.Item{}, 0
+	case highest.Entry == nil || highest.Entry.Version.IsBelow(versions.Highest):
+		return replica.Item{}, 0, intact
 	case highest.Entry.Version == versions.Highest:
 		holders |= versions.SelectConfirmers(config, highest.Entry.Key)
 	}
-	return highest, holders
+	return highest, holders, intact
 }

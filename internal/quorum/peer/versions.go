@@ -39,7 +39,7 @@ type VersionRound struct {
 	IsForToken     bool
 	PriorityMillis uint32
 	Prepare        *paxos.Ballot
-	// Excluded are not asked, because their accepted value is known not to be chosen.
+	// Excluded are not asked, because they have failed to send the value that they reported.
 	Excluded routing.Set
 	// Known holds this node's own answer, if the caller has read it since the client's request arrived.
 	Known consensus.Versions
@@ -97,7 +97,8 @@ func (c *Caller) CollectVersions(ctx context.Context, round *VersionRound) (cons
 	var errs [routing.MaxSourceCount]error
 	// A complete round is extended by one hedge delay if it needs more answers.
 	for isExtended, hasExpired := false, false; ; {
-		isComplete := versions.IsComplete(config, round.IsRead)
+		// An accepted value above a damaged entry completes a read too.
+		isComplete := versions.IsComplete(config, round.IsRead) || round.IsRead && config.HasQuorum(versions.Voters) && versions.FindPending(config, round.Key) != nil
 		switch isDamaged := !isComplete && round.AcceptsDamage && config.HasQuorum(versions.Reporters); {
 		case isComplete || isDamaged:
 			mayWait := !hasExpired && round.needsMoreAnswers(&versions)

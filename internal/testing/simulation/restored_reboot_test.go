@@ -43,6 +43,7 @@ func TestRestoredDisksBlockBucketAfterReboots(t *testing.T) {
 	for name, rebootCount := range map[string]int{"two": 2, "more than the recent incarnations": 10} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
+				s.network.dropMessages(matchRequests(wire.MethodExchangeCheckpoints))
 				restore := s.takeBackups("a", "b")
 				s.putOn("a", "b", "c")
 				require.NoError(s.t, s.syncCopy("c", "a"))
