@@ -133,7 +133,8 @@ func (p *proposer) queryWinner(ctx context.Context, config *routing.Config) (win
 		p.queueCommit(config, pending.Ballot, pending.WriterID) // Its proposer may have failed.
 		return pending.WriterID, false, nil
 	}
-	return 0, own.Version.IsBelow(pending.Version), nil
+	// A proposer that needs the winner finds it in the instance, which stays open until a commit.
+	return 0, !versions.Highest.IsBelow(own.Version) || own.Version.IsBelow(pending.Version) && !p.isOffered && !p.isRepeated, nil
 }
 
 // resolveClosedInstance returns the ID of the winner of an instance whose successor has been overwritten at a quorum, or

@@ -27,8 +27,8 @@ func matchPrepares() filter {
 	return matchAll(matchRequests(wire.MethodInstancePaxos), func(m *message) bool { return !m.isAccept() })
 }
 
-// writeUncommitted lets b and c choose w, unknown to its coordinator, b.
-func (s *scenario) writeUncommitted(w write) *content {
+// chooseUnnoticed lets b and c choose w, unknown to its coordinator, b.
+func (s *scenario) chooseUnnoticed(w write) *content {
 	s.t.Helper()
 	accepts := s.network.dropMessages(matchValues(), matchReceiver("a"))
 	defer accepts.releaseMessages()
@@ -113,7 +113,7 @@ func TestEveryKindOfReadFindsUncommittedWrite(t *testing.T) {
 						if kind == "delete" {
 							w.content = nil
 						}
-						s.writeUncommitted(w)
+						s.chooseUnnoticed(w)
 						s.isolateMachines(map[string]string{"ab": "c", "ba": "c", "bc": "a"}[quorum])
 						read(s, quorum[:1], older, w.content)
 					})
@@ -126,7 +126,7 @@ func TestEveryKindOfReadFindsUncommittedWrite(t *testing.T) {
 // W5: a read that three sources answer never waits for a disk.
 func TestReadOfUncommittedWriteStoresNothing(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		chosen := s.writeUncommitted(s.newPut(testKey))
+		chosen := s.chooseUnnoticed(s.newPut(testKey))
 		writeCount := s.countMessages(matchValues(), matchBucket(s.partitionID))
 		for _, coordinator := range []string{"a", "b", "c"} {
 			s.requireRead(chosen, coordinator)
