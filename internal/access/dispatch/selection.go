@@ -122,10 +122,12 @@ func (s *selection) considerSources() {
 		}
 	}
 	route, wallTime := s.operation.route, s.operation.dispatcher.options.Clock().UnixNano()
-	areShielded := s.operation.areSourcesShielded(s.now)
+	areShielded, thirdCopies := s.operation.areSourcesShielded(s.now), s.selectThirdCopies()
 	for index := range route.config.Sources {
 		switch source := &route.config.Sources[index]; {
 		case areShielded && (!s.operation.avoidsDialing || !s.operation.dispatcher.options.Transport.IsConnected(source.Address)):
+		case source.IsWindowOpen(wallTime) && thirdCopies.Contains(index):
+			s.considerServer(route.servers[index], baseCost+costThirdCopy, false)
 		case source.IsWindowOpen(wallTime):
 			s.considerServer(route.servers[index], baseCost, false)
 		case source.ServesClients():

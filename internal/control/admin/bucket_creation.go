@@ -120,6 +120,7 @@ func (s *Service) chooseSources(rejectedIDs []routing.NodeID) ([]routing.Destina
 	}
 	destinations, err := s.creation.chooser.ChooseSources()
 	for _, destination := range destinations {
+		destination.Cell = 0 // As in the record.
 		if record, isFound := s.options.Directory.Nodes.Get(string(destination.NodeID)); !isFound || record.IsDraining || record.IsRemoved || record.Destination != destination {
 			return nil, errNodeChanged
 		}

@@ -229,7 +229,7 @@ func chooseRebuildDestinations(candidates []*placement.Node, config *routing.Con
 	hasObjects func(routing.NodeID) bool,
 ) ([]routing.Destination, error) {
 	preferred := slices.DeleteFunc(slices.Clone(candidates), func(node *placement.Node) bool { return hasObjects(node.NodeID) })
-	rebuilt := &routing.Config{Name: config.Name, Sources: []routing.Source{{NodeID: survivor.NodeID, Address: survivor.Address, Zone: survivor.Zone}}}
+	rebuilt := &routing.Config{PartitionID: config.PartitionID, Name: config.Name, Sources: []routing.Source{{NodeID: survivor.NodeID, Address: survivor.Address, Zone: survivor.Zone}}}
 	var destinations []routing.Destination
 	for len(rebuilt.Sources) < config.GetNewSet().Count() {
 		node, err := placement.ChooseReplacement(preferred, rebuilt, "", byteCount)

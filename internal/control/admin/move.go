@@ -57,6 +57,7 @@ func (s *Service) moveBucket(ctx context.Context, _ caller, request *adminapi.Mo
 		if err != nil {
 			return nil, wire.NewError(wire.CodePreconditionFailed, "%v", err)
 		}
+		successor.SetCells(s.getCells())
 		return successor, nil
 	})
 	if err != nil {
@@ -193,6 +194,14 @@ func (s *Service) refreshCandidates() {
 		cache.candidates = s.placer.TakeSnapshot().ListLiveCandidates()
 		cache.expiresAt = now.Add(monitor.GetMaxViewAge(len(cache.candidates)))
 	}
+}
+
+// getCells returns the cell of each node that may receive sources.
+func (s *Service) getCells() map[routing.NodeID]routing.CellID {
+	s.moveCandidates.mutex.Lock()
+	defer s.moveCandidates.mutex.Unlock()
+	s.refreshCandidates()
+	return placement.MapCells(s.moveCandidates.candidates)
 }
 
 // reserveSpace returns an error unless destination has room for a copy of the bucket beside the moves that it already

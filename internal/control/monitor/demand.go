@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/reelhouse/reelstore/internal/control/placement"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
@@ -38,6 +39,24 @@ func (v View) SumPartitionLoads() map[routing.PartitionID]float64 {
 		}
 	}
 	return loads
+}
+
+// SaturatedUtilization is the Demand.Utilization from which a node counts as saturated.
+const SaturatedUtilization = 0.85
+
+// EstimateLoadShare returns the part of the load of config's partition that falls on nodeID once the running move has committed.
+// Clients prefer the sources in one cell, but a load that saturates all sources falls on them equally.
+func (v View) EstimateLoadShare(config *routing.Config, nodeID routing.NodeID) float64 {
+	final, index := SelectFinalSources(config), config.FindIndex(nodeID)
+	if !final.Contains(index) {
+		return 0
+	}
+	for other := range final.All() {
+		if v.GetNode(config.Sources[other].NodeID).Report.Demand.Utilization < SaturatedUtilization {
+			return placement.ComputeLoadShare(index, final.Count(), config.SelectCellmates(final))
+		}
+	}
+	return 1 / float64(final.Count())
 }
 
 // GetPartitionLoad returns the load of the requests for a partition that arrive at the node.

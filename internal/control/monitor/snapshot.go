@@ -24,7 +24,7 @@ func (s *Snapshot) IsDead(nodeID routing.NodeID) bool {
 	return s.GetNode(nodeID).IsDownFor(s.DeadTimeout)
 }
 
-// ListCandidates returns the nodes that may receive sources, ordered by ID. They count each running move and split as committed.
+// ListCandidates returns the nodes that may receive sources, ordered by ID, with their cells. They count each running move and split as committed.
 func (s *Snapshot) ListCandidates() []*placement.Node {
 	var candidates []*placement.Node
 	byID := map[routing.NodeID]*placement.Node{}
@@ -40,26 +40,37 @@ func (s *Snapshot) ListCandidates() []*placement.Node {
 	}
 	loads := s.SumPartitionLoads()
 	for _, config := range s.Configs {
-		byteCount, copyLoad := s.GetLoad(config).EstimateDiskBytes(), loads[config.PartitionID]/routing.CopyCount
-		addSource := func(nodeID routing.NodeID, partitionID routing.PartitionID, byteCount int64) {
-			if candidate := byID[nodeID]; candidate != nil {
-				candidate.AddSource(byteCount)
-				candidate.Load += copyLoad
-				held := s.GetNode(nodeID).Copies[partitionID]
-				candidate.SpareBytes += min(held.estimateDiskBytes(), byteCount) // Already on the disk.
-			}
-		}
+		byteCount, load := s.GetLoad(config).EstimateDiskBytes(), loads[config.PartitionID]
 		if config.IsSplitting() { // The child is presumed to take half. The parent keeps its bytes until the split has settled.
-			copyLoad /= 2
-			for index := range config.Split.Sources {
-				addSource(config.Split.Sources[index].NodeID, config.Split.ChildID, byteCount/2)
-			}
+			load /= 2
+			s.addSources(byID, &routing.Config{PartitionID: config.Split.ChildID, Sources: config.Split.Sources}, byteCount/2, load)
 		}
-		for index := range SelectFinalSources(config).All() {
-			addSource(config.Sources[index].NodeID, config.PartitionID, byteCount)
+		s.addSources(byID, config, byteCount, load)
+	}
+	placement.AssignCells(candidates)
+	return candidates
+}
+
+// addSources accounts for the final sources of config, which has byteCount bytes in each copy and draws load in all.
+func (s *Snapshot) addSources(candidates map[routing.NodeID]*placement.Node, config *routing.Config, byteCount int64, load float64) {
+	final := SelectFinalSources(config)
+	cellmates := config.SelectCellmates(final)
+	for index := range final.All() {
+		source := &config.Sources[index]
+		candidate := candidates[source.NodeID]
+		if candidate == nil {
+			continue
+		}
+		candidate.AddSource(byteCount)
+		if load > 0 {
+			candidate.Load += load * s.EstimateLoadShare(config, source.NodeID)
+		}
+		held := s.GetNode(source.NodeID).Copies[config.PartitionID]
+		candidate.SpareBytes += min(held.estimateDiskBytes(), byteCount) // Already on the disk.
+		if cellmates.Contains(index) {
+			candidate.CountCellSource(source.Cell)
 		}
 	}
-	return candidates
 }
 
 // CountBucketSources returns the number of sources that each node has of the bucket bucketID, after the running moves and splits.

@@ -15,6 +15,7 @@ const MinLoad = 100
 const (
 	siblingWeight = 0.5 // For the mean number of the bucket's sources per node.
 	maxLoadWeight = 2   // For the mean load of a node.
+	cellWeight    = 0.4 // For two sources in one cell. It is below siblingWeight, so a bucket still spreads over all nodes.
 )
 
 // Child describes the partition that a split will create.
@@ -27,14 +28,18 @@ type Child struct {
 
 // FindChildNodes returns routing.CopyCount of nodes that hold no source of parent and have room for child. Like
 // ChooseReplacement, it uses as many zones and hosts as possible, and returns ErrBusy rather than give one up. It prefers empty
-// disks, few sources of the same bucket and, the more load the child brings, nodes with little load.
+// disks, few sources of the same bucket and, the more load the child brings, nodes with little load. Two of the nodes share
+// a cell, unless that costs more than cellWeight.
 func FindChildNodes(nodes []*Node, parent *routing.Config, child Child) ([]*Node, error) {
 	computeCost := child.createCostFunction(nodes)
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *Node) bool {
+		return parent.FindSource(node.NodeID) != nil || node.SpareBytes < child.ByteCount
+	})
 	var chosen []*Node
 	for len(chosen) < routing.CopyCount {
 		var best *Node
 		for _, node := range nodes {
-			if parent.FindSource(node.NodeID) != nil || slices.Contains(chosen, node) || node.SpareBytes < child.ByteCount {
+			if slices.Contains(chosen, node) {
 				continue
 			}
 			if best == nil || cmp.Or(cmp.Compare(node.measureOverlap(chosen), best.measureOverlap(chosen)),
@@ -51,7 +56,8 @@ func FindChildNodes(nodes []*Node, parent *routing.Config, child Child) ([]*Node
 		}
 		chosen = append(chosen, best)
 	}
-	return chosen, nil
+	nodes = slices.DeleteFunc(nodes, func(node *Node) bool { return node.IsDown || node.IsBusy })
+	return pairSearch{members: groupByCell(nodes), computeCost: computeCost, maxIncrease: cellWeight}.improveChoice(chosen, nodes), nil
 }
 
 // ChooseChildSources is FindChildNodes, and accounts for the new sources in nodes.
@@ -63,7 +69,7 @@ func ChooseChildSources(nodes []*Node, parent *routing.Config, child Child) ([]r
 	destinations := make([]routing.Destination, len(chosen))
 	for index, node := range chosen {
 		node.AddSource(child.ByteCount)
-		node.Load += child.Load / routing.CopyCount
+		node.Load += child.Load * ComputeLoadShare(index, len(chosen), selectCellmates(chosen))
 		if destinations[index] = node.Destination; child.SiblingCounts != nil {
 			child.SiblingCounts[node.NodeID]++
 		}

@@ -22,12 +22,14 @@ type Node struct {
 	routing.Destination
 	SourceCount int
 	ByteCount   int64
-	Load        float64 // In small reads per second, if every source gets an equal share of its partition's.
+	Load        float64 // In small reads per second, with ComputeLoadShare of each partition's.
 	SpareBytes  int64   // What the node may still receive; see ComputeSpareBytes. Negative if it may receive nothing.
 	// CapacityBytes is the space that the node's store can use, the part that it occupies included. It is 0 if unknown.
 	CapacityBytes int64
 	IsDown        bool // The node does not answer, but is expected to return.
 	IsBusy        bool // The node is at its limit of concurrent moves.
+
+	cellSourceCounts map[routing.CellID]int
 }
 
 // reservedShare is the part of a disk that no move may fill.
@@ -48,10 +50,19 @@ func (n *Node) AddSource(byteCount int64) {
 // getWeight returns the node's share of new sources, relative to other nodes.
 func (n *Node) getWeight() float64 { return float64(max(n.SpareBytes, 1)) }
 
-// compareForCreation orders nodes by their sources per spare byte, a new source included.
+// computeCreationCost returns the node's sources per spare byte, a new source included.
+func (n *Node) computeCreationCost() float64 { return float64(n.SourceCount+1) / n.getWeight() }
+
 func compareForCreation(left, right *Node) int {
-	return cmp.Compare(float64(left.SourceCount+1)/left.getWeight(), float64(right.SourceCount+1)/right.getWeight())
+	return cmp.Compare(left.computeCreationCost(), right.computeCreationCost())
 }
+
+// For the sake of its cell, a node may hold cellSurplusCount more sources than the nodes that would be chosen otherwise,
+// plus cellSurplusShare of theirs. Beyond that, even disks matter more.
+const (
+	cellSurplusCount = 3
+	cellSurplusShare = 0.05
+)
 
 // sampleCount is the number of random candidates among which a new source takes the emptiest. Sampling keeps nodes
 // that create buckets concurrently, each from its own counts, from all choosing the same node.
@@ -65,6 +76,7 @@ type Chooser struct {
 	upZone     map[string][]*Node // The nodes of each zone that are up and have spare bytes.
 	up         []*Node
 	maxWeights map[string]float64 // By zone.
+	upCell     map[routing.CellID][]*Node
 }
 
 // NewChooser returns a Chooser that updates the counts in nodes as it places buckets.
@@ -77,11 +89,13 @@ func NewChooser(nodes []*Node, random *rand.Rand) *Chooser {
 			chooser.maxWeights[node.Zone] = max(chooser.maxWeights[node.Zone], node.getWeight())
 		}
 	}
+	chooser.upCell = groupByCell(chooser.up)
 	return chooser
 }
 
 // ChooseSources returns routing.CopyCount distinct nodes, in distinct zones, or else hosts, where there are enough. It takes at most one
-// node that is down, and only to reach another zone or host, or the number of copies.
+// node that is down, and only to reach another zone or host, or the number of copies. Two of them share a cell if that costs no
+// zone or host, and keeps the disks even.
 func (c *Chooser) ChooseSources() ([]routing.Destination, error) {
 	var chosen []*Node
 	for len(chosen) < routing.CopyCount {
@@ -95,6 +109,9 @@ func (c *Chooser) ChooseSources() ([]routing.Destination, error) {
 		}
 		chosen = append(chosen, node)
 	}
+	costliest := slices.MaxFunc(chosen, compareForCreation)
+	chosen = pairSearch{members: c.upCell, computeCost: (*Node).computeCreationCost,
+		maxIncrease: (cellSurplusCount + cellSurplusShare*float64(costliest.SourceCount)) / costliest.getWeight()}.improveChoice(chosen, chosen)
 	destinations := make([]routing.Destination, len(chosen))
 	for index, node := range chosen {
 		node.AddSource(0)
@@ -196,10 +213,10 @@ func ChooseSystemSources(candidates []routing.Destination) ([]routing.Destinatio
 
 // ChooseReplacement returns the node that should take over the source of byteCount bytes that config has on from. It
 // keeps the sources in as many zones and hosts as possible, and returns ErrBusy rather than give one up for a node that is
-// available now. Among those it takes the node whose disk is least full after the move.
+// available now. Among those it prefers one that leaves two sources in one cell, and then the disk that is least full after the move.
 func ChooseReplacement(nodes []*Node, config *routing.Config, from routing.NodeID, byteCount int64) (*Node, error) {
 	var best *Node
-	bestOverlap, maxSpareBytes := 0, int64(0)
+	bestOverlap, maxSpareBytes, keepsCell := 0, int64(0), CreateCellTest(nodes, config, from)
 	for _, node := range nodes {
 		if config.FindSource(node.NodeID) != nil {
 			continue
@@ -209,7 +226,7 @@ func ChooseReplacement(nodes []*Node, config *routing.Config, from routing.NodeI
 		}
 		overlap := MeasureOverlap(config, from, node.GetLocation())
 		if best == nil || cmp.Or(cmp.Compare(overlap, bestOverlap), compareBools(node.IsDown || node.IsBusy, best.IsDown || best.IsBusy),
-			compareFill(node, best, byteCount)) < 0 {
+			compareBools(!keepsCell(node), !keepsCell(best)), compareFill(node, best, byteCount)) < 0 {
 			best, bestOverlap = node, overlap
 		}
 	}

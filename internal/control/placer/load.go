@@ -16,9 +16,8 @@ import (
 // nothing, however busy it is, and neither does an idle one. journal/split-policy.md has the reasons.
 const (
 	// A node is busy from busyUtilization on, and then until it falls below idleUtilization.
-	busyUtilization      = 0.3
-	idleUtilization      = 0.2
-	saturatedUtilization = 0.85
+	busyUtilization = 0.3
+	idleUtilization = 0.2
 
 	// These are multiples of the mean load of a node. A move fills no node beyond destinationFactor, which is below
 	// overloadFactor so that the copy does not move on.
@@ -86,7 +85,7 @@ func (p *pass) planLoad(mayMove bool) {
 		p.memory.overloadedSince[node.NodeID] = since
 		duration := p.Now.Sub(since)
 		node.isSustained = duration >= sustainedDuration || isFollowUp && duration >= shortDuration
-		if node.isSustained || duration >= shortDuration && (p.limits.SplitLoad > 0 || node.utilization >= saturatedUtilization) {
+		if node.isSustained || duration >= shortDuration && (p.limits.SplitLoad > 0 || node.utilization >= monitor.SaturatedUtilization) {
 			p.relieveNode(node, mayMove && !p.limits.AreLoadMovesDisabled)
 		}
 	}
@@ -239,17 +238,19 @@ func (p *pass) isWaitingToMove(node *overloadedNode, mayMove bool) bool {
 	})
 }
 
-// findLoadDestination returns the least loaded node that can take the node's copy, or nil. It must stay near the mean, or
-// below the node that it relieves, so every move lowers the sum of the squared loads.
+// findLoadDestination returns the least loaded node that can take the node's copy, or nil. Each node that gains load must stay near
+// the mean, or below the node that it relieves. A partition that has two sources in one cell keeps that.
 func (p *pass) findLoadDestination(node *overloadedNode, config *routing.Config) (best *placement.Node) {
-	copyLoad, byteCount := p.loads[config.PartitionID]/routing.CopyCount, p.GetLoad(config).EstimateDiskBytes()
+	load, byteCount := p.loads[config.PartitionID], p.GetLoad(config).EstimateDiskBytes()
+	copyLoad := load * p.EstimateLoadShare(config, node.NodeID)
 	if copyLoad < minMovedShare*node.Load {
 		return nil
 	}
-	maxLoad := max(destinationFactor*node.meanLoad, node.Load-copyLoad) - copyLoad
+	maxLoad, keepsCell := max(destinationFactor*node.meanLoad, node.Load-copyLoad), placement.CreateCellTest(p.candidates, config, node.NodeID)
 	for _, candidate := range p.candidates {
-		if candidate.Load <= maxLoad && (best == nil || candidate.Load < best.Load) && !candidate.IsDown && !candidate.IsBusy &&
-			candidate.SpareBytes >= byteCount && p.getUtilization(candidate.NodeID) <= node.utilization && isMoveValid(config, node.NodeID, candidate) {
+		if (best == nil || candidate.Load < best.Load) && !candidate.IsDown && !candidate.IsBusy && candidate.SpareBytes >= byteCount &&
+			p.getUtilization(candidate.NodeID) <= node.utilization && (keepsCell(candidate) || config.SelectCellSources() == 0) &&
+			isMoveValid(config, node.NodeID, candidate) && p.fitsLoad(config, p.predictMove(config, node.NodeID, candidate), maxLoad) {
 			best = candidate
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/control/keysample"
 	"github.com/reelhouse/reelstore/internal/control/monitor"
+	"github.com/reelhouse/reelstore/internal/control/placement"
 	"github.com/reelhouse/reelstore/internal/control/placer"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 )
@@ -80,6 +81,7 @@ type model struct {
 	buckets               map[routing.PartitionID]*modelBucket
 	nodeLoads             map[routing.NodeID]float64
 	splitCount, moveCount int
+	chooser               *placement.Chooser // If nil, new buckets get random nodes without cells.
 }
 
 func runModel(t *testing.T, nodeCount int, run func(*model)) {
@@ -100,6 +102,12 @@ func (m *model) addBucket(bucket modelBucket) routing.PartitionID {
 		bucket.cumulativeShares = createZipfShares(0)
 	}
 	partitionID := m.addBuckets(1, nodeIDs...)
+	if m.chooser != nil {
+		destinations, err := m.chooser.ChooseSources()
+		require.NoError(m, err)
+		m.configs[partitionID], err = routing.NewConfig(partitionID, m.configs[partitionID].Name, 1, destinations, 0)
+		require.NoError(m, err)
+	}
 	m.buckets[partitionID] = &bucket
 	return partitionID
 }
@@ -146,9 +154,13 @@ func (m *model) updateReports() {
 	for _, config := range m.configs {
 		bucket := m.buckets[config.GetBucketID()]
 		first, end := findKeyRange(config.Interval)
-		copyLoad := bucket.computeLoad(config.Interval) / routing.CopyCount
-		for index := range config.GetOldSet().All() {
-			nodeID := config.Sources[index].NodeID
+		load, serving := bucket.computeLoad(config.Interval), config.GetOldSet()
+		cellmates := config.SelectCellmates(serving)
+		if load > routing.CopyCount*nodeCapacity { // Clients turn to the third copy too.
+			cellmates = 0
+		}
+		for index := range serving.All() {
+			nodeID, copyLoad := config.Sources[index].NodeID, load*placement.ComputeLoadShare(index, serving.Count(), cellmates)
 			loads[nodeID][config.PartitionID] = copyLoad * (1 + 0.05*m.random.NormFloat64())
 			m.nodeLoads[nodeID] += copyLoad
 			m.view[nodeID].Copies[config.PartitionID] = monitor.CopyReport{ConfigVersion: config.Version, HasData: true,
@@ -212,8 +224,11 @@ func (m *model) addMainJob(bucketCount int) {
 }
 
 func TestMainJobIsBalancedWithinThreeMinutesAndStaysSo(t *testing.T) {
-	for _, nodeCount := range []int{12, 36, 60, 90} {
+	for index, nodeCount := range []int{12, 36, 60, 90, 12, 60} {
 		runModel(t, nodeCount, func(m *model) {
+			if usesCells := index >= 4; usesCells {
+				m.chooser = placement.NewChooser(m.TakeSnapshot().ListCandidates(), m.random)
+			}
 			m.addMainJob(20 * nodeCount)
 			m.runFor(time.Second)
 			before := m.getSortedLoads()

@@ -48,6 +48,7 @@ type pass struct {
 	candidates         []*placement.Node
 	unloadedCandidates []*placement.Node
 	byID               map[routing.NodeID]*placement.Node
+	cells              map[routing.NodeID]routing.CellID
 	moveCounts         map[routing.NodeID]int
 	isTaken            map[routing.PartitionID]bool
 	isSplitPlanned     map[routing.PartitionID]bool
@@ -94,7 +95,7 @@ func (p *pass) countMoves() {
 		return
 	}
 	p.candidates, p.byID, p.moveCounts = p.ListCandidates(), map[routing.NodeID]*placement.Node{}, map[routing.NodeID]int{}
-	p.unloadedCandidates, p.loads = p.listUnloadedCandidates(), p.SumPartitionLoads()
+	p.unloadedCandidates, p.loads, p.cells = p.listUnloadedCandidates(), p.SumPartitionLoads(), placement.MapCells(p.candidates)
 	for _, candidate := range p.candidates {
 		p.byID[candidate.NodeID], candidate.IsBusy = candidate, p.limits.MovesPerNode == 0
 	}
@@ -293,10 +294,8 @@ func (p *pass) startReplacement(needed replacement) bool {
 // startMove adds an action that starts a move unless the bucket's sources have changed since config.
 func (p *pass) startMove(added action, config *routing.Config, from routing.NodeID, destination *placement.Node, switchAt int64) {
 	destination.AddSource(p.GetLoad(config).EstimateDiskBytes())
-	copyLoad := p.loads[config.PartitionID] / routing.CopyCount
-	if destination.Load += copyLoad; p.byID[from] != nil {
-		p.byID[from].Load -= copyLoad
-	}
+	p.addLoad(config, -p.loads[config.PartitionID])
+	p.addLoad(p.predictMove(config, from, destination), p.loads[config.PartitionID])
 	p.occupyNodes(from, destination.NodeID)
 	now := p.Now.UnixNano()
 	added.partitionID, p.isTaken[config.PartitionID] = config.PartitionID, true
@@ -311,6 +310,7 @@ func (p *pass) startMove(added action, config *routing.Config, from routing.Node
 		if err != nil {
 			return nil, err
 		}
+		successor.SetCells(p.cells)
 		if added.planned != nil {
 			successor.FindSource(destination.NodeID).ID = deriveSourceID(successor, rebalanceSalt)
 		} else if added.isForDrain {

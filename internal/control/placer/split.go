@@ -140,11 +140,7 @@ func (p *pass) startSplit(query pointQuery, point string, child placement.Child)
 		return
 	}
 	p.occupySplitNodes(config, destinations)
-	for index := range config.Sources {
-		if node := p.byID[config.Sources[index].NodeID]; node != nil {
-			node.Load -= child.Load / routing.CopyCount
-		}
-	}
+	p.addLoad(config, -child.Load)
 	load := p.GetLoad(config)
 	reason := fmt.Sprintf("split at %q: the partition has %d objects of %d bytes", point, load.ObjectCount, load.ByteCount)
 	if !query.isBySize {

@@ -11,6 +11,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple Config Source Settings MoveRecord Standing Interval Split
+//msgp:replace CellID with:uint32
 //msgp:limit arrays:65536
 
 type (
@@ -89,6 +90,7 @@ type Source struct {
 	// IsUnread is set in a bucket of disk format 1 or 2 from a recovery that has skipped the sync from this source, until another
 	// source has synced from it. It may alone hold an interrupted write of such a format (R7).
 	IsUnread bool
+	Cell     CellID // That of the node, when the partition was last placed or moved.
 }
 
 // Settings are the user's options for a bucket.

@@ -678,8 +678,8 @@ func (z *Settings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Source) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	o = msgp.AppendString(o, string(z.NodeID))
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
@@ -692,6 +692,7 @@ func (z *Source) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.WriteUntil)
 	o = msgp.AppendUint64(o, uint64(z.Replaces))
 	o = msgp.AppendBool(o, z.IsUnread)
+	o = msgp.AppendUint32(o, uint32(z.Cell))
 	return
 }
 
@@ -820,6 +821,18 @@ func (z *Source) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cell")
+				return
+			}
+			z.Cell = CellID(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -834,7 +847,7 @@ func (z *Source) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Source) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.NodeID)) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Address) + msgp.StringPrefixSize + len(z.Zone) + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(string(z.NodeID)) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Address) + msgp.StringPrefixSize + len(z.Zone) + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 

@@ -17,11 +17,12 @@ type Destination struct {
 	Incarnation Incarnation
 	Address     string
 	Zone        string
+	Cell        CellID `json:",omitempty"` // Set by placement. It is 0 in a node's record.
 }
 
 func (d Destination) createSource(state State, writeFrom int64) Source {
 	return Source{ID: DrawID[SourceID](), NodeID: d.NodeID, Incarnation: d.Incarnation, Address: d.Address,
-		Zone: d.Zone, State: state, WriteFrom: writeFrom}
+		Zone: d.Zone, Cell: d.Cell, State: state, WriteFrom: writeFrom}
 }
 
 // NewConfig returns the first config of a bucket. version is 1 unless the name was used before (R13).

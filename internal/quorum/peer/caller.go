@@ -170,18 +170,6 @@ func (c *Caller) SortByLatency(order []int, config *routing.Config, set routing.
 	return order
 }
 
-// SelectQuorum returns the fastest sources that would form a quorum, or all possible voters if there are too few.
-func (c *Caller) SelectQuorum(config *routing.Config) routing.Set {
-	var buffer [routing.MaxSourceCount]int
-	var selected routing.Set
-	for _, index := range c.SortByLatency(buffer[:0], config, config.GetPossibleVoters()) {
-		if selected |= routing.NewSet(index); config.HasQuorum(selected) {
-			break
-		}
-	}
-	return selected
-}
-
 // GetNewerConfig returns the config that err carries if it is a redirect to a version above that of config, or nil.
 // If config is a view, the result may be of the parent or of the child.
 func GetNewerConfig(config *routing.Config, err error) *routing.Config {

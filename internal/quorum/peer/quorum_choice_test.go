@@ -1,0 +1,24 @@
+package peer
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/flow/health"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+)
+
+func TestQuorumIncludesTheCellmateUnlessItIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		caller, config := &Caller{NodeID: "a", Health: new(health.Tracker)}, createConfig(t)
+		config.SetCells(map[routing.NodeID]routing.CellID{"a": 1, "b": 2, "c": 1})
+		caller.GetEndpoint(config.FindSource("c")).BeginRequest()
+		time.Sleep(10 * time.Millisecond)
+		require.Equal(t, routing.NewSet(0)|routing.NewSet(2), caller.SelectQuorum(config))
+		time.Sleep(50 * time.Millisecond)
+		require.Equal(t, routing.NewSet(0)|routing.NewSet(1), caller.SelectQuorum(config))
+	})
+}
