@@ -9,6 +9,9 @@ import (
 // thirdCopyShare is the part of a partition's load that falls on the source outside its cell: its writes, hedges and local reads.
 const thirdCopyShare = 0.1
 
+// equalShare is the part that falls on each source of a partition without a cell.
+const equalShare = 1.0 / routing.CopyCount
+
 // ComputeLoadShare returns the part of a partition's load that falls on its source at index, if it has sourceCount
 // sources, of which cellmates share a cell.
 func ComputeLoadShare(index, sourceCount int, cellmates routing.Set) float64 {
@@ -55,20 +58,17 @@ func sumOverlaps(nodes []*Node) (overlap int) {
 // pairSearch looks for the sources of a new partition, two of them in one cell.
 type pairSearch struct {
 	members     map[routing.CellID][]*Node // Those that may receive a source.
-	computeCost func(*Node) float64
+	computeCost func(node *Node, loadShare float64) float64
 	maxIncrease float64 // Of the total cost, over that of the choice without regard to cells.
 }
 
-// improveChoice returns the cheapest combination of one of anchors, its cellmate and one of chosen. It returns chosen if that has
-// two cellmates, or if each combination has more overlap or costs too much.
+// improveChoice returns the cheapest combination of one of anchors, its cellmate and one of chosen. It returns chosen if
+// each combination has more overlap or costs too much.
 func (s pairSearch) improveChoice(chosen, anchors []*Node) []*Node {
-	if selectCellmates(chosen) != 0 {
-		return chosen
+	best, bestCost, maxOverlap := chosen, s.sumCosts(chosen), sumOverlaps(chosen)
+	if selectCellmates(chosen) == 0 {
+		bestCost += s.maxIncrease
 	}
-	sumCosts := func(nodes []*Node) float64 {
-		return s.computeCost(nodes[0]) + s.computeCost(nodes[1]) + s.computeCost(nodes[2])
-	}
-	best, bestCost, maxOverlap := chosen, sumCosts(chosen)+s.maxIncrease, sumOverlaps(chosen)
 	for _, anchor := range anchors {
 		for _, cellmate := range s.members[anchor.Cell] {
 			for _, third := range chosen {
@@ -76,13 +76,21 @@ func (s pairSearch) improveChoice(chosen, anchors []*Node) []*Node {
 					continue
 				}
 				combination := [routing.CopyCount]*Node{anchor, cellmate, third}
-				if cost := sumCosts(combination[:]); cost < bestCost && sumOverlaps(combination[:]) <= maxOverlap {
+				if cost := s.sumCosts(combination[:]); cost < bestCost && sumOverlaps(combination[:]) <= maxOverlap {
 					best, bestCost = []*Node{anchor, cellmate, third}, cost
 				}
 			}
 		}
 	}
 	return best
+}
+
+func (s pairSearch) sumCosts(nodes []*Node) (cost float64) {
+	cellmates := selectCellmates(nodes)
+	for index, node := range nodes {
+		cost += s.computeCost(node, ComputeLoadShare(index, len(nodes), cellmates))
+	}
+	return cost
 }
 
 // listKeptCells returns the cell of each source of config that stays if the one on from leaves. nodes have the current cells.

@@ -43,7 +43,7 @@ func FindChildNodes(nodes []*Node, parent *routing.Config, child Child) ([]*Node
 				continue
 			}
 			if best == nil || cmp.Or(cmp.Compare(node.measureOverlap(chosen), best.measureOverlap(chosen)),
-				compareBools(node.IsDown || node.IsBusy, best.IsDown || best.IsBusy), cmp.Compare(computeCost(node), computeCost(best))) < 0 {
+				compareBools(node.IsDown || node.IsBusy, best.IsDown || best.IsBusy), cmp.Compare(computeCost(node, equalShare), computeCost(best, equalShare))) < 0 {
 				best = node
 			}
 		}
@@ -77,7 +77,9 @@ func ChooseChildSources(nodes []*Node, parent *routing.Config, child Child) ([]r
 	return destinations, nil
 }
 
-func (c Child) createCostFunction(nodes []*Node) func(*Node) float64 {
+// createCostFunction returns the cost of a source that takes share of the child's load. Its term for the load is the rise of the
+// node's squared load.
+func (c Child) createCostFunction(nodes []*Node) func(node *Node, share float64) float64 {
 	var meanLoad, meanSiblingCount float64
 	for _, node := range nodes {
 		meanLoad += node.Load / float64(len(nodes))
@@ -85,8 +87,9 @@ func (c Child) createCostFunction(nodes []*Node) func(*Node) float64 {
 	}
 	meanLoad, meanSiblingCount = max(meanLoad, MinLoad), max(meanSiblingCount, 1)
 	loadWeight := maxLoadWeight * min(c.Load/meanLoad, 1)
-	return func(node *Node) float64 {
+	return func(node *Node, share float64) float64 {
 		fill := 1 - float64(node.SpareBytes-c.ByteCount)/float64(max(node.CapacityBytes, node.SpareBytes, 1))
-		return fill + siblingWeight*float64(c.SiblingCounts[node.NodeID])/meanSiblingCount + loadWeight*node.Load/meanLoad
+		return fill + siblingWeight*float64(c.SiblingCounts[node.NodeID])/meanSiblingCount +
+			loadWeight*share/equalShare*(node.Load+share*c.Load/2)/meanLoad
 	}
 }

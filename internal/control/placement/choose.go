@@ -110,7 +110,7 @@ func (c *Chooser) ChooseSources() ([]routing.Destination, error) {
 		chosen = append(chosen, node)
 	}
 	costliest := slices.MaxFunc(chosen, compareForCreation)
-	chosen = pairSearch{members: c.upCell, computeCost: (*Node).computeCreationCost,
+	chosen = pairSearch{members: c.upCell, computeCost: func(node *Node, _ float64) float64 { return node.computeCreationCost() },
 		maxIncrease: (cellSurplusCount + cellSurplusShare*float64(costliest.SourceCount)) / costliest.getWeight()}.improveChoice(chosen, chosen)
 	destinations := make([]routing.Destination, len(chosen))
 	for index, node := range chosen {

@@ -125,20 +125,19 @@ func (p *pass) sumPartitionWork() map[routing.PartitionID]float64 {
 	return work
 }
 
-// computeMeanLoads returns the mean load with which the nodes of each zone are compared. As in a rebalance, that is the
-// zone's own if every zone holds one copy of everything.
+// computeMeanLoads returns the mean load with which the nodes of each zone are compared. If every zone holds one copy of
+// everything, each is due an equal part of the load, whatever its size.
 func computeMeanLoads(nodes []*placement.Node) map[string]float64 {
 	means, counts := map[string]float64{}, map[string]float64{}
 	var totalLoad, totalCount float64
 	for _, node := range nodes {
 		if !node.IsDown {
-			means[node.Zone] += node.Load
 			counts[node.Zone]++
 			totalLoad, totalCount = totalLoad+node.Load, totalCount+1
 		}
 	}
-	for zone := range means {
-		if means[zone] /= counts[zone]; len(counts) != routing.CopyCount {
+	for zone, count := range counts {
+		if means[zone] = totalLoad / routing.CopyCount / count; len(counts) != routing.CopyCount {
 			means[zone] = totalLoad / totalCount
 		}
 	}
@@ -209,6 +208,9 @@ func (p *pass) splitBusiest(node *overloadedNode, minLoad float64) bool {
 		if p.loads[config.PartitionID] <= minLoad {
 			break
 		}
+		if p.limits.SplitLoad == 0 && p.EstimateLoadShare(config, node.NodeID) < 1.0/routing.CopyCount { // A third copy would lose little load.
+			continue
+		}
 		if p.isSplitPlanned[config.PartitionID] || p.advanceSplit(pointQuery{config: config, hotLoad: max(minLoad, hotFactor*node.meanLoad)}) {
 			return true
 		}
@@ -239,7 +241,7 @@ func (p *pass) isWaitingToMove(node *overloadedNode, mayMove bool) bool {
 }
 
 // findLoadDestination returns the least loaded node that can take the node's copy, or nil. Each node that gains load must stay near
-// the mean, or below the node that it relieves. A partition that has two sources in one cell keeps that.
+// the mean, or below the node that it relieves. It prefers a node that leaves two sources in one cell.
 func (p *pass) findLoadDestination(node *overloadedNode, config *routing.Config) (best *placement.Node) {
 	load, byteCount := p.loads[config.PartitionID], p.GetLoad(config).EstimateDiskBytes()
 	copyLoad := load * p.EstimateLoadShare(config, node.NodeID)
@@ -248,8 +250,9 @@ func (p *pass) findLoadDestination(node *overloadedNode, config *routing.Config)
 	}
 	maxLoad, keepsCell := max(destinationFactor*node.meanLoad, node.Load-copyLoad), placement.CreateCellTest(p.candidates, config, node.NodeID)
 	for _, candidate := range p.candidates {
-		if (best == nil || candidate.Load < best.Load) && !candidate.IsDown && !candidate.IsBusy && candidate.SpareBytes >= byteCount &&
-			p.getUtilization(candidate.NodeID) <= node.utilization && (keepsCell(candidate) || config.SelectCellSources() == 0) &&
+		isBetter := best == nil || keepsCell(candidate) && !keepsCell(best) || keepsCell(candidate) == keepsCell(best) && candidate.Load < best.Load
+		if isBetter && !candidate.IsDown && !candidate.IsBusy && candidate.SpareBytes >= byteCount &&
+			p.getUtilization(candidate.NodeID) <= node.utilization &&
 			isMoveValid(config, node.NodeID, candidate) && p.fitsLoad(config, p.predictMove(config, node.NodeID, candidate), maxLoad) {
 			best = candidate
 		}

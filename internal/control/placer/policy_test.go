@@ -203,6 +203,18 @@ func (m *model) runFor(duration time.Duration) {
 
 func (m *model) getSortedLoads() []float64 { return slices.Sorted(maps.Values(m.nodeLoads)) }
 
+// measureCellShare returns the part of the load whose partitions have two sources in one cell.
+func (m *model) measureCellShare() float64 {
+	var cellLoad, totalLoad float64
+	for _, config := range m.configs {
+		load := m.buckets[config.GetBucketID()].computeLoad(config.Interval)
+		if totalLoad += load; config.SelectCellSources() != 0 {
+			cellLoad += load
+		}
+	}
+	return cellLoad / totalLoad
+}
+
 func (m *model) listSplitting() []*routing.Config {
 	return slices.DeleteFunc(slices.Collect(maps.Values(m.configs)), func(config *routing.Config) bool { return !config.IsSplitting() })
 }
@@ -224,9 +236,9 @@ func (m *model) addMainJob(bucketCount int) {
 }
 
 func TestMainJobIsBalancedWithinThreeMinutesAndStaysSo(t *testing.T) {
-	for index, nodeCount := range []int{12, 36, 60, 90, 12, 60} {
+	for index, nodeCount := range []int{12, 36, 60, 90, 36} {
 		runModel(t, nodeCount, func(m *model) {
-			if usesCells := index >= 4; usesCells {
+			if usesCells := index == 4; usesCells {
 				m.chooser = placement.NewChooser(m.TakeSnapshot().ListCandidates(), m.random)
 			}
 			m.addMainJob(20 * nodeCount)
@@ -234,10 +246,13 @@ func TestMainJobIsBalancedWithinThreeMinutesAndStaysSo(t *testing.T) {
 			before := m.getSortedLoads()
 			m.runFor(3 * time.Minute)
 			after, changeCount := m.getSortedLoads(), m.splitCount+m.moveCount
-			m.Logf("%d nodes: busiest/median from %.2f to %.2f, after %d splits and %d moves", nodeCount,
-				before[nodeCount-1]/before[nodeCount/2], after[nodeCount-1]/after[nodeCount/2], m.splitCount, m.moveCount)
+			m.Logf("%d nodes: busiest/median from %.2f to %.2f, after %d splits and %d moves; %.2f of the load in cells", nodeCount,
+				before[nodeCount-1]/before[nodeCount/2], after[nodeCount-1]/after[nodeCount/2], m.splitCount, m.moveCount, m.measureCellShare())
 			assert.Less(m, after[nodeCount-1], 1.3*after[nodeCount/2])
 			assert.Less(m, m.splitCount, nodeCount)
+			if m.chooser != nil {
+				assert.Greater(m, m.measureCellShare(), 0.75)
+			}
 			m.runFor(3 * time.Minute)
 			assert.LessOrEqual(m, m.splitCount+m.moveCount-changeCount, 1+nodeCount/10, "noise must not keep copies moving")
 		})
