@@ -15,6 +15,7 @@ const MinLoad = 100
 const (
 	siblingWeight = 0.5 // For the mean number of the bucket's sources per node.
 	maxLoadWeight = 2   // For the mean load of a node.
+	cellWeight    = 0.4 // For two sources in one cell. It is below siblingWeight, so a bucket still spreads over all nodes.
 )
 
 // Child describes the partition that a split will create.
@@ -27,18 +28,22 @@ type Child struct {
 
 // FindChildNodes returns routing.CopyCount of nodes that hold no source of parent and have room for child. Like
 // ChooseReplacement, it uses as many zones and hosts as possible, and returns ErrBusy rather than give one up. It prefers empty
-// disks, few sources of the same bucket and, the more load the child brings, nodes with little load.
+// disks, few sources of the same bucket and, the more load the child brings, nodes with little load. Two of the nodes share
+// a cell, unless that costs more than cellWeight.
 func FindChildNodes(nodes []*Node, parent *routing.Config, child Child) ([]*Node, error) {
 	computeCost := child.createCostFunction(nodes)
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *Node) bool {
+		return parent.FindSource(node.NodeID) != nil || node.SpareBytes < child.ByteCount
+	})
 	var chosen []*Node
 	for len(chosen) < routing.CopyCount {
 		var best *Node
 		for _, node := range nodes {
-			if parent.FindSource(node.NodeID) != nil || slices.Contains(chosen, node) || node.SpareBytes < child.ByteCount {
+			if slices.Contains(chosen, node) {
 				continue
 			}
 			if best == nil || cmp.Or(cmp.Compare(node.measureOverlap(chosen), best.measureOverlap(chosen)),
-				compareBools(node.IsDown || node.IsBusy, best.IsDown || best.IsBusy), cmp.Compare(computeCost(node), computeCost(best))) < 0 {
+				compareBools(node.IsDown || node.IsBusy, best.IsDown || best.IsBusy), cmp.Compare(computeCost(node, equalShare), computeCost(best, equalShare))) < 0 {
 				best = node
 			}
 		}
@@ -51,7 +56,8 @@ func FindChildNodes(nodes []*Node, parent *routing.Config, child Child) ([]*Node
 		}
 		chosen = append(chosen, best)
 	}
-	return chosen, nil
+	nodes = slices.DeleteFunc(nodes, func(node *Node) bool { return node.IsDown || node.IsBusy })
+	return pairSearch{members: groupByCell(nodes), computeCost: computeCost, maxIncrease: cellWeight}.improveChoice(chosen, nodes), nil
 }
 
 // ChooseChildSources is FindChildNodes, and accounts for the new sources in nodes.
@@ -63,7 +69,7 @@ func ChooseChildSources(nodes []*Node, parent *routing.Config, child Child) ([]r
 	destinations := make([]routing.Destination, len(chosen))
 	for index, node := range chosen {
 		node.AddSource(child.ByteCount)
-		node.Load += child.Load / routing.CopyCount
+		node.Load += child.Load * ComputeLoadShare(index, len(chosen), selectCellmates(chosen))
 		if destinations[index] = node.Destination; child.SiblingCounts != nil {
 			child.SiblingCounts[node.NodeID]++
 		}
@@ -71,7 +77,9 @@ func ChooseChildSources(nodes []*Node, parent *routing.Config, child Child) ([]r
 	return destinations, nil
 }
 
-func (c Child) createCostFunction(nodes []*Node) func(*Node) float64 {
+// createCostFunction returns the cost of a source that takes share of the child's load. Its term for the load is the rise of the
+// node's squared load.
+func (c Child) createCostFunction(nodes []*Node) func(node *Node, share float64) float64 {
 	var meanLoad, meanSiblingCount float64
 	for _, node := range nodes {
 		meanLoad += node.Load / float64(len(nodes))
@@ -79,8 +87,9 @@ func (c Child) createCostFunction(nodes []*Node) func(*Node) float64 {
 	}
 	meanLoad, meanSiblingCount = max(meanLoad, MinLoad), max(meanSiblingCount, 1)
 	loadWeight := maxLoadWeight * min(c.Load/meanLoad, 1)
-	return func(node *Node) float64 {
+	return func(node *Node, share float64) float64 {
 		fill := 1 - float64(node.SpareBytes-c.ByteCount)/float64(max(node.CapacityBytes, node.SpareBytes, 1))
-		return fill + siblingWeight*float64(c.SiblingCounts[node.NodeID])/meanSiblingCount + loadWeight*node.Load/meanLoad
+		return fill + siblingWeight*float64(c.SiblingCounts[node.NodeID])/meanSiblingCount +
+			loadWeight*share/equalShare*(node.Load+share*c.Load/2)/meanLoad
 	}
 }
