@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -46,49 +47,78 @@ func (r *Replica) VoteOnInstance(request *wire.InstancePaxosRequest, body []byte
 	if request.IsClosed {
 		return r.voteOnClosedInstance(request), nil, nil
 	}
-	// A promise writes nothing, but the update waits until every earlier accept is visible.
-	err := r.updateFenced(request.ConfigVersion, len(body), func(transaction *storage.Transaction, sourceID routing.SourceID) error {
-		return r.runPhase(transaction, sourceID, request, body, reply)
-	})
-	if err != nil || request.Value != nil || reply.IsSuperseded || reply.Acceptor.Promised != request.Ballot {
+	vote := instanceVote{replica: r, request: request, body: body}
+	if request.Value != nil {
+		err := r.updateFenced(request.ConfigVersion, len(body), vote.runPhase)
+		return &vote.reply, nil, err
+	}
+	// A promise writes nothing, and mostly need not wait for the fsyncs of other keys.
+	err := r.registry.store.UpdateLazily(vote.runFencedPhase)
+	if err != nil || !vote.isFinal {
+		err = cmp.Or(r.updateFenced(request.ConfigVersion, 0, func(*storage.Transaction, routing.SourceID) error { return nil }), err)
+	}
+	if reply = &vote.reply; err != nil || reply.IsSuperseded || reply.Acceptor.Promised != request.Ballot {
 		return reply, nil, err
 	}
 	body, err = r.readAcceptedValue(request, reply)
 	return reply, body, err
 }
 
-// runPhase decides on request, stores its value if it has one, and fills reply.
-func (r *Replica) runPhase(transaction *storage.Transaction, sourceID routing.SourceID, request *wire.InstancePaxosRequest, body []byte, reply *wire.InstancePaxosReply) error {
-	config, promises := r.pending.Config, r.registry.Promises
+// instanceVote is one phase on an open instance.
+type instanceVote struct {
+	replica *Replica
+	request *wire.InstancePaxosRequest
+	body    []byte
+	reply   wire.InstancePaxosReply
+	isFinal bool // The reply need not wait until earlier updates are visible.
+}
+
+func (v *instanceVote) runFencedPhase(transaction *storage.Transaction) error {
+	if err := v.replica.checkFence(v.replica.pending, v.request.ConfigVersion); err != nil {
+		return err
+	}
+	return v.runPhase(transaction, v.replica.pending.SourceID)
+}
+
+// runPhase decides on the request, stores its value if it has one, and fills the reply.
+func (v *instanceVote) runPhase(transaction *storage.Transaction, sourceID routing.SourceID) error {
+	r, request, reply := v.replica, v.request, &v.reply
+	config, promises, version := r.pending.Config, r.registry.Promises, request.Base.GetSuccessor()
 	if err := checkKey(config, request.Key); err != nil {
 		return err
 	}
 	held, err := transaction.GetEntry(sourceID, request.Key)
-	if reply.IsSuperseded = request.Base.IsBelow(held.Version); err != nil || reply.IsSuperseded {
+	if err != nil {
 		return err
 	}
 	previous := storage.FindAccepted(transaction.GetAccepted(sourceID, request.Key), request.Base)
-	if err := r.checkVoteSpace(transaction, sourceID, request, held.IsLive(), previous != nil, len(body)); err != nil {
+	// A late prepare message of a decided instance would only preempt the next write of the key.
+	if request.Base.IsBelow(held.Version) || request.Value == nil && previous != nil && previous.IsChosen.Load() && r.registry.store.IsAcceptedIntact(previous) {
+		if reply.IsSuperseded = true; consensus.CommitsLazily(config, request.Key, version) {
+			reply.WinnerID = r.registry.winners.findWinner(r.partitionID, request.Key, version)
+			v.isFinal = reply.WinnerID != 0
+		}
+		return nil
+	}
+	if err := r.checkVoteSpace(transaction, sourceID, request, held.IsLive(), previous != nil, len(v.body)); err != nil {
 		return err
 	}
-	if request.Value != nil && previous == nil {
-		if err := r.checkTableSpace(sourceID, acceptFill); err != nil {
-			return err
-		}
-	}
 	slot, accepted := consensus.FindSlot(config.GetBucketID(), request.Key), getAcceptedBallot(previous)
-	switch {
-	case request.Value == nil && promises.Promise(slot, request.Ballot) != consensus.PromiseRefused && !request.Ballot.IsBelow(accepted):
-		reply.Acceptor.Promised = request.Ballot
-		return nil
-	case request.Value != nil && promises.BeginAccept(slot, request.Ballot, accepted):
+	if request.Value == nil {
+		if result := promises.Promise(slot, request.Ballot); result != consensus.PromiseRefused && !request.Ballot.IsBelow(accepted) {
+			reply.Acceptor.Promised, v.isFinal = request.Ballot, result == consensus.PromiseGranted
+			return nil
+		}
+	} else if err := r.checkTableSpace(sourceID, acceptFill); err != nil && previous == nil {
+		return err
+	} else if promises.BeginAccept(slot, request.Ballot, accepted) {
 		endAccept := func() { promises.EndAccept(slot) }
 		transaction.OnRollback(endAccept)
 		transaction.OnCommit(endAccept)
 		reply.Acceptor = paxos.Acceptor{Promised: request.Ballot, Accepted: request.Ballot}
-		return r.acceptValue(transaction, sourceID, request, body)
+		return r.acceptValue(transaction, sourceID, request, v.body)
 	}
-	reply.Acceptor.Promised = promises.GetPromise(slot, config.Version)
+	reply.Acceptor.Promised, v.isFinal = promises.GetPromise(slot, config.Version), true
 	reply.Acceptor.Vote(accepted, false)
 	return nil
 }
@@ -155,7 +185,7 @@ func (r *Registry) createInstanceHandler(fetchChunks ChunkFetcher) func(context.
 }
 
 // tryServeAccept is the accept phase of a small inline value whose key needs no lookup in the index, as a
-// wire.NonBlockingHandler. The group commit responds.
+// wire.NonBlockingHandler. The group commit responds, except to a refusal.
 func (r *Registry) tryServeAccept(call *rpc.Call, _ func(*rpc.Call)) (isTaken bool) {
 	var request wire.InstancePaxosRequest
 	if _, err := request.UnmarshalMsg(call.Header); err != nil || request.Value == nil || request.IsClosed || request.ShouldReleaseSpace {
@@ -169,17 +199,21 @@ func (r *Registry) tryServeAccept(call *rpc.Call, _ func(*rpc.Call)) (isTaken bo
 	if err != nil || checkBallot(request.Ballot, request.Fence) != nil || !r.store.IsEntryInMemory(replica.GetSourceID(), request.Key) {
 		return false
 	}
-	reply := new(wire.InstancePaxosReply)
-	return r.store.TryUpdateAsync(func(transaction *storage.Transaction) error {
-		if err := replica.checkFence(replica.pending, request.ConfigVersion); err != nil {
-			return err
-		}
-		return replica.runPhase(transaction, replica.pending.SourceID, &request, call.Body, reply)
-	}, func(err error) {
+	vote := &instanceVote{replica: replica, request: &request, body: call.Body}
+	respond := func(err error) {
 		call.ReleasePayload()
-		reply.Vote = replica.GetVote(config)
-		call.Respond(wire.EncodeResponse(&wire.Reply{Message: reply}, err))
+		vote.reply.Vote = replica.GetVote(config)
+		call.Respond(wire.EncodeResponse(&wire.Reply{Message: &vote.reply}, err))
+	}
+	isTaken = r.store.TryUpdateAsync(vote.runFencedPhase, func(err error) {
+		if !vote.isFinal {
+			respond(err)
+		}
 	})
+	if vote.isFinal {
+		respond(nil)
+	}
+	return isTaken
 }
 
 // deletePromiseRecords removes the durable promises of disk formats 1 to 3, which the next config version supersedes.
