@@ -32,7 +32,7 @@ func (t *Transaction) applyOperation(o *operation, encoded []byte, previous *ope
 	case o.Kind == kindSource:
 		if t.getSourceState(o.Source).keyspace == o.Keyspace {
 			t.dropKeyspace(o.Source, o.Keyspace)
-			t.setRow(buildTableKey(tableSource, o.Source), nil)
+			t.setSourceState(o.Source, &sourceState{})
 		}
 	case o.Kind != kindRecord && !isRelocation:
 		t.updateSource(o, encoded, previous)
@@ -66,7 +66,7 @@ func (t *Transaction) updateSource(o *operation, encoded []byte, previous *opera
 	if t.replaceSourceRow(o, encoded, previous, &state); o.RemovesAccepted {
 		t.removeCommitted(o, &state)
 	}
-	t.setRow(appendTableKey(make([]byte, 0, tableKeyLength), tableSource, o.Source), state.appendEncoding(make([]byte, 0, 96)))
+	t.setSourceState(o.Source, &state)
 }
 
 // replaceSourceRow is updateSource without the write of state. The feed rows of accepted values are derived from their table.

@@ -141,7 +141,7 @@ func (a *appendState) getOpenGroup() *group { return a.groups[len(a.groups)-1] }
 //
 // fn must not block, or call methods of the store that read bodies or write.
 func (s *Store) Update(fn func(*Transaction) error) error {
-	joined, err := s.runTransaction(fn, nil, false)
+	joined, err := s.runTransaction(fn, updateMode{})
 	if joined == nil {
 		return err
 	}
@@ -155,15 +155,21 @@ func (s *Store) Update(fn func(*Transaction) error) error {
 // Update would return. done runs on the commit goroutine, so it must not block or call Update. Bodies are retained until
 // then. If it would wait for a long update or a full group, or the store has stopped, it calls neither and returns false.
 func (s *Store) TryUpdateAsync(fn func(*Transaction) error, done func(error)) (isStarted bool) {
-	joined, _ := s.runTransaction(fn, done, false) // done receives the error.
+	joined, _ := s.runTransaction(fn, updateMode{isNonBlocking: true, done: done}) // done receives the error.
 	return joined != nil
 }
 
 // UpdateLazily is Update for changes that a crash may undo. It returns after fn, and starts no fdatasync for maxLazyDelay.
 // Bodies are retained until the changes are durable.
 func (s *Store) UpdateLazily(fn func(*Transaction) error) error {
-	_, err := s.runTransaction(fn, nil, true)
+	_, err := s.runTransaction(fn, updateMode{isLazy: true})
 	return err
+}
+
+// TryUpdateLazily is UpdateLazily, but does nothing where TryUpdateAsync would.
+func (s *Store) TryUpdateLazily(fn func(*Transaction) error) (isStarted bool, err error) {
+	joined, err := s.runTransaction(fn, updateMode{isNonBlocking: true, isLazy: true})
+	return joined != nil, err
 }
 
 // UpdateBulk is Update for chunks and backfill batches that write about byteCount bytes. It queues them outside the
@@ -183,17 +189,23 @@ func (s *Store) UpdateBulk(ctx context.Context, byteCount int64, fn func(*Transa
 	})
 }
 
-// runTransaction returns the group to wait for, or nil if there is none. With done, it does not wait for a long update or a full group.
-func (s *Store) runTransaction(fn func(*Transaction) error, done func(error), isLazy bool) (*group, error) {
+type updateMode struct {
+	isNonBlocking bool // Do not wait for a long update or a full group.
+	isLazy        bool
+	done          func(error) // May be nil.
+}
+
+// runTransaction returns the group to wait for, or nil if there is none.
+func (s *Store) runTransaction(fn func(*Transaction) error, mode updateMode) (*group, error) {
 	a := &s.appender
-	if done == nil {
+	if !mode.isNonBlocking {
 		a.mutex.Lock()
 	} else if !a.tryLock() {
 		return nil, nil
 	}
 	defer a.mutex.Unlock()
 	for a.getOpenGroup().getSize() >= maxGroupBytes {
-		if done != nil {
+		if mode.isNonBlocking {
 			return nil, nil
 		}
 		a.groupOpened.Wait()
@@ -210,10 +222,10 @@ func (s *Store) runTransaction(fn func(*Transaction) error, done func(error), is
 	err := a.transaction.runUpdate(fn)
 	s.chargeSpace(open.getChargedBytes() - startBytes)
 	s.counters.transactionStartedAt.Store(nil)
-	if done != nil {
-		open.completions = append(open.completions, completion{done, err})
+	if mode.done != nil {
+		open.completions = append(open.completions, completion{mode.done, err})
 	}
-	if isLazy {
+	if mode.isLazy {
 		if open.updateCount == 0 && !hadFrame && open.hasFrame() {
 			a.lazyTimer.Reset(maxLazyDelay)
 		}

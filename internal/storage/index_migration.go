@@ -42,7 +42,7 @@ func (t *Transaction) countPrecedingUploads(source routing.SourceID, state sourc
 		return nil
 	})
 	if state.precedingUploadCount > 0 {
-		t.setRow(buildTableKey(tableSource, source), state.appendEncoding(nil))
+		t.setSourceState(source, &state)
 	}
 	return err
 }

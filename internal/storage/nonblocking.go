@@ -27,6 +27,13 @@ func (s *Store) TryGetEntry(source routing.SourceID, key string) (stored Stored,
 	return stored, true, err
 }
 
+// IsEntryAbsent reports whether the key filter proves that source has no durable entry of key. For a new key that is cheaper
+// than TryGetEntry.
+func (s *Store) IsEntryAbsent(source routing.SourceID, key string) bool {
+	name := entryName{source, s.getSourceState(source).keyspace, key}
+	return !object.IsInstanceKey(key) && s.keyFilter.Load().isAbsent(name.keyspace, name.appendCacheKey(make([]byte, 0, 128)))
+}
+
 // maxNonBlockingBodySize is copied and verified in about the time that a hand-off to a worker takes.
 const maxNonBlockingBodySize = 128 << 10
 

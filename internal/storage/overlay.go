@@ -31,7 +31,8 @@ func (t *Transaction) runUpdate(fn func(*Transaction) error) error {
 			undo()
 		}
 	}
-	*t = Transaction{store: t.store}
+	clear(t.undoCallbacks)
+	*t = Transaction{store: t.store, undoCallbacks: t.undoCallbacks[:0]}
 	return err
 }
 
@@ -87,10 +88,24 @@ func (t *Transaction) getOperation(key []byte) (row *operation, err error) {
 }
 
 func (t *Transaction) getSourceState(source routing.SourceID) sourceState {
-	if value, isFound := t.getUnpublishedValue(buildTableKey(tableSource, source)); isFound {
-		return decodeSourceState(value)
+	if t.recentSource != source || source == 0 {
+		t.recentSource = source
+		if value, isFound := t.getUnpublishedValue(buildTableKey(tableSource, source)); isFound {
+			t.recentState = decodeSourceState(value)
+		} else {
+			t.recentState = *t.store.getSourceState(source)
+		}
 	}
-	return *t.store.getSourceState(source)
+	return t.recentState
+}
+
+// setSourceState deletes the row of source if state is zero.
+func (t *Transaction) setSourceState(source routing.SourceID, state *sourceState) {
+	var encoded []byte
+	if t.recentSource, t.recentState = source, *state; state.keyspace != 0 {
+		encoded = state.appendEncoding(make([]byte, 0, 96))
+	}
+	t.setRow(buildTableKey(tableSource, source), encoded)
 }
 
 // getEntryRow returns the live entry or the tombstone of name. It is inlined, so that the row can be on the caller's stack.

@@ -22,6 +22,9 @@ type Transaction struct {
 	startBytes   int64
 	// hasReservation is set while the operations belong to a key for which space is reserved.
 	hasReservation bool
+	// recentState is the state of recentSource, which each operation reads several times.
+	recentSource routing.SourceID
+	recentState  sourceState
 	// undoCallbacks are the arguments of OnRollback, oldest first.
 	undoCallbacks []func()
 }

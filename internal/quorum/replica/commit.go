@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/quorum/consensus"
@@ -20,25 +21,70 @@ type chosenValue struct {
 	value   *storage.Accepted
 }
 
+// earlyNoticeTable holds the writers of recent notices that have found no value, and so may have overtaken their accept
+// messages. It spares the other accepts a search of the winnerTable. The append lock guards it.
+type earlyNoticeTable [1024]uint64
+
+func (t *earlyNoticeTable) getSlot(writerID uint64) *uint64 {
+	return &t[maphash.Comparable(instanceHashSeeds[0], writerID)%uint64(len(t))]
+}
+
+func (t *earlyNoticeTable) hasWriter(writerID uint64) bool {
+	return writerID != 0 && *t.getSlot(writerID) == writerID
+}
+
 func (r *Registry) serveCommit(_ context.Context, _ *rpc.Call, request *wire.CommitRequest) (wire.Reply, error) {
 	return wire.Reply{}, r.CommitValues(request.Notices)
+}
+
+// tryServeCommit is serveCommit for notices whose keys need no lookup in the index, as a wire.NonBlockingHandler. It
+// requeues a batch that needs a body, since a repeated notice changes nothing.
+func (r *Registry) tryServeCommit(call *rpc.Call, requeue func(*rpc.Call)) (isTaken bool) {
+	var request wire.CommitRequest
+	if _, err := request.UnmarshalMsg(call.Header); err != nil {
+		return false
+	}
+	for index := range request.Notices {
+		notice := &request.Notices[index]
+		if replica := r.getFencedReplica(notice.Fence); replica != nil && !r.store.IsEntryInMemory(replica.GetSourceID(), notice.Key) {
+			return false
+		}
+	}
+	var uncommitted []chosenValue
+	isStarted, err := r.store.TryUpdateLazily(func(transaction *storage.Transaction) error {
+		uncommitted = r.applyNotices(transaction, request.Notices)
+		return nil
+	})
+	if len(uncommitted) > 0 {
+		requeue(call)
+	} else if isStarted {
+		call.ReleasePayload()
+		call.Respond(wire.EncodeResponse(&wire.Reply{}, err))
+	}
+	return isStarted
 }
 
 // CommitValues applies notices. It does not wait for the entries to be durable.
 func (r *Registry) CommitValues(notices []wire.CommitNotice) error {
 	var uncommitted []chosenValue
 	err := r.store.UpdateLazily(func(transaction *storage.Transaction) error {
-		for index := range notices {
-			if chosen := r.findChosenValue(transaction, &notices[index]); chosen.value != nil && chosen.replica.commitValue(transaction, chosen.value, nil) {
-				uncommitted = append(uncommitted, chosen)
-			}
-		}
+		uncommitted = r.applyNotices(transaction, notices)
 		return nil
 	})
 	for _, chosen := range uncommitted {
 		err = errors.Join(err, r.commitWithBody(chosen))
 	}
 	return err
+}
+
+// applyNotices returns the chosen values whose entries need a copy of the body.
+func (r *Registry) applyNotices(transaction *storage.Transaction, notices []wire.CommitNotice) (uncommitted []chosenValue) {
+	for index := range notices {
+		if chosen := r.findChosenValue(transaction, &notices[index]); chosen.value != nil && chosen.replica.commitValue(transaction, chosen.value, nil) {
+			uncommitted = append(uncommitted, chosen)
+		}
+	}
+	return uncommitted
 }
 
 // findChosenValue records the winner that notice names. The result has no value unless the source has accepted that write.
@@ -54,6 +100,7 @@ func (r *Registry) findChosenValue(transaction *storage.Transaction, notice *wir
 		}
 	}
 	r.winners.addWinner(replica.partitionID, notice.Key, notice.Version, notice.WriterID)
+	*r.earlyNotices.getSlot(notice.WriterID) = notice.WriterID
 	return chosenValue{}
 }
 

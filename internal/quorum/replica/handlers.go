@@ -92,6 +92,7 @@ func (r *Registry) Register(mux *wire.Mux, fetchChunks ChunkFetcher) {
 	RegisterFenced(r, mux, wire.MethodInstancePaxos, r.createInstanceHandler(fetchChunks))
 	mux.RegisterNonBlocking(wire.MethodInstancePaxos, r.tryServeAccept)
 	wire.Register(mux, wire.MethodCommit, r.serveCommit)
+	mux.RegisterNonBlocking(wire.MethodCommit, r.tryServeCommit)
 	RegisterFenced(r, mux, wire.MethodConfigPaxos, func(_ context.Context, call FencedCall, request *wire.ConfigPaxosRequest) (FencedReply, []byte, error) {
 		reply, err := call.Replica.VoteOnConfig(request)
 		return reply, nil, err

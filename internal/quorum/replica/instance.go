@@ -134,8 +134,8 @@ func (r *Replica) acceptValue(transaction *storage.Transaction, sourceID routing
 	value := storage.FindAccepted(transaction.GetAccepted(sourceID, request.Key), request.Base)
 	value.IsVote.Store(true)
 	transaction.OnCommit(r.markChanged)
-	if r.registry.winners.findWinner(r.partitionID, request.Key, request.Base.GetSuccessor()) == hidden.WriterID && hidden.WriterID != 0 {
-		r.commitValue(transaction, value, body) // The notice has overtaken this request.
+	if r.registry.earlyNotices.hasWriter(hidden.WriterID) && r.registry.winners.findWinner(r.partitionID, request.Key, request.Base.GetSuccessor()) == hidden.WriterID {
+		r.commitValue(transaction, value, body)
 	}
 	return nil
 }

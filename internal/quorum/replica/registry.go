@@ -39,6 +39,7 @@ type Registry struct {
 	replicas         idmap.Map[routing.PartitionID, Replica]
 	deleted          deletedTable
 	closed           closedInstanceTable
+	earlyNotices     earlyNoticeTable
 	winners          winnerTable
 	priorities       priorityTable
 	origins          originTable

@@ -48,7 +48,9 @@ func (r *Registry) answerQuery(query *wire.VersionQuery, mayBlock bool) (answer 
 				r.Promises.Promise(consensus.FindSlot(config.GetBucketID(), query.Key), *query.Prepare) == consensus.PromiseGranted
 		}
 		answer.Accepted = r.findAccepted(sourceID, query.Key)
-		if mayBlock {
+		if query.IsForToken && r.store.IsEntryAbsent(sourceID, query.Key) {
+			isKnown = true
+		} else if mayBlock {
 			stored, err = r.store.GetEntry(sourceID, query.Key)
 		} else {
 			stored, isKnown, err = r.store.TryGetEntry(sourceID, query.Key)
