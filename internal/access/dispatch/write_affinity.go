@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -36,7 +37,7 @@ func (d *Dispatcher) selectRaceCoordinator(bucket, key string) *server {
 
 // selectKeyCoordinator returns the source that every caller with the same information prefers for key, or nil.
 func (d *Dispatcher) selectKeyCoordinator(found *route, key string, now time.Time) (selected *server) {
-	candidates := found.config.SelectSources((*routing.Source).ServesClients)
+	candidates := cmp.Or(found.config.SelectCellSources(), found.config.SelectSources((*routing.Source).ServesClients))
 	var highestScore uint64
 	for index := range candidates.All() {
 		source := found.servers[index]

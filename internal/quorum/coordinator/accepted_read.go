@@ -46,7 +46,9 @@ func (c *Coordinator) readPending(ctx context.Context, round *peer.VersionRound,
 	if errors.Is(err, peer.ErrPreempted) {
 		chosen, err = completion.runRound(ctx, config, chosen, false)
 	}
-	if err != nil {
+	if completion.winnerID == found.Entry.WriterID {
+		return found.Item, nil
+	} else if err != nil {
 		return replica.Item{}, err
 	}
 	return *chosen, nil

@@ -46,10 +46,16 @@ func (r *Replica) VoteOnInstance(request *wire.InstancePaxosRequest, body []byte
 	if request.IsClosed {
 		return r.voteOnClosedInstance(request), nil, nil
 	}
-	// A promise writes nothing, but the update waits until every earlier accept is visible.
-	err := r.updateFenced(request.ConfigVersion, len(body), func(transaction *storage.Transaction, sourceID routing.SourceID) error {
-		return r.runPhase(transaction, sourceID, request, body, reply)
-	})
+	var isDone bool
+	var err error
+	if request.Value == nil {
+		isDone, err = r.tryPrepare(request, reply)
+	}
+	if err == nil && !isDone { // A promise writes nothing, but the update waits until every earlier accept is visible.
+		err = r.updateFenced(request.ConfigVersion, len(body), func(transaction *storage.Transaction, sourceID routing.SourceID) error {
+			return r.runPhase(transaction, sourceID, request, body, reply)
+		})
+	}
 	if err != nil || request.Value != nil || reply.IsSuperseded || reply.Acceptor.Promised != request.Ballot {
 		return reply, nil, err
 	}

@@ -11,10 +11,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// minUnreservedBytes is the spare space below which a version query gets no promise, so that its write runs the prepare
-// phase, which reserves space. It exceeds the puts that three coordinators admit at once.
-const minUnreservedBytes = 1 << 30
-
 // AnswerQuery returns this node's version of one key.
 func (r *Registry) AnswerQuery(query *wire.VersionQuery) wire.VersionAnswer {
 	answer, _ := r.answerQuery(query, true)
@@ -44,7 +40,7 @@ func (r *Registry) answerQuery(query *wire.VersionQuery, mayBlock bool) (answer 
 			if err := cmp.Or(checkBallot(*query.Prepare, query.Fence), replica.checkTableSpace(sourceID, tokenFill)); err != nil {
 				return err
 			}
-			answer.IsPromised = r.store.GetSpareBytes(storage.ClassBody) >= minUnreservedBytes &&
+			answer.IsPromised = !r.needsReservations() &&
 				r.Promises.Promise(consensus.FindSlot(config.GetBucketID(), query.Key), *query.Prepare) == consensus.PromiseGranted
 		}
 		answer.Accepted = r.findAccepted(sourceID, query.Key)

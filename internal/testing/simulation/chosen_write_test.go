@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -121,8 +122,8 @@ func TestAcceptedValueIsNotRolledBackAfterPeerHasStoredIt(t *testing.T) {
 				votes := s.network.dropMessages(matchRequests(wire.MethodInstancePaxos), matchReceiver("c"))
 				chosen := s.writeCommittedOn(s.newPut(testKey), "b")
 				votes.releaseMessages()
-				s.network.rejectMessages(matchRequests(wire.MethodBackfill), matchSender("a"), func(m *message) bool {
-					return m.decodeRequest().(*wire.FetchRequest).Keys[0] == testKey
+				s.network.rejectMessages(matchRequests(wire.MethodBackfill, wire.MethodFetch), matchSender("a"), func(m *message) bool {
+					return slices.Contains(m.decodeRequest().(*wire.FetchRequest).Keys, testKey)
 				})
 				s.crashMachines("a")
 				if isEntryDamaged {

@@ -87,15 +87,13 @@ func TestChildCopiesNeitherChunksNorHistoryOfParent(t *testing.T) {
 	})
 }
 
-// R7: the parent's acceptors have chosen a value that no source has stored, and its proposer has given up.
+// R7: the parent's acceptors have chosen a value that no source has committed.
 func TestChosenConditionalWriteFollowsSplit(t *testing.T) {
 	runSplitScenario(t, func(s *scenario) {
-		chosen, votes := s.newCreate(), s.network.dropMessages(matchReceiver("a"), (*message).isAccept)
-		require.Equal(s.t, wire.CodeOutcomeUnknown, wire.GetCode(s.newClientVia(100*time.Millisecond, "a").writeObject(chosen)))
-		time.Sleep(observationTime)
-		votes.releaseMessages()
-		require.False(s.t, s.isLiveOn("a", testKey))
+		chosen := s.newCreate()
+		resolution := s.writeUncommitted(chosen)
 		s.completeSplit(splitPoint, childSourceNames)
+		resolution.releaseMessages()
 		err := s.newClientVia(time.Second).writeObject(s.newCreate())
 		require.Equal(s.t, wire.CodePreconditionFailed, wire.GetCode(err), "%v", err)
 		s.requireRead(chosen.content)
