@@ -93,11 +93,12 @@ func (v *instanceVote) runPhase(transaction *storage.Transaction, sourceID routi
 	}
 	previous := storage.FindAccepted(transaction.GetAccepted(sourceID, request.Key), request.Base)
 	// A late prepare message of a decided instance would only preempt the next write of the key.
-	if request.Base.IsBelow(held.Version) || request.Value == nil && previous != nil && previous.IsChosen.Load() && r.registry.store.IsAcceptedIntact(previous) {
-		if reply.IsSuperseded = true; consensus.CommitsLazily(config, request.Key, version) {
-			reply.WinnerID = r.registry.winners.findWinner(r.partitionID, request.Key, version)
-			v.isFinal = reply.WinnerID != 0
-		}
+	reply.IsSuperseded = request.Base.IsBelow(held.Version)
+	if (reply.IsSuperseded || request.Value == nil) && consensus.CommitsLazily(config, request.Key, version) {
+		reply.WinnerID = r.registry.winners.findWinner(r.partitionID, request.Key, version)
+	}
+	if v.isFinal = reply.WinnerID != 0; v.isFinal || reply.IsSuperseded {
+		reply.IsSuperseded = true
 		return nil
 	}
 	if err := r.checkVoteSpace(transaction, sourceID, request, held.IsLive(), previous != nil, len(v.body)); err != nil {

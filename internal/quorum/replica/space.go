@@ -80,6 +80,14 @@ func (r *Registry) createDiskFullError() error {
 	return wire.NewError(wire.CodeDiskFull, "the disk of node %s is nearly full", r.nodeID)
 }
 
+// minUnreservedBytes is the spare space below which a promise must reserve the space of its write, which a version query
+// cannot. It exceeds the puts that three coordinators admit at once.
+const minUnreservedBytes = 1 << 30
+
+func (r *Registry) needsReservations() bool {
+	return r.store.GetSpareBytes(storage.ClassBody) < minUnreservedBytes
+}
+
 // lacksSpace reports whether the write that query announces should not be started. held is the entry of its key.
 func (r *Registry) lacksSpace(query *wire.VersionQuery, held *storage.Stored) bool {
 	return query.Write != wire.WriteNothing && query.PartitionID != routing.SystemBucketID &&
