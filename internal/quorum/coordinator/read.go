@@ -59,6 +59,7 @@ type readOptions struct {
 // readEntry is readKey with options.
 func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, request *wire.GetRequest, options *readOptions, writeBack writeBackFunc) (*object.Entry, []byte, error) {
 	var excluded routing.Set
+	var unreadable consensus.UnreadableInstance
 	for attempt, raceCount := 1, 0; ; {
 		round := &peer.VersionRound{Config: config, Key: request.Key, IsRead: true, AcceptsDamage: options.acceptsDamage, Prepare: options.prepare, Excluded: excluded}
 		if options.token != nil {
@@ -85,7 +86,9 @@ func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, req
 					continue
 				}
 			}
-			reporters = pending.Reporters
+			if reporters = pending.Reporters; options.acceptsDamage && errors.Is(err, errValueUnavailable) && unreadable.AddReporters(config, pending) {
+				return &object.Entry{Key: request.Key, Version: pending.Version, ModifiedAt: max(versions.ModifiedAt, unreadable.ModifiedAt)}, nil, nil
+			}
 		} else {
 			if versions.IsConfirmed(config, request.Key, round.Known.Voters) || versions.Highest.IsZero() && stored.Version.IsZero() {
 				if !isHeld {

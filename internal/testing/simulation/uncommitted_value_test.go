@@ -172,7 +172,10 @@ func TestDamagedUncommittedValueIsRepaired(t *testing.T) {
 		resolution.releaseMessages()
 		s.requireReadRefused("a", "c")
 		isolation.releaseMessages()
-		s.healCluster()
+		s.waitForCondition("a has no damage", func() bool {
+			damage, err := s.getMachine("a").getNode().Store.ListDamage()
+			return err == nil && len(damage) == 0
+		})
 		s.isolateMachines("b")
 		s.requireRead(w.content, "a")
 	})
