@@ -2,7 +2,12 @@ package storage
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -62,6 +67,22 @@ func TestCommitInLaterSegmentRequiresBody(t *testing.T) {
 	f.requireBody("key", body)
 }
 
+func TestRebuildRestoresNoValueOfEarlierBallotAfterCommit(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("keeps the first segment", 1, generateBody(1, 10_000))
+	first := f.acceptValue("key", nil).row.Position.GetSegment()
+	require.NoError(t, f.sealSegment(first))
+	f.putObject("garbage", 1, generateBody(1, 10_000))
+	f.putObject("garbage", 2, nil)
+	f.putObject(object.FormatInstanceKey("key", testBase), 2, nil)
+	require.NoError(t, f.commitValue(f.GetAccepted(testSource, "key")[0]))
+	require.NoError(t, f.sealSegment(first+1))
+	require.NoError(t, f.Compact(t.Context()))
+	require.EqualValues(t, 1, f.GetStatistics().CompactedSegmentCount)
+	f.rebuildIndex()
+	require.Empty(t, f.ListAllAccepted())
+}
+
 func TestAcceptedValueSurvivesCheckpointsInBundleAndInRow(t *testing.T) {
 	f, body := newFixture(t, useLargeSegments), generateBody(1, 1000)
 	f.acceptValue("saved", body)
@@ -80,6 +101,40 @@ func TestAcceptedValueSurvivesCheckpointsInBundleAndInRow(t *testing.T) {
 	f.closeStore()
 	f.openStore()
 	require.Empty(t, f.ListAllAccepted())
+}
+
+func TestReadersFindAcceptedValueOrItsEntry(t *testing.T) {
+	f := newFixture(t, useLargeSegments)
+	var acceptedKey atomic.Pointer[string]
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for name, isFound := range map[string]func(key string) bool{
+		"GetAccepted": func(key string) bool {
+			hasValue := len(f.GetAccepted(testSource, key)) > 0
+			stored, _ := f.GetEntry(testSource, key)
+			return hasValue || stored.IsLive()
+		},
+		"ReadEntries": func(key string) bool {
+			entries, _, _ := f.ReadEntries(testSource, []string{object.FormatInstanceKey(key, testBase), key}, 1<<20)
+			return slices.ContainsFunc(entries, func(stored Stored) bool { return stored.IsLive() })
+		},
+	} {
+		readers.Go(func() {
+			for ; ctx.Err() == nil; runtime.Gosched() {
+				if key := acceptedKey.Load(); key != nil && !isFound(*key) {
+					t.Errorf("%s found neither the value nor the entry of %s", name, *key)
+					return
+				}
+			}
+		})
+	}
+	for index := range 1000 {
+		value := f.acceptValue(fmt.Sprint("key", index), nil)
+		acceptedKey.Store(&value.Key)
+		require.NoError(t, f.commitValue(value))
+	}
 }
 
 // The commit's frame is the last one, and has neither a successor nor a mark.

@@ -13,6 +13,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/paxos"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/consensus"
+	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -155,6 +156,7 @@ func TestForcedRecoveryAdoptsUncommittedValueOfOtherSource(t *testing.T) {
 		s.startMachines("b")
 		time.Sleep(2 * observationTime)
 		require.Nil(s.t, s.getReplica("c").FindAccepted(testKey))
+		require.EqualValues(s.t, 1, s.getReplica("b").CountObjects(), "the command must not take the copy for an empty one")
 		_, err := s.runForceRecoverCommand("c")
 		require.NoError(s.t, err)
 		s.requireHolder("c", w.content)
@@ -261,6 +263,44 @@ func TestNoticeCommitsOnlyValueOfItsWriter(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestForcedRecoveryDropsValueThatIsKnownToHaveLost(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.crashMachines("b", "c")
+		accept, survivor := s.newAccept(testKey), s.getReplica("a")
+		_, _, err := survivor.VoteOnInstance(accept, nil)
+		require.NoError(s.t, err)
+		notice := wire.CommitNotice{Fence: accept.Fence, Key: testKey, Version: accept.Value.Version, WriterID: accept.Value.WriterID + 2}
+		require.NoError(s.t, s.getMachine("a").getNode().Replicas.CommitValues([]wire.CommitNotice{notice}))
+		require.NoError(s.t, s.forceRecovery("a", "d", "e"))
+		s.waitForSources("ade")
+		s.requireRead(nil)
+	})
+}
+
+// The source misses the entries of two instances, and has accepted a value in the first.
+func TestClosedInstancesKeepTheirValuesAndPromises(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.isolateMachines("a")
+		accept, local := s.newAccept(testKey), s.getReplica("a")
+		_, _, err := local.VoteOnInstance(accept, nil)
+		require.NoError(s.t, err)
+		promised := accept.Ballot
+		promised.Round += 2
+		require.True(s.t, s.getMachine("a").getNode().Replicas.AnswerQuery(&wire.VersionQuery{Fence: accept.Fence, Key: testKey, Prepare: &promised}).IsPromised)
+		later := *accept.Value
+		later.Version.CASCount += 2
+		require.NoError(s.t, local.Apply(accept.ConfigVersion, replica.Item{Entry: &later}))
+
+		for base, expected := range map[object.Version]paxos.Ballot{accept.Base: accept.Ballot, accept.Value.Version: {}} {
+			prepare := &wire.InstancePaxosRequest{Fence: accept.Fence, Key: testKey, Base: base, Ballot: accept.Ballot, IsClosed: true}
+			prepare.Ballot.Round++
+			reply, _, err := local.VoteOnInstance(prepare, nil)
+			require.NoError(s.t, err)
+			require.Equal(s.t, paxos.Acceptor{Promised: promised, Accepted: expected}, reply.Acceptor)
+		}
+	})
 }
 
 // The lost promise is harmless only because no ballot of the earlier config version is granted afterwards (W2).
