@@ -117,6 +117,7 @@ func (t *Transaction) putRow(o *operation, body []byte, previous *operation, key
 		o.Keyspace = o.Sequence
 	}
 	t.countImportedBody(body)
+	t.group.alignBody(len(body))
 	t.appendOperation(o, body, previous)
 	return t.err == nil, t.err
 }

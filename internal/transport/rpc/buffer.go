@@ -20,29 +20,52 @@ var (
 	recordBuffers  = bufferPool{size: maxRecordSize}
 	readBuffers    = bufferPool{size: readBufferSize}
 	writeBuffers   = bufferPool{size: flushSize + 2*maxRecordSize}
-	// chunkPayloads hold a request with a body of 1 MiB, until Call.ReleasePayload.
-	chunkPayloads = bufferPool{size: 1<<20 + 8<<10}
 )
 
-// Smaller requests are pooled by their size in payloadSizeSteps, so that one that is never released wastes little.
-const payloadSizeStep = 1 << 10
+// A request is pooled by its size in steps until Call.ReleasePayload, so that one that is never released wastes little.
+const (
+	payloadSizeStep      = 1 << 10
+	chunkPayloadSizeStep = 64 << 10
+	// chunkBodyOffset is where a chunk starts in its buffer. The buffer starts at a page of the allocator, so the chunk is
+	// aligned for a direct write to the disk.
+	chunkBodyOffset = 8 << 10
+)
 
-var smallPayloads = func() (pools [72]*bufferPool) {
-	for index := range pools {
-		pools[index] = &bufferPool{size: (index + 1) * payloadSizeStep}
+var (
+	smallPayloads = createPayloadPools(72, payloadSizeStep, 0)
+	chunkPayloads = createPayloadPools(16, chunkPayloadSizeStep, chunkBodyOffset)
+)
+
+func createPayloadPools(count, sizeStep, extraSize int) (pools []*bufferPool) {
+	for index := range count {
+		pools = append(pools, &bufferPool{size: (index+1)*sizeStep + extraSize})
 	}
 	return pools
-}()
+}
 
-// getPayloadPool returns the pool for a request of size bytes, or nil if there is none.
+// getPayloadPool returns the pool for a buffer of size bytes, or nil if there is none.
 func getPayloadPool(size int) *bufferPool {
 	switch {
 	case size > payloadSizeStep*3/4 && size <= len(smallPayloads)*payloadSizeStep:
 		return smallPayloads[(size-1)/payloadSizeStep]
-	case size > chunkPayloads.size*3/4 && size <= chunkPayloads.size:
-		return &chunkPayloads
+	case isChunkSize(size - chunkBodyOffset):
+		return chunkPayloads[(size-chunkBodyOffset-1)/chunkPayloadSizeStep]
 	}
 	return nil
+}
+
+// allocatePayload returns pooled memory for the header and the body of p, and the buffer that backs it, or nil.
+func allocatePayload(p *prefix) (payload []byte, buffer *[]byte) {
+	start := 0
+	if isChunkSize(p.bodySize) {
+		start = max(chunkBodyOffset-p.headerSize, 0)
+	}
+	end := start + p.getPayloadSize()
+	if pool := getPayloadPool(end); pool != nil {
+		buffer = pool.get()
+		payload = (*buffer)[start:end:end]
+	}
+	return payload, buffer
 }
 
 type bufferPool struct {

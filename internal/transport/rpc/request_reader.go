@@ -178,9 +178,10 @@ func (r *requestReader) deliverRequest(p *prefix) error {
 	if size > maxUnbudgetedSize && !r.session.principal.IsPeer && !c.holdsBudget.Load() && !r.acquireBudget(size) {
 		return errSuspended
 	}
-	if pool := getPayloadPool(int(size)); r.frames.payload == nil && pool != nil {
-		r.pooledPayload = pool.get()
-		r.frames.startPayload((*r.pooledPayload)[:size:size])
+	if r.frames.payload == nil {
+		var payload []byte
+		payload, r.pooledPayload = allocatePayload(p)
+		r.frames.startPayload(payload)
 	}
 	header, body, err := r.frames.readPayload(p)
 	if err != nil {
