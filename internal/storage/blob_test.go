@@ -141,7 +141,7 @@ func TestImportedBlobKeepsItsDeadline(t *testing.T) {
 		require.NoError(t, err)
 		f := newFixture(t)
 		f.runUpdate(func(t *Transaction) error {
-			_, err := t.ImportChunk(testSource, testChunk, object.ComputeChecksum(testChunkBody), testChunkBody, lifetime)
+			_, err := t.ImportChunk(testSource, testChunk, object.ComputeChecksum(testChunkBody), testChunkBody, nil, lifetime)
 			return err
 		})
 		f.rebuildIndex()

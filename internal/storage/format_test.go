@@ -78,7 +78,7 @@ func TestGoldenDirectoryOpens(t *testing.T) {
 // FuzzDecodeOperations checks that whatever the metadata parser accepts is safe to index and to verify.
 func FuzzDecodeOperations(f *testing.F) {
 	entry, body := buildGoldenEntry()
-	_, checksums := computeBlockChecksums(body)
+	checksums := object.ResolveChecksums(body, nil).Prefixes
 	f.Add((&operation{Kind: kindEntry, Entry: *entry, Data: checksums}).encode())
 	f.Add((&operation{Kind: kindChunk, RemovalSegment: 1, Entry: object.Entry{Key: encodeChunkID(object.ChunkID{})}}).encode())
 	f.Fuzz(func(t *testing.T, metadata []byte) {

@@ -47,7 +47,7 @@ type operation struct {
 	// Entry is complete for kindEntry. A chunk uses Key (see encodeChunkID), Size and Checksum; a record uses Key.
 	// See also getExpiry.
 	Entry object.Entry
-	// Data is the value of a record, or the result of computeBlockChecksums. See also getRetainedBody.
+	// Data is the value of a record, or the Prefixes of object.BlockChecksums. See also getRetainedBody.
 	Data []byte
 	// The earlier operations on the key that this one overrides are in the segments from FirstHolder to LastHolder. Both
 	// are 0 in formats 1 and 2. See setHolders.
@@ -131,20 +131,9 @@ func (o *operation) validate() error {
 	return nil
 }
 
-// blockSize is the unit in which bodies are checksummed and read.
-const blockSize = 32 << 10
+const blockSize = object.BlockSize
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-
-// computeBlockChecksums returns the CRC32C of body, and that of each proper prefix that ends at a block boundary. Two
-// adjacent values verify the block between them, so one pass yields both kinds of checksum.
-func computeBlockChecksums(body []byte) (checksum uint32, prefixChecksums []byte) {
-	for ; len(body) > blockSize; body = body[blockSize:] {
-		checksum = crc32.Update(checksum, castagnoliTable, body[:blockSize])
-		prefixChecksums = binary.LittleEndian.AppendUint32(prefixChecksums, checksum)
-	}
-	return crc32.Update(checksum, castagnoliTable, body), prefixChecksums
-}
 
 // getPrefixChecksum returns the CRC32C of the body up to offset, which is a block boundary or the body size.
 func (o *operation) getPrefixChecksum(offset int64) uint32 {

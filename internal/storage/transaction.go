@@ -80,11 +80,13 @@ func (t *Transaction) PutEntry(source routing.SourceID, entry *object.Entry, bod
 
 // PutChunk stores a chunk under a new feed row, unless source holds it undamaged. checksum is the CRC32C of body.
 func (t *Transaction) PutChunk(source routing.SourceID, id object.ChunkID, checksum uint32, body []byte) (isApplied bool, err error) {
-	return t.ImportChunk(source, id, checksum, body, 0)
+	return t.ImportChunk(source, id, checksum, body, nil, 0)
 }
 
 // ImportChunk is PutChunk for a chunk from another node. lifetime is the result of GetBlobLifetime there.
-func (t *Transaction) ImportChunk(source routing.SourceID, id object.ChunkID, checksum uint32, body []byte, lifetime time.Duration) (isApplied bool, err error) {
+// computed may be nil; see object.ResolveChecksums.
+func (t *Transaction) ImportChunk(source routing.SourceID, id object.ChunkID, checksum uint32, body []byte, computed *object.BlockChecksums,
+	lifetime time.Duration) (isApplied bool, err error) {
 	if len(body) == 0 || len(body) > object.ChunkSize {
 		return false, fmt.Errorf("chunk %v has %d bytes, expected 1 to %d", id, len(body), object.ChunkSize)
 	}
@@ -97,13 +99,18 @@ func (t *Transaction) ImportChunk(source routing.SourceID, id object.ChunkID, ch
 		lifetime = t.store.options.BlobLifetime
 	}
 	entry := object.Entry{Key: encodeChunkID(id), Size: int64(len(body)), Checksum: checksum, ModifiedAt: int64(t.computeExpiry(lifetime))}
-	return t.putRow(&operation{Kind: kindChunk, Source: source, Entry: entry}, body, previous, keyspace)
+	return t.putChecksummedRow(&operation{Kind: kindChunk, Source: source, Entry: entry}, body, computed, previous, keyspace)
 }
 
 // putRow verifies body, assigns the next sequence to o and appends it. keyspace is 0 for a source without data.
 func (t *Transaction) putRow(o *operation, body []byte, previous *operation, keyspace uint64) (isApplied bool, err error) {
-	var checksum uint32
-	checksum, o.Data = computeBlockChecksums(body)
+	return t.putChecksummedRow(o, body, nil, previous, keyspace)
+}
+
+func (t *Transaction) putChecksummedRow(o *operation, body []byte, computed *object.BlockChecksums, previous *operation, keyspace uint64) (isApplied bool, err error) {
+	checksums := object.ResolveChecksums(body, computed)
+	checksum := checksums.Whole
+	o.Data = checksums.Prefixes
 	if int64(len(body)) != o.getBodySize() || checksum != o.Entry.Checksum {
 		return false, fmt.Errorf("body of %q has %d bytes and checksum %08x, expected %d bytes and %08x",
 			o.Entry.Key, len(body), checksum, o.getBodySize(), o.Entry.Checksum)

@@ -44,10 +44,12 @@ func locateChunk(extent *object.Extent, offset, maxLength int64) (object.ChunkID
 type ChunkData struct {
 	Bytes  []byte
 	Buffer rpc.BodyBuffer
+	// Checksums may be nil; see object.ResolveChecksums.
+	Checksums *object.BlockChecksums
 }
 
 // Share returns d with another reference to its buffer.
-func (d *ChunkData) Share() ChunkData { return ChunkData{d.Bytes, d.Buffer.Share()} }
+func (d *ChunkData) Share() ChunkData { return ChunkData{d.Bytes, d.Buffer.Share(), d.Checksums} }
 
 // getChunk returns the selected range of chunk, which must lie within it.
 func (d *Dispatcher) getChunk(ctx context.Context, bucket, key string, chunk object.ChunkID, selected object.Range) (ChunkData, error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
@@ -19,17 +20,18 @@ const maxOutstandingCount = 6
 
 // call describes one request, which an operation may send several times.
 type call struct {
-	method     rpc.Method
-	class      requestClass
-	bucketName string
-	key        string
-	message    msgp.Marshaler
-	request    wire.RoutedRequest // message, whose Target is set before each attempt. nil for a lookup.
-	body       []byte
-	buffer     rpc.BodyBuffer // May hold body. Each attempt shares it.
-	isBulk     bool
-	deadline   time.Time
-	createdAt  time.Time // Zero for a lookup.
+	method        rpc.Method
+	class         requestClass
+	bucketName    string
+	key           string
+	message       msgp.Marshaler
+	request       wire.RoutedRequest // message, whose Target is set before each attempt. nil for a lookup.
+	body          []byte
+	buffer        rpc.BodyBuffer // May hold body. Each attempt shares it.
+	bodyChecksums *object.BlockChecksums
+	isBulk        bool
+	deadline      time.Time
+	createdAt     time.Time // Zero for a lookup.
 	// decodeReply checks and stores a successful reply. After an error, the request goes to another node. It may be nil.
 	decodeReply func(header, body []byte) error
 
@@ -233,7 +235,7 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	o.attemptCount, o.awaitsForwarder = o.attemptCount+1, chosen.isForwarded
 	o.outstanding = append(o.outstanding, chosen.server)
 	request := rpc.Request{Method: c.method, Header: wire.Encode(c.message), Body: c.body, Timeout: c.deadline.Sub(now) + o.link.getTransitAllowance() + o.nodeTransit.getAllowance(),
-		IsBulk: c.isBulk, Flow: c.bucketName, IsContinuation: c.method == wire.MethodPut, IsRetry: isRetry, Buffer: c.buffer.Share()}
+		IsBulk: c.isBulk, Flow: c.bucketName, IsContinuation: c.method == wire.MethodPut, IsRetry: isRetry, Buffer: c.buffer.Share(), BodyChecksums: c.bodyChecksums}
 	attempt.StartedAt = chosen.server.endpoint.BeginRequest()
 	// The callback outlives the operation if a hedge wins, so it must not retain the call and its body.
 	dispatcher, results, class, extraDelay := o.dispatcher, o.results, c.class, c.extraHedgeDelay

@@ -139,8 +139,10 @@ func (d *Dispatcher) PutChunk(ctx context.Context, bucket, key string, id object
 }
 
 func (d *Dispatcher) putChunkWithToken(ctx context.Context, bucket, key string, token wire.ChunkToken, tokenDuration time.Duration, chunk ChunkData) error {
-	c := createPutChunkCall(&wire.PutChunkRequest{Chunk: token.Chunk, Checksum: object.ComputeChecksum(chunk.Bytes), Key: key, MAC: token.MAC}, chunk.Bytes)
+	checksums := object.ResolveChecksums(chunk.Bytes, chunk.Checksums)
+	c := createPutChunkCall(&wire.PutChunkRequest{Chunk: token.Chunk, Checksum: checksums.Whole, Key: key, MAC: token.MAC}, chunk.Bytes)
 	c.bucketName, c.deadline, c.buffer = bucket, d.computeDeadlineSince(ctx, time.Now().Add(-tokenDuration)), chunk.Buffer
+	c.bodyChecksums = &checksums
 	defer c.buffer.Release()
 	_, err := d.executeUploadStep(ctx, c)
 	return err
@@ -166,10 +168,10 @@ func readChunk(body io.Reader, sizeHint int64) (data ChunkData, isEnd bool, err 
 		count, err := body.Read(chunk[len(chunk):min(cap(chunk), object.ChunkSize)])
 		chunk = chunk[:len(chunk)+count]
 		if err == io.EOF { // A wrapped io.EOF is a failure, not the end.
-			return ChunkData{chunk, data.Buffer}, true, nil
+			return ChunkData{Bytes: chunk, Buffer: data.Buffer}, true, nil
 		} else if err != nil {
 			return ChunkData{}, false, fmt.Errorf("read body: %w", err)
 		}
 	}
-	return ChunkData{chunk, data.Buffer}, false, nil
+	return ChunkData{Bytes: chunk, Buffer: data.Buffer}, false, nil
 }

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -10,8 +11,9 @@ import (
 
 // WriteChunk returns once a quorum has made the chunk durable. A chunk is invisible until an entry refers to it, so a
 // failure is always a refusal. Each source verifies the size and the checksum. If all of them accept the chunk at the
-// first attempt, WriteChunk calls releaseBody, possibly after it has returned.
-func (c *Coordinator) WriteChunk(ctx context.Context, config *routing.Config, request *wire.PutChunkRequest, body []byte, releaseBody func()) error {
+// first attempt, WriteChunk calls releaseBody, possibly after it has returned. checksums may be nil; see rpc.Request.
+func (c *Coordinator) WriteChunk(ctx context.Context, config *routing.Config, request *wire.PutChunkRequest, body []byte,
+	checksums *object.BlockChecksums, releaseBody func()) error {
 	if err := c.waitForWriteLimit(ctx, config, len(body)); err != nil {
 		return err
 	}
@@ -22,7 +24,7 @@ func (c *Coordinator) WriteChunk(ctx context.Context, config *routing.Config, re
 		waiters := make(chan peer.VoteWaiter, 1)
 		c.Caller.StartVote(peer.Request{Config: config, Targets: config.GetMembers(), Method: wire.MethodReplicateChunk,
 			Message: &wire.ReplicateChunkRequest{Fence: wire.NewFence(config), Chunk: request.Chunk, Checksum: request.Checksum},
-			Body:    body, Timeout: getTimeout(ctx), IsBulk: true,
+			Body:    body, BodyChecksums: checksums, Timeout: getTimeout(ctx), IsBulk: true,
 		}, releaseBody, func(waitForVotes peer.VoteWaiter) { waiters <- waitForVotes })
 		releaseBody = func() {} // This attempt's sends may outlast those of the next.
 		select {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -29,6 +30,8 @@ type Request struct {
 	Body       []byte
 	Timeout    time.Duration // DefaultTimeout if 0.
 	IsBulk     bool
+	// BodyChecksums may be nil; see rpc.Request.
+	BodyChecksums *object.BlockChecksums
 }
 
 // Replies holds the successful replies to one Request. The slices are indexed like Config.Sources.
@@ -76,7 +79,7 @@ type gathering[Reply any, Pointer ReplyPointer[Reply]] struct {
 func newGathering[Reply any, Pointer ReplyPointer[Reply]](caller *Caller, request Request) *gathering[Reply, Pointer] {
 	return &gathering[Reply, Pointer]{caller: caller, request: request, outcomes: make(chan outcome[Reply], len(request.Config.Sources)),
 		encoded: rpc.Request{Method: request.Method, Header: wire.Encode(request.Message), Body: request.Body,
-			Timeout: cmp.Or(request.Timeout, DefaultTimeout), IsBulk: request.IsBulk}}
+			Timeout: cmp.Or(request.Timeout, DefaultTimeout), IsBulk: request.IsBulk, BodyChecksums: request.BodyChecksums}}
 }
 
 func (g *gathering[Reply, Pointer]) sendTo(targets routing.Set) {

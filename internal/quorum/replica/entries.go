@@ -149,10 +149,17 @@ func (r *Replica) ApplyChunk(version uint64, chunk object.ChunkID, checksum uint
 
 // ApplyChunkOfClass is ApplyChunk for a chunk that may use the space of class.
 func (r *Replica) ApplyChunkOfClass(version uint64, chunk object.ChunkID, checksum uint32, body []byte, lifetime time.Duration, class storage.WriteClass) error {
+	return r.applyChunk(version, chunk, checksum, body, nil, lifetime, class)
+}
+
+// applyChunk computes the checksums of body, unless known has them, before it takes the append lock.
+func (r *Replica) applyChunk(version uint64, chunk object.ChunkID, checksum uint32, body []byte, known *object.BlockChecksums, lifetime time.Duration,
+	class storage.WriteClass) error {
+	computed := object.ResolveChecksums(body, known)
 	return r.updateFenced(version, len(body), func(transaction *storage.Transaction, sourceID routing.SourceID) error {
 		transaction.OnCommit(r.markChanged)
 		transaction.AllowClass(max(class, r.registry.getImportClass(r.pending.Config, "")))
-		_, err := transaction.ImportChunk(sourceID, chunk, checksum, body, lifetime)
+		_, err := transaction.ImportChunk(sourceID, chunk, checksum, body, &computed, lifetime)
 		return err
 	})
 }

@@ -25,6 +25,8 @@ type FencedCall struct {
 	Replica *Replica
 	Config  *routing.Config // Of the version that the request names, or its view if the request names that.
 	Body    []byte
+	// BodyChecksums may be nil; see rpc.Request.
+	BodyChecksums *object.BlockChecksums
 }
 
 // RegisterFenced makes handle serve a fenced method, and adds this node's vote to its replies.
@@ -38,7 +40,7 @@ func RegisterFenced[Request any, Pointer interface {
 		if err != nil {
 			return wire.Reply{}, err
 		}
-		reply, body, err := handle(ctx, FencedCall{replica, config, call.Body}, request)
+		reply, body, err := handle(ctx, FencedCall{replica, config, call.Body, call.BodyChecksums}, request)
 		if err != nil {
 			return wire.Reply{}, err
 		}
@@ -86,7 +88,7 @@ func (r *Registry) Register(mux *wire.Mux, fetchChunks ChunkFetcher) {
 		if err := r.CheckFreeSpace(); err != nil {
 			return nil, nil, err
 		}
-		return new(wire.Vote), nil, call.Replica.applyPushedChunk(request, call.Body)
+		return new(wire.Vote), nil, call.Replica.applyPushedChunk(request, call.Body, call.BodyChecksums)
 	})
 	RegisterFenced(r, mux, wire.MethodReplicateRenewal, serveRenewal)
 	RegisterFenced(r, mux, wire.MethodInstancePaxos, func(ctx context.Context, call FencedCall, request *wire.InstancePaxosRequest) (reply FencedReply, body []byte, err error) {

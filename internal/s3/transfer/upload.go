@@ -50,7 +50,8 @@ func (u *Upload) Release() (byteCount int64) {
 // chunk is up to object.ChunkSize bytes of a body, and their share of sendingMemory.
 type chunk struct {
 	data         []byte
-	buffer       rpc.BodyBuffer // May hold data.
+	buffer       rpc.BodyBuffer         // May hold data.
+	checksums    *object.BlockChecksums // May be nil.
 	isLast       bool
 	manager      *Manager
 	reservedSize int64
@@ -63,6 +64,23 @@ func (c *chunk) allocateData(size int64) []byte {
 		return make([]byte, size)
 	}
 	return c.buffer.Allocate(object.ChunkSize)[:size]
+}
+
+// readData reads up to capacity bytes of body. Unless they may be inline, it checksums them in steps, as they arrive.
+func (c *chunk) readData(body io.Reader, capacity int64) (err error) {
+	buffer := c.allocateData(capacity)
+	if capacity <= object.MaxInlineSize+1 {
+		c.data, c.isLast, err = fillBuffer(body, buffer)
+		return err
+	}
+	c.checksums = new(object.BlockChecksums)
+	for len(c.data) < len(buffer) && !c.isLast && err == nil {
+		var step []byte
+		step, c.isLast, err = fillBuffer(body, buffer[len(c.data):min(len(c.data)+object.ChecksumStepSize, len(buffer))])
+		c.data = buffer[:len(c.data)+len(step)]
+		c.checksums.Extend(c.data)
+	}
+	return err
 }
 
 // getAllocatedSize returns the memory that allocateData(size) takes.
@@ -132,7 +150,7 @@ func (r *receiver) storeChunks(ctx context.Context, bucket, key string, current 
 				close(hashed)
 			}()
 			if len(stored.data) > 0 {
-				err = store.PutChunk(writeCtx, bucket, key, id, dispatch.ChunkData{Bytes: stored.data, Buffer: stored.buffer.Share()})
+				err = store.PutChunk(writeCtx, bucket, key, id, dispatch.ChunkData{Bytes: stored.data, Buffer: stored.buffer.Share(), Checksums: stored.checksums})
 			}
 			<-hashed
 			stored.buffer.Release()
@@ -166,7 +184,7 @@ func (r *receiver) receiveChunk(ctx context.Context) (received chunk, err error)
 	prefersDisk := r.isSlow && (r.spillFile != nil || r.manager.canHoldSpillFiles(r.manager.spillFileCount.Load()+1))
 	if !prefersDisk && r.manager.tryAcquireMemory(r.manager.receivingMemory, allocatedSize) {
 		defer r.manager.releaseMemory(r.manager.receivingMemory, allocatedSize)
-		received.data, received.isLast, err = fillBuffer(r.body, received.allocateData(capacity))
+		err = received.readData(r.body, capacity)
 		size = int64(len(received.data))
 	} else {
 		size, received.isLast, err = r.spillChunk(capacity)

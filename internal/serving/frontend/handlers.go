@@ -95,12 +95,12 @@ func (f *Frontend) serveGetChunk(ctx context.Context, call *rpc.Call, request *w
 }
 
 func (f *Frontend) servePutChunk(ctx context.Context, call *rpc.Call, request *wire.PutChunkRequest) (wire.Reply, error) {
-	if err := cmp.Or(validateKey(call.Principal, request.Key), validateChunk(call.Principal, request, call.Body)); err != nil {
+	if err := cmp.Or(validateKey(call.Principal, request.Key), validateChunk(call, request)); err != nil {
 		return wire.Reply{}, err
 	}
 	return f.serveOrForward(ctx, call, request, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
 		f.options.Meter.RecordWrite(config, request.Key, len(call.Body))
-		return nil, f.options.Coordinator.WriteChunk(ctx, config, request, call.Body, call.ReleasePayload)
+		return nil, f.options.Coordinator.WriteChunk(ctx, config, request, call.Body, call.BodyChecksums, call.ReleasePayload)
 	})
 }
 

@@ -43,13 +43,13 @@ func validateCondition(condition wire.Condition) error {
 }
 
 // validateChunk leaves the checksum of a peer's chunk to the sources. That peer has just computed or verified it.
-func validateChunk(principal rpc.Principal, request *wire.PutChunkRequest, body []byte) error {
-	switch {
+func validateChunk(call *rpc.Call, request *wire.PutChunkRequest) error {
+	switch body := call.Body; {
 	case len(body) == 0 || len(body) > object.ChunkSize:
 		return wire.NewError(wire.CodeInvalid, "chunk %s has %d bytes, expected 1 to %d", request.Chunk, len(body), object.ChunkSize)
 	case request.Chunk.Index >= object.MaxObjectSize/object.ChunkSize:
 		return wire.NewError(wire.CodeInvalid, "chunk %s lies beyond the maximum object size", request.Chunk)
-	case !principal.IsPeer && object.ComputeChecksum(body) != request.Checksum:
+	case !call.Principal.IsPeer && object.ResolveChecksums(body, call.BodyChecksums).Whole != request.Checksum:
 		return wire.NewError(wire.CodeInvalid, "chunk %s has checksum %08x, expected %08x", request.Chunk, object.ComputeChecksum(body), request.Checksum)
 	}
 	return nil

@@ -223,7 +223,7 @@ func TestRestartedOperationStopsAtEndOfInterval(t *testing.T) {
 		s.healCluster()
 		err := s.runCommand("a", func(ctx context.Context, running *node.Node) error {
 			request := &wire.PutChunkRequest{Key: testKey, Chunk: object.ChunkID{Blob: object.BlobID{1}}, Checksum: object.ComputeChecksum(body)}
-			return running.Reconfigurer.Coordinator.WriteChunk(ctx, unsplit, request, body, func() {})
+			return running.Reconfigurer.Coordinator.WriteChunk(ctx, unsplit, request, body, nil, func() {})
 		})
 		require.Equal(s.t, wire.CodeRedirect, wire.GetCode(err), "%v", err)
 		require.Zero(s.t, s.sumUnreferencedBytes("a", "b", "c"))

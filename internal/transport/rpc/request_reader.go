@@ -38,6 +38,7 @@ type requestReader struct {
 
 	// These describe the request that is partly read.
 	disposition   disposition
+	chunks        chunkReader
 	backlog       time.Duration
 	deadline      timestamp
 	budgetedBytes int64
@@ -183,6 +184,10 @@ func (r *requestReader) deliverRequest(p *prefix) error {
 		payload, r.pooledPayload = allocatePayload(p)
 		r.frames.startPayload(payload)
 	}
+	checksums, err := r.chunks.readChunk(&r.frames, p)
+	if err != nil {
+		return err
+	}
 	header, body, err := r.frames.readPayload(p)
 	if err != nil {
 		return err
@@ -194,7 +199,7 @@ func (r *requestReader) deliverRequest(p *prefix) error {
 	c.callCount.Add(1)
 	r.server.options.Handler.HandleCall(&Call{
 		Request: Request{Method: p.method, Header: header, Body: body, Timeout: r.deadline - completedAt, IsBulk: r.session.isBulk, IsRetry: p.isRetry,
-			Recipient: p.recipient},
+			Recipient: p.recipient, BodyChecksums: checksums},
 		Principal:          r.session.principal,
 		UsesClientProtocol: r.session.usesClientProtocol,
 		ReceivedAt:         epoch.Add(completedAt),

@@ -5,6 +5,8 @@ package rpc
 import (
 	"errors"
 	"time"
+
+	"github.com/reelhouse/reelstore/internal/model/object"
 )
 
 // MaxFrameSize bounds the header plus the body of one request or response.
@@ -34,6 +36,8 @@ type Request struct {
 	IsContinuation bool
 	// Buffer may hold Body. Send takes over this reference, and may release it once nothing reads Body.
 	Buffer BodyBuffer
+	// BodyChecksums is not sent. Unless nil, this process has computed it while it received Body.
+	BodyChecksums *object.BlockChecksums
 }
 
 // Response is the answer to one call. Nobody may modify Header or Body after it has been sent or received.
