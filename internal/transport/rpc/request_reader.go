@@ -38,6 +38,7 @@ type requestReader struct {
 
 	// These describe the request that is partly read.
 	disposition   disposition
+	chunks        chunkReader
 	backlog       time.Duration
 	deadline      timestamp
 	budgetedBytes int64
@@ -178,9 +179,14 @@ func (r *requestReader) deliverRequest(p *prefix) error {
 	if size > maxUnbudgetedSize && !r.session.principal.IsPeer && !c.holdsBudget.Load() && !r.acquireBudget(size) {
 		return errSuspended
 	}
-	if pool := getPayloadPool(int(size)); r.frames.payload == nil && pool != nil {
-		r.pooledPayload = pool.get()
-		r.frames.startPayload((*r.pooledPayload)[:size:size])
+	if r.frames.payload == nil {
+		var payload []byte
+		payload, r.pooledPayload = allocatePayload(p)
+		r.frames.startPayload(payload)
+	}
+	checksums, err := r.chunks.readChunk(&r.frames, p)
+	if err != nil {
+		return err
 	}
 	header, body, err := r.frames.readPayload(p)
 	if err != nil {
@@ -193,7 +199,7 @@ func (r *requestReader) deliverRequest(p *prefix) error {
 	c.callCount.Add(1)
 	r.server.options.Handler.HandleCall(&Call{
 		Request: Request{Method: p.method, Header: header, Body: body, Timeout: r.deadline - completedAt, IsBulk: r.session.isBulk, IsRetry: p.isRetry,
-			Recipient: p.recipient},
+			Recipient: p.recipient, BodyChecksums: checksums},
 		Principal:          r.session.principal,
 		UsesClientProtocol: r.session.usesClientProtocol,
 		ReceivedAt:         epoch.Add(completedAt),
