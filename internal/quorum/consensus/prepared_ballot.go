@@ -31,9 +31,14 @@ func (p *PreparedBallot) EndRound(ballot paxos.Ballot, version object.Version, i
 	}
 }
 
+// IsPrepared reports whether TakeBallot would succeed.
+func (p *PreparedBallot) IsPrepared(version object.Version) bool {
+	return p.version == version && !version.IsZero()
+}
+
 // TakeBallot returns, at most once, a ballot with which any value of version may go straight to the accept phase.
 func (p *PreparedBallot) TakeBallot(version object.Version) (ballot paxos.Ballot, isPrepared bool) {
-	ballot, isPrepared = p.ballot, p.version == version && !version.IsZero()
+	ballot, isPrepared = p.ballot, p.IsPrepared(version)
 	*p = PreparedBallot{}
 	return ballot, isPrepared
 }

@@ -58,9 +58,7 @@ func (c *Coordinator) readBase(ctx context.Context, config *routing.Config, requ
 	if state != nil {
 		successor := consensus.ComputeSuccessor(config, request.Key, base.entry.Version)
 		state.lock()
-		state.prepared.EndRound(*options.prepare, successor, options.versions.IsPrepared(config, successor))
-		state.preparedAt = now
-		state.unusedTokenCount++
+		state.recordRound(*options.prepare, successor, options.versions.IsPrepared(config, successor), now)
 		state.unlock()
 	}
 	base.preceding = options.versions.Preceding

@@ -34,12 +34,13 @@ type Coordinator struct {
 	// GetKnownConfig returns the newest config in this node's copy of the directory, or nil.
 	GetKnownConfig func(routing.PartitionID) *routing.Config
 
-	catchUps         singleflight.Group
-	macs             sync.Pool // Of hash.Hash.
-	waitingBodyBytes atomic.Int64
-	writeBackBytes   atomic.Int64
-	writeLimits      writeLimits
-	keys             keyTable
+	catchUps          singleflight.Group
+	macs              sync.Pool // Of hash.Hash.
+	waitingBodyBytes  atomic.Int64
+	writeBackBytes    atomic.Int64
+	startedWriteBytes atomic.Int64
+	writeLimits       writeLimits
+	keys              keyTable
 }
 
 // AdmitClient decides whether this node serves a client's request, and returns the config to serve it under. An active
@@ -163,6 +164,11 @@ func (c *Coordinator) getLocalVoter(config *routing.Config) *replica.Replica {
 		return nil
 	}
 	return c.Replicas.GetReplica(config.PartitionID)
+}
+
+// reachesQuorum reports whether a quorum is not known to be unreachable.
+func (c *Coordinator) reachesQuorum(config *routing.Config) bool {
+	return config.HasQuorum(c.Caller.SelectReachable(config, config.GetPossibleVoters()))
 }
 
 // getTimeout returns the time that a peer may spend on a request made under ctx.

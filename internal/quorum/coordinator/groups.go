@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
-	"github.com/reelhouse/reelstore/internal/model/paxos"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -102,6 +101,7 @@ func (g *tokenGroup) waitForBase(ctx context.Context) *tokenBase {
 
 // proposal is one run of a proposer, for whose result the other puts of its instance wait.
 type proposal struct {
+	state    *keyState
 	version  object.Version
 	timeout  time.Duration // Of that wait.
 	done     chan struct{} // Nil until a put waits.
@@ -111,52 +111,76 @@ type proposal struct {
 
 // resolveOnce returns the winner of the proposer's instance. It runs the proposer unless another put of that instance does.
 func (p *proposer) resolveOnce(ctx context.Context, config *routing.Config) (winnerID uint64, err error) {
-	entry, now := p.own.Entry, time.Now()
-	state := p.coordinator.keys.lockState(config, entry.Key, now)
+	if p.proposal == nil {
+		if winnerID, err = p.waitForTurn(ctx, config); p.proposal == nil {
+			return winnerID, err
+		}
+	}
+	if winnerID, err = p.resolveInstance(ctx, config); err != nil {
+		p.endProposal(0)
+	} else {
+		p.endProposal(winnerID)
+	}
+	return winnerID, err
+}
+
+// waitForTurn begins a proposal, unless it fails or returns the winner that another one has found.
+func (p *proposer) waitForTurn(ctx context.Context, config *routing.Config) (winnerID uint64, err error) {
+	entry := p.own.Entry
+	state := p.coordinator.keys.lockState(config, entry.Key, time.Now())
+	defer state.unlock()
 	state.unusedTokenCount--
 	for other := state.proposal; other != nil && other.version == entry.Version; other = state.proposal {
 		if !other.isDone {
 			state.waitForProposal(ctx, other)
-			now = time.Now()
 		}
 		if other.winnerID != 0 {
-			defer state.unlock()
 			state.deleteIfIdle()
 			return other.winnerID, nil
-		} else if other == state.proposal || ctx.Err() != nil {
+		} else if ctx.Err() != nil {
+			return 0, wire.NewError(wire.CodeUnavailable, "the write of key %q timed out behind another write of that key", entry.Key)
+		} else if other == state.proposal {
 			break
 		}
 	}
-	if ctx.Err() != nil {
-		state.unlock()
-		return 0, wire.NewError(wire.CodeUnavailable, "the write of key %q timed out before its proposal", entry.Key)
+	p.beginProposal(state, time.Now())
+	// Without a quorum the prepare phase refuses the write, whereas an offer would leave its outcome unknown.
+	if !p.coordinator.reachesQuorum(config) {
+		p.prepared = nil
 	}
-	own := &proposal{version: entry.Version, timeout: peer.DefaultTimeout}
-	if !entry.IsInline() { // The sources may have to fetch its chunks.
-		own.timeout = baseWriteBackTimeout
+	return 0, nil
+}
+
+// beginProposal takes the key's prepared ballot, if it has one. The caller holds the lock.
+func (p *proposer) beginProposal(state *keyState, now time.Time) {
+	version := p.own.Entry.Version
+	p.proposal, p.prepared = &proposal{state: state, version: version, timeout: peer.DefaultTimeout}, nil
+	if !p.own.Entry.IsInline() { // The sources may have to fetch its chunks.
+		p.proposal.timeout = baseWriteBackTimeout
 	}
-	var prepared *paxos.Ballot
-	if state.proposal == nil || !entry.Version.IsBelow(state.proposal.version) {
-		if ballot, isPrepared := state.prepared.TakeBallot(entry.Version); isPrepared && now.Sub(state.preparedAt) < preparedLifetime {
-			prepared = &ballot
-		}
-		state.proposal, state.busyUntil = own, now.Add(maxGroupDelay)
+	if state.proposal != nil && version.IsBelow(state.proposal.version) {
+		return
 	}
-	state.unlock()
-	winnerID, err = p.resolveInstance(ctx, config, prepared)
+	isFresh := now.Sub(state.preparedAt) < preparedLifetime
+	if ballot, isPrepared := state.prepared.TakeBallot(version); isPrepared && isFresh {
+		p.prepared = &ballot
+	}
+	state.proposal, state.busyUntil = p.proposal, now.Add(maxGroupDelay)
+}
+
+// endProposal passes winnerID, or 0 after a failure, to the puts that wait.
+func (p *proposer) endProposal(winnerID uint64) {
+	own, state := p.proposal, p.proposal.state
+	p.proposal = nil
 	state.lock()
 	defer state.unlock()
-	if own.isDone = true; err == nil {
-		own.winnerID = winnerID
-	}
-	if own.done != nil {
+	if own.isDone, own.winnerID = true, winnerID; own.done != nil {
 		close(own.done)
 	}
 	if state.proposal == own {
 		state.setBusyUntil(time.Time{})
 		state.deleteIfIdle()
 	}
-	return winnerID, err
 }
 
 // waitForProposal releases the lock while it waits.

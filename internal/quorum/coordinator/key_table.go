@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/paxos"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -78,6 +80,18 @@ func (s *keyShard) deleteExpired(now time.Time) {
 
 func (s *keyState) lock()   { s.shard.mutex.Lock() }
 func (s *keyState) unlock() { s.shard.mutex.Unlock() }
+
+// recordRound notes the token of version, whose round with ballot began at startedAt.
+func (s *keyState) recordRound(ballot paxos.Ballot, version object.Version, isPrepared bool, startedAt time.Time) {
+	s.prepared.EndRound(ballot, version, isPrepared)
+	s.preparedAt = startedAt
+	s.unusedTokenCount++
+}
+
+// isPrepared reports whether a put of version may go straight to the accept phase.
+func (s *keyState) isPrepared(version object.Version, now time.Time) bool {
+	return s.prepared.IsPrepared(version) && now.Sub(s.preparedAt) < preparedLifetime && (s.proposal == nil || s.proposal.version.IsBelow(version))
+}
 
 // deleteIfIdle drops the state unless a token or a request is known to need it.
 func (s *keyState) deleteIfIdle() {

@@ -37,18 +37,27 @@ type proposer struct {
 	winnerID    uint64 // Not 0 once a source has reported the winner of the closed instance.
 	// ignoresSuperseded lets a quorum decide without a source that refuses, because that holds a higher version damaged.
 	ignoresSuperseded bool
+
+	proposal *proposal     // Not nil between beginProposal and endProposal.
+	prepared *paxos.Ballot // Nil, or a ballot that may carry own without a prepare phase (W3).
+	// collectOffer is not nil if StartWrite has sent the accept message of prepared.
+	collectOffer peer.Collector[wire.InstancePaxosReply]
 }
 
 // writeConditionally resolves only the instance that the token pins. It returns CodeConflict if another value won.
 func (c *Coordinator) writeConditionally(ctx context.Context, config *routing.Config, own replica.Item, isRepeated bool) error {
-	write := proposer{coordinator: c, own: own, isRepeated: isRepeated}
+	return (&proposer{coordinator: c, own: own, isRepeated: isRepeated}).runWrite(ctx, config)
+}
+
+func (p *proposer) runWrite(ctx context.Context, config *routing.Config) error {
+	own := p.own
 	var winnerID uint64
 	err := runOperation(config, config.Interval.ComputeRoutingKey(own.Entry.Key), func(config *routing.Config) (err error) {
-		winnerID, err = write.resolveOnce(ctx, config)
+		winnerID, err = p.resolveOnce(ctx, config)
 		return err
 	})
 	switch {
-	case err != nil && write.isOffered:
+	case err != nil && p.isOffered:
 		return wire.NewError(wire.CodeOutcomeUnknown, "%v", err)
 	case err == nil && winnerID != own.Entry.WriterID:
 		conflict := wire.NewError(wire.CodeConflict, "another conditional write of key %q won", own.Entry.Key)
@@ -58,9 +67,8 @@ func (c *Coordinator) writeConditionally(ctx context.Context, config *routing.Co
 	return err
 }
 
-// resolveInstance has the successor chosen and take effect, and returns its writer's ID. prepared is nil, or a ballot that
-// may carry own without a prepare phase (W3).
-func (p *proposer) resolveInstance(ctx context.Context, config *routing.Config, prepared *paxos.Ballot) (uint64, error) {
+// resolveInstance has the successor chosen and take effect, and returns its writer's ID.
+func (p *proposer) resolveInstance(ctx context.Context, config *routing.Config) (uint64, error) {
 	successorVersion := p.own.Entry.Version
 	if successorVersion.GetEpoch() < config.Epoch { // A forced recovery may have lost the instance's acceptors.
 		return 0, wire.NewError(wire.CodeSuperseded, "the token of key %q predates epoch %d", p.own.Entry.Key, config.Epoch)
@@ -69,9 +77,8 @@ func (p *proposer) resolveInstance(ctx context.Context, config *routing.Config, 
 		start := time.Now()
 		var err error
 		chosen := &p.own
-		// Without a quorum the prepare phase refuses the write, whereas an offer would leave its outcome unknown.
-		if attempt == 0 && prepared != nil && config.HasQuorum(p.coordinator.Caller.SelectReachable(config, config.GetPossibleVoters())) {
-			err = p.offerValue(ctx, config, *prepared, chosen, false)
+		if attempt == 0 && p.prepared != nil {
+			err = p.offerValue(ctx, config, *p.prepared, chosen, false)
 		} else {
 			chosen, err = p.runRound(ctx, config, chosen, false)
 		}
@@ -198,16 +205,26 @@ func (p *proposer) queueCommit(config *routing.Config, ballot paxos.Ballot, writ
 		Ballot: ballot, WriterID: writerID})
 }
 
+func (p *proposer) createPhaseRequest(config *routing.Config, ballot paxos.Ballot, value *replica.Item, isClosed bool, timeout time.Duration) (peer.Request, *wire.InstancePaxosRequest) {
+	own := p.own.Entry
+	message := &wire.InstancePaxosRequest{Fence: wire.NewFence(config), Key: own.Key, Base: consensus.ComputeBase(own.Version),
+		Ballot: ballot, IsClosed: isClosed, IsDelete: wire.GetWriteKind(own) == wire.WriteTombstone, BodySize: uint32(len(p.own.Body))}
+	request := peer.Request{Config: config, Targets: config.GetPossibleVoters(), Method: wire.MethodInstancePaxos, Message: message, Timeout: timeout}
+	if value != nil {
+		message.Value, request.Body, request.IsBulk = value.Entry, value.Body, len(value.Body) >= bulkBodySize
+	}
+	return request, message
+}
+
 // runPhase sends ballot, with value in the accept phase and nil in the prepare phase. It fails unless a quorum grants ballot,
 // and returns the value that the proposer must adopt, or nil.
 func (p *proposer) runPhase(ctx context.Context, config *routing.Config, ballot paxos.Ballot, value *replica.Item, isClosed bool) (*replica.Item, error) {
-	message := &wire.InstancePaxosRequest{Fence: wire.NewFence(config), Key: p.own.Entry.Key, Base: consensus.ComputeBase(p.own.Entry.Version),
-		Ballot: ballot, IsClosed: isClosed, IsDelete: wire.GetWriteKind(p.own.Entry) == wire.WriteTombstone, BodySize: uint32(len(p.own.Body))}
-	request := peer.Request{Config: config, Targets: config.GetPossibleVoters(), Method: wire.MethodInstancePaxos, Message: message, Timeout: getTimeout(ctx)}
+	request, message := p.createPhaseRequest(config, ballot, value, isClosed, getTimeout(ctx))
 	isFirstOffer := value == &p.own && !p.isOffered
-	if value != nil {
-		message.Value, request.Body, request.IsBulk = value.Entry, value.Body, len(value.Body) >= bulkBodySize
-		p.isOffered = p.isOffered || value.Entry.WriterID == p.own.Entry.WriterID
+	p.isOffered = p.isOffered || value != nil && value.Entry.WriterID == p.own.Entry.WriterID
+	collect := p.collectOffer
+	if p.collectOffer = nil; collect == nil {
+		collect = peer.Send[wire.InstancePaxosReply](p.coordinator.Caller, request)
 	}
 	isComplete := func(replies *peer.Replies[wire.InstancePaxosReply]) bool {
 		votes := consensus.CountVotes(message, replies.Voters, replies.Messages)
@@ -216,7 +233,7 @@ func (p *proposer) runPhase(ctx context.Context, config *routing.Config, ballot 
 	}
 	// Deletes and the records of multipart uploads, whose abort frees space, must get through on nearly full disks.
 	mustComplete := value == nil && (message.BodySize == 0 || p.isOffered) || value != nil && value.Entry.IsTombstone || object.IsHiddenKey(message.Key)
-	replies, needsReserve, err := gatherWithoutReserve(ctx, p.coordinator.Caller, request, mustComplete, isComplete)
+	replies, needsReserve, err := collectWithoutReserve(ctx, collect, mustComplete, isComplete)
 	// isUnstored holds while no source can have accepted value. Otherwise only its completion gives the write a known outcome.
 	isUnstored := needsReserve && (isFirstOffer || value == nil) && selectFullSources(replies) == request.Targets
 	if needsReserve && (!isUnstored || mustComplete) {

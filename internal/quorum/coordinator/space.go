@@ -51,7 +51,7 @@ func (c *Coordinator) writeBack(ctx context.Context, config *routing.Config, ite
 // uses its reserve only if the quorum needs that source.
 func (c *Coordinator) replicateToQuorum(ctx context.Context, config *routing.Config, holders routing.Set,
 	createRequest func(holders routing.Set, mayUseReserve bool) peer.Request) error {
-	replies, needsReserve, err := gatherWithoutReserve(ctx, c.Caller, createRequest(holders, false), true,
+	replies, needsReserve, err := collectWithoutReserve(ctx, peer.Send[wire.Vote](c.Caller, createRequest(holders, false)), true,
 		func(replies *peer.Replies[wire.Vote]) bool { return config.HasQuorum(replies.Voters | holders) })
 	if !needsReserve {
 		return err
@@ -62,14 +62,14 @@ func (c *Coordinator) replicateToQuorum(ctx context.Context, config *routing.Con
 	return err
 }
 
-// gatherWithoutReserve is peer.Gather for a request that a nearly full source refuses. needsReserve reports that such a
+// collectWithoutReserve is collect for a request that a nearly full source refuses. needsReserve reports that such a
 // refusal has left it incomplete. If mustComplete, or once a source has complied, the others have reserveUseDelay to answer.
-func gatherWithoutReserve[Reply any, Pointer peer.ReplyPointer[Reply]](ctx context.Context, caller *peer.Caller, request peer.Request, mustComplete bool,
+func collectWithoutReserve[Reply any](ctx context.Context, collect peer.Collector[Reply], mustComplete bool,
 	isComplete func(*peer.Replies[Reply]) bool) (replies *peer.Replies[Reply], needsReserve bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var timer *time.Timer
-	replies, err = peer.Gather[Reply, Pointer](ctx, caller, request, func(replies *peer.Replies[Reply]) bool {
+	replies, err = collect(ctx, func(replies *peer.Replies[Reply]) bool {
 		if timer == nil && selectFullSources(replies) != 0 && (mustComplete || replies.Responders != 0) {
 			timer = time.AfterFunc(reserveUseDelay, cancel)
 		}

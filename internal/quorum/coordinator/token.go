@@ -29,34 +29,40 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 		if err != nil {
 			return err
 		}
-		base, isConfirmed := found.entry, found.isConfirmed
-		token = found.draft
-		token.WriterID, token.ReadVersion, token.ReadWriterID = object.CreateMemberID(token.Version.OperationID, memberIndex), base.Version, base.WriterID
-		token.ReadModifiedAt = base.ModifiedAt
-		token.Version = consensus.ComputeSuccessor(config, request.Key, base.Version)
-		token.ModifiedAt = computeModifiedAt(config, request.Key, base.GetReportedTime(), token.ModifiedAt)
-		if !isConfirmed { // A read may still miss base, so no write may be acknowledged as overwritten by it.
-			token.ReadWriterID = 0
-		}
-		if request.Condition.Kind == wire.Unconditional {
-			token.WriterID = object.CreateBlindWriterID(token.WriterID, isConfirmed)
+		if token, err = completeToken(config, request, found, memberIndex); err != nil {
+			return err
+		} else if request.Condition.Kind == wire.Unconditional {
 			return c.checkFreeSpace(ctx, config, request.Key, request.Write)
 		}
-		if unread := config.SelectUnread(); unread != 0 && consensus.NeedsUpgradeBase(config, request.Key, base.Version) {
-			return wire.NewError(wire.CodeUnavailable, "node %s may hold a write of an earlier release that this condition would miss; start it, or replace its copy",
-				config.Sources[slices.Collect(unread.All())[0]].NodeID)
-		}
-		token.ShouldYield = found.preceding&wire.PrecedingBlindWrite != 0
-		if err := CheckCondition(request.Condition, base); err != nil {
-			return err
-		}
-		return c.checkConditionalSpace(ctx, config, request, base)
+		return c.checkConditionalSpace(ctx, config, request, found.entry)
 	})
 	if err != nil {
 		return wire.Token{}, err
 	}
 	token.MAC = c.computeMAC(config.GetBucketID(), request.Key, request.Digest[:], &token)
 	return token, nil
+}
+
+// completeToken tests the condition of request, and returns its token without a MAC.
+func completeToken(config *routing.Config, request *wire.TokenRequest, found *tokenBase, memberIndex int) (wire.Token, error) {
+	token, base := found.draft, found.entry
+	token.WriterID = object.CreateMemberID(token.Version.OperationID, memberIndex)
+	token.ReadVersion, token.ReadModifiedAt = base.Version, base.ModifiedAt
+	token.Version = consensus.ComputeSuccessor(config, request.Key, base.Version)
+	token.ModifiedAt = computeModifiedAt(config, request.Key, base.GetReportedTime(), token.ModifiedAt)
+	if found.isConfirmed { // Otherwise a read may still miss base, so no write may be acknowledged as overwritten by it.
+		token.ReadWriterID = base.WriterID
+	}
+	if request.Condition.Kind == wire.Unconditional {
+		token.WriterID = object.CreateBlindWriterID(token.WriterID, found.isConfirmed)
+		return token, nil
+	}
+	if unread := config.SelectUnread(); unread != 0 && consensus.NeedsUpgradeBase(config, request.Key, base.Version) {
+		return token, wire.NewError(wire.CodeUnavailable, "node %s may hold a write of an earlier release that this condition would miss; start it, or replace its copy",
+			config.Sources[slices.Collect(unread.All())[0]].NodeID)
+	}
+	token.ShouldYield = found.preceding&wire.PrecedingBlindWrite != 0
+	return token, CheckCondition(request.Condition, base)
 }
 
 // findBase returns the base of the write of request, once the uploads that precede it have had their effect (R6).

@@ -87,6 +87,16 @@ func (l *writeLimits) addLease(partitionID routing.PartitionID, added *writeLeas
 	return len(l.byBucket[partitionID]) - 1
 }
 
+// isLimited reports whether the writes of a partition must pass reserveWrite.
+func (l *writeLimits) isLimited(partitionID routing.PartitionID) bool {
+	if l.leaseCount.Load() == 0 {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.byBucket[partitionID]) > 0
+}
+
 // reserveWrite returns how long a write must wait. It counts the write unless that is longer than maxDelay.
 func (l *writeLimits) reserveWrite(partitionID routing.PartitionID, byteCount int, maxDelay time.Duration) (delay time.Duration, isReserved bool) {
 	if l.leaseCount.Load() == 0 {

@@ -12,7 +12,7 @@ import (
 
 const (
 	// commitDelay is how long a commit notice waits for others to the same node. Reads meanwhile count the votes (W5).
-	commitDelay     = 2 * time.Millisecond
+	commitDelay     = 5 * time.Millisecond
 	maxBatchNotices = 1024
 )
 

@@ -61,9 +61,7 @@ type outcome[Reply any] struct {
 // source has a newer config, Gather installs it and returns that source's CodeRedirect. If every source has answered
 // or failed first, or ctx ends, it returns CodeUnavailable. It returns the replies so far in every case.
 func Gather[Reply any, Pointer ReplyPointer[Reply]](ctx context.Context, caller *Caller, request Request, isComplete func(*Replies[Reply]) bool) (*Replies[Reply], error) {
-	g := newGathering[Reply, Pointer](caller, request)
-	g.sendTo(request.Targets)
-	return g.collectReplies(ctx, isComplete)
+	return Send[Reply, Pointer](caller, request)(ctx, isComplete)
 }
 
 // gathering is one Request in progress.

@@ -200,6 +200,15 @@ func (r *Replica) GetEntry(version uint64, key string) (stored storage.Stored, e
 	return stored, err
 }
 
+// TryGetEntry is GetEntry for a key whose row is in memory. isKnown is false in every other case.
+func (r *Replica) TryGetEntry(version uint64, key string) (stored storage.Stored, isKnown bool) {
+	err := r.readFenced(version, func(sourceID routing.SourceID) (err error) {
+		stored, isKnown, err = r.registry.store.TryGetEntry(sourceID, key)
+		return err
+	})
+	return stored, isKnown && err == nil
+}
+
 // ReadEntry is GetEntry with byteRange of the inline body. A damaged entry has IsDamaged set and no body.
 func (r *Replica) ReadEntry(version uint64, key string, byteRange object.Range) (stored storage.Stored, body []byte, err error) {
 	err = r.readFenced(version, func(sourceID routing.SourceID) (err error) {

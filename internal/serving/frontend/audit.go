@@ -8,9 +8,14 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// serveAuditedPut records a client's attempt to write or delete an object. A peer's call has been recorded where it entered the cluster.
+// isPutAudited is false for a peer's call, which has been recorded where it entered the cluster.
+func (f *Frontend) isPutAudited(call *rpc.Call) bool {
+	return !call.Principal.IsPeer && f.options.AuditLog.IsDataEnabled()
+}
+
+// serveAuditedPut records a client's attempt to write or delete an object.
 func (f *Frontend) serveAuditedPut(ctx context.Context, call *rpc.Call, request *wire.PutRequest) (wire.Reply, error) {
-	if call.Principal.IsPeer || !f.options.AuditLog.IsDataEnabled() {
+	if !f.isPutAudited(call) {
 		return f.servePut(ctx, call, request)
 	}
 	partitionID := request.PartitionID

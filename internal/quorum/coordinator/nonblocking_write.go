@@ -1,0 +1,150 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/paxos"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
+	"github.com/reelhouse/reelstore/internal/quorum/peer"
+	"github.com/reelhouse/reelstore/internal/quorum/replica"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+// StartToken and StartWrite are the common cases of AdmitClient followed by CreateToken or Write, without blocking. config
+// is the installed one. If one returns true, it calls done once, which must not block. Otherwise the operation must use the
+// blocking method.
+
+const (
+	// maxStartedWriteBytes bounds the memory of the writes for which no goroutine waits.
+	maxStartedWriteBytes = 8 << 20
+	writeOverheadBytes   = 2 << 10
+)
+
+type startedToken struct {
+	peer.Confirmation
+	coordinator *Coordinator
+	request     *wire.TokenRequest
+	state       *keyState
+	ballot      paxos.Ballot
+	entry       object.Entry
+	base        tokenBase
+	startedAt   time.Time
+	done        func(*wire.Token)
+}
+
+// StartToken creates the token of an object whose entry is in memory, and that no other write races. After a nil token,
+// the operation must start again with CreateToken.
+func (c *Coordinator) StartToken(local *replica.Replica, config *routing.Config, request *wire.TokenRequest, done func(*wire.Token)) (isStarted bool) {
+	if !isObjectWrite(config, request) || request.PriorityMillis != 0 || !c.servesKey(config, request.Key) {
+		return false
+	}
+	now := time.Now()
+	state := c.keys.lockState(config, request.Key, now)
+	if state.nextGroup != nil || now.Before(state.busyUntil) {
+		state.unlock()
+		return false
+	}
+	t := &startedToken{coordinator: c, request: request, state: state, startedAt: now, done: done,
+		ballot: state.prepared.BeginRound(c.Replicas.Promises, config.Version)}
+	state.busyUntil = now.Add(maxGroupDelay)
+	state.unlock()
+	t.base = tokenBase{entry: &t.entry, isConfirmed: true, draft: c.createDraftToken()}
+	t.Round, t.Handler = peer.VersionRound{Config: config, Key: request.Key, IsRead: true, IsForToken: true, Prepare: &t.ballot}, t
+	if isStarted = t.readLocalCopy(local) && c.Caller.StartConfirmation(&t.Confirmation); !isStarted {
+		t.releaseKey()
+	}
+	return isStarted
+}
+
+// readLocalCopy reports whether this node has promised the ballot, and has a base that needs no further step.
+func (t *startedToken) readLocalCopy(local *replica.Replica) bool {
+	c, config := t.coordinator, t.Round.Config
+	answer, isKnown := c.Replicas.TryAnswerQuery(new(t.Round.GetQuery()))
+	if !isKnown || !answer.IsPromised || answer.Accepted != nil || answer.IsDamaged || answer.Preceding != 0 {
+		return false
+	}
+	if !answer.Version.IsZero() {
+		stored, isKnown := local.TryGetEntry(config.Version, t.request.Key)
+		if t.entry = stored.Entry; !isKnown || stored.Version != answer.Version || stored.GetAttribute(object.UploadIDAttribute) != "" {
+			return false
+		}
+	}
+	t.Round.Known.Add(config.FindIndex(c.Caller.NodeID), &answer)
+	return t.request.Condition.Kind == wire.Unconditional || CheckCondition(t.request.Condition, &t.entry) == nil
+}
+
+// releaseKey lets the round of CreateToken start at once.
+func (t *startedToken) releaseKey() {
+	t.state.lock()
+	defer t.state.unlock()
+	t.state.setBusyUntil(time.Time{})
+}
+
+// HandleVersions implements peer.VersionsHandler. A quorum that promises has space for the write.
+func (t *startedToken) HandleVersions(versions consensus.Versions, isComplete bool) {
+	config, key := t.Round.Config, t.request.Key
+	token, err := completeToken(config, t.request, &t.base, 0)
+	if err != nil || !isComplete || versions.Preceding != 0 || !versions.IsConfirmed(config, key, t.Round.Known.Voters) || !versions.IsPrepared(config, token.Version) {
+		t.releaseKey()
+		t.done(nil)
+		return
+	}
+	t.state.lock()
+	t.state.recordRound(t.ballot, token.Version, true, t.startedAt)
+	t.state.setBusyUntil(time.Now().Add(putDelay))
+	t.state.unlock()
+	token.MAC = t.coordinator.computeMAC(config.GetBucketID(), key, t.request.Digest[:], &token)
+	t.done(&token)
+}
+
+// StartWrite offers a small inline value whose ballot is prepared. done receives the result of Write. releaseBody may be
+// called once body is no longer needed.
+func (c *Coordinator) StartWrite(config *routing.Config, request *wire.PutRequest, body []byte, deadline time.Time, releaseBody func(), done func(error)) (isStarted bool) {
+	key, token := request.Entry.Key, &request.Token
+	if token.WriterID == 0 || !request.Entry.IsInline() || len(body) >= bulkBodySize || !consensus.CommitsLazily(config, key, token.Version) ||
+		!c.servesKey(config, key) || c.startedWriteBytes.Load() >= maxStartedWriteBytes || c.writeLimits.isLimited(config.PartitionID) || !c.reachesQuorum(config) {
+		return false
+	}
+	item, err := prepareWrite(request, body)
+	if err != nil || !c.isTokenValid(config.GetBucketID(), token, &request.Entry, body) {
+		return false
+	}
+	now := time.Now()
+	state := c.keys.lockState(config, key, now)
+	if !state.isPrepared(token.Version, now) {
+		state.unlock()
+		return false
+	}
+	p := &proposer{coordinator: c, own: item, isRepeated: request.IsRepeated}
+	state.unusedTokenCount--
+	p.beginProposal(state, now)
+	state.unlock()
+	size := int64(writeOverheadBytes + item.Entry.Msgsize() + len(body))
+	c.startedWriteBytes.Add(size)
+	ballot := *p.prepared
+	offer, _ := p.createPhaseRequest(config, ballot, &p.own, false, getPeerTimeout(deadline))
+	isGranted := func(reply *wire.InstancePaxosReply) bool {
+		return !reply.IsSuperseded && reply.Acceptor.Promised == ballot
+	}
+	peer.StartGather(c.Caller, offer, isGranted, releaseBody, func(collect peer.Collector[wire.InstancePaxosReply]) {
+		if collect == nil {
+			c.startedWriteBytes.Add(-size)
+			p.queueCommit(config, ballot, token.WriterID)
+			p.endProposal(token.WriterID)
+			done(nil)
+			return
+		}
+		// The value may be accepted by now, so the write must not return to a queue that could refuse it.
+		go func() {
+			defer c.startedWriteBytes.Add(-size)
+			ctx, cancel := context.WithDeadline(c.Context, deadline)
+			defer cancel()
+			p.collectOffer = collect
+			done(p.runWrite(ctx, config))
+		}()
+	})
+	return true
+}
