@@ -89,7 +89,7 @@ func (s *Store) cacheEntry(name entryName, token cache.Token, row *operation) {
 	var keyBuffer [128]byte
 	var encoded []byte
 	if row.exists() {
-		encoded = appendCacheValue(make([]byte, 0, 256), *row)
+		encoded = appendCacheValue(make([]byte, 0, 512), *row)
 	}
 	s.entryCache.Fill(name.appendCacheKey(keyBuffer[:0]), token, encoded)
 }

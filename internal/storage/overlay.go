@@ -51,7 +51,7 @@ func (t *Transaction) setRow(key, value []byte) { t.group.rows.addChange(key, va
 func (t *Transaction) setOperationRow(o *operation, encoded []byte) {
 	var cacheValue []byte
 	if o.Kind == kindEntry {
-		cacheValue = appendCacheValue(make([]byte, 0, 256), *o)
+		cacheValue = appendCacheValue(make([]byte, 0, 512), *o)
 	}
 	t.group.rows.addChange(appendRowKey(make([]byte, 0, 128), o), encoded, cacheValue, t.isBulk)
 }

@@ -330,7 +330,7 @@ func TestFullTableRefusesWritesUntilItIsResolved(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		_, err := s.createBucket("e", "other", []string{"a", "b", "c"})
 		require.NoError(s.t, err)
-		resolution := s.network.rejectMessages(matchRequests(wire.MethodVersions), matchReceiver("a", "b", "c"))
+		resolution := s.network.rejectMessages(matchRequests(wire.MethodVersions), matchSender("a", "b"), matchReceiver("a", "b", "c"))
 		attributes := []object.Attribute{{Name: "x-amz-meta-padding", Value: fmt.Sprintf("%8000s", "")}}
 		for _, name := range []string{"a", "b"} {
 			var err error
@@ -342,18 +342,13 @@ func TestFullTableRefusesWritesUntilItIsResolved(t *testing.T) {
 			}
 			require.ErrorContains(s.t, err, "not committed yet")
 		}
-		blockedCommits := s.network.rejectMessages(matchRequests(wire.MethodInstancePaxos), func(m *message) bool {
-			return m.decodeRequest().(*wire.InstancePaxosRequest).Key != testKey
-		})
-		s.crashMachines("a", "b") // Their values are no votes afterwards, so no read can commit them.
-		s.resumeMachines("a", "b")
-		resolution.releaseMessages()
 		writer, otherPut := s.newClientVia(time.Second, "c"), s.newPut(testKey)
 		require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(writer.writeObject(s.newPut(testKey))))
 		otherPut.bucket = "other"
-		require.NoError(s.t, s.newClientVia(time.Second).writeObject(otherPut))
+		require.NoError(s.t, writer.writeObject(otherPut))
+		require.GreaterOrEqual(s.t, s.getMachine("a").getNode().Store.GetAcceptedFill(), 1.)
 
-		blockedCommits.releaseMessages()
+		resolution.releaseMessages()
 		s.waitForCondition("the table is empty", func() bool { return s.getMachine("a").getNode().Store.GetAcceptedFill() == 0 })
 		s.requireRead(s.putOn("a", "b", "c"))
 	})
