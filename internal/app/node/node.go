@@ -181,7 +181,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 		Puller: n.Puller, Directory: n.Directory, Clock: options.Clock, Logger: options.Logger,
 		DiscardGrace: options.Timing.DiscardGrace, AbortTimeout: options.Timing.AbortTimeout, DeadTimeout: options.Timing.DeadTimeout}, mux)
 	n.Replicas.AskWitnesses = func() { snapshots.AskWitnesses(n.ctx, n.listWitnesses) }
-	n.Replicas.OnAccept = n.Reconfigurer.WatchProposal
+	n.Replicas.OnAccept, n.Replicas.OnFence = n.Reconfigurer.WatchProposal, n.Reconfigurer.WatchFence
 	n.Replicas.OnInstall = func(local *replica.Replica) {
 		n.Directory.AdvanceConfig(local.GetConfig())
 		n.Reconfigurer.Observe(local)

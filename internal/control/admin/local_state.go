@@ -83,7 +83,7 @@ func (l *localState) ReadCopy(partitionID routing.PartitionID) (monitor.CopyRepo
 func (l *localState) readReplica(local *replica.Replica) (monitor.CopyReport, *routing.Config) {
 	config, progress, summary, standing := local.GetConfig(), local.GetProgress(), local.GetSummary(), local.GetStanding()
 	return monitor.CopyReport{PartitionID: config.PartitionID, ConfigVersion: config.Version, HasData: local.HasData(),
-		IsVoter: local.IsVoter(), IsLost: standing.IsLost, IsConfirmed: standing.IsConfirmed, IsConfirmable: local.IsConfirmable(),
+		IsVoter: local.IsVoter(), IsLost: standing.IsLost, IsConfirmed: standing.IsConfirmed, IsConfirmable: local.IsConfirmable(), IsFenced: standing.IsFenced,
 		HasRowsOfEarlierEpoch: local.HasRowsOfEarlierEpoch() && summary.ObjectCount > 0,
 		Phase:                 progress.Phase, WaitReason: progress.WaitReason, BackfillSource: progress.BackfillSource,
 		ObjectCount: summary.ObjectCount, ByteCount: summary.ByteCount, UnreferencedBytes: local.GetUnreferencedBytes(),

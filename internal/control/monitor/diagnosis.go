@@ -143,13 +143,15 @@ func (v View) describeNonVoter(config *routing.Config, source *routing.Source) s
 // findRecoveryStep tells what gives a quorum back to a bucket that has none, and the command for it if there is one.
 func (v View) findRecoveryStep(config *routing.Config, voters routing.Set) (recoveryStep, command string) {
 	members, down := config.GetOldSet(), v.SelectDown(config)
-	var lost, copied, confirmed routing.Set
+	var lost, copied, confirmed, fenced routing.Set
 	for index := range (config.GetMembers() &^ down &^ voters).All() {
 		report, hasCopy := v.GetNode(config.Sources[index].NodeID).Copies[config.PartitionID]
 		if report.IsLost && report.IsConfirmable {
 			copied |= routing.NewSet(index)
 		} else if !hasCopy || report.IsLost || config.Sources[index].IsLost {
 			lost |= routing.NewSet(index)
+		} else if report.IsFenced && config.IsVoter(index, routing.Standing{Incarnation: v.GetNode(config.Sources[index].NodeID).Report.Incarnation}) {
+			confirmed, fenced = confirmed|routing.NewSet(index), fenced|routing.NewSet(index) // It is an acceptor without a confirmation.
 		} else if report.IsConfirmed {
 			confirmed |= routing.NewSet(index)
 		}
@@ -162,6 +164,8 @@ func (v View) findRecoveryStep(config *routing.Config, voters routing.Set) (reco
 	switch {
 	case voters.HasMajorityOf(members) && !config.IsRebuilding():
 		return "the new set of the move has no majority, and the old set has one", "reelstore bucket abort-move " + config.Name
+	case fenced != 0 && (voters | fenced).HasMajorityOf(members) && down&members != 0:
+		return "an interrupted forced recovery may need its survivor: " + start + "; if that is impossible, force a recovery again", v.formatForceCommand(config)
 	case !(voters | confirmed).HasMajorityOf(members) && (members&^down).HasRecoveryQuorumOf(members, lost|copied) && config.PartitionID != routing.SystemBucketID: // R12
 		return "the sources that are up recover by themselves, provided that bucket " + routing.SystemBucketName + " serves", ""
 	case (voters | confirmed).HasMajorityOf(members) || (members&^down).HasRecoveryQuorumOf(members, lost|copied) && lost == 0:

@@ -125,6 +125,7 @@ type CopyReport struct {
 	PartBytes                       int64 // Of open multipart uploads.
 	IsConfirmable                   bool  // IsLost ends with `node confirm-disk`.
 	HasRowsOfEarlierEpoch           bool  // The copy has objects from before a forced recovery.
+	IsFenced                        bool  // See routing.Standing.
 }
 
 // PhaseScheduled is the phase of a pending source that has caught up and waits for its window.

@@ -199,8 +199,8 @@ func (z *Advisory) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o, err = z.PartitionID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "PartitionID")
@@ -234,6 +234,7 @@ func (z *CopyReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.PartBytes)
 	o = msgp.AppendBool(o, z.IsConfirmable)
 	o = msgp.AppendBool(o, z.HasRowsOfEarlierEpoch)
+	o = msgp.AppendBool(o, z.IsFenced)
 	return
 }
 
@@ -448,6 +449,14 @@ func (z *CopyReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsFenced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFenced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -462,7 +471,7 @@ func (z *CopyReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyReport) Msgsize() (s int) {
-	s = 3 + z.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Phase) + msgp.StringPrefixSize + len(z.WaitReason) + z.BackfillSource.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Float32Size + msgp.Float32Size + 1 + msgp.DurationSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Lag.Cause) + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	s = 3 + z.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Phase) + msgp.StringPrefixSize + len(z.WaitReason) + z.BackfillSource.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Float32Size + msgp.Float32Size + 1 + msgp.DurationSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Lag.Cause) + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -162,8 +162,10 @@ func (v View) SelectVoters(config *routing.Config) routing.Set {
 		if node.HasReport() {
 			standing.Incarnation = node.Report.Incarnation
 		}
+		report := node.Copies[config.PartitionID]
+		standing.IsFenced = report.IsFenced && report.ConfigVersion == config.Version
 		isVoter := config.IsVoter(index, standing)
-		if report := node.Copies[config.PartitionID]; report.ConfigVersion > config.Version {
+		if report.ConfigVersion > config.Version {
 			isVoter = report.IsVoter
 		}
 		if isVoter && !node.IsDown() && !node.hasMovedFrom(source) {

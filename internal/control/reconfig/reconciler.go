@@ -62,6 +62,7 @@ type Reconfigurer struct {
 	systemSteps  *workqueue.Queue[routing.PartitionID] // Other buckets wait for the system bucket, so it must not queue behind them.
 	publications *workqueue.Queue[routing.PartitionID]
 	takeovers    *workqueue.Queue[wire.Fence]
+	fences       *workqueue.Queue[routing.PartitionID]
 	discards     *workqueue.Queue[replacedSource]
 
 	directoryWait directoryWait
@@ -96,6 +97,7 @@ func New(options Options, mux *wire.Mux) *Reconfigurer {
 	r.steps, r.systemSteps = workqueue.New(stepConcurrency, r.runStep), workqueue.New(1, r.runStep)
 	r.publications = workqueue.New(publicationConcurrency, r.publishConfig)
 	r.takeovers = workqueue.New(publicationConcurrency, r.finishProposal)
+	r.fences = workqueue.New(publicationConcurrency, r.endFence)
 	r.discards = workqueue.New(publicationConcurrency, r.discardReplacedSource)
 	options.Directory.OnStateChange = func(partitionID routing.PartitionID) {
 		if r.Replicas.GetReplica(partitionID) != nil {
@@ -112,6 +114,7 @@ func (r *Reconfigurer) Close() {
 	r.steps.Close()
 	r.systemSteps.Close()
 	r.takeovers.Close()
+	r.fences.Close()
 	r.discards.Close()
 	r.publications.Close()
 }

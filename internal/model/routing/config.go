@@ -184,6 +184,7 @@ type Standing struct {
 	Incarnation Incarnation
 	IsLost      bool // The disk may lack data that this source acknowledged.
 	IsConfirmed bool // An operator asserted that the disk was not restored.
+	IsFenced    bool // The survivor of a forced recovery has synced from this source under the config (R19).
 }
 
 // GetVersion returns the config's version, or 0 if c is nil.

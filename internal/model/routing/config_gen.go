@@ -1048,13 +1048,14 @@ func (z SplitStep) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Standing) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Standing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, uint64(z.Incarnation))
 	o = msgp.AppendBool(o, z.IsLost)
 	o = msgp.AppendBool(o, z.IsConfirmed)
+	o = msgp.AppendBool(o, z.IsFenced)
 	return
 }
 
@@ -1095,6 +1096,14 @@ func (z *Standing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsFenced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsFenced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1108,8 +1117,8 @@ func (z *Standing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Standing) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+func (z *Standing) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

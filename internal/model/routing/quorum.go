@@ -89,7 +89,7 @@ func (c *Config) IsAcceptor(index int, standing Standing) bool {
 // IsVoter implements R1 for the source at index, whose node reported standing.
 func (c *Config) IsVoter(index int, standing Standing) bool {
 	source := &c.Sources[index]
-	return source.State != StatePending && !source.IsRecovering && source.Incarnation == standing.Incarnation
+	return source.State != StatePending && !source.IsRecovering && source.Incarnation == standing.Incarnation && !standing.IsFenced
 }
 
 // HasQuorum implements R1: voters must hold a majority of the old set and a majority of the new set.

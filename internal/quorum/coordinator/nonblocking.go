@@ -39,7 +39,7 @@ func (c *Coordinator) StartReadInto(read *StartedRead, getBuffer func(size int) 
 		return false
 	}
 	stored, body, isRead := local.TryReadEntryInto(getBuffer, config.Version, request.Key, request.Range)
-	if !isRead {
+	if !isRead || local.IsFenced(config.Version) {
 		return false
 	}
 	read.Reply.Entry, read.Body, read.handler = stored.Entry, body, handler

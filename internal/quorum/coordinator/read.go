@@ -113,7 +113,7 @@ func (c *Coordinator) readLocalCopy(round *peer.VersionRound, request *wire.GetR
 	if peer.GetNewerConfig(config, err) != nil {
 		return storage.Stored{}, nil, err
 	}
-	if err != nil { // The other voters can still form a quorum.
+	if err != nil || local.IsFenced(config.Version) { // The other voters can still form a quorum.
 		return storage.Stored{}, nil, nil
 	}
 	round.Known.Add(config.FindIndex(c.Caller.NodeID), &wire.VersionAnswer{Version: stored.Version, IsDamaged: stored.IsDamaged, ModifiedAt: stored.ModifiedAt})

@@ -29,6 +29,9 @@ func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
 		reply.Cursors, err = r.ListWitnessedCursors(config)
 		return reply, err
 	}
+	if request.IsForSurvivor {
+		r.fenceVotes(config.Version)
+	}
 	return reply, r.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) error {
 		if r.HasRowsOfEarlierEpoch() {
 			return wire.NewError(wire.CodeUnavailable, "the copy of bucket %s on node %s predates a forced recovery", config.Name, r.registry.nodeID)

@@ -19,9 +19,9 @@ import (
 
 // Registry holds one Replica for each bucket that has ever listed this node.
 type Registry struct {
-	// OnInstall is called when a config has become durable, and OnAccept when the acceptance of a successor has. They
-	// are set before the first Install and must not block.
-	OnInstall, OnAccept func(*Replica)
+	// OnInstall is called when a config has become durable, and OnAccept when the acceptance of a successor has. OnFence is
+	// called when a source begins to feed a survivor. They are set before the first Install and must not block.
+	OnInstall, OnAccept, OnFence func(*Replica)
 	// AskWitnesses returns once other nodes have had the chance to prove a restore by UpdateCheckpoints. It is set like OnInstall.
 	AskWitnesses func()
 
@@ -49,7 +49,7 @@ type Registry struct {
 // Open loads the replicas in store.
 func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Registry, error) {
 	r := &Registry{nodeID: nodeID, store: store, logger: logger, identity: store.GetIdentity(), importedSlots: semaphore.NewWeighted(maxImportedSlots),
-		OnInstall: func(*Replica) {}, OnAccept: func(*Replica) {}, AskWitnesses: func() {}}
+		OnInstall: func(*Replica) {}, OnAccept: func(*Replica) {}, OnFence: func(*Replica) {}, AskWitnesses: func() {}}
 	byRecordID := map[string]*Replica{}
 	loaders := []struct {
 		prefix string

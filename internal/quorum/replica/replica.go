@@ -21,6 +21,7 @@ type Replica struct {
 	partitionID     routing.PartitionID
 	durable         atomic.Pointer[state]
 	pendingSourceID atomic.Uint64 // That of pending.
+	fencedVersion   atomic.Uint64 // See fenceVotes.
 
 	// Guarded by the store's append lock, so they change in log order.
 	pending   *state
@@ -74,6 +75,7 @@ func (r *Replica) GetVote(config *routing.Config) wire.Vote {
 		Incarnation: registry.identity.Incarnation,
 		IsLost:      source != nil && (source.IsLost || !registry.IsInLineage(source.Incarnation) || r.partitionID != routing.SystemBucketID && r.IsRestored(config)),
 		IsConfirmed: registry.isConfirmed.Load() && !r.IsRestored(config),
+		IsFenced:    r.IsFenced(config.Version),
 	}}
 }
 

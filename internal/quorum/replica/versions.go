@@ -44,6 +44,9 @@ func (r *Registry) answerQuery(query *wire.VersionQuery, mayBlock bool) (answer 
 		}
 		return err
 	})
+	if err == nil && replica.IsFenced(query.ConfigVersion) {
+		return wire.VersionAnswer{Code: wire.CodeUnavailable}, true
+	}
 	switch {
 	case err != nil:
 		status := wire.GetStatus(err)

@@ -250,7 +250,7 @@ type FeedRequest struct {
 	// IsCursorExchange asks for the source's cursors instead of a page. Witnessed are those of other sources (R11).
 	IsCursorExchange bool
 	Witnessed        []Cursor
-	// IsForSurvivor is set if the sender collects what a forced recovery will keep.
+	// IsForSurvivor is set if the sender collects what a forced recovery will keep. It fences the source (R19).
 	IsForSurvivor bool
 }
 
