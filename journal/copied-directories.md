@@ -23,4 +23,11 @@ so each second, and only if the feed has advanced.
 **A wrong guess.** The previous stamp was unlinked without a sync of the directory. The simulation's crash brought it back, the restore skipped it
 as unchanged, and it matched the backup's record.
 
+**A clean stop** renews the stamp too. Before, a restore in place passed if the backup was from the last second, or if only promises had followed it
+(`TestRestoreInPlaceAfterCleanStopCountsAsCopy`). After a crash that window remains. The files then differ from those of a power cut at the backup only in their ctimes, as after a `chown -R`.
+
+**Backups of earlier formats** record no birth time. One that is restored after the upgrade counts as lost anyway, because it lacks the incarnation that the upgrade put
+into the configs (`TestTwoBackupsFromBeforeUpgradeCountAsLost`). One that is restored before is only unproven, as it was in its own release. For format 3 a birth time above the recorded
+ctime would reveal it. That was not built: every upgrade on copied directories would wait for `confirm-disk` on each node, while a loss needs two such restores and no witness.
+
 **Tests.** `TestTwoRestoredDirectoriesWithoutWitnessBlockBucket` fails without that sync. Half of the seeds' restores copy files.

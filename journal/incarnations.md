@@ -50,6 +50,12 @@ The third rule decided against it. Every recovery after a power cut would need a
 survivor in `TestForcedRecoveryLeavesCommittedChildItsKeys`. And the gain is narrow: the record needs a quorum of the system bucket without the restarted node, so it does nothing
 for a cluster of three, and the bucket is unavailable during the stop in any case. It saves one `node confirm-disk`.
 
+## The length of the lineage
+
+A disk remembered 1,024 incarnations. With one source stopped, 1,024 restarts of another that each wrote to any bucket displaced the incarnation that the config named. That source
+then counted as lost, so `confirm-disk` had no effect, and a forced recovery would not have synced from it (`TestWaitingSourceOutlastsMoreRestartsThanLineageLength`).
+Keeping only the named incarnation does not suffice: a cursor of any later one may prove a restore. So the lineage keeps all from there on that have written, and shrinks after the recovery.
+
 ## Found on the way
 
 A proposal takes each source's standing from a probe. If `node confirm-disk` arrived between that probe and the prepare phase, the confirmed node completed a majority for a

@@ -21,11 +21,7 @@ import (
 // operation, records and trailing fields, so an earlier directory needs nothing but the new number, which keeps older builds out.
 const FormatVersion = 4
 
-const (
-	// MaxLineageLength is the number of earlier incarnations that a disk remembers.
-	MaxLineageLength   = 1024
-	maxDamageIncrement = 1 << 48
-)
+const maxDamageIncrement = 1 << 48
 
 // The identity is stored twice, because the log cannot be read without its salt.
 var identityFileNames = [...]string{"IDENTITY", "IDENTITY.copy"}
@@ -113,11 +109,7 @@ func (f *identityFile) startIncarnation(standing diskStanding, end checkpoint) {
 			f.EndPositions = map[routing.Incarnation]seglog.Position{}
 		}
 		f.EndPositions[f.Incarnation] = end.position
-		if f.Lineage = append(f.Lineage, IncarnationEnd{f.Incarnation, end.sequence}); len(f.Lineage) > MaxLineageLength {
-			index := f.findExpendableIncarnation()
-			delete(f.EndPositions, f.Lineage[index].Incarnation)
-			f.Lineage = slices.Delete(f.Lineage, index, index+1)
-		}
+		f.Lineage = append(f.Lineage, IncarnationEnd{f.Incarnation, end.sequence})
 	} else {
 		f.Lineage, f.EndPositions = nil, nil
 	}
@@ -126,17 +118,6 @@ func (f *identityFile) startIncarnation(standing diskStanding, end checkpoint) {
 		f.DamageCount += 1 + uint64(f.Incarnation)%maxDamageIncrement
 		f.NeedsChunkCheck = f.NeedsChunkCheck || standing == diskDamaged
 	}
-}
-
-// findExpendableIncarnation returns the index in the lineage of the oldest incarnation that added nothing to the feed, and so
-// installed no config, or else 0. A crash loop thus does not displace the incarnations that the configs name.
-func (f *identityFile) findExpendableIncarnation() int {
-	for index := 1; index < len(f.Lineage)-1; index++ {
-		if f.Lineage[index].Sequence == f.Lineage[index-1].Sequence {
-			return index
-		}
-	}
-	return 0
 }
 
 // loadIdentity reads the newest valid copy, or creates an identity in memory if the directory is empty. It reports

@@ -134,6 +134,7 @@ func TestCrashLoopKeepsIncarnationsThatHaveWritten(t *testing.T) {
 	expected := []IncarnationEnd{{1, 5}, {identity.Incarnation, 9}}
 	for range 2 * MaxLineageLength {
 		identity.startIncarnation(diskAtMark, checkpoint{sequence: 9})
+		identity.forgetIncarnations(func(IncarnationEnd) bool { return false })
 	}
 	require.Len(t, identity.Lineage, MaxLineageLength)
 	require.Len(t, identity.EndPositions, MaxLineageLength)

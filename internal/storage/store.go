@@ -117,6 +117,9 @@ func Open(options Options) (*Store, error) {
 	if err == nil {
 		err = s.finishBodyCheck()
 	}
+	if err == nil {
+		err = s.trimLineage()
+	}
 	if err != nil {
 		s.stopPipeline()
 		return nil, fmt.Errorf("open store in %s: %w", options.Directory, errors.Join(err, s.closeFiles()))

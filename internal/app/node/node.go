@@ -267,5 +267,6 @@ func (n *Node) Close() error {
 	n.Reconfigurer.Close()
 	n.repairer.Load().Close()
 	n.tasks.Wait()
+	n.Replicas.RenewStamp() // Every backup of the running node precedes this stamp.
 	return n.Store.Close()
 }

@@ -93,7 +93,11 @@ func Open(nodeID routing.NodeID, store *storage.Store, logger *slog.Logger) (*Re
 			return nil, fmt.Errorf("load records with prefix %s: %w", loader.prefix, err)
 		}
 	}
-	return r, r.detectCopy()
+	if err := r.detectCopy(); err != nil {
+		return nil, err
+	}
+	r.retainLineage()
+	return r, nil
 }
 
 // partitionIDLength is the length of routing.PartitionID.String.

@@ -41,7 +41,6 @@ func (r *Registry) RecordWitness(nodeID routing.NodeID, incarnation routing.Inca
 		if isNew && len(record.Cursors) > recentIncarnationCount && r.hasPeerRecovered(nodeID, record.Cursors[:recentIncarnationCount]) {
 			record.Cursors = record.Cursors[:recentIncarnationCount]
 		}
-		record.Cursors = record.Cursors[:min(len(record.Cursors), storage.MaxLineageLength+1)]
 		transaction.PutRecord(key, wire.Encode(&record))
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
+	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -69,5 +70,55 @@ func TestCopiedSourcesWaitForConfirmation(t *testing.T) {
 		}
 		s.waitForVoter("c")
 		s.requireRead(written)
+	})
+}
+
+// The backups are newer than the last periodic renewal of the stamps, and the restore skips unchanged files.
+func TestRestoreInPlaceAfterCleanStopCountsAsCopy(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putOn("a", "b", "c")
+		time.Sleep(2 * time.Second)
+		s.network.dropMessages(matchRequests(wire.MethodFeed, wire.MethodExchangeCheckpoints))
+		for _, name := range []string{"a", "b"} {
+			host := s.getMachine(name)
+			backup := host.takeSnapshot()
+			require.NoError(s.t, host.getNode().Close())
+			host.restoreFiles(backup)
+			host.cutPower()
+		}
+		s.startMachines("a", "b")
+		time.Sleep(observationTime)
+		require.True(s.t, s.getReplica("a").IsConfirmable())
+		s.requireReadRefused()
+	})
+}
+
+// A backup of disk format 3 records no birth time. But each node has taken an incarnation at the upgrade, which the backup lacks.
+func TestTwoBackupsFromBeforeUpgradeCountAsLost(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putOn("a", "b", "c")
+		time.Sleep(2 * time.Second)
+		s.network.dropMessages(matchRequests(wire.MethodExchangeCheckpoints))
+		for _, name := range []string{"a", "b"} {
+			require.NoError(s.t, s.getMachine(name).getNode().Store.Update(func(transaction *storage.Transaction) error {
+				transaction.DeleteRecord("directory-birth")
+				return nil
+			}))
+		}
+		restore := s.takeFileBackups("a", "b")
+		s.crashMachines("a", "b", "c")
+		s.startMachines("a", "b", "c")
+		for _, name := range []string{"a", "b", "c"} {
+			s.waitForVoter(name)
+		}
+		s.putOn("a", "b")
+		restore("a", "b")
+		s.startMachines("a", "b")
+		time.Sleep(observationTime)
+		for _, name := range []string{"a", "b"} {
+			require.True(s.t, s.getReplica(name).GetStanding().IsLost)
+			require.False(s.t, s.getReplica(name).IsConfirmable())
+		}
+		s.requireReadRefused()
 	})
 }
