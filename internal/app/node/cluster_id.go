@@ -51,13 +51,17 @@ func (n *Node) loadInvitations() error {
 	return err
 }
 
-// acceptInvitation durably lets this node adopt invitation.ToID, once a peer shows that its forced config is installed.
-func (n *Node) acceptInvitation(invitation wire.Invitation) error {
-	err := n.Store.Update(func(transaction *storage.Transaction) error {
+// AcceptInvitation durably lets this node adopt invitation.ToID, once a peer shows that its forced config is installed.
+func (n *Node) AcceptInvitation(invitation wire.Invitation) error {
+	return cmp.Or(StoreInvitation(n.Store, invitation), n.loadInvitations())
+}
+
+// StoreInvitation is the durable part of AcceptInvitation.
+func StoreInvitation(store *storage.Store, invitation wire.Invitation) error {
+	return store.Update(func(transaction *storage.Transaction) error {
 		transaction.PutRecord(fmt.Sprintf("%s%08x", invitationPrefix, invitation.ToID), msgp.AppendUint32(nil, invitation.FromID))
 		return nil
 	})
-	return cmp.Or(err, n.loadInvitations())
 }
 
 // checkSystemConfig returns an error unless this node belongs to the cluster of offered, or may join it now.

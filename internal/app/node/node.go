@@ -198,7 +198,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 		Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
 		Store: n.Store, Transport: n.loopback, Dispatcher: n.Dispatcher, Clock: options.Clock, Logger: options.Logger,
 		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit, ListUnreachedPeers: antiEntropy.ListUnreachedPeers,
-		AcceptInvitation:    n.acceptInvitation,
+		AcceptInvitation:    n.AcceptInvitation,
 		HasUnrepairedDamage: n.repairer.Load().HasUnrepairedDamage, RemoveProvisionalLimit: n.Puller.SetProvisionalBandwidthLimit()})
 
 	n.Replicas.Register(mux, n.Puller.StoreWithChunks)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/app/node"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -81,7 +82,7 @@ func TestAbandonedSystemSourcesWaitForSlowNodes(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.waitForRegistration()
 		s.crashMachines("f", "g")
-		forced, err := s.forceRecover("h", routing.SystemBucketID, "h", []string{"d", "e"}, s.listStoppedSources(routing.SystemBucketID)...)
+		_, err := s.forceRecover("h", routing.SystemBucketID, "h", []string{"d", "e"}, s.listStoppedSources(routing.SystemBucketID)...)
 		require.NoError(s.t, err)
 		time.Sleep(observationTime) // The pushes to f and g time out.
 		delayed := s.network.holdMessages(matchCrossing("f", "g"))
@@ -90,6 +91,8 @@ func TestAbandonedSystemSourcesWaitForSlowNodes(t *testing.T) {
 		local := s.getMachine("f").getNode().Replicas.GetReplica(routing.SystemBucketID)
 		require.False(s.t, local.IsVoter(), "an abandoned source votes")
 		delayed.releaseMessages()
-		s.waitForCondition("f has the forced config", func() bool { return local.GetConfig().Version >= forced.Version })
+		s.waitForCondition("f has exited", func() bool { return s.getMachine("f").getNode() == nil })
+		require.False(s.t, local.IsVoter(), "an abandoned source has voted")
+		require.Contains(s.t, s.trace.String(), "f fails: "+node.ErrExcluded.Error())
 	})
 }

@@ -232,11 +232,16 @@ func waitUntil(timeout time.Duration, check func() error) error {
 }
 
 // forceRecover runs a forced recovery on the node called via.
-// The cluster keeps its ID, as if the stopped nodes had accepted their invitations before they stopped.
 func (c *cluster) forceRecover(via string, partitionID routing.PartitionID, survivor string, destinations []string, destroyed ...routing.NodeID) (*routing.Config, error) {
 	return c.runConfigCommand(via, func(ctx context.Context, running *node.Node) (*routing.Config, error) {
-		return running.Reconfigurer.ForceRecover(ctx, partitionID, reconfig.Forcing{Survivor: c.getMachine(survivor).getDestination(),
-			Destinations: c.listDestinations(destinations), Destroyed: destroyed, ClusterID: running.Directory.GetSystemConfig().GetClusterID()})
+		plan := reconfig.Forcing{Survivor: c.getMachine(survivor).getDestination(), Destinations: c.listDestinations(destinations), Destroyed: destroyed}
+		if partitionID == routing.SystemBucketID {
+			var err error
+			if plan.ClusterID, err = c.inviteMachines(running.Directory.GetSystemConfig(), destroyed); err != nil {
+				return nil, err
+			}
+		}
+		return running.Reconfigurer.ForceRecover(ctx, partitionID, plan)
 	})
 }
 

@@ -7,9 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// R19: a second recovery from the same backup, with a clock that dates it before the first, needs the other nodes. Once those
-// run, the nodes with the former cluster ID exit instead.
+func TestSecondSystemRecoveryFromOneBackupKeepsRevocation(t *testing.T) {
+	repeatSystemRecovery(t, 0)
+}
+
 func TestSecondSystemRecoveryWithEarlierClockKeepsRevocation(t *testing.T) {
+	repeatSystemRecovery(t, -time.Hour)
+}
+
+// R19: a second recovery from the same backup needs the other nodes, whatever the survivor's clockOffset. Once those
+// run, the nodes with the former cluster ID exit instead.
+func repeatSystemRecovery(t *testing.T, clockOffset time.Duration) {
 	runUndoneConfigScenario(t, func(s *scenario) {
 		s.waitForRegistration()
 		revokedKey := s.createCopiedKey("h")
@@ -19,7 +27,7 @@ func TestSecondSystemRecoveryWithEarlierClockKeepsRevocation(t *testing.T) {
 		s.waitForOneCluster(s.names...)
 		time.Sleep(observationTime)
 		require.NoError(s.t, s.newAdminVia("h").RevokeKey(s.t.Context(), revokedKey))
-		s.getMachine("h").clockOffset.Store(int64(-time.Hour))
+		s.getMachine("h").clockOffset.Store(int64(clockOffset))
 		s.restartFromSystemBackup(restore)
 		require.ErrorContains(s.t, s.runSystemRecoveryCommand("h"), "do not answer")
 		for _, name := range systemNames {

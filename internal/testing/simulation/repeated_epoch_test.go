@@ -51,30 +51,6 @@ func TestSystemRecoveryFromBackupSkipsEpochOfUpgrade(t *testing.T) {
 	})
 }
 
-// R13: the survivor's backup precedes another forced recovery, and all nodes that know of that one are down.
-func TestSecondSystemRecoveryFromOneBackupRestoresRevocation(t *testing.T) {
-	runSplitScenario(t, func(s *scenario) {
-		revokedKey := s.revokeKeyBetweenSystemRecoveries()
-		_, hasRevokedKey := s.getMachine("h").getNode().Directory.AccessKeys.Get(revokedKey)
-		require.False(s.t, hasRevokedKey, "node h has the revoked key after all nodes have returned")
-		s.requireRevokedOn(revokedKey, s.names...)
-	})
-}
-
-// revokeKeyBetweenSystemRecoveries forces the system bucket twice from one state of h.
-func (s *scenario) revokeKeyBetweenSystemRecoveries() (revokedKey string) {
-	s.waitForRegistration()
-	revokedKey = s.createCopiedKey("h")
-	restore := s.takeFileBackups("h")
-	s.loseDirectoryWrites(func() {})
-	s.forceSystemRecovery()
-	time.Sleep(observationTime)
-	require.NoError(s.t, s.newAdminVia("h").RevokeKey(s.t.Context(), revokedKey))
-	s.forceSystemRecoveryFromBackup(restore)
-	s.requireRevokedOn(revokedKey, "a", "b", "c", "d", "e", "i", "j")
-	return revokedKey
-}
-
 // R7: one backup of each survivor restores the bucket and the system bucket twice, so no running node knows of the first recovery.
 func TestSecondRecoveryFromOneBackupKeepsItsWrites(t *testing.T) {
 	for name, age := range map[string]time.Duration{"new bucket": 0, "after ten years": 10 * 365 * 24 * time.Hour} {
