@@ -33,6 +33,19 @@ The first four were reasoned, not built.
 The outages were an nftables rule that dropped all TCP packets of `reelstore dev`, in a network namespace. On three and six nodes, 70 s with 30%
 packet loss restarted no node. An outage of 70 s restarted each node once, and the cluster was healthy 1.4 and 2.4 s after its end.
 
+## A quorum that is cut off from its partners
+
+From ten nodes on, two sources need not be partners. Cut off from the rest, they could open no connection to each other, and restarted when one waited.
+
+| option | result |
+|---|---|
+| Prefer co-sources as partners | Reasoned only. A node with 70 partitions has up to 140, so most pairs stay without a session. |
+| A session with every co-source, and heartbeats in turn | Reasoned only. A session that is asked every 18 s proves nothing about a younger snapshot, although later writes have broken the connection. |
+| **Once all partners are silent, a ping over an older peer connection** | Chosen. It sends nothing in normal operation, and an intact peer connection is already outside the fault model. |
+
+What remains: two nodes that lose their connections together with all partners restart. So do two that are cut off before their first announcements, within 4 s of sharing their first bucket.
+The test at first dropped those announcements, and failed in 3 of 10 runs.
+
 ## Removing each rule
 
 | removed | a test that fails |
@@ -44,6 +57,9 @@ packet loss restarted no node. An outage of 70 s restarted each node once, and t
 | an interrupted session waits for the others | `TestInterruptedSessionDoesNotOutrunEvidenceOfRollback` |
 | that wait ends | `TestInterruptedSessionSufficesOnceOtherPartnersAreSilent` |
 | only consecutive rounds with a waiting connection count | `TestConnectionThatHasTimedOutRestartsNoNode` |
+| an older peer connection is a proof | `TestQuorumThatIsCutOffFromAllOtherNodesKeepsServing` |
+| only once all partners are silent | `TestPeerConnectionIsProofOnlyOncePartnersAreSilent` |
+| the session with a removed node is closed | `TestRemovedNodeGetsNoHeartbeats` |
 
 At first no seed failed without the proof: the first periodic heartbeat stopped the node before any request. A simulated rollback now also loses
 the node's heartbeats for up to 4 s, as its broken connections would.

@@ -38,6 +38,9 @@ type Options struct {
 	Transport rpc.Transport // Its connections need no proof.
 	NodeID    routing.NodeID
 	ListNodes func() []routing.Destination
+	// PeerTransport uses a new connection only after Prove. ListPeers returns the addresses of the nodes that share a bucket with this one.
+	PeerTransport rpc.Transport
+	ListPeers     func() map[routing.NodeID]string
 	// ResolveAddress returns the current address of a node.
 	ResolveAddress func(nodeID routing.NodeID, listedAddress string) string
 	// OnFailure receives ErrBroken or ErrRolledBack, once.
@@ -171,6 +174,9 @@ func (m *Monitor) Run(ctx context.Context, options Options) {
 		if result < verdictContinuous {
 			fullRoundAt, result = roundStart, m.sendHeartbeats(ctx, options, sessions)
 		}
+		if result == verdictNone && len(waiting) > 0 && m.waiterCount.Load() > 0 && m.areAllPartnersSilent() {
+			result = pingPeers(ctx, options)
+		}
 		m.mutex.Lock()
 		if result == verdictContinuous {
 			m.state.trustSessions(sessions)
@@ -206,6 +212,18 @@ func (m *Monitor) Run(ctx context.Context, options Options) {
 			return
 		}
 	}
+}
+
+// areAllPartnersSilent reports whether there are trusted sessions, and none of their partners can contradict a proof.
+func (m *Monitor) areAllPartnersSilent() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, session := range m.state.Sessions {
+		if session.IsTrusted && session.FailureCount < silentFailureCount {
+			return false
+		}
+	}
+	return m.state.hasTrustedSession()
 }
 
 // askOnePartner waits hedgeDelay for a proof through any one of sessions that has had no interruption.

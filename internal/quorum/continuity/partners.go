@@ -52,7 +52,8 @@ func (p *partnerSelector) setCandidates(candidates []routing.Destination, now ti
 	p.candidates, p.rankedAt, p.hasFailed = candidates, now, map[routing.NodeID]bool{}
 }
 
-// selectOpenings returns the nodes with which to open a session. It closes the other sessions of state once all selected ones work.
+// selectOpenings returns the nodes with which to open a session. It closes the other sessions of state once all selected ones
+// work, and those with nodes that are no candidates any more once one does.
 func (p *partnerSelector) selectOpenings(state *State) (openings []routing.Destination) {
 	selected, workingCount := map[routing.NodeID]bool{}, 0
 	for _, candidate := range p.candidates {
@@ -68,8 +69,9 @@ func (p *partnerSelector) selectOpenings(state *State) (openings []routing.Desti
 			p.isOpening[candidate.NodeID], openings = true, append(openings, candidate)
 		}
 	}
-	if workingCount == partnerCount {
-		maps.DeleteFunc(state.Sessions, func(partnerID routing.NodeID, _ Session) bool { return !selected[partnerID] })
-	}
+	maps.DeleteFunc(state.Sessions, func(partnerID routing.NodeID, _ Session) bool {
+		return !selected[partnerID] && (workingCount == partnerCount || workingCount > 0 &&
+			!slices.ContainsFunc(p.candidates, func(candidate routing.Destination) bool { return candidate.NodeID == partnerID }))
+	})
 	return openings
 }

@@ -229,11 +229,11 @@ func TestAbandonedSourcesDoNotServeAfterRestart(t *testing.T) {
 // a and b keep running behind a partition, which the operator has mistaken for their destruction. What they accept is lost,
 // but it never reaches the recovered bucket, and they stop once they reach any other node.
 func TestCutOffSourcesDoNotAffectRecoveredBucket(t *testing.T) {
-	const machineCount = 8 // In a larger cluster, a and b need not be heartbeat partners, without which they take no write (R18).
-	runUncheckedScenario(t, machineCount, func(s *scenario) {
+	runUncheckedScenario(t, 10, func(s *scenario) {
 		s.waitForRegistration()
 		s.writeText("c", testKey, "before")
 		time.Sleep(time.Second) // The third source stores the write.
+		s.waitForAnnouncements("a", "b")
 		abandoned := s.getConfig()
 		s.isolateMachines("a", "b")
 		s.requireSilentNodes("e", adminapi.ForceRecoverRequest{Name: mainBucket}, "a b", "main --destroyed a,b")
