@@ -26,6 +26,7 @@ The first four were reasoned, not built.
 | Any trusted session is a proof. | A partner that had missed heartbeats since before the snapshot answered first, and a read was stale. Its connection is new, while the others must time out. | An interrupted session counts once the other partners have answered or are silent. |
 | Any heartbeat keeps a session alive. | With the replies lost, the number stood still, and a snapshot of any age continued the session. | Only a new number extends it. |
 | Five failed rounds after a request for a proof mean that the partners are gone. | The connection had timed out with the network. Three outages of 12 s, 0.3 s apart, caused 41 restarts in eight clusters of six processes. | Only consecutive rounds with a waiting connection count: 0 restarts. |
+| Those rounds are consecutive if a peer keeps dialing. | Its handshake timed out first, and it backed off. The last node of a cluster never restarted, so new nodes could not reach it. | Gaps of 5 s count as consecutive, and one round suffices after 60 s without a proof. |
 | A proof may ask all partners. | Initializing 1,000 nodes cost the median node 250 heartbeat messages, and the first node 25,022. | It asks one, and all after 20 ms: 50, and under 5,000. |
 | One partner always suffices. | A fast rolling restart of three nodes went unnoticed until no session was left. | An opening from a partner makes the node ask all. |
 | Every opening can wait for a proof. | Two new nodes waited for their common first partner, which had crashed. | Not in the 2 s after a node's first session. |
@@ -57,6 +58,7 @@ The test at first dropped those announcements, and failed in 3 of 10 runs.
 | an interrupted session waits for the others | `TestInterruptedSessionDoesNotOutrunEvidenceOfRollback` |
 | that wait ends | `TestInterruptedSessionSufficesOnceOtherPartnersAreSilent` |
 | only consecutive rounds with a waiting connection count | `TestConnectionThatHasTimedOutRestartsNoNode` |
+| gaps of 5 s; 60 s without a proof | `TestNodeWithoutPartnersRestartsForRepeatedConnections` |
 | an older peer connection is a proof | `TestQuorumThatIsCutOffFromAllOtherNodesKeepsServing` |
 | only once all partners are silent | `TestPeerConnectionIsProofOnlyOncePartnersAreSilent` |
 | the session with a removed node is closed | `TestRemovedNodeGetsNoHeartbeats` |

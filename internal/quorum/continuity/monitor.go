@@ -24,6 +24,8 @@ const (
 	// maxFailedProofCount counts attempts rather than time, so that a pause of the process does not exhaust it. Only a
 	// round for which a connection still waits counts, so that an outage of the network does not exhaust it either.
 	maxFailedProofCount = 5
+	// maxWaiterGap is the time without a waiting connection after which that count starts again. It exceeds a peer's delay before it dials again.
+	maxWaiterGap = 5 * time.Second
 )
 
 var (
@@ -156,6 +158,7 @@ func (m *Monitor) serveOpening(ctx context.Context, openerID routing.NodeID) (wi
 func (m *Monitor) Run(ctx context.Context, options Options) {
 	var waiting []chan struct{}
 	var fullRoundAt time.Time // When all partners were last asked.
+	provenAt, failedAt := time.Now(), time.Time{}
 	for failedCount, startedAt := 0, time.Now(); ; {
 		interval, roundStart := min(max(time.Since(startedAt)/4, minInterval), heartbeatInterval), time.Now()
 		m.openSessions(options)
@@ -164,18 +167,17 @@ func (m *Monitor) Run(ctx context.Context, options Options) {
 			waiting, m.nextProof = append(waiting, m.nextProof), nil
 		}
 		m.state.expirePartnerSessions(time.Now())
-		sessions, needsFullRound := maps.Clone(m.state.Sessions), m.needsFullRound
+		sessions, needsFullRound, isCutOff := maps.Clone(m.state.Sessions), m.needsFullRound, m.state.areAllPartnersSilent()
 		m.needsFullRound = false
 		m.mutex.Unlock()
 		var result verdict
 		if !needsFullRound && roundStart.Sub(fullRoundAt) < interval {
 			result = m.askOnePartner(ctx, options, sessions)
 		}
-		if result < verdictContinuous {
+		if isCutOff && len(waiting) > 0 && m.waiterCount.Load() > 0 {
+			fullRoundAt, result = roundStart, m.askPartnersAndPeers(ctx, options, sessions)
+		} else if result < verdictContinuous {
 			fullRoundAt, result = roundStart, m.sendHeartbeats(ctx, options, sessions)
-		}
-		if result == verdictNone && len(waiting) > 0 && m.waiterCount.Load() > 0 && m.areAllPartnersSilent() {
-			result = pingPeers(ctx, options)
 		}
 		m.mutex.Lock()
 		if result == verdictContinuous {
@@ -190,14 +192,15 @@ func (m *Monitor) Run(ctx context.Context, options Options) {
 			for _, proof := range waiting {
 				close(proof)
 			}
-			waiting, failedCount = nil, 0
+			waiting, failedCount, provenAt = nil, 0, time.Now()
 		case result == verdictDeferred: // Further wakeups would make the other partners count as silent too early.
 			failedCount, wakeups, interval = 0, nil, heartbeatInterval
 		case len(waiting) > 0 && m.waiterCount.Load() > 0: // Without a new connection, a restart would gain nothing.
-			if failedCount, wakeups, interval = failedCount+1, nil, heartbeatInterval; failedCount == maxFailedProofCount || !hasTrustedSession {
+			failedCount, failedAt, wakeups, interval = failedCount+1, time.Now(), nil, heartbeatInterval
+			if failedCount == maxFailedProofCount || !hasTrustedSession || isCutOff && time.Since(provenAt) > SessionTimeout {
 				m.fail(ErrBroken)
 			}
-		default:
+		case time.Since(failedAt) > maxWaiterGap:
 			failedCount = 0
 		}
 		select {
@@ -212,18 +215,6 @@ func (m *Monitor) Run(ctx context.Context, options Options) {
 			return
 		}
 	}
-}
-
-// areAllPartnersSilent reports whether there are trusted sessions, and none of their partners can contradict a proof.
-func (m *Monitor) areAllPartnersSilent() bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, session := range m.state.Sessions {
-		if session.IsTrusted && session.FailureCount < silentFailureCount {
-			return false
-		}
-	}
-	return m.state.hasTrustedSession()
 }
 
 // askOnePartner waits hedgeDelay for a proof through any one of sessions that has had no interruption.

@@ -134,6 +134,16 @@ func (s *State) hasAwaitedPartner() bool {
 	return false
 }
 
+// areAllPartnersSilent reports whether there are trusted sessions, and none of their partners can contradict a proof.
+func (s *State) areAllPartnersSilent() bool {
+	for _, session := range s.Sessions {
+		if session.IsTrusted && session.FailureCount < silentFailureCount {
+			return false
+		}
+	}
+	return s.hasTrustedSession()
+}
+
 // openSession applies the reply to an opening. isInitial means that HasOpenedSession was false when the opening was sent.
 func (s *State) openSession(partner routing.Destination, sessionID uint64, isInitial bool) {
 	s.Sessions[partner.NodeID] = Session{ID: sessionID, Address: partner.Address, IsTrusted: isInitial}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -86,6 +87,24 @@ func TestConnectionThatHasTimedOutRestartsNoNode(t *testing.T) {
 		require.NoError(t, s.proveContinuity("a", stepTimeout))
 		require.Same(t, running, s.getMachine("a").getNode(), "a has restarted")
 	})
+}
+
+// R18: all partners of a are gone for good. A new node dials a again and again, and each handshake times out.
+func TestNodeWithoutPartnersRestartsForRepeatedConnections(t *testing.T) {
+	for name, test := range map[string]struct{ dialInterval, timeout time.Duration }{
+		"frequent": {2 * time.Second, stepTimeout},
+		"rare":     {10 * time.Second, continuity.SessionTimeout + stepTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.crashMachines(s.names[1:]...)
+				s.network.rejectMessages(matchSender("a"))
+				for deadline := time.Now().Add(test.timeout); !errors.Is(s.proveContinuity("a", 2500*time.Millisecond), continuity.ErrBroken); time.Sleep(test.dialInterval) {
+					require.True(t, time.Now().Before(deadline), "a has not restarted")
+				}
+			})
+		})
+	}
 }
 
 // R2: a and b have promised the ballot of Y, and b and c accept it. After the rollback a has forgotten its promise, so
