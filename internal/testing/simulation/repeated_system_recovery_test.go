@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -24,6 +25,10 @@ func TestConcurrentSystemRecoveriesGiveOneClusterID(t *testing.T) {
 					written := s.putOn("a", "b")
 					s.loseDirectoryWrites(func() {})
 					time.Sleep(observationTime)
+					// d and e then run their commands themselves. The offer of a placer that is the survivor would be no message.
+					s.network.rejectMessages(matchRequests(wire.MethodAdmin), matchSender("d", "e"), func(m *message) bool {
+						return bytes.Contains(m.request.Header, []byte(adminapi.OperationPing))
+					})
 					firstOffer := s.network.holdMessages(matchForcedOffer(), matchFirst())
 					waitForFirst := startCall(func() error { return s.runSystemRecoveryCommand("d") })
 					s.waitForCapture(firstOffer)
