@@ -50,6 +50,9 @@ func (s *Service) describePlan(snapshot *monitor.Snapshot, plan placement.Plan) 
 				From: move.From, To: move.To, ByteCount: move.ByteCount})
 		}
 	}
+	if plan.PairedCount > 0 {
+		reply.Notes = append(reply.Notes, fmt.Sprintf("%d more partitions get two copies in one cell of nodes, which saves packets", plan.PairedCount))
+	}
 	var omitted []routing.NodeID
 	zoneSizes := map[string]int{}
 	for _, record := range snapshot.Nodes {
@@ -66,7 +69,7 @@ func (s *Service) describePlan(snapshot *monitor.Snapshot, plan placement.Plan) 
 		reply.Notes = append(reply.Notes, fmt.Sprintf("each zone holds one copy of every bucket and the zones differ in size (%v), so nodes are balanced within their zone", zoneSizes))
 	}
 	if max(plan.After.Bytes, plan.After.Requests) > placement.Tolerance {
-		reply.Notes = append(reply.Notes, "some nodes stay more than 10% from the mean: their buckets are too large or too busy, are moving or degraded, or fit no other disk or zone")
+		reply.Notes = append(reply.Notes, "some nodes stay more than 10% from the mean: their buckets are too large or too busy, are moving or degraded, or fit no other disk, zone or cell")
 	}
 	return reply
 }

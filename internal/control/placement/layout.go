@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -39,14 +40,17 @@ type layout struct {
 }
 
 type pool struct {
-	nodes  []*layoutNode
-	shares []float64 // Of the nodes, in descending order.
-	means  vector    // Per node of share 1, in bytes and in requests per second. 0 if the dimension is not balanced.
+	nodes     []*layoutNode
+	shares    []float64 // Of the nodes, in descending order.
+	means     vector    // Per node of share 1, in bytes and in requests per second. 0 if the dimension is not balanced.
+	maxWeight float64   // Of one copy.
 }
 
 type layoutNode struct {
 	id            routing.NodeID
 	location      Location
+	cell          routing.CellID
+	cellmates     []*layoutNode
 	pool          *pool
 	spareBytes    int64
 	capacityBytes int64
@@ -98,8 +102,17 @@ func newLayout(nodes []*Node, buckets []Bucket) *layout {
 	result := &layout{}
 	nodesByID, zones := map[routing.NodeID]*layoutNode{}, map[string][]*layoutNode{}
 	for _, node := range nodes {
-		added := &layoutNode{id: node.NodeID, location: node.GetLocation(), spareBytes: node.SpareBytes, capacityBytes: node.CapacityBytes}
+		added := &layoutNode{id: node.NodeID, location: node.GetLocation(), cell: node.Cell, spareBytes: node.SpareBytes, capacityBytes: node.CapacityBytes}
 		result.nodes, nodesByID[node.NodeID], zones[node.Zone] = append(result.nodes, added), added, append(zones[node.Zone], added)
+	}
+	for _, members := range groupByCell(nodes) {
+		for _, node := range members {
+			for _, other := range members {
+				if added := nodesByID[node.NodeID]; other != node {
+					added.cellmates = append(added.cellmates, nodesByID[other.NodeID])
+				}
+			}
+		}
 	}
 	if result.zoneCount = len(zones); len(zones) != routing.CopyCount {
 		zones = map[string][]*layoutNode{"": result.nodes}
@@ -125,7 +138,7 @@ func newLayout(nodes []*Node, buckets []Bucket) *layout {
 	return result
 }
 
-// getSize returns what one copy of the bucket adds to a node. An empty bucket counts as one byte, so that a cluster
+// getSize returns what the mean copy of the bucket adds to a node. An empty bucket counts as one byte, so that a cluster
 // without data is balanced by its number of sources.
 func (b *layoutBucket) getSize() vector {
 	return vector{float64(b.ByteCount + 1), b.RequestRate / float64(len(b.Sources))}
@@ -154,20 +167,37 @@ func (l *layout) computeDeviations(shouldClamp bool) {
 		for _, node := range current.nodes {
 			node.deviation = emptyDeviation
 		}
+		if current.maxWeight = math.Inf(1); shouldClamp && len(current.shares) > 0 {
+			current.maxWeight = current.shares[0]
+		}
 	}
 	for _, bucket := range l.buckets {
 		for _, held := range bucket.copies {
 			held.weight = vector{}
-			for dimension, size := range bucket.getSize() {
-				if mean := held.node.pool.means[dimension]; mean > 0 {
-					if held.weight[dimension] = size / mean; shouldClamp {
-						held.weight[dimension] = min(size/mean, held.node.pool.shares[0])
-					}
-				}
-			}
-			held.node.deviation = held.node.getDeviationWith(held.weight, 1)
+		}
+		bucket.updateWeights()
+	}
+}
+
+// updateWeights sets the weights of the bucket's copies, and applies their changes to the nodes.
+func (b *layoutBucket) updateWeights() {
+	cellmates := b.selectCellmates(step{})
+	for _, held := range b.copies {
+		weight := held.computeWeight(cellmates)
+		held.node.deviation, held.weight = held.node.getDeviationWith(weight.add(held.weight, -1), 1), weight
+	}
+}
+
+// computeWeight returns what the copy adds to a node of its pool, if the sources in cellmates share a cell.
+func (c *layoutCopy) computeWeight(cellmates routing.Set) (weight vector) {
+	sizes := c.bucket.getSize()
+	sizes[requestsDimension] = c.bucket.RequestRate * ComputeLoadShare(c.index, len(c.bucket.Sources), cellmates)
+	for dimension, size := range sizes {
+		if mean := c.node.pool.means[dimension]; mean > 0 {
+			weight[dimension] = min(size/mean, c.node.pool.maxWeight)
 		}
 	}
+	return weight
 }
 
 // computeMean returns the mean per share of one dimension of sizes. If shouldClamp is set, each size above the largest
@@ -243,4 +273,5 @@ func (c *layoutCopy) moveTo(node *layoutNode) {
 		node.spareBytes -= c.bucket.ByteCount
 	}
 	c.node, c.bucket.locations[c.index] = node, node.location
+	c.bucket.updateWeights()
 }

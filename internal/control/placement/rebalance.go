@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -23,6 +24,8 @@ const (
 	minEfficiency = 0.002
 	// fixedMoveCost is the cost of a move beside its bytes, as a fraction of the mean size of a copy.
 	fixedMoveCost = 0.1
+	// maxIterationCount bounds how often the planner alternates between cells and balance, each of which can make room for the other.
+	maxIterationCount = 4
 )
 
 // searchWidths are tried in order until one finds a move.
@@ -59,30 +62,50 @@ type Imbalance struct{ Bytes, Requests float64 }
 type Plan struct {
 	Moves         []Move
 	Before, After Imbalance
+	// PairedCount is the rise in the number of buckets that have two copies in one cell.
+	PairedCount int
 }
 
-// PlanRebalance returns moves that first spread each bucket over as many zones and hosts as possible, and then bring the bytes
-// and request load of nodes, per byte of capacity, within Tolerance of the mean, as far as bucket sizes allow. It moves no
+// PlanRebalance returns moves that first spread each bucket over as many zones and hosts as possible, then put two of its copies into
+// one cell, and then bring the bytes and request load of nodes, per byte of capacity, within Tolerance of the mean, as far as bucket
+// sizes allow. It gives up a cell only for the balance of bytes. It moves no
 // copy twice and exceeds no node's SpareBytes. Sources on other nodes than nodes stay. Equal input gives an equal plan.
 func PlanRebalance(nodes []*Node, buckets []Bucket) Plan {
 	current := &planner{layout: newLayout(nodes, buckets), random: rand.New(rand.NewPCG(1, 1))}
 	plan := Plan{Before: current.measureImbalance()}
+	pairedCount := current.countPairedBuckets()
 	current.computeDeviations(true)
 	current.spreadCopies()
 	current.computeDeviations(true)
-	current.balanceNodes()
-	plan.Moves, plan.After = current.listMoves(), current.measureImbalance()
+	for iteration := range maxIterationCount {
+		stepCount := current.stepCount
+		if current.pairCopies(); iteration > 0 && current.stepCount == stepCount {
+			break
+		}
+		current.balanceNodes(false)
+		if current.countPairedBuckets() > 0 {
+			current.balanceNodes(true)
+		}
+	}
+	plan.Moves, plan.After, plan.PairedCount = current.listMoves(), current.measureImbalance(), current.countPairedBuckets()-pairedCount
 	return plan
 }
 
 type planner struct {
 	*layout
-	random    *rand.Rand
-	stepCount int
-	fixedCost float64
+	random        *rand.Rand
+	stepCount     int
+	fixedCost     float64
+	mayLeaveCells bool // A move may take a bucket's pair of cellmates apart.
 }
 
-func (p *planner) applyStep(held *layoutCopy, destination *layoutNode) {
+func (p *planner) applyStep(planned step) {
+	if p.applyMove(planned.held, planned.destination); planned.companion != nil {
+		p.applyMove(planned.companion, planned.companionDestination)
+	}
+}
+
+func (p *planner) applyMove(held *layoutCopy, destination *layoutNode) {
 	if p.stepCount++; held.node == held.origin {
 		held.step = p.stepCount
 	}
@@ -122,7 +145,7 @@ func (p *planner) spreadCopies() {
 		for _, held := range bucket.copies {
 			held.node.copies = append(held.node.copies, held)
 			if destination := p.findLessOverlap(held); destination != nil {
-				p.applyStep(held, destination)
+				p.applyMove(held, destination)
 			}
 		}
 	}
@@ -146,17 +169,23 @@ func (p *planner) findLessOverlap(held *layoutCopy) *layoutNode {
 	return best
 }
 
-// balanceNodes gives each node that needs a correction one move per round, until a round finds no move.
-func (p *planner) balanceNodes() {
-	isCorrecting, retryRounds := map[*layoutNode]bool{}, map[*layoutNode]int{}
+// balanceNodes gives each node that needs a correction one move per round, until a round finds no move. If mayLeaveCells
+// is set, only bytes need a correction.
+func (p *planner) balanceNodes(mayLeaveCells bool) {
+	p.mayLeaveCells = mayLeaveCells
+	isCorrecting, retryRounds, retrySteps := map[*layoutNode]bool{}, map[*layoutNode]int{}, map[*layoutNode]int{}
 	for round, isFinal := 1, false; ; round++ {
 		stepCount := p.stepCount
 		for _, node := range p.nodes {
 			deviation := node.deviation.getMagnitude()
+			if mayLeaveCells {
+				deviation = math.Abs(node.deviation[bytesDimension])
+			}
 			isCorrecting[node] = deviation > Tolerance || isCorrecting[node] && deviation > targetDeviation
-			// A search that fails is the widest one, so the node then waits for twice the number of rounds so far.
-			if isCorrecting[node] && (isFinal || round >= retryRounds[node]) && !p.correctNode(node) {
-				retryRounds[node] = 2 * round
+			// A search that fails is the widest one, so the node then waits for twice the number of rounds so far, and
+			// until the other nodes' moves can have changed its partners.
+			if isCorrecting[node] && (isFinal || round >= retryRounds[node]) && p.stepCount >= retrySteps[node] && !p.correctNode(node) {
+				retryRounds[node], retrySteps[node] = 2*round, p.stepCount+len(p.nodes)/2
 			}
 		}
 		if isFinal && p.stepCount == stepCount {
@@ -175,7 +204,7 @@ func (p *planner) correctNode(node *layoutNode) bool {
 			p.searchCopies(partner, node, width.copyCount, &best)
 		}
 		if best.held != nil {
-			p.applyStep(best.held, best.destination)
+			p.applyStep(best.step)
 			return true
 		}
 	}
@@ -195,13 +224,13 @@ func (p *planner) swapCopies(node *layoutNode) bool {
 		penalty := computeTransferPenalty(partner, node, vector{})
 		incomingCopies := p.sampleCopies(partner, swapCopyCount)
 		for _, outgoing := range p.sampleCopies(node, 16*swapCopyCount) {
-			if !outgoing.canMoveTo(partner) {
+			if !outgoing.canMoveTo(partner) || !outgoing.keepsShares(partner) {
 				continue
 			}
 			for _, incoming := range incomingCopies {
 				change := incoming.weight.add(outgoing.weight, -1)
 				gain := penalty - computeTransferPenalty(partner, node, change)
-				if gain > 0 && gain > bestEfficiency*(p.getCost(outgoing)+p.getCost(incoming)) && incoming.canMoveTo(node) {
+				if gain > 0 && gain > bestEfficiency*(p.getCost(outgoing)+p.getCost(incoming)) && incoming.canMoveTo(node) && incoming.keepsShares(node) {
 					bestOutgoing, bestIncoming, bestEfficiency = outgoing, incoming, gain/(p.getCost(outgoing)+p.getCost(incoming))
 				}
 			}
@@ -211,8 +240,8 @@ func (p *planner) swapCopies(node *layoutNode) bool {
 		return false
 	}
 	node.swapCount++
-	p.applyStep(bestOutgoing, bestIncoming.node)
-	p.applyStep(bestIncoming, node)
+	p.applyMove(bestOutgoing, bestIncoming.node)
+	p.applyMove(bestIncoming, node)
 	return true
 }
 
@@ -235,9 +264,8 @@ func (p *planner) getCost(held *layoutCopy) float64 {
 }
 
 type candidate struct {
-	held        *layoutCopy
-	destination *layoutNode
-	efficiency  float64
+	step
+	efficiency float64
 }
 
 // findPartners returns the count nodes of node's zone, and the count other nodes of its pool, whose deviation is most
@@ -284,8 +312,19 @@ func (p *planner) searchCopies(origin, destination *layoutNode, count int, best 
 	penalty := computeTransferPenalty(origin, destination, vector{})
 	for _, held := range p.sampleCopies(origin, count) {
 		gain := penalty - computeTransferPenalty(origin, destination, held.weight)
-		if efficiency := gain / p.getCost(held); efficiency > best.efficiency && held.canMoveTo(destination) {
-			*best = candidate{held, destination, efficiency}
+		if gain/p.getCost(held) <= best.efficiency || !held.canMoveTo(destination) {
+			continue
+		}
+		planned, isPossible := step{held: held, destination: destination}, true
+		if !p.mayLeaveCells {
+			planned, isPossible = keepCell(planned)
+		}
+		cost := p.getCost(held)
+		if planned.companion != nil {
+			cost += p.getCost(planned.companion)
+		}
+		if efficiency := planned.computeGain() / cost; isPossible && efficiency > best.efficiency {
+			*best = candidate{planned, efficiency}
 		}
 	}
 }

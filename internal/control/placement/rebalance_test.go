@@ -109,7 +109,7 @@ func TestRebalanceIsDeterministicAndAcceptsEmptyInput(t *testing.T) {
 func BenchmarkPlanRebalance(b *testing.B) {
 	for _, size := range []struct{ oldCount, newCount, zoneCount int }{{1000, 1000, 3}, {900, 1000, 3}, {500, 1000, 3}, {900, 1000, 10}, {900, 1000, 1}, {6, 12, 3}} {
 		b.Run(fmt.Sprintf("nodes=%d-to-%d/zones=%d", size.oldCount, size.newCount, size.zoneCount), func(b *testing.B) {
-			nodes := createNodes(size.newCount, size.zoneCount)
+			nodes := createCellNodes(size.newCount, size.zoneCount)
 			buckets := createBuckets(b, nodes[:size.oldCount], 20_000, 265_000, newRandom(1))
 			var plan placement.Plan
 			for b.Loop() {

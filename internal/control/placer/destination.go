@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/reelhouse/reelstore/internal/control/placement"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
 // A node is hot if its request rate is above hotRateFactor times the median, and among the highest of one in hotNodeDivisor.
@@ -12,10 +13,10 @@ const (
 	hotNodeDivisor = 20
 )
 
-// listUnloadedCandidates returns the candidates that are not hot.
-func (p *pass) listUnloadedCandidates() []*placement.Node {
+// findHotNodes returns the set of the hot candidates.
+func (p *pass) findHotNodes() map[routing.NodeID]bool {
 	if len(p.candidates) < hotNodeDivisor {
-		return p.candidates
+		return nil
 	}
 	getRate := func(node *placement.Node) float64 { return p.GetNode(node.NodeID).Report.RequestRate }
 	rates := make([]float64, len(p.candidates))
@@ -24,7 +25,11 @@ func (p *pass) listUnloadedCandidates() []*placement.Node {
 	}
 	slices.Sort(rates)
 	maxRate := max(hotRateFactor*rates[len(rates)/2], rates[len(rates)-1-len(rates)/hotNodeDivisor])
-	return slices.DeleteFunc(slices.Clone(p.candidates), func(node *placement.Node) bool { return getRate(node) > maxRate })
+	isHot := map[routing.NodeID]bool{}
+	for _, node := range p.candidates {
+		isHot[node.NodeID] = getRate(node) > maxRate
+	}
+	return isHot
 }
 
 // chooseDestination is placement.ChooseReplacement, but takes a hot node only if no other node of its zone is available.
@@ -32,10 +37,14 @@ func (p *pass) listUnloadedCandidates() []*placement.Node {
 func (p *pass) chooseDestination(needed replacement) (*placement.Node, error) {
 	byteCount := p.GetLoad(needed.config).EstimateDiskBytes()
 	emptiest, err := placement.ChooseReplacement(p.candidates, needed.config, needed.from, byteCount)
-	if err != nil || slices.Contains(p.unloadedCandidates, emptiest) {
+	if err != nil || !p.isHot[emptiest.NodeID] {
 		return emptiest, err
 	}
-	if other, err := placement.ChooseReplacement(p.unloadedCandidates, needed.config, needed.from, byteCount); err == nil && other.Zone == emptiest.Zone &&
+	// The partition's own nodes stay in the list, because their cells guide the choice.
+	unloaded := slices.DeleteFunc(slices.Clone(p.candidates), func(node *placement.Node) bool {
+		return p.isHot[node.NodeID] && needed.config.FindSource(node.NodeID) == nil
+	})
+	if other, err := placement.ChooseReplacement(unloaded, needed.config, needed.from, byteCount); err == nil && other.Zone == emptiest.Zone &&
 		placement.MeasureOverlap(needed.config, needed.from, other.GetLocation()) <= placement.MeasureOverlap(needed.config, needed.from, emptiest.GetLocation()) {
 		return other, nil
 	}

@@ -144,7 +144,7 @@ func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
 	if err := p.proposeConfirmedActions(ctx, decisions, current, len(splitRecords) > 0); err != nil && ctx.Err() == nil {
 		p.options.Logger.Warn("placer could not change a config", "error", err)
 	}
-	if current != nil && len(current.moves) == 0 {
+	if current != nil && len(current.moves) == 0 && !current.hasCellUpdates {
 		p.finishRebalance(ctx, current.record)
 	}
 	p.finishSplitRecords(ctx, splitRecords, snapshot)

@@ -23,6 +23,8 @@ type rebalance struct {
 	record  RebalanceRecord
 	moves   []*plannedMove // Those that have not ended, in the order of the plan.
 	tracker progressTracker
+	// hasCellUpdates is set while partitions that need no move still list outdated cells.
+	hasCellUpdates bool
 }
 
 type plannedMove struct {
@@ -138,6 +140,28 @@ func (p *pass) planRebalance(current *rebalance) {
 		}
 		return false
 	})
+	current.hasCellUpdates = len(current.moves) == 0 && p.planCellUpdates()
+}
+
+// planCellUpdates records the current cells in each idle partition whose clients would then prefer other sources, as one of an
+// earlier release that happens to have two copies in one cell. It reports whether it has planned any.
+func (p *pass) planCellUpdates() (hasUpdates bool) {
+	selectPreferred := func(config *routing.Config) routing.Set {
+		return cmp.Or(config.SelectCellSources(), config.GetAllSources())
+	}
+	update := func(config *routing.Config) (*routing.Config, error) {
+		successor := config.CreateSuccessor()
+		if successor.SetCells(p.cells); config.IsMoving() || config.GetSplitStep() != routing.SplitNone || selectPreferred(successor) == selectPreferred(config) {
+			return nil, nil
+		}
+		return successor, nil
+	}
+	for _, config := range p.Configs {
+		if updated, _ := update(config); updated != nil && p.isIdle(config) {
+			p.actions, p.isTaken[config.PartitionID], hasUpdates = append(p.actions, action{partitionID: config.PartitionID, plan: update}), true, true
+		}
+	}
+	return hasUpdates
 }
 
 // isMoveValid reports whether config, which may have changed since the plan, allows a move that loses no zone or host.

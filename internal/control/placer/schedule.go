@@ -44,16 +44,16 @@ type pass struct {
 	memory     *policyMemory
 	isDeferred func(routing.PartitionID) bool // The bucket's last proposal failed a moment ago.
 
-	evacuations        map[routing.NodeID]evacuation
-	candidates         []*placement.Node
-	unloadedCandidates []*placement.Node
-	byID               map[routing.NodeID]*placement.Node
-	cells              map[routing.NodeID]routing.CellID
-	moveCounts         map[routing.NodeID]int
-	isTaken            map[routing.PartitionID]bool
-	isSplitPlanned     map[routing.PartitionID]bool
-	loads              map[routing.PartitionID]float64
-	siblingCounts      map[routing.PartitionID]map[routing.NodeID]int // By bucket.
+	evacuations    map[routing.NodeID]evacuation
+	candidates     []*placement.Node
+	isHot          map[routing.NodeID]bool
+	byID           map[routing.NodeID]*placement.Node
+	cells          map[routing.NodeID]routing.CellID
+	moveCounts     map[routing.NodeID]int
+	isTaken        map[routing.PartitionID]bool
+	isSplitPlanned map[routing.PartitionID]bool
+	loads          map[routing.PartitionID]float64
+	siblingCounts  map[routing.PartitionID]map[routing.NodeID]int // By bucket.
 
 	actions       []action
 	queries       []pointQuery
@@ -95,7 +95,7 @@ func (p *pass) countMoves() {
 		return
 	}
 	p.candidates, p.byID, p.moveCounts = p.ListCandidates(), map[routing.NodeID]*placement.Node{}, map[routing.NodeID]int{}
-	p.unloadedCandidates, p.loads, p.cells = p.listUnloadedCandidates(), p.SumPartitionLoads(), placement.MapCells(p.candidates)
+	p.isHot, p.loads, p.cells = p.findHotNodes(), p.SumPartitionLoads(), placement.MapCells(p.candidates)
 	for _, candidate := range p.candidates {
 		p.byID[candidate.NodeID], candidate.IsBusy = candidate, p.limits.MovesPerNode == 0
 	}

@@ -22,6 +22,16 @@ func (c *Config) SelectCellmates(set Set) (cellmates Set) {
 	return cellmates
 }
 
+// SelectOtherCells returns the sources that are neither in set nor in the cell of a source in set.
+func (c *Config) SelectOtherCells(set Set) (others Set) {
+	for index := range (c.GetAllSources() &^ set).All() {
+		if !c.SelectCellmates(set | NewSet(index)).Contains(index) {
+			others |= NewSet(index)
+		}
+	}
+	return others
+}
+
 // SetCells sets the Cell of each source whose node is in cells. c must not have been proposed. The system bucket has no cells.
 func (c *Config) SetCells(cells map[NodeID]CellID) {
 	for index := range c.Sources {

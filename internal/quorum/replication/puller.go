@@ -216,11 +216,12 @@ func (p *Puller) SyncUntil(ctx context.Context, local *replica.Replica, config *
 }
 
 // selectNextSource prefers a responsive voter, then one whose feed local has begun, and then the outgoing source, which
-// has the least to do for clients.
+// has the least to do for clients, or else one outside its cell, so that the whole cluster feeds the repair of a node.
 func (p *Puller) selectNextSource(ctx context.Context, local *replica.Replica, config *routing.Config, candidates routing.Set) int {
 	outgoing := config.SelectSources(func(source *routing.Source) bool { return source.WriteUntil != 0 })
 	begun := config.SelectSources(func(source *routing.Source) bool { return local.GetCursor(source.ID).SourceID != 0 })
-	for _, preferred := range []routing.Set{p.caller.SelectResponsive(ctx, config, candidates), p.caller.SelectReachable(config, candidates), config.GetPossibleVoters(), begun, outgoing} {
+	for _, preferred := range []routing.Set{p.caller.SelectResponsive(ctx, config, candidates), p.caller.SelectReachable(config, candidates), config.GetPossibleVoters(), begun, outgoing,
+		config.SelectOtherCells(outgoing)} {
 		if candidates&preferred != 0 {
 			candidates &= preferred
 		}
