@@ -13,6 +13,7 @@ import (
 
 // First byte of an index key. Integers in keys are big-endian.
 const (
+	tableAccepted   = 'A' // sequence -> operation; see acceptedTable
 	tableBundle     = 'B' // number -> see deferredRows
 	tableCheckpoint = 'C' // -> checkpoint
 	tableDamage     = 'D' // row key -> operation
@@ -42,7 +43,11 @@ const (
 )
 
 func buildTableKey[ID ~uint64 | ~uint32](table byte, id ID) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, tableKeyLength), table), uint64(id))
+	return appendTableKey(make([]byte, 0, tableKeyLength), table, id)
+}
+
+func appendTableKey[ID ~uint64 | ~uint32](buffer []byte, table byte, id ID) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, table), uint64(id))
 }
 
 func parseTableKey(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
@@ -157,8 +162,14 @@ type checkpoint struct {
 
 // encode adds bundleCount to the salt, so that a version that does not read bundles rebuilds an index that has any.
 func (c checkpoint) encode(salt uint64, bundleCount uint32) []byte {
-	return encodeWords(salt+uint64(bundleCount), uint64(c.position), c.sequence, uint64(c.deletedCount), uint64(bundleCount))
+	return encodeWords(salt+uint64(bundleCount), uint64(c.position), c.sequence, uint64(c.deletedCount), uint64(bundleCount), layoutAcceptedTable)
 }
+
+// layoutAcceptedTable marks the checkpoint of an index that has no accepted values among its entries, and counts the
+// preceding uploads of each source.
+const layoutAcceptedTable = 1
+
+func decodeIndexLayout(checkpointValue []byte) uint64 { return decodeWord(checkpointValue, 5) }
 
 func decodeCheckpoint(value []byte) (decoded checkpoint, salt uint64, bundleCount uint32) {
 	decoded = checkpoint{seglog.Position(decodeWord(value, 1)), decodeWord(value, 2), uint32(decodeWord(value, 3))}
@@ -176,24 +187,26 @@ type Summary struct {
 // sourceState is zero for a source that has no data.
 type sourceState struct {
 	Summary
-	keyspace          uint64
-	tombstoneCount    int64
-	damagedChunkCount int64
-	unreferencedBytes int64
-	partBytes         int64 // Of open multipart uploads. It omits the parts in a row that predates this field.
-	lastDeletedAt     int64 // The highest ModifiedAt of an object's tombstone, with the same omission.
+	keyspace             uint64
+	tombstoneCount       int64
+	damagedChunkCount    int64
+	unreferencedBytes    int64
+	partBytes            int64 // Of open multipart uploads. It omits the parts in a row that predates this field.
+	lastDeletedAt        int64 // The highest ModifiedAt of an object's tombstone, with the same omission.
+	precedingUploadCount int64 // Of the records for which object.MayPrecedeWrite holds.
 }
 
 func (s *sourceState) appendEncoding(buffer []byte) []byte {
 	return appendWords(buffer, s.Head, s.Fingerprint[0], s.Fingerprint[1], uint64(s.ObjectCount), uint64(s.ByteCount),
-		s.keyspace, uint64(s.tombstoneCount), uint64(s.damagedChunkCount), uint64(s.unreferencedBytes), uint64(s.partBytes), uint64(s.lastDeletedAt))
+		s.keyspace, uint64(s.tombstoneCount), uint64(s.damagedChunkCount), uint64(s.unreferencedBytes), uint64(s.partBytes), uint64(s.lastDeletedAt),
+		uint64(s.precedingUploadCount))
 }
 
 func decodeSourceState(value []byte) sourceState {
 	fingerprint := [2]uint64{decodeWord(value, 1), decodeWord(value, 2)}
 	summary := Summary{decodeWord(value, 0), fingerprint, int64(decodeWord(value, 3)), int64(decodeWord(value, 4))}
 	return sourceState{summary, decodeWord(value, 5), int64(decodeWord(value, 6)), int64(decodeWord(value, 7)), int64(decodeWord(value, 8)),
-		int64(decodeWord(value, 9)), int64(decodeWord(value, 10))}
+		int64(decodeWord(value, 9)), int64(decodeWord(value, 10)), int64(decodeWord(value, 11))}
 }
 
 // addRow adds an entry or chunk to the totals if sign is 1, and subtracts it if sign is -1.
@@ -219,6 +232,8 @@ func (s *sourceState) addRow(o *operation, sign int64) {
 		s.ByteCount += sign * o.Entry.Size
 	case o.Kind == kindEntry && (strings.HasPrefix(o.Entry.Key, object.PartPrefix) || strings.HasPrefix(o.Entry.Key, object.LegacyPartPrefix)):
 		s.partBytes = max(s.partBytes+sign*o.Entry.Size, 0)
+	case o.Kind == kindEntry && object.MayPrecedeWrite(&o.Entry):
+		s.precedingUploadCount += sign
 	}
 }
 
@@ -236,6 +251,11 @@ func (s *Store) GetSummary(source routing.SourceID) Summary { return s.getSource
 // GetLastDeletedAt returns the highest ModifiedAt of the tombstones that source has stored, or 0.
 func (s *Store) GetLastDeletedAt(source routing.SourceID) int64 {
 	return s.getSourceState(source).lastDeletedAt
+}
+
+// HasPrecedingUploads reports whether source durably holds a record for which object.MayPrecedeWrite is true.
+func (s *Store) HasPrecedingUploads(source routing.SourceID) bool {
+	return s.getSourceState(source).precedingUploadCount != 0
 }
 
 // GetPartBytes returns the size of the parts of the open multipart uploads of source.
