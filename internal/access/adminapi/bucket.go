@@ -17,6 +17,7 @@ type Source struct {
 	WriteUntil   *time.Time     `json:"write_until"` // nil if the window has no planned end.
 	Address      string         `json:"address"`
 	Zone         string         `json:"zone"`
+	Cell         routing.CellID `json:"cell,omitempty"`
 	IsRecovering bool           `json:"recovering,omitempty"`
 	IsLost       bool           `json:"lost,omitempty"`
 	Copy         *Copy          `json:"copy,omitempty"` // Set in the current config of a ShowBucket reply.
@@ -65,7 +66,7 @@ func NewConfig(config *routing.Config) Config {
 func newSources(sources []routing.Source) (result []Source) {
 	for _, source := range sources {
 		converted := Source{NodeID: source.NodeID, State: source.State.String(), WriteFrom: DecodeTime(source.WriteFrom),
-			Address: source.Address, Zone: source.Zone, IsRecovering: source.IsRecovering, IsLost: source.IsLost}
+			Address: source.Address, Zone: source.Zone, Cell: source.Cell, IsRecovering: source.IsRecovering, IsLost: source.IsLost}
 		if source.WriteUntil != 0 {
 			converted.WriteUntil = new(DecodeTime(source.WriteUntil))
 		}

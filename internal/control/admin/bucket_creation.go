@@ -48,6 +48,7 @@ func (s *Service) createBucketOnChosenNodes(ctx context.Context, creation direct
 	var rejectedIDs []routing.NodeID
 	for placementCount := 1; ; placementCount++ {
 		var err error
+		creation.AvoidsDestroyedNodes = placementCount == 1 // A later choice knows them all, and takes one only as the last resort.
 		if creation.Destinations, err = s.chooseSources(rejectedIDs); err == nil {
 			var config *routing.Config
 			config, err = s.createBucket(ctx, creation)
@@ -136,7 +137,8 @@ func (s *Service) listCreationCandidates(rejectedIDs []routing.NodeID) []*placem
 	for _, node := range candidates {
 		downSince := s.leadership.GetDownSince(node.NodeID)
 		node.IsDown, node.SpareBytes = !downSince.IsZero(), s.leadership.EstimateSpareBytes(node.NodeID)
-		if node.IsDown && time.Since(downSince) >= s.options.DeadTimeout {
+		isDestroyed := (node.IsDown || len(rejectedIDs) > 0) && s.options.Directory.IsDestroyed(node.Destination)
+		if isDestroyed || node.IsDown && time.Since(downSince) >= s.options.DeadTimeout {
 			node.SpareBytes = -1 // The chooser takes such a node only if it finds too few others.
 		}
 		node.IsDown = node.IsDown || slices.Contains(rejectedIDs, node.NodeID)

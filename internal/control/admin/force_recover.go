@@ -88,6 +88,10 @@ func (s *Service) attemptRecovery(ctx context.Context, request *adminapi.ForceRe
 	reply, err := summarizeRecoveries(request.Name, recoveries)
 	if err == nil && !request.IsConfirmed {
 		reply.QuorumCheck = quorumCheck
+	} else if err == nil {
+		if err := s.options.Directory.RecordDestroyedNodes(ctx, request.Destroyed); err != nil { // The recovery has started in any case.
+			s.options.Logger.Warn("new buckets may choose the destroyed nodes until they count as dead", "node_ids", request.Destroyed, "error", err)
+		}
 	}
 	return reply, err
 }

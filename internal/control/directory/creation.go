@@ -19,6 +19,8 @@ type Creation struct {
 	Destinations []routing.Destination
 	IsHashed     bool
 	IsPublicRead bool
+	// AvoidsDestroyedNodes makes a destination that was declared destroyed and does not answer cause a *DestinationError.
+	AvoidsDestroyedNodes bool
 }
 
 // CreateBucket is CreateBucketOnce for a request that is never repeated.
@@ -73,7 +75,7 @@ func (d *Directory) prepareFirstConfig(ctx context.Context, request Creation, bu
 	if err := d.recordIntent(ctx, creationTable, request.Name, previous.GetVersion()+1); err != nil {
 		return nil, err
 	}
-	destinations, err := d.confirmDestinations(ctx, request.Destinations)
+	destinations, err := d.confirmDestinations(ctx, request.Destinations, request.AvoidsDestroyedNodes)
 	if err != nil {
 		return nil, err
 	}

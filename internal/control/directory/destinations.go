@@ -48,7 +48,7 @@ func (d *Directory) CheckNotDraining(ctx context.Context, nodeIDs []routing.Node
 
 // confirmDestinations returns destinations with the incarnations that the nodes report, which their records lack until
 // they have registered. A majority must answer, so that the first config has a quorum.
-func (d *Directory) confirmDestinations(ctx context.Context, destinations []routing.Destination) ([]routing.Destination, error) {
+func (d *Directory) confirmDestinations(ctx context.Context, destinations []routing.Destination, avoidsDestroyed bool) ([]routing.Destination, error) {
 	var unconfirmedIDs []routing.NodeID
 	for _, destination := range destinations {
 		unconfirmedIDs = append(unconfirmedIDs, destination.NodeID)
@@ -56,13 +56,13 @@ func (d *Directory) confirmDestinations(ctx context.Context, destinations []rout
 	if err := d.CheckNotDraining(ctx, unconfirmedIDs); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	queryContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	confirmed, answeredIDs := slices.Clone(destinations), make(chan routing.NodeID, len(destinations))
 	for index, destination := range destinations {
 		go func() {
 			var answeredID routing.NodeID
-			if reply, err := QueryIdentity(ctx, d.options.Caller.GetTransport(destination.NodeID), destination.Address); err == nil {
+			if reply, err := QueryIdentity(queryContext, d.options.Caller.GetTransport(destination.NodeID), destination.Address); err == nil {
 				confirmed[index].Incarnation, answeredID = reply.Incarnation, destination.NodeID
 			}
 			answeredIDs <- answeredID
@@ -77,6 +77,9 @@ func (d *Directory) confirmDestinations(ctx context.Context, destinations []rout
 	}
 	if !hasMajority() {
 		return nil, &DestinationError{unconfirmedIDs, wire.NewError(wire.CodeUnavailable, "a new bucket needs a majority of its nodes, and %v do not answer", unconfirmedIDs)}
+	}
+	if avoidsDestroyed {
+		return confirmed, d.checkNotDestroyed(ctx, destinations, unconfirmedIDs)
 	}
 	return confirmed, nil
 }
