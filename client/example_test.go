@@ -84,3 +84,30 @@ func ExampleClient_List() {
 	// 2026/cover.jpg false
 	// 2026/june/ true
 }
+
+func ExampleClient_Watch() {
+	ctx := context.Background()
+	store, err := client.Open("")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer store.Close()
+	if _, err := store.Put(ctx, "clips", "uploads/a.mp4", strings.NewReader("video"), nil); err != nil {
+		log.Fatal(err)
+	}
+
+	var cursor string // A real consumer loads it from its database.
+	for batch, err := range store.Watch(ctx, "clips", &client.WatchOptions{Prefix: "uploads/", Cursor: cursor, IsFromBeginning: true}) {
+		if err != nil {
+			log.Fatal(err)
+		}
+		for _, event := range batch.Events {
+			fmt.Println(event.Type, event.Key, event.Size)
+		}
+		cursor = batch.Cursor // Store it once the events have been processed.
+		if !batch.CaughtUpAt.IsZero() {
+			break // Without this, the loop waits for further writes.
+		}
+	}
+	// Output: put uploads/a.mp4 5
+}

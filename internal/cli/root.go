@@ -40,7 +40,7 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(newDevCommand(), newServerCommand(), newVersionCommand(),
 		newClusterCommand(), newNodeCommand(), newBucketCommand(), newKeyCommand(),
-		newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand())
+		newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newWatchCommand())
 	root.AddCommand(newWorkloadCommands()...)
 	return root
 }

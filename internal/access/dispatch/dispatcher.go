@@ -96,6 +96,7 @@ type Dispatcher struct {
 	linkSaturatedUntil atomicTime // Bodies are hedged late until then.
 	nextHedgeProbeAt   atomicTime
 	isProbingLink      atomic.Bool
+	changeWaitCount    atomic.Int32
 	rankSeed           maphash.Seed
 	readCache          atomic.Pointer[ReadCache]
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// Forward sends a client's TokenRequest, PutRequest, PutChunkRequest, RenewBlobRequest or ListRequest to the sources of
+// Forward sends a client's TokenRequest, PutRequest, PutChunkRequest, RenewBlobRequest, ListRequest or WatchRequest to the sources of
 // config, and returns the encoded reply message, which may be nil. It overwrites the request's Target.
 // Reads are forwarded by GetFromSources and GetChunkFromSources.
 func (d *Dispatcher) Forward(ctx context.Context, config *routing.Config, request wire.Message, body []byte) (msgp.Marshaler, error) {
@@ -25,6 +25,8 @@ func (d *Dispatcher) Forward(ctx context.Context, config *routing.Config, reques
 		c = createRenewBlobCall(request)
 	case *wire.ListRequest:
 		c = createListCall(request)
+	case *wire.WatchRequest:
+		c = createWatchCall(request)
 	default:
 		return nil, wire.NewError(wire.CodeInvalid, "a request of type %T cannot be forwarded", request)
 	}

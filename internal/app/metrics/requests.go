@@ -58,6 +58,8 @@ var clientMethods = [...]struct {
 	wire.MethodPrefetch:   {"prefetch", kindOther},
 	wire.MethodRenewBlob:  {"renew_blob", kindOther},
 	wire.MethodChunkToken: {"chunk_token", kindOther},
+	wire.MethodWatch:      {"watch", kindOther},
+	wire.MethodChangeWait: {"change_wait", kindOther},
 }
 
 // latencyBounds run from 50 µs to 13 s.

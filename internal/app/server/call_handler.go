@@ -43,7 +43,8 @@ func (h *callHandler) FilterCall(preview *rpc.Preview) (verdict rpc.Verdict) {
 
 // HandleCall implements rpc.Handler.
 func (h *callHandler) HandleCall(call *rpc.Call) {
-	if !wire.IsPeerMethod(call.Method) {
+	// A wait for a change lasts for seconds. It is no latency, and a shutdown need not await it.
+	if !wire.IsPeerMethod(call.Method) && call.Method != wire.MethodChangeWait {
 		h.activeCount.Add(1)
 		respond, method, isFromPeer, receivedAt := call.Respond, call.Method, call.Principal.IsPeer, call.ReceivedAt
 		call.Respond = func(response rpc.Response) {

@@ -173,6 +173,7 @@ func (r *Registry) TakeChangedReplicas() []*Replica {
 }
 
 func (r *Replica) markChanged() {
+	r.changes.recordChange()
 	if !r.isChanged.Swap(true) {
 		r.registry.changedMutex.Lock()
 		defer r.registry.changedMutex.Unlock()

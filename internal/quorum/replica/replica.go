@@ -29,6 +29,7 @@ type Replica struct {
 	imported                        importedSet
 	pushedChunks                    pushCounts
 	isChanged                       atomic.Bool
+	changes                         changeSignal
 	requestCount, staleRequestCount atomic.Uint64
 
 	mutex           sync.Mutex

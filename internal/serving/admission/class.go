@@ -82,6 +82,9 @@ func countSlots(request *rpc.Request) int {
 	return 1 + max(size, pageSize)/slotBytes
 }
 
+// watchRowCount is the number of longest keys that take as much memory as a large round of a watch.
+const watchRowCount = 512
+
 // decodeRowLimit returns how many rows a client's request asks for. The handler refuses one that does not decode.
 func decodeRowLimit(request *rpc.Request) int {
 	switch request.Method {
@@ -89,6 +92,8 @@ func decodeRowLimit(request *rpc.Request) int {
 		var list wire.ListRequest
 		_, _ = list.UnmarshalMsg(request.Header)
 		return max(list.Limit, 0)
+	case wire.MethodWatch:
+		return watchRowCount
 	case wire.MethodInspect:
 		var inspect wire.InspectRequest
 		_, _ = inspect.UnmarshalMsg(request.Header)

@@ -87,6 +87,7 @@ func (f *Frontend) Register(mux *wire.Mux) {
 	})
 	wire.Register(mux, wire.MethodReportSlow, f.slowReports.serveReport)
 	f.balancer.Register(mux)
+	f.registerWatch(mux)
 }
 
 // GetBalancer returns the balancer, whose intervals the node must finish.

@@ -41,6 +41,7 @@ type runOptions struct {
 	hasFullVoters   bool
 	forcedRate      float64 // The share of the seeds with forced recoveries.
 	disasterRate    float64 // The share of the seeds that lose two sources of a partition. No other option applies to those.
+	watchRate       float64 // The share of the seeds in which consumers watch the main bucket.
 	hasLegacyBucket bool    // The main bucket dates from disk format 2.
 }
 
@@ -58,6 +59,7 @@ func newRun(seed uint64, options runOptions) *run {
 		profile.applyForcedRecoveries(stream)
 	}
 	profile.isBoundExceeded, profile.hasDrains, profile.hasLegacyBucket = options.isBoundExceeded, options.hasDrains, options.hasLegacyBucket
+	profile.hasConsumers = newRandom(seed^math.MaxUint16).Float64() < options.watchRate
 	c := newCluster(^seed, profile.machineCount, profile.timing)
 	c.areBucketsHashed = profile.isHashed
 	c.trace.addEvent("profile: %+v", profile)
@@ -104,6 +106,8 @@ func (r *run) simulateSeed() error {
 		stream := r.random.deriveStream()
 		actors = append(actors, func(deadline time.Time) { r.forceRecoveries(stream, deadline) })
 	}
+	consumers := r.startConsumers()
+	defer consumers.stopAll()
 	injector, deadline := newFaultInjector(r), time.Now().Add(r.profile.duration)
 	r.monitor.setConfigCallback(func(config *routing.Config) {
 		r.wakeClient()
@@ -129,7 +133,10 @@ func (r *run) simulateSeed() error {
 		return fmt.Errorf("the cluster has not settled: %w", err)
 	}
 	r.countOutcome()
-	return r.checkAvailability()
+	if err := r.checkAvailability(); err != nil {
+		return err
+	}
+	return consumers.checkAll()
 }
 
 // countOutcome counts the run as one with splits, and as one in which a split has committed.

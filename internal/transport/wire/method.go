@@ -18,6 +18,8 @@ const (
 	MethodPrefetch   rpc.Method = 12
 	MethodRenewBlob  rpc.Method = 13 // Its header starts with a Target too.
 	MethodChunkToken rpc.Method = 14 // Its header starts with a Target too.
+	MethodWatch      rpc.Method = 15 // Its header starts with a Target too.
+	MethodChangeWait rpc.Method = 16
 )
 
 // Methods for peers, on the path of a client's request or of a config change.
@@ -47,6 +49,12 @@ const (
 	MethodReplicateTombstones rpc.Method = 86
 	MethodAnnounceNode        rpc.Method = 87 // Its header is an addressbook.Claim.
 	MethodHeartbeat           rpc.Method = 88 // Its header is a continuity.Heartbeat.
+)
+
+// Methods for peers, on the path of a WatchRequest.
+const (
+	MethodChangePage rpc.Method = 100
+	MethodKeyStates  rpc.Method = 101
 )
 
 // Methods for peers that run in the background.
