@@ -96,15 +96,15 @@ func ExampleClient_Watch() {
 		log.Fatal(err)
 	}
 
-	var cursor string // A real consumer loads it from its database.
-	for batch, err := range store.Watch(ctx, "clips", &client.WatchOptions{Prefix: "uploads/", Cursor: cursor, IsFromBeginning: true}) {
+	options := client.WatchOptions{Prefix: "uploads/", IsFromBeginning: true}
+	for batch, err := range store.Watch(ctx, "clips", &options) {
 		if err != nil {
 			log.Fatal(err)
 		}
 		for _, event := range batch.Events {
 			fmt.Println(event.Type, event.Key, event.Size)
 		}
-		cursor = batch.Cursor // Store it once the events have been processed.
+		options.Cursor = batch.Cursor // A later call resumes here. A real consumer stores it in its database.
 		if !batch.CaughtUpAt.IsZero() {
 			break // Without this, the loop waits for further writes.
 		}

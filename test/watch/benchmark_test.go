@@ -89,7 +89,10 @@ func BenchmarkWatchedUploads(b *testing.B) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	go func() {
-		for batch := range store.Watch(ctx, bucket, &client.WatchOptions{IsFromBeginning: true}) {
+		for batch, err := range store.Watch(ctx, bucket, &client.WatchOptions{IsFromBeginning: true}) {
+			if err != nil { // reportEventLatency misses the events, unless the run has ended.
+				return
+			}
 			for _, event := range batch.Events {
 				l.recordEvent(event.Key)
 			}

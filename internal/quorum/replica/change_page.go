@@ -8,7 +8,6 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
-	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -55,7 +54,7 @@ func (r *Replica) SubscribeToChange() (changed context.Context, changeCount uint
 // unlike ReadFeed it takes them as no evidence of a restore.
 func (r *Replica) ReadChangePage(config *routing.Config, request *wire.ChangePageRequest) (*wire.ChangePage, error) {
 	page := &wire.ChangePage{ChangeCount: r.changes.count.Load()}
-	return page, r.readFenced(config.Version, func(sourceID routing.SourceID) (err error) {
+	return page, r.readFenced(config.Version, func(sourceID routing.SourceID) error {
 		head, position := r.registry.store.GetSummary(sourceID).Head, wire.FindCursor(request.Positions, sourceID)
 		if position.Head <= head {
 			page.StartSequence = getResumeSequence(position, sourceID, r.registry.identity)
@@ -66,9 +65,7 @@ func (r *Replica) ReadChangePage(config *routing.Config, request *wire.ChangePag
 		}
 		page.Synced = r.ListSyncedCursors()[1:]
 		// A value leaves the accepted ones only after its entry has entered the feed, so this order misses none.
-		if page.Accepted, page.IsComplete, err = r.listAcceptedChanges(sourceID, request); err != nil {
-			return err
-		}
+		page.Accepted, page.IsComplete = r.listAcceptedChanges(sourceID, request)
 		isEnd, err := r.appendChangeRows(page, request)
 		page.IsComplete = page.IsComplete && isEnd
 		return err
@@ -79,18 +76,17 @@ func isWatchedKey(request *wire.ChangePageRequest, key string) bool {
 	return key != "" && !object.IsHiddenKey(key) && strings.HasPrefix(key, request.Prefix) && request.Interval.ContainsKey(key)
 }
 
-func (r *Replica) listAcceptedChanges(sourceID routing.SourceID, request *wire.ChangePageRequest) (changes []wire.ChangeRow, isComplete bool, err error) {
-	rows, _, err := r.registry.store.Scan(sourceID, storage.ScanOptions{Prefix: object.InstancePrefix, IncludeTombstones: true})
+func (r *Replica) listAcceptedChanges(sourceID routing.SourceID, request *wire.ChangePageRequest) (changes []wire.ChangeRow, isComplete bool) {
 	byteCount := 0
-	for _, row := range rows {
-		if key, base, _ := ParseInstanceKey(row.Key); isWatchedKey(request, key) {
-			if byteCount += len(key) + changeRowOverheadBytes; byteCount > maxChangeBytes {
-				return changes, false, err
+	for _, value := range r.registry.store.ListAccepted(sourceID) {
+		if isWatchedKey(request, value.Key) {
+			if byteCount += len(value.Key) + changeRowOverheadBytes; byteCount > maxChangeBytes {
+				return changes, false
 			}
-			changes = append(changes, wire.ChangeRow{Key: key, Version: base.GetSuccessor()})
+			changes = append(changes, wire.ChangeRow{Key: value.Key, Version: value.Base.GetSuccessor()})
 		}
 	}
-	return changes, true, err
+	return changes, true
 }
 
 // appendChangeRows advances page.Cursor. It omits the rows that were imported from behind another end-page position.

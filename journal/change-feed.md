@@ -1,0 +1,37 @@
+# Watching a bucket
+
+## Problem
+
+Applications polled listings to learn of uploads. They need every key's latest change through crashes, wipes, moves and splits, within 100 ms at 5,000 uploads
+a second, and buckets without a watcher must not pay for it. A bucket has no leader and no common log: each source numbers its own changes, and has any write only with a probability of two thirds.
+
+## Options
+
+| option | result |
+|---|---|
+| An event log that each write appends to | Not built. It needs an order that the protocol does not have, adds a write to every upload, and needs a retention time. |
+| A timestamp as the cursor | Wrong. A token dated 10:00 can be chosen at 10:05, when the cursor has passed 10:04. |
+| Follow one source | Not built. A write that skipped this source arrives by anti-entropy, after 0.5 to 4 s. |
+| A position in each source's feed, and rounds on a quorum | Chosen: R20. |
+
+Each write is in three feeds, so the rows must be merged. A cache of recent events in the client cannot do that alone: a source that was down for an hour appends that hour's writes to its feed again.
+The lookup that confirms a row also returns the entry's sequence on each source. If that is at or before the source's position, the version has been reported. This needs no state, and is exact
+across restarts of the consumer. The client keeps 4,096 versions only for values that were reported while they were merely accepted.
+
+A new source's feed repeats the whole bucket. The first plan was to persist the table of import origins. That table ignores imports of fewer than 8 rows, which is every batch of objects
+above 64 KiB. So a running watch instead moves a source's position to its earlier head after a complete round, and a stopped one takes the cursors of a source that it knows. The table, still in
+memory only, covers most of the remaining case: a consumer that was stopped during a whole split.
+
+The cursor has a checksum and no MAC. A forged position only makes its holder miss events, because the sources do not take it as evidence of a restore.
+
+Waiting inside the round's request would have raised the client's latency estimate of the node, triggered hedges and held an admission slot. So the wait is a request of its own, which carries no data.
+
+## Wrong guesses
+
+- An empty batch within a second of the previous one was dropped. An idle consumer then kept a cursor from before a split for 5 s, and saw the child's keys again. Such a batch is now delayed.
+- The simulation first recorded an event as a read that began with the run. The search for a linearization of one seed did not end within a minute. The read now begins at the last `CaughtUpAt`, which is stricter.
+
+## Measurements
+
+[The page](../docs/watch.md#speed) has the method. The floor of the latency is half the round interval of 20 ms plus one round; the measured median is 11.6 ms and the p99 26 ms. In a sixth
+run the host withheld 283 CPU seconds. The uploads' p99 was then 430 ms and the events' 200 ms, and the run without a watcher failed.
