@@ -19,6 +19,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/control/keysample"
 	"github.com/reelhouse/reelstore/internal/control/monitor"
+	"github.com/reelhouse/reelstore/internal/control/placement"
 	"github.com/reelhouse/reelstore/internal/control/placer"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 )
@@ -80,6 +81,7 @@ type model struct {
 	buckets               map[routing.PartitionID]*modelBucket
 	nodeLoads             map[routing.NodeID]float64
 	splitCount, moveCount int
+	chooser               *placement.Chooser // If nil, new buckets get random nodes without cells.
 }
 
 func runModel(t *testing.T, nodeCount int, run func(*model)) {
@@ -100,6 +102,12 @@ func (m *model) addBucket(bucket modelBucket) routing.PartitionID {
 		bucket.cumulativeShares = createZipfShares(0)
 	}
 	partitionID := m.addBuckets(1, nodeIDs...)
+	if m.chooser != nil {
+		destinations, err := m.chooser.ChooseSources()
+		require.NoError(m, err)
+		m.configs[partitionID], err = routing.NewConfig(partitionID, m.configs[partitionID].Name, 1, destinations, 0)
+		require.NoError(m, err)
+	}
 	m.buckets[partitionID] = &bucket
 	return partitionID
 }
@@ -146,9 +154,13 @@ func (m *model) updateReports() {
 	for _, config := range m.configs {
 		bucket := m.buckets[config.GetBucketID()]
 		first, end := findKeyRange(config.Interval)
-		copyLoad := bucket.computeLoad(config.Interval) / routing.CopyCount
-		for index := range config.GetOldSet().All() {
-			nodeID := config.Sources[index].NodeID
+		load, serving := bucket.computeLoad(config.Interval), config.GetOldSet()
+		cellmates := config.SelectCellmates(serving)
+		if load > routing.CopyCount*nodeCapacity { // Clients turn to the third copy too.
+			cellmates = 0
+		}
+		for index := range serving.All() {
+			nodeID, copyLoad := config.Sources[index].NodeID, load*placement.ComputeLoadShare(index, serving.Count(), cellmates)
 			loads[nodeID][config.PartitionID] = copyLoad * (1 + 0.05*m.random.NormFloat64())
 			m.nodeLoads[nodeID] += copyLoad
 			m.view[nodeID].Copies[config.PartitionID] = monitor.CopyReport{ConfigVersion: config.Version, HasData: true,
@@ -191,6 +203,18 @@ func (m *model) runFor(duration time.Duration) {
 
 func (m *model) getSortedLoads() []float64 { return slices.Sorted(maps.Values(m.nodeLoads)) }
 
+// measureCellShare returns the part of the load whose partitions have two sources in one cell.
+func (m *model) measureCellShare() float64 {
+	var cellLoad, totalLoad float64
+	for _, config := range m.configs {
+		load := m.buckets[config.GetBucketID()].computeLoad(config.Interval)
+		if totalLoad += load; config.SelectCellSources() != 0 {
+			cellLoad += load
+		}
+	}
+	return cellLoad / totalLoad
+}
+
 func (m *model) listSplitting() []*routing.Config {
 	return slices.DeleteFunc(slices.Collect(maps.Values(m.configs)), func(config *routing.Config) bool { return !config.IsSplitting() })
 }
@@ -212,17 +236,23 @@ func (m *model) addMainJob(bucketCount int) {
 }
 
 func TestMainJobIsBalancedWithinThreeMinutesAndStaysSo(t *testing.T) {
-	for _, nodeCount := range []int{12, 36, 60, 90} {
+	for index, nodeCount := range []int{12, 36, 60, 90, 36} {
 		runModel(t, nodeCount, func(m *model) {
+			if usesCells := index == 4; usesCells {
+				m.chooser = placement.NewChooser(m.TakeSnapshot().ListCandidates(), m.random)
+			}
 			m.addMainJob(20 * nodeCount)
 			m.runFor(time.Second)
 			before := m.getSortedLoads()
 			m.runFor(3 * time.Minute)
 			after, changeCount := m.getSortedLoads(), m.splitCount+m.moveCount
-			m.Logf("%d nodes: busiest/median from %.2f to %.2f, after %d splits and %d moves", nodeCount,
-				before[nodeCount-1]/before[nodeCount/2], after[nodeCount-1]/after[nodeCount/2], m.splitCount, m.moveCount)
+			m.Logf("%d nodes: busiest/median from %.2f to %.2f, after %d splits and %d moves; %.2f of the load in cells", nodeCount,
+				before[nodeCount-1]/before[nodeCount/2], after[nodeCount-1]/after[nodeCount/2], m.splitCount, m.moveCount, m.measureCellShare())
 			assert.Less(m, after[nodeCount-1], 1.3*after[nodeCount/2])
 			assert.Less(m, m.splitCount, nodeCount)
+			if m.chooser != nil {
+				assert.Greater(m, m.measureCellShare(), 0.75)
+			}
 			m.runFor(3 * time.Minute)
 			assert.LessOrEqual(m, m.splitCount+m.moveCount-changeCount, 1+nodeCount/10, "noise must not keep copies moving")
 		})
