@@ -4,6 +4,6 @@ package seglog
 
 import "errors"
 
-func openDirectFile(string) (vectorWriter, error) { return nil, errors.ErrUnsupported }
+func openDirectFile(string) (writerAtCloser, error) { return nil, errors.ErrUnsupported }
 
 func allocateAligned(size int) []byte { return make([]byte, size) }
