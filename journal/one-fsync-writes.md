@@ -1,0 +1,44 @@
+# One fsync for an ordered write
+
+Ordering every write by R7 fixed real losses, and made an upload take four peer rounds and three fsyncs in sequence: the promise, the
+accepted value and the entry. It cost 4.8 times the CPU time of `2fac5f8`, and writes timed out from 650 ms per fsync.
+[Writes](../docs/writes.md) states the rules that replace that path. This file has the coordinator's side.
+
+## Options
+
+A model of one key checked each option under crashes, wipes, imports and moves.
+
+| option | result |
+|---|---|
+| The token's round is the prepare, and a quorum of accepts acknowledges | Chosen. It passes 1,000,000 schedules of the model. |
+| Each source owns a first ballot, and needs no prepare | The second owner cannot know whether the silent first one has chosen a value. |
+| No token | A put to a silent coordinator cannot be refused, which breaks promise 5. A hedged write can apply twice. |
+| Refuse a write after a failed offer | A lost reply looks like no quorum, but the value may be chosen. |
+| Accept in place, as CASPaxos does (not modelled) | One version gets two contents, which caches, R9 and fork detection exclude. |
+| The ballot travels in the token (not built) | Any source could skip the prepare, but a group needs one value for one ballot, which only a coordinator's memory can tell. |
+
+## Where the product differs from the model
+
+- **No ceiling.** The model needs a durable upper bound on promises, because its sources restart under the same config. Ours take a new
+  incarnation and so a new config version, which ranks first in a ballot. The ceiling was written, and deleted before its first use.
+- **A version query never waits.** The model delays a promise until the slot's accepts are synced. Queries travel in batches with those of
+  reads, which would wait too. So the source declines, and the coordinator asks the third one.
+- **A read asks the third source before it writes.** With three answers, a quorum either lacks the value or has voted for it. So a read
+  beside a write costs no fsync.
+- **Hidden keys and the system bucket commit eagerly.** Sources scan their own upload records, and nodes read their own copy of the directory.
+- **Obsolete instances are ignored.** A value that format 2 left accepted, below the upgrade base, would otherwise take effect beside a
+  conditional first write on the same base.
+- **The client decides that its group has overwritten it,** from the winner's ID in the conflict. A client of `3f307f1` would take an OK
+  for proof that its own version was stored.
+
+## Wrong guesses
+
+- **A quorum of fetched entries is a read.** It was, and `selectFetched` used that when the holder of the highest version fell silent. Two
+  sources that had only accepted the write then returned the older entry. Five of the fixed seeds found it once they lost commit notices.
+  The read now starts again without the holder.
+- **A damaged entry decides a read.** A value accepted above two damaged copies is readable, but the round waited for an intact entry.
+- **A promise from a disk that is not nearly full is enough.** 96 puts of 200 KB got their promises from empty disks of 16 MiB, and some then had
+  an unknown outcome. A version query does not know the size of the body, so it promises only with 1 GiB to spare.
+- **One fsync in sequence is enough for slow disks.** At 900 ms a put is hedged to every source. Each hedge waited for the fsync, accepted
+  the chosen value again, and retried into the key's next write, which it preempted. A hedge now asks whether the value is chosen, and a
+  prepare neither waits for other keys' fsyncs nor touches the slot of a decided instance.
