@@ -85,7 +85,7 @@ func (w *workspace) writeOpenInstances(c s3Client, file *clusterfile.File) {
 
 // checkOpenInstances requires that both accepted values win, and that the joint move commits.
 func (w *workspace) checkOpenInstances(c s3Client) {
-	require.Empty(w.t, c.readObjects(acceptedBucket))
+	require.Equal(w.t, hashBody([]byte(acceptedBody)), c.readObjects(acceptedBucket)[acceptedKey].SHA256) // A chosen value needs no commit (W5).
 	require.Equal(w.t, "PreconditionFailed", c.putObject(acceptedBucket, acceptedKey, "upgraded", 100, addIfAbsent))
 	require.Equal(w.t, hashBody([]byte(acceptedBody)), c.readObject(acceptedBucket, acceptedKey).SHA256)
 	w.waitUntil(func() error {
