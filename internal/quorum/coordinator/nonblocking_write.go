@@ -10,6 +10,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
+	"github.com/reelhouse/reelstore/internal/quorum/uploads"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -68,7 +69,7 @@ func (t *startedToken) readLocalCopy(local *replica.Replica) bool {
 	}
 	if !answer.Version.IsZero() {
 		stored, isKnown := local.TryGetEntry(config.Version, t.request.Key)
-		if t.entry = stored.Entry; !isKnown || stored.Version != answer.Version || stored.GetAttribute(object.UploadIDAttribute) != "" {
+		if t.entry = stored.Entry; !isKnown || stored.Version != answer.Version || uploads.NeedsReceipt(&t.entry) {
 			return false
 		}
 	}
@@ -108,7 +109,7 @@ func (c *Coordinator) StartWrite(config *routing.Config, request *wire.PutReques
 		!c.servesKey(config, key) || c.startedWriteBytes.Load() >= maxStartedWriteBytes || c.writeLimits.isLimited(config.PartitionID) || !c.reachesQuorum(config) {
 		return false
 	}
-	item, err := prepareWrite(request, body)
+	entry, err := request.CreateEntry(body)
 	if err != nil || !c.isTokenValid(config.GetBucketID(), token, &request.Entry, body) {
 		return false
 	}
@@ -118,11 +119,11 @@ func (c *Coordinator) StartWrite(config *routing.Config, request *wire.PutReques
 		state.unlock()
 		return false
 	}
-	p := &proposer{coordinator: c, own: item, isRepeated: request.IsRepeated}
+	p := &proposer{coordinator: c, own: replica.Item{Entry: entry, Body: body}, isRepeated: request.IsRepeated}
 	state.unusedTokenCount--
 	p.beginProposal(state, now)
 	state.unlock()
-	size := int64(writeOverheadBytes + item.Entry.Msgsize() + len(body))
+	size := int64(writeOverheadBytes + entry.Msgsize() + len(body))
 	c.startedWriteBytes.Add(size)
 	ballot := *p.prepared
 	offer, _ := p.createPhaseRequest(config, ballot, &p.own, false, getPeerTimeout(deadline))

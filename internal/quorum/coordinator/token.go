@@ -72,14 +72,23 @@ func (c *Coordinator) findBase(ctx context.Context, config *routing.Config, requ
 	} else {
 		base, err = c.readBase(ctx, config, request)
 	}
-	if err == nil && base.preceding&wire.PrecedingUpload != 0 {
-		memberIndex = 0
-		base, err = c.finishUploads(ctx, config, request, base.entry)
-	}
 	if err != nil {
 		return nil, 0, err
 	}
-	return base, memberIndex, c.storeUploadReceipt(ctx, config, base.entry)
+	resolver := c.getUploadResolver()
+	if base.preceding&wire.PrecedingUpload != 0 {
+		if err := resolver.FinishUploads(ctx, config, request, base.entry); err != nil {
+			return nil, 0, err
+		}
+		memberIndex = 0
+		if base, err = c.readBase(ctx, config, request); err != nil {
+			return nil, 0, err
+		}
+		if err := resolver.StoreLegacyReceipts(ctx, config, request.Key, base.entry); err != nil {
+			return nil, 0, err
+		}
+	}
+	return base, memberIndex, resolver.StoreReceipt(ctx, config, base.entry)
 }
 
 // computeModifiedAt returns the time of a write of key whose base has the time previous. The write also follows those that

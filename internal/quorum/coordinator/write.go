@@ -16,11 +16,12 @@ const bulkBodySize = 64 << 10
 // Write stores the request's entry at its token's version, and returns once a quorum has made it durable (R5, R7).
 func (c *Coordinator) Write(ctx context.Context, config *routing.Config, request *wire.PutRequest, body []byte) error {
 	if !c.isTokenValid(config.GetBucketID(), &request.Token, &request.Entry, body) {
-		if err := c.checkDecision(ctx, config, request); err != nil {
+		if err := c.getUploadResolver().CheckDecision(ctx, config, request); err != nil {
 			return err
 		}
 	}
-	item, err := prepareWrite(request, body)
+	entry, err := request.CreateEntry(body)
+	item := replica.Item{Entry: entry, Body: body}
 	if err == nil {
 		err = c.waitForWriteLimit(ctx, config, len(body))
 	}
@@ -31,16 +32,6 @@ func (c *Coordinator) Write(ctx context.Context, config *routing.Config, request
 		return c.writeConditionally(ctx, config, item, request.IsRepeated)
 	}
 	return c.WriteVersioned(ctx, config, item)
-}
-
-// prepareWrite checks the content, and returns what the sources are to store. The token has a valid MAC, or is that of a stored decision.
-func prepareWrite(request *wire.PutRequest, body []byte) (item replica.Item, err error) {
-	entry, token := request.Entry, &request.Token
-	if err := entry.ValidateContent(body); err != nil {
-		return item, wire.WrapInvalid(err)
-	}
-	entry.Version, entry.ModifiedAt, entry.WriterID = token.Version, token.ModifiedAt, token.WriterID
-	return replica.Item{Entry: &entry, Body: body}, nil
 }
 
 // WriteVersioned is the second step of R5, for an entry whose version is fixed.

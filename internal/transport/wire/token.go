@@ -28,3 +28,13 @@ func (t *Token) IsOverwrittenBy(winnerID uint64) bool {
 func (t *Token) IsBypassed(current object.Version) bool {
 	return t.WriterID == 0 && current.CASCount > 0 && current.IsBelow(t.Version)
 }
+
+// CreateEntry checks the content of r against body, and returns what the sources are to store. It does not check the token.
+func (r *PutRequest) CreateEntry(body []byte) (*object.Entry, error) {
+	entry := r.Entry
+	if err := entry.ValidateContent(body); err != nil {
+		return nil, WrapInvalid(err)
+	}
+	entry.Version, entry.ModifiedAt, entry.WriterID = r.Token.Version, r.Token.ModifiedAt, r.Token.WriterID
+	return &entry, nil
+}

@@ -1,4 +1,4 @@
-package coordinator
+package uploads
 
 import (
 	"context"
@@ -10,7 +10,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
-	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -23,14 +22,14 @@ const fenceConcurrency = 64
 func isLegacyUploadID(id string) bool { return !object.IsCurrentUploadID(id) }
 
 // finishLegacyUploads precedes each token of request, whose key has the entry base.
-func (c *Coordinator) finishLegacyUploads(ctx context.Context, config *routing.Config, request *wire.TokenRequest, base *object.Entry) error {
-	if err := c.fenceLegacyUploads(ctx, config, request.Key); err != nil {
+func (r Resolver) finishLegacyUploads(ctx context.Context, config *routing.Config, request *wire.TokenRequest, base *object.Entry) error {
+	if err := r.fenceLegacyUploads(ctx, config, request.Key); err != nil {
 		return err
 	}
 	// No successor of base may precede these objects, because other tokens would then take them for bypassed.
-	err := c.writeTimestampedUploads(ctx, config, request.Key, base)
+	err := r.writeTimestampedUploads(ctx, config, request.Key, base)
 	if err == nil {
-		err = c.resolveLegacyInstance(ctx, config, request.Key, base)
+		err = r.resolveLegacyInstance(ctx, config, request.Key, base)
 	}
 	// A delete must get through on full disks. Above the upgrade base, a blind one hides these objects whenever they are written.
 	isBlindDelete := request.Condition.Kind == wire.Unconditional && request.Write == wire.WriteTombstone
@@ -42,8 +41,8 @@ func (c *Coordinator) finishLegacyUploads(ctx context.Context, config *routing.C
 
 // fenceLegacyUploads rewrites each open record of key once, by R7. That either commits a decision which an earlier release has
 // left accepted, or rules it out.
-func (c *Coordinator) fenceLegacyUploads(ctx context.Context, config *routing.Config, key string) error {
-	recordKeys, err := c.listUploadRecords(ctx, config, key, func(item *wire.ListItem) bool {
+func (r Resolver) fenceLegacyUploads(ctx context.Context, config *routing.Config, key string) error {
+	recordKeys, err := r.listUploadRecords(ctx, config, key, func(item *wire.ListItem) bool {
 		return object.NeedsUploadFence(key, item.Key, item.PartCount, item.MD5)
 	})
 	if err != nil {
@@ -52,19 +51,19 @@ func (c *Coordinator) fenceLegacyUploads(ctx context.Context, config *routing.Co
 	var fences errgroup.Group
 	fences.SetLimit(fenceConcurrency)
 	for _, index := range rand.Perm(len(recordKeys)) { // In a common order, a request and its hedge would preempt each other on every record.
-		fences.Go(func() error { return c.fenceRecord(ctx, config, key, recordKeys[index]) })
+		fences.Go(func() error { return r.fenceRecord(ctx, config, key, recordKeys[index]) })
 	}
 	return fences.Wait()
 }
 
-func (c *Coordinator) fenceRecord(ctx context.Context, config *routing.Config, key, recordKey string) error {
-	record, _, err := c.readKey(ctx, config, &wire.GetRequest{Key: recordKey, IsHeadOnly: true})
+func (r Resolver) fenceRecord(ctx context.Context, config *routing.Config, key, recordKey string) error {
+	record, err := r.ReadEntry(ctx, config, recordKey, false)
 	if err != nil || !record.IsLive() || !object.NeedsUploadFence(key, record.Key, record.PartCount, record.MD5) {
 		return err
 	}
 	fenced := *record
-	fenced.Version, fenced.WriterID, fenced.MD5 = consensus.ComputeSuccessor(config, recordKey, record.Version), c.createDraftToken().Version.OperationID, object.FencedUploadMD5
-	switch err := c.writeConditionally(ctx, config, replica.Item{Entry: &fenced}, false); wire.GetCode(err) {
+	fenced.Version, fenced.WriterID, fenced.MD5 = consensus.ComputeSuccessor(config, recordKey, record.Version), rand.Uint64()|1, object.FencedUploadMD5
+	switch err := r.WriteOrdered(ctx, config, &fenced, false); wire.GetCode(err) {
 	case wire.CodeOK, wire.CodeConflict:
 		return nil
 	case wire.CodeOutcomeUnknown, wire.CodeSuperseded:
@@ -76,13 +75,13 @@ func (c *Coordinator) fenceRecord(ctx context.Context, config *routing.Config, k
 
 // writeTimestampedUploads writes the objects of the timestamped decisions above base, unless base has bypassed them. A token must
 // not be issued after an error: such an object would overwrite the token's write.
-func (c *Coordinator) writeTimestampedUploads(ctx context.Context, config *routing.Config, key string, base *object.Entry) error {
-	return c.visitDecisions(ctx, config, key, isLegacyUploadID, func(_ string, decision *wire.PutRequest) error {
+func (r Resolver) writeTimestampedUploads(ctx context.Context, config *routing.Config, key string, base *object.Entry) error {
+	return r.visitDecisions(ctx, config, key, isLegacyUploadID, func(_ string, decision *wire.PutRequest) error {
 		if decision.Token.WriterID != 0 || !base.Version.IsBelow(decision.Token.Version) || decision.Token.IsBypassed(base.Version) {
 			return nil
 		}
-		if write, err := prepareWrite(decision, nil); err == nil { // No call can write an invalid decision.
-			return c.writeBack(ctx, config, write, 0)
+		if write, err := decision.CreateEntry(nil); err == nil { // No call can write an invalid decision.
+			return r.WriteBack(ctx, config, write)
 		}
 		return nil
 	})
@@ -90,16 +89,16 @@ func (c *Coordinator) writeTimestampedUploads(ctx context.Context, config *routi
 
 // resolveLegacyInstance finishes the decisions in base's own instance, if the next write of key takes the upgrade base and so does not
 // compete with them. A token must not be issued after an error: both writes could succeed on a condition that only base satisfies.
-func (c *Coordinator) resolveLegacyInstance(ctx context.Context, config *routing.Config, key string, base *object.Entry) error {
+func (r Resolver) resolveLegacyInstance(ctx context.Context, config *routing.Config, key string, base *object.Entry) error {
 	if !consensus.NeedsUpgradeBase(config, key, base.Version) {
 		return nil
 	}
-	return c.visitDecisions(ctx, config, key, object.IsValidUploadID, func(id string, decision *wire.PutRequest) error {
-		write, err := prepareWrite(decision, nil)
+	return r.visitDecisions(ctx, config, key, object.IsValidUploadID, func(id string, decision *wire.PutRequest) error {
+		write, err := decision.CreateEntry(nil)
 		if err != nil || decision.Token.Version != consensus.ComputeDirectSuccessor(config, base.Version) {
 			return nil //nolint:nilerr // No call can write an invalid decision.
 		}
-		switch err := c.writeConditionally(ctx, config, write, true); wire.GetCode(err) {
+		switch err := r.WriteOrdered(ctx, config, write, true); wire.GetCode(err) {
 		case wire.CodeConflict, wire.CodeSuperseded:
 			return nil
 		case wire.CodeOutcomeUnknown:
@@ -110,19 +109,19 @@ func (c *Coordinator) resolveLegacyInstance(ctx context.Context, config *routing
 	})
 }
 
-// storeLegacyReceipts precedes each token that replaces base, and preserves the outcome of the decisions in base's instance.
+// StoreLegacyReceipts precedes each token that replaces base, and preserves the outcome of the decisions in base's instance.
 // A loss needs a receipt too, because an earlier release replaced objects without one. So does a timestamped decision that base
 // has reached, because a version above the upgrade base does not tell whether it was bypassed.
-func (c *Coordinator) storeLegacyReceipts(ctx context.Context, config *routing.Config, key string, base *object.Entry) error {
-	return c.visitDecisions(ctx, config, key, isLegacyUploadID, func(id string, decision *wire.PutRequest) error {
+func (r Resolver) StoreLegacyReceipts(ctx context.Context, config *routing.Config, key string, base *object.Entry) error {
+	return r.visitDecisions(ctx, config, key, isLegacyUploadID, func(id string, decision *wire.PutRequest) error {
 		switch {
 		case decision.Token.WriterID == 0 && consensus.NeedsUpgradeBase(config, key, base.Version) && !base.Version.IsBelow(decision.Token.Version):
-			return c.storeReceipt(ctx, config, object.FormatReceiptKey(key, id))
+			return r.writeReceipt(ctx, config, object.FormatReceiptKey(key, id))
 		case decision.Token.Version != base.Version || base.WriterID == 0 || decision.Entry.GetAttribute(object.UploadIDAttribute) != "":
 			return nil
 		case decision.Token.WriterID == base.WriterID:
-			return c.storeReceipt(ctx, config, object.FormatReceiptKey(key, id))
+			return r.writeReceipt(ctx, config, object.FormatReceiptKey(key, id))
 		}
-		return c.storeReceipt(ctx, config, object.FormatLossReceiptKey(key, id))
+		return r.writeReceipt(ctx, config, object.FormatLossReceiptKey(key, id))
 	})
 }

@@ -1,4 +1,4 @@
-package coordinator
+package uploads
 
 import (
 	"cmp"
@@ -8,51 +8,35 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/consensus"
-	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // decidedUploadTimeout bounds how long a write waits for the object of a decided upload that precedes it.
 const decidedUploadTimeout = time.Second
 
-// finishUploads precedes the token of request if a source has reported wire.PrecedingUpload. It returns the base that follows previous.
-func (c *Coordinator) finishUploads(ctx context.Context, config *routing.Config, request *wire.TokenRequest, previous *object.Entry) (*tokenBase, error) {
-	if err := c.finishLegacyUploads(ctx, config, request, previous); err != nil {
-		return nil, err
-	}
-	if err := c.writeDecidedUpload(ctx, config, request.Key, previous); peer.GetNewerConfig(config, err) != nil {
-		return nil, err
-	}
-	base, err := c.readBase(ctx, config, request)
-	if err != nil {
-		return nil, err
-	}
-	return base, c.storeLegacyReceipts(ctx, config, request.Key, base.entry)
-}
-
 // writeDecidedUpload writes the object of an upload whose Complete has been decided on base, so that a later write of
 // the key follows it (R6). After a failure the two compete in base's instance, and the upload is reopened if it loses.
-func (c *Coordinator) writeDecidedUpload(ctx context.Context, config *routing.Config, key string, base *object.Entry) error {
+func (r Resolver) writeDecidedUpload(ctx context.Context, config *routing.Config, key string, base *object.Entry) error {
 	ctx, cancel := context.WithTimeout(ctx, decidedUploadTimeout)
 	defer cancel()
-	return c.visitDecisions(ctx, config, key, func(string) bool { return true }, func(_ string, decision *wire.PutRequest) error {
+	return r.visitDecisions(ctx, config, key, func(string) bool { return true }, func(_ string, decision *wire.PutRequest) error {
 		if decision.Token.Version != consensus.ComputeSuccessor(config, key, base.Version) { // The decision has lost its base.
 			return nil
 		}
-		write, err := prepareWrite(decision, nil)
+		write, err := decision.CreateEntry(nil)
 		if err != nil {
 			return err
 		}
-		return c.writeConditionally(ctx, config, write, true)
+		return r.WriteOrdered(ctx, config, write, true)
 	})
 }
 
-// checkDecision returns CodeInvalid unless request is the write that a decided upload has stored. The MAC of its token may
+// CheckDecision returns CodeInvalid unless request is the write that a decided upload has stored. The MAC of its token may
 // date from a cluster secret that has been retired since.
-func (c *Coordinator) checkDecision(ctx context.Context, config *routing.Config, request *wire.PutRequest) (err error) {
+func (r Resolver) CheckDecision(ctx context.Context, config *routing.Config, request *wire.PutRequest) (err error) {
 	isDecided := false
 	if request.Entry.PartCount > 0 {
-		err = c.visitDecisions(ctx, config, request.Entry.Key, func(string) bool { return true }, func(_ string, decision *wire.PutRequest) error {
+		err = r.visitDecisions(ctx, config, request.Entry.Key, func(string) bool { return true }, func(_ string, decision *wire.PutRequest) error {
 			isDecided = isDecided || decision.Token == request.Token && decision.Entry.ComputeDigest(nil) == request.Entry.ComputeDigest(nil)
 			return nil
 		})
@@ -64,9 +48,9 @@ func (c *Coordinator) checkDecision(ctx context.Context, config *routing.Config,
 }
 
 // visitDecisions calls visit, until it fails, with the write of each decided upload of key whose ID satisfies isSelected.
-func (c *Coordinator) visitDecisions(ctx context.Context, config *routing.Config, key string, isSelected func(id string) bool,
+func (r Resolver) visitDecisions(ctx context.Context, config *routing.Config, key string, isSelected func(id string) bool,
 	visit func(id string, decision *wire.PutRequest) error) error {
-	return c.visitUploadRecords(ctx, config, key, func(item *wire.ListItem) bool {
+	return r.visitUploadRecords(ctx, config, key, func(item *wire.ListItem) bool {
 		return object.IsDecidedUpload(key, item.Key, item.PartCount) && isSelected(object.GetUploadID(item.Key))
 	}, func(record *object.Entry) error {
 		if entry, token, err := wire.DecodeUploadDecision(key, record); err == nil && len(entry.Extents) > 0 { // The record may have changed.
@@ -77,14 +61,14 @@ func (c *Coordinator) visitDecisions(ctx context.Context, config *routing.Config
 }
 
 // visitUploadRecords calls visit, until it fails, with the current version of each upload record of key whose row satisfies isSelected.
-func (c *Coordinator) visitUploadRecords(ctx context.Context, config *routing.Config, key string, isSelected func(*wire.ListItem) bool,
+func (r Resolver) visitUploadRecords(ctx context.Context, config *routing.Config, key string, isSelected func(*wire.ListItem) bool,
 	visit func(record *object.Entry) error) error {
-	recordKeys, err := c.listUploadRecords(ctx, config, key, isSelected)
+	recordKeys, err := r.listUploadRecords(ctx, config, key, isSelected)
 	if err != nil {
 		return err
 	}
 	for _, recordKey := range recordKeys {
-		record, _, err := c.readKey(ctx, config, &wire.GetRequest{Key: recordKey, IsHeadOnly: true})
+		record, err := r.ReadEntry(ctx, config, recordKey, false)
 		if err == nil {
 			err = visit(record)
 		}
@@ -96,11 +80,11 @@ func (c *Coordinator) visitUploadRecords(ctx context.Context, config *routing.Co
 }
 
 // listUploadRecords returns the keys of those upload records of key whose rows satisfy isSelected.
-func (c *Coordinator) listUploadRecords(ctx context.Context, config *routing.Config, key string, isSelected func(*wire.ListItem) bool) (recordKeys []string, err error) {
+func (r Resolver) listUploadRecords(ctx context.Context, config *routing.Config, key string, isSelected func(*wire.ListItem) bool) (recordKeys []string, err error) {
 	for _, prefix := range object.ListRecordPrefixes(key) {
 		request := &wire.ListRequest{Prefix: prefix, Limit: wire.MaxListLimit}
 		for isTruncated := true; isTruncated; {
-			page, err := c.ListAtVersion(ctx, config, request)
+			page, err := r.ListAtVersion(ctx, config, request)
 			if err != nil {
 				return nil, err
 			}
