@@ -84,3 +84,30 @@ func ExampleClient_List() {
 	// 2026/cover.jpg false
 	// 2026/june/ true
 }
+
+func ExampleClient_Watch() {
+	ctx := context.Background()
+	store, err := client.Open("")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer store.Close()
+	if _, err := store.Put(ctx, "clips", "uploads/a.mp4", strings.NewReader("video"), nil); err != nil {
+		log.Fatal(err)
+	}
+
+	options := client.WatchOptions{Prefix: "uploads/", IsFromBeginning: true}
+	for batch, err := range store.Watch(ctx, "clips", &options) {
+		if err != nil {
+			log.Fatal(err)
+		}
+		for _, event := range batch.Events {
+			fmt.Println(event.Type, event.Key, event.Size)
+		}
+		options.Cursor = batch.Cursor // A later call resumes here. A real consumer stores it in its database.
+		if !batch.CaughtUpAt.IsZero() {
+			break // Without this, the loop waits for further writes.
+		}
+	}
+	// Output: put uploads/a.mp4 5
+}

@@ -153,7 +153,8 @@ func (c *Coordinator) readLocalCopy(round *peer.VersionRound, request *wire.GetR
 
 // readLocalEntry reads this node's own entry, if it is a voter. The only error is a newer config.
 func (c *Coordinator) readLocalEntry(config *routing.Config, request *wire.GetRequest) (stored storage.Stored, body []byte, isRead bool, err error) {
-	switch local := c.getLocalVoter(config); {
+	local := c.getLocalVoter(config)
+	switch {
 	case local == nil:
 		return stored, nil, false, nil
 	case request.IsHeadOnly:
@@ -163,7 +164,7 @@ func (c *Coordinator) readLocalEntry(config *routing.Config, request *wire.GetRe
 	}
 	if peer.GetNewerConfig(config, err) != nil {
 		return storage.Stored{}, nil, false, err
-	} else if err != nil {
+	} else if err != nil || local.IsFenced(config.Version) {
 		return storage.Stored{}, nil, false, nil
 	}
 	return stored, body, true, nil

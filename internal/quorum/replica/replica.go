@@ -20,6 +20,7 @@ type Replica struct {
 	partitionID     routing.PartitionID
 	durable         atomic.Pointer[state]
 	pendingSourceID atomic.Uint64 // That of pending.
+	fencedVersion   atomic.Uint64 // See fenceVotes.
 
 	// Guarded by the store's append lock, so it changes in log order.
 	pending *state
@@ -27,6 +28,7 @@ type Replica struct {
 	imported                        importedSet
 	pushedChunks                    pushCounts
 	isChanged                       atomic.Bool
+	changes                         changeSignal
 	requestCount, staleRequestCount atomic.Uint64
 
 	mutex           sync.Mutex
@@ -73,6 +75,7 @@ func (r *Replica) GetVote(config *routing.Config) wire.Vote {
 		Incarnation: registry.identity.Incarnation,
 		IsLost:      source != nil && (source.IsLost || !registry.IsInLineage(source.Incarnation) || r.partitionID != routing.SystemBucketID && r.IsRestored(config)),
 		IsConfirmed: registry.isConfirmed.Load() && !r.IsRestored(config),
+		IsFenced:    r.IsFenced(config.Version),
 	}}
 }
 
