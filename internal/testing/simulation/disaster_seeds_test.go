@@ -55,8 +55,9 @@ func simulateDisasterSeed(t *testing.T, seed uint64, setCluster func(*cluster)) 
 	f.network.removeFaults()
 	require.NoError(t, waitUntil(progressTimeout, f.restoreQuorum), "no progress of forced recoveries")
 	for _, nodeID := range f.destroyed {
-		if stream.drawEvent(.5) { // Otherwise it returns with its data.
-			f.getMachine(string(nodeID)).wipeDisk()
+		// Otherwise it returns with its data. One that restoreQuorum has started empty may be a source of the recovered bucket.
+		if host := f.getMachine(string(nodeID)); stream.drawEvent(.5) && host.getNode() == nil {
+			host.wipeDisk()
 		}
 	}
 	f.removeFaults()
