@@ -54,3 +54,9 @@ With every rule, seeds 1 to 1,600 pass. In 74 of them a named survivor went on a
 ## Limit
 
 If every source that promised is destroyed too, only the clock orders the two recoveries.
+
+## An abandoned copy that was never discarded
+
+Seed 29455 left a removed source at the rebuilding config for good. It had read the directory at its start, before the rebuild ended, and
+refused to discard without asking anyone. It now probes the new set first, as every other removed source does, and so receives the later config
+(`TestAbandonedCopyIsDiscardedAfterLateForcedConfig`). Seed 17603 was an error of the simulation, which wiped two sources of the recovered bucket.

@@ -40,12 +40,12 @@ func (t *task) discardSource(ctx context.Context) (time.Duration, error) {
 // confirmRemoval returns once a majority of the new set has installed config, the directory has recorded it, and
 // sourceID is on the branch of config.
 func (r *Reconfigurer) confirmRemoval(ctx context.Context, config *routing.Config, sourceID routing.SourceID) error {
-	if config.IsRebuilding() {
-		return wire.NewError(wire.CodeUnavailable, "the survivor of a forced recovery holds the only other copy of bucket %s", config.Name)
-	}
 	if config.Status != routing.StatusDeleted {
 		newSet := config.GetNewSet()
 		_, err := r.Caller.Probe(ctx, config, newSet, func(replies *peer.Replies[wire.Vote]) bool { return replies.Responders.HasMajorityOf(newSet) })
+		if err == nil && config.IsRebuilding() { // Only the probe reveals a config that has ended the rebuild.
+			err = wire.NewError(wire.CodeUnavailable, "the survivor of a forced recovery holds the only other copy of bucket %s", config.Name)
+		}
 		if err == nil {
 			err = r.checkSameBranch(ctx, config, sourceID)
 		}

@@ -243,3 +243,22 @@ func TestAbandonedCopyOutlastsSurvivorOfUnfinishedRebuild(t *testing.T) {
 		s.requireHolder(string(s.getConfig().Sources[1].NodeID), later)
 	})
 }
+
+// The abandoned source b receives the forced config only after the rebuild has ended, and the directory sends it no later one.
+func TestAbandonedCopyIsDiscardedAfterLateForcedConfig(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putOn("a", "b", "c")
+		s.crashMachines("a", "b")
+		require.NoError(s.t, s.forceRecovery("c", "d", "e"))
+		s.waitForSources("cde")
+		time.Sleep(observationTime) // The pushes to a and b time out.
+		isolation := s.network.rejectMessages(matchSender("b"))
+		s.network.rejectMessages(matchReceiver("b"), matchRequests(wire.MethodExchangeConfig, wire.MethodAnnounce))
+		s.startMachines("b")
+		require.NoError(s.t, s.getMachine("b").getNode().Replicas.Install(s.monitor.listForcedConfigs()[0]))
+		s.network.rejectMessages(matchSender("b"), func(m *message) bool { return !matchBucket(s.partitionID)(m) })
+		isolation.releaseMessages()
+		s.waitForCondition("b installs the config that has ended the rebuild", func() bool { return !s.getReplica("b").GetConfig().IsRebuilding() })
+		s.healCluster()
+	})
+}
