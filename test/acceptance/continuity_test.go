@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 const pauseDuration = 15 * time.Second
 
 // firstSessionPeriod exceeds the 2 s after its first session in which a node becomes a partner without a proof (R18).
+// Only the node's clock ends that period, and no reply, metric or log line shows its end, so a test cannot poll for it.
 const firstSessionPeriod = 3 * time.Second
 
 // countOwnRestarts returns how often each node has restarted for lack of a heartbeat partner.
@@ -27,28 +29,50 @@ func (c *testCluster) countOwnRestarts() (restartCounts []int) {
 	return restartCounts
 }
 
+// restartPartnersOfFirstNode kills nodes 2 and 3 after delay, and starts those in returning. It starts the other once
+// node 1 has a new incarnation, and checks the promises.
+func (c *testCluster) restartPartnersOfFirstNode(delay time.Duration, returning []int) {
+	config := c.createBucket("clips")
+	c.fillBucket("clips", 100)
+	incarnation := c.inspectCopy(getNodeID(1), config.PartitionID).Standing.Incarnation
+	time.Sleep(delay)
+	c.applyToNodes(c.KillNode, 2, 3)
+	c.applyToNodes(c.StartNode, returning...)
+	c.waitUntil("node 1 has a new incarnation", func() bool {
+		reply := c.inspectCopy(getNodeID(1), config.PartitionID)
+		return reply != nil && reply.Standing.Incarnation != incarnation
+	})
+	if !c.IsNodeRunning("node-3") {
+		c.applyToNodes(c.StartNode, 3)
+	}
+	c.waitForHealth(adminapi.HealthOK)
+	c.checkPromises(config)
+}
+
+var returningPartners = map[string][]int{"both partners return": {2, 3}, "one partner returns": {2}}
+
 // R18: no supervisor starts node 1 again.
 func TestNodeThatOutlivesItsPartnersRestartsInsideItsProcess(t *testing.T) {
-	for name, returning := range map[string][]int{"both partners return": {2, 3}, "one partner returns": {2}} {
+	for name, returning := range returningPartners {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startSizedCluster(t, 3)
-			config := c.createBucket("clips")
-			c.fillBucket("clips", 100)
-			incarnation := c.inspectCopy(getNodeID(1), config.PartitionID).Standing.Incarnation
-			time.Sleep(firstSessionPeriod)
-			c.applyToNodes(c.KillNode, 2, 3)
-			c.applyToNodes(c.StartNode, returning...)
-			c.waitUntil("node 1 has a new incarnation", func() bool {
-				reply := c.inspectCopy(getNodeID(1), config.PartitionID)
-				return reply != nil && reply.Standing.Incarnation != incarnation
-			})
-			if !c.IsNodeRunning("node-3") {
-				c.applyToNodes(c.StartNode, 3)
-			}
-			c.waitForHealth(adminapi.HealthOK)
-			c.checkPromises(config)
+			c.restartPartnersOfFirstNode(firstSessionPeriod, returning)
 			require.Equal(t, []int{1, 0, 0}, c.countOwnRestarts())
+		})
+	}
+}
+
+// R18: within firstSessionPeriod, node 1 becomes the partner of a returning node although it is about to restart.
+func TestPartnerThatReturnsInFirstSessionPeriodRestartsAtMostOnce(t *testing.T) {
+	for name, returning := range returningPartners {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startSizedCluster(t, 3)
+			c.restartPartnersOfFirstNode(0, returning)
+			restartCounts := c.countOwnRestarts()
+			require.Equal(t, 1, restartCounts[0])
+			require.LessOrEqual(t, slices.Max(restartCounts), 1, "restarts by node: %v", restartCounts)
 		})
 	}
 }
