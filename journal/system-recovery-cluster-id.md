@@ -19,5 +19,10 @@ seeing C, with the advice to empty its data directory. It now follows the chain.
 **Wrong guess: every destroyed node exits.** A node exits when it is shown a later config with an ID that it was not invited to.
 Nodes that know another recovery with a higher epoch see no later config. They are refused, and run on as a separate cluster.
 
+**Wrong guess: an excluded node's poll of the directory fails.** Only a failed poll, or a source that did not vote, made a node ask for the system config.
+Three of eight processes were paused during the recovery. Two of them then polled only each other, and served an overwritten object for the 70 s of the test, while
+every other node refused them. Now each refused address exchange is followed by that question, and all three exited within 0.2 s.
+`TestExcludedVotersExitOnceTheNetworkHeals` fails without that.
+
 **Buckets on excluded nodes.** With eight processes, three excluded nodes that were started alone kept their bucket waiting, because
 a restart needs the system bucket. After `node confirm-disk` on each, they served it with the old access key.

@@ -191,7 +191,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	clients := frontend.New(frontend.Options{NodeID: options.ID, AuditLog: options.AuditLog, Logger: options.Logger, Coordinator: quorums, Directory: n.Directory, Replicas: n.Replicas,
 		Dispatcher: n.Dispatcher, Admission: n.Admission, Meter: n.meter, Health: caller.Health, CacheBytes: options.Store.CacheBytes / 4})
 	exchanger := &addressbook.Exchanger{Book: n.addresses, Identity: n.identity, Transport: n.loopback, Seeds: options.Seeds, Logger: options.Logger,
-		ListNodes: n.listNodes, ListPeers: n.listPeers}
+		ListNodes: n.listNodes, ListPeers: n.listPeers, OnMisdirected: n.Directory.RequestDiscovery}
 	exchanger.Register(mux)
 	antiEntropy := replication.NewAntiEntropy(n.Puller, mux)
 	n.Admin = admin.NewService(admin.Options{Self: n.getDestination(), Addresses: n.addresses, AuditLog: options.AuditLog,

@@ -81,6 +81,7 @@ type Directory struct {
 	refreshTicket    atomic.Uint64
 	refreshedThrough uint64 // The last ticket that a finished refresh covers. Guarded by refreshLock.
 	systemConfigSet  chan struct{}
+	refusingNodes    chan string // The addresses for RequestDiscovery.
 }
 
 type knownConfig struct {
@@ -93,7 +94,8 @@ func Open(options Options) (*Directory, error) {
 	d := &Directory{options: options, configs: map[routing.PartitionID]knownConfig{}, names: map[string]*routing.Config{},
 		packedConfigs: map[routing.PartitionID]routing.PackedConfig{}, packedNames: map[string]routing.PackedConfig{},
 		children: map[routing.PartitionID]routing.PartitionMap[routing.PartitionID]{}, OnStateChange: func(routing.PartitionID) {},
-		tables: map[string]map[string]*record{}, refreshLock: make(chan struct{}, 1), systemConfigSet: make(chan struct{}, 1)}
+		tables: map[string]map[string]*record{}, refreshLock: make(chan struct{}, 1), systemConfigSet: make(chan struct{}, 1),
+		refusingNodes: make(chan string, discoverySampleSize)}
 	d.Nodes, d.AccessKeys = NewTable[NodeRecord](d, nodeTable), NewTable[AccessKey](d, keyTable)
 	d.keys.attempts = workqueue.New(keyConfirmationConcurrency, d.confirmKey)
 	d.announcements.startedAt = time.Now()

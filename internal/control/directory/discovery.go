@@ -86,6 +86,28 @@ func (d *Directory) discoverWhileRecovering(ctx context.Context) {
 	}
 }
 
+// RequestDiscovery has the system config exchanged with the node at address, which has refused this node's cluster ID or
+// has another node ID. It does not block. The refusals recur, so it may drop one.
+func (d *Directory) RequestDiscovery(address string) {
+	select {
+	case d.refusingNodes <- address:
+	default:
+	}
+}
+
+// discoverAfterRefusals serves RequestDiscovery until ctx ends. Voters that a forced recovery has excluded can follow each
+// other's feeds without a failed poll, and would go on serving their buckets (R19).
+func (d *Directory) discoverAfterRefusals(ctx context.Context) {
+	for {
+		select {
+		case address := <-d.refusingNodes:
+			d.discoverSystemConfig(ctx, convertSeeds(address))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 // JoinCluster learns the system config from the node at address, as from a seed.
 func (d *Directory) JoinCluster(ctx context.Context, address string) error {
 	return errors.Join(d.discoverSystemConfig(ctx, convertSeeds(address))...)

@@ -59,6 +59,7 @@ func (d *Directory) Run(ctx context.Context) {
 	background.Go(func() { d.runAnnouncements(ctx) })
 	background.Go(func() { d.runTakeovers(ctx) })
 	background.Go(func() { d.discoverWhileRecovering(ctx) })
+	background.Go(func() { d.discoverAfterRefusals(ctx) })
 	background.Go(func() { d.fetchRevocationsAfterRecovery(ctx) })
 	f := &follower{Directory: d, pollCount: rand.N(routing.MaxSourceCount) * pollsPerSource}
 	for startedAt := time.Now(); ; {

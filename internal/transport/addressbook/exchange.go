@@ -31,6 +31,8 @@ type Exchanger struct {
 	Logger    *slog.Logger
 	// ListNodes returns all nodes, and ListPeers those that share a bucket with this one, at their listed addresses.
 	ListNodes, ListPeers func() map[routing.NodeID]string
+	// OnMisdirected receives the address of a node that has refused an exchange as another node's or cluster's. It must not block.
+	OnMisdirected func(address string)
 
 	announced  Claim
 	seedIndex  int
@@ -136,6 +138,8 @@ func (e *Exchanger) sendExchange(nodeID routing.NodeID, address string, done fun
 		if err == nil {
 			if _, refusal := wire.DecodeResponse(response, &reply); refusal == nil {
 				e.Book.AddClaims(reply.Claims...)
+			} else if wire.IsMisdirected(response) {
+				e.OnMisdirected(address)
 			}
 		}
 		done(response, err)
