@@ -62,8 +62,8 @@ func (s *Service) serveInvitation(ctx context.Context, _ caller, request *invita
 }
 
 // inviteNodes sends invitation to this node, and to each node that one which has answered knows. It returns those that
-// have neither answered nor been removed, in order.
-func (s *Service) inviteNodes(ctx context.Context, invitation wire.Invitation) (silent []routing.NodeID) {
+// have neither answered nor been removed, in order. It treats those in skipped as silent.
+func (s *Service) inviteNodes(ctx context.Context, invitation wire.Invitation, skipped []routing.NodeID) (silent []routing.NodeID) {
 	isAsked, isExcused := map[routing.Destination]bool{}, map[routing.NodeID]bool{}
 	for nodes := []routing.Destination{s.options.Self}; len(nodes) > 0; {
 		var group errgroup.Group
@@ -90,7 +90,9 @@ func (s *Service) inviteNodes(ctx context.Context, invitation wire.Invitation) (
 			})
 		}
 		_ = group.Wait() // No task returns an error.
-		nodes = slices.DeleteFunc(slices.Collect(maps.Keys(known)), func(node routing.Destination) bool { return isAsked[node] || isExcused[node.NodeID] })
+		nodes = slices.DeleteFunc(slices.Collect(maps.Keys(known)), func(node routing.Destination) bool {
+			return isAsked[node] || isExcused[node.NodeID] || slices.Contains(skipped, node.NodeID)
+		})
 		maps.Copy(isAsked, known)
 	}
 	for node := range isAsked {
@@ -102,11 +104,18 @@ func (s *Service) inviteNodes(ctx context.Context, invitation wire.Invitation) (
 }
 
 // planSystemRecovery returns the destroyed nodes and the cluster ID of a forced recovery of system. Only a confirmed request invites nodes.
+// It first finds the silent ones, because a delayed invitation would let such a node rejoin.
 func (s *Service) planSystemRecovery(ctx context.Context, system *routing.Config, request *adminapi.ForceRecoverRequest) (reconfig.Forcing, error) {
 	invitation := wire.Invitation{FromID: system.GetClusterID()}
-	if request.IsConfirmed {
-		invitation.ToID = max(rand.Uint32(), 1)
+	silent := s.inviteNodes(ctx, invitation, nil)
+	if err := checkSilentNodes(request, silent); err != nil || !request.IsConfirmed {
+		return reconfig.Forcing{Destroyed: silent}, err
 	}
-	silent := s.inviteNodes(ctx, invitation)
-	return reconfig.Forcing{Destroyed: silent, ClusterID: invitation.ToID}, checkSilentNodes(request, silent)
+	invitation.ToID = max(rand.Uint32(), 1)
+	for _, nodeID := range s.inviteNodes(ctx, invitation, silent) {
+		if !slices.Contains(silent, nodeID) {
+			return reconfig.Forcing{}, wire.NewError(wire.CodeConflict, "node %s has stopped answering during the forced recovery; repeat the command", nodeID)
+		}
+	}
+	return reconfig.Forcing{Destroyed: silent, ClusterID: invitation.ToID}, nil
 }

@@ -125,6 +125,22 @@ func TestDestroyedNodeExitsOnContactAndKeepsItsDisk(t *testing.T) {
 	})
 }
 
+// R19: a is only paused, and gets all delayed messages of the command afterwards.
+func TestSilentNodeGetsNoInvitation(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		s.loseDirectoryWrites(func() {})
+		time.Sleep(observationTime)
+		commands := s.network.holdMessages(matchRequests(wire.MethodAdmin), matchReceiver("a"))
+		otherMessages := s.network.dropMessages(matchCrossing("a"), func(m *message) bool { return m.request.Method != wire.MethodAdmin && !matchHeartbeats()(m) })
+		s.waitForCheck(func() error { return s.runSystemRecoveryCommand("h", "a") })
+		commands.releaseMessages()
+		time.Sleep(time.Second)
+		otherMessages.releaseMessages()
+		s.waitForCondition("a has exited", func() bool { return s.getMachine("a").getNode() == nil })
+	})
+}
+
 // R19: the second recovery is from the same backup, with a clock that dates it before the first. The nodes that know the
 // first are named as destroyed, and return with its higher epoch.
 func TestDestroyedNodesWithHigherEpochDoNotOverrideRecovery(t *testing.T) {
