@@ -64,3 +64,22 @@ func TestIndexOfAnotherHistoryOfEarlierFormatIsRebuilt(t *testing.T) {
 	f.requireSourceKeys(firstForkedSource)
 	f.requireSourceKeys(secondForkedSource, "key0", "last")
 }
+
+// Releases up to format 3 refuse a higher number. Only formats 1 and 2 lack the records that a proven upgrade stands in for.
+func TestUpgradeRaisesFormatAndIsProvenOnlyForFormats1And2(t *testing.T) {
+	const lastReleasedFormat = 3
+	for formatVersion := 1; formatVersion <= lastReleasedFormat; formatVersion++ {
+		f := newFixture(t)
+		f.putObject("key", 1, nil)
+		f.identity.FormatVersion = formatVersion
+		require.NoError(t, f.saveIdentity())
+		f.closeStore()
+		f.openStore()
+		require.Equal(t, formatVersion <= 2, f.GetProvenUpgrade() != 0, "format %d", formatVersion)
+		for _, name := range identityFileNames {
+			saved, err := f.readIdentityFile(name)
+			require.NoError(t, err)
+			require.Greater(t, saved.FormatVersion, lastReleasedFormat)
+		}
+	}
+}
