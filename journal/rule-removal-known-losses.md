@@ -8,7 +8,7 @@ Each of these 43 removals fails a test. Three failed none at first: the proven u
 The format number failed only by accident. Their tests are new.
 
 The simulation has no HTTP and no binaries of earlier releases, so tests outside it are marked with their package. The fixed seeds ran against the first three removals.
-They fail without a new incarnation, and pass if a copy is not lost: they restore one disk at a time, and a new incarnation suffices for that.
+They fail only for the second. They damage one disk at a time, for which a copy need not count as lost.
 
 Until now, the simulation's helper kept the cluster ID when it forced the system bucket. With a new ID, two tests failed. One expected an abandoned source to install the forced
 config, where it now exits. The other forced a second recovery beside invited nodes that knew the first, which the command cannot do.
