@@ -41,6 +41,7 @@ type server struct {
 	descriptors  *descriptorBudget
 	memory       membudget.Budget
 	eventLoop    *rpc.EventLoop
+	exchange     *rpc.Exchange
 	traffic      rpc.TrafficMeter
 	peerPool     *rpc.Pool
 	unprovenPool *rpc.Pool // For heartbeats and commands, which carry no vote and so need no proof of continuity.
@@ -132,7 +133,8 @@ func (s *server) startServices() error {
 	s.calls = newCallHandler(s.node.Handler(), s.requests)
 	s.rpcServer, err = rpc.NewServer(rpc.ServerOptions{Secret: secrets[0], OtherSecrets: secrets[1:], LookupAccessSecret: s.node.LookupAccessSecret,
 		ProveContinuity: s.continuity.Prove, Handler: s.calls, EventLoop: s.eventLoop, GetLoad: s.node.Admission.GetLoad, ShouldLimitAccepts: s.node.Admission.IsLimitingClients,
-		GetConnectionLimit: s.descriptors.getNativeLimit, MemoryBudget: &s.memory, TrafficMeter: &s.traffic, IsPlaintext: s.config.IsPlaintext, Logger: s.logger})
+		GetConnectionLimit: s.descriptors.getNativeLimit, MemoryBudget: &s.memory, TrafficMeter: &s.traffic,
+		Exchange: s.exchange, IsPlaintext: s.config.IsPlaintext, Logger: s.logger})
 	if err != nil {
 		return err
 	}
@@ -181,7 +183,8 @@ func (s *server) startNode(secrets auth.Secrets, setProgress func(string)) (err 
 		Credentials: rpc.NewPeerCredentials(secrets...), IsPlaintext: config.IsPlaintext}
 	s.unprovenPool = rpc.NewPool(poolOptions)
 	s.addCloser(s.unprovenPool.Close)
-	poolOptions.ProveContinuity = s.continuity.Prove
+	s.exchange = rpc.NewExchange()
+	poolOptions.ProveContinuity, poolOptions.Exchange = s.continuity.Prove, s.exchange
 	s.peerPool = rpc.NewPool(poolOptions)
 	s.addCloser(s.peerPool.Close)
 	// The node adds a cache of hot objects, a quarter the size of the store's. Both together make up --cache-size.

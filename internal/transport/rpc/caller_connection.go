@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -46,10 +45,12 @@ type outstandingCall struct {
 // callerConnection is one connection of a Pool. It accepts calls while it is still connecting. One timer serves its
 // timeouts, its silence detection and its idle eviction.
 type callerConnection struct {
-	sender
-	receiver        receiver
-	frames          frameReader
-	isAuthenticated bool // Only processInput uses it.
+	*sender
+	byteAccount
+	receiver        *receiver
+	frames          *frameReader
+	requests        *requestReader // It takes over the input once a dialed connection is two-way. Only the reader uses it.
+	isAuthenticated bool           // Only processInput uses it.
 	pool            *Pool
 	route           route
 	cancelDial      context.CancelFunc
@@ -62,6 +63,10 @@ type callerConnection struct {
 	isGreeted       atomic.Bool     // The server has accepted the connection, and may be delaying its handshake.
 	pausedUntil     atomicTimestamp // The server has announced that it may be silent until then.
 
+	// pool.mutex guards these. They are set while the connection is in Pool.replaceable.
+	remoteTicket ticket
+	remoteID     processID
+
 	// sender.mutex guards these.
 	calls         map[uint32]outstandingCall
 	throttles     throttleSet
@@ -72,19 +77,38 @@ type callerConnection struct {
 	timer         *time.Timer
 	dialErr       error // Set on closing, unless the connection was established. Constant afterwards.
 	timerAt       timestamp
+	isRetired     bool      // A two-way connection has replaced this one.
 	establishedAt timestamp // Constant once it is set.
+}
+
+func newCallerConnection(pool *Pool, target route, output *sender, input *receiver) *callerConnection {
+	c := &callerConnection{sender: output, receiver: input, pool: pool, route: target, cancelDial: func() {}, calls: map[uint32]outstandingCall{}}
+	c.totalBytes = &pool.queuedBytes
+	return c
 }
 
 func startCallerConnection(pool *Pool, target route) *callerConnection {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &callerConnection{pool: pool, route: target, cancelDial: cancel, calls: map[uint32]outstandingCall{}}
-	c.owner, c.goroutines, c.totalBytes = c, &pool.goroutines, &pool.queuedBytes
+	c := newCallerConnection(pool, target, &sender{goroutines: &pool.goroutines}, new(receiver))
+	c.caller.Store(c)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.usedAt = getTimestamp()
-	c.timerAt, c.timer = c.usedAt+pool.options.IdleTimeout, time.AfterFunc(pool.options.IdleTimeout, c.handleTimer)
+	c.cancelDial = cancel
+	c.startIdleTimer()
 	pool.goroutines.Go(func() { c.establishLink(ctx) })
 	return c
+}
+
+// startIdleTimer and markEstablished require the mutex.
+func (c *callerConnection) startIdleTimer() {
+	c.usedAt = getTimestamp()
+	c.timerAt, c.timer = c.usedAt+c.pool.options.IdleTimeout, time.AfterFunc(c.pool.options.IdleTimeout, c.handleTimer)
+}
+
+func (c *callerConnection) markEstablished() {
+	c.establishedAt = getTimestamp()
+	c.isEstablished.Store(true)
+	c.pool.establishedCount.Add(1)
 }
 
 func (c *callerConnection) establishLink(ctx context.Context) {
@@ -99,12 +123,13 @@ func (c *callerConnection) establishLink(ctx context.Context) {
 		_ = link.socket.Close()
 		return
 	}
-	link.socket.counters, c.establishedAt = c.pool.options.TrafficMeter.getCounters(true), getTimestamp()
-	c.attachLink(link, &c.receiver, c.pool.options.EventLoop, c.route.isBulk, phasePeerRequests)
-	c.frames.stream = link.stream
-	c.frames.isCaller, c.frames.reusesBodies = true, c.pool.options.ReusesBodies
-	c.isEstablished.Store(true)
-	c.pool.establishedCount.Add(1)
+	link.socket.counters = c.pool.options.TrafficMeter.getCounters(true)
+	c.attachLink(link, c.receiver, c.pool.options.EventLoop, c.route.isBulk, phasePeerRequests)
+	c.frames = &frameReader{stream: link.stream, reusesBodies: c.pool.options.ReusesBodies}
+	c.markEstablished()
+	if exchange := c.getExchange(); exchange != nil {
+		c.appendFrame(frame{kind: kindIntroduction, header: exchange.processID[:], account: &c.byteAccount})
+	}
 	c.scheduleTimer(getTimestamp() + c.pool.options.SilenceTimeout)
 	c.startWriter()
 	c.receiver.startReading(c, c.goroutines)
@@ -159,7 +184,7 @@ func (c *callerConnection) sendRequest(request *Request, done func(Response, err
 	c.usedAt = now
 	c.scheduleTimer(min(deadline, now+c.pool.options.SilenceTimeout))
 	c.enqueueAndUnlock(frame{kind: kindRequest, method: request.Method, isRetry: request.IsRetry, isDeferrable: request.IsDeferrable, id: c.lastID,
-		deadline: deadline, header: request.Header, body: request.Body, buffer: request.Buffer, recipient: request.Recipient}, isAlone)
+		deadline: deadline, header: request.Header, body: request.Body, buffer: request.Buffer, recipient: request.Recipient, account: &c.byteAccount}, isAlone)
 	return nil
 }
 
@@ -185,69 +210,17 @@ func (c *callerConnection) isOwedInput() bool {
 	return len(c.calls) > 0 || c.waitingSince > c.link.socket.receivedAt.load()
 }
 
-func (c *callerConnection) endInput(cause error) { c.close(cause) }
+func (c *callerConnection) hasCalls() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.calls) > 0
+}
 
-func (c *callerConnection) processInput() error {
-	if !c.isAuthenticated {
-		if err := readAuthenticationResult(c.frames.stream, c.pool.options.Credentials); err != nil {
-			return err
-		}
-		c.isAuthenticated = true
-	}
-	for {
-		p, err := c.frames.readPrefix()
-		switch {
-		case err != nil:
-			return err
-		case p.kind == kindRequest:
-			return errors.New("server sent a request, expected a response")
-		}
-		isLarge := p.getPayloadSize() > maxRecordSize
-		if isLarge && c.payloadSince.load() == 0 {
-			c.payloadSince.store(c.link.socket.receivedAt.load())
-		}
-		var response Response
-		if response.Header, response.Body, err = c.frames.readPayload(&p); err != nil {
-			return err
-		}
-		if isLarge {
-			c.payloadExcess.store(c.computePayloadExcess(c.link.socket.receivedAt.load()))
-			c.payloadEndedAt.store(c.link.socket.receivedAt.load())
-			c.payloadSince.store(0)
-			if !c.route.isBulk && c.payloadExcess.load() > slowPayloadDuration {
-				c.pool.slowResponseAt.store(c.payloadEndedAt.load())
-			}
-		}
-		response.Buffer = getResponseBuffer(response.Body)
-		if p.kind == kindHeartbeat {
-			c.pausedUntil.store(c.link.socket.receivedAt.load() + min(p.timeout, maxThrottle))
-			continue
-		}
-		c.mutex.Lock()
-		if p.kind == kindThrottle && p.id == 0 && p.headerSize == 0 {
-			c.pausedUntil.store(0)
-			c.throttles.endAll(c.link.socket.receivedAt.load())
-			c.mutex.Unlock()
-			continue
-		}
-		call, isOutstanding := c.calls[p.id]
-		delete(c.calls, p.id)
-		if p.kind == kindThrottle && !c.pool.options.IgnoresThrottles {
-			flow := call.flow
-			if len(response.Body) == binary.Size(p.id) {
-				flow = c.calls[binary.BigEndian.Uint32(response.Body)].flow
-			}
-			c.throttles.addThrottle(&p, flow, response.Header, c.link.socket.receivedAt.load())
-		}
-		c.mutex.Unlock()
-		if p.kind == kindThrottle && !p.isRetry {
-			c.pool.backlog.recordThrottle(c.link.socket.receivedAt.load() + min(p.timeout, maxThrottle))
-		}
-		c.recordTransit(&p, call.sentAt)
-		if isOutstanding {
-			c.recordCall(&call)
-			call.done(response, nil)
-		}
+func (c *callerConnection) endInput(cause error) {
+	if c.requests != nil {
+		c.requests.endInput(cause)
+	} else {
+		c.close(cause)
 	}
 }
 
@@ -297,8 +270,8 @@ func (c *callerConnection) handleTimer() {
 		c.mutex.Unlock()
 		return
 	}
-	c.goroutines.Add(1)
-	defer c.goroutines.Done()
+	c.pool.goroutines.Add(1)
+	defer c.pool.goroutines.Done()
 	now := getTimestamp()
 	next, cause := c.getCloseDeadline(now)
 	if next <= now && errors.Is(cause, errSilent) && c.hasUnreadInput() {
@@ -308,6 +281,9 @@ func (c *callerConnection) handleTimer() {
 	if next <= now {
 		c.closeAndUnlock(cause)
 		return
+	}
+	if c.isRetired {
+		next = min(next, now+retirementInterval)
 	}
 	var expired []completion
 	for id, call := range c.calls {
@@ -333,6 +309,8 @@ func (c *callerConnection) getCloseDeadline(now timestamp) (timestamp, error) {
 	switch {
 	case c.link == nil:
 		return now + c.pool.options.IdleTimeout, errIdle // The handshake has its own timeout.
+	case c.isRetired && len(c.calls) == 0:
+		return now, errIdle
 	case c.isOwedInput():
 		silentSince, timeout := max(c.waitingSince, c.link.socket.receivedAt.load(), c.pausedUntil.load()), c.pool.options.SilenceTimeout
 		if now >= silentSince+timeout && c.isLastEstablished() {
@@ -340,7 +318,13 @@ func (c *callerConnection) getCloseDeadline(now timestamp) (timestamp, error) {
 		}
 		return silentSince + timeout, errSilent
 	}
-	return c.usedAt + c.pool.options.IdleTimeout, errIdle
+	usedAt := c.usedAt
+	if callee := c.callee.Load(); callee != nil {
+		if usedAt = max(usedAt, callee.requestedAt.load()); callee.callCount.Load() > 0 {
+			usedAt = now
+		}
+	}
+	return usedAt + c.pool.options.IdleTimeout, errIdle
 }
 
 // hasUnreadInput reports whether this process has yet to read the server's input. If a starved process
@@ -390,8 +374,7 @@ func (c *callerConnection) closeUnlessShared() {
 	c.closeAndUnlock(errors.New("replaced by a connection to a faster server"))
 }
 
-func (c *callerConnection) handleDrain() {}
-
+// recordDequeue receives the frames that are about to be written. The caller holds the mutex.
 func (c *callerConnection) recordDequeue(batch []frame) {
 	now := getTimestamp()
 	for index := range batch {
@@ -404,16 +387,8 @@ func (c *callerConnection) recordDequeue(batch []frame) {
 	}
 }
 
-func (c *callerConnection) close(cause error) {
-	c.mutex.Lock()
-	c.closeAndUnlock(cause)
-}
-
-func (c *callerConnection) closeAndUnlock(cause error) {
-	if !c.markClosed() {
-		c.mutex.Unlock()
-		return
-	}
+// removeAllCalls returns the outcomes of the calls of a connection that is closing. The caller holds the mutex.
+func (c *callerConnection) removeAllCalls(cause error) (failed []completion) {
 	c.timer.Stop()
 	if c.isEstablished.Swap(false) {
 		c.pool.establishedCount.Add(-1)
@@ -423,19 +398,20 @@ func (c *callerConnection) closeAndUnlock(cause error) {
 	if !errors.Is(cause, ErrUnauthenticated) {
 		queuedErr = fmt.Errorf("%w: %w", ErrNotSent, sentErr)
 	}
-	var failed []completion
 	for id := range c.calls {
 		failed = append(failed, c.removeCall(id, queuedErr, sentErr))
 	}
-	link := c.link
-	if link == nil && !errors.Is(cause, errSlowLink) || errors.Is(cause, ErrUnauthenticated) || errors.Is(cause, errKeyUnconfirmed) {
+	if c.link == nil && !errors.Is(cause, errSlowLink) || errors.Is(cause, ErrUnauthenticated) || errors.Is(cause, errKeyUnconfirmed) {
 		c.dialErr = queuedErr
 	}
-	c.mutex.Unlock()
+	return failed
+}
+
+// releaseResources follows the closing of the sender, after which link is constant.
+func (c *callerConnection) releaseResources() {
 	c.cancelDial()
 	c.pool.removeConnection(c)
-	if link != nil {
+	if c.link != nil {
 		c.receiver.closeSocket()
 	}
-	completeCalls(failed)
 }

@@ -63,6 +63,17 @@ func (s *connectionSet) addConnection(connection *serverConnection) bool {
 	return true
 }
 
+// addTwoWayConnection adds connection, which has a descriptor already, and counts its reader in goroutines.
+func (s *connectionSet) addTwoWayConnection(connection *serverConnection, goroutines *sync.WaitGroup) (isAdded bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isClosed {
+		s.members[connection] = struct{}{}
+		goroutines.Add(1)
+	}
+	return !s.isClosed
+}
+
 // reserveClientSlot reports whether a member that has identified itself as a client may stay.
 func (s *connectionSet) reserveClientSlot() bool {
 	limit, now := s.getLimit(), getTimestamp()

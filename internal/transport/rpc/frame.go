@@ -13,8 +13,9 @@ type frameKind uint8
 const (
 	kindRequest frameKind = iota + 1
 	kindResponse
-	kindThrottle  // A response that the caller repeats for similar requests; see Verdict. If empty, it ends all throttles.
-	kindHeartbeat // From a server that owes responses, so that the caller can tell a slow call from a dead link. See also throttle_probe.go.
+	kindThrottle     // A response that the caller repeats for similar requests; see Verdict. If empty, it ends all throttles.
+	kindHeartbeat    // From a server that owes responses, so that the caller can tell a slow call from a dead link. See also throttle_probe.go.
+	kindIntroduction // See exchange.go.
 )
 
 const (
@@ -38,6 +39,11 @@ type prefix struct {
 
 func (p *prefix) getPayloadSize() int { return p.headerSize + p.bodySize }
 
+// isFromServer reports whether the frame is for the caller's side of a connection. A caller's heartbeat has a call's ID.
+func (p *prefix) isFromServer() bool {
+	return p.kind == kindResponse || p.kind == kindThrottle || p.kind == kindHeartbeat && p.id == 0
+}
+
 func (p *prefix) appendTo(buffer []byte) []byte {
 	kind := byte(p.kind)
 	if p.isRetry {
@@ -60,7 +66,6 @@ type frameReader struct {
 	payload      []byte // While it is partly read.
 	pooledBody   []byte // While it is partly read. payload then holds only the header.
 	reusesBodies bool
-	isCaller     bool
 	position     int // Bytes of the current frame that have been read.
 }
 
@@ -84,12 +89,14 @@ func (r *frameReader) readPrefix() (prefix, error) {
 	kind := frameKind(encoded[0] &^ retryFlag)
 	headerSize, bodySize := binary.BigEndian.Uint32(encoded[6:]), binary.BigEndian.Uint32(encoded[10:])
 	switch size := uint64(headerSize) + uint64(bodySize); {
-	case kind < kindRequest || kind > kindHeartbeat:
+	case kind < kindRequest || kind > kindIntroduction:
 		return prefix{}, fmt.Errorf("unknown frame kind %d", kind)
 	case size > MaxFrameSize:
 		return prefix{}, fmt.Errorf("frame has %d bytes; the limit is %d", size, MaxFrameSize)
 	case kind == kindHeartbeat && size > 0:
 		return prefix{}, fmt.Errorf("heartbeat has %d bytes, expected 0", size)
+	case kind == kindIntroduction && (headerSize != introductionSize || bodySize > 0):
+		return prefix{}, fmt.Errorf("introduction has a header of %d bytes and a body of %d, expected %d and 0", headerSize, bodySize, introductionSize)
 	}
 	return prefix{
 		kind:       kind,
@@ -119,7 +126,7 @@ func (r *frameReader) startPayload(payload []byte) {
 // readPayload reads the header and the body into one new allocation, unless startPayload has preceded it.
 func (r *frameReader) readPayload(p *prefix) (header, body []byte, err error) {
 	if r.payload == nil {
-		if r.reusesBodies && isPooledBodySize(p.bodySize) || r.isCaller && isChunkSize(p.bodySize) {
+		if r.reusesBodies && isPooledBodySize(p.bodySize) || p.kind != kindRequest && isChunkSize(p.bodySize) {
 			r.pooledBody = new(BodyBuffer).Allocate(p.bodySize)
 		}
 		r.startPayload(make([]byte, p.getPayloadSize()-len(r.pooledBody)))

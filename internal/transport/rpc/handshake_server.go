@@ -46,6 +46,7 @@ type session struct {
 	isBulk       bool
 	// usesClientProtocol: see Call.
 	usesClientProtocol bool
+	mayBeTwoWay        bool // The caller is a node, and each side has had the proof of continuity that it needs.
 }
 
 // acceptLink authenticates the caller on conn.
@@ -67,7 +68,9 @@ func (s *Server) acceptLink(conn net.Conn) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	if prove := s.options.ProveContinuity; prove != nil && result.principal.IsPeer && h.preamble.Flags&flagNeedsProof != 0 {
+	prove, needsProof := s.options.ProveContinuity, h.preamble.Flags&flagNeedsProof != 0
+	result.mayBeTwoWay = result.principal.IsPeer && !result.usesClientProtocol && !result.isBulk && (needsProof || prove == nil)
+	if prove != nil && result.principal.IsPeer && needsProof {
 		ctx, cancel := context.WithTimeout(s.ctx, proofTimeout)
 		defer cancel()
 		if err := prove(ctx); err != nil {

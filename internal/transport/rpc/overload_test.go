@@ -81,7 +81,7 @@ func TestHangingDialsDoNotEvictTheLastConnection(t *testing.T) {
 
 func TestOnlyTheLastConnectionOutlastsTheSilenceTimeout(t *testing.T) {
 	pool := NewPool(PoolOptions{})
-	connection := &callerConnection{pool: pool, waitingSince: time.Second}
+	connection := &callerConnection{sender: new(sender), pool: pool, waitingSince: time.Second}
 	connection.link = &link{socket: new(socket)}
 	connection.isEstablished.Store(true)
 	isClosedAfter := func(silence time.Duration, establishedCount int32) bool {

@@ -6,7 +6,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,6 +56,7 @@ type PoolOptions struct {
 	ReusesBodies bool
 	EventLoop    *EventLoop    // May be nil.
 	TrafficMeter *TrafficMeter // May be nil.
+	Exchange     *Exchange     // May be nil.
 	// ProveContinuity, unless nil, must succeed before a new connection carries a call, and so must the server's (R18).
 	ProveContinuity func(context.Context) error
 	Dial            func(ctx context.Context, address string) (net.Conn, error)
@@ -75,6 +78,8 @@ type Pool struct {
 	mutex       sync.RWMutex
 	tlsConfig   *tls.Config // Created by the first connection.
 	connections map[route]*callerConnection
+	replaceable map[processID]*callerConnection // Those of connections that a two-way connection may replace.
+	retired     map[*callerConnection]struct{}  // Replaced connections that are still open.
 	failures    map[string]dialFailure
 	isClosed    bool
 }
@@ -101,7 +106,12 @@ func NewPool(options PoolOptions) *Pool {
 	if options.Dial == nil {
 		options.Dial = DialTCP
 	}
-	return &Pool{options: options, connections: map[route]*callerConnection{}, failures: map[string]dialFailure{}}
+	p := &Pool{options: options, connections: map[route]*callerConnection{}, failures: map[string]dialFailure{}}
+	if options.Exchange != nil {
+		p.replaceable, p.retired = map[processID]*callerConnection{}, map[*callerConnection]struct{}{}
+		options.Exchange.pool.Store(p)
+	}
+	return p
 }
 
 // Send implements Transport.
@@ -208,7 +218,7 @@ func (p *Pool) GetConnectionCount() int {
 // session.
 func (p *Pool) DropConnections() {
 	p.mutex.Lock()
-	connections := p.connections
+	connections := slices.AppendSeq(slices.Collect(maps.Values(p.connections)), maps.Keys(p.retired))
 	p.connections = map[route]*callerConnection{}
 	p.mutex.Unlock()
 	for _, connection := range connections {
@@ -285,6 +295,10 @@ func (p *Pool) removeConnection(connection *callerConnection) {
 	dialErr := connection.dialErr
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	delete(p.retired, connection)
+	if remoteID := connection.remoteID; p.replaceable[remoteID] == connection {
+		delete(p.replaceable, remoteID)
+	}
 	if p.connections[connection.route] != connection {
 		return
 	}

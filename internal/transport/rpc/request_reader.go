@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -26,7 +27,7 @@ type requestReader struct {
 	server        *Server
 	session       *session
 	socket        *socket
-	frames        frameReader
+	frames        *frameReader
 	pooledPayload *[]byte // Backs the payload that is being read, unless nil.
 	estimator     backlogEstimator
 	transit       transitEstimator
@@ -35,6 +36,11 @@ type requestReader struct {
 	pauseTimer    *time.Timer
 	pauseTimerAt  timestamp
 	resumeCount   uint32 // Calls of Resume that have taken effect on the pause.
+
+	// These serve a two-way connection.
+	adoptionID        *processID      // Set while the node's Pool should move its calls for that process to this connection.
+	adopterGoroutines *sync.WaitGroup // Of the Server or Pool that has joined the connection later. It counts the reader too.
+	parked            parkedCalls
 
 	// These describe the request that is partly read.
 	disposition   disposition
@@ -54,9 +60,8 @@ const (
 	dispositionDiscard
 )
 
-func newRequestReader(connection *serverConnection, session *session) *requestReader {
-	r := &requestReader{connection: connection, server: connection.server, session: session, socket: session.link.socket}
-	r.frames.stream = session.link.stream
+func newRequestReader(connection *serverConnection, session *session, frames *frameReader) *requestReader {
+	r := &requestReader{connection: connection, server: connection.server, session: session, socket: session.link.socket, frames: frames}
 	r.socket.beforeRead, r.socket.hasWaited = nil, true
 	if !session.principal.IsPeer {
 		r.socket.beforeRead, r.socket.lentBufferCount = r.applyPause, &r.server.lentBufferCount
@@ -81,39 +86,51 @@ func (r *requestReader) processInput() error {
 			c.receiver.wakeReader()
 			return errSuspended
 		}
-		if r.frames.position == 0 && !c.checkCapacity(r.session) {
+		if !r.mayReadFrame() {
 			return errSuspended
 		}
 		p, err := r.frames.readPrefix()
 		if err != nil {
 			return err
 		}
-		if p.kind == kindHeartbeat {
-			if err := r.echoHeartbeat(&p); err != nil {
-				return err
-			}
-			continue
-		}
-		if p.kind != kindRequest {
-			return fmt.Errorf("caller sent frame kind %d, expected a request", p.kind)
-		}
-		if r.disposition == dispositionUndecided {
-			if r.disposition, err = r.decideDisposition(&p); err != nil {
-				return err
-			}
-		}
-		if r.disposition == dispositionDiscard {
-			err = r.frames.discardPayload(&p)
-		} else {
-			err = r.deliverRequest(&p)
+		switch caller := c.caller.Load(); {
+		case p.kind == kindRequest:
+			err = r.processRequest(&p)
+		case caller != nil && p.isFromServer():
+			err = caller.processResponse(&p)
+		case p.kind == kindHeartbeat:
+			err = r.echoHeartbeat(&p)
+		case p.kind == kindIntroduction && caller == nil:
+			err = r.processIntroduction(&p)
+		default:
+			err = fmt.Errorf("caller sent frame kind %d, expected a request", p.kind)
 		}
 		if err != nil {
 			return err
 		}
-		r.disposition = dispositionUndecided
-		c.receivingSince.store(0)
 	}
 	return net.ErrClosed
+}
+
+func (r *requestReader) processRequest(p *prefix) (err error) {
+	if r.disposition == dispositionUndecided {
+		if r.adoptionID != nil {
+			r.adoptConnection()
+		}
+		if r.disposition, err = r.decideDisposition(p); err != nil {
+			return err
+		}
+	}
+	if r.disposition == dispositionDiscard {
+		err = r.frames.discardPayload(p)
+	} else {
+		err = r.deliverRequest(p)
+	}
+	if err == nil {
+		r.disposition = dispositionUndecided
+		r.connection.receivingSince.store(0)
+	}
+	return err
 }
 
 // mayEndTurnEarly is false on a small node, where the packets of further passes would cost more than they gain.
@@ -126,6 +143,9 @@ func (r *requestReader) endInput(cause error) {
 	r.releaseBudget()
 	r.stopPauseTimer()
 	r.connection.close(cause)
+	if r.adopterGoroutines != nil {
+		r.adopterGoroutines.Done()
+	}
 }
 
 func (r *requestReader) stopPauseTimer() {
@@ -139,6 +159,7 @@ func (r *requestReader) decideDisposition(p *prefix) (disposition, error) {
 	c := r.connection
 	if c.receivingSince.load() == 0 {
 		c.receivingSince.store(r.socket.receivedAt.load())
+		c.requestedAt.store(c.receivingSince.load())
 		r.backlog = r.estimator.measureBacklog(p.sentAt, c.receivingSince.load(), r.socket.hasWaited)
 		r.socket.hasWaited = false
 	}
@@ -191,7 +212,7 @@ func (r *requestReader) deliverRequest(p *prefix) error {
 	method, pooledPayload := p.method, r.pooledPayload
 	r.pooledPayload = nil
 	c.callCount.Add(1)
-	r.server.options.Handler.HandleCall(&Call{
+	r.startOrParkCall(&Call{
 		Request: Request{Method: p.method, Header: header, Body: body, Timeout: r.deadline - completedAt, IsBulk: r.session.isBulk, IsRetry: p.isRetry,
 			Recipient: p.recipient},
 		Principal:          r.session.principal,
@@ -222,7 +243,7 @@ func (r *requestReader) filterRequest(p *prefix, headerPrefix []byte, now timest
 		Connection:   r.connection,
 		GateState:    r.preview.GateState,
 	}
-	if receiver := &r.connection.receiver; receiver.loop != nil {
+	if receiver := r.connection.receiver; receiver.loop != nil {
 		r.preview.ReadyWait = max(now-receiver.scheduledAt, 0)
 	}
 	verdict := r.server.gate.FilterCall(&r.preview)

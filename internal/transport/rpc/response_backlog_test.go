@@ -23,7 +23,7 @@ func TestOnlyAQueueOnTheLinkIsAResponseBacklog(t *testing.T) {
 		"other traffic":        {size: 100, receiveInterval: interval},
 		"stopped server clock": {size: 7000, requestInterval: interval, receiveInterval: interval},
 	} {
-		c, start := &callerConnection{pool: new(Pool), sender: sender{link: &link{socket: new(socket)}}}, getTimestamp()
+		c, start := &callerConnection{pool: new(Pool), sender: &sender{link: &link{socket: new(socket)}}}, getTimestamp()
 		if testCase.isThrottled {
 			c.pool.backlog.recordThrottle(start)
 		}

@@ -30,33 +30,37 @@ type frame struct {
 	header, body []byte
 	buffer       BodyBuffer
 	recipient    Recipient
+	account      *byteAccount
 }
 
 func (f *frame) getSize() int64 { return int64(frameOverhead + len(f.header) + len(f.body)) }
 
-// senderOwner is the connection that a sender writes for. The sender calls it without holding its mutex.
-type senderOwner interface {
-	// handleDrain follows every decrease of the queued bytes.
-	handleDrain()
-	// recordDequeue receives the frames that are about to be written. It alone is called with the mutex held.
-	recordDequeue(batch []frame)
-	close(cause error)
+// byteAccount counts the queued frames of a callerConnection or a serverConnection.
+type byteAccount struct {
+	totalBytes  *atomic.Int64 // Sum of queuedBytes over the Pool or Server.
+	queuedBytes atomic.Int64  // Includes the batch that is being written.
+}
+
+func (a *byteAccount) addBytes(delta int64) {
+	a.totalBytes.Add(delta)
+	a.queuedBytes.Add(delta)
 }
 
 // sender queues the frames of one connection and writes them in batches. It has a goroutine only while it has a backlog.
 type sender struct {
-	owner       senderOwner
-	goroutines  *sync.WaitGroup
-	totalBytes  *atomic.Int64 // Sum of queuedBytes over the Pool or Server.
-	queuedBytes atomic.Int64  // Includes the batch that is being written.
+	// A two-way connection has both. They are set under the mutex.
+	caller     atomic.Pointer[callerConnection]
+	callee     atomic.Pointer[serverConnection]
+	goroutines *sync.WaitGroup
 
-	mutex            sync.Mutex // Also guards the owner's state.
+	mutex            sync.Mutex // Also guards the state of caller.
 	link             *link      // Nil until the handshake is complete.
 	loop             *EventLoop // Nil unless the connection is on one.
 	phase            phase
 	boundWriteInPass func()
 	queue            []frame
 	spareQueue       []frame
+	unwrittenBytes   int64     // Of queue.
 	enqueuedAt       timestamp // Of the last frame, while the loop coalesces.
 	flushTimer       *time.Timer
 	isWriting        bool
@@ -81,8 +85,8 @@ func (s *sender) enqueueAndUnlock(f frame, isAlone bool) {
 		s.mutex.Unlock()
 		return
 	}
-	s.queue = append(s.queue, f)
-	size := s.addBytes(f.getSize())
+	s.appendFrame(f)
+	size := s.unwrittenBytes
 	switch {
 	case s.isWriting || s.link == nil || s.deferWrite(&f, size):
 		s.mutex.Unlock()
@@ -95,9 +99,11 @@ func (s *sender) enqueueAndUnlock(f frame, isAlone bool) {
 	}
 }
 
-func (s *sender) addBytes(delta int64) int64 {
-	s.totalBytes.Add(delta)
-	return s.queuedBytes.Add(delta)
+// appendFrame requires the mutex and an open sender. It starts no write.
+func (s *sender) appendFrame(f frame) {
+	s.queue = append(s.queue, f)
+	s.unwrittenBytes += f.getSize()
+	f.account.addBytes(f.getSize())
 }
 
 // startWriter requires the mutex, an open sender and no other writer.
@@ -168,17 +174,24 @@ func (s *sender) writeBatch(count int, mayBlock bool) (isComplete bool) {
 	batch, rest := s.queue[:count], s.queue[count:]
 	s.queue, s.spareQueue = append(s.spareQueue, rest...), nil
 	clear(rest)
-	s.owner.recordDequeue(batch)
+	for index := range batch {
+		s.unwrittenBytes -= batch[index].getSize()
+	}
+	if caller := s.caller.Load(); caller != nil {
+		caller.recordDequeue(batch)
+	}
 	s.mutex.Unlock()
 	err := s.link.encodeFrames(batch)
 	if err == nil {
 		isComplete, err = s.link.socket.flushOutput(mayBlock)
 	}
-	s.releaseFrames(batch)
+	releaseFrames(batch)
 	if err != nil {
-		s.owner.close(err)
+		s.close(err)
 	}
-	s.owner.handleDrain()
+	if callee := s.callee.Load(); callee != nil {
+		callee.handleDrain()
+	}
 	s.mutex.Lock()
 	if cap(batch) <= maxRetainedFrames {
 		s.spareQueue = batch[:0]
@@ -186,23 +199,45 @@ func (s *sender) writeBatch(count int, mayBlock bool) (isComplete bool) {
 	return isComplete && err == nil
 }
 
-func (s *sender) releaseFrames(frames []frame) {
+// releaseFrames updates an account once for each run of its frames.
+func releaseFrames(frames []frame) {
 	var size int64
 	for index := range frames {
-		size += frames[index].getSize()
-		frames[index].buffer.Release()
+		f := &frames[index]
+		f.buffer.Release()
+		if size += f.getSize(); index+1 == len(frames) || frames[index+1].account != f.account {
+			f.account.addBytes(-size)
+			size = 0
+		}
 	}
 	clear(frames)
-	s.addBytes(-size)
 }
 
-// markClosed drops the queue and reports whether the sender was open. The caller holds the mutex.
-func (s *sender) markClosed() bool {
+// close ends the connection for both of its users.
+func (s *sender) close(cause error) {
+	s.mutex.Lock()
+	s.closeAndUnlock(cause)
+}
+
+func (s *sender) closeAndUnlock(cause error) {
 	if s.isClosed {
-		return false
+		s.mutex.Unlock()
+		return
 	}
 	s.isClosed = true
-	s.releaseFrames(s.queue)
+	releaseFrames(s.queue)
 	s.queue = nil
-	return true
+	caller, callee := s.caller.Load(), s.callee.Load()
+	var failed []completion
+	if caller != nil {
+		failed = caller.removeAllCalls(cause)
+	}
+	s.mutex.Unlock()
+	if callee != nil {
+		callee.releaseResources()
+	}
+	if caller != nil {
+		caller.releaseResources()
+	}
+	completeCalls(failed)
 }

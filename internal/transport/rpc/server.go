@@ -45,6 +45,7 @@ type ServerOptions struct {
 	Logger             *slog.Logger
 	EventLoop          *EventLoop    // May be nil.
 	TrafficMeter       *TrafficMeter // May be nil.
+	Exchange           *Exchange     // May be nil.
 	// ProveContinuity is the server's side of PoolOptions.ProveContinuity. It may be nil.
 	ProveContinuity func(context.Context) error
 	// MaxConnections defaults to 32,768. Peers may exceed it by a sixteenth.
@@ -137,6 +138,9 @@ func NewServer(options ServerOptions) (*Server, error) {
 		s.tlsConfig = options.Secret.NewServerTLSConfig()
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	if options.Exchange != nil {
+		options.Exchange.server.Store(s)
+	}
 	s.goroutines.Go(s.runSweeper)
 	s.goroutines.Go(s.runRevocationChecks)
 	return s, nil
@@ -168,7 +172,8 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 func (s *Server) startConnection(conn net.Conn) {
-	connection := newServerConnection(s, conn)
+	connection := newServerConnection(s, conn, &sender{goroutines: &s.goroutines}, new(receiver))
+	connection.callee.Store(connection)
 	if !s.connections.addConnection(connection) {
 		s.refusedCount.Add(1)
 		connection.close(ErrBusy)

@@ -21,10 +21,11 @@ const (
 // peerKeepAliveDelay paces the TCP probes that keep a network from forgetting the path between two idle peers.
 const peerKeepAliveDelay = 20 * time.Second
 
-// serverConnection is one accepted connection.
+// serverConnection is one accepted connection, or the serving side of a two-way connection that this node has dialed.
 type serverConnection struct {
-	sender
-	receiver   receiver
+	*sender
+	byteAccount
+	receiver   *receiver
 	server     *Server
 	conn       net.Conn
 	acceptedAt timestamp
@@ -34,6 +35,7 @@ type serverConnection struct {
 
 	callCount       atomic.Int32    // Calls that await their response.
 	answeredAt      atomicTimestamp // socket.receivedAt when the last frame was queued.
+	requestedAt     atomicTimestamp // socket.receivedAt when the last request began.
 	receivingSince  atomicTimestamp // Set while a payload is partly read.
 	holdsBudget     atomic.Bool     // That payload is counted in a receiveBudget.
 	budgetOffset    atomic.Int64    // socket.receivedBytes when that payload started.
@@ -48,9 +50,9 @@ type serverConnection struct {
 	awaitedSince, announcedPauseEnd timestamp
 }
 
-func newServerConnection(server *Server, conn net.Conn) *serverConnection {
-	c := &serverConnection{server: server, conn: conn, acceptedAt: getTimestamp()}
-	c.owner, c.goroutines, c.totalBytes = c, &server.goroutines, &server.queuedBytes
+func newServerConnection(server *Server, conn net.Conn, output *sender, input *receiver) *serverConnection {
+	c := &serverConnection{sender: output, receiver: input, server: server, conn: conn, acceptedAt: getTimestamp()}
+	c.totalBytes = &server.queuedBytes
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }
@@ -79,13 +81,13 @@ func (c *serverConnection) authenticateCaller() {
 		outputPhase = phasePeerResponses
 	}
 	session.link.socket.counters = c.server.options.TrafficMeter.getCounters(session.principal.IsPeer)
-	c.attachLink(session.link, &c.receiver, c.server.options.EventLoop, session.isBulk, outputPhase)
+	c.attachLink(session.link, c.receiver, c.server.options.EventLoop, session.isBulk, outputPhase)
 	c.answeredAt.store(getTimestamp())
 	c.session.Store(session)
 	if !session.principal.IsPeer {
 		c.server.usedCredentials.LoadOrStore(session.getCredential(), nil)
 	}
-	c.receiver.startReading(newRequestReader(c, session), c.goroutines)
+	c.receiver.startReading(newRequestReader(c, session, &frameReader{stream: session.link.stream}), c.goroutines)
 }
 
 func (c *serverConnection) isPeer() bool {
@@ -167,6 +169,7 @@ func (c *serverConnection) Resume() {
 func (c *serverConnection) sendFrame(f frame, isAlone bool) {
 	c.answeredAt.store(c.link.socket.receivedAt.load())
 	c.hasSent.Store(true)
+	f.account = &c.byteAccount
 	c.mutex.Lock()
 	c.enqueueAndUnlock(f, isAlone)
 }
@@ -209,8 +212,6 @@ func (c *serverConnection) handleDrain() {
 	}
 }
 
-func (c *serverConnection) recordDequeue([]frame) {}
-
 func notifyWaiter(channel chan<- struct{}) {
 	select {
 	case channel <- struct{}{}:
@@ -224,17 +225,13 @@ func (c *serverConnection) evictCaller(cause error) {
 	c.close(cause)
 }
 
-func (c *serverConnection) close(error) {
-	c.mutex.Lock()
-	wasOpen, link := c.markClosed(), c.link
-	c.mutex.Unlock()
-	if wasOpen {
-		c.cancel()
-		if link == nil {
-			_ = c.conn.Close()
-		} else {
-			c.receiver.closeSocket()
-		}
-		c.server.connections.removeConnection(c)
+// releaseResources follows the closing of the sender, after which link is constant.
+func (c *serverConnection) releaseResources() {
+	c.cancel()
+	if c.link == nil {
+		_ = c.conn.Close()
+	} else {
+		c.receiver.closeSocket()
 	}
+	c.server.connections.removeConnection(c)
 }

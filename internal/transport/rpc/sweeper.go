@@ -112,7 +112,7 @@ func (c *serverConnection) checkTimeouts(session *session, now timestamp) error 
 // heartbeat covers a whole pause, because an overloaded server pauses thousands of connections.
 func (c *serverConnection) sendHeartbeat(session *session) {
 	receivedAt := session.link.socket.receivedAt.load()
-	isAwaited := c.callCount.Load() > 0 || c.isSuspended.Load() || receivedAt > c.answeredAt.load()
+	isAwaited := c.callCount.Load() > 0 || c.isSuspended.Load() || c.hasUnansweredInput(receivedAt)
 	if c.hasSent.Load() && c.hasSent.Swap(false) || !isAwaited || c.queuedBytes.Load() > 0 {
 		c.awaitedSince = 0
 		return
@@ -123,6 +123,15 @@ func (c *serverConnection) sendHeartbeat(session *session) {
 		c.announcedPauseEnd = pausedUntil
 		c.sendFrame(frame{kind: kindHeartbeat, deadline: pausedUntil}, false)
 	}
+}
+
+// hasUnansweredInput reports whether a request may have arrived, or be on its way, since the last frame was queued. On a two-way
+// connection it may be behind the responses to this node's calls, but the last of those needs no heartbeat.
+func (c *serverConnection) hasUnansweredInput(receivedAt timestamp) bool {
+	if caller := c.caller.Load(); caller != nil && c.receivingSince.load() == 0 && !caller.hasCalls() {
+		receivedAt = c.requestedAt.load()
+	}
+	return receivedAt > c.answeredAt.load()
 }
 
 func (s *Server) checkMemoryPressure() {

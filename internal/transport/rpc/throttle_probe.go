@@ -34,7 +34,7 @@ func (c *callerConnection) repeatRefusalAndUnlock(refusal []byte, delay time.Dur
 		c.waitingSince = now
 	}
 	c.scheduleTimer(now + c.pool.options.SilenceTimeout)
-	c.enqueueAndUnlock(frame{kind: kindHeartbeat, id: c.lastID}, true)
+	c.enqueueAndUnlock(frame{kind: kindHeartbeat, id: c.lastID, account: &c.byteAccount}, true)
 }
 
 // echoHeartbeat answers the probe that starts with p.
