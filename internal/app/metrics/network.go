@@ -11,9 +11,10 @@ import (
 )
 
 // NewNetworkCollector returns the metrics of one node's packets, messages and calls to peers.
-func NewNetworkCollector(meter *rpc.TrafficMeter, peerPool *rpc.Pool) prometheus.Collector {
+func NewNetworkCollector(meter *rpc.TrafficMeter, peerPool *rpc.Pool, loop *rpc.EventLoop) prometheus.Collector {
 	return sampler(func(s samples) {
 		s.addGauge("active_peers", "Nodes that this node has called in the last second.", float64(peerPool.CountActiveServers()))
+		s.addGauge("peer_write_interval_seconds", "Time between two writes to a busy peer; 0 without pacing.", loop.GetWriteInterval().Seconds())
 		sampleSockets(s, "client", &meter.Clients)
 		sampleSockets(s, "peer", &meter.Peers)
 		for method := range meter.Calls {

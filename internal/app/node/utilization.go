@@ -30,6 +30,7 @@ func (n *Node) reportUtilization(ctx context.Context, balancer *hotcache.Balance
 		total, process = (total+sample.Total)/2, (process+sample.Process)/2
 		n.Admission.SetUtilization(sample.Machine)
 		n.Store.SetUtilization(total)
+		n.options.EventLoop.AdjustPacing(total)
 		switch loop := n.options.EventLoop; {
 		case loop == nil:
 		case process > maxProcessShare*total:

@@ -178,6 +178,9 @@ func (s *server) startNode(secrets auth.Secrets, setProgress func(string)) (err 
 		return err
 	}
 	s.addCloser(s.eventLoop.Close)
+	if config.PeerWriteInterval.IsFixed {
+		s.eventLoop.FixWriteInterval(config.PeerWriteInterval.Duration)
+	}
 	s.continuity = continuity.NewMonitor(continuity.State{})
 	poolOptions := rpc.PoolOptions{EventLoop: s.eventLoop, TrafficMeter: &s.traffic, Dial: rpc.DialPriorityTCP,
 		Credentials: rpc.NewPeerCredentials(secrets...), IsPlaintext: config.IsPlaintext}

@@ -15,6 +15,13 @@ const (
 	probeInterval = time.Second
 	// silenceThreshold is how long requests must stay unanswered before the server counts as unreachable.
 	silenceThreshold = 100 * time.Millisecond
+	// Each answer lowers the pacing allowance by one pacingAllowanceDecay-th.
+	pacingAllowanceDecay = 32
+	// A server is suspected after suspicionFactor times its average latency, within these limits. A large deviation extends
+	// that up to maxSuspicionTimeout.
+	suspicionFactor                                = 4
+	minSuspicionTimeout, maxSteadySuspicionTimeout = 2 * time.Millisecond, 20 * time.Millisecond
+	maxSuspicionTimeout                            = 30 * time.Millisecond
 )
 
 // Tracker holds one Endpoint per server name. The zero value is ready for use.
@@ -40,6 +47,8 @@ type Endpoint struct {
 
 	mutex            sync.Mutex
 	averageLatency   time.Duration
+	latencyDeviation time.Duration // The mean deviation from averageLatency.
+	pacingAllowance  time.Duration // A decaying maximum of the answered requests' pacing delays.
 	outstandingCount int
 	silentSince      time.Time // When the server last answered, or was sent a request with none outstanding.
 	failingSince     time.Time // Start of the first request that failed since the last answer, or zero.
@@ -62,15 +71,25 @@ func (e *Endpoint) BeginRequest() time.Time {
 // EndRequest records that the server answered the request begun at start, or that the request failed without an answer.
 // It returns the request's duration.
 func (e *Endpoint) EndRequest(start time.Time, isAnswered bool) time.Duration {
+	return e.EndPacedRequest(start, 0, isAnswered)
+}
+
+// EndPacedRequest is EndRequest for a request that both sides have deliberately delayed, by pacingDelay in all. That delay is
+// part of no latency, because a busy link would otherwise look slower than an idle one.
+func (e *Endpoint) EndPacedRequest(start time.Time, pacingDelay time.Duration, isAnswered bool) time.Duration {
 	now := time.Now()
+	latency := max(now.Sub(start)-pacingDelay, 0)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.outstandingCount--
 	if isAnswered {
-		e.averageLatency += (min(now.Sub(start), silenceThreshold) - e.averageLatency) / 8
+		excess := min(latency, silenceThreshold) - e.averageLatency
+		e.averageLatency += excess / 8
+		e.latencyDeviation += (excess.Abs() - e.latencyDeviation) / 4
+		e.pacingAllowance = max(pacingDelay, e.pacingAllowance-e.pacingAllowance/pacingAllowanceDecay)
 	}
 	e.recordOutcome(start, now, isAnswered)
-	return now.Sub(start)
+	return latency
 }
 
 // CancelRequest replaces EndRequest for a request that was refused before it left this process.
@@ -108,16 +127,17 @@ func (e *Endpoint) EstimateLatency(now time.Time) time.Duration {
 	case !e.failingSince.IsZero():
 		return failureLatency
 	case e.outstandingCount > 0:
-		return max(e.averageLatency, now.Sub(e.silentSince))
+		return max(e.averageLatency, now.Sub(e.silentSince)-e.pacingAllowance)
 	}
 	return e.averageLatency
 }
 
-// GetAverageLatency returns the moving average over answered requests.
-func (e *Endpoint) GetAverageLatency() time.Duration {
+// GetSuspicionTimeout returns how long a request may stay unanswered before another server should be asked too.
+func (e *Endpoint) GetSuspicionTimeout() time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.averageLatency
+	timeout := max(min(suspicionFactor*e.averageLatency, maxSteadySuspicionTimeout), e.averageLatency+suspicionFactor*e.latencyDeviation)
+	return min(max(timeout, minSuspicionTimeout), maxSuspicionTimeout) + e.pacingAllowance
 }
 
 // IsResponsive reports whether the server has answered very recently. A server that is sent nothing is neither

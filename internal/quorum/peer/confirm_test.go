@@ -69,6 +69,7 @@ func TestOnlyALargeBatchIsSentWhileAnotherIsInFlight(t *testing.T) {
 }
 
 func TestConfirmationBehindASlowBatchDoesNotWaitForASilentPeer(t *testing.T) {
+	const maxHedgeDelay = 20 * time.Millisecond // Of a peer with a steady latency.
 	synctest.Test(t, func(t *testing.T) {
 		config := createConfig(t)
 		caller := &Caller{NodeID: "a", Transport: slowAndSilentPeers{}, Health: new(health.Tracker)}

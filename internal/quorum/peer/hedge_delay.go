@@ -8,5 +8,5 @@ import (
 
 // GetHedgeDelay returns how long a query to nodeID may stay unanswered before another source is asked too.
 func (c *Caller) GetHedgeDelay(nodeID routing.NodeID) time.Duration {
-	return c.getVersionQueue(nodeID).getHedgeDelay()
+	return c.Health.GetEndpoint(string(nodeID)).GetSuspicionTimeout()
 }

@@ -59,7 +59,7 @@ func (t NodeTransport) Send(listedAddress string, request rpc.Request, done func
 	c.Transport.Send(address, request, func(response rpc.Response, err error) {
 		c.addBacklog(endpoint, -size)
 		err = t.checkDelivery(listedAddress, response, err)
-		switch latency := endpoint.EndRequest(start, err == nil); {
+		switch latency := endpoint.EndPacedRequest(start, response.PacingDelay, err == nil); {
 		case err != nil && !errors.Is(err, rpc.ErrTimeout):
 		case method == wire.MethodVersions:
 			endpoint.RecordSample(health.KindQuery, latency)

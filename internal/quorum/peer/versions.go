@@ -19,11 +19,12 @@ const (
 	// A batch is sent while others are in flight only if it has minPipelinedQueries, which are worth two packets.
 	minPipelinedQueries = 16
 	maxInFlightBatches  = 8
+	// While the connection is paced, batches share its packets. To wait for the one in flight would double the delay.
+	maxPacedBatches     = 64
 	maxQueuedQueries    = 16 * maxBatchQueries
 	batchTimeout        = time.Second
 	spaceReportLifetime = time.Second
 	minHedgeDelay       = 2 * time.Millisecond
-	maxHedgeDelay       = 20 * time.Millisecond
 )
 
 // Versions is the result of one round of version queries for a key (R4).
@@ -206,7 +207,7 @@ type versionBatch struct {
 }
 
 func (q *versionQueue) getHedgeDelay() time.Duration {
-	return max(minHedgeDelay, min(4*q.caller.Health.GetEndpoint(string(q.nodeID)).GetAverageLatency(), maxHedgeDelay))
+	return q.caller.GetHedgeDelay(q.nodeID)
 }
 
 func (c *Caller) getVersionQueue(nodeID routing.NodeID) *versionQueue {
@@ -232,8 +233,9 @@ func (q *versionQueue) addWaiter(waiter versionWaiter) {
 }
 
 func (q *versionQueue) scheduleBatchAndUnlock() {
-	isDue := !q.isSendScheduled && len(q.waiters) > 0 &&
-		(len(q.batches) == 0 || len(q.waiters) >= minPipelinedQueries && len(q.batches) < maxInFlightBatches)
+	isDue := !q.isSendScheduled && len(q.waiters) > 0 && (len(q.batches) == 0 ||
+		len(q.waiters) >= minPipelinedQueries && len(q.batches) < maxInFlightBatches ||
+		len(q.batches) < maxPacedBatches && q.caller.EventLoop.GetWriteInterval() > 0)
 	q.isSendScheduled = q.isSendScheduled || isDue
 	q.mutex.Unlock()
 	if isDue {

@@ -36,7 +36,8 @@ var (
 type outstandingCall struct {
 	done             func(Response, error)
 	sentAt, deadline timestamp
-	writtenAt        timestamp // 0 while the request is in the queue.
+	writtenAt        timestamp     // 0 while the request is in the queue.
+	pacingDelay      time.Duration // Of the request.
 	method           Method
 	flow             string // For the scope of a throttle.
 	hasHeader        bool   // A ping has none.
@@ -375,12 +376,11 @@ func (c *callerConnection) closeUnlessShared() {
 }
 
 // recordDequeue receives the frames that are about to be written. The caller holds the mutex.
-func (c *callerConnection) recordDequeue(batch []frame) {
-	now := getTimestamp()
+func (c *callerConnection) recordDequeue(batch []frame, now timestamp) {
 	for index := range batch {
 		if f := &batch[index]; f.kind == kindRequest {
 			if call, isOutstanding := c.calls[f.id]; isOutstanding {
-				call.writtenAt = now
+				call.writtenAt, call.pacingDelay = now, f.getPacingDelay(now)
 				c.calls[f.id] = call
 			}
 		}

@@ -26,36 +26,15 @@ func (l *EventLoop) SetCoalescing(coalescing Coalescing) {
 	}
 }
 
-// deferWrite reports whether the queued frame f waits for a later write. The caller holds the mutex.
-func (s *sender) deferWrite(f *frame, queuedBytes int64) bool {
-	if s.loop == nil || s.phase == phaseClientOutput {
-		return false
-	}
+// computeCoalescingDelay returns how long the loop's Coalescing lets f wait. The caller holds the mutex.
+func (s *sender) computeCoalescingDelay(f *frame, now timestamp) time.Duration {
 	coalescing := s.loop.coalescing.Load()
 	if coalescing == nil {
-		return false
+		return 0
 	}
-	now := getTimestamp()
 	isBusy := now-s.enqueuedAt < busyWritePeriod
-	if s.enqueuedAt = now; !isBusy || queuedBytes > maxInlineBytes || !f.isDeferrable && !slices.Contains(coalescing.Methods, f.method) {
-		return false
+	if s.enqueuedAt = now; !isBusy || !f.isDeferrable && !slices.Contains(coalescing.Methods, f.method) {
+		return 0
 	}
-	switch {
-	case len(s.queue) > 1: // The first frame has set the timer.
-	case s.flushTimer == nil:
-		s.flushTimer = time.AfterFunc(coalescing.Delay, s.flushDeferred)
-	default:
-		s.flushTimer.Reset(coalescing.Delay)
-	}
-	return true
-}
-
-func (s *sender) flushDeferred() {
-	s.mutex.Lock()
-	if s.isWriting || len(s.queue) == 0 {
-		s.mutex.Unlock()
-		return
-	}
-	s.isWriting = true
-	s.writeInlineAndUnlock()
+	return coalescing.Delay
 }

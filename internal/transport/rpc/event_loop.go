@@ -81,6 +81,7 @@ type EventLoop struct {
 	poller         *poller
 	processorCount int
 	goroutines     sync.WaitGroup
+	pacer          pacer
 	coalescing     atomic.Pointer[Coalescing] // Nil while it is off.
 	hasLeader      atomic.Bool                // It changes under the mutex.
 	pushCount      atomic.Uint32              // Lets a spinning helper notice tasks without the mutex.

@@ -32,7 +32,7 @@ type prefix struct {
 	id         uint32
 	headerSize int
 	bodySize   int
-	timeout    time.Duration // What remained at sentAt of a request's timeout or of a throttle.
+	timeout    time.Duration // What remained at sentAt of a request's timeout or of a throttle. For a response, its pacing delay.
 	sentAt     uint32        // The sender's monotonic clock in microseconds, modulo 2^32.
 	recipient  Recipient
 }

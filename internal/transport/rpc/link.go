@@ -87,6 +87,8 @@ func (l *link) encodeFrames(frames []frame) error {
 			if p.timeout, p.sentAt = max(f.deadline-now, 0), uint32(now.Microseconds()); p.timeout == 0 && f.kind == kindRequest {
 				continue
 			}
+		} else if f.kind == kindResponse {
+			p.timeout = f.getPacingDelay(startedAt)
 		}
 		if len(writer.record)+prefixSize >= l.recordSize {
 			writer.finishRecord()

@@ -76,6 +76,9 @@ func (c *callerConnection) processResponse(p *prefix) (err error) {
 	}
 	c.recordTransit(p, call.sentAt)
 	if isOutstanding {
+		if response.PacingDelay = call.pacingDelay; p.kind == kindResponse {
+			response.PacingDelay += min(p.timeout, MaxWriteInterval)
+		}
 		c.recordCall(&call)
 		call.done(response, nil)
 	}

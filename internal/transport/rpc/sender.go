@@ -27,6 +27,7 @@ type frame struct {
 	isDeferrable bool
 	id           uint32
 	deadline     timestamp // When a request expires or a throttle ends.
+	deferredAt   timestamp // When pacing began to hold the frame, or 0.
 	header, body []byte
 	buffer       BodyBuffer
 	recipient    Recipient
@@ -62,6 +63,8 @@ type sender struct {
 	spareQueue       []frame
 	unwrittenBytes   int64     // Of queue.
 	enqueuedAt       timestamp // Of the last frame, while the loop coalesces.
+	writtenAt        timestamp // Of the last batch.
+	flushAt          timestamp // When flushTimer fires, or 0 if it is stopped.
 	flushTimer       *time.Timer
 	isWriting        bool
 	isClosed         bool
@@ -86,17 +89,22 @@ func (s *sender) enqueueAndUnlock(f frame, isAlone bool) {
 		return
 	}
 	s.appendFrame(f)
-	size := s.unwrittenBytes
-	switch {
-	case s.isWriting || s.link == nil || s.deferWrite(&f, size):
+	if s.isWriting || s.link == nil || s.deferWrite() {
 		s.mutex.Unlock()
-	case isAlone && size <= maxInlineBytes && !s.loop.isRunning():
+		return
+	}
+	s.startWriteAndUnlock(isAlone)
+}
+
+// startWriteAndUnlock has the requirements of startWriter.
+func (s *sender) startWriteAndUnlock(isAlone bool) {
+	if isAlone && s.unwrittenBytes <= maxInlineBytes && !s.loop.isRunning() {
 		s.isWriting = true
 		s.writeInlineAndUnlock()
-	default:
-		s.scheduleWrite()
-		s.mutex.Unlock()
+		return
 	}
+	s.scheduleWrite()
+	s.mutex.Unlock()
 }
 
 // appendFrame requires the mutex and an open sender. It starts no write.
@@ -177,8 +185,10 @@ func (s *sender) writeBatch(count int, mayBlock bool) (isComplete bool) {
 	for index := range batch {
 		s.unwrittenBytes -= batch[index].getSize()
 	}
+	now := getTimestamp()
+	s.recordWrite(count, now)
 	if caller := s.caller.Load(); caller != nil {
-		caller.recordDequeue(batch)
+		caller.recordDequeue(batch, now)
 	}
 	s.mutex.Unlock()
 	err := s.link.encodeFrames(batch)

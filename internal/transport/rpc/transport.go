@@ -46,6 +46,8 @@ type Response struct {
 	Buffer BodyBuffer
 	// IsLocal marks the refusal that a Pool repeats during a throttle. The server has not seen the request.
 	IsLocal bool
+	// PacingDelay is how long the two nodes have held the request and the response to save packets. A Pool sets it.
+	PacingDelay time.Duration
 }
 
 // Errors that a Transport passes to done, possibly wrapped. After any error other than ErrNotSent and

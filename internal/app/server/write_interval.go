@@ -1,0 +1,41 @@
+package server
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
+)
+
+const automaticWriteInterval = "auto"
+
+// WriteInterval is the value of --peer-write-interval. The zero value lets the CPU load decide. A fixed interval gains
+// nothing at a varying load, and serves to measure one or to turn pacing off (journal/peer-exchange.md).
+type WriteInterval struct {
+	IsFixed  bool
+	Duration time.Duration
+}
+
+// Set implements pflag.Value.
+func (w *WriteInterval) Set(text string) error {
+	if text == automaticWriteInterval {
+		*w = WriteInterval{}
+		return nil
+	}
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration < 0 || duration > rpc.MaxWriteInterval {
+		return fmt.Errorf("expected %s or a duration from 0 to %s", automaticWriteInterval, rpc.MaxWriteInterval)
+	}
+	*w = WriteInterval{IsFixed: true, Duration: duration}
+	return nil
+}
+
+func (w *WriteInterval) String() string {
+	if !w.IsFixed {
+		return automaticWriteInterval
+	}
+	return w.Duration.String()
+}
+
+// Type implements pflag.Value.
+func (*WriteInterval) Type() string { return "duration" }
