@@ -181,7 +181,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 		Puller: n.Puller, Directory: n.Directory, Clock: options.Clock, Logger: options.Logger,
 		DiscardGrace: options.Timing.DiscardGrace, AbortTimeout: options.Timing.AbortTimeout, DeadTimeout: options.Timing.DeadTimeout}, mux)
 	n.Replicas.AskWitnesses = func() { snapshots.AskWitnesses(n.ctx, n.listWitnesses) }
-	n.Replicas.OnAccept = n.Reconfigurer.WatchProposal
+	n.Replicas.OnAccept, n.Replicas.OnFence = n.Reconfigurer.WatchProposal, n.Reconfigurer.WatchFence
 	n.Replicas.OnInstall = func(local *replica.Replica) {
 		n.Directory.AdvanceConfig(local.GetConfig())
 		n.Reconfigurer.Observe(local)
@@ -198,7 +198,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 		Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
 		Store: n.Store, Transport: n.loopback, Dispatcher: n.Dispatcher, Clock: options.Clock, Logger: options.Logger,
 		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit, ListUnreachedPeers: antiEntropy.ListUnreachedPeers,
-		AcceptInvitation:    n.acceptInvitation,
+		AcceptInvitation:    n.AcceptInvitation,
 		HasUnrepairedDamage: n.repairer.Load().HasUnrepairedDamage, RemoveProvisionalLimit: n.Puller.SetProvisionalBandwidthLimit()})
 
 	n.Replicas.Register(mux, n.Puller.StoreWithChunks)
@@ -267,5 +267,6 @@ func (n *Node) Close() error {
 	n.Reconfigurer.Close()
 	n.repairer.Load().Close()
 	n.tasks.Wait()
+	n.Replicas.RenewStamp() // Every backup of the running node precedes this stamp.
 	return n.Store.Close()
 }
