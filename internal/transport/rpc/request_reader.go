@@ -205,7 +205,7 @@ func (r *requestReader) deliverRequest(p *prefix) error {
 		payload, r.pooledPayload = allocatePayload(p)
 		r.frames.startPayload(payload)
 	}
-	checksums, err := r.chunks.readChunk(&r.frames, p)
+	checksums, err := r.chunks.readChunk(r.frames, p)
 	if err != nil {
 		return err
 	}
