@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	partSize        = 8 << 20 // The default of the AWS CLI.
-	deleteBatchSize = 1000
+	partSize              = 8 << 20 // The default of the AWS CLI.
+	deleteBatchSize       = 1000
+	maxCreatedBucketCount = 100
 )
 
 // s3Store uses the AWS SDK with its defaults for plain HTTP, so each upload carries a SHA-256 and a CRC32.
@@ -91,6 +92,10 @@ func (s s3Store) listSteps(data dataSet) []step {
 		}),
 		{name: "batch delete", callCount: data.objectCount / batchSize, itemsPerCall: batchSize, run: func(ctx context.Context, batch int) error {
 			return s.deleteBatch(ctx, copyPrefix, batch*batchSize, batchSize)
+		}},
+		{name: "create bucket", callCount: min(data.objectCount, maxCreatedBucketCount), itemsPerCall: 1, run: func(ctx context.Context, index int) error {
+			_, err := s.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new(formatKey("created-", index))})
+			return err
 		}},
 	}
 }

@@ -75,6 +75,9 @@ func listSteps(target store, data dataSet) []step {
 		data.createStep("conditional put", data.size, func(ctx context.Context, index int) error {
 			return target.putObject(ctx, formatKey("conditional/", index), data.getBody(index), true)
 		}),
+		data.createStep("overwrite", data.size, func(ctx context.Context, index int) error {
+			return target.putObject(ctx, formatKey("conditional/", index), data.getBody((index+1)%data.objectCount), false)
+		}),
 	}
 	if gateway, isS3 := target.(s3Store); isS3 {
 		steps = append(steps, gateway.listSteps(data)...)
