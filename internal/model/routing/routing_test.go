@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -117,7 +118,9 @@ func TestForcedRebuildNeverAcknowledgesOnOneCopy(t *testing.T) {
 }
 
 func TestValidateBucketName(t *testing.T) {
-	for name, isValid := range map[string]bool{"clips": true, "a.b-c": true, "ab": false, "Clips": false, "a..b": false, "10.0.0.1": false, SystemBucketName: false, "a/b": false} {
+	for name, isValid := range map[string]bool{"clips": true, "a.b-c": true, "ab": false, "Clips": false, "a..b": false, "10.0.0.1": false, SystemBucketName: false, "a/b": false,
+		"-ab": false, "ab.": false, "a.-b": false, "a-.b": false, "a--b": true, "10.0.0.256": true, "abc\n": false, "abé": false,
+		strings.Repeat("a", 63): true, strings.Repeat("a", 64): false} {
 		require.Equal(t, isValid, ValidateBucketName(name) == nil, name)
 	}
 }

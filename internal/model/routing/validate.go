@@ -3,17 +3,19 @@ package routing
 import (
 	"fmt"
 	"net/netip"
-	"regexp"
 	"strings"
 )
 
-var bucketNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
+func isIPAddress(name string) bool {
+	_, err := netip.ParseAddr(name)
+	return err == nil
+}
 
-// ValidateBucketName applies the naming rules of S3.
+// ValidateBucketName applies the naming rules of S3. The gateway calls it for each request, so it avoids a regular
+// expression, and the allocation of an error by netip.ParseAddr.
 func ValidateBucketName(name string) error {
-	_, addressError := netip.ParseAddr(name)
-	if !bucketNamePattern.MatchString(name) || addressError == nil ||
-		strings.Contains(name, "..") || strings.Contains(name, ".-") || strings.Contains(name, "-.") {
+	if len(name) < 3 || len(name) > 63 || strings.TrimLeft(name, "abcdefghijklmnopqrstuvwxyz0123456789.-") != "" || strings.Trim(name, ".-") != name ||
+		strings.Contains(name, ".") && (isIPAddress(name) || strings.Contains(name, "..") || strings.Contains(name, ".-") || strings.Contains(name, "-.")) {
 		return fmt.Errorf("invalid bucket name %q: expected 3 to 63 lower-case letters, digits, dots or hyphens, "+
 			"with a letter or digit at both ends and beside each dot, and not an IP address", name)
 	}
