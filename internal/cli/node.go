@@ -14,7 +14,7 @@ import (
 func newNodeCommand() *cobra.Command {
 	return newGroupCommand("node", "List, drain and remove nodes",
 		newAdminCommand("list", "List the nodes", listNodes),
-		newDrainCommand(),
+		newSafeToStopCommand(), newDrainCommand(),
 		newAdminCommand("remove NODE_ID", "Retire a drained node", removeNode),
 		newAdminCommand("confirm-disk NODE_ID", "Assert that a rebooted node's disk was not restored from an older image", confirmDisk))
 }

@@ -3,6 +3,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -21,6 +22,9 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	root.SetErr(stderr)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(stderr, "reelstore:", escapeMessage(err.Error()))
+		if errors.Is(err, errUnsafeToStop) {
+			return 2
+		}
 		return 1
 	}
 	return 0

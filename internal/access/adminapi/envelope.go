@@ -38,6 +38,7 @@ const (
 	OperationGetDrain          = "node.drain-progress"
 	OperationRemoveNode        = "node.remove"
 	OperationConfirmDisk       = "node.confirm-disk"
+	OperationCheckStop         = "node.safe-to-stop"
 	OperationCreateBucket      = "bucket.create"
 	OperationListBuckets       = "bucket.list"
 	OperationListNames         = "bucket.list-names"

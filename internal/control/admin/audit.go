@@ -15,7 +15,7 @@ import (
 var unauditedOperations = []string{
 	adminapi.OperationPing, adminapi.OperationGetStatus, adminapi.OperationListNodes, adminapi.OperationListAddresses, adminapi.OperationGetDrain,
 	adminapi.OperationListBuckets, adminapi.OperationListNames, adminapi.OperationListConfigs, adminapi.OperationShowBucket,
-	adminapi.OperationGetSplit, adminapi.OperationCheckQuorum, adminapi.OperationListKeys, adminapi.OperationDeliverRevocation,
+	adminapi.OperationGetSplit, adminapi.OperationCheckQuorum, adminapi.OperationListKeys, adminapi.OperationDeliverRevocation, adminapi.OperationCheckStop,
 }
 
 // maxRefusedArgumentBytes keeps requests that fail from filling the audit log.

@@ -60,6 +60,7 @@ func (s *Service) listOperations() map[string]operation {
 		adminapi.OperationGetDrain:          newOperation(forClusterAdmins, onLeader, s.getDrain),
 		adminapi.OperationRemoveNode:        newOperation(forClusterAdmins, onLeader, s.removeNode),
 		adminapi.OperationConfirmDisk:       newOperation(forClusterAdmins, onAnyNode, s.confirmDisk),
+		adminapi.OperationCheckStop:         newOperation(forClusterAdmins, onLeader, s.checkStop),
 		adminapi.OperationCreateBucket:      newOperation(forAnyKey, onAnyNode, s.serveCreateBucket),
 		adminapi.OperationListBuckets:       newOperation(forAnyKey, onLeader, s.listBuckets),
 		adminapi.OperationListNames:         newOperation(forAnyKey, onAnyNode, s.listBucketNames),

@@ -235,7 +235,9 @@ func applyResult(known *NodeView, result *pollResult) (*NodeView, *Report) {
 	if err != nil {
 		return known.applyFailure(result.sentAt, err), nil
 	}
-	return known.applyReport(report), report
+	next := known.applyReport(report)
+	next.PolledAt = result.sentAt
+	return next, report
 }
 
 // restartOutagesIfIsolated keeps a collector that is itself cut off from declaring the rest of the cluster dead.

@@ -16,6 +16,7 @@ type View map[routing.NodeID]*NodeView
 type NodeView struct {
 	Report    NodeReport                         // Zero if the node has never reported.
 	Copies    map[routing.PartitionID]CopyReport // Those that hold data.
+	PolledAt  time.Time                          // Monotonic; when the request for Report was sent.
 	DownSince time.Time                          // Monotonic; zero while the node answers.
 	Error     string                             // Why the node is down.
 	FullSince time.Time                          // Monotonic; zero unless the disk is nearly full.
