@@ -174,10 +174,10 @@ func TestLazyUpdateSharesNextSyncOrStartsItsOwn(t *testing.T) {
 		putLazily("first")
 		require.Zero(t, f.GetSummary(testSource).ObjectCount)
 		f.putObject("second", 1, nil)
-		time.Sleep(2 * maxLazyDelay)
+		time.Sleep(2 * minLazyDelay)
 		require.EqualValues(t, 1, f.GetStatistics().SyncCount)
 		putLazily("third")
-		time.Sleep(2 * maxLazyDelay)
+		time.Sleep(2 * minLazyDelay)
 		require.EqualValues(t, 3, f.GetSummary(testSource).ObjectCount)
 	})
 }

@@ -22,8 +22,10 @@ const (
 	maxSharedBulkBytes = 4 << 20
 	smallWriteWindow   = 2 * time.Second
 	asyncLockTimeout   = 100 * time.Microsecond
-	// maxLazyDelay is how long the changes of UpdateLazily wait for another update, whose fdatasync they would share.
-	maxLazyDelay = 5 * time.Millisecond
+	// The changes of UpdateLazily wait for another update, whose fdatasync they would share, for minLazyDelay or as long as
+	// lazyDelaySyncCount fdatasyncs take. An fdatasync of their own would delay the next write by that time.
+	minLazyDelay       = 5 * time.Millisecond
+	lazyDelaySyncCount = 2
 	// The buffers of a larger group are not reused.
 	maxSpareBytes = 4 << 20
 )
@@ -159,7 +161,7 @@ func (s *Store) TryUpdateAsync(fn func(*Transaction) error, done func(error)) (i
 	return joined != nil
 }
 
-// UpdateLazily is Update for changes that a crash may undo. It returns after fn, and starts no fdatasync for maxLazyDelay.
+// UpdateLazily is Update for changes that a crash may undo. It returns after fn, and starts no fdatasync for at least minLazyDelay.
 // Bodies are retained until the changes are durable.
 func (s *Store) UpdateLazily(fn func(*Transaction) error) error {
 	_, err := s.runTransaction(fn, updateMode{isLazy: true})
@@ -227,11 +229,14 @@ func (s *Store) runTransaction(fn func(*Transaction) error, mode updateMode) (*g
 	}
 	if mode.isLazy {
 		if open.updateCount == 0 && !hadFrame && open.hasFrame() {
-			a.lazyTimer.Reset(maxLazyDelay)
+			a.lazyTimer.Reset(max(minLazyDelay, lazyDelaySyncCount*s.GetSyncLatency()))
 		}
-	} else if open.updateCount++; open.updateCount == 1 {
+		return open, err
+	}
+	if open.updateCount++; open.updateCount == 1 {
 		notifyWaiter(a.wakeWriter)
-	} else if open.targetCount > 0 && open.isReady() {
+	}
+	if open.targetCount > 0 && open.isReady() { // After a lazy update, the writer may wait for the first other one.
 		notifyWaiter(a.endDelay)
 	}
 	return open, err

@@ -30,7 +30,7 @@ type commitPipeline struct {
 func (s *Store) startPipeline() {
 	s.appender.groupOpened.L = &s.appender.mutex
 	s.appender.wakeWriter, s.appender.endDelay = make(chan struct{}, 1), make(chan struct{}, 1)
-	s.appender.lazyTimer = time.AfterFunc(maxLazyDelay, func() { notifyWaiter(s.appender.wakeWriter) })
+	s.appender.lazyTimer = time.AfterFunc(minLazyDelay, func() { notifyWaiter(s.appender.wakeWriter) })
 	s.appender.lazyTimer.Stop()
 	p := &commitPipeline{Store: s, delayTimer: time.NewTimer(0), durableGroups: make(chan *group, 1)}
 	s.pipeline.Go(p.runWriter)

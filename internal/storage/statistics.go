@@ -17,6 +17,7 @@ type Statistics struct {
 	SegmentCount          int
 	ReserveBytes          int64 // The free space below which IsNearlyFull is set.
 	IsNearlyFull          bool
+	AcceptedFill          float64 // See GetAcceptedFill.
 
 	SyncCount    uint64
 	SyncDuration time.Duration // Total time spent writing and syncing frames.
@@ -104,7 +105,7 @@ func (s *Store) GetStatistics() Statistics {
 	return Statistics{
 		TotalBytes: budget.totalBytes, FreeBytes: s.getAvailableBytes(budget), UsedBytes: sample.usedBytes,
 		LiveBytes: sample.liveBytes, IndexBytes: sample.indexBytes, SegmentCount: sample.segmentCount,
-		ReserveBytes: budget.reserveBytes, IsNearlyFull: s.IsNearlyFull(),
+		ReserveBytes: budget.reserveBytes, IsNearlyFull: s.IsNearlyFull(), AcceptedFill: s.GetAcceptedFill(),
 		SyncCount: c.syncCount.Load(), SyncDuration: time.Duration(c.syncDuration.Load()),
 		SyncLatency: s.GetSyncLatency(), WrittenBytes: c.writtenBytes.Load(),
 		CompactedSegmentCount: c.compactedSegmentCount.Load(), ScrubbedBytes: c.scrubbedBytes.Load(),
