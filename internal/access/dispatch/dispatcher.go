@@ -86,7 +86,7 @@ type Dispatcher struct {
 	budget               retryBudget
 	dialBudget           dialBudget
 	peakLatency          peakLatency
-	contendedKeys        contendedKeys
+	writeAffinities      writeAffinities
 	nextHedgeDialAt      atomicTime
 	backgroundDialsEndAt atomicTime
 	nextDialAt           atomicTime

@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"context"
-	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -31,9 +30,6 @@ func (d *Dispatcher) Forward(ctx context.Context, config *routing.Config, reques
 	default:
 		return nil, wire.NewError(wire.CodeInvalid, "a request of type %T cannot be forwarded", request)
 	}
-	if c.method == wire.MethodToken || c.method == wire.MethodPut {
-		c.preferred = d.selectKeyCoordinator(d.getRoute(config), c.key, time.Now())
-	}
 	var reply msgp.Marshaler
 	c.bucketName, c.config, c.isForwarded, c.deadline = config.Name, config, true, d.computeDeadline(ctx)
 	c.decodeReply = func(header, _ []byte) error {
@@ -42,6 +38,11 @@ func (d *Dispatcher) Forward(ctx context.Context, config *routing.Config, reques
 		}
 		return nil
 	}
-	_, err := d.executeCall(ctx, c)
+	var err error
+	if c.method == wire.MethodToken || c.method == wire.MethodPut {
+		err = d.forwardWrite(ctx, c)
+	} else {
+		_, err = d.executeCall(ctx, c)
+	}
 	return reply, err
 }

@@ -133,7 +133,7 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 		case code != wire.CodeConflict && code != wire.CodeSuperseded:
 			return result, err
 		}
-		d.contendedKeys.recordRace(entry.Key)
+		d.writeAffinities.getSlot(entry.Key).recordRace()
 		if winnerID := wire.GetStatus(err).WinnerID; token.IsOverwrittenBy(winnerID) {
 			token.ReadVersion, token.ReadWriterID, token.ReadModifiedAt = token.Version, winnerID, token.ModifiedAt // Those of its group.
 			return token.createResult(&first), nil

@@ -70,6 +70,18 @@ func TestWriteNeedsNeitherPrepareNorWriteBack(t *testing.T) {
 	})
 }
 
+// W3: e is no source, and chooses one for each request.
+func TestForwardedPutReachesIssuerOfItsToken(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		prepareCount, writer := s.countMessages(matchPrepares(), matchBucket(s.partitionID)), s.newClientVia(time.Second)
+		s.network.rejectMessages(matchSender(writer.name), func(m *message) bool { return m.to != "e" })
+		for index := range 20 {
+			require.NoError(s.t, writer.writeObject(s.newPut(fmt.Sprint(index))))
+		}
+		require.Zero(s.t, prepareCount.Load())
+	})
+}
+
 // W5: b and c have accepted a write, and no source has committed it.
 func TestEveryKindOfReadFindsUncommittedWrite(t *testing.T) {
 	reads := map[string]func(s *scenario, coordinator string, older, expected *content){
