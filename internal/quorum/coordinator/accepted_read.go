@@ -36,6 +36,11 @@ func (c *Coordinator) readPending(ctx context.Context, round *peer.VersionRound,
 		return replica.Item{}, err
 	}
 	defer release()
+	if !found.Entry.IsInline() && attempt == 1 { // A commit notice may arrive long before a source has copied the chunks.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, baseWriteBackTimeout)
+		defer cancel()
+	}
 	completion := proposer{coordinator: c, own: found.Item, isOffered: true, ignoresSuperseded: versions.HasHiddenDamage()}
 	chosen := &completion.own
 	// Repeating the accept message preempts no writer. The promises of a token's round would refuse it.

@@ -203,6 +203,9 @@ func (p *proposer) offerValue(ctx context.Context, config *routing.Config, ballo
 func (p *proposer) queueCommit(config *routing.Config, ballot paxos.Ballot, writerID uint64) {
 	p.coordinator.Caller.QueueCommit(config, wire.CommitNotice{Fence: wire.NewFence(config), Key: p.own.Entry.Key, Version: p.own.Entry.Version,
 		Ballot: ballot, WriterID: writerID})
+	if !p.own.Entry.IsInline() { // If a voter fails before the notice, the next operation may wait for a copy of the chunks.
+		p.coordinator.Caller.SendCommits()
+	}
 }
 
 func (p *proposer) createPhaseRequest(config *routing.Config, ballot paxos.Ballot, value *replica.Item, isClosed bool, timeout time.Duration) (peer.Request, *wire.InstancePaxosRequest) {

@@ -35,7 +35,7 @@ func (c *Caller) QueueCommit(config *routing.Config, notice wire.CommitNotice) {
 	defer queue.mutex.Unlock()
 	if queue.batches == nil {
 		queue.batches = map[routing.NodeID]*commitBatch{}
-		time.AfterFunc(commitDelay, c.sendCommits)
+		time.AfterFunc(commitDelay, c.SendCommits)
 	}
 	for index := range config.GetPossibleVoters().All() {
 		source := &config.Sources[index]
@@ -48,7 +48,8 @@ func (c *Caller) QueueCommit(config *routing.Config, notice wire.CommitNotice) {
 	}
 }
 
-func (c *Caller) sendCommits() {
+// SendCommits sends the queued notices now.
+func (c *Caller) SendCommits() {
 	c.commits.mutex.Lock()
 	batches := c.commits.batches
 	c.commits.batches = nil

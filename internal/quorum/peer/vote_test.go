@@ -61,7 +61,26 @@ func TestVotesBeforeAndAfterAFailureAddUp(t *testing.T) {
 	peers.sendVote("a", 1)
 	peers["b"](rpc.Response{}, rpc.ErrNotSent)
 	peers.sendVote("c", 1)
+	require.Nil(t, <-results)
+	require.Empty(t, results)
+}
+
+func TestVotesBeforeAndAfterARefusalAddUp(t *testing.T) {
+	peers, results := startVote(t, func() { t.Error("the body was released although a target did not accept it") })
+	peers.sendVote("a", 1)
+	peers["b"](wire.EncodeResponse(new(wire.Reply), wire.NewError(wire.CodeDiskFull, "the disk is full")), nil)
+	peers.sendVote("c", 1)
 	_, err := (<-results)(t.Context())
 	require.NoError(t, err)
 	require.Empty(t, results)
+}
+
+func TestVoteEndsOnceAQuorumHasFailed(t *testing.T) {
+	peers, results := startVote(t, func() { t.Error("the body was released although a target did not accept it") })
+	peers["b"](rpc.Response{}, rpc.ErrNotSent)
+	require.Empty(t, results)
+	peers["c"](rpc.Response{}, rpc.ErrNotSent)
+	peers.sendVote("a", 1)
+	_, err := (<-results)(t.Context())
+	require.Equal(t, wire.CodeUnavailable, wire.GetCode(err))
 }
