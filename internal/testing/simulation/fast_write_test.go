@@ -185,6 +185,21 @@ func TestLaterTokenPreemptsPreparedBallot(t *testing.T) {
 	}
 }
 
+// W1: b gives the second token no promise, because it cannot report the first value until its fsync has ended.
+func TestTokenBesideUnsyncedAcceptPreparesNothing(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.network.rejectMessages(matchSender("a", "c"), matchReceiver("a", "c"))
+		first, second := s.newCreate(), s.newCreate()
+		finishFirst := s.startHeldPut(first, "a")
+		s.getMachine("b").diskFaults.syncLatency.Store(int64(20 * time.Millisecond))
+		waitForFirst := startCall(finishFirst)
+		time.Sleep(5 * time.Millisecond)
+		require.Equal(s.t, wire.CodePreconditionFailed, wire.GetCode(s.newClientVia(time.Second, "c").writeObject(second)))
+		require.NoError(s.t, waitForFirst())
+		s.requireRead(first.content)
+	})
+}
+
 // W3: a and b accept the first value, unknown to its proposer. The second must not follow under the same ballot.
 func TestPreparedBallotCarriesOneValue(t *testing.T) {
 	runScenario(t, func(s *scenario) {
@@ -193,9 +208,12 @@ func TestPreparedBallotCarriesOneValue(t *testing.T) {
 		faults := s.network.rejectMessages(func(m *message) bool {
 			return m.request.Method == wire.MethodInstancePaxos && (m.response != nil || m.to == "c")
 		})
+		isFirstAttempt := matchFirst()
+		s.network.dropMessages(matchRequests(wire.MethodPut), func(m *message) bool {
+			return m.decodeRequest().(*wire.PutRequest).Entry.MD5 == first.content.md5 && !isFirstAttempt(m)
+		})
 		waitForFirst := startCall(finishFirst)
 		s.waitForCapture(faults)
-		s.network.rejectMessages(matchRequests(wire.MethodPut), func(m *message) bool { return m.decodeRequest().(*wire.PutRequest).Entry.MD5 == first.content.md5 })
 		time.Sleep(10 * time.Millisecond)
 		faults.releaseMessages()
 		require.Equal(s.t, wire.CodePreconditionFailed, wire.GetCode(finishSecond()))
