@@ -28,7 +28,7 @@ type startedToken struct {
 	peer.Confirmation
 	coordinator *Coordinator
 	request     *wire.TokenRequest
-	state       *keyState
+	state       *keyState // Nil for a token that announces no write.
 	ballot      paxos.Ballot
 	entry       object.Entry
 	base        tokenBase
@@ -39,32 +39,40 @@ type startedToken struct {
 // StartToken creates the token of an object whose entry is in memory, and that no other write races. After a nil token,
 // the operation must start again with CreateToken.
 func (c *Coordinator) StartToken(local *replica.Replica, config *routing.Config, request *wire.TokenRequest, done func(*wire.Token)) (isStarted bool) {
-	if !isObjectWrite(config, request) || request.PriorityMillis != 0 || !c.servesKey(config, request.Key) {
+	if object.IsHiddenKey(request.Key) || config.PartitionID == routing.SystemBucketID || request.PriorityMillis != 0 || !c.servesKey(config, request.Key) {
 		return false
 	}
-	now := time.Now()
-	state := c.keys.lockState(config, request.Key, now)
-	if state.nextGroup != nil || now.Before(state.busyUntil) {
-		state.unlock()
+	t := &startedToken{coordinator: c, request: request, done: done}
+	t.Round, t.Handler = peer.VersionRound{Config: config, Key: request.Key, IsRead: true}, t
+	if request.Write != wire.WriteNothing && !t.acquireKey() {
 		return false
 	}
-	t := &startedToken{coordinator: c, request: request, state: state, startedAt: now, done: done,
-		ballot: state.prepared.BeginRound(c.Replicas.Promises, config.Version)}
-	state.busyUntil = now.Add(maxGroupDelay)
-	state.unlock()
 	t.base = tokenBase{entry: &t.entry, isConfirmed: true, draft: c.createDraftToken()}
-	t.Round, t.Handler = peer.VersionRound{Config: config, Key: request.Key, IsRead: true, IsForToken: true, Prepare: &t.ballot}, t
 	if isStarted = t.readLocalCopy(local) && c.Caller.StartConfirmation(&t.Confirmation); !isStarted {
 		t.releaseKey()
 	}
 	return isStarted
 }
 
-// readLocalCopy reports whether this node has promised the ballot, and has a base that needs no further step.
+// acquireKey makes the round a prepare phase, unless the key is busy.
+func (t *startedToken) acquireKey() (isAcquired bool) {
+	c, config, now := t.coordinator, t.Round.Config, time.Now()
+	state := c.keys.lockState(config, t.request.Key, now)
+	defer state.unlock()
+	if state.nextGroup != nil || now.Before(state.busyUntil) {
+		return false
+	}
+	state.busyUntil = now.Add(maxGroupDelay)
+	t.state, t.startedAt, t.ballot = state, now, state.prepared.BeginRound(c.Replicas.Promises, config.Version)
+	t.Round.IsForToken, t.Round.Prepare = true, &t.ballot
+	return true
+}
+
+// readLocalCopy reports whether this node has promised any ballot of the round, and has a base that needs no further step.
 func (t *startedToken) readLocalCopy(local *replica.Replica) bool {
 	c, config := t.coordinator, t.Round.Config
 	answer, isKnown := c.Replicas.TryAnswerQuery(new(t.Round.GetQuery()))
-	if !isKnown || !answer.IsPromised || answer.Accepted != nil || answer.IsDamaged || answer.Preceding != 0 {
+	if !isKnown || answer.Code != wire.CodeOK || t.state != nil && !answer.IsPromised || answer.Accepted != nil || answer.IsDamaged || answer.Preceding != 0 {
 		return false
 	}
 	if !answer.Version.IsZero() {
@@ -79,6 +87,9 @@ func (t *startedToken) readLocalCopy(local *replica.Replica) bool {
 
 // releaseKey lets the round of CreateToken start at once.
 func (t *startedToken) releaseKey() {
+	if t.state == nil {
+		return
+	}
 	t.state.lock()
 	defer t.state.unlock()
 	t.state.setBusyUntil(time.Time{})
@@ -88,15 +99,18 @@ func (t *startedToken) releaseKey() {
 func (t *startedToken) HandleVersions(versions consensus.Versions, isComplete bool) {
 	config, key := t.Round.Config, t.request.Key
 	token, err := completeToken(config, t.request, &t.base, 0)
-	if err != nil || !isComplete || versions.Preceding != 0 || !versions.IsConfirmed(config, key, t.Round.Known.Voters) || !versions.IsPrepared(config, token.Version) {
+	if err != nil || !isComplete || versions.Preceding != 0 || !versions.IsConfirmed(config, key, t.Round.Known.Voters) ||
+		t.state != nil && !versions.IsPrepared(config, token.Version) {
 		t.releaseKey()
 		t.done(nil)
 		return
 	}
-	t.state.lock()
-	t.state.recordRound(t.ballot, token.Version, true, t.startedAt)
-	t.state.setBusyUntil(time.Now().Add(putDelay))
-	t.state.unlock()
+	if t.state != nil {
+		t.state.lock()
+		t.state.recordRound(t.ballot, token.Version, true, t.startedAt)
+		t.state.setBusyUntil(time.Now().Add(putDelay))
+		t.state.unlock()
+	}
 	token.MAC = t.coordinator.computeMAC(config.GetBucketID(), key, t.request.Digest[:], &token)
 	t.done(&token)
 }
