@@ -88,3 +88,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The p99 of reads on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+      - alert: ReelstoreWebhookLagging
+        expr: reelstore_webhook_lag_seconds > 300
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has an event from {{ $value | humanizeDuration }} ago that its webhook has not accepted."
+          action: The node's log names the webhook, the bucket and the error. Repair the receiver, or change its URL with `reelstore webhook set`.

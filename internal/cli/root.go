@@ -39,7 +39,7 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
 	root.AddCommand(newDevCommand(), newServerCommand(), newVersionCommand(),
-		newClusterCommand(), newNodeCommand(), newBucketCommand(), newKeyCommand(),
+		newClusterCommand(), newNodeCommand(), newBucketCommand(), newKeyCommand(), newWebhookCommand(),
 		newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newWatchCommand())
 	root.AddCommand(newWorkloadCommands()...)
 	return root

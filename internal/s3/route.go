@@ -79,6 +79,9 @@ var operations = map[routeKey]*operation{
 	{bucketResource, "POST", "delete"}:    {name: "DeleteObjects", right: writeRight, serve: (*request).deleteObjects, options: checksumOptions | bypassRetentionOption},
 	{bucketResource, "POST", ""}:          {name: "PostObject", serve: (*request).postObject, isUnsigned: true, options: checksumOptions},
 
+	{bucketResource, "GET", "notification"}: {name: "GetBucketNotificationConfiguration", right: adminRight, serve: (*request).getBucketNotification},
+	{bucketResource, "PUT", "notification"}: {name: "PutBucketNotificationConfiguration", right: adminRight, serve: (*request).putBucketNotification, options: checksumOptions},
+
 	{objectResource, "GET", ""}:            {name: "GetObject", right: readRight, serve: (*request).getObject, options: objectReadOptions | partNumberOption},
 	{objectResource, "HEAD", ""}:           {name: "HeadObject", right: readRight, serve: (*request).getObject, options: objectReadOptions | partNumberOption},
 	{objectResource, "PUT", ""}:            putObjectOperation,

@@ -96,6 +96,8 @@ type Options struct {
 	Admission  Admission   // nil admits every request.
 	TLS        *tls.Config // nil serves plain HTTP.
 
+	Notifications Notifications // Required by the operations on a bucket's notification configuration.
+
 	// Domains are those whose subdomains name buckets, besides "localhost".
 	Domains []string
 	// IsBehindProxy takes the host from X-Forwarded-Host, for a proxy that rewrites Host.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/minio/minio-go/v7/pkg/notification"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -106,4 +107,44 @@ func BenchmarkWatchedUploads(b *testing.B) {
 	require.NoError(b, err)
 	require.Len(b, events, uploadCount)
 	b.ReportMetric(uploadCount/time.Since(start).Seconds(), "replayed/s")
+}
+
+// startWebhook returns once the receiver has had a first event.
+func (c *testCluster) startWebhook(l *timeline) *receiver {
+	const probeKey = "probe"
+	hasStarted := make(chan struct{})
+	reportStart := sync.OnceFunc(func() { close(hasStarted) })
+	r := c.startReceiver("benchmark", func(record *notification.Event) {
+		if key := record.S3.Object.Key; key == probeKey {
+			reportStart()
+		} else {
+			l.recordEvent(key)
+		}
+	})
+	require.NoError(c, c.putRules(c.openS3Client(c.File.AccessKey, c.File.SecretKey), bucket, r.createRule("all", allCreations)))
+	c.putObject(probeKey)
+	select {
+	case <-hasStarted:
+	case <-c.ctx.Done():
+		c.Fatal("the webhook has received no event")
+	}
+	return r
+}
+
+func BenchmarkWebhook(b *testing.B) {
+	c, l := startCluster(b, 3), &timeline{start: time.Now()}
+	c.startWebhook(l)
+	c.runUploads(b, l)
+	c.reportEventLatency(b, l)
+}
+
+func BenchmarkFailingWebhook(b *testing.B) {
+	c, l := startCluster(b, 3), &timeline{start: time.Now()}
+	r := c.startWebhook(l)
+	r.isFailing.Store(true)
+	c.runUploads(b, l)
+	r.isFailing.Store(false)
+	c.reportEventLatency(b, l)
+	first, last := l.reportedAt[0].Load(), l.reportedAt[uploadCount-1].Load()
+	b.ReportMetric(uploadCount/time.Duration(last-first).Seconds(), "drained/s")
 }

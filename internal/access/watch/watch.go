@@ -39,15 +39,18 @@ type Batch struct {
 	Cursor  string // Resumes after Changes.
 	// CaughtUpAt is a time before which every acknowledged write has been delivered. It is zero, or after the call of Run.
 	CaughtUpAt time.Time
+	// HasNewSources means that the sources in Cursor have changed. Without this or Changes, the previous cursor is as good.
+	HasNewSources bool
 }
 
 type watcher struct {
-	cluster    Cluster
-	options    Options
-	cursor     cursor
-	caughtUpAt map[string]time.Time // By the start of the interval.
-	results    chan result
-	followers  sync.WaitGroup
+	cluster       Cluster
+	options       Options
+	cursor        cursor
+	caughtUpAt    map[string]time.Time // By the start of the interval.
+	results       chan result
+	hasNewSources bool // Since the last batch.
+	followers     sync.WaitGroup
 }
 
 // result is the outcome of one round.
@@ -126,6 +129,9 @@ func (w *watcher) applyResult(finished result) (addedIndex int, err error) {
 	}
 	index, _ := slices.BinarySearchFunc(w.cursor.Intervals, request.From, func(covered interval, start string) int { return strings.Compare(covered.Start, start) })
 	w.cursor.BucketID, w.cursor.Intervals[index] = reply.BucketID, interval{request.From, reply.Epoch, reply.Positions}
+	w.hasNewSources = w.hasNewSources || !slices.EqualFunc(request.Positions, reply.Positions, func(first, second wire.Cursor) bool {
+		return first.SourceID == second.SourceID && first.Incarnation == second.Incarnation
+	})
 	if reply.End != "" { // The round has not covered these keys, so they keep the positions from before it.
 		addedIndex, w.caughtUpAt[reply.End] = index+1, w.caughtUpAt[request.From]
 		w.cursor.Intervals = slices.Insert(w.cursor.Intervals, addedIndex, interval{reply.End, request.Epoch, request.Positions})
@@ -147,7 +153,9 @@ func (w *watcher) computeCaughtUpTime() time.Time {
 }
 
 func (w *watcher) createBatch(changes []wire.Change) Batch {
-	return Batch{Changes: changes, Cursor: encodeCursor(&w.cursor), CaughtUpAt: w.computeCaughtUpTime()}
+	batch := Batch{Changes: changes, Cursor: encodeCursor(&w.cursor), CaughtUpAt: w.computeCaughtUpTime(), HasNewSources: w.hasNewSources}
+	w.hasNewSources = false
+	return batch
 }
 
 // deliverBatches delivers at once the first result, any changes, and the end of the catch-up. Another result waits.

@@ -24,6 +24,7 @@ func NewNodeCollector(n *node.Node, rpcServer *rpc.Server, peerPool *rpc.Pool) p
 			float64(n.Store.SumUnreferencedBytes()))
 		sampleReplicas(s, n.Replicas.ListReplicas())
 		sampleConnections(s, rpcServer.GetStatistics())
+		sampleWebhooks(s, n.Webhooks.GetStatistics())
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/control/keysample"
 	"github.com/reelhouse/reelstore/internal/control/reconfig"
+	"github.com/reelhouse/reelstore/internal/control/webhook"
 	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/continuity"
@@ -79,6 +80,7 @@ type Node struct {
 	Reconfigurer *reconfig.Reconfigurer
 	Admin        *admin.Service
 	Admission    *admission.Controller
+	Webhooks     *webhook.Service
 
 	options  Options
 	ctx      context.Context
@@ -123,7 +125,7 @@ func Start(options Options) (*Node, error) {
 	if err := n.resumeWork(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
-	for _, task := range append(tasks, n.sweepDeletedBuckets, n.renewStamps) {
+	for _, task := range append(tasks, n.sweepDeletedBuckets, n.renewStamps, n.Webhooks.Run) {
 		n.tasks.Go(func() { task(n.ctx) })
 	}
 	return n, nil
@@ -208,6 +210,8 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	clients.Register(mux)
 	n.Admin.SetDemandSource(n.measureDemand)
 	n.Admin.Register(mux)
+	n.Webhooks = webhook.NewService(webhook.Options{Directory: n.Directory, Dispatcher: n.Dispatcher, Caller: caller, Logger: options.Logger})
+	n.Webhooks.Register(mux)
 	keysample.Server{Meter: n.meter, Replicas: n.Replicas, Store: n.Store}.Register(mux)
 	wire.Register(mux, wire.MethodInspect, n.serveInspect)
 	reportUtilization := func(ctx context.Context) { n.reportUtilization(ctx, clients.GetBalancer()) }

@@ -13,7 +13,7 @@ import (
 
 func (s *server) startS3(listener net.Listener, tlsConfig *tls.Config) {
 	gateway := s3.NewServer(s3.Options{
-		Dispatcher: s.node.Dispatcher, Directory: s.node.Directory, Admin: s.node.Admin, Admission: s.node.Admission,
+		Dispatcher: s.node.Dispatcher, Directory: s.node.Directory, Admin: s.node.Admin, Admission: s.node.Admission, Notifications: s.node.Webhooks,
 		TLS: tlsConfig, Domains: s.config.S3Domains, IsBehindProxy: s.config.IsBehindProxy, MaxConnections: s.config.MaxS3Connections,
 		GetConnectionLimit: s.descriptors.getS3Limit, MemoryBudget: &s.memory,
 		// The system's temporary directory may be in memory.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/base/audit"
+	"github.com/reelhouse/reelstore/internal/control/webhook"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -16,6 +17,7 @@ var unauditedOperations = []string{
 	adminapi.OperationPing, adminapi.OperationGetStatus, adminapi.OperationListNodes, adminapi.OperationListAddresses, adminapi.OperationGetDrain,
 	adminapi.OperationListBuckets, adminapi.OperationListNames, adminapi.OperationListConfigs, adminapi.OperationShowBucket,
 	adminapi.OperationGetSplit, adminapi.OperationCheckQuorum, adminapi.OperationListKeys, adminapi.OperationDeliverRevocation,
+	adminapi.OperationListWebhooks,
 }
 
 // maxRefusedArgumentBytes keeps requests that fail from filling the audit log.
@@ -33,6 +35,9 @@ func (s *Service) auditOperation(call *rpc.Call, envelope *adminapi.Envelope, re
 		decoder.UseNumber()
 		_ = decoder.Decode(&record.Arguments)  // A malformed request has none.
 		delete(record.Arguments, "request_id") // Its repetition returns the secret of a new key.
+		if address, isString := record.Arguments["url"].(string); isString {
+			record.Arguments["url"] = webhook.RedactURL(address)
+		}
 	}
 	var created adminapi.Key
 	if err != nil {

@@ -29,11 +29,12 @@ const HiddenPrefix = "\xff"
 
 // Namespaces of hidden keys.
 const (
-	InstancePrefix   = HiddenPrefix + "c/" // Accepted values of conditional writes (R7).
-	HistoryPrefix    = HiddenPrefix + "h/" // Earlier configs of the bucket.
-	LegacyPartPrefix = HiddenPrefix + "p/" // Parts as disk format 1 stored them, without their object's key.
-	PartPrefix       = HiddenPrefix + "q/" // Parts of multipart uploads.
-	UploadPrefix     = HiddenPrefix + "u/" // Records of multipart uploads.
+	InstancePrefix     = HiddenPrefix + "c/" // Accepted values of conditional writes (R7).
+	HistoryPrefix      = HiddenPrefix + "h/" // Earlier configs of the bucket.
+	LegacyPartPrefix   = HiddenPrefix + "p/" // Parts as disk format 1 stored them, without their object's key.
+	PartPrefix         = HiddenPrefix + "q/" // Parts of multipart uploads.
+	UploadPrefix       = HiddenPrefix + "u/" // Records of multipart uploads.
+	SubscriptionPrefix = HiddenPrefix + "w/" // Cursors of webhooks.
 )
 
 // IsHiddenKey reports whether key is in a hidden namespace.

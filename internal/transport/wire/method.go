@@ -52,10 +52,11 @@ const (
 	MethodCommit              rpc.Method = 96
 )
 
-// Methods for peers, on the path of a WatchRequest.
+// Methods for peers, for watches and webhooks.
 const (
-	MethodChangePage rpc.Method = 100
-	MethodKeyStates  rpc.Method = 101
+	MethodChangePage         rpc.Method = 100
+	MethodKeyStates          rpc.Method = 101
+	MethodListWebhookWorkers rpc.Method = 102 // Its header is defined by package webhook.
 )
 
 // Methods for peers that run in the background.

@@ -1,0 +1,222 @@
+package webhook
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/reelhouse/reelstore/internal/access/watch"
+	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+const (
+	// A failed request is repeated after a delay that doubles from minRetryDelay to maxRetryDelay.
+	minRetryDelay = 100 * time.Millisecond
+	maxRetryDelay = 30 * time.Second
+	// requestConcurrency bounds the requests of one subscription.
+	requestConcurrency = 8
+	// saveInterval bounds the events that are repeated after a crash.
+	saveInterval    = time.Second
+	warningInterval = time.Minute
+	// Only maxBacklogCount of a target's workers hold a batch of over maxSmallBatchSize changes. That bounds the memory that
+	// a dead receiver takes.
+	maxBacklogCount   = 32
+	maxSmallBatchSize = 64
+	// idleLag is the age that the last complete round of an idle watch may reach.
+	idleLag = wire.MaxChangeWait + 2*time.Second
+)
+
+var errNoBacklogSlot = errors.New("too many of the target's subscriptions hold a large batch")
+
+// worker delivers the events of one subscription.
+type worker struct {
+	service      *Service
+	subscription *subscription // The worker reads only its immutable fields.
+	backlogSlots *semaphore.Weighted
+	cancel       context.CancelFunc
+	logger       *slog.Logger
+	warnings     rate.Sometimes
+
+	bucket                              string
+	cursor                              string
+	isLoaded, isDirty, holdsBacklogSlot bool
+	savedAt                             time.Time
+
+	mutex      sync.Mutex
+	caughtUpAt time.Time // Or when the worker started.
+	pendingAt  time.Time // The time of the oldest change that is being delivered, or zero.
+}
+
+func newWorker(service *Service, known *subscription) *worker {
+	return &worker{service: service, subscription: known, backlogSlots: service.backlogSlots[known.targetName], caughtUpAt: time.Now(),
+		logger: service.options.Logger.With("webhook", known.targetName), warnings: rate.Sometimes{Interval: warningInterval}}
+}
+
+// computeLag returns the age of the oldest undelivered change or, while the watch stalls, the time for which it has.
+func (w *worker) computeLag() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	lag := max(time.Since(w.caughtUpAt)-idleLag, 0)
+	if !w.pendingAt.IsZero() {
+		lag = max(lag, time.Since(w.pendingAt))
+	}
+	return lag
+}
+
+func (w *worker) logFailure(message string, err error) {
+	w.warnings.Do(func() { w.logger.Warn(message, "bucket", w.bucket, "error", err) })
+}
+
+func computeRetryDelay(attempt int) time.Duration {
+	return clock.AddJitter(min(minRetryDelay<<min(attempt, 16), maxRetryDelay))
+}
+
+func (w *worker) deliverEvents(ctx context.Context) {
+	defer w.releaseBacklogSlot()
+	for attempt := 0; ctx.Err() == nil; {
+		if err := w.runWatch(ctx); errors.Is(err, errNoBacklogSlot) {
+			w.holdsBacklogSlot = w.backlogSlots.Acquire(ctx, 1) == nil
+		} else if ctx.Err() == nil {
+			w.releaseBacklogSlot()
+			w.logFailure("webhook cannot read the bucket's changes and will retry", err)
+			_ = clock.Sleep(ctx, computeRetryDelay(attempt))
+			attempt++
+		}
+	}
+}
+
+func (w *worker) releaseBacklogSlot() {
+	if w.holdsBacklogSlot {
+		w.holdsBacklogSlot = false
+		w.backlogSlots.Release(1)
+	}
+}
+
+func (w *worker) runWatch(ctx context.Context) error {
+	root := w.service.options.Directory.GetConfig(w.subscription.bucketID)
+	if root == nil {
+		return fmt.Errorf("the directory has no bucket with ID %s", w.subscription.bucketID)
+	}
+	if w.bucket = root.Name; !w.isLoaded {
+		if err := w.loadCursor(ctx); err != nil {
+			return err
+		}
+	}
+	options := watch.Options{Bucket: w.bucket, Cursor: w.cursor, IsFromBeginning: true,
+		OnRetry: func(err error) { w.logFailure("webhook cannot read the bucket's changes and will retry", err) }}
+	return watch.Run(ctx, w.service.options.Dispatcher, options, func(batch watch.Batch) error {
+		if err := w.deliverChanges(ctx, batch.Changes); err != nil {
+			return err
+		}
+		w.recordProgress(ctx, batch)
+		return nil
+	})
+}
+
+func (w *worker) loadCursor(ctx context.Context) (err error) {
+	if w.cursor, err = w.service.loadCursor(ctx, w.bucket, w.subscription.id); wire.GetCode(err) == wire.CodeNotFound {
+		err = w.restoreCursor(ctx)
+	}
+	w.isLoaded = err == nil
+	return err
+}
+
+// restoreCursor replaces a missing entry, unless the subscription has ended. Only a forced recovery loses the entry. A worker
+// without a cursor then starts at the beginning.
+func (w *worker) restoreCursor(ctx context.Context) error {
+	known := w.subscription
+	record, err := w.service.buckets.Read(ctx, known.bucketID.String())
+	if err != nil {
+		return err
+	}
+	if root := w.service.options.Directory.GetConfigByName(w.bucket); record == nil || record.SubscriptionIDs[known.targetName] != known.id ||
+		root == nil || root.PartitionID != known.bucketID {
+		w.cancel()
+		return context.Canceled
+	}
+	w.logger.Warn("the cursor of a webhook is missing, and is stored again", "bucket", w.bucket)
+	return w.service.saveCursor(ctx, w.bucket, known.id, w.cursor, wire.IfAbsent)
+}
+
+// recordProgress saves the cursor only for events and new sources, because the save itself advances the feed.
+func (w *worker) recordProgress(ctx context.Context, batch watch.Batch) {
+	w.mutex.Lock()
+	if w.pendingAt = (time.Time{}); batch.CaughtUpAt.After(w.caughtUpAt) {
+		w.caughtUpAt = batch.CaughtUpAt
+	}
+	w.mutex.Unlock()
+	w.cursor, w.isDirty = batch.Cursor, w.isDirty || len(batch.Changes) > 0 || batch.HasNewSources
+	if !w.isDirty || time.Since(w.savedAt) < saveInterval {
+		return
+	}
+	err := w.service.saveCursor(ctx, w.bucket, w.subscription.id, w.cursor, wire.IfPresent)
+	if wire.GetCode(err) == wire.CodeNotFound {
+		err = w.restoreCursor(ctx)
+	}
+	if w.savedAt, w.isDirty = time.Now(), err != nil; err != nil && ctx.Err() == nil {
+		w.logFailure("webhook cannot save its cursor and will retry", err)
+	}
+}
+
+// deliverChanges returns nil once the receiver has accepted every change that a rule selects.
+func (w *worker) deliverChanges(ctx context.Context, changes []wire.Change) error {
+	defer w.releaseBacklogSlot()
+	var records []eventRecord
+	var oldest time.Time
+	for index := range changes {
+		change := &changes[index]
+		if change.Kind == wire.ChangeReset {
+			w.logger.Warn("a forced recovery makes a webhook repeat the last event of each key of a partition", "bucket", w.bucket)
+		} else if ruleIndex := slices.IndexFunc(w.subscription.rules, func(rule Rule) bool { return rule.matchesChange(change) }); ruleIndex >= 0 {
+			records = append(records, newEventRecord(w.bucket, w.subscription.rules[ruleIndex].ID, change))
+			if modifiedAt := time.Unix(0, change.ModifiedAt); oldest.IsZero() || modifiedAt.Before(oldest) {
+				oldest = modifiedAt
+			}
+		}
+	}
+	w.mutex.Lock()
+	w.pendingAt = oldest
+	w.mutex.Unlock()
+	if len(records) > 0 && len(changes) > maxSmallBatchSize && !w.holdsBacklogSlot {
+		if w.holdsBacklogSlot = w.backlogSlots.TryAcquire(1); !w.holdsBacklogSlot {
+			return errNoBacklogSlot
+		}
+	}
+	var requests errgroup.Group
+	requests.SetLimit(requestConcurrency)
+	for body, recordCount := range encodeBodies(records) {
+		requests.Go(func() error { return w.postUntilAccepted(ctx, body, recordCount) })
+	}
+	return requests.Wait()
+}
+
+// postUntilAccepted looks the target up for each attempt, so that a new URL takes effect.
+func (w *worker) postUntilAccepted(ctx context.Context, body []byte, recordCount int) error {
+	service := w.service
+	for attempt := 0; ; attempt++ {
+		err := errors.New("the webhook has been removed")
+		if target, isFound := service.targets.Get(w.subscription.targetName); isFound {
+			err = postBody(ctx, service.client, target, body)
+		}
+		if err == nil {
+			service.requestCount.Add(1)
+			service.eventCount.Add(uint64(recordCount))
+			return nil
+		} else if ctx.Err() == nil {
+			service.failureCount.Add(1)
+			w.logFailure("webhook delivery failed and will be retried", err)
+		}
+		if err := clock.Sleep(ctx, computeRetryDelay(attempt)); err != nil {
+			return err
+		}
+	}
+}
