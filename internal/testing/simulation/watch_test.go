@@ -10,7 +10,9 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/access/watch"
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -177,5 +179,126 @@ func TestWatchReportsResetAfterForcedRecovery(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, 1, s.catchUpConsumer(c))
 		require.Equal(t, 1, c.resetCount)
+	})
+}
+
+// storeOn gives names an entry of key, as if its write had reached no other source.
+func (s *scenario) storeOn(key string, names ...string) *content {
+	s.t.Helper()
+	w := s.newPut(key)
+	entry, inline, err := s.newClient(dispatch.Options{}, false).uploadContent(context.Background(), w)
+	require.NoError(s.t, err)
+	entry.Key, entry.Version = key, object.Version{Timestamp: 1}
+	for _, name := range names {
+		require.NoError(s.t, s.getReplica(name).Apply(s.getConfig().Version, replica.Item{Entry: &entry, Body: inline}))
+	}
+	return w.content
+}
+
+// runWatchRound runs the round after previous on the coordinator via, or the start of a watch if previous is nil.
+func (s *scenario) runWatchRound(via string, previous *wire.WatchReply) *wire.WatchReply {
+	s.t.Helper()
+	request := wire.WatchRequest{IsStart: true}
+	if previous != nil {
+		request = wire.WatchRequest{Epoch: previous.Epoch, Positions: previous.Positions}
+	}
+	reply, err := s.newClientVia(time.Second, via).dispatcher.ReadChanges(context.Background(), mainBucket, request)
+	require.NoError(s.t, err)
+	return reply
+}
+
+func listChangedKeys(reply *wire.WatchReply) (keys []string) {
+	for _, change := range reply.Changes {
+		keys = append(keys, change.Key)
+	}
+	return keys
+}
+
+// blockReadsOf keeps the quorum reads of other nodes away from names.
+func (s *scenario) blockReadsOf(names ...string) *interceptor {
+	return s.network.rejectMessages(matchRequests(wire.MethodVersions, wire.MethodFetch), matchReceiver(names...))
+}
+
+func TestWatchPassesNoEntryThatAReadWouldMiss(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		reply := s.runWatchRound("b", nil)
+		s.storeOn(testKey, "a")
+		block := s.blockReadsOf("a")
+		for range 3 { // From the second round on, the entry is also before the head that a had in the previous one.
+			reply = s.runWatchRound("b", reply)
+			require.Empty(t, reply.Changes)
+		}
+		block.releaseMessages()
+		require.NoError(t, s.syncCopy("b", "a"))
+		require.Equal(t, []string{testKey}, listChangedKeys(s.runWatchRound("b", reply)))
+	})
+}
+
+func TestWatchSkipsNoBacklog(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		reply := s.runWatchRound("a", nil)
+		const keyCount = 700 // A page holds 232 of these keys.
+		for index := range keyCount {
+			s.storeOn(fmt.Sprintf("%01000d", index), "a", "b", "c")
+		}
+		for _, names := range []string{"ab", "bc", "ca"} {
+			require.NoError(t, s.syncCopy(names[:1], names[1:]))
+		}
+		changeCount := 0
+		for reply.IsComplete = false; !reply.IsComplete; changeCount += len(reply.Changes) {
+			reply = s.runWatchRound("a", reply)
+		}
+		require.Equal(t, keyCount, changeCount)
+	})
+}
+
+func TestWatchTakesPositionOfNewSourceFromItsPeers(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.healCluster()
+		s.putKeys("early", 1)
+		reply := s.runWatchRound("c", nil)
+		s.movePartitionSource(s.partitionID, "a", "d")
+		require.NoError(t, s.syncCopy("c", "d"))
+		s.blockRounds("d")
+		position := wire.FindCursor(s.runWatchRound("c", reply).Positions, s.getReplica("d").GetSourceID())
+		require.Equal(t, s.getReplica("d").GetSummary().Head, position.Sequence)
+	})
+}
+
+func TestWatchSkipsBackfillOfPendingSource(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putKeys("early", 1)
+		reply := s.runWatchRound("c", nil)
+		block := s.network.rejectMessages(matchProposal((*routing.Config).IsJoint))
+		s.beginMove("a", "d")
+		s.waitForCapture(block)
+		reply = s.runWatchRound("c", s.runWatchRound("c", reply))
+		require.Empty(t, reply.Changes)
+		require.Equal(t, s.getReplica("d").GetSummary().Head, wire.FindCursor(reply.Positions, s.getReplica("d").GetSourceID()).Sequence)
+	})
+}
+
+func TestWatchTakesNoPositionFromChildOfRunningSplit(t *testing.T) {
+	runSplitScenario(t, func(s *scenario) {
+		reply := s.runWatchRound("a", nil)
+		s.addFillerRows("a", "b", "c") // They are more than a page, and stay with the parent.
+		s.stopSplitBefore(routing.SplitCommitted)
+		changeCount := 0
+		for reply.IsComplete = false; !reply.IsComplete; changeCount += len(reply.Changes) {
+			reply = s.runWatchRound("a", reply)
+		}
+		require.Equal(t, 3200, changeCount)
+	})
+}
+
+// The parent's round passes the positions from which the child has imported its keys.
+func TestWatchReportsWritesFromBeforeSplitInChild(t *testing.T) {
+	runSplitScenario(t, func(s *scenario) {
+		c := s.newConsumer("", false)
+		s.catchUpConsumer(c)
+		s.putKeys("early", 10)
+		s.completeSplit(splitPoint, childSourceNames)
+		require.Equal(t, 20, s.catchUpConsumer(c))
+		require.NoError(t, c.checkContent())
 	})
 }
