@@ -302,3 +302,20 @@ func TestWatchReportsWritesFromBeforeSplitInChild(t *testing.T) {
 		require.NoError(t, c.checkContent())
 	})
 }
+
+// The refilled feed reuses the sequences behind the consumer's position.
+func TestWatchVoidsPositionOfWipedSource(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.healCluster()
+		c := s.newConsumer("", false)
+		s.catchUpConsumer(c)
+		for range 5 {
+			s.putKeys("overwritten", 1)
+		}
+		s.catchUpConsumer(c)
+		s.putKeys("new", 30)
+		s.getMachine("a").wipeDisk()
+		s.healCluster()
+		require.Equal(t, 60, s.catchUpConsumer(c))
+	})
+}
