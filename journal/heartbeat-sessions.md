@@ -26,12 +26,26 @@ The first four were reasoned, not built.
 | Any trusted session is a proof. | A partner that had missed heartbeats since before the snapshot answered first, and a read was stale. Its connection is new, while the others must time out. | An interrupted session counts once the other partners have answered or are silent. |
 | Any heartbeat keeps a session alive. | With the replies lost, the number stood still, and a snapshot of any age continued the session. | Only a new number extends it. |
 | Five failed rounds after a request for a proof mean that the partners are gone. | The connection had timed out with the network. Three outages of 12 s, 0.3 s apart, caused 41 restarts in eight clusters of six processes. | Only consecutive rounds with a waiting connection count: 0 restarts. |
+| Those rounds are consecutive if a peer keeps dialing. | Its handshake timed out first, and it backed off. The last node of a cluster never restarted, so new nodes could not reach it. | Gaps of 5 s count as consecutive, and one round suffices after 60 s without a proof. |
 | A proof may ask all partners. | Initializing 1,000 nodes cost the median node 250 heartbeat messages, and the first node 25,022. | It asks one, and all after 20 ms: 50, and under 5,000. |
 | One partner always suffices. | A fast rolling restart of three nodes went unnoticed until no session was left. | An opening from a partner makes the node ask all. |
 | Every opening can wait for a proof. | Two new nodes waited for their common first partner, which had crashed. | Not in the 2 s after a node's first session. |
 
 The outages were an nftables rule that dropped all TCP packets of `reelstore dev`, in a network namespace. On three and six nodes, 70 s with 30%
 packet loss restarted no node. An outage of 70 s restarted each node once, and the cluster was healthy 1.4 and 2.4 s after its end.
+
+## A quorum that is cut off from its partners
+
+From ten nodes on, two sources need not be partners. Cut off from the rest, they could open no connection to each other, and restarted when one waited.
+
+| option | result |
+|---|---|
+| Prefer co-sources as partners | Reasoned only. A node with 70 partitions has up to 140, so most pairs stay without a session. |
+| A session with every co-source, and heartbeats in turn | Reasoned only. A session that is asked every 18 s proves nothing about a younger snapshot, although later writes have broken the connection. |
+| **Once all partners are silent, a ping over an older peer connection** | Chosen. It sends nothing in normal operation, and an intact peer connection is already outside the fault model. |
+
+What remains: two nodes that lose their connections together with all partners restart. So do two that are cut off before their first announcements, within 4 s of sharing their first bucket.
+The test at first dropped those announcements, and failed in 3 of 10 runs.
 
 ## Removing each rule
 
@@ -44,6 +58,10 @@ packet loss restarted no node. An outage of 70 s restarted each node once, and t
 | an interrupted session waits for the others | `TestInterruptedSessionDoesNotOutrunEvidenceOfRollback` |
 | that wait ends | `TestInterruptedSessionSufficesOnceOtherPartnersAreSilent` |
 | only consecutive rounds with a waiting connection count | `TestConnectionThatHasTimedOutRestartsNoNode` |
+| gaps of 5 s; 60 s without a proof | `TestNodeWithoutPartnersRestartsForRepeatedConnections` |
+| an older peer connection is a proof | `TestQuorumThatIsCutOffFromAllOtherNodesKeepsServing` |
+| only once all partners are silent | `TestPeerConnectionIsProofOnlyOncePartnersAreSilent` |
+| the session with a removed node is closed | `TestRemovedNodeGetsNoHeartbeats` |
 
 At first no seed failed without the proof: the first periodic heartbeat stopped the node before any request. A simulated rollback now also loses
 the node's heartbeats for up to 4 s, as its broken connections would.
