@@ -21,25 +21,21 @@ func (s *scenario) syncSurvivorFrom(survivor string, sources ...string) {
 	}))
 }
 
-// R19: a stores the write and is destroyed. The fsync on b, which coordinates, ends after c has synced from b.
+// R19: a accepts the write and is destroyed. The fsync on b, which coordinates, ends after c has synced from b.
 func TestWriteThatAbandonedCopyStoresAfterSyncIsNotAcknowledged(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.waitForRegistration()
 		earlier := s.putOn("a", "b", "c")
 		s.crashMachines("c")
-		accepts := s.network.holdMessages(matchSender("a"), func(m *message) bool {
-			return m.response != nil && m.request.Method == wire.MethodInstancePaxos && m.decodeRequest().(*wire.InstancePaxosRequest).Value != nil
-		})
-		late, writer := s.newPut(testKey), s.newClientVia(observationTime, "b")
-		waitForWrite := startCall(func() error { return writer.writeObject(late) })
-		s.waitForCapture(accepts)
 		disk := &s.getMachine("b").diskFaults
 		disk.pauseEnd.Store(time.Now().Add(1500 * time.Millisecond).UnixNano())
 		disk.extraLatency.Store(int64(time.Hour))
 		time.AfterFunc(1400*time.Millisecond, func() { disk.extraLatency.Store(0) })
-		accepts.releaseMessages()
+		late, writer := s.newPut(testKey), s.newClientVia(observationTime, "b")
+		waitForWrite := startCall(func() error { return writer.writeObject(late) })
 		time.Sleep(10 * time.Millisecond)
-		s.requireHolder("a", late.content)
+		s.requireUncommitted(s.partitionID, "a")
+		require.Nil(t, s.getReplica("b").FindAccepted(testKey))
 		s.crashMachines("a")
 		s.network.rejectMessages(matchReceiver("a"))
 		s.startMachines("c")
