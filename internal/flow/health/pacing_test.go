@@ -26,3 +26,18 @@ func TestPacingDelaysSuspicionButRaisesNoLatency(t *testing.T) {
 		require.True(t, endpoint.IsUnreachable(time.Now()))
 	})
 }
+
+func TestDeferredRequestIsNoSilenceUntilItMustHaveLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxDelay = 20 * time.Millisecond
+		var deferred, overtaken Endpoint
+		deferred.BeginDeferredRequest(maxDelay)
+		overtaken.BeginDeferredRequest(maxDelay)
+		overtaken.BeginRequest()
+		time.Sleep(maxDelay)
+		require.Zero(t, deferred.EstimateLatency(time.Now()))
+		require.Equal(t, maxDelay, overtaken.EstimateLatency(time.Now()))
+		time.Sleep(silenceThreshold + time.Millisecond)
+		require.True(t, deferred.IsUnreachable(time.Now()))
+	})
+}

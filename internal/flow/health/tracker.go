@@ -57,12 +57,15 @@ type Endpoint struct {
 }
 
 // BeginRequest records that a request is sent, and returns the value to pass to EndRequest.
-func (e *Endpoint) BeginRequest() time.Time {
+func (e *Endpoint) BeginRequest() time.Time { return e.BeginDeferredRequest(0) }
+
+// BeginDeferredRequest is BeginRequest for a request that may be held for maxDelay, which does not count as silence.
+func (e *Endpoint) BeginDeferredRequest(maxDelay time.Duration) time.Time {
 	now := time.Now()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.outstandingCount++; e.outstandingCount == 1 {
-		e.silentSince = now
+	if e.outstandingCount++; e.outstandingCount == 1 || e.silentSince.After(now.Add(maxDelay)) {
+		e.silentSince = now.Add(maxDelay)
 	}
 	e.lastActivity = now
 	return now
@@ -90,6 +93,16 @@ func (e *Endpoint) EndPacedRequest(start time.Time, pacingDelay time.Duration, i
 	}
 	e.recordOutcome(start, now, isAnswered)
 	return latency
+}
+
+// EndDeferredRequest is EndRequest after BeginDeferredRequest. It changes no average.
+func (e *Endpoint) EndDeferredRequest(start time.Time, pacingDelay time.Duration, isAnswered bool) time.Duration {
+	now := time.Now()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.outstandingCount--
+	e.recordOutcome(start, now, isAnswered)
+	return max(now.Sub(start)-pacingDelay, 0)
 }
 
 // CancelRequest replaces EndRequest for a request that was refused before it left this process.

@@ -42,7 +42,7 @@ func (t NodeTransport) Send(listedAddress string, request rpc.Request, done func
 	request.Recipient.NodeHash = wire.HashNodeID(t.nodeID)
 	endpoint, size := c.Health.GetEndpoint(string(t.nodeID)), int64(len(request.Body))
 	c.addBacklog(endpoint, size)
-	if request.IsBulk || request.IsDeferrable || request.Method == wire.MethodSync || wire.IsBackgroundMethod(request.Method) {
+	if request.IsBulk || request.Method == wire.MethodSync || wire.IsBackgroundMethod(request.Method) {
 		sentAt, timeout, isTransfer := time.Now(), request.Timeout, isTransferRequest(&request)
 		c.Transport.Send(address, request, func(response rpc.Response, err error) {
 			c.addBacklog(endpoint, -size)
@@ -55,11 +55,15 @@ func (t NodeTransport) Send(listedAddress string, request rpc.Request, done func
 		})
 		return
 	}
-	start, method := endpoint.BeginRequest(), request.Method
+	maxDelay, endRequest := time.Duration(0), (*health.Endpoint).EndPacedRequest
+	if request.IsDeferrable {
+		maxDelay, endRequest = rpc.MaxWriteInterval, (*health.Endpoint).EndDeferredRequest
+	}
+	start, method := endpoint.BeginDeferredRequest(maxDelay), request.Method
 	c.Transport.Send(address, request, func(response rpc.Response, err error) {
 		c.addBacklog(endpoint, -size)
 		err = t.checkDelivery(listedAddress, response, err)
-		switch latency := endpoint.EndPacedRequest(start, response.PacingDelay, err == nil); {
+		switch latency := endRequest(endpoint, start, response.PacingDelay, err == nil); {
 		case err != nil && !errors.Is(err, rpc.ErrTimeout):
 		case method == wire.MethodVersions:
 			endpoint.RecordSample(health.KindQuery, latency)

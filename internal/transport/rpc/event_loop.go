@@ -82,6 +82,8 @@ type EventLoop struct {
 	processorCount int
 	goroutines     sync.WaitGroup
 	pacer          pacer
+	rearmer        acknowledgementRearmer
+	handoff        chan func()                // To parked workers. It has room for all.
 	coalescing     atomic.Pointer[Coalescing] // Nil while it is off.
 	hasLeader      atomic.Bool                // It changes under the mutex.
 	pushCount      atomic.Uint32              // Lets a spinning helper notice tasks without the mutex.
@@ -95,6 +97,7 @@ type EventLoop struct {
 	events        []socketEvent // Owned by the goroutine that has set isPolling.
 	isPolling     bool
 	helperCount   int
+	parkedCount   int // Workers that wait at handoff, and for which it holds no work.
 	helpAt        timestamp
 	intervalStart timestamp
 	outputTime    time.Duration // Since intervalStart.
@@ -111,6 +114,7 @@ func NewEventLoop() (*EventLoop, error) {
 		return nil, err
 	}
 	l := &EventLoop{poller: poller, processorCount: runtime.GOMAXPROCS(0), receivers: map[int]*receiver{}}
+	l.handoff = make(chan func(), l.processorCount)
 	l.goroutines.Go(func() { poller.watch(l.handleReadiness) })
 	return l, nil
 }
@@ -121,7 +125,10 @@ func (l *EventLoop) Close() {
 		return
 	}
 	l.mutex.Lock()
-	l.isClosed = true
+	if !l.isClosed {
+		l.isClosed = true
+		close(l.handoff)
+	}
 	l.mutex.Unlock()
 	l.poller.stopWatching()
 	l.goroutines.Wait()
@@ -167,7 +174,7 @@ func (l *EventLoop) pushTask(taskPhase phase, task func()) {
 	}
 	if !l.hasLeader.Load() {
 		l.hasLeader.Store(true)
-		l.goroutines.Go(func() {
+		l.startWorker(func() {
 			if l.processorCount == 1 {
 				runtime.Gosched() // The other runnable goroutines add their output to this pass.
 			}
@@ -238,7 +245,7 @@ func (l *EventLoop) runTask(queue *taskQueue) {
 	task, startedAt := queue.popTask(), getTimestamp()
 	if l.helperCount+1 < l.processorCount && l.findDueQueue() != nil && (l.maySpin && l.helperCount == 0 || startedAt > l.helpAt+time.Duration(l.helperCount)*helpDelay) {
 		l.helperCount++
-		l.goroutines.Go(l.runHelper)
+		l.startWorker(l.runHelper)
 	}
 	l.mutex.Unlock()
 	task()

@@ -99,6 +99,7 @@ func (r *requestReader) processInput() error {
 			err = r.processRequest(&p)
 		case caller != nil && p.isFromServer():
 			err = caller.processResponse(&p)
+			c.loop.rearmer.addSocket(r.socket)
 		case p.kind == kindHeartbeat:
 			err = r.echoHeartbeat(&p)
 		case p.kind == kindIntroduction && caller == nil:

@@ -34,6 +34,7 @@ type socket struct {
 	writable       chan struct{} // Signaled by events while awaitsRoom is set, and by Close.
 	awaitsRoom     atomic.Bool
 	isDisconnected atomic.Bool
+	awaitsRearming atomic.Bool // See acknowledgementRearmer.
 	// isSynchronized is set by the first read that finds no input. From then on, an event reports each change.
 	isSynchronized bool
 	turnReadCount  int
