@@ -149,8 +149,24 @@ func (e *Endpoint) EstimateLatency(now time.Time) time.Duration {
 func (e *Endpoint) GetSuspicionTimeout() time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	return e.computeUnpacedSuspicionTimeout() + e.pacingAllowance
+}
+
+func (e *Endpoint) computeUnpacedSuspicionTimeout() time.Duration {
 	timeout := max(min(suspicionFactor*e.averageLatency, maxSteadySuspicionTimeout), e.averageLatency+suspicionFactor*e.latencyDeviation)
-	return min(max(timeout, minSuspicionTimeout), maxSuspicionTimeout) + e.pacingAllowance
+	return min(max(timeout, minSuspicionTimeout), maxSuspicionTimeout)
+}
+
+// ShouldAvoid reports whether the server is suspected, and much slower than an alternative with the latency reference. A server
+// that is merely busy is not avoided: it would lose to any idle one, whose estimate is 0.
+func (e *Endpoint) ShouldAvoid(now time.Time, reference time.Duration) bool {
+	latency := e.EstimateLatency(now)
+	if !IsLatencyHigh(latency, reference) {
+		return false
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.isSlow.Load() || latency > e.computeUnpacedSuspicionTimeout()
 }
 
 // IsResponsive reports whether the server has answered very recently. A server that is sent nothing is neither

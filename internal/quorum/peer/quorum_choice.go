@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
@@ -23,6 +22,15 @@ func (c *Caller) SelectQuorum(config *routing.Config) routing.Set {
 	return selected
 }
 
+// SelectDeferrable returns the possible voters whose copy of a write may wait for a shared packet, because a quorum does not
+// need it. It returns none while the node has spare CPU.
+func (c *Caller) SelectDeferrable(config *routing.Config) routing.Set {
+	if c.EventLoop.GetWriteInterval() == 0 {
+		return 0
+	}
+	return config.GetPossibleVoters() &^ c.SelectQuorum(config)
+}
+
 // preferCellmate moves this node's fastest cellmate to the second position of order, which SortByLatency has returned.
 func (c *Caller) preferCellmate(order []int, config *routing.Config) {
 	if len(order) == 0 || config.Sources[order[0]].NodeID != c.NodeID || config.Sources[order[0]].Cell == 0 {
@@ -34,7 +42,7 @@ func (c *Caller) preferCellmate(order []int, config *routing.Config) {
 		return
 	}
 	now, cellmate := time.Now(), peers[position]
-	if !health.IsLatencyHigh(c.GetEndpoint(&config.Sources[cellmate]).EstimateLatency(now), c.GetEndpoint(&config.Sources[peers[0]]).EstimateLatency(now)) {
+	if !c.GetEndpoint(&config.Sources[cellmate]).ShouldAvoid(now, c.GetEndpoint(&config.Sources[peers[0]]).EstimateLatency(now)) {
 		copy(peers[1:], peers[:position])
 		peers[0] = cellmate
 	}

@@ -3,7 +3,6 @@ package frontend
 import (
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/serving/hotcache"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -68,19 +67,18 @@ func (f *Frontend) createHints(config *routing.Config, isForwarded bool) *wire.H
 
 // selectSlowSources returns the other sources that are silent or much slower than the rest, as seen from this node.
 func (f *Frontend) selectSlowSources(config *routing.Config, now time.Time) (slow routing.Set) {
-	var latencies [routing.MaxSourceCount]time.Duration
 	others := config.GetMembers() &^ routing.NewSet(config.FindIndex(f.options.NodeID))
 	fastest := time.Hour
 	for index := range others.All() {
 		endpoint := f.options.Health.GetEndpoint(string(config.Sources[index].NodeID))
-		if latencies[index] = endpoint.EstimateLatency(now); endpoint.IsSlow() {
+		if endpoint.IsSlow() {
 			slow |= routing.NewSet(index)
 		}
-		fastest = min(fastest, latencies[index])
+		fastest = min(fastest, endpoint.EstimateLatency(now))
 	}
 	// If all others look slow, this node is the likelier cause, and it marks none.
 	for index := range others.All() {
-		if health.IsLatencyHigh(latencies[index], fastest) {
+		if f.options.Health.GetEndpoint(string(config.Sources[index].NodeID)).ShouldAvoid(now, fastest) {
 			slow |= routing.NewSet(index)
 		}
 	}
