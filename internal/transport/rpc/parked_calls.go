@@ -1,10 +1,12 @@
 package rpc
 
-// maxParkedBytes bounds the parked calls of one connection. Above it the connection is not read.
+import "time"
+
+// maxParkedBytes bounds the parked calls of one connection. Above it, requests are discarded and time out.
 const maxParkedBytes = maxQueuedBytes
 
-// parkedCalls are the requests of a two-way connection that wait for its response backlog to drain. Such a connection must
-// be read meanwhile: if both sides stopped reading, neither backlog would drain.
+// parkedCalls are the requests of a two-way connection that wait for its response backlog to drain. Such a connection is
+// always read: if both sides stopped reading, neither backlog would drain.
 type parkedCalls struct {
 	calls     []*Call
 	byteCount int
@@ -32,7 +34,12 @@ func (r *requestReader) mayReadFrame() bool {
 		call := parked.calls[0]
 		parked.calls[0], parked.calls = nil, parked.calls[1:]
 		parked.byteCount -= getCallSize(call)
-		r.server.options.Handler.HandleCall(call)
+		if time.Since(call.ReceivedAt) < call.Timeout {
+			r.server.options.Handler.HandleCall(call)
+		} else {
+			r.server.expiredCount.Add(1)
+			c.callCount.Add(-1)
+		}
 	}
-	return parked.byteCount < maxParkedBytes
+	return true
 }

@@ -170,7 +170,7 @@ func (r *requestReader) decideDisposition(p *prefix) (disposition, error) {
 	if err != nil {
 		return dispositionUndecided, err
 	}
-	if r.backlog >= p.timeout {
+	if r.backlog >= p.timeout || r.parked.byteCount >= maxParkedBytes {
 		r.server.expiredCount.Add(1)
 		return dispositionDiscard, nil
 	}
