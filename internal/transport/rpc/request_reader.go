@@ -99,6 +99,7 @@ func (r *requestReader) processInput() error {
 			err = r.processRequest(&p)
 		case caller != nil && p.isFromServer():
 			err = caller.processResponse(&p)
+			c.loop.rearmer.addSocket(r.socket)
 		case p.kind == kindHeartbeat:
 			err = r.echoHeartbeat(&p)
 		case p.kind == kindIntroduction && caller == nil:
@@ -169,7 +170,7 @@ func (r *requestReader) decideDisposition(p *prefix) (disposition, error) {
 	if err != nil {
 		return dispositionUndecided, err
 	}
-	if r.backlog >= p.timeout {
+	if r.backlog >= p.timeout || r.parked.byteCount >= maxParkedBytes {
 		r.server.expiredCount.Add(1)
 		return dispositionDiscard, nil
 	}
