@@ -191,6 +191,7 @@ func TestTokenBesideUnsyncedAcceptPreparesNothing(t *testing.T) {
 		s.network.rejectMessages(matchSender("a", "c"), matchReceiver("a", "c"))
 		first, second := s.newCreate(), s.newCreate()
 		finishFirst := s.startHeldPut(first, "a")
+		s.getMachine("c").getNode().Replicas.Promises.ObserveRound(1 << 20) // b would grant the second ballot.
 		s.getMachine("b").diskFaults.syncLatency.Store(int64(20 * time.Millisecond))
 		waitForFirst := startCall(finishFirst)
 		time.Sleep(5 * time.Millisecond)
@@ -216,6 +217,7 @@ func TestPreparedBallotCarriesOneValue(t *testing.T) {
 		s.waitForCapture(faults)
 		time.Sleep(10 * time.Millisecond)
 		faults.releaseMessages()
+		s.writeOn(s.newPut("other"), "a", "b", "c") // a finds its peers reachable again.
 		require.Equal(s.t, wire.CodePreconditionFailed, wire.GetCode(finishSecond()))
 		require.Equal(s.t, wire.CodeOutcomeUnknown, wire.GetCode(waitForFirst()))
 		s.requireRead(first.content)
