@@ -40,5 +40,6 @@ A model of one key checked each option under crashes, wipes, imports and moves.
 - **A promise from a disk that is not nearly full is enough.** 96 puts of 200 KB got their promises from empty disks of 16 MiB, and some then had
   an unknown outcome. A version query does not know the size of the body, so it promises only with 1 GiB to spare.
 - **One fsync in sequence is enough for slow disks.** At 900 ms a put is hedged to every source. Each hedge waited for the fsync, accepted
-  the chosen value again, and retried into the key's next write, which it preempted. A hedge now asks whether the value is chosen, and a
-  prepare neither waits for other keys' fsyncs nor touches the slot of a decided instance.
+  the chosen value again, and retried into the key's next write, which it preempted. A hedge now counts the votes that its promises report, and a
+  prepare neither waits for other keys' fsyncs nor touches the slot of a decided instance. A separate version query for those votes failed now and then:
+  it skipped a source that its slow fsyncs made look unreachable.

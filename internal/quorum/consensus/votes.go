@@ -13,6 +13,8 @@ type Votes struct {
 	HighestRound                   uint64
 	// ValueIndex is that of the promise whose value the proposer must adopt, or -1 if it may offer any.
 	ValueIndex int
+	// ValueVoters have voted for that value at one ballot of this config version. If they are a quorum, it is chosen.
+	ValueVoters routing.Set
 }
 
 // CountVotes summarizes the replies of voters to request. replies is indexed like the config's sources.
@@ -33,6 +35,12 @@ func CountVotes(request *wire.InstancePaxosRequest, voters routing.Set, replies 
 			if reply.Value != nil && (votes.ValueIndex < 0 || replies[votes.ValueIndex].Acceptor.Accepted.IsBelow(reply.Acceptor.Accepted)) {
 				votes.ValueIndex = index
 			}
+		}
+	}
+	for index := range votes.Granted.All() {
+		if reply := replies[index]; reply.Value != nil && reply.IsVote && reply.Acceptor.Accepted.ConfigVersion == request.ConfigVersion &&
+			reply.Acceptor.Accepted == replies[votes.ValueIndex].Acceptor.Accepted {
+			votes.ValueVoters |= routing.NewSet(index)
 		}
 	}
 	return votes

@@ -19,7 +19,8 @@ var errValueUnavailable = wire.NewError(wire.CodeUnavailable, "no source has sen
 // acceptedItem is the value of an instance, or a later entry of its key.
 type acceptedItem struct {
 	replica.Item
-	ballot paxos.Ballot // Zero for an entry.
+	ballot   paxos.Ballot // Zero for an entry.
+	isChosen bool         // The votes that a prepare phase has reported prove it.
 }
 
 // readPending returns the chosen value of pending's instance, or a later one (W5). If that is undecided, it completes the
@@ -110,7 +111,7 @@ func (a *acceptedItem) selectItem(key string, pending *consensus.PendingValue, s
 	} else if entry.Version.IsBelow(pending.Version) {
 		return false
 	}
-	*a = acceptedItem{replica.Item{Entry: &entry, Body: stored.Body}, ballot}
+	*a = acceptedItem{Item: replica.Item{Entry: &entry, Body: stored.Body}, ballot: ballot}
 	return true
 }
 

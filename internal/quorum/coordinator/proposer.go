@@ -178,29 +178,32 @@ func (p *proposer) runRound(ctx context.Context, config *routing.Config, propose
 	if err != nil {
 		return nil, err
 	}
-	if accepted != nil && !isClosed && consensus.CommitsLazily(config, accepted.Entry.Key, accepted.Entry.Version) {
-		// A hedge usually finds a chosen value. Another accept phase would cost an fsync, and its retries would preempt the next write.
-		winnerID, isSuperseded, err := p.queryWinner(ctx, config)
-		if err != nil || winnerID == accepted.Entry.WriterID {
-			return accepted, err
-		} else if winnerID != 0 || isSuperseded && !p.ignoresSuperseded {
-			return nil, errSuperseded
-		}
+	value := proposed
+	if accepted != nil {
+		value = &accepted.Item
 	}
-	value := cmp.Or(accepted, proposed)
+	// A hedge usually finds a chosen value. Another accept phase would cost an fsync, and delay the key's next write.
+	if accepted != nil && accepted.isChosen {
+		p.queueCommit(config, accepted.ballot, value.Entry.WriterID)
+		return value, nil
+	}
 	return value, p.offerValue(ctx, config, ballot, value, isClosed)
 }
 
-// offerValue runs the accept phase, and announces a chosen value that needs no write-back (W4).
+// offerValue runs the accept phase.
 func (p *proposer) offerValue(ctx context.Context, config *routing.Config, ballot paxos.Ballot, value *replica.Item, isClosed bool) error {
 	_, err := p.runPhase(ctx, config, ballot, value, isClosed)
-	if own := p.own.Entry; err == nil && !isClosed && consensus.CommitsLazily(config, own.Key, own.Version) {
+	if err == nil && !isClosed {
 		p.queueCommit(config, ballot, value.Entry.WriterID)
 	}
 	return err
 }
 
+// queueCommit announces the chosen value, unless that needs a write-back (W4).
 func (p *proposer) queueCommit(config *routing.Config, ballot paxos.Ballot, writerID uint64) {
+	if !consensus.CommitsLazily(config, p.own.Entry.Key, p.own.Entry.Version) {
+		return
+	}
 	p.coordinator.Caller.QueueCommit(config, wire.CommitNotice{Fence: wire.NewFence(config), Key: p.own.Entry.Key, Version: p.own.Entry.Version,
 		Ballot: ballot, WriterID: writerID})
 	if !p.own.Entry.IsInline() { // If a voter fails before the notice, the next operation may wait for a copy of the chunks.
@@ -221,7 +224,7 @@ func (p *proposer) createPhaseRequest(config *routing.Config, ballot paxos.Ballo
 
 // runPhase sends ballot, with value in the accept phase and nil in the prepare phase. It fails unless a quorum grants ballot,
 // and returns the value that the proposer must adopt, or nil.
-func (p *proposer) runPhase(ctx context.Context, config *routing.Config, ballot paxos.Ballot, value *replica.Item, isClosed bool) (*replica.Item, error) {
+func (p *proposer) runPhase(ctx context.Context, config *routing.Config, ballot paxos.Ballot, value *replica.Item, isClosed bool) (*acceptedItem, error) {
 	request, message := p.createPhaseRequest(config, ballot, value, isClosed, getTimeout(ctx))
 	isFirstOffer := value == &p.own && !p.isOffered
 	p.isOffered = p.isOffered || value != nil && value.Entry.WriterID == p.own.Entry.WriterID
@@ -270,7 +273,8 @@ func (p *proposer) runPhase(ctx context.Context, config *routing.Config, ballot 
 	case err != nil || votes.ValueIndex < 0:
 		return nil, err
 	}
-	return &replica.Item{Entry: replies.Messages[votes.ValueIndex].Value, Body: replies.Bodies[votes.ValueIndex]}, nil
+	reply := replies.Messages[votes.ValueIndex]
+	return &acceptedItem{replica.Item{Entry: reply.Value, Body: replies.Bodies[votes.ValueIndex]}, reply.Acceptor.Accepted, config.HasQuorum(votes.ValueVoters)}, nil
 }
 
 // findRefusal returns the error that ends a phase without a quorum of grants, or nil if it should wait for further replies.

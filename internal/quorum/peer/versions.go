@@ -104,7 +104,7 @@ func (c *Caller) CollectVersions(ctx context.Context, round *VersionRound) (cons
 		case isComplete || isDamaged:
 			mayWait := !hasExpired && round.needsMoreAnswers(&versions)
 			if mayWait && !isExtended {
-				sendTo(c.SelectReachable(config, config.GetPossibleVoters()))
+				sendTo(config.GetPossibleVoters()) // A source with a slow disk counts as unreachable, but answers a query.
 				hedge.Reset(hedgeDelay)
 				isExtended = true
 			}

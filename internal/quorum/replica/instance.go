@@ -157,7 +157,8 @@ func (r *Replica) readAcceptedValue(request *wire.InstancePaxosRequest, reply *w
 		return nil, err
 	}
 	reply.Acceptor.Accepted = consensus.DecodeBallot(accepted.Version)
-	reply.Value = &accepted.Entry
+	value := storage.FindAccepted(r.registry.store.GetAccepted(r.GetSourceID(), request.Key), request.Base)
+	reply.Value, reply.IsVote = &accepted.Entry, value != nil && getAcceptedBallot(value) == reply.Acceptor.Accepted && value.IsVote.Load()
 	reply.Value.Key, reply.Value.Version = request.Key, request.Base.GetSuccessor()
 	return body, nil
 }

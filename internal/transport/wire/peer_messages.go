@@ -244,6 +244,7 @@ type InstancePaxosReply struct {
 	Acceptor     paxos.Acceptor
 	Value        *object.Entry // Set in the prepare phase only. Its inline body is the response body.
 	WinnerID     uint64        // With IsClosed: the writer of the chosen entry, if the source has stored that. It then refuses.
+	IsVote       bool          // Of Value; see AcceptedValue.
 }
 
 // ConfigPaxosRequest is one phase of the instance that chooses the successor of the fenced version (R2).
