@@ -36,6 +36,10 @@ A model of one key checked each option under crashes, wipes, imports and moves.
 - **A quorum of fetched entries is a read.** It was, and `selectFetched` used that when the holder of the highest version fell silent. Two
   sources that had only accepted the write then returned the older entry. Five of the fixed seeds found it once they lost commit notices.
   The read now starts again without the holder.
+- **A value at or above the chosen one's ballot is the chosen one.** That holds for the ballot of its quorum, but a notice marks the value by
+  its writer, at whichever ballot the source holds it. Under a joint config a hedged fetch returned a loser. The fetch now compares writers.
+- **A value that no source sends is lost.** A blind write took such a value as its base, without its attributes, also after a timeout. It then stored
+  no receipt, and a repeated Complete overwrote the put. A quorum must now report the value as damaged.
 - **A damaged entry decides a read.** A value accepted above two damaged copies is readable, but the round waited for an intact entry.
 - **A promise from a disk that is not nearly full is enough.** 96 puts of 200 KB got their promises from empty disks of 16 MiB, and some then had
   an unknown outcome. A version query does not know the size of the body, so it promises only with 1 GiB to spare.

@@ -79,7 +79,8 @@ type PendingValue struct {
 	wire.AcceptedValue // That with the highest ballot, unless another is known to be chosen.
 	// Holders are the voters that have reported this value, and Reporters those with any value of this version.
 	Holders, Reporters routing.Set
-	HasQuorum          bool // The votes of this round prove that the value is chosen.
+	Damaged            routing.Set // The reporters whose value is damaged.
+	HasQuorum          bool        // The votes of this round prove that the value is chosen.
 }
 
 // IsDecided reports whether a read may return the value.
@@ -127,6 +128,9 @@ func (v *Versions) findHighestAccepted(config *routing.Config, key string, voter
 		}
 		if pending.Reporters |= answer.voter; answer.WriterID == highest.WriterID && !answer.Ballot.IsBelow(highest.Ballot) {
 			pending.Holders |= answer.voter
+		}
+		if answer.IsDamaged {
+			pending.Damaged |= answer.voter
 		}
 		if answer.IsVote && answer.Ballot == highest.Ballot {
 			votes |= answer.voter

@@ -97,14 +97,15 @@ func (c *Coordinator) fetchAccepted(ctx context.Context, config *routing.Config,
 	return found, err
 }
 
-// selectItem sets a to stored and returns true, if that is an entry of key at or above pending, or the accepted value of its
-// instance at its ballot or a higher one. Such an entry needs no write-back, since a quorum has accepted it.
+// selectItem sets a to stored and returns true, if that is an entry of key at or above pending, or the chosen value of its
+// instance or, if that is undecided, a value at its ballot or a higher one. Such an entry needs no write-back, since a quorum has accepted it.
 func (a *acceptedItem) selectItem(key string, pending *consensus.PendingValue, stored replica.Item) bool {
 	entry := *stored.Entry
 	var ballot paxos.Ballot
 	if entry.Key != key {
 		ballot = consensus.DecodeBallot(entry.Version)
-		if entry.Version.IsZero() || ballot.IsBelow(pending.Ballot) {
+		// A notice marks the chosen value at any ballot, so a loser may have a higher one.
+		if isDecided := pending.IsDecided(); entry.Version.IsZero() || isDecided && entry.WriterID != pending.WriterID || !isDecided && ballot.IsBelow(pending.Ballot) {
 			return false
 		}
 		entry.Key, entry.Version = key, pending.Version

@@ -27,7 +27,7 @@ func (r *Registry) findAccepted(sourceID routing.SourceID, key string) *wire.Acc
 	value := values[len(values)-1]
 	hidden, isIntact := value.GetHiddenEntry(), r.store.IsAcceptedIntact(value)
 	return &wire.AcceptedValue{Version: value.Base.GetSuccessor(), Ballot: getAcceptedBallot(value), WriterID: hidden.WriterID,
-		ModifiedAt: hidden.ModifiedAt, IsVote: isIntact && value.IsVote.Load(), IsChosen: isIntact && value.IsChosen.Load()}
+		ModifiedAt: hidden.ModifiedAt, IsVote: isIntact && value.IsVote.Load(), IsChosen: isIntact && value.IsChosen.Load(), IsDamaged: !isIntact}
 }
 
 // CountObjects returns the number of live objects, or 1 if the copy has none but holds an accepted one. A forced recovery

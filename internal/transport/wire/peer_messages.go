@@ -98,7 +98,8 @@ type AcceptedValue struct {
 	// A value that was imported, or loaded at start-up, is no vote.
 	IsVote bool
 	// IsChosen is set if the source has received the value's CommitNotice, and knows of no damage to the value.
-	IsChosen bool
+	IsChosen  bool
+	IsDamaged bool // The source has found the value's body or one of its chunks damaged.
 }
 
 // CommitNotice says that a quorum has accepted the value of WriterID as Version of Key, at Ballot (W4). It holds under

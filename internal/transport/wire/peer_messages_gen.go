@@ -17,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *AcceptedValue) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -33,6 +33,7 @@ func (z *AcceptedValue) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ModifiedAt)
 	o = msgp.AppendBool(o, z.IsVote)
 	o = msgp.AppendBool(o, z.IsChosen)
+	o = msgp.AppendBool(o, z.IsDamaged)
 	return
 }
 
@@ -93,6 +94,14 @@ func (z *AcceptedValue) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsDamaged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDamaged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -107,7 +116,7 @@ func (z *AcceptedValue) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AcceptedValue) Msgsize() (s int) {
-	s = 1 + z.Version.Msgsize() + z.Ballot.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Version.Msgsize() + z.Ballot.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
