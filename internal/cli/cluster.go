@@ -18,7 +18,7 @@ func newClusterCommand() *cobra.Command {
 	return newGroupCommand("cluster", "Create, inspect and rebalance the cluster",
 		newCommand("create-secret FILE", "Write a new cluster secret, which every node needs to join", createSecret),
 		newInitCommand(), newRefreshCommand(), newRecoverKeyCommand(),
-		newStatusCommand(), newRebalanceCommand(), newLimitsCommand())
+		newStatusCommand(), newRebalanceCommand(), newLimitsCommand(), newUpgradeCommand())
 }
 
 func newStatusCommand() *cobra.Command {
@@ -47,6 +47,7 @@ func printStatus(w io.Writer, status *adminapi.Status) {
 	fmt.Fprintf(w, "partitions:\t%d (%d splitting)\n", status.PartitionCount, status.SplittingCount)
 	fmt.Fprintf(w, "content:\t%s, %s\n", formatCount(status.ObjectCount, "object"), formatBytes(status.ByteCount))
 	fmt.Fprintf(w, "requests:\t%.0f/s, %s naming an old config\n", status.RequestRate, formatPercent(status.StaleShare))
+	fmt.Fprintf(w, "version:\t%s\n", describeClusterVersion(status))
 	if !status.IsDirectoryAvailable {
 		fmt.Fprintf(w, "directory:\tunavailable (on %s); what follows may be out of date\n", joinNames(status.SystemNodeIDs))
 	}

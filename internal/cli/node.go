@@ -28,10 +28,11 @@ func listNodes(cmd *cobra.Command, admin *adminapi.Client, _ []string) error {
 }
 
 func printNodes(w io.Writer, nodes []adminapi.Node) {
-	fmt.Fprintln(w, "NODE\tZONE\tADDRESS\tSTATE\tCOPIES\tMOVES\tDATA\tUNREFERENCED\tDISK FREE\tREQUESTS/S")
+	fmt.Fprintln(w, "NODE\tZONE\tADDRESS\tSTATE\tCOPIES\tMOVES\tDATA\tUNREFERENCED\tDISK FREE\tREQUESTS/S\tVERSIONS")
 	for _, node := range nodes {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%.0f\n", node.ID, node.Zone, node.Address, strings.Join(listNodeStates(&node), ","),
-			node.SourceCount, node.MoveCount, formatBytes(node.ByteCount), formatBytes(node.UnreferencedBytes), formatBytes(node.DiskFreeBytes), node.RequestRate)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%.0f\t%s\n", node.ID, node.Zone, node.Address, strings.Join(listNodeStates(&node), ","),
+			node.SourceCount, node.MoveCount, formatBytes(node.ByteCount), formatBytes(node.UnreferencedBytes), formatBytes(node.DiskFreeBytes), node.RequestRate,
+			describeVersions(node.Versions))
 	}
 }
 

@@ -9,6 +9,6 @@ import (
 func newVersionCommand() *cobra.Command {
 	return newCommand("version", "Print the version", func(cmd *cobra.Command, _ []string) error {
 		info := version.GetInfo()
-		return printMessage(cmd, info, "reelstore %s (%s, %s)", info.Version, info.GoVersion, info.Platform)
+		return printMessage(cmd, info, "reelstore %s (%s, %s, cluster version %s)", info.Version, info.GoVersion, info.Platform, info.ClusterVersions)
 	})
 }

@@ -17,10 +17,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
 )
 
-// FormatVersion is the version of the data directory that this package writes. Versions 2 to 4 only add kinds of
-// operation, records and trailing fields, so an earlier directory needs nothing but the new number, which keeps older builds out.
-const FormatVersion = 4
-
 const maxDamageIncrement = 1 << 48
 
 // The identity is stored twice, because the log cannot be read without its salt.
@@ -145,8 +141,8 @@ func (s *Store) loadIdentity() (needsSave bool, err error) {
 	if s.identity.NodeID != s.options.NodeID {
 		return false, fmt.Errorf("the directory belongs to node %q, not to node %q", s.identity.NodeID, s.options.NodeID)
 	}
-	needsSave = len(generations) < 2 || generations[0] != generations[1] || s.identity.FormatVersion != FormatVersion
-	s.identity.foundFormatVersion, s.identity.FormatVersion = s.identity.FormatVersion, FormatVersion
+	needsSave = len(generations) < 2 || generations[0] != generations[1] || s.identity.FormatVersion < FormatVersion
+	s.identity.foundFormatVersion, s.identity.FormatVersion = s.identity.FormatVersion, max(s.identity.FormatVersion, FormatVersion)
 	return needsSave, nil
 }
 
@@ -169,8 +165,8 @@ func (s *Store) readIdentityFile(name string) (*identityFile, error) {
 	}
 	var loaded identityFile
 	err = json.Unmarshal(line, &loaded)
-	if loaded.FormatVersion < 1 || loaded.FormatVersion > FormatVersion {
-		return nil, fmt.Errorf("%s has format version %d; this build supports versions 1 to %d", name, loaded.FormatVersion, FormatVersion)
+	if err := checkFormatVersion(name, loaded.FormatVersion); err != nil {
+		return nil, err
 	}
 	return &loaded, err
 }
@@ -186,11 +182,20 @@ func (s *Store) DeclareLost(cause error) {
 			return
 		}
 		defer s.endRead()
-		next := s.identity
-		next.startIncarnation(diskContradicted, checkpoint{})
-		s.options.Mark.Reset(MarkValue{NodeIDHash: hashNodeID(next.NodeID)}) // It contradicts the disk even if the write fails.
-		s.recordFailure(errors.Join(cause, s.writeIdentity(&next)))
+		s.options.Mark.Reset(MarkValue{NodeIDHash: hashNodeID(s.identity.NodeID)}) // It contradicts the disk even if the write fails.
+		s.recordFailure(errors.Join(cause, s.updateIdentityFiles(func(next *identityFile) { next.startIncarnation(diskContradicted, checkpoint{}) })))
 	})
+}
+
+// updateIdentityFiles changes the identity that the next Open finds. It keeps the changes of earlier calls.
+func (s *Store) updateIdentityFiles(modify func(*identityFile)) error {
+	s.nextIdentityMutex.Lock()
+	defer s.nextIdentityMutex.Unlock()
+	if s.nextIdentity == nil {
+		s.nextIdentity = new(s.identity)
+	}
+	modify(s.nextIdentity)
+	return s.writeIdentity(s.nextIdentity)
 }
 
 func (s *Store) saveIdentity() error { return s.writeIdentity(&s.identity) }

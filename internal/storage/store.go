@@ -36,8 +36,12 @@ type Store struct {
 	tuning        tuning
 	directoryLock io.Closer
 	identity      identityFile // Constant once Open has returned.
-	log           *seglog.Log
-	writer        *seglog.Writer
+
+	nextIdentityMutex sync.Mutex
+	nextIdentity      *identityFile // See updateIdentityFiles.
+
+	log    *seglog.Log
+	writer *seglog.Writer
 
 	// Durable state, changed only by publishGroup.
 	publishMutex sync.Mutex // Held while a batch changes index, deferred, accepted and sources.

@@ -13,17 +13,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var previousBinary = flag.String("previous-binary", "", "the absolute path of an earlier reelstore executable with the same wire version")
+var previousBinary = flag.String("previous-binary", "", "the absolute path of an earlier reelstore executable with a cluster version in common")
 
 // getPreviousBinary defaults to the tested binary, which turns the rolling upgrade into a rolling restart. Package
-// test/upgrade covers the releases with another wire version.
+// test/upgrade covers the releases without a common cluster version.
 func getPreviousBinary() string { return cmp.Or(*previousBinary, getTestedBinary()) }
 
-// startPreviousCluster starts the nodes through a symbolic link, which selectBinary replaces.
-func startPreviousCluster(t *testing.T) *testCluster {
+// startLinkedCluster starts the nodes through a symbolic link to binary, which selectBinary replaces.
+func startLinkedCluster(t *testing.T, binary string, nodeCount int) *testCluster {
 	link := filepath.Join(t.TempDir(), "reelstore")
-	require.NoError(t, os.Symlink(getPreviousBinary(), link))
-	c := startClusterOf(t, link, 6)
+	require.NoError(t, os.Symlink(binary, link))
+	return startClusterOf(t, link, nodeCount)
+}
+
+func startPreviousCluster(t *testing.T) *testCluster {
+	c := startLinkedCluster(t, getPreviousBinary(), 6)
 	c.stores = append(c.stores, c.openPhone())
 	return c
 }

@@ -227,7 +227,7 @@ func (c *Client) pingNode(ctx context.Context, address string, timeout time.Dura
 // GetTimeout returns the timeout of one attempt of operation.
 func GetTimeout(operation string) time.Duration {
 	switch operation {
-	case OperationInitialize, OperationRebalance, OperationDrainNode, OperationSplitBucket, OperationForceRecover:
+	case OperationInitialize, OperationRebalance, OperationDrainNode, OperationSplitBucket, OperationForceRecover, OperationFinalizeUpgrade:
 		return longOperationTimeout
 	}
 	return defaultTimeout

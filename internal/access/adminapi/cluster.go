@@ -57,6 +57,7 @@ type Status struct {
 	// IsDirectoryAvailable is false if the system bucket did not answer. Configs may then be out of date.
 	IsDirectoryAvailable bool             `json:"directory_available"`
 	SystemNodeIDs        []routing.NodeID `json:"system_node_ids"`
+	ClusterVersion       uint8            `json:"cluster_version"`
 
 	BucketCount   int `json:"bucket_count"` // Without the system bucket, which the next three counts include.
 	MovingCount   int `json:"moving_count"` // Of any health.

@@ -32,6 +32,7 @@ const (
 	OperationGetStatus         = "cluster.status"
 	OperationRebalance         = "cluster.rebalance"
 	OperationUpdateLimits      = "cluster.limits"
+	OperationFinalizeUpgrade   = "cluster.upgrade-finalize"
 	OperationListNodes         = "node.list"
 	OperationListAddresses     = "node.list-addresses"
 	OperationDrainNode         = "node.drain"

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -34,6 +35,9 @@ type Node struct {
 	IsDraining     bool      `json:"draining"`
 	IsSystemSource bool      `json:"system_source"`
 	IsNearlyFull   bool      `json:"nearly_full"`
+
+	Build    string        `json:"build,omitempty"`   // The release that the node runs.
+	Versions version.Range `json:"versions,omitzero"` // The cluster versions that it speaks. Zero if it has never reported.
 
 	SourceCount       int     `json:"source_count"`     // Configs that list the node.
 	RecoveringCount   int     `json:"recovering_count"` // Of those, the ones in which it is up and does not vote yet.

@@ -15,6 +15,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/base/audit"
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/control/admin"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/control/keysample"
@@ -67,6 +68,7 @@ type Options struct {
 	Logger             *slog.Logger // Default: discard.
 	AuditLog           *audit.Log   // May be nil.
 	Timing             Timing
+	VersionBound       *version.LowerBound // That of Transport and of the node's server, or nil.
 }
 
 // Node is one running server.
@@ -198,7 +200,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 		Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
 		Store: n.Store, Transport: n.loopback, Dispatcher: n.Dispatcher, Clock: options.Clock, Logger: options.Logger,
 		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit, ListUnreachedPeers: antiEntropy.ListUnreachedPeers,
-		AcceptInvitation:    n.AcceptInvitation,
+		AcceptInvitation: n.AcceptInvitation, VersionBound: options.VersionBound, ReportFailure: n.reportFailure,
 		HasUnrepairedDamage: n.repairer.Load().HasUnrepairedDamage, RemoveProvisionalLimit: n.Puller.SetProvisionalBandwidthLimit()})
 
 	n.Replicas.Register(mux, n.Puller.StoreWithChunks)

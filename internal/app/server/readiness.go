@@ -42,6 +42,10 @@ func (s *server) serveReadiness(w http.ResponseWriter, request *http.Request) {
 func (s *server) reportReadiness(ctx context.Context) {
 	for nextWarning := time.Now().Add(firstWarningDelay); s.node.CheckReadiness() != nil; {
 		if time.Now().After(nextWarning) {
+			if err := s.checkBuildIsAccepted(ctx); err != nil {
+				s.reportFailure(err)
+				return
+			}
 			s.logger.Warn("not ready", "reason", s.diagnoseWait(ctx))
 			nextWarning = time.Now().Add(warningInterval)
 		}

@@ -44,6 +44,7 @@ type server struct {
 	traffic      rpc.TrafficMeter
 	peerPool     *rpc.Pool
 	unprovenPool *rpc.Pool // For heartbeats and commands, which carry no vote and so need no proof of continuity.
+	versionBound version.LowerBound
 	continuity   *continuity.Monitor
 	node         *node.Node
 	requests     *metrics.Requests
@@ -130,7 +131,7 @@ func (s *server) startServices() error {
 	s.requests = metrics.NewRequests()
 	s.node.Admin.SetTrafficSource(s.requests.NewTrafficSource())
 	s.calls = newCallHandler(s.node.Handler(), s.requests)
-	s.rpcServer, err = rpc.NewServer(rpc.ServerOptions{Secret: secrets[0], OtherSecrets: secrets[1:], LookupAccessSecret: s.node.LookupAccessSecret,
+	s.rpcServer, err = rpc.NewServer(rpc.ServerOptions{Secret: secrets[0], OtherSecrets: secrets[1:], LookupAccessSecret: s.node.LookupAccessSecret, VersionBound: &s.versionBound,
 		ProveContinuity: s.continuity.Prove, Handler: s.calls, EventLoop: s.eventLoop, GetLoad: s.node.Admission.GetLoad, ShouldLimitAccepts: s.node.Admission.IsLimitingClients,
 		GetConnectionLimit: s.descriptors.getNativeLimit, MemoryBudget: &s.memory, TrafficMeter: &s.traffic, IsPlaintext: s.config.IsPlaintext, Logger: s.logger})
 	if err != nil {
@@ -178,7 +179,7 @@ func (s *server) startNode(secrets auth.Secrets, setProgress func(string)) (err 
 	s.addCloser(s.eventLoop.Close)
 	s.continuity = continuity.NewMonitor(continuity.State{})
 	poolOptions := rpc.PoolOptions{EventLoop: s.eventLoop, TrafficMeter: &s.traffic, Dial: rpc.DialPriorityTCP,
-		Credentials: rpc.NewPeerCredentials(secrets...), IsPlaintext: config.IsPlaintext}
+		Credentials: rpc.NewPeerCredentials(secrets...).WithVersionBound(&s.versionBound), IsPlaintext: config.IsPlaintext}
 	s.unprovenPool = rpc.NewPool(poolOptions)
 	s.addCloser(s.unprovenPool.Close)
 	poolOptions.ProveContinuity = s.continuity.Prove
@@ -189,7 +190,7 @@ func (s *server) startNode(secrets auth.Secrets, setProgress func(string)) (err 
 	s.node, err = node.Start(node.Options{
 		ID: routing.NodeID(config.NodeID), Address: config.Address, Zone: config.Zone, S3Endpoint: config.getS3Endpoint(),
 		Seeds: config.Seeds, Secret: secrets[0], OtherSecrets: secrets[1:], Transport: s.peerPool, EventLoop: s.eventLoop, Clock: time.Now, Logger: s.logger,
-		Continuity: s.continuity, HeartbeatTransport: s.unprovenPool, AuditLog: s.auditLog,
+		Continuity: s.continuity, HeartbeatTransport: s.unprovenPool, AuditLog: s.auditLog, VersionBound: &s.versionBound,
 		Store: storage.Options{Directory: config.DataDirectory, Mark: mark, OnProgress: setProgress, CacheBytes: storeCacheBytes,
 			CapacityBytes: int64(config.DiskCapacity), MaxOpenFiles: s.descriptors.storeFileCount},
 		Admission: admission.Options{IsDisabled: config.IsAdmissionDisabled, MemoryBudget: &s.memory},
@@ -206,11 +207,15 @@ func (s *server) startNode(secrets auth.Secrets, setProgress func(string)) (err 
 func (s *server) serveListener(listener net.Listener, acceptConnections func(net.Listener) error) {
 	go func() {
 		err := acceptConnections(listener)
-		select {
-		case s.serveFailures <- errors.Join(fmt.Errorf("stopped accepting connections on %s", listener.Addr()), err):
-		default:
-		}
+		s.reportFailure(errors.Join(fmt.Errorf("stopped accepting connections on %s", listener.Addr()), err))
 	}()
+}
+
+func (s *server) reportFailure(err error) {
+	select {
+	case s.serveFailures <- err:
+	default: // An earlier failure stops the process.
+	}
 }
 
 // drainRequests lets the requests in progress finish, and sends new ones elsewhere.

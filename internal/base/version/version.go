@@ -16,11 +16,13 @@ type Info struct {
 	Commit    string `json:"commit,omitempty"`
 	GoVersion string `json:"go_version"`
 	Platform  string `json:"platform"`
+	// ClusterVersions are those in which the build can run a node.
+	ClusterVersions Range `json:"cluster_versions"`
 }
 
 // GetInfo describes the running binary.
 func GetInfo() Info {
-	info := Info{Version: release, GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+	info := Info{Version: release, GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH, ClusterVersions: GetClusterRange()}
 	if build, isFound := debug.ReadBuildInfo(); isFound {
 		info.Version = cmp.Or(release, build.Main.Version)
 		for _, setting := range build.Settings {

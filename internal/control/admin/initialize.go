@@ -67,6 +67,7 @@ func (s *Service) initializeCluster(ctx context.Context, _ caller, request *admi
 		return nil, err
 	}
 	if reply.IsCreated {
+		s.finalizeNewCluster(ctx)
 		s.leadership.TakeOver()
 		s.pollSignal.notifyWaiter()
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/base/audit"
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/control/keysample"
 	"github.com/reelhouse/reelstore/internal/control/monitor"
@@ -54,6 +55,10 @@ type Options struct {
 	ListUnreachedPeers func() map[routing.NodeID]time.Duration
 	// HasUnrepairedDamage is Repairer.HasUnrepairedDamage.
 	HasUnrepairedDamage func(routing.SourceID) bool
+	// VersionBound is that of the node's connections, or nil. The service keeps it at the format version of Store.
+	VersionBound *version.LowerBound
+	// ReportFailure stops the node.
+	ReportFailure func(error)
 }
 
 // Service is one node's admin service.
@@ -80,6 +85,8 @@ type Service struct {
 
 // NewService returns a service that starts no goroutine until Run.
 func NewService(options Options) *Service {
+	options.VersionBound = cmp.Or(options.VersionBound, new(version.LowerBound))
+	options.VersionBound.Raise(options.Store.GetOpenedFormatVersion())
 	s := &Service{options: options, leadership: monitor.NewLeadership(options.Self), pollSignal: newSignal(), workSignal: newSignal()}
 	s.local = &localState{nodeID: options.Self.NodeID, address: options.Self.Address,
 		replicas: options.Replicas, store: options.Store, listUnreachedPeers: options.ListUnreachedPeers, hasUnrepairedDamage: options.HasUnrepairedDamage}
@@ -100,12 +107,14 @@ func NewService(options Options) *Service {
 
 // Register adds the handlers of wire.MethodAdmin and wire.MethodReportLoad.
 func (s *Service) Register(mux *wire.Mux) {
+	build := version.GetInfo().Version
 	wire.Register(mux, wire.MethodAdmin, s.serveCall)
 	wire.Register(mux, wire.MethodReportLoad, func(_ context.Context, _ *rpc.Call, request *monitor.ReportRequest) (wire.Reply, error) {
 		if err := s.local.checkDisk(); err != nil {
 			return wire.Reply{}, err
 		}
-		report := s.reporter.CreateReport(request)
+		report, versions := s.reporter.CreateReport(request), s.options.VersionBound.GetRange()
+		report.Node.Build, report.Node.MinVersion, report.Node.MaxVersion = build, versions.Min, versions.Max
 		report.AdvisoryDigest = s.leadership.ObserveRequest(request)
 		return wire.Reply{Message: report}, nil
 	})

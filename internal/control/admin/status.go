@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/control/monitor"
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -21,7 +22,7 @@ func (s *Service) getStatus(ctx context.Context, _ caller, request *adminapi.Sta
 	}
 	status := &adminapi.Status{ObservedAt: snapshot.Now.UTC(), ObservedBy: s.options.Self.NodeID, IsDirectoryAvailable: isDirectoryAvailable,
 		SystemNodeIDs: listSourceNodes(s.options.Directory.GetSystemConfig()), Nodes: summarizeNodes(snapshot),
-		Rebalance: s.placer.MeasureRebalance(snapshot), Limits: s.placer.GetLimits()}
+		Rebalance: s.placer.MeasureRebalance(snapshot), Limits: s.placer.GetLimits(), ClusterVersion: s.options.Directory.GetClusterVersion()}
 	summarizeBuckets(status, snapshot, min(cmp.Or(max(request.BucketLimit, 0), defaultStatusBucketLimit), adminapi.MaxPageSize))
 	draining := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(record *directory.NodeRecord) bool { return !record.IsDraining })
 	status.Drains = s.placer.MeasureDrains(snapshot, draining, isDirectoryAvailable)
@@ -151,7 +152,7 @@ func newNode(snapshot *monitor.Snapshot, record *directory.NodeRecord) adminapi.
 	view := snapshot.GetNode(record.NodeID)
 	node := adminapi.Node{NodeIdentity: newNodeIdentity(record), State: adminapi.NodeUp, IsDraining: record.IsDraining,
 		IsNearlyFull: view.Report.IsNearlyFull, DiskTotalBytes: view.Report.DiskTotalBytes, DiskFreeBytes: view.Report.DiskFreeBytes,
-		UnreferencedBytes: view.Report.UnreferencedBytes}
+		UnreferencedBytes: view.Report.UnreferencedBytes, Build: view.Report.Build, Versions: version.Range{Min: view.Report.MinVersion, Max: view.Report.MaxVersion}}
 	if !view.IsDown() {
 		node.RequestRate, node.Traffic = view.Report.RequestRate, adminapi.Traffic(view.Report.Traffic)
 		return node

@@ -74,6 +74,8 @@ type NodeReport struct {
 	UnreferencedBytes                            int64
 	Address                                      string
 	Demand                                       Demand
+	Build                                        string
+	MinVersion, MaxVersion                       uint8 // The cluster versions that the node speaks.
 }
 
 // Demand is what clients ask of a node. Loads are those of keysample.Meter.

@@ -716,8 +716,8 @@ func (z Lag) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.NodeID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "NodeID")
@@ -758,6 +758,9 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Demand")
 		return
 	}
+	o = msgp.AppendString(o, z.Build)
+	o = msgp.AppendUint8(o, z.MinVersion)
+	o = msgp.AppendUint8(o, z.MaxVersion)
 	return
 }
 
@@ -925,6 +928,30 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Build, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Build")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MinVersion, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MaxVersion, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -939,11 +966,11 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *NodeReport) Msgsize() (s int) {
-	s = 1 + z.NodeID.Msgsize() + z.Incarnation.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Float64Size + z.Traffic.Msgsize() + msgp.Int64Size + msgp.IntSize + msgp.ArrayHeaderSize
+	s = 3 + z.NodeID.Msgsize() + z.Incarnation.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Float64Size + z.Traffic.Msgsize() + msgp.Int64Size + msgp.IntSize + msgp.ArrayHeaderSize
 	for za0001 := range z.UnreachedPeers {
 		s += 1 + z.UnreachedPeers[za0001].NodeID.Msgsize() + msgp.DurationSize
 	}
-	s += msgp.Int64Size + msgp.StringPrefixSize + len(z.Address) + z.Demand.Msgsize()
+	s += msgp.Int64Size + msgp.StringPrefixSize + len(z.Address) + z.Demand.Msgsize() + msgp.StringPrefixSize + len(z.Build) + msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 

@@ -9,11 +9,12 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strings"
 )
 
 // BuildBinary compiles the reelstore command into directory and returns its path. The working directory must be inside
 // this module, as it is in tests. The binary has the race detector if this program has it.
-func BuildBinary(directory string) (string, error) {
+func BuildBinary(directory string, linkerFlags ...string) (string, error) {
 	path, err := filepath.Abs(filepath.Join(directory, "reelstore"))
 	if err != nil {
 		return "", err
@@ -22,7 +23,7 @@ func BuildBinary(directory string) (string, error) {
 	if info, _ := debug.ReadBuildInfo(); info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		raceFlag, cgoSetting = "-race", "CGO_ENABLED=1"
 	}
-	build := exec.Command("go", "build", "-buildvcs=false", raceFlag, "-o", path, "github.com/reelhouse/reelstore/cmd/reelstore")
+	build := exec.Command("go", "build", "-buildvcs=false", raceFlag, "-ldflags="+strings.Join(linkerFlags, " "), "-o", path, "github.com/reelhouse/reelstore/cmd/reelstore")
 	build.Env = append(os.Environ(), cgoSetting)
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build %s: %w\n%s", path, err, output)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/transport/auth"
 )
 
@@ -12,10 +13,11 @@ const maxAccessKeyLength = 255
 
 // Credentials identify a caller and the cluster that it trusts. Printing them reveals no key.
 type Credentials struct {
-	principal       Principal
-	roots           *x509.CertPool
-	keys            *callerKeys // Package fmt prints a nested pointer as an address.
-	protocolVersion uint8
+	principal    Principal
+	roots        *x509.CertPool
+	keys         *callerKeys // Package fmt prints a nested pointer as an address.
+	isNode       bool
+	versionBound *version.LowerBound
 }
 
 type callerKeys struct {
@@ -36,13 +38,19 @@ func NewPeerCredentials(secrets ...auth.Secret) Credentials {
 	if err != nil {
 		panic(fmt.Sprintf("parse derived CA certificate: %v", err))
 	}
-	return Credentials{principal: Principal{IsPeer: true}, roots: roots, keys: derivePeerKeys(secrets[0]), protocolVersion: peerProtocolVersion}
+	return Credentials{principal: Principal{IsPeer: true}, roots: roots, keys: derivePeerKeys(secrets[0]), isNode: true}
+}
+
+// WithVersionBound returns a node's credentials that refuse the servers below bound.
+func (c Credentials) WithVersionBound(bound *version.LowerBound) Credentials {
+	c.versionBound = bound
+	return c
 }
 
 // NewOperatorCredentials returns the credentials of a holder of the cluster secret that calls no peer method.
 func NewOperatorCredentials(secrets ...auth.Secret) Credentials {
 	credentials := NewPeerCredentials(secrets...)
-	credentials.protocolVersion = clientProtocolVersion
+	credentials.isNode = false
 	return credentials
 }
 
@@ -58,7 +66,7 @@ func NewClientCredentials(caPEM, accessKey, secretKey string) (Credentials, erro
 	if err != nil {
 		return Credentials{}, err
 	}
-	return Credentials{Principal{AccessKey: accessKey}, roots, &callerKeys{proofKey: []byte(secretKey)}, clientProtocolVersion}, nil
+	return Credentials{principal: Principal{AccessKey: accessKey}, roots: roots, keys: &callerKeys{proofKey: []byte(secretKey)}}, nil
 }
 
 func (c Credentials) String() string {

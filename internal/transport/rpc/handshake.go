@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/reelhouse/reelstore/internal/base/version"
 )
 
 // The handshake delays the first request by one round trip after TCP's; docs/protocol.md describes its messages.
@@ -19,23 +21,18 @@ const (
 	proofTimeout     = handshakeTimeout / 2 // Of ProveContinuity.
 )
 
-// A server speaks both versions. They are separate so that a change of the messages between nodes keeps clients working.
-const (
-	clientProtocolVersion = 3 // Of Go clients and the command line. Nodes of disk format 3 also used it for each other.
-	peerProtocolVersion   = 4
-)
-
 const (
 	flagTLS = 1 << iota
 	flagBulk
 	flagNeedsProof // The caller is a node, and the connection may carry votes.
+	flagNode       // The caller offers cluster versions.
 )
 
 // preamble is the caller's first message. It precedes TLS, so that a server can refuse or favour the caller before any
 // cryptography. Its layout and the greeting's are the same in every version, so that both sides can report a mismatch.
 type preamble struct {
 	Magic       [len(protocolMagic)]byte
-	Version     uint8
+	Version     uint8 // The caller's highest.
 	Flags       uint8
 	PriorityTag [priorityTagSize]byte
 }
@@ -43,7 +40,7 @@ type preamble struct {
 // greeting answers the preamble.
 type greeting struct {
 	Magic   [len(protocolMagic)]byte
-	Version uint8
+	Version uint8 // The highest that both sides speak, or else the server's nearest.
 	Status  handshakeStatus
 	Nonce   [nonceSize]byte
 }
@@ -80,30 +77,21 @@ func IsKeyRefused(err error) bool {
 
 func getMagic() [len(protocolMagic)]byte { return [len(protocolMagic)]byte([]byte(protocolMagic)) }
 
-// checkCompatibility returns an error unless the greeting lets the handshake of a caller with callerVersion continue.
-func (g *greeting) checkCompatibility(callerVersion uint8) error {
+// checkCompatibility returns an error unless the greeting lets the handshake of a caller with callerVersions continue.
+func (g *greeting) checkCompatibility(callerVersions version.Range) error {
 	switch {
 	case g.Magic != getMagic():
 		return fmt.Errorf("server does not speak the reelstore protocol: its greeting starts with %q", g.Magic[:])
+	case g.Status == statusUnsupportedVersion || !callerVersions.Contains(g.Version):
+		return &VersionError{"server", version.Range{Min: g.Version, Max: g.Version}, callerVersions}
 	case g.Status == statusAccepted:
 		return nil
 	case g.Status == statusBusy:
 		return ErrBusy
-	case g.Status == statusUnsupportedVersion:
-		return newVersionError("server", g.Version, callerVersion)
 	case g.Status == statusTLSMismatch:
 		return errors.New("only one of the caller and the server is configured for plaintext")
 	}
 	return fmt.Errorf("server refused the connection with status %d", g.Status)
-}
-
-// newVersionError says which side to upgrade. remoteRole names the other side, which speaks remoteVersion.
-func newVersionError(remoteRole string, remoteVersion, localVersion uint8) error {
-	outdated := "the " + remoteRole
-	if remoteVersion > localVersion {
-		outdated = "this program"
-	}
-	return fmt.Errorf("the %s speaks protocol version %d, and this program version %d: upgrade %s", remoteRole, remoteVersion, localVersion, outdated)
 }
 
 // transcript is what a proof covers. The TLS exporter binds the proof to one session, so it cannot be relayed.

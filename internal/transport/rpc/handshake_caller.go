@@ -34,7 +34,8 @@ func openLink(ctx context.Context, conn net.Conn, credentials Credentials, tlsCo
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	h := callerHandshake{socket: newSocket(conn), credentials: credentials, isGreeted: isGreeted}
 	h.accessKey = credentials.principal.AccessKey
-	h.preamble = preamble{Magic: getMagic(), Version: credentials.protocolVersion, Flags: flags, PriorityTag: credentials.keys.priorityTag}
+	h.preamble = preamble{Magic: getMagic(), Flags: flags, PriorityTag: credentials.keys.priorityTag}
+	h.preamble.offerVersions(credentials.isNode, getLocalVersions(credentials.isNode, credentials.versionBound))
 	if tlsConfig != nil {
 		h.preamble.Flags |= flagTLS
 		h.tlsConn = tls.Client(h.socket, tlsConfig)
@@ -78,7 +79,7 @@ func (h *callerHandshake) readGreeting() error {
 		return fmt.Errorf("read greeting: %w", err)
 	}
 	h.isGreeted.Store(h.greeting.Status == statusAccepted)
-	return h.greeting.checkCompatibility(h.preamble.Version)
+	return h.greeting.checkCompatibility(h.preamble.getVersions())
 }
 
 func (h *callerHandshake) proveIdentity(link *link) error {

@@ -84,13 +84,14 @@ func (h *serverHandshake) negotiateLink() (*link, error) {
 	if h.preamble.Magic != getMagic() {
 		return nil, fmt.Errorf("caller does not speak the reelstore protocol: it sent %q", h.preamble.Magic[:])
 	}
-	h.greeting = greeting{Magic: getMagic(), Version: min(max(h.preamble.Version, clientProtocolVersion), peerProtocolVersion)}
+	versions := getLocalVersions(h.preamble.isFromNode(), h.server.options.VersionBound)
+	h.greeting = greeting{Magic: getMagic(), Version: versions.Clamp(h.preamble.Version)}
 	h.greeting.Status = h.decideStatus()
-	if err := h.greeting.checkCompatibility(h.preamble.Version); err != nil {
+	if err := h.greeting.checkCompatibility(h.preamble.getVersions()); err != nil {
 		_ = binary.Write(h.conn, binary.BigEndian, &h.greeting)
 		h.discardInput()
 		if h.greeting.Status == statusUnsupportedVersion {
-			err = newVersionError("caller", h.preamble.Version, h.greeting.Version)
+			err = &VersionError{"caller", h.preamble.getVersions(), versions}
 		}
 		return nil, err
 	}
@@ -137,7 +138,7 @@ func (h *serverHandshake) findPeerKeys() *callerKeys {
 func (h *serverHandshake) decideStatus() handshakeStatus {
 	s := h.server
 	switch {
-	case h.preamble.Version != h.greeting.Version:
+	case !h.preamble.getVersions().Contains(h.greeting.Version):
 		return statusUnsupportedVersion
 	case (h.preamble.Flags&flagTLS != 0) != (s.tlsConfig != nil):
 		return statusTLSMismatch
@@ -170,7 +171,7 @@ func (h *serverHandshake) verifyIdentity(link *link) (*session, error) {
 		return nil, fmt.Errorf("read access key: %w", err)
 	}
 	h.accessKey = string(accessKey)
-	result := &session{link: link, isBulk: h.preamble.Flags&flagBulk != 0, usesClientProtocol: h.preamble.Version == clientProtocolVersion}
+	result := &session{link: link, isBulk: h.preamble.Flags&flagBulk != 0, usesClientProtocol: !h.preamble.isFromNode()}
 	result.principal = Principal{IsPeer: h.accessKey == "", AccessKey: h.accessKey}
 	key, isKnown := cmp.Or(h.findPeerKeys(), h.server.peerKeys[0]).proofKey, true
 	var lookupErr error

@@ -34,9 +34,9 @@ func TestWrongCredentialsAreRejected(t *testing.T) {
 		server := startServer(t, ServerOptions{IsPlaintext: isPlaintext, Handler: handlerFunc(func(*Call) { t.Error("handler ran") })})
 		valid := server.getClientCredentials(t)
 		for name, credentials := range map[string]Credentials{
-			"wrong secret key":              {valid.principal, valid.roots, &callerKeys{proofKey: []byte("wrong")}, clientProtocolVersion},
-			"unknown key with empty secret": {Principal{AccessKey: "unknown"}, valid.roots, &callerKeys{}, clientProtocolVersion},
-			"client that claims to be peer": {Principal{IsPeer: true}, valid.roots, &callerKeys{valid.keys.proofKey, server.peerKeys[0].priorityTag}, peerProtocolVersion},
+			"wrong secret key":              {valid.principal, valid.roots, &callerKeys{proofKey: []byte("wrong")}, false, nil},
+			"unknown key with empty secret": {Principal{AccessKey: "unknown"}, valid.roots, &callerKeys{}, false, nil},
+			"client that claims to be peer": {Principal{IsPeer: true}, valid.roots, &callerKeys{valid.keys.proofKey, server.peerKeys[0].priorityTag}, true, nil},
 			"peer of another cluster":       NewPeerCredentials(auth.GenerateSecret()),
 		} {
 			require.ErrorIs(t, sendPing(server.newPool(t, PoolOptions{Credentials: credentials}), server.address), ErrUnauthenticated, name)
@@ -100,7 +100,7 @@ func TestIncompatibleCallersAreToldWhy(t *testing.T) {
 	conn, err := DialTCP(t.Context(), server.address)
 	require.NoError(t, err)
 	defer conn.Close()
-	require.NoError(t, binary.Write(conn, binary.BigEndian, preamble{Magic: getMagic(), Version: peerProtocolVersion + 1}))
+	require.NoError(t, binary.Write(conn, binary.BigEndian, preamble{Magic: getMagic(), Version: clientProtocolVersion + 1}))
 	var answer greeting
 	require.NoError(t, binary.Read(conn, binary.BigEndian, &answer))
 	require.Equal(t, statusUnsupportedVersion, answer.Status)
@@ -112,8 +112,8 @@ func TestVersionMismatchNamesTheSideToUpgrade(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, ServerOptions{})
 	for version, expected := range map[uint8][2]string{
-		clientProtocolVersion - 1: {"upgrade the caller", "upgrade the server"},
-		peerProtocolVersion + 1:   {"upgrade this program", "upgrade this program"},
+		minClientProtocolVersion - 1: {"upgrade the caller", "upgrade the server"},
+		clientProtocolVersion + 1:    {"upgrade this program", "upgrade this program"},
 	} {
 		local, remote := net.Pipe()
 		go func() {
@@ -148,9 +148,6 @@ func TestOnlyNodesUseThePeerProtocolVersion(t *testing.T) {
 		require.NoError(t, sendPing(server.newPool(t, PoolOptions{Credentials: credentials}), server.address))
 		require.Equal(t, expected, <-calls, credentials)
 	}
-	node.protocolVersion++
-	require.ErrorContains(t, sendPing(server.newPool(t, PoolOptions{Credentials: node}), server.address),
-		fmt.Sprintf("the server speaks protocol version %d, and this program version %d: upgrade the server", peerProtocolVersion, node.protocolVersion))
 }
 
 func TestCallsCarryTheirRecipient(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
 	"github.com/reelhouse/reelstore/internal/transport/auth"
 )
@@ -47,6 +48,8 @@ type ServerOptions struct {
 	TrafficMeter       *TrafficMeter // May be nil.
 	// ProveContinuity is the server's side of PoolOptions.ProveContinuity. It may be nil.
 	ProveContinuity func(context.Context) error
+	// VersionBound excludes the nodes of earlier builds. It may be nil.
+	VersionBound *version.LowerBound
 	// MaxConnections defaults to 32,768. Peers may exceed it by a sixteenth.
 	MaxConnections int
 	// GetConnectionLimit returns how many connections, peers included, the process has descriptors for at present. It may be nil.

@@ -108,7 +108,7 @@ type Call struct {
 	Principal     Principal
 	ReceivedAt    time.Time
 	HasPassedGate bool // The Handler is a Gate, and has admitted this call.
-	// UsesClientProtocol is set unless the sender has the peer protocol version of this build.
+	// UsesClientProtocol is set unless the sender has negotiated a cluster version.
 	UsesClientProtocol bool
 	// Respond must be called exactly once. It does not block.
 	Respond func(Response)
