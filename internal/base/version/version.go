@@ -17,12 +17,12 @@ type Info struct {
 	GoVersion string `json:"go_version"`
 	Platform  string `json:"platform"`
 	// ClusterVersions are those in which the build can run a node.
-	ClusterVersions Range `json:"cluster_versions"`
+	ClusterVersions string `json:"cluster_versions"`
 }
 
 // GetInfo describes the running binary.
 func GetInfo() Info {
-	info := Info{Version: release, GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH, ClusterVersions: GetClusterRange()}
+	info := Info{Version: release, GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH, ClusterVersions: GetClusterRange().String()}
 	if build, isFound := debug.ReadBuildInfo(); isFound {
 		info.Version = cmp.Or(release, build.Main.Version)
 		for _, setting := range build.Settings {

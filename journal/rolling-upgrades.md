@@ -1,0 +1,26 @@
+# Rolling upgrades
+
+## Problem
+
+Nodes needed equal wire versions, and the first start of a build raised the disk's format. So each of three releases stopped the whole
+cluster, and none could be rolled back. A script also had no check for the next restart: `/readyz` speaks for one node, and passes while
+another source of its buckets is down.
+
+## Decisions
+
+These were decided by reasoning, and not measured against each other.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What has a version | One number for peer messages and the disk; another for clients | One for each format: more states to test, and an operator upgrades them together anyway |
+| How a caller sends its range | Four spare bits of the preamble's flags, which the proof covers. They are 0 in `3f307f1` | A longer preamble breaks released clients. With only the maximum, the server cannot log a mismatch |
+| Order of a finalization | Check all nodes, raise each disk, write the system bucket | With the record first, a node that rolls back after the check runs while the new formats are on |
+| An old build on an empty or restored disk | Raised nodes refuse it in the handshake, in both directions | If only the directory told it, it could start a recovery in formats that it cannot read |
+| A node that is down | Finalization refuses | Its build is unknown, and it would return locked out |
+| `safe-to-stop` | A check on the load reports | A lease on the right to stop would serialize several scripts, but needs expiry and an override |
+
+A large cluster reuses a round of polls for up to 2 ms per node, and an overloaded node keeps its last report. Either could show a node as a voter
+after its restart. So both commands wait for a new round, and count a node as down unless it has answered a poll that was sent after the request.
+
+This release has no format above version 4, so nothing calls `Directory.GetClusterVersion` to choose one yet. The test's second build is
+this source with version 5 set by the linker. It exercises the negotiation, the disk's number and the commands, and no difference in a message.
