@@ -22,5 +22,9 @@ These were decided by reasoning, and not measured against each other.
 A large cluster reuses a round of polls for up to 2 ms per node, and an overloaded node keeps its last report. Either could show a node as a voter
 after its restart. So both commands wait for a new round, and count a node as down unless it has answered a poll that was sent after the request.
 
+At first a node on an empty disk took the cluster version from its copy of the directory, once a second. The test stopped such a node after 0.7 s, when it
+already voted, and the old build opened its disk. A node now reads the version from a quorum before it registers. Its first recoveries run concurrently with that
+read, so a disk that is stopped within it can hold new formats under the old number. The other nodes still refuse an old build on it.
+
 This release has no format above version 4, so nothing calls `Directory.GetClusterVersion` to choose one yet. The test's second build is
 this source with version 5 set by the linker. It exercises the negotiation, the disk's number and the commands, and no difference in a message.

@@ -118,12 +118,7 @@ func TestNoRequestFailsDuringUpgradeRollbackAndFinalization(t *testing.T) {
 		require.NoError(t, os.RemoveAll(node.DataDirectory))
 		c.requireRefusedStart(oldBinary, node, fmt.Sprint("requires cluster version ", newVersion))
 	})
-	c.waitUntil(func(ctx context.Context) error { // The empty disk has learned the cluster version.
-		if versions := c.getStatus(ctx).Nodes[1].Versions; versions.Min != newVersion {
-			return fmt.Errorf("%s speaks version %s", c.nodes[1].ID, versions)
-		}
-		return nil
-	})
+	require.NoError(t, c.WaitForReady(t.Context(), c.nodes[1].ID)) // Its empty disk now has the cluster version.
 	restartNodes(newBinary, c.nodes[1:2], func(node clusterfile.Node) { c.requireRefusedStart(oldBinary, node, diskCause) })
 	l.stop()
 	require.Empty(t, c.failures)

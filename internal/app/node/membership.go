@@ -38,6 +38,9 @@ func (n *Node) registerSelf(ctx context.Context) {
 func (n *Node) updateOwnRecord(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
 	defer cancel()
+	if err := n.Admin.AdoptClusterVersion(ctx); err != nil {
+		return err
+	}
 	return n.Directory.Nodes.Update(ctx, string(n.options.ID), func(record *directory.NodeRecord) (*directory.NodeRecord, error) {
 		if record == nil {
 			record = new(directory.NodeRecord)

@@ -118,8 +118,20 @@ func (s *Service) raiseLocalVersion(target uint8) error {
 	return nil
 }
 
-// followClusterVersion raises a node that finalizeUpgrade has not: a new one, or one on an empty or restored disk. It stops a node
-// that cannot be raised.
+// AdoptClusterVersion raises a node that finalizeUpgrade has not: a new one, or one on an empty or restored disk. It precedes
+// the node's registration.
+func (s *Service) AdoptClusterVersion(ctx context.Context) error {
+	if versions := s.options.VersionBound.GetRange(); versions.Min == versions.Max {
+		return nil
+	}
+	current, err := s.options.Directory.ReadClusterVersion(ctx)
+	if err != nil {
+		return err
+	}
+	return s.raiseLocalVersion(current)
+}
+
+// followClusterVersion raises a node that has registered during a finalization, or stops it if its build is too old.
 func (s *Service) followClusterVersion(ctx context.Context) {
 	for clock.Sleep(ctx, versionCheckInterval) == nil {
 		if err := s.raiseLocalVersion(s.options.Directory.GetClusterVersion()); wire.GetCode(err) == wire.CodePreconditionFailed {

@@ -21,6 +21,12 @@ func (d *Directory) GetClusterVersion() uint8 {
 	return version.MinCluster
 }
 
+// ReadClusterVersion is GetClusterVersion as a quorum of the system bucket holds it.
+func (d *Directory) ReadClusterVersion(ctx context.Context) (uint8, error) {
+	_, err := NewTable[clusterVersionRecord](d, clusterTable).Read(ctx, clusterVersionID)
+	return d.GetClusterVersion(), err
+}
+
 // RaiseClusterVersion turns the formats up to target on. Every node must have raised its data directory to target before.
 func (d *Directory) RaiseClusterVersion(ctx context.Context, target uint8) error {
 	return NewTable[clusterVersionRecord](d, clusterTable).Update(ctx, clusterVersionID, func(current *clusterVersionRecord) (*clusterVersionRecord, error) {
