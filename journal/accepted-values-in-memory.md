@@ -68,6 +68,8 @@ Each rule was removed in turn. The first six tests are in `storage`, and the oth
 | an unreadable value is not rolled back without a quorum of voters | `TestUnreadableUncommittedValueIsNotRolledBackOnWordOfRestoredSource` |
 | a blind write may replace an unreadable value | `TestBlindWriteReplacesUncommittedValueThatEverySourceHoldsDamaged` |
 
+The seeds rarely fill the table or share a promise slot. So 500 of them also ran with 8 slots and a table of 8 KiB, and passed.
+
 ## Wrong guesses
 
 - The randomized test of the store would find every mistake in rebuilds. It found the flag that ignores earlier segments in one of two runs, and the
