@@ -86,8 +86,14 @@ func (r *Replica) adoptAcceptedValues(transaction *storage.Transaction, previous
 	values := transaction.ListAccepted(sourceID)
 	slices.SortFunc(values, func(a, b *storage.Accepted) int { return b.Base.Compare(a.Base) })
 	for _, value := range values {
-		winnerID := r.registry.winners.findWinner(r.partitionID, value.Key, value.Base.GetSuccessor())
-		if !mayBeAcknowledged(value) || !config.HoldsKey(value.Key) || winnerID != 0 && winnerID != value.GetHiddenEntry().WriterID {
+		if !mayBeAcknowledged(value) || !config.HoldsKey(value.Key) {
+			continue
+		}
+		// Only this process knows that such a value has lost. Left in the feed, it would be stored by a second forced recovery.
+		if winnerID := r.registry.winners.findWinner(r.partitionID, value.Key, value.Base.GetSuccessor()); winnerID != 0 && winnerID != value.GetHiddenEntry().WriterID {
+			if err := transaction.RemoveEntry(sourceID, value.GetHiddenEntry().Key); err != nil {
+				return err
+			}
 			continue
 		}
 		// The first value of a key closes its lower instances. A damaged entry keeps the values that it supersedes.

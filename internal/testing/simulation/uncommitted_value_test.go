@@ -275,6 +275,7 @@ func TestForcedRecoveryDropsValueThatIsKnownToHaveLost(t *testing.T) {
 		require.NoError(s.t, s.getMachine("a").getNode().Replicas.CommitValues([]wire.CommitNotice{notice}))
 		require.NoError(s.t, s.forceRecovery("a", "d", "e"))
 		s.waitForSources("ade")
+		require.Nil(s.t, s.getReplica("d").FindAccepted(testKey), "a second forced recovery would store the value")
 		s.requireRead(nil)
 	})
 }
