@@ -183,7 +183,7 @@ func (p *proposer) runRound(ctx context.Context, config *routing.Config, propose
 		value = &accepted.Item
 	}
 	// A hedge usually finds a chosen value. Another accept phase would cost an fsync, and delay the key's next write.
-	if accepted != nil && accepted.isChosen {
+	if accepted != nil && accepted.isChosen && consensus.CommitsLazily(config, value.Entry.Key, value.Entry.Version) {
 		p.queueCommit(config, accepted.ballot, value.Entry.WriterID)
 		return value, nil
 	}
