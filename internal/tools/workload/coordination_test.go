@@ -76,6 +76,9 @@ func TestShardsAndInjectorCoordinateWithoutAStartTime(t *testing.T) {
 	require.NoError(t, injector.Wait())
 	requirePromisesHeldWithoutOutage(t, first.Check)
 	require.Equal(t, 7, first.Load.SampledServerCount)
+	require.Len(t, first.Load.Network.PeerCounts, 7)
+	require.Greater(t, first.Load.Network.PacketCount, first.Load.Network.PeerWriteCount)
+	require.Positive(t, first.Load.Network.PeerWriteCount)
 	var text strings.Builder
 	first.Print(&text, true)
 	require.Contains(t, text.String(), "The run counts")

@@ -1,88 +1,76 @@
 package workload
 
 import (
-	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"os"
+	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
 
+	"github.com/reelhouse/reelstore/internal/access/clusterfile"
 	"github.com/reelhouse/reelstore/internal/tools/workload/report"
 )
 
 const (
 	processPollInterval = 250 * time.Millisecond
 	metricsPollInterval = 10 * time.Second
+	// localMetricsTimeout bounds how long a paused node delays the end of a run on a cluster that it has started.
+	localMetricsTimeout = 2 * time.Second
 )
 
-// usage is a process's CPU time and resident memory.
+// Indexes of usage.counters.
+const (
+	coreSecondsCounter = iota
+	packetCounter
+	clientWriteCounter
+	peerWriteCounter
+	peerMessageCounter
+	counterCount
+)
+
+// usage is a process's CPU time, resident memory and traffic.
 type usage struct {
-	coreSeconds float64
+	counters    [counterCount]float64
 	memoryBytes int64
+	peerCount   float64
 	peakCores   float64 // Over metricsPollInterval. Set only by sampleUsage.
 }
 
-func readProcessUsage(pid int) (usage, error) {
+func readProcessUsage(pid int) (read usage, err error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
-		return usage{}, err
+		return read, err
 	}
 	status, err := process.Stat()
-	return usage{coreSeconds: status.CPUTime(), memoryBytes: int64(status.ResidentMemory())}, err
+	read.counters[coreSecondsCounter], read.memoryBytes = status.CPUTime(), int64(status.ResidentMemory())
+	return read, err
 }
 
-// readMetricsUsage reads the standard process metrics from a node's admin endpoint.
-func readMetricsUsage(ctx context.Context, endpoint string) (read usage, err error) {
-	ctx, cancel := context.WithTimeout(ctx, metricsPollInterval/2)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+"/metrics", nil)
-	if err != nil {
-		return read, err
-	}
-	request.Close = true
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return read, err
-	}
-	defer response.Body.Close()
-	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-		name, text, _ := strings.Cut(lines.Text(), " ")
-		switch value, _ := strconv.ParseFloat(text, 64); name {
-		case "process_cpu_seconds_total":
-			read.coreSeconds = value
-		case "process_resident_memory_bytes":
-			read.memoryBytes = int64(value)
-		}
-	}
-	if read.memoryBytes == 0 {
-		return read, errors.New("the response has no process metrics")
-	}
-	return read, nil
-}
-
-// sampleUsage returns the CPU time that a process used during the measured load, across restarts, and its peak memory.
+// sampleUsage returns the rise of a process's counters during the measured load, across restarts, its peak memory and its
+// mean number of peers.
 func (r *run) sampleUsage(ctx context.Context, interval time.Duration, read func() (usage, error)) (total usage) {
 	var previous *usage
-	windowStart, windowCoreSeconds := time.Duration(0), 0.0
+	windowStart, windowCoreSeconds, sampleCount := time.Duration(0), 0.0, 0.0
 	for offset, end := time.Duration(0), r.workload.Duration.Duration; r.sleepUntil(ctx, offset) == nil; offset = min(offset+interval, end) {
 		if current, err := read(); err == nil {
-			if previous != nil && current.coreSeconds >= previous.coreSeconds {
-				total.coreSeconds += current.coreSeconds - previous.coreSeconds
-			} else if previous != nil {
-				total.coreSeconds += current.coreSeconds
+			for index, value := range current.counters {
+				if previous != nil && value >= previous.counters[index] {
+					total.counters[index] += value - previous.counters[index]
+				} else if previous != nil {
+					total.counters[index] += value
+				}
 			}
+			sampleCount++
+			total.peerCount += (current.peerCount - total.peerCount) / sampleCount
 			previous, total.memoryBytes = &current, max(total.memoryBytes, current.memoryBytes)
-			if elapsed := offset - windowStart; elapsed >= min(metricsPollInterval, end) {
-				total.peakCores = max(total.peakCores, (total.coreSeconds-windowCoreSeconds)/elapsed.Seconds())
-				windowStart, windowCoreSeconds = offset, total.coreSeconds
+			if elapsed, coreSeconds := offset-windowStart, total.counters[coreSecondsCounter]; elapsed >= min(metricsPollInterval, end) {
+				total.peakCores = max(total.peakCores, (coreSeconds-windowCoreSeconds)/elapsed.Seconds())
+				windowStart, windowCoreSeconds = offset, coreSeconds
 			}
 		}
 		if offset == end {
@@ -92,48 +80,88 @@ func (r *run) sampleUsage(ctx context.Context, interval time.Duration, read func
 	return total
 }
 
+// usageSamplers add the usage of servers to load at the end of the measured load.
+type usageSamplers struct {
+	*run
+	sync.WaitGroup
+	mutex sync.Mutex
+	load  *report.Load
+}
+
+// startSampler passes the result of sampleUsage to each of recorders, unless read has always failed.
+func (s *usageSamplers) startSampler(ctx context.Context, interval time.Duration, read func() (usage, error), recorders ...func(usage)) {
+	s.Go(func() {
+		if total := s.sampleUsage(ctx, interval, read); total.memoryBytes > 0 {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			for _, record := range recorders {
+				record(total)
+			}
+		}
+	})
+}
+
+func (s *usageSamplers) createProcessRecorder(name string) func(usage) {
+	return func(total usage) {
+		coreSeconds := total.counters[coreSecondsCounter]
+		cores := coreSeconds / s.workload.Duration.Seconds()
+		s.load.AddUsage(&report.ServerUsage{SampledServerCount: 1, ServerCoreSeconds: coreSeconds, ServerCores: []float64{cores},
+			BusiestServer: name, BusiestServerCores: cores, PeakServerCores: total.peakCores,
+			LargestServer: name, MaxServerMemoryBytes: total.memoryBytes})
+	}
+}
+
+// createNetworkRecorder counts the packets of a machine only for the first of its nodes.
+func (s *usageSamplers) createNetworkRecorder(index int) func(usage) {
+	host := getHost(s.nodes[index].Address)
+	isFirstOnHost := !slices.ContainsFunc(s.nodes[:index], func(node clusterfile.Node) bool { return getHost(node.Address) == host })
+	return func(total usage) {
+		s.load.Network.AddUsage(&report.NetworkUsage{PacketCount: convertBool(isFirstOnHost) * total.counters[packetCounter],
+			ClientWriteCount: total.counters[clientWriteCounter], PeerWriteCount: total.counters[peerWriteCounter],
+			PeerMessageCount: total.counters[peerMessageCounter], PeerCounts: []float64{total.peerCount}})
+	}
+}
+
+func getHost(address string) string {
+	host, _, _ := net.SplitHostPort(address) // The cluster has validated it.
+	return host
+}
+
+func (s *usageSamplers) startNodeSamplers(ctx context.Context, index int) {
+	node, local := s.nodes[index], s.Target.Local
+	if node.AdminEndpoint == "" && s.Target.AdminPort != 0 {
+		node.AdminEndpoint = "http://" + net.JoinHostPort(getHost(node.Address), strconv.Itoa(int(s.Target.AdminPort)))
+	}
+	recorders, timeout := []func(usage){s.createNetworkRecorder(index), s.createProcessRecorder(node.ID)}, metricsPollInterval/2
+	if local != nil {
+		s.startSampler(ctx, processPollInterval, func() (usage, error) {
+			if !local.IsNodeRunning(node.ID) {
+				return usage{}, fmt.Errorf("node %s is down", node.ID)
+			}
+			return readProcessUsage(findNode(local.GetFile().Nodes, node.ID).PID)
+		}, recorders[1])
+		recorders, timeout = recorders[:1], localMetricsTimeout
+	}
+	if node.AdminEndpoint != "" {
+		s.startSampler(ctx, metricsPollInterval, func() (usage, error) { return readMetricsUsage(ctx, node.AdminEndpoint, timeout) }, recorders...)
+	}
+}
+
 // measureUsage sets the usage fields of load, and returns at the end of the measured load.
 func (r *run) measureUsage(ctx context.Context, load *report.Load) {
-	var mutex sync.Mutex
-	var samplers sync.WaitGroup
-	sampleServer := func(name string, interval time.Duration, read func() (usage, error)) {
-		samplers.Go(func() {
-			total := r.sampleUsage(ctx, interval, read)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if total.memoryBytes == 0 {
-				return
-			}
-			cores := total.coreSeconds / r.workload.Duration.Seconds()
-			load.AddUsage(&report.ServerUsage{SampledServerCount: 1, ServerCoreSeconds: total.coreSeconds, ServerCores: []float64{cores},
-				BusiestServer: name, BusiestServerCores: cores, PeakServerCores: total.peakCores,
-				LargestServer: name, MaxServerMemoryBytes: total.memoryBytes})
-		})
-	}
+	samplers := &usageSamplers{run: r, load: load}
 	switch {
 	case len(r.Target.ServerPIDs) > 0 && r.Shard.Index > 0:
 	case len(r.Target.ServerPIDs) > 0:
 		for _, pid := range r.Target.ServerPIDs {
-			sampleServer(fmt.Sprintf("PID %d", pid), processPollInterval, func() (usage, error) { return readProcessUsage(pid) })
+			samplers.startSampler(ctx, processPollInterval, func() (usage, error) { return readProcessUsage(pid) }, samplers.createProcessRecorder(fmt.Sprintf("PID %d", pid)))
 		}
 	default:
 		for index := r.Shard.Index; index < len(r.nodes); index += r.Shard.Count {
-			node := r.nodes[index]
-			if host, _, err := net.SplitHostPort(node.Address); err == nil && node.AdminEndpoint == "" && r.Target.AdminPort != 0 {
-				node.AdminEndpoint = "http://" + net.JoinHostPort(host, strconv.Itoa(int(r.Target.AdminPort)))
-			}
-			if local := r.Target.Local; local != nil {
-				sampleServer(node.ID, processPollInterval, func() (usage, error) {
-					if !local.IsNodeRunning(node.ID) {
-						return usage{}, fmt.Errorf("node %s is down", node.ID)
-					}
-					return readProcessUsage(findNode(local.GetFile().Nodes, node.ID).PID)
-				})
-			} else if node.AdminEndpoint != "" {
-				sampleServer(node.ID, metricsPollInterval, func() (usage, error) { return readMetricsUsage(ctx, node.AdminEndpoint) })
-			}
+			samplers.startNodeSamplers(ctx, index)
 		}
 	}
-	load.GeneratorCoreSeconds = r.sampleUsage(ctx, r.workload.Duration.Duration, func() (usage, error) { return readProcessUsage(os.Getpid()) }).coreSeconds
+	generator := r.sampleUsage(ctx, r.workload.Duration.Duration, func() (usage, error) { return readProcessUsage(os.Getpid()) })
 	samplers.Wait()
+	load.GeneratorCoreSeconds = generator.counters[coreSecondsCounter]
 }

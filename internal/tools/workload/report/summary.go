@@ -122,18 +122,20 @@ type PartitionCounts struct {
 
 // ServerUsage is what the server processes used during the measured load.
 type ServerUsage struct {
-	SampledServerCount   int       `json:"sampled_server_count"`
-	ServerCoreSeconds    float64   `json:"server_core_seconds"` // 0 if unknown.
-	BusiestServer        string    `json:"busiest_server"`
-	BusiestServerCores   float64   `json:"busiest_server_cores"`
-	ServerCores          []float64 `json:"server_cores"`      // The mean of each sampled server, in no particular order.
-	PeakServerCores      float64   `json:"peak_server_cores"` // The most that any server used over 10 s.
-	LargestServer        string    `json:"largest_server"`
-	MaxServerMemoryBytes int64     `json:"max_server_memory_bytes"`
+	SampledServerCount   int          `json:"sampled_server_count"`
+	ServerCoreSeconds    float64      `json:"server_core_seconds"` // 0 if unknown.
+	BusiestServer        string       `json:"busiest_server"`
+	BusiestServerCores   float64      `json:"busiest_server_cores"`
+	ServerCores          []float64    `json:"server_cores"`      // The mean of each sampled server, in no particular order.
+	PeakServerCores      float64      `json:"peak_server_cores"` // The most that any server used over 10 s.
+	LargestServer        string       `json:"largest_server"`
+	MaxServerMemoryBytes int64        `json:"max_server_memory_bytes"`
+	Network              NetworkUsage `json:"network"`
 }
 
 // AddUsage adds the usage of other servers to u.
 func (u *ServerUsage) AddUsage(other *ServerUsage) {
+	u.Network.AddUsage(&other.Network)
 	u.SampledServerCount += other.SampledServerCount
 	u.ServerCores = append(u.ServerCores, other.ServerCores...)
 	u.ServerCoreSeconds += other.ServerCoreSeconds
@@ -147,13 +149,7 @@ func (u *ServerUsage) AddUsage(other *ServerUsage) {
 }
 
 // ComputeMedianCores returns the median of ServerCores, or 0.
-func (u *ServerUsage) ComputeMedianCores() float64 {
-	if len(u.ServerCores) == 0 {
-		return 0
-	}
-	sorted := slices.Sorted(slices.Values(u.ServerCores))
-	return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2
-}
+func (u *ServerUsage) ComputeMedianCores() float64 { return computeMedian(u.ServerCores) }
 
 // IsGeneratorBehind reports whether the generator failed to offer the load on time.
 func (l *Load) IsGeneratorBehind() bool {

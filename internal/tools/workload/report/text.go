@@ -67,6 +67,7 @@ func (l *Load) printTotals(w io.Writer, isComplete bool) {
 		if median := l.ComputeMedianCores(); median > 0 {
 			fmt.Fprintf(w, "The busiest server used %.2f times the CPU of the median one.\n", l.BusiestServerCores/median)
 		}
+		l.Network.printRates(w, successCount)
 	}
 	if counts := &l.Partitions; counts.EndCount > counts.BucketCount {
 		fmt.Fprintf(w, "Partitions of the %d buckets: %d at the start and %d at the end, %d of them in %s.\n", counts.BucketCount, counts.StartCount,
