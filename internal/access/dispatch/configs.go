@@ -28,6 +28,7 @@ type partitionState struct {
 	rounds        atomic.Pointer[roundSchedule] // nil until a source has asked for pacing.
 	nextRefreshAt atomicTime
 	usage         usageMeter
+	forwarded     usageMeter // Of the requests that went through a forwarder.
 	window        bucketWindow
 	listings      listProgress
 }

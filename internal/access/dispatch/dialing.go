@@ -35,11 +35,16 @@ const (
 type usageMeter struct{ emptyAt atomicTime }
 
 func (m *usageMeter) recordRequest(now time.Time, interval time.Duration) (isFrequent bool) {
+	return m.recordBurst(now, interval, frequentBurst+1)
+}
+
+// recordBurst reports whether the request is at least the last of burstCount within one interval, beyond one request per interval.
+func (m *usageMeter) recordBurst(now time.Time, interval time.Duration, burstCount int) (isFrequent bool) {
 	level := max(time.Duration(m.emptyAt.nanoseconds.Load()-clock.ToMonotonic(now)), 0)
 	if limit := 2 * frequentBurst * interval; level < limit-interval {
 		m.emptyAt.store(now.Add(level + interval))
 	}
-	return level > (frequentBurst-1)*interval
+	return level > time.Duration(burstCount-2)*interval
 }
 
 // planConnections decides whether the operation prefers any healthy connection to a new one, and starts the

@@ -50,6 +50,7 @@ type server struct {
 	endpoint             health.Endpoint
 	unreachableUntil     atomicTime
 	hedgeForbiddenUntil  atomicTime
+	crowdedUntil         atomicTime
 	avoidedUntil         atomicTime // A hedge overtook a request to this node, and the node has not answered since.
 	aliveUntil           atomicTime // The node has answered some request.
 	nextBackgroundDialAt atomicTime
@@ -104,6 +105,9 @@ func (d *Dispatcher) applyHints(served *route, sender *server, hints *wire.Hints
 		if hints.IsHedgeForbidden || source == sender {
 			source.hedgeForbiddenUntil.update(hints.IsHedgeForbidden, now.Add(loadHintLifetime))
 		}
+		if hints.IsCrowded || source == sender {
+			source.crowdedUntil.update(hints.IsCrowded, now.Add(loadHintLifetime))
+		}
 	}
 	isSource := slices.Contains(served.servers, sender)
 	if !isSource && len(served.servers) <= wire.SenderIndex && hints.Unreachable.Contains(wire.SenderIndex) {
@@ -122,6 +126,7 @@ func (d *Dispatcher) GetHints(config *routing.Config) wire.Hints {
 	for index, source := range known.servers {
 		hints.Loads[index] = source.getLoad(now)
 		hints.IsHedgeForbidden = hints.IsHedgeForbidden || !source.hedgeForbiddenUntil.isBefore(now)
+		hints.IsCrowded = hints.IsCrowded || !source.crowdedUntil.isBefore(now)
 		if source.isUnreachable(now) {
 			hints.Unreachable |= routing.NewSet(index)
 		}

@@ -79,6 +79,7 @@ type Node struct {
 	Reconfigurer *reconfig.Reconfigurer
 	Admin        *admin.Service
 	Admission    *admission.Controller
+	IsCrowded    atomic.Bool // See wire.Hints. The owner of the listeners sets it.
 
 	options  Options
 	ctx      context.Context
@@ -189,7 +190,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.Dispatcher = dispatch.New(dispatch.Options{Transport: n.loopback, Clock: options.Clock, LocalAddress: options.Address, Lookup: n.Directory.Lookup,
 		GetKnownRoot: n.Directory.GetConfigByName})
 	clients := frontend.New(frontend.Options{NodeID: options.ID, AuditLog: options.AuditLog, Logger: options.Logger, Coordinator: quorums, Directory: n.Directory, Replicas: n.Replicas,
-		Dispatcher: n.Dispatcher, Admission: n.Admission, Meter: n.meter, Health: caller.Health, CacheBytes: options.Store.CacheBytes / 4})
+		Dispatcher: n.Dispatcher, Admission: n.Admission, IsCrowded: n.IsCrowded.Load, Meter: n.meter, Health: caller.Health, CacheBytes: options.Store.CacheBytes / 4})
 	exchanger := &addressbook.Exchanger{Book: n.addresses, Identity: n.identity, Transport: n.loopback, Seeds: options.Seeds, Logger: options.Logger,
 		ListNodes: n.listNodes, ListPeers: n.listPeers}
 	exchanger.Register(mux)

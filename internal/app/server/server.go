@@ -143,6 +143,7 @@ func (s *server) startServices() error {
 	}
 	s.serveListener(sockets.native, s.rpcServer.Serve)
 	s.startTask(s.trackFreeMemory)
+	s.startTask(s.trackCrowding)
 	s.startTask(s.sweepUploads)
 	s.startTask(s.reportReadiness)
 	admin.handler.Store(s.newAdminHandler())

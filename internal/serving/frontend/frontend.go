@@ -32,6 +32,7 @@ type Options struct {
 	// Dispatcher forwards requests. New installs the read cache in it, so that the S3 gateway uses the cache too.
 	Dispatcher *dispatch.Dispatcher
 	Admission  interface{ GetLoad() uint8 }
+	IsCrowded  func() bool // See wire.Hints.
 	// Meter counts each client request once: a read on the node whose cache takes it, and any other on its source. It may be nil.
 	Meter *keysample.Meter
 	// Health holds the node's measurements of its peers.
@@ -80,6 +81,7 @@ func (f *Frontend) Register(mux *wire.Mux) {
 	wire.Register(mux, wire.MethodPut, resolveTarget(f, f.serveAuditedPut))
 	wire.Register(mux, wire.MethodList, resolveTarget(f, f.serveList))
 	wire.Register(mux, wire.MethodGetBatch, f.serveGetBatch)
+	mux.RegisterNonBlocking(wire.MethodGetBatch, f.tryServeGetBatch)
 	wire.Register(mux, wire.MethodGetHotBatch, f.serveGetBatch)
 	mux.RegisterNonBlocking(wire.MethodPing, func(call *rpc.Call, _ func(*rpc.Call)) bool {
 		call.Respond(wire.EncodeResponse(new(wire.Reply), f.slowReports.checkSpeed()))

@@ -43,8 +43,8 @@ func (z Code) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint16(o, uint16(z.Unreachable))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
 	for za0001 := range z.Loads {
@@ -55,6 +55,7 @@ func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.CacheAddresses {
 		o = msgp.AppendString(o, z.CacheAddresses[za0002])
 	}
+	o = msgp.AppendBool(o, z.IsCrowded)
 	return
 }
 
@@ -137,6 +138,14 @@ func (z *Hints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsCrowded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCrowded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -155,6 +164,7 @@ func (z *Hints) Msgsize() (s int) {
 	for za0002 := range z.CacheAddresses {
 		s += msgp.StringPrefixSize + len(z.CacheAddresses[za0002])
 	}
+	s += msgp.BoolSize
 	return
 }
 
