@@ -27,6 +27,7 @@ const chooserLifetime = time.Second
 type creationCache struct {
 	mutex     sync.Mutex
 	chooser   *placement.Chooser
+	cells     map[routing.NodeID]routing.CellID
 	expiresAt time.Time
 }
 
@@ -109,16 +110,32 @@ func (s *Service) fenceDeletion(ctx context.Context, name string) (isOpen bool, 
 
 var errNodeChanged = errors.New("a node changed during the placement")
 
-// chooseSources treats the nodes in rejectedIDs as down.
-func (s *Service) chooseSources(rejectedIDs []routing.NodeID) ([]routing.Destination, error) {
-	s.creation.mutex.Lock()
-	defer s.creation.mutex.Unlock()
+// refreshCreationCache fills the cache if it has expired or there are rejectedIDs. The caller holds its mutex.
+func (s *Service) refreshCreationCache(rejectedIDs []routing.NodeID) {
 	if now := time.Now(); now.After(s.creation.expiresAt) || len(rejectedIDs) > 0 {
-		s.creation.chooser = placement.NewChooser(s.listCreationCandidates(rejectedIDs), rand.New(rand.NewPCG(rand.Uint64(), 0)))
+		candidates := s.listCreationCandidates(rejectedIDs)
+		s.creation.chooser, s.creation.cells = placement.NewChooser(candidates, rand.New(rand.NewPCG(rand.Uint64(), 0))), placement.MapCells(candidates)
 		if s.creation.expiresAt = now.Add(chooserLifetime); len(rejectedIDs) > 0 {
 			s.creation.expiresAt = time.Time{} // The rejected nodes may answer the next creation.
 		}
 	}
+}
+
+// setCells sets the Cell of each of destinations, which an operator has named.
+func (s *Service) setCells(destinations []routing.Destination) {
+	s.creation.mutex.Lock()
+	defer s.creation.mutex.Unlock()
+	s.refreshCreationCache(nil)
+	for index := range destinations {
+		destinations[index].Cell = s.creation.cells[destinations[index].NodeID]
+	}
+}
+
+// chooseSources treats the nodes in rejectedIDs as down.
+func (s *Service) chooseSources(rejectedIDs []routing.NodeID) ([]routing.Destination, error) {
+	s.creation.mutex.Lock()
+	defer s.creation.mutex.Unlock()
+	s.refreshCreationCache(rejectedIDs)
 	destinations, err := s.creation.chooser.ChooseSources()
 	for _, destination := range destinations {
 		destination.Cell = 0 // As in the record.
@@ -181,5 +198,6 @@ func (s *Service) createBucketOnNodes(ctx context.Context, creation directory.Cr
 		}
 		creation.Destinations = append(creation.Destinations, destination)
 	}
+	s.setCells(creation.Destinations)
 	return s.createBucket(ctx, creation)
 }
