@@ -11,6 +11,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/access/clusterfile"
+	"github.com/reelhouse/reelstore/internal/control/placement"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/tools/workload/spec"
 )
@@ -62,7 +63,7 @@ type planner struct {
 	catalog          *catalog
 	nodes            map[string]*clusterfile.Node
 	nodeIDs          []string
-	weights          map[string]float64 // The share of all requests that goes to the partitions of each node.
+	weights          map[string]float64 // The share of all requests that goes to each node.
 	partitionWeights map[*partition]float64
 	random           *rand.Rand
 	sources          map[*partition][]string // As they will be after the moves planned so far.
@@ -87,7 +88,7 @@ func newPlanner(workload *spec.Workload, data *catalog, nodes []clusterfile.Node
 	for _, current := range listPartitions(data.buckets) {
 		p.sources[current] = listNewSources(current)
 		for _, nodeID := range p.sources[current] {
-			p.weights[nodeID] += p.partitionWeights[current]
+			p.weights[nodeID] += p.partitionWeights[current] * estimateShare(current, nodeID)
 		}
 	}
 	for _, state := range states {
@@ -109,6 +110,12 @@ func listNewSources(target *partition) (nodeIDs []string) {
 	}
 	slices.Sort(nodeIDs)
 	return nodeIDs
+}
+
+// estimateShare returns the part of target's requests that nodeID serves, which is one of listNewSources.
+func estimateShare(target *partition, nodeID string) float64 {
+	config := target.configs.getNewest()
+	return placement.ComputeLoadShare(config.FindIndex(routing.NodeID(nodeID)), config.GetNewSet().Count(), config.SelectCellSources())
 }
 
 // listBucketNodes returns the sorted nodes that hold any partition of target.
@@ -226,8 +233,9 @@ func (p *planner) selectBest(candidates []string, computeScore func(*clusterfile
 	return best
 }
 
-// selectBusiestSource returns the source of any partition of target that holds the largest share of all requests. It avoids
-// the nodes of a partition whose backfill source will fail, so that the two faults hit different nodes.
+// selectBusiestSource returns the source of any partition of target that serves the largest share of all requests. It avoids
+// the nodes of a partition whose backfill source will fail, so that the two faults hit different nodes, and then third copies, whose
+// fault few requests of target would notice.
 func (p *planner) selectBusiestSource(target *bucket, workload *spec.Workload) string {
 	var avoided []string
 	for index := range workload.Events {
@@ -235,8 +243,14 @@ func (p *planner) selectBusiestSource(target *bucket, workload *spec.Workload) s
 			avoided = append(avoided, p.sources[p.findLargestPartition(event)]...)
 		}
 	}
+	isPreferred := map[string]bool{}
+	for _, current := range target.listPartitions() {
+		for _, nodeID := range listNewSources(current) {
+			isPreferred[nodeID] = isPreferred[nodeID] || estimateShare(current, nodeID) >= 1.0/routing.CopyCount
+		}
+	}
 	return p.selectBest(p.listBucketNodes(target), func(node *clusterfile.Node) float64 {
-		return 2*convertBool(!slices.Contains(avoided, node.ID)) + p.weights[node.ID]
+		return 2*convertBool(!slices.Contains(avoided, node.ID)) + convertBool(isPreferred[node.ID]) + p.weights[node.ID]
 	})
 }
 

@@ -81,7 +81,7 @@ func (p *planner) planPartitionMoves(event *plannedEvent, partitions []*partitio
 				scoreIdleness(node)
 		})
 		if event.To == spec.IdlestNode {
-			p.weights[move.to] += p.partitionWeights[target]
+			p.weights[move.to] += p.partitionWeights[target] / routing.CopyCount
 		} else if event.To != "" && (move.keys.IsWhole() || !slices.Contains(sources, event.To)) {
 			move.to = event.To
 		}
