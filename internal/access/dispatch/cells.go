@@ -11,8 +11,8 @@ import (
 const costThirdCopy = 8 * time.Millisecond
 
 // selectThirdCopies returns the sources that cost costThirdCopy. There are none while a cell source fails or has been tried, so that
-// its cellmate does not get all of its requests.
-func (s *selection) selectThirdCopies() routing.Set {
+// its cellmate does not get all of its requests, and none once a scheduled move is due at wallTime, which may change the cell.
+func (s *selection) selectThirdCopies(wallTime int64) routing.Set {
 	o := s.operation
 	cellSources := o.route.config.SelectCellSources()
 	if cellSources == 0 || o.call.isBulk {
@@ -20,7 +20,8 @@ func (s *selection) selectThirdCopies() routing.Set {
 	}
 	var connected routing.Set
 	for index, source := range o.route.servers {
-		if cellSources.Contains(index) && (o.isExcluded(source) || source.isUnreachable(s.now)) {
+		isMoveDue := o.route.config.Sources[index].State == routing.StatePending && o.route.config.Sources[index].IsWindowOpen(wallTime)
+		if isMoveDue || cellSources.Contains(index) && (o.isExcluded(source) || source.isUnreachable(s.now)) {
 			return 0
 		}
 		if s.avoidsDialing && o.dispatcher.options.Transport.IsConnected(source.address) {

@@ -122,7 +122,7 @@ func (s *selection) considerSources() {
 		}
 	}
 	route, wallTime := s.operation.route, s.operation.dispatcher.options.Clock().UnixNano()
-	areShielded, thirdCopies := s.operation.areSourcesShielded(s.now), s.selectThirdCopies()
+	areShielded, thirdCopies := s.operation.areSourcesShielded(s.now), s.selectThirdCopies(wallTime)
 	for index := range route.config.Sources {
 		switch source := &route.config.Sources[index]; {
 		case areShielded && (!s.operation.avoidsDialing || !s.operation.dispatcher.options.Transport.IsConnected(source.Address)):
