@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -45,6 +46,22 @@ func (s step) computeGain() (gain float64) {
 			gain += origin.computeGain(weight.add(held.weight, -1))
 		} else {
 			gain += origin.computeGain(vector{}.add(held.weight, -1)) + destination.computeGain(weight)
+		}
+	}
+	return gain
+}
+
+// computeBytesGain returns how much the step lowers the squared deviations in bytes beyond Tolerance. No step may raise them, and only
+// one that lowers them may take a pair of cellmates apart. So repeated plans do not undo each other.
+func (s step) computeBytesGain() (gain float64) {
+	addChange := func(node *layoutNode, weight vector, factor float64) {
+		before, after := max(math.Abs(node.deviation[bytesDimension])-Tolerance, 0), max(math.Abs(node.getDeviationWith(weight, factor)[bytesDimension])-Tolerance, 0)
+		gain += node.share * (before*before - after*after)
+	}
+	for _, held := range s.held.bucket.copies {
+		if destination := s.getNode(held); destination != held.node {
+			addChange(held.node, held.weight, -1)
+			addChange(destination, held.weight, 1)
 		}
 	}
 	return gain
@@ -95,11 +112,11 @@ func (p *planner) pairBucket(bucket *layoutBucket) bool {
 	for _, held := range bucket.copies {
 		for _, anchor := range bucket.copies {
 			for _, node := range anchor.node.cellmates {
-				from, to := held.node.deviation[bytesDimension], node.deviation[bytesDimension]
-				if anchor == held || to > from && max(to, -from) > penaltyThreshold || !held.canMoveTo(node) {
+				planned := step{held: held, destination: node}
+				if anchor == held || planned.computeBytesGain() < 0 || !held.canMoveTo(node) {
 					continue
 				}
-				planned := step{held: held, destination: node}
+				from, to := held.node.deviation[bytesDimension], node.deviation[bytesDimension]
 				if gain := planned.computeGain(); best.held == nil || cmp.Or(cmp.Compare(gain, bestGain), cmp.Compare(from-to, bestSlope)) > 0 {
 					best, bestGain, bestSlope = planned, gain, from-to
 				}

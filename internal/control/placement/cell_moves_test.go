@@ -78,3 +78,20 @@ func TestRebalanceGivesUpCellsForEvenDisks(t *testing.T) {
 	assert.Greater(t, measureCellShare(t, balanced), 0.4)
 	assert.Empty(t, placement.PlanRebalance(nodes, balanced).Moves, "a second rebalance moves data")
 }
+
+// Few buckets on zones of random sizes can be neither balanced nor all in cells.
+func TestRepeatedRebalancesComeToRest(t *testing.T) {
+	const maxPlanCount = 8
+	for seed := range uint64(100) {
+		random, nodes := newRandom(seed), createNodes(12, 1)
+		for _, node := range nodes {
+			node.Zone = fmt.Sprint(random.IntN(4))
+		}
+		buckets := createBuckets(t, nodes, 40, 10_000, random)
+		placement.AssignCells(nodes)
+		for range maxPlanCount {
+			buckets = applyPlan(t, nodes, buckets, placement.PlanRebalance(nodes, buckets))
+		}
+		require.Empty(t, placement.PlanRebalance(nodes, buckets).Moves, "seed %d", seed)
+	}
+}

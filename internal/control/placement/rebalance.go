@@ -316,14 +316,14 @@ func (p *planner) searchCopies(origin, destination *layoutNode, count int, best 
 			continue
 		}
 		planned, isPossible := step{held: held, destination: destination}, true
-		if !p.mayLeaveCells {
+		if !p.mayLeaveCells || planned.computeBytesGain() <= 0 {
 			planned, isPossible = keepCell(planned)
 		}
 		cost := p.getCost(held)
 		if planned.companion != nil {
 			cost += p.getCost(planned.companion)
 		}
-		if efficiency := planned.computeGain() / cost; isPossible && efficiency > best.efficiency {
+		if efficiency := planned.computeGain() / cost; isPossible && efficiency > best.efficiency && planned.computeBytesGain() >= 0 {
 			*best = candidate{planned, efficiency}
 		}
 	}
