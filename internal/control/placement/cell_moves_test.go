@@ -80,7 +80,7 @@ func TestRebalanceGivesUpCellsForEvenDisks(t *testing.T) {
 }
 
 // Few buckets on zones of random sizes can be neither balanced nor all in cells.
-func TestRepeatedRebalancesComeToRest(t *testing.T) {
+func TestRepeatedRebalancesConverge(t *testing.T) {
 	const maxPlanCount = 8
 	for seed := range uint64(100) {
 		random, nodes := newRandom(seed), createNodes(12, 1)
