@@ -63,7 +63,7 @@ them with each other, and the third anywhere. Commit `abbbf14` holds a prototype
 
 I expected pairs to save 40% of the packets; they saved 13%. All variants served 99.9% or more at both rates. At the higher one,
 the slowest generators set the p99 of the unrestricted runs: most shards of the second saw 420 to 630 ms. Pairs were not adopted.
-They need a partner in each config and upkeep at every move, and leave p99 at five times the target.
+They need a partner in each config and upkeep at every move, and leave p99 at five times the target. With a paced link they became [cells](cells.md).
 
 ## The rebalance planner
 

@@ -1,0 +1,70 @@
+# Cells
+
+## Problem
+At the same load per server, the main job's tail grew fourfold from 18 to 270 one-core servers. An operation cost 11 packets, and packets
+saturate such a machine. Each node confirmed reads with about 110 peers, so hardly any two messages shared a packet.
+[docs/cells.md](../docs/cells.md) has the rules that came out of this.
+
+## Earlier attempts
+[Pairs without pacing](placement-scatter.md) saved 13% of the packets, because queries and answers still travelled apart.
+
+A second attempt, after `2fac5f8`, also moved most packages. It failed the linter before any test ran, and was dropped, because correctness
+came first. Its figures are from its own journal, and were not measured again.
+
+| What it tried | What it measured |
+|---|---|
+| Two copies of each partition on fixed partners, with one paced connection for both directions | On 27 one-core servers, packets per operation fell from 9.6 to 7.1, and the median machine from 52% to 43% busy. No part helped much alone. A read waited up to 12 ms longer. |
+| Timer slack and fewer polls on one core | A server's CPU time fell from 159-200 to 141-147 ms per second. |
+| Commits through io_uring | No gain once timer slack was in, so it was removed. |
+| Moves that use only the CPU time that clients leave | A lower p99 during moves, and a move of 3,000 objects took about three times as long. |
+
+[Two](bug-one-failed-poll-declares-node-dead.md) [bugs](bug-racing-conditional-writes.md) that it had found were fixed, and its
+[README example](bug-readme-example.md) was ported. Its other tests were not searched for further fixes.
+
+## Where the cells are stored
+These options were reasoned, not built.
+
+| Option | Verdict |
+|---|---|
+| A function of the sorted node IDs | One new node would shift every cell. |
+| A record of the directory, which the placer keeps | It needs a writer, lags behind a new node, and must survive a forced recovery of the system bucket. |
+| The order of a config's sources | A config without a cell would look like one with a cell, and a move appends its source. |
+| A hint in replies | A client without a connection would dial the third copy one time in three. |
+| A field of each source, from which every node derives the cells (chosen) | No new write. Clients of `3f307f1` skip the field, which their `bench` confirmed against nine new nodes. |
+
+Only sources with a cellmate in the same config count, so a node that holds third copies alone may fill any vacancy.
+Nodes that create the first buckets know different configs. In four and five zones they at first completed the remaining cells differently;
+now each keeps the cells of an empty cluster wherever those fit.
+
+## Placement by load
+A copy in a cell takes 45% of its partition's load, where it took a third. The policy's model in `internal/control/placer` has 60 nodes at 45% of
+their capacity with Zipf buckets, and one bucket that loads 24 nodes. Each row adds to the one before.
+
+| Variant | 60 nodes: busiest over median | Splits; moves | One bucket: splits (limit 32) |
+|---|---|---|---|
+| Shares of 45, 45 and 10%; a move must keep the cell | 1.25 to 1.29 | 16; 62 (one run) | 35 (one run) |
+| A zone's mean is a third of all load | 1.09 to 1.23, and one run in four did not settle | 17 to 36; 77 to 156 | |
+| A move may leave the cell if no other fits | 1.08 to 1.16 | 11 to 17; 72 to 137 | 25 to 61 |
+| No split to relieve a third copy, and a child's cost weights the load by its share (changed together; chosen) | 1.07 to 1.16 | 6 to 10; 52 to 72 | 12 to 21 |
+
+I first blamed the larger shares for the splits. The likelier cause was that an overloaded node split its busiest partition even if it held only the third copy.
+82 to 92% of the load stays in cells. The rest is that of hot partitions that have moved.
+
+## Repair
+If the replacement of A1 in (A1, A2, X3) pulled from the fastest source, that could be A2 for two thirds of a dead node's data, since an idle link looks
+faster than a paced one. So it pulls from the third copy. A repair never waits for the node that would keep the pattern. Of 90 nodes,
+at least 26 of the 29 others in the zone receive a dead node's copies (`TestReplacementsKeepTheCellPatternAndSpreadOverTheZone`).
+
+## Rebalance
+Bringing 2,000 random buckets on 90 nodes into cells takes 1,805 moves, one for each bucket that gains a cell, and evens out the bytes on the way.
+Filling a new cell moves no more than before: 18.8% of the bytes from 12 to 15 nodes. One new node without a cellmate takes 12% for a share of 8%, because
+the planner tries to give it requests through third copies.
+
+| Rule | Irregular clusters, of 400, whose sixth plan still moves copies |
+|---|---|
+| A copy moves into a cell unless a node is already 7% off in that direction | 33 |
+| Unless it takes a node further beyond the tolerance | 5 |
+| No step raises the imbalance of bytes, and only one that lowers it leaves a cell (chosen) | 0; 2 with 300 more buckets |
+
+A plan for 20,000 buckets on 1,000 nodes at first took 4 to 11 s, because nodes that no move can correct searched again after every step of another.
+They now wait for half as many steps as there are nodes: 1.6 to 5.3 s, against 0.8 to 2.2 s without cells, in single runs on a busy machine.
