@@ -57,7 +57,7 @@ func (t NodeTransport) Send(listedAddress string, request rpc.Request, done func
 	}
 	maxDelay, endRequest := time.Duration(0), (*health.Endpoint).EndPacedRequest
 	if request.IsDeferrable {
-		maxDelay, endRequest = rpc.MaxWriteInterval, (*health.Endpoint).EndDeferredRequest
+		maxDelay, endRequest = rpc.MaxDeferral, (*health.Endpoint).EndDeferredRequest
 	}
 	start, method := endpoint.BeginDeferredRequest(maxDelay), request.Method
 	c.Transport.Send(address, request, func(response rpc.Response, err error) {

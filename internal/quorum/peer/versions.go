@@ -259,11 +259,15 @@ func (q *versionQueue) takeBatch() *versionBatch {
 	return batch
 }
 
-func (q *versionQueue) endBatch(batch *versionBatch) {
+// endBatch postpones the hedge of the next batch after an answer. A peer that keeps answering is only busy, and hedges would
+// add packets when they cost most.
+func (q *versionQueue) endBatch(batch *versionBatch, isAnswered bool) {
 	q.mutex.Lock()
 	index := slices.Index(q.batches, batch)
 	if q.batches = slices.Delete(q.batches, index, index+1); index == 0 {
-		q.isSlow = false
+		if q.isSlow = false; isAnswered && len(q.batches) > 0 {
+			q.batches[0].hedgeAt = time.Now().Add(q.getHedgeDelay())
+		}
 		q.armHedgeTimer()
 	}
 	q.scheduleBatchAndUnlock()
@@ -287,7 +291,7 @@ func (q *versionQueue) sendBatch() {
 	q.caller.GetTransport(q.nodeID).Send(first.round.Config.Sources[first.index].Address,
 		rpc.Request{Method: wire.MethodVersions, Header: header, Timeout: batchTimeout},
 		func(response rpc.Response, err error) {
-			q.endBatch(batch)
+			q.endBatch(batch, err == nil)
 			q.deliverAnswers(batch.waiters, response, err)
 		})
 }

@@ -10,14 +10,16 @@ import (
 // See journal/peer-exchange.md.
 
 const (
-	// MaxWriteInterval bounds the time for which pacing holds a frame.
+	// MaxWriteInterval bounds the time for which pacing holds a frame that is not deferrable.
 	MaxWriteInterval = 20 * time.Millisecond
+	// MaxDeferral bounds it for a deferrable request. It lets the commit notice of a write join its third copy.
+	MaxDeferral = 30 * time.Millisecond
 	// The interval is at most maxPacedRoundTrips round trips between nodes, so that a fast network stays fast.
 	maxPacedRoundTrips = 10
 	// The interval is at most the time in which the node sends maxPacedFrames. Beyond that, packets are a small part of its work.
 	maxPacedFrames = 64
 	// A deferrable request waits for up to deferralFactor intervals.
-	deferralFactor = 4
+	deferralFactor = 6
 )
 
 // pacingCurve gives the write interval at some CPU utilizations. It is linear between them.
@@ -83,7 +85,7 @@ func (s *sender) computeWriteDelay(f *frame, interval time.Duration, now timesta
 	switch {
 	case interval == 0:
 	case f.isDeferrable:
-		delay = min(deferralFactor*interval, MaxWriteInterval)
+		delay = min(deferralFactor*interval, MaxDeferral)
 	case now/interval == s.writtenAt/interval:
 		delay = interval - now%interval
 	}
@@ -138,8 +140,11 @@ func (s *sender) flushDeferred() {
 
 // getPacingDelay returns how long pacing has held a frame that is written at now.
 func (f *frame) getPacingDelay(now timestamp) time.Duration {
-	if f.deferredAt == 0 {
+	switch {
+	case f.deferredAt == 0:
 		return 0
+	case f.isDeferrable:
+		return min(now-f.deferredAt, MaxDeferral)
 	}
 	return min(now-f.deferredAt, MaxWriteInterval)
 }

@@ -78,7 +78,7 @@ func TestOnlyDeferrableRequestWaitsOnIdleConnection(t *testing.T) {
 	idle, now := &sender{loop: new(EventLoop)}, 1001*time.Millisecond
 	require.Zero(t, idle.computeWriteDelay(&frame{}, interval, now))
 	require.Equal(t, deferralFactor*interval, idle.computeWriteDelay(&frame{isDeferrable: true}, interval, now))
-	require.Equal(t, MaxWriteInterval, idle.computeWriteDelay(&frame{isDeferrable: true}, MaxWriteInterval, now))
+	require.Equal(t, MaxDeferral, idle.computeWriteDelay(&frame{isDeferrable: true}, MaxWriteInterval, now))
 	require.Zero(t, idle.computeWriteDelay(&frame{isDeferrable: true}, 0, now), "with spare CPU")
 	idle.writtenAt = now
 	require.Equal(t, time.Millisecond, idle.computeWriteDelay(&frame{}, interval, now))
