@@ -43,7 +43,8 @@ of that are the kernel's send path, which on loopback includes the client's TCP 
 | Writes of 44 KiB to peers, as the gateway makes under BBR | None in one profile | Not built |
 | MD5 on the goroutine that receives, while the bytes are in its cache | None in one profile | Not built |
 
-The first row also has the padding that is described under GET.
+The first row also had the padding that is described under GET. A second series, with each system alone and the disk at full speed, gained less: 20.9, 26.7, 25.6 to
+20.9, 28.6, 28.6, of which the first pair ran on a contended host. MinIO had 25.5 to 38.3, with a median of 36. **The PUT stays at about 0.8 times MinIO, below the requirement.**
 
 **Checksums.** There were four passes, all after the bytes had left the processor's cache, and three of them under the store's append lock.
 Now the goroutine that reads the socket computes the block checksums, and the request carries them to the store. They apply only to the
@@ -71,13 +72,14 @@ for `crypto/md5`. Five streams in lockstep would save at most 2 ms. Assembly of 
 
 ## GET
 
-The log pads each chunk to a 4 KiB boundary, at a cost of at most 0.4% of a full chunk. Older logs need no change, since rows hold positions.
+Nothing here changed the GET. It has 1.5 to 1.6 times MinIO's rate per core-second when it runs alone, and had 1.3 directly after a run of PUTs.
 
 | Change | Runs | Verdict |
 |---|---|---|
 | None; MinIO had 131, 132 and 132 | 210, 205, 212 | |
 | At most 128 KiB unsent per socket, instead of 2 MiB | 204, 203, 215 | Not built |
 | At most 512 KiB | 207, 196, 208 | Not built |
+| Padding each chunk in the log to a 4 KiB boundary, in a second series | 180, 198, 205 with it; 191, 220, 168 without | Removed |
 | Hot chunks in a memfd, sent by `sendfile` | 234, 233, 240 | Not built: it applies only to plain HTTP and to the 64 MiB of hot chunks, and needs a descriptor for each |
 
 ## Small objects in the gateway

@@ -27,7 +27,7 @@ const (
 	payloadSizeStep      = 1 << 10
 	chunkPayloadSizeStep = 64 << 10
 	// chunkBodyOffset is where a chunk starts in its buffer. The buffer starts at a page of the allocator, so the chunk is
-	// aligned like its copy in the log.
+	// page-aligned whatever the size of its header.
 	chunkBodyOffset = 8 << 10
 )
 
