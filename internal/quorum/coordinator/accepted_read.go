@@ -19,7 +19,8 @@ var errValueUnavailable = wire.NewError(wire.CodeUnavailable, "no source has sen
 // acceptedItem is the value of an instance, or a later entry of its key.
 type acceptedItem struct {
 	replica.Item
-	ballot paxos.Ballot // Zero for an entry.
+	ballot   paxos.Ballot // Zero for an entry.
+	isChosen bool         // The votes that a prepare phase has reported prove it.
 }
 
 // readPending returns the chosen value of pending's instance, or a later one (W5). If that is undecided, it completes the
@@ -96,21 +97,22 @@ func (c *Coordinator) fetchAccepted(ctx context.Context, config *routing.Config,
 	return found, err
 }
 
-// selectItem sets a to stored and returns true, if that is an entry of key at or above pending, or the accepted value of its
-// instance at its ballot or a higher one. Such an entry needs no write-back, since a quorum has accepted it.
+// selectItem sets a to stored and returns true, if that is an entry of key at or above pending, or the chosen value of its
+// instance or, if that is undecided, a value at its ballot or a higher one. Such an entry needs no write-back, since a quorum has accepted it.
 func (a *acceptedItem) selectItem(key string, pending *consensus.PendingValue, stored replica.Item) bool {
 	entry := *stored.Entry
 	var ballot paxos.Ballot
 	if entry.Key != key {
 		ballot = consensus.DecodeBallot(entry.Version)
-		if entry.Version.IsZero() || ballot.IsBelow(pending.Ballot) {
+		// A notice marks the chosen value at any ballot, so a loser may have a higher one.
+		if isDecided := pending.IsDecided(); entry.Version.IsZero() || isDecided && entry.WriterID != pending.WriterID || !isDecided && ballot.IsBelow(pending.Ballot) {
 			return false
 		}
 		entry.Key, entry.Version = key, pending.Version
 	} else if entry.Version.IsBelow(pending.Version) {
 		return false
 	}
-	*a = acceptedItem{replica.Item{Entry: &entry, Body: stored.Body}, ballot}
+	*a = acceptedItem{Item: replica.Item{Entry: &entry, Body: stored.Body}, ballot: ballot}
 	return true
 }
 
