@@ -47,3 +47,31 @@ A model of one key checked each option under crashes, wipes, imports and moves.
   the chosen value again, and retried into the key's next write, which it preempted. A hedge now counts the votes that its promises report, and a
   prepare neither waits for other keys' fsyncs nor touches the slot of a decided instance. A separate version query for those votes failed now and then:
   it skipped a source that its slow fsyncs made look unreachable.
+
+## Removing each rule
+
+Each removal is a one-line edit under `go test -overlay`. It ran the scripted tests of this change, the unit tests of `consensus`, and seeds 1 to 90.
+A seed does not fix the goroutine schedule, so its number is one sample. The source's rules are in [their own journal](accepted-values-in-memory.md).
+
+| rule | removal | a test that fails | first seed |
+|---|---|---|---|
+| W1 | A promise is not recorded | `TestImportedValueIsNoVote` | 3 |
+| W1 | A promise ignores unsynced accepts | `TestTokenBesideUnsyncedAcceptPreparesNothing` | 3 |
+| W3 | One promise prepares a ballot | the same | 81 |
+| W3 | A ballot is prepared beside an accepted value | `TestPartIsRefusedAfterAcceptedEndOfUpload` | none |
+| W3 | A prepared ballot is used twice | `TestPreparedBallotCarriesOneValue` | none |
+| W3 | A prepared ballot does not expire | `TestLatePutWithoutQuorumIsRefused` | none |
+| W4 | One vote acknowledges | `TestRetriedCompleteFollowsPutsAfterAcceptedDecision` | 2 |
+| W4 | Hidden keys and the system bucket commit lazily | `TestPartIsRefusedAfterAcceptedEndOfUpload` | 9 |
+| W5 | Reads ignore accepted values | `TestEveryKindOfReadFindsUncommittedWrite` | 2 |
+| W5 | The non-blocking read ignores the local value | the same | 26 |
+| W5 | A batch ignores the local value | the same | none |
+| W5 | Listings ignore accepted keys | the same | 2 |
+| W5 | A read returns an undecided value | `TestImportedValueIsNoVote` | 2 |
+| W5 | An imported value is a vote | the same | none |
+| W5 | Votes at different ballots add up | only the unit test `TestFindPending` | none |
+| W5 | Votes of an earlier config version count | the same | none |
+| W5 | Obsolete instances count | `TestForcedRecoveryDropsValueThatIsKnownToHaveLost` | none |
+| W5 | A quorum of fetched entries decides a read | none | 25 |
+| W6 | Any blind winner overwrites a loser | `TestLoserIsNotOverwrittenByEarlierGroup` | none |
+| W6 | Token requests form no groups | `TestRacingWritesOfOneKeyShareInstances`: 128 writes take 304 to 342 tokens, against 146 to 192 | none |

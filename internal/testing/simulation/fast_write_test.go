@@ -251,6 +251,7 @@ func TestRacingWritesOfOneKeyShareInstances(t *testing.T) {
 					s.getMachine(name).diskFaults.syncLatency.Store(int64(syncLatency))
 				}
 				var waits []func() error
+				tokenCount := s.countMessages(matchRequests(wire.MethodToken))
 				for range clientCount {
 					writer := s.newClientVia(stepTimeout / 2)
 					var puts []write
@@ -271,6 +272,9 @@ func TestRacingWritesOfOneKeyShareInstances(t *testing.T) {
 				require.NoError(s.t, err)
 				firstBase := object.Version{}.GetInstanceBase(uint64(s.partitionID), s.getConfig().Epoch)
 				require.Less(s.t, found.Entry.Version.CASCount-firstBase.CASCount, uint64(clientCount*writeCount/4))
+				if syncLatency == 0 { // Otherwise the clients hedge their tokens.
+					require.Less(s.t, tokenCount.Load(), int32(2*clientCount*writeCount))
+				}
 				s.healCluster()
 			})
 		})
