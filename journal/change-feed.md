@@ -26,6 +26,43 @@ The cursor has a checksum and no MAC. A forged position only makes its holder mi
 
 Waiting inside the round's request would have raised the client's latency estimate of the node, triggered hedges and held an admission slot. So the wait is a request of its own, which carries no data.
 
+## Webhooks
+
+| question | options | choice |
+|---|---|---|
+| Queue | A spool of events on each node; the feed | The feed. A spool is filled on the write path, grows while a receiver is dead, and is lost with its disk. The price is that changes of one key merge. |
+| Storage of the rules | The bucket's settings; the directory | The directory. Settings travel in every redirect and in every client's cache. The price is that a change needs the system bucket. |
+| Worker | A lease in the cursor's entry; asking the other sources | Asking. A lease is a write every few seconds for each idle bucket. Two workers only repeat events, so nothing needs exclusion. |
+| New rules | The running worker reads them; a new subscription | A new one. A worker learns of a change seconds late, and would by then have passed events that only the new rules select. |
+| Lag | Time since the last complete round; age of the oldest pending event | The larger of both. The first alone restarts at zero when another node takes over, and a saved time is days old in an idle bucket. |
+
+A save of the cursor is a change of the bucket, so it advances the cursor. Saving every new cursor would never end. A worker saves only after events or a change of sources.
+
+## Each rule's test
+
+Each rule was removed alone, and the simulation's tests of watches were run.
+
+| removed | a test that fails |
+|---|---|
+| Sources list their accepted values | `TestWatchIsIncompleteUntilItReportsUncommittedValue` |
+| A listed value above the agreed entry needs a read | the same |
+| An event's entry is at a quorum | `TestWatchPassesNoEntryThatAReadWouldMiss`, and over 10 of the 24 fixed seeds |
+| A position passes only confirmed rows | the same, and 3 seeds |
+| A version behind any position is omitted | `TestWatchRepeatsNothingWhenLaggingSourceCatchesUp` |
+| A position moves to the earlier head | `TestWatchSkipsBackfillOfPendingSource` |
+| ... only after a complete round | `TestWatchSkipsNoBacklog` |
+| ... only if the source holds nothing unconfirmed there | `TestWatchPassesNoEntryThatAReadWouldMiss` |
+| A source passes on its cursors | `TestWatchTakesPositionOfNewSourceFromItsPeers` |
+| ... only at the end of its feed | `TestWatchSkipsNoBacklog` |
+| ... only if it is not of a split's child | `TestWatchTakesNoPositionFromChildOfRunningSplit` |
+| A child inherits the positions from before the round | `TestWatchReportsWritesFromBeforeSplitInChild` |
+| Imported rows are omitted | `TestStoppedWatchResumesAfterSplitWipeAndMoves` |
+| A position belongs to one lineage of the disk | `TestWatchVoidsPositionOfWipedSource` |
+| A new epoch voids the positions | `TestWatchReportsResetAfterForcedRecovery` |
+| A change ends the waits | `TestIdleWatchIsWokenByWrite` |
+
+The second round of a watch's start was not removed. Webhooks are tested on real processes only.
+
 ## Wrong guesses
 
 - An empty batch within a second of the previous one was dropped. An idle consumer then kept a cursor from before a split for 5 s, and saw the child's keys again. Such a batch is now delayed.
