@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/minio/minio-go/v7/pkg/notification"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
@@ -227,5 +229,40 @@ func TestWebhook(t *testing.T) {
 			require.NoError(t, err)
 			require.NotRegexp(t, "whsec_|user:password|/second", string(log))
 		}
+	})
+}
+
+// Each node has more subscriptions with a large batch than it holds at a time.
+func TestWebhookDrainsTheBacklogsOfManyBuckets(t *testing.T) {
+	t.Parallel()
+	const bucketCount, keyCount = 120, 70
+	c, seen := startCluster(t, 3), newMirror()
+	r := c.startReceiver("shared", func(record *notification.Event) {
+		seen.applyEvent(record.S3.Bucket.Name+"/"+record.S3.Object.Key, record.S3.Object.Sequencer, false)
+	})
+	r.isFailing.Store(true)
+	gateway := c.openS3Client(c.File.AccessKey, c.File.SecretKey)
+	var buckets errgroup.Group
+	buckets.SetLimit(16)
+	for index := range bucketCount {
+		buckets.Go(func() error {
+			name := fmt.Sprintf("bucket-%d", index)
+			err := cmp.Or(c.store.CreateBucket(c.ctx, name), c.putRules(gateway, name, r.createRule("first", allCreations)))
+			for key := 0; key < keyCount && err == nil; key++ {
+				_, err = c.store.Put(c.ctx, name, strconv.Itoa(key), strings.NewReader("x"), nil)
+			}
+			return cmp.Or(err, c.putRules(gateway, name, r.createRule("second", allCreations))) // Its worker reads all keys in one batch.
+		})
+	}
+	require.NoError(t, buckets.Wait())
+	c.waitForMetric("webhook_workers", func(sum float64) bool { return sum >= bucketCount })
+	r.isFailing.Store(false)
+	c.waitForCheck(func() error {
+		seen.mutex.Lock()
+		defer seen.mutex.Unlock()
+		if len(seen.versions) != bucketCount*keyCount {
+			return fmt.Errorf("%d keys have had an event, expected %d", len(seen.versions), bucketCount*keyCount)
+		}
+		return nil
 	})
 }
