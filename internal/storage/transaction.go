@@ -22,6 +22,9 @@ type Transaction struct {
 	startBytes   int64
 	// hasReservation is set while the operations belong to a key for which space is reserved.
 	hasReservation bool
+	// recentState is the state of recentSource, which each operation reads several times.
+	recentSource routing.SourceID
+	recentState  sourceState
 	// undoCallbacks are the arguments of OnRollback, oldest first.
 	undoCallbacks []func()
 }
@@ -137,7 +140,6 @@ func (t *Transaction) putChecksummedRow(o *operation, body []byte, computed *obj
 		o.Keyspace = o.Sequence
 	}
 	t.countImportedBody(body)
-	t.group.alignBody(len(body))
 	t.appendOperation(o, body, previous)
 	return t.err == nil, t.err
 }

@@ -44,7 +44,7 @@ type call struct {
 	config *routing.Config
 	// isForwarded leaves most retries to the client on whose behalf the request is made.
 	isForwarded bool
-	// preferred has just answered, so it is less likely to be silent than the other candidates. It may be nil.
+	// preferred can serve a write in fewer rounds than the other candidates; see write_affinity.go. It may be nil.
 	preferred *server
 	// pinned has state that the call needs, and so gets the first attempt unless it is unreachable. It may be nil.
 	pinned *server
@@ -351,6 +351,7 @@ func (o *operation) handleResult(result *attemptResult, now time.Time) (configVe
 			o.recordHedgeSuccess(now)
 		}
 		o.closeSurplusConnections(result.candidate)
+		o.connectToSource(result.candidate, now)
 		return configVersion, nil, true
 	}
 	if o.route == nil && o.call.request != nil && result.status != nil && status.Code != wire.CodeOverloaded {

@@ -57,7 +57,7 @@ func (t NodeTransport) Send(listedAddress string, request rpc.Request, done func
 	}
 	maxDelay, endRequest := time.Duration(0), (*health.Endpoint).EndPacedRequest
 	if request.IsDeferrable {
-		maxDelay, endRequest = rpc.MaxWriteInterval, (*health.Endpoint).EndDeferredRequest
+		maxDelay, endRequest = rpc.MaxDeferral, (*health.Endpoint).EndDeferredRequest
 	}
 	start, method := endpoint.BeginDeferredRequest(maxDelay), request.Method
 	c.Transport.Send(address, request, func(response rpc.Response, err error) {
@@ -67,7 +67,7 @@ func (t NodeTransport) Send(listedAddress string, request rpc.Request, done func
 		case err != nil && !errors.Is(err, rpc.ErrTimeout):
 		case method == wire.MethodVersions:
 			endpoint.RecordSample(health.KindQuery, latency)
-		case method == wire.MethodReplicate:
+		case method == wire.MethodReplicate || method == wire.MethodInstancePaxos:
 			endpoint.RecordSample(health.KindWrite, latency)
 		}
 		done(response, err)

@@ -61,6 +61,7 @@ type Hints struct {
 	Loads            []uint8     // Load of each source of that config, from 0 (idle) to 255 (refusing).
 	IsHedgeForbidden bool
 	CacheAddresses   []string
+	IsCrowded        bool // The sender or a source has so many connections that a quiet client should keep its requests forwarded.
 }
 
 // Status starts every response header. A Status with a failure code is the error type of all packages above this one.
@@ -70,7 +71,8 @@ type Status struct {
 	Config           *routing.Config // Set when the node has a newer config than the request named.
 	RetryAfterMicros uint32
 	Hints            *Hints
-	IsWriteLimit     bool // CodeOverloaded is due to the write limit of a transfer, not to the node's load.
+	IsWriteLimit     bool   // CodeOverloaded is due to the write limit of a transfer, not to the node's load.
+	WinnerID         uint64 // With CodeConflict to a put: the writer that has won the token's base, or 0.
 }
 
 func (s *Status) Error() string {

@@ -43,8 +43,8 @@ func (z Code) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint16(o, uint16(z.Unreachable))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
 	for za0001 := range z.Loads {
@@ -55,6 +55,7 @@ func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.CacheAddresses {
 		o = msgp.AppendString(o, z.CacheAddresses[za0002])
 	}
+	o = msgp.AppendBool(o, z.IsCrowded)
 	return
 }
 
@@ -137,6 +138,14 @@ func (z *Hints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsCrowded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCrowded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -155,14 +164,15 @@ func (z *Hints) Msgsize() (s int) {
 	for za0002 := range z.CacheAddresses {
 		s += msgp.StringPrefixSize + len(z.CacheAddresses[za0002])
 	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Code))
 	o = msgp.AppendString(o, z.Message)
 	if z.Config == nil {
@@ -185,6 +195,7 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsWriteLimit)
+	o = msgp.AppendUint64(o, z.WinnerID)
 	return
 }
 
@@ -271,6 +282,14 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WinnerID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WinnerID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -297,6 +316,6 @@ func (z *Status) Msgsize() (s int) {
 	} else {
 		s += z.Hints.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint64Size
 	return
 }
