@@ -1,0 +1,44 @@
+# The peer exchange
+
+**Problem.** On one-core machines an operation cost 11 packets, and packets were most of the CPU time ([real machines](real-machines.md)).
+Each direction between two nodes had a connection of its own, and nearly every message left alone. [The protocol](../docs/protocol.md#the-peer-exchange) has the result.
+
+**Method.** `benchmarks/run-tunneled` emulates 18 such machines on one host: a network namespace and a CPU for each node, and on that CPU a tunnel that
+delays each packet by 1 ms and spends 100 µs on it. The workload is `workloads/small-machines.toml`, with a warm-up of 5 s and 8 s of load. Packets are TCP segments
+of the servers, in and out. Without the exchange the emulated machines are 55% busy, with a p99 of 30 / 60 ms; real ones were 43 to 68% busy. Nothing here was measured on real machines.
+
+## Gains
+
+GAINS
+
+## One connection
+
+| option | result |
+|---|---|
+| A caller announces its address, and the server calls back on that connection | Rejected. Two processes can claim one address, and a node that nobody can dial would look reachable. |
+| **Both sides dial, and then keep the connection of the lower process ID** | Chosen. Only a dial binds an address to a process, and both connections have had both proofs of continuity. It costs no more handshakes than before. |
+
+- **Alone it gained nothing.** Linux stops delaying acknowledgements on the side that called last, so on a sparse link the next request from the other side
+  cost four packets, not three. The loop now turns the delay on again.
+- **Back pressure deadlocks.** A server stopped reading a connection with 16 MiB of queued responses. With two directions both sides could stop. The first fix parked
+  up to 32 MiB of requests and then stopped reading; a test filled that too. Now such a connection is always read.
+- **A response is no reason for a heartbeat.** With the old rule, "input since the last output", two idle nodes would answer each other's heartbeats for good.
+
+## Pacing
+
+One write per slot, with slots that all connections share, needs one timer wake-up per interval for a node. The utilization alone must not set the interval: a closed loop of
+64 clients keeps 8 cores busy, and would lose most of its rate to an interval of 8 ms. So the round trip and the frame rate bound it. That was reasoned, not measured.
+
+Pacing interacts with every latency estimate. A paced cellmate looks slower than an idle third copy, so reads would leave the link on which they share packets. Each response
+therefore tells how long it was held. Two more rules came from runs on a contended host, in which a node hedged 30 to 80% of its reads, and packets rose from 8 to 13 per operation:
+a peer is suspected by its silence, not by the age of a batch, and a cellmate is avoided only while it is suspected.
+
+`--peer-write-interval` fixes the interval. The delay of writes on the nodes of a [hot bucket](hot-buckets.md), and poll moderation, stay: both gained on real machines.
+
+## Not built
+
+| idea | why |
+|---|---|
+| Heartbeats of continuity on the two-way connection | They are 9 calls a second, or 0.16 packets per operation. Partners are chosen by hash, so in a large cluster none is on a busy link; with both cellmates as partners the gain would be 0.04. A heartbeat that tries the shared connection first can also miss more than the four rounds after which a partner counts as silent (R18). |
+| A message every 20 s on the links to third copies | Checkpoints already reach 240 peers within the idle time, and TCP probes keep the path open. |
+| Announcements that wait seconds for another frame | At most 0.2 packets per operation, for slower convergence. |
