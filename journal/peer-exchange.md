@@ -9,7 +9,16 @@ of the servers, in and out. Without the exchange the emulated machines are 55% b
 
 ## Gains
 
-GAINS
+5,300 operations a second, with cells and writes of one fsync in every row. Three runs each; the host was contended in some, which the worst figures show.
+
+| variant | packets per operation | busy | read / write p99 of each run, ms |
+|---|---|---|---|
+| One connection for each direction | 9.7 (one run collapsed) | 55% | infinite; 30 / 60; 31 / 59 |
+| Two-way | 9.7 to 10.3 | 54 to 57% | 918 / 1,770; 37 / 69; 28 / 52 |
+| and automatic pacing (5 to 6 ms) | 8.8 to 9.5 | 50 to 53% | 293 / 541; 42 / 74; 27 / 49 |
+| and a fixed interval of 8 ms instead | 7.8 | 47 to 48% | 41 / 76; 41 / 73; 35 / 64 |
+
+On 9 nodes, one run each: 10.2 packets before cells and one-fsync writes, 9.4 with them, 9.0 with two-way connections, and 8.3 at 4 ms.
 
 ## One connection
 

@@ -215,6 +215,7 @@ func (p *proposer) createPhaseRequest(config *routing.Config, ballot paxos.Ballo
 	request := peer.Request{Config: config, Targets: config.GetPossibleVoters(), Method: wire.MethodInstancePaxos, Message: message, Timeout: timeout}
 	if value != nil {
 		message.Value, request.Body, request.IsBulk = value.Entry, value.Body, len(value.Body) >= bulkBodySize
+		request.Deferrable = p.coordinator.Caller.SelectDeferrable(config)
 	}
 	return request, message
 }

@@ -30,6 +30,7 @@ type Request struct {
 	Body       []byte
 	Timeout    time.Duration // DefaultTimeout if 0.
 	IsBulk     bool
+	Deferrable routing.Set // The targets whose request has rpc.Request.IsDeferrable.
 	// BodyChecksums may be nil; see rpc.Request.
 	BodyChecksums *object.BlockChecksums
 }
@@ -181,7 +182,9 @@ func (g *gathering[Reply, Pointer]) sendFenced(index int, mayPush bool) {
 		g.reportOutcome(outcome[Reply]{index: index, err: errLagging})
 		return
 	}
-	caller.GetTransport(source.NodeID).Send(source.Address, g.encoded, func(response rpc.Response, err error) {
+	encoded := g.encoded
+	encoded.IsDeferrable = g.request.Deferrable.Contains(index)
+	caller.GetTransport(source.NodeID).Send(source.Address, encoded, func(response rpc.Response, err error) {
 		message := new(Reply)
 		if err != nil {
 			err = wire.NewError(wire.CodeUnavailable, "%v", err)
