@@ -28,3 +28,17 @@ read, so a disk that is stopped within it can hold new formats under the old num
 
 This release has no format above version 4, so nothing calls `Directory.GetClusterVersion` to choose one yet. The test's second build is
 this source with version 5 set by the linker. It exercises the negotiation, the disk's number and the commands, and no difference in a message.
+
+## Rule removal
+
+| Removed | Fails |
+|---|---|
+| `safe-to-stop` counts voters, not nodes that are up | `TestCheckStopCountsOnlyCurrentVoters`, `TestSafeToStopWaitsForTheRecoveryOfARestartedNode` |
+| Finalization refuses an older build | `TestNoRequestFailsDuringUpgradeRollbackAndFinalization` |
+| A raised server refuses earlier versions | The same |
+| A node on an empty disk takes the cluster version | The same |
+
+The test under load passes without the first rule, as its recoveries are short. So did a first version of the command's test, on three nodes: the last
+node restarted itself (R18) and counted as down.
+
+The test under load makes 14 restarts on four nodes, with about 10,000 requests of Go and S3 clients. It took 15 to 18 s in four runs on a shared machine, and no request failed.
