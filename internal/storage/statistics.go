@@ -17,6 +17,7 @@ type Statistics struct {
 	SegmentCount          int
 	ReserveBytes          int64 // The free space below which IsNearlyFull is set.
 	IsNearlyFull          bool
+	AcceptedFill          float64 // See GetAcceptedFill.
 
 	SyncCount    uint64
 	SyncDuration time.Duration // Total time spent writing and syncing frames.
@@ -94,6 +95,9 @@ func (s *Store) getUsedBytes() int64 {
 	return sample.usedBytes + s.counters.sumWrittenBytes() - sample.writtenBytes
 }
 
+// GetSyncLatency returns Statistics.SyncLatency.
+func (s *Store) GetSyncLatency() time.Duration { return time.Duration(s.counters.syncLatency.Load()) }
+
 // GetStatistics returns the current statistics. Sizes are up to a second old.
 func (s *Store) GetStatistics() Statistics {
 	c := &s.counters
@@ -101,9 +105,9 @@ func (s *Store) GetStatistics() Statistics {
 	return Statistics{
 		TotalBytes: budget.totalBytes, FreeBytes: s.getAvailableBytes(budget), UsedBytes: sample.usedBytes,
 		LiveBytes: sample.liveBytes, IndexBytes: sample.indexBytes, SegmentCount: sample.segmentCount,
-		ReserveBytes: budget.reserveBytes, IsNearlyFull: s.IsNearlyFull(),
+		ReserveBytes: budget.reserveBytes, IsNearlyFull: s.IsNearlyFull(), AcceptedFill: s.GetAcceptedFill(),
 		SyncCount: c.syncCount.Load(), SyncDuration: time.Duration(c.syncDuration.Load()),
-		SyncLatency: time.Duration(c.syncLatency.Load()), WrittenBytes: c.writtenBytes.Load(),
+		SyncLatency: s.GetSyncLatency(), WrittenBytes: c.writtenBytes.Load(),
 		CompactedSegmentCount: c.compactedSegmentCount.Load(), ScrubbedBytes: c.scrubbedBytes.Load(),
 		DamagedCount: c.damagedCount.Load(),
 		EntryCache:   s.entryCache.GetStatistics(), BodyCache: s.bodyCache.GetStatistics(),

@@ -165,7 +165,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.loopback = &loopback{Transport: options.Transport, address: options.Address, identity: n.identity, serve: serve,
 		tryServe: mux.TryServeCall, handoff: make(chan *rpc.Call)}
 	caller := &peer.Caller{NodeID: options.ID, Transport: n.loopback, EventLoop: options.EventLoop, Health: new(health.Tracker),
-		Addresses: n.addresses, Install: n.installConfigs}
+		Addresses: n.addresses, Promises: n.Replicas.Promises, Install: n.installConfigs}
 	quorums := &coordinator.Coordinator{Context: n.ctx, Caller: caller, Replicas: n.Replicas, Clock: options.Clock, TokenKey: options.Secret.DeriveKey("write token"),
 		OtherTokenKeys: options.OtherSecrets.DeriveKeys("write token"),
 		GetKnownConfig: func(partitionID routing.PartitionID) *routing.Config { return n.Directory.GetConfig(partitionID) }}
@@ -216,10 +216,11 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.Webhooks.Register(mux)
 	keysample.Server{Meter: n.meter, Replicas: n.Replicas, Store: n.Store}.Register(mux)
 	wire.Register(mux, wire.MethodInspect, n.serveInspect)
+	overdue := replication.OverdueResolver{Replicas: n.Replicas, Commit: quorums.CommitAccepted, Logger: options.Logger}
 	reportUtilization := func(ctx context.Context) { n.reportUtilization(ctx, clients.GetBalancer()) }
 	detectSnapshots := func(ctx context.Context) { snapshots.Run(ctx, n.listWitnesses) }
 	return []func(context.Context){n.Directory.Run, exchanger.Run, antiEntropy.Run, clients.ExchangeSlowReports, n.registerSelf, n.Admin.Run, reportUtilization,
-		detectSnapshots, n.sendHeartbeats}, nil
+		detectSnapshots, overdue.Run, n.sendHeartbeats}, nil
 }
 
 // advanceConfig has an unchanged successor chosen, which fences the requests of earlier versions.

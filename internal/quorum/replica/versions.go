@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -36,15 +37,16 @@ func (r *Registry) answerQuery(query *wire.VersionQuery, mayBlock bool) (answer 
 			return err
 		}
 		if query.Prepare != nil {
-			if err := checkBallot(*query.Prepare, query.Fence); err != nil {
+			if err := cmp.Or(checkBallot(*query.Prepare, query.Fence), replica.checkTableSpace(sourceID, tokenFill)); err != nil {
 				return err
 			}
-			// On a nearly full disk, a write needs the prepare phase that reserves its space.
-			answer.IsPromised = !r.store.IsNearlyFull() &&
+			answer.IsPromised = !r.needsReservations() &&
 				r.Promises.Promise(consensus.FindSlot(config.GetBucketID(), query.Key), *query.Prepare) == consensus.PromiseGranted
 		}
 		answer.Accepted = r.findAccepted(sourceID, query.Key)
-		if mayBlock {
+		if query.IsForToken && r.store.IsEntryAbsent(sourceID, query.Key) {
+			isKnown = true
+		} else if mayBlock {
 			stored, err = r.store.GetEntry(sourceID, query.Key)
 		} else {
 			stored, isKnown, err = r.store.TryGetEntry(sourceID, query.Key)
