@@ -94,7 +94,7 @@ func (c *client) getObject(bucket, key string, options dispatch.GetOptions) (*co
 		c.checkVersion(expected, found.Entry.Version.String())
 	}
 	c.endOperation(operation, nil)
-	c.cluster.monitor.confirmVersion(bucket, found.ConfigVersion, key, found.Entry.Version, time.Unix(0, operation.Start))
+	c.cluster.monitor.confirmVersion(bucket, found.ConfigVersion, key, confirmedWrite{found.Entry.Version, &found.Entry.MD5}, time.Unix(0, operation.Start))
 	c.cluster.monitor.checkServedState(bucket, found.ConfigVersion, key, time.Unix(0, operation.Start))
 	if expected == nil || options.IsHeadOnly {
 		return expected, nil
@@ -177,7 +177,11 @@ func (c *client) writeObject(w write) error {
 	}
 	result, err := c.dispatcher.Write(ctx, w.bucket, &entry, inline, w.getOptions())
 	if c.endOperation(operation, err); err == nil {
-		c.cluster.monitor.confirmVersion(w.bucket, result.ConfigVersion, w.key, result.Version, time.Unix(0, operation.Start))
+		written := confirmedWrite{version: result.Version}
+		if result.OverwrittenWriterID == 0 {
+			written.md5 = &entry.MD5
+		}
+		c.cluster.monitor.confirmVersion(w.bucket, result.ConfigVersion, w.key, written, time.Unix(0, operation.Start))
 		if w.getOptions().NeedsVersion {
 			c.checkVersion(w.content, object.FormatWriteVersion(result.Version, result.OverwrittenWriterID))
 		}

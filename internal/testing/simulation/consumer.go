@@ -36,7 +36,7 @@ type consumer struct {
 // confirmedSnapshot holds the versions that clients had seen at one time.
 type confirmedSnapshot struct {
 	takenAt  time.Time
-	versions map[string]object.Version
+	versions map[string]confirmedWrite
 }
 
 func (c *cluster) newConsumer(prefix string, isFromBeginning bool) *consumer {
@@ -94,10 +94,10 @@ func (c *consumer) recordBatch(batch watch.Batch) {
 		}
 	}
 	for ; len(c.snapshots) > 0 && !c.snapshots[0].takenAt.After(batch.CaughtUpAt); c.snapshots = c.snapshots[1:] {
-		for key, version := range c.snapshots[0].versions {
+		for key, written := range c.snapshots[0].versions {
 			latest, isKnown := c.latest[key] // A listing omits deleted keys.
-			if c.isWatched(key) && (isKnown || c.options.IsFromBeginning) && latest.Version.IsBelow(version) {
-				m.reportViolation("%s has caught up with version %v of key %q, but %v was acknowledged before", c.name, latest.Version, key, version)
+			if c.isWatched(key) && (isKnown || c.options.IsFromBeginning) && latest.Version.IsBelow(written.version) {
+				m.reportViolation("%s has caught up with version %v of key %q, but %v was acknowledged before", c.name, latest.Version, key, written.version)
 			}
 		}
 	}

@@ -69,7 +69,8 @@ func simulateDisasterSeed(t *testing.T, seed uint64, setCluster func(*cluster)) 
 func (f *disasterRun) runFaultPhase() {
 	r := f.random
 	f.network.faults.Store(&linkFaults{delayRate: pickValue(r, 0, .01), duplicateRate: pickValue(r, 0, .05), resetRate: 1,
-		methodLossRates: map[rpc.Method]float64{wire.MethodReplicate: .15, wire.MethodExchangeConfig: pickValue(r, 0, .2), wire.MethodConfigPaxos: pickValue(r, 0, .05)},
+		methodLossRates: map[rpc.Method]float64{wire.MethodReplicate: .15, wire.MethodInstancePaxos: .15, wire.MethodCommit: .5,
+			wire.MethodExchangeConfig: pickValue(r, 0, .2), wire.MethodConfigPaxos: pickValue(r, 0, .05)},
 		methodDelayRates: map[rpc.Method]float64{wire.MethodExchangeConfig: pickValue(r, 0, .3, .8), wire.MethodConfigPaxos: pickValue(r, 0, .3),
 			wire.MethodBackfill: pickValue(r, 0, .8)}})
 	f.network.dropMessages(matchRequests(wire.MethodAnnounce))
@@ -147,8 +148,9 @@ func (f *disasterRun) takeQuorum(backups map[string]*vfs.MemFS) {
 	for _, name := range names {
 		store, sourceID := f.getMachine(name).getNode().Store, f.getReplica(name).GetSourceID()
 		f.heldKeys[routing.NodeID(name)] = slices.DeleteFunc(slices.Clone(f.earlierKeys), func(key string) bool {
+			isAccepted := len(store.GetAccepted(sourceID, key)) > 0 // A commit replaces the value by the entry, so it is read first.
 			stored, err := store.GetEntry(sourceID, key)
-			return err != nil || !stored.IsLive()
+			return err != nil || !stored.IsLive() && !isAccepted
 		})
 	}
 	f.random.Shuffle(len(names), func(first, second int) { names[first], names[second] = names[second], names[first] })

@@ -13,16 +13,31 @@ import (
 	"github.com/reelhouse/reelstore/internal/storage"
 )
 
-// isLacking reports whether a source certainly lacks version of key: it has only lower ones, or that one without all its
+// confirmedWrite is a version that a client has written or read.
+type confirmedWrite struct {
+	version object.Version
+	md5     *[16]byte // Nil if version is only a lower bound, as for a write that was acknowledged as overwritten.
+}
+
+// isCoveredBy reports whether value preserves w. Another value of its instance or of a later one does not, since that may lose.
+func (w confirmedWrite) isCoveredBy(value *storage.Accepted) bool {
+	version := value.Base.GetSuccessor()
+	if w.md5 == nil {
+		return !version.IsBelow(w.version)
+	}
+	return version == w.version && value.GetHiddenEntry().MD5 == *w.md5
+}
+
+// isLacking reports whether a source certainly lacks a write of key: it has only lower versions, or that one without all its
 // chunks (R6). An accepted value counts if reads honour it (W5). Damage does not count, because the source knows of it.
-func isLacking(store *storage.Store, sourceID routing.SourceID, config *routing.Config, key string, version object.Version) bool {
+func isLacking(store *storage.Store, sourceID routing.SourceID, config *routing.Config, key string, written confirmedWrite) bool {
 	for _, value := range store.GetAccepted(sourceID, key) { // A commit replaces it by the entry, so it is read first.
-		if hidden := value.GetHiddenEntry(); !value.Base.GetSuccessor().IsBelow(version) && consensus.CommitsLazily(config, key, value.Base.GetSuccessor()) &&
+		if hidden := value.GetHiddenEntry(); written.isCoveredBy(value) && consensus.CommitsLazily(config, key, value.Base.GetSuccessor()) &&
 			!isEntryLacking(store, sourceID, hidden.Key, hidden.Version) {
 			return false
 		}
 	}
-	return isEntryLacking(store, sourceID, key, version)
+	return isEntryLacking(store, sourceID, key, written.version)
 }
 
 func isEntryLacking(store *storage.Store, sourceID routing.SourceID, key string, version object.Version) bool {
@@ -39,9 +54,9 @@ func isEntryLacking(store *storage.Store, sourceID routing.SourceID, key string,
 	return false
 }
 
-// confirmVersion records that a client's write or read, which began at start, has returned version under a config of
-// name. That version or a higher one must be durable on two copies now, and in every quorum from now on.
-func (m *monitor) confirmVersion(name string, configVersion uint64, key string, version object.Version, start time.Time) {
+// confirmVersion records that a client's write or read, which began at start, has returned written under a config of
+// name. Its version or a higher one must be durable on two copies now, and in every quorum from now on.
+func (m *monitor) confirmVersion(name string, configVersion uint64, key string, written confirmedWrite, start time.Time) {
 	configs := m.findServingConfigs(name, configVersion, key, start)
 	if len(configs) == 0 {
 		m.reportViolation("%s/%s was served under config version %d, which no node has installed for that key in a live bucket", name, key, configVersion)
@@ -55,9 +70,9 @@ func (m *monitor) confirmVersion(name string, configVersion uint64, key string, 
 	}
 	m.mutex.Lock()
 	confirmed := m.buckets[bucketID].confirmed
-	isNew := confirmed[key].IsBelow(version)
+	isNew := confirmed[key].version.IsBelow(written.version)
 	if isNew {
-		confirmed[key] = version
+		confirmed[key] = written
 	}
 	m.mutex.Unlock()
 	if !isNew {
@@ -65,21 +80,21 @@ func (m *monitor) confirmVersion(name string, configVersion uint64, key string, 
 	}
 	holderCount := 0
 	for _, host := range m.cluster.machines {
-		if host.isHolder(bucketID, key, version) || host.stoppedAt.Load() >= start.UnixNano() { // A process that has stopped since may have held it.
+		if host.isHolder(bucketID, key, written) || host.stoppedAt.Load() >= start.UnixNano() { // A process that has stopped since may have held it.
 			holderCount++
 		}
 	}
 	if holderCount < 2 && m.getNewestByID(bucketID).Status != routing.StatusDeleted {
-		m.reportViolation("%s/%s was acknowledged at version %v, which is durable on %d copies", name, key, version, holderCount)
+		m.reportViolation("%s/%s was acknowledged at version %v, which is durable on %d copies", name, key, written.version, holderCount)
 	}
-	m.checkQuorumsHold(bucketID, key, version)
+	m.checkQuorumsHold(bucketID, key, written)
 }
 
-// isHolder reports whether the running node may have version of key in any partition of a bucket.
-func (m *machine) isHolder(bucketID routing.PartitionID, key string, version object.Version) bool {
+// isHolder reports whether the running node may have a write of key in any partition of a bucket.
+func (m *machine) isHolder(bucketID routing.PartitionID, key string, written confirmedWrite) bool {
 	running := m.getNode()
 	return running != nil && slices.ContainsFunc(running.Replicas.ListReplicas(), func(local *replica.Replica) bool {
-		return local.GetConfig().GetBucketID() == bucketID && !isLacking(running.Store, local.GetSourceID(), local.GetConfig(), key, version)
+		return local.GetConfig().GetBucketID() == bucketID && !isLacking(running.Store, local.GetSourceID(), local.GetConfig(), key, written)
 	})
 }
 
@@ -88,23 +103,23 @@ func (m *monitor) checkQuorums(config *routing.Config) {
 	m.mutex.Lock()
 	confirmed := maps.Clone(m.buckets[config.GetBucketID()].confirmed)
 	m.mutex.Unlock()
-	for key, version := range confirmed {
+	for key, written := range confirmed {
 		if config.Interval.ContainsKey(key) {
-			m.checkQuorumsHold(config.GetBucketID(), key, version)
+			m.checkQuorumsHold(config.GetBucketID(), key, written)
 		}
 	}
 }
 
 // checkQuorumsHold reports a violation if the running voters that lack a confirmed version form a quorum of the newest
 // config that covers key. That finds a lost write even if no client reads from that quorum.
-func (m *monitor) checkQuorumsHold(bucketID routing.PartitionID, key string, version object.Version) {
+func (m *monitor) checkQuorumsHold(bucketID routing.PartitionID, key string, written confirmedWrite) {
 	owner := m.findOwner(bucketID, key)
 	config := owner.SelectQuorums(owner.Interval.ComputeRoutingKey(key))
 	lacking := m.cluster.selectVoters(config, func(running *node.Node, source *routing.Source) bool {
-		return isLacking(running.Store, source.ID, config, key, version)
+		return isLacking(running.Store, source.ID, config, key, written)
 	})
 	if config.HasQuorum(lacking) && m.findOwner(bucketID, key) == owner {
-		m.reportViolation("a quorum of %v (source indexes %b) lacks the acknowledged version %v of key %q", config, lacking, version, key)
+		m.reportViolation("a quorum of %v (source indexes %b) lacks the acknowledged version %v of key %q", config, lacking, written.version, key)
 	}
 }
 

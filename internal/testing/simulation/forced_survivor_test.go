@@ -31,7 +31,7 @@ func (s *scenario) isTestKeyKept() (isKept bool) {
 		isKept = false
 		for _, source := range config.Sources {
 			if host := s.getMachine(string(source.NodeID)); host.getNode() != nil && host.checkVoter(config) == nil {
-				voterCount, isKept = voterCount+1, isKept || !isLacking(host.getNode().Store, source.ID, config, testKey, object.Version{CASCount: 1})
+				voterCount, isKept = voterCount+1, isKept || !isLacking(host.getNode().Store, source.ID, config, testKey, confirmedWrite{version: object.Version{CASCount: 1}})
 			}
 		}
 		return voterCount >= 2 && !config.IsMoving()

@@ -14,7 +14,7 @@ type bucketRecord struct {
 	configs   []*routing.Config // Every chosen config, in the order of observation.
 	deletedAt time.Time         // Zero until the root is deleted.
 	// confirmed holds the highest version of each key that a client has written or read.
-	confirmed map[string]object.Version
+	confirmed map[string]confirmedWrite
 	states    []stateConfirmation
 }
 
@@ -27,7 +27,7 @@ func (b *bucketRecord) isLive(name string, instant time.Time) bool {
 func (m *monitor) addToBucket(config *routing.Config) {
 	bucket := m.buckets[config.GetBucketID()]
 	if bucket == nil {
-		bucket = &bucketRecord{confirmed: map[string]object.Version{}}
+		bucket = &bucketRecord{confirmed: map[string]confirmedWrite{}}
 		m.buckets[config.GetBucketID()] = bucket
 	}
 	for _, other := range bucket.configs {

@@ -152,6 +152,8 @@ func (p *profile) addMethodLosses(r random) {
 	rates[wire.MethodReplicateTombstones], rates[wire.MethodReplicateRenewal] = rates[wire.MethodReplicate], rates[wire.MethodReplicateChunk]
 	rates[wire.MethodCommit] = pickValue(r, 0, .3, .9) // Values then stay accepted until they are overdue.
 	p.burstRate = pickValue(r, 0, .1, .4)
+	delays := p.links.methodDelayRates // Accept messages and notices are as late as the entries that they stand for.
+	delays[wire.MethodInstancePaxos], delays[wire.MethodCommit] = max(delays[wire.MethodInstancePaxos], delays[wire.MethodReplicate]), delays[wire.MethodReplicate]
 	lossyShare := pickValue(r, 0, 0, 0, .2)
 	for method := range rpc.Method(math.MaxUint8) {
 		if _, isNamed := rates[method]; r.drawEvent(lossyShare) && !isNamed {
