@@ -132,7 +132,7 @@ func (c *consumer) recordChange(change wire.Change) {
 		read.IsCorrupt = true
 	}
 	m.updateHistory(func(recorded *history.History) { recorded.Operations = append(recorded.Operations, read) })
-	m.checkQuorumsHold(m.getNewestConfig(mainBucket).PartitionID, change.Key, change.Version)
+	m.checkQuorumsHold(m.getNewestConfig(mainBucket).PartitionID, change.Key, confirmedWrite{change.Version, &change.MD5})
 }
 
 func (c *consumer) listContent(ctx context.Context) (map[string]wire.Change, error) {

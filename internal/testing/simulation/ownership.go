@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
