@@ -17,8 +17,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *AcceptedValue) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -33,6 +33,7 @@ func (z *AcceptedValue) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ModifiedAt)
 	o = msgp.AppendBool(o, z.IsVote)
 	o = msgp.AppendBool(o, z.IsChosen)
+	o = msgp.AppendBool(o, z.IsDamaged)
 	return
 }
 
@@ -93,6 +94,14 @@ func (z *AcceptedValue) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsDamaged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDamaged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -107,7 +116,7 @@ func (z *AcceptedValue) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AcceptedValue) Msgsize() (s int) {
-	s = 1 + z.Version.Msgsize() + z.Ballot.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Version.Msgsize() + z.Ballot.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -2492,8 +2501,8 @@ func (z *FetchedEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *InstancePaxosReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 2
 	o = append(o, 0x92)
 	o, err = z.Vote.NodeID.MarshalMsg(o)
@@ -2522,6 +2531,7 @@ func (z *InstancePaxosReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.WinnerID)
+	o = msgp.AppendBool(o, z.IsVote)
 	return
 }
 
@@ -2611,6 +2621,14 @@ func (z *InstancePaxosReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsVote, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsVote")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2631,7 +2649,7 @@ func (z *InstancePaxosReply) Msgsize() (s int) {
 	} else {
 		s += z.Value.Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
