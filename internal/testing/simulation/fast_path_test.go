@@ -2,14 +2,18 @@ package simulation
 
 import (
 	"bytes"
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/app/node"
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -150,5 +154,49 @@ func TestFollowerRestartsAtZeroUnderNewIncarnationOfRelay(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		polls.releaseMessages()
 		s.waitForAllNodes(stepTimeout, "has all keys", s.hasAllKeys)
+	})
+}
+
+// acceptAsyncOn has name send an accept message to itself, which it serves without a worker.
+func (s *scenario) acceptAsyncOn(name string, accept *wire.InstancePaxosRequest) error {
+	return s.runCommand(name, func(ctx context.Context, running *node.Node) error {
+		transport := running.Reconfigurer.Coordinator.Caller.GetTransport(routing.NodeID(name))
+		response, err := wire.Call(ctx, transport, name, rpc.Request{Method: wire.MethodInstancePaxos, Header: wire.Encode(accept), Timeout: time.Second})
+		if err == nil {
+			_, err = wire.DecodeResponse(response, new(wire.InstancePaxosReply))
+		}
+		return err
+	})
+}
+
+// R3: as in TestAsyncWriteIsFencedAtTheAppend.
+func TestAsyncAcceptIsFencedAtTheAppend(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putOn("a", "b", "c")
+		s.isolateMachines("a")
+		accept := s.newAccept("async")
+		successor, err := s.proposeLabel("b", "successor")
+		require.NoError(s.t, err)
+		s.getMachine("a").diskFaults.syncLatency.Store(int64(100 * time.Millisecond))
+		waitForInstall := startCall(func() error { return s.getMachine("a").getNode().Replicas.Install(successor) })
+		synctest.Wait()
+		require.Equal(s.t, accept.ConfigVersion, s.getReplica("a").GetConfig().Version)
+
+		require.Equal(s.t, wire.CodeRedirect, wire.GetCode(s.acceptAsyncOn("a", accept)))
+		require.NoError(s.t, waitForInstall())
+		require.Nil(s.t, s.getReplica("a").FindAccepted(accept.Key))
+	})
+}
+
+// W4: a vote leaves its source only after the fsync.
+func TestAsyncAcceptFailsWithItsFsync(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putOn("a", "b", "c")
+		s.isolateMachines("a")
+		require.NoError(s.t, s.acceptAsyncOn("a", s.newAccept("control")))
+		accept := s.newAccept("async")
+		s.getMachine("a").hasFailedSync.Store(true)
+		s.getMachine("a").diskFaults.shouldFailSync.Store(true)
+		require.Error(s.t, s.acceptAsyncOn("a", accept))
 	})
 }

@@ -202,3 +202,16 @@ func TestChosenConditionalWriteSurvivesMoves(t *testing.T) {
 		s.requireRead(chosen.content)
 	})
 }
+
+// R4: the same holds for an entry that no instance has chosen, as an earlier release could leave it on one copy.
+func TestReadWritesBackTimestampedEntry(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		partial := s.newPut(testKey)
+		s.writeTimestampedOn(partial, "a")
+		isolation := s.isolateMachines("c")
+		s.requireRead(partial.content, "a")
+		isolation.releaseMessages()
+		s.isolateMachines("a")
+		s.requireRead(partial.content, "c")
+	})
+}
