@@ -102,3 +102,26 @@ func TestSecondForcedRecoveryDoesNotAdoptValueThatHasLost(t *testing.T) {
 		s.requireRead(nil)
 	})
 }
+
+// Beyond the fault bound: no disk has the body of the acknowledged write any more, so the key must not read as absent.
+func TestUncommittedValueThatIsCorruptBesideLostDiskIsNotRolledBack(t *testing.T) {
+	for name, isWiped := range map[string]bool{"wiped": true, "restored": false} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				b := s.getMachine("b")
+				snapshot, w := b.takeSnapshot(), s.newPut(testKey)
+				s.writeUncommitted(w)
+				s.corruptBody("a", w.content.body)
+				if isWiped {
+					b.wipeDisk()
+				} else {
+					b.restoreDisk(snapshot) // Its high-water mark proves that.
+				}
+				s.startMachines("b")
+				s.network.removeFaults()
+				time.Sleep(time.Minute)
+				s.requireReadRefused("a", "b", "c")
+			})
+		})
+	}
+}
