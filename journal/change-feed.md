@@ -65,6 +65,7 @@ The second round of a watch's start was not removed. Webhooks are tested on real
 
 ## Wrong guesses
 
+- Every entry was assumed to be chosen by R7. An interrupted write of disk format 2 is on one source and in no list of accepted values, so a position passed it before it took effect. 11 of 61 seeds with `-legacy-bucket` failed.
 - An empty batch within a second of the previous one was dropped. An idle consumer then kept a cursor from before a split for 5 s, and saw the child's keys again. Such a batch is now delayed.
 - The simulation first recorded an event as a read that began with the run. The search for a linearization of one seed did not end within a minute. The read now begins at the last `CaughtUpAt`, which is stricter.
 

@@ -17,7 +17,7 @@ func (r *round) advancePositions() []wire.Cursor {
 			continue
 		}
 		positions[index] = r.passConfirmedRows(r.pages.Messages[index])
-		if head, isCovered := r.getCoveredHead(index); isCovered && isComplete {
+		if head, isCovered := r.getCoveredHead(index); isCovered && isComplete && r.areEntriesChosen() {
 			positions[index].Sequence = max(positions[index].Sequence, head.Sequence)
 		}
 	}
@@ -63,6 +63,39 @@ func (r *round) getCoveredHead(index int) (head wire.Cursor, isCovered bool) {
 		}
 	}
 	return head, true
+}
+
+// areEntriesChosen reports whether R7 has chosen every object's entry. A bucket of disk format 1 or 2 may instead hold an
+// interrupted write on one source, of which no quorum knows, and which takes effect when it spreads.
+func (r *round) areEntriesChosen() bool { return r.config.Epoch != 0 && !r.config.WasForced() }
+
+// findQuorumPositions returns, for each source, the highest position whose entries a quorum is known to hold (R8).
+func (r *round) findQuorumPositions() (positions []wire.Cursor) {
+	voters := r.pages.Voters & r.config.GetAllSources()
+	for index := range r.pages.Responders.All() {
+		position := r.pages.Messages[index].Cursor
+		sequences := make(map[int]uint64) // By the voter that holds the entries.
+		for voter := range voters.All() {
+			if cursor := wire.FindCursor(r.pages.Messages[voter].Synced, position.SourceID); voter == index {
+				sequences[voter] = position.Head
+			} else if cursor.Incarnation == position.Incarnation {
+				sequences[voter] = min(cursor.Sequence, position.Head)
+			}
+		}
+		for _, sequence := range sequences {
+			var holders routing.Set
+			for voter, held := range sequences {
+				if held >= sequence {
+					holders |= routing.NewSet(voter)
+				}
+			}
+			if r.config.HasQuorum(holders) {
+				position.Sequence = max(position.Sequence, sequence)
+			}
+		}
+		positions = append(positions, position)
+	}
+	return positions
 }
 
 // adoptCursors advances positions to the cursors of a source whose feed has been read to its end. That source holds

@@ -92,6 +92,10 @@ func (r *round) findStart(ctx context.Context, reply *wire.WatchReply) error {
 		return err
 	}
 	r.request.IsHeadOnly, r.request.Positions = false, nil
+	if !r.areEntriesChosen() {
+		reply.Positions = r.findQuorumPositions()
+		return nil
+	}
 	for index := range r.pages.Responders.All() {
 		head := r.pages.Messages[index].Cursor
 		head.Sequence = head.Head

@@ -60,10 +60,9 @@ func (r *Replica) ReadChangePage(config *routing.Config, request *wire.ChangePag
 			page.StartSequence = getResumeSequence(position, sourceID, r.registry.identity)
 		}
 		page.Cursor = wire.Cursor{SourceID: sourceID, Incarnation: r.registry.identity.Incarnation, Sequence: page.StartSequence, Head: head}
-		if request.IsHeadOnly || !r.registry.IsVoter(config) {
+		if page.Synced = r.ListSyncedCursors()[1:]; request.IsHeadOnly || !r.registry.IsVoter(config) {
 			return nil
 		}
-		page.Synced = r.ListSyncedCursors()[1:]
 		// A value leaves the accepted ones only after its entry has entered the feed, so this order misses none.
 		page.Accepted, page.IsComplete = r.listAcceptedChanges(sourceID, request)
 		isEnd, err := r.appendChangeRows(page, request)

@@ -319,3 +319,23 @@ func TestWatchVoidsPositionOfWipedSource(t *testing.T) {
 		require.Equal(t, 60, s.catchUpConsumer(c))
 	})
 }
+
+func TestWatchReportsInterruptedWriteOfFormat2WhenItSpreads(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		require.NoError(t, s.clearEpoch(s.partitionID))
+		s.storeOn("spread", "a", "b", "c")
+		for _, names := range []string{"ab", "bc", "ca"} {
+			require.NoError(t, s.syncCopy(names[:1], names[1:]))
+		}
+		s.storeOn(testKey, "a")
+		reply := s.runWatchRound("b", nil)
+		require.NoError(t, s.syncCopy("b", "a"))
+		require.Equal(t, []string{testKey}, listChangedKeys(s.runWatchRound("b", reply)))
+	})
+}
+
+func TestFixedSeedsWithConsumersOfLegacyBucket(t *testing.T) {
+	seeds, err := parseSeeds("3048-3055", "")
+	require.NoError(t, err)
+	require.Positive(t, runSeeds(t, seeds, runOptions{splitRate: .5, watchRate: 1, hasLegacyBucket: true})["watch reported a put"])
+}
