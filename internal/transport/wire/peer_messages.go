@@ -98,7 +98,8 @@ type AcceptedValue struct {
 	// A value that was imported, or loaded at start-up, is no vote.
 	IsVote bool
 	// IsChosen is set if the source has received the value's CommitNotice, and knows of no damage to the value.
-	IsChosen bool
+	IsChosen  bool
+	IsDamaged bool // The source has found the value's body or one of its chunks damaged.
 }
 
 // CommitNotice says that a quorum has accepted the value of WriterID as Version of Key, at Ballot (W4). It holds under
@@ -244,6 +245,7 @@ type InstancePaxosReply struct {
 	Acceptor     paxos.Acceptor
 	Value        *object.Entry // Set in the prepare phase only. Its inline body is the response body.
 	WinnerID     uint64        // With IsClosed: the writer of the chosen entry, if the source has stored that. It then refuses.
+	IsVote       bool          // Of Value; see AcceptedValue.
 }
 
 // ConfigPaxosRequest is one phase of the instance that chooses the successor of the fenced version (R2).
