@@ -40,6 +40,8 @@ A model of one key checked each option under crashes, wipes, imports and moves.
   its writer, at whichever ballot the source holds it. Under a joint config a hedged fetch returned a loser. The fetch now compares writers.
 - **A value that no source sends is lost.** A blind write took such a value as its base, without its attributes, also after a timeout. It then stored
   no receipt, and a repeated Complete overwrote the put. A quorum must now report the value as damaged.
+- **A chosen value needs no write-back.** Every quorum finds it, but after a voter has lost its disk it has one copy until that source has recovered.
+  Two of 10,000 seeds showed a read that returned such a value on the word of a notice. It is now written back like an entry.
 - **A damaged entry decides a read.** A value accepted above two damaged copies is readable, but the round waited for an intact entry.
 - **A promise from a disk that is not nearly full is enough.** 96 puts of 200 KB got their promises from empty disks of 16 MiB, and some then had
   an unknown outcome. A version query does not know the size of the body, so it promises only with 1 GiB to spare.

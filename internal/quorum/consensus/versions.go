@@ -83,8 +83,13 @@ type PendingValue struct {
 	HasQuorum          bool        // The votes of this round prove that the value is chosen.
 }
 
-// IsDecided reports whether a read may return the value.
+// IsDecided reports whether the value is known to be chosen.
 func (p *PendingValue) IsDecided() bool { return p.IsChosen || p.HasQuorum }
+
+// IsDurable reports whether a read may return the value without a write-back.
+func (p *PendingValue) IsDurable(config *routing.Config) bool {
+	return p.IsDecided() && config.HasQuorum(p.Holders&^p.Damaged)
+}
 
 // FindPending returns nil if a read of key may ignore the accepted values of a complete round (W5). Otherwise the read
 // returns the resulting value if that is decided, and else must complete its instance.

@@ -23,18 +23,28 @@ type acceptedItem struct {
 	isChosen bool         // The votes that a prepare phase has reported prove it.
 }
 
-// readPending returns the chosen value of pending's instance, or a later one (W5). If that is undecided, it completes the
-// instance, and may fail with peer.ErrPreempted or errSuperseded.
+// readPending returns the chosen value of pending's instance, or a later one, and the voters known to hold it (W5). Unless
+// those are a quorum, it has its body, which the read must write back: a source that voted for it may have lost its disk.
+// If the instance is undecided, readPending completes it. It may fail with peer.ErrPreempted or errSuperseded.
 func (c *Coordinator) readPending(ctx context.Context, round *peer.VersionRound, versions *consensus.Versions, pending *consensus.PendingValue,
-	isHeadOnly bool, attempt int) (replica.Item, error) {
+	isHeadOnly bool, attempt int) (_ replica.Item, holders routing.Set, err error) {
 	config := round.Config
-	found, err := c.fetchAccepted(ctx, config, round.Key, pending, isHeadOnly && pending.IsDecided(), attempt)
-	if err != nil || pending.IsDecided() || found.ballot == (paxos.Ballot{}) {
-		return found.Item, err
+	isHeadOnly = isHeadOnly && pending.IsDurable(config)
+	found, err := c.fetchAccepted(ctx, config, round.Key, pending, isHeadOnly, attempt)
+	switch {
+	case err != nil:
+		return replica.Item{}, 0, err
+	case found.Entry.Version == pending.Version && found.Entry.WriterID == pending.WriterID:
+		holders = pending.Holders &^ pending.Damaged
+	case isHeadOnly:
+		return replica.Item{}, 0, errSuperseded
+	}
+	if pending.IsDecided() || found.ballot == (paxos.Ballot{}) {
+		return found.Item, holders, nil
 	}
 	release, err := c.reserveWriteBack(len(found.Body))
 	if err != nil {
-		return replica.Item{}, err
+		return replica.Item{}, 0, err
 	}
 	defer release()
 	if !found.Entry.IsInline() && attempt == 1 { // A commit notice may arrive long before a source has copied the chunks.
@@ -53,11 +63,11 @@ func (c *Coordinator) readPending(ctx context.Context, round *peer.VersionRound,
 		chosen, err = completion.runRound(ctx, config, chosen, false)
 	}
 	if completion.winnerID == found.Entry.WriterID {
-		return found.Item, nil
+		return found.Item, holders, nil
 	} else if err != nil {
-		return replica.Item{}, err
+		return replica.Item{}, 0, err
 	}
-	return *chosen, nil
+	return *chosen, config.GetMembers(), nil // A quorum of them has just voted for it.
 }
 
 // fetchAccepted returns what one of the holders of pending has now.
@@ -98,7 +108,7 @@ func (c *Coordinator) fetchAccepted(ctx context.Context, config *routing.Config,
 }
 
 // selectItem sets a to stored and returns true, if that is an entry of key at or above pending, or the chosen value of its
-// instance or, if that is undecided, a value at its ballot or a higher one. Such an entry needs no write-back, since a quorum has accepted it.
+// instance or, if that is undecided, a value at its ballot or a higher one.
 func (a *acceptedItem) selectItem(key string, pending *consensus.PendingValue, stored replica.Item) bool {
 	entry := *stored.Entry
 	var ballot paxos.Ballot

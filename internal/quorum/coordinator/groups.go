@@ -133,6 +133,8 @@ func (p *proposer) waitForTurn(ctx context.Context, config *routing.Config) (win
 	for other := state.proposal; other != nil && other.version == entry.Version; other = state.proposal {
 		if !other.isDone {
 			state.waitForProposal(ctx, other)
+		} else if p.isRepeated { // A copy of the value may have been lost since.
+			break
 		}
 		if other.winnerID != 0 {
 			state.deleteIfIdle()

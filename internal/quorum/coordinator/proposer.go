@@ -87,7 +87,8 @@ func (p *proposer) resolveInstance(ctx context.Context, config *routing.Config) 
 		} else if err == nil {
 			return chosen.Entry.WriterID, p.coordinator.writeBack(ctx, config, *chosen, 0)
 		}
-		if p.winnerID != 0 && consensus.CommitsLazily(config, p.own.Entry.Key, successorVersion) {
+		// An earlier call may have had the value chosen by a source that has lost it since, so a repeated put reads it.
+		if p.winnerID != 0 && !p.isRepeated && consensus.CommitsLazily(config, p.own.Entry.Key, successorVersion) {
 			return p.winnerID, nil
 		}
 		isPreempted := errors.Is(err, peer.ErrPreempted)
@@ -134,7 +135,7 @@ func (p *proposer) queryWinner(ctx context.Context, config *routing.Config) (win
 		return 0, false, err
 	}
 	pending := versions.FindPending(config, own.Key)
-	if pending == nil || !pending.IsDecided() {
+	if pending == nil || !pending.IsDurable(config) {
 		return 0, !versions.Highest.IsBelow(own.Version), nil
 	} else if pending.Version == own.Version {
 		p.queueCommit(config, pending.Ballot, pending.WriterID) // Its proposer may have failed.

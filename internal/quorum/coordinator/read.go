@@ -76,10 +76,11 @@ func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, req
 		}
 		versions := &options.versions
 		var item replica.Item
+		var holders routing.Set
 		reporters := versions.Holders
 		if pending := versions.FindPending(config, request.Key); pending != nil {
 			start := time.Now()
-			item, err = c.readPending(ctx, round, versions, pending, request.IsHeadOnly, attempt)
+			item, holders, err = c.readPending(ctx, round, versions, pending, request.IsHeadOnly, attempt)
 			if (errors.Is(err, peer.ErrPreempted) || errors.Is(err, errSuperseded)) && raceCount < maxRaceCount {
 				if clock.Sleep(ctx, paxos.ComputeBackoff(raceCount, time.Since(start), maxRoundBackoff)) == nil {
 					raceCount++
@@ -101,12 +102,11 @@ func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, req
 			if options.acceptsDamage && versions.Holders == 0 {
 				return &object.Entry{Key: request.Key, Version: versions.Highest, ModifiedAt: versions.ModifiedAt}, nil, nil
 			}
-			var holders routing.Set
 			item, holders, err = c.fetchHighest(ctx, config, request.Key, versions, attempt)
-			if err == nil && !config.HasQuorum(holders) && !item.Entry.Version.IsZero() {
-				if err := writeBack(ctx, config, item, holders); err != nil {
-					return nil, nil, err
-				}
+		}
+		if err == nil && !config.HasQuorum(holders) && !item.Entry.Version.IsZero() {
+			if err := writeBack(ctx, config, item, holders); err != nil {
+				return nil, nil, err
 			}
 		}
 		if excluded = 0; errors.Is(err, errValueUnavailable) && config.HasQuorum(config.GetPossibleVoters()&^reporters) {

@@ -52,13 +52,13 @@ func (r *VersionRound) GetQuery() wire.VersionQuery {
 		Prepare: r.Prepare}
 }
 
-// needsMoreAnswers reports whether further answers to a complete round could spare its caller a Paxos phase.
+// needsMoreAnswers reports whether further answers to a complete round could spare its caller a Paxos phase or a write-back.
 func (r *VersionRound) needsMoreAnswers(versions *consensus.Versions) bool {
 	if !r.IsRead {
 		return false
 	}
 	pending := versions.FindPending(r.Config, r.Key)
-	return pending != nil && !pending.IsDecided() || r.Prepare != nil && !versions.HasPromises(r.Config)
+	return pending != nil && !pending.IsDurable(r.Config) || r.Prepare != nil && !versions.HasPromises(r.Config)
 }
 
 type versionResult struct {

@@ -147,6 +147,18 @@ func TestReadOfUncommittedWriteStoresNothing(t *testing.T) {
 	})
 }
 
+// W5: a and b have chosen a value, and a then loses its disk. c knows only its writer, and b lacks the notice.
+func TestReadWritesBackChosenValueThatHasOneCopy(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.network.dropMessages(matchRequests(wire.MethodCommit), matchReceiver("b"))
+		chosen := s.putOn("a", "b")
+		s.getMachine("a").wipeDisk()
+		time.Sleep(time.Millisecond) // The monitor counts a process that stops during the read as a holder.
+		s.requireRead(chosen, "b")
+		s.requireHolder("c", chosen)
+	})
+}
+
 // W5: only a has accepted x. c, which has promised the ballot of y, imports x, and so gives it no vote.
 func TestImportedValueIsNoVote(t *testing.T) {
 	runScenario(t, func(s *scenario) {
