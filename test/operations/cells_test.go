@@ -22,15 +22,13 @@ func (c *testCluster) countBucketsInCells(bucketCount int) (count int) {
 	return count
 }
 
-func TestNewBucketsAreInCellsAndStayThereThroughARepair(t *testing.T) {
+func TestNewBucketsAreInCellsAndStayThereThroughADrain(t *testing.T) {
 	const bucketCount = 30
-	c := startCluster(t, 9, "--dead-timeout", "2s")
+	c := startCluster(t, 9)
 	c.createBuckets(bucketCount, 2)
 	require.Equal(t, bucketCount, c.countBucketsInCells(bucketCount))
-	require.NoError(t, c.KillNode("node-9"))
-	c.waitForStatus(func(status *adminapi.Status) bool {
-		return findNode(status, "node-9").SourceCount == 0 && status.MovingCount == 0
-	})
+	c.drainNode(adminapi.DrainRequest{NodeID: "node-9"})
+	require.NoError(t, c.admin.WaitForDrain(c.ctx, "node-9", nil))
 	require.Equal(t, bucketCount, c.countBucketsInCells(bucketCount))
 	c.requireContent(bucketCount, 2)
 }

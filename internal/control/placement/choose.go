@@ -215,8 +215,17 @@ func ChooseSystemSources(candidates []routing.Destination) ([]routing.Destinatio
 // keeps the sources in as many zones and hosts as possible, and returns ErrBusy rather than give one up for a node that is
 // available now. Among those it prefers one that leaves two sources in one cell, and then the disk that is least full after the move.
 func ChooseReplacement(nodes []*Node, config *routing.Config, from routing.NodeID, byteCount int64) (*Node, error) {
+	return chooseReplacement(nodes, config, from, byteCount, CreateCellTest(nodes, config, from))
+}
+
+// ChooseEmptiestReplacement is ChooseReplacement without regard to cells.
+func ChooseEmptiestReplacement(nodes []*Node, config *routing.Config, from routing.NodeID, byteCount int64) (*Node, error) {
+	return chooseReplacement(nodes, config, from, byteCount, func(*Node) bool { return true })
+}
+
+func chooseReplacement(nodes []*Node, config *routing.Config, from routing.NodeID, byteCount int64, keepsCell func(*Node) bool) (*Node, error) {
 	var best *Node
-	bestOverlap, maxSpareBytes, keepsCell := 0, int64(0), CreateCellTest(nodes, config, from)
+	bestOverlap, maxSpareBytes := 0, int64(0)
 	for _, node := range nodes {
 		if config.FindSource(node.NodeID) != nil {
 			continue

@@ -2,7 +2,9 @@ package placer_test
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,7 +32,7 @@ func (f *fixture) requireCellPattern() {
 	}
 }
 
-func TestRebalanceFormsCellsThatDrainsAndRepairsKeep(t *testing.T) {
+func TestRebalanceFormsCellsThatADrainKeeps(t *testing.T) {
 	f, random := newFixture(t, 18, 1000), rand.New(rand.NewPCG(1, 1))
 	for range 300 {
 		f.addBuckets(1, fmt.Sprint("n", 3*random.IntN(6)), fmt.Sprint("n", 3*random.IntN(6)+1), fmt.Sprint("n", 3*random.IntN(6)+2))
@@ -51,13 +53,35 @@ func TestRebalanceFormsCellsThatDrainsAndRepairsKeep(t *testing.T) {
 	cells["new"] = cells["n3"]
 	delete(cells, "n3")
 	assert.Equal(t, cells, placement.MapCells(f.TakeSnapshot().ListCandidates()))
+}
 
-	f.view["n4"].DownSince = time.Now().Add(-deadTimeout)
-	destinations := map[routing.NodeID]bool{}
-	for _, config := range f.runPass() {
-		destinations[config.Move.To] = true
+func TestRepairIsEvenAndKeepsMostPartitionsInCells(t *testing.T) {
+	for _, movesPerNode := range []int{2, 1000} {
+		f := newFixture(t, 24, movesPerNode)
+		chooser := placement.NewChooser(f.TakeSnapshot().ListCandidates(), rand.New(rand.NewPCG(1, 1)))
+		for range 480 {
+			destinations, err := chooser.ChooseSources()
+			require.NoError(t, err)
+			config := f.configs[f.addBuckets(1, string(destinations[0].NodeID), string(destinations[1].NodeID), string(destinations[2].NodeID))]
+			for index := range config.Sources {
+				config.Sources[index].Cell = destinations[index].Cell
+			}
+		}
+		lostCount := len(f.view["n4"].Copies)
+		f.view["n4"].DownSince = time.Now().Add(-deadTimeout)
+		receivedCounts := map[routing.NodeID]int{}
+		for _, config := range f.runPass() {
+			receivedCounts[config.Move.To]++
+		}
+		assert.Len(t, receivedCounts, 7, "every other node of the zone takes part in the repair")
+		assert.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(receivedCounts))), lostCount/7+2)
+		require.Equal(t, lostCount, f.runToCompletion())
+		unpairedCount := 0
+		for _, config := range f.configs {
+			if config.SelectCellSources() == 0 {
+				unpairedCount++
+			}
+		}
+		assert.Less(t, unpairedCount, lostCount/6, "%d moves per node", movesPerNode)
 	}
-	assert.Len(t, destinations, 5, "every other node of the zone takes part in the repair")
-	f.runToCompletion()
-	f.requireCellPattern()
 }

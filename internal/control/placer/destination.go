@@ -32,11 +32,11 @@ func (p *pass) findHotNodes() map[routing.NodeID]bool {
 	return isHot
 }
 
-// chooseDestination is placement.ChooseReplacement, but takes a hot node only if no other node of its zone is available.
+// chooseDestination calls choose, but takes a hot node only if no other node of its zone is available.
 // A backfill there would delay the hottest buckets.
-func (p *pass) chooseDestination(needed replacement) (*placement.Node, error) {
+func (p *pass) chooseDestination(needed replacement, choose func([]*placement.Node, *routing.Config, routing.NodeID, int64) (*placement.Node, error)) (*placement.Node, error) {
 	byteCount := p.GetLoad(needed.config).EstimateDiskBytes()
-	emptiest, err := placement.ChooseReplacement(p.candidates, needed.config, needed.from, byteCount)
+	emptiest, err := choose(p.candidates, needed.config, needed.from, byteCount)
 	if err != nil || !p.isHot[emptiest.NodeID] {
 		return emptiest, err
 	}
@@ -44,7 +44,7 @@ func (p *pass) chooseDestination(needed replacement) (*placement.Node, error) {
 	unloaded := slices.DeleteFunc(slices.Clone(p.candidates), func(node *placement.Node) bool {
 		return p.isHot[node.NodeID] && needed.config.FindSource(node.NodeID) == nil
 	})
-	if other, err := placement.ChooseReplacement(unloaded, needed.config, needed.from, byteCount); err == nil && other.Zone == emptiest.Zone &&
+	if other, err := choose(unloaded, needed.config, needed.from, byteCount); err == nil && other.Zone == emptiest.Zone &&
 		placement.MeasureOverlap(needed.config, needed.from, other.GetLocation()) <= placement.MeasureOverlap(needed.config, needed.from, emptiest.GetLocation()) {
 		return other, nil
 	}

@@ -170,15 +170,11 @@ func (p *pass) planEvacuations() (hasWork bool) {
 		replacements[left], replacements[right] = replacements[right], replacements[left]
 	})
 	slices.SortFunc(replacements, func(left, right replacement) int { return slices.Compare(left.rank[:], right.rank[:]) })
-	failedSearchCount := 0
-	for _, needed := range replacements {
-		if len(p.actions) >= maxActionCount || failedSearchCount >= maxFailedSearchCount {
-			break
-		}
-		if p.limits.MovesPerNode == 0 {
+	if p.limits.MovesPerNode > 0 {
+		p.startReplacements(replacements)
+	} else {
+		for _, needed := range replacements {
 			p.waitReasons[needed.from] = pausedReason
-		} else if !p.isAtLimit(needed.from) && !p.startReplacement(needed) {
-			failedSearchCount++
 		}
 	}
 	return hasWork || len(p.actions) > 0
@@ -279,16 +275,20 @@ func (p *pass) isOverdue(config *routing.Config) bool {
 	return IsScheduled(config, 0) && !IsScheduled(config, p.Now.Add(-maxSwitchDelay).UnixNano()) && p.GetIncomingCopy(config).Phase == monitor.PhaseScheduled
 }
 
-func (p *pass) startReplacement(needed replacement) bool {
-	destination, err := p.chooseDestination(needed)
+func (p *pass) startReplacementOnEmptiest(needed replacement) bool {
+	destination, err := p.chooseDestination(needed, placement.ChooseEmptiestReplacement)
 	if err != nil {
 		if !errors.Is(err, placement.ErrBusy) || p.moveCounts[needed.from] == 0 {
 			p.waitReasons[needed.from] = err.Error()
 		}
 		return false
 	}
-	p.startMove(action{nodeID: needed.from, isForDrain: !needed.isRepair}, needed.config, needed.from, destination, needed.switchAt)
+	p.startReplacement(needed, destination)
 	return true
+}
+
+func (p *pass) startReplacement(needed replacement, destination *placement.Node) {
+	p.startMove(action{nodeID: needed.from, isForDrain: !needed.isRepair}, needed.config, needed.from, destination, needed.switchAt)
 }
 
 // startMove adds an action that starts a move unless the bucket's sources have changed since config.
