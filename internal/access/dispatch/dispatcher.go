@@ -86,6 +86,7 @@ type Dispatcher struct {
 	budget               retryBudget
 	dialBudget           dialBudget
 	peakLatency          peakLatency
+	writeAffinities      writeAffinities
 	nextHedgeDialAt      atomicTime
 	backgroundDialsEndAt atomicTime
 	nextDialAt           atomicTime

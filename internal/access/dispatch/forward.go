@@ -38,6 +38,11 @@ func (d *Dispatcher) Forward(ctx context.Context, config *routing.Config, reques
 		}
 		return nil
 	}
-	_, err := d.executeCall(ctx, c)
+	var err error
+	if c.method == wire.MethodToken || c.method == wire.MethodPut {
+		err = d.forwardWrite(ctx, c)
+	} else {
+		_, err = d.executeCall(ctx, c)
+	}
 	return reply, err
 }

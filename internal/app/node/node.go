@@ -15,6 +15,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/base/audit"
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/control/admin"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/control/keysample"
@@ -68,6 +69,7 @@ type Options struct {
 	Logger             *slog.Logger // Default: discard.
 	AuditLog           *audit.Log   // May be nil.
 	Timing             Timing
+	VersionBound       *version.LowerBound // That of Transport and of the node's server, or nil.
 }
 
 // Node is one running server.
@@ -164,7 +166,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.loopback = &loopback{Transport: options.Transport, address: options.Address, identity: n.identity, serve: serve,
 		tryServe: mux.TryServeCall, handoff: make(chan *rpc.Call)}
 	caller := &peer.Caller{NodeID: options.ID, Transport: n.loopback, EventLoop: options.EventLoop, Health: new(health.Tracker),
-		Addresses: n.addresses, Install: n.installConfigs}
+		Addresses: n.addresses, Promises: n.Replicas.Promises, Install: n.installConfigs}
 	quorums := &coordinator.Coordinator{Context: n.ctx, Caller: caller, Replicas: n.Replicas, Clock: options.Clock, TokenKey: options.Secret.DeriveKey("write token"),
 		OtherTokenKeys: options.OtherSecrets.DeriveKeys("write token"),
 		GetKnownConfig: func(partitionID routing.PartitionID) *routing.Config { return n.Directory.GetConfig(partitionID) }}
@@ -201,7 +203,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 		Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
 		Store: n.Store, Transport: n.loopback, Dispatcher: n.Dispatcher, Clock: options.Clock, Logger: options.Logger,
 		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit, ListUnreachedPeers: antiEntropy.ListUnreachedPeers,
-		AcceptInvitation:    n.AcceptInvitation,
+		AcceptInvitation: n.AcceptInvitation, VersionBound: options.VersionBound, ReportFailure: n.reportFailure,
 		HasUnrepairedDamage: n.repairer.Load().HasUnrepairedDamage, RemoveProvisionalLimit: n.Puller.SetProvisionalBandwidthLimit()})
 
 	n.Replicas.Register(mux, n.Puller.StoreWithChunks)
@@ -215,10 +217,11 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.Webhooks.Register(mux)
 	keysample.Server{Meter: n.meter, Replicas: n.Replicas, Store: n.Store}.Register(mux)
 	wire.Register(mux, wire.MethodInspect, n.serveInspect)
+	overdue := replication.OverdueResolver{Replicas: n.Replicas, Commit: quorums.CommitAccepted, Logger: options.Logger}
 	reportUtilization := func(ctx context.Context) { n.reportUtilization(ctx, clients.GetBalancer()) }
 	detectSnapshots := func(ctx context.Context) { snapshots.Run(ctx, n.listWitnesses) }
 	return []func(context.Context){n.Directory.Run, exchanger.Run, antiEntropy.Run, clients.ExchangeSlowReports, n.registerSelf, n.Admin.Run, reportUtilization,
-		detectSnapshots, n.sendHeartbeats}, nil
+		detectSnapshots, overdue.Run, n.sendHeartbeats}, nil
 }
 
 // advanceConfig has an unchanged successor chosen, which fences the requests of earlier versions.

@@ -37,6 +37,7 @@ type Replica struct {
 	endCursors      []wire.Cursor // The last cursors of end pages, newest first. They outlast their sources' removal.
 	progress        wire.Progress
 	lag             lagTracker
+	survivorSyncs   survivorSyncs
 }
 
 // GetConfig returns the installed config.
