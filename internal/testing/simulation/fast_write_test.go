@@ -191,6 +191,7 @@ func TestTokenBesideUnsyncedAcceptPreparesNothing(t *testing.T) {
 		s.network.rejectMessages(matchSender("a", "c"), matchReceiver("a", "c"))
 		first, second := s.newCreate(), s.newCreate()
 		finishFirst := s.startHeldPut(first, "a")
+		s.getMachine("c").getNode().Replicas.Promises.ObserveRound(1 << 20) // b would grant the second ballot.
 		s.getMachine("b").diskFaults.syncLatency.Store(int64(20 * time.Millisecond))
 		waitForFirst := startCall(finishFirst)
 		time.Sleep(5 * time.Millisecond)
@@ -216,6 +217,7 @@ func TestPreparedBallotCarriesOneValue(t *testing.T) {
 		s.waitForCapture(faults)
 		time.Sleep(10 * time.Millisecond)
 		faults.releaseMessages()
+		s.writeOn(s.newPut("other"), "a", "b", "c") // a finds its peers reachable again.
 		require.Equal(s.t, wire.CodePreconditionFailed, wire.GetCode(finishSecond()))
 		require.Equal(s.t, wire.CodeOutcomeUnknown, wire.GetCode(waitForFirst()))
 		s.requireRead(first.content)
@@ -249,6 +251,7 @@ func TestRacingWritesOfOneKeyShareInstances(t *testing.T) {
 					s.getMachine(name).diskFaults.syncLatency.Store(int64(syncLatency))
 				}
 				var waits []func() error
+				tokenCount := s.countMessages(matchRequests(wire.MethodToken))
 				for range clientCount {
 					writer := s.newClientVia(stepTimeout / 2)
 					var puts []write
@@ -269,6 +272,9 @@ func TestRacingWritesOfOneKeyShareInstances(t *testing.T) {
 				require.NoError(s.t, err)
 				firstBase := object.Version{}.GetInstanceBase(uint64(s.partitionID), s.getConfig().Epoch)
 				require.Less(s.t, found.Entry.Version.CASCount-firstBase.CASCount, uint64(clientCount*writeCount/4))
+				if syncLatency == 0 { // Otherwise the clients hedge their tokens.
+					require.Less(s.t, tokenCount.Load(), int32(2*clientCount*writeCount))
+				}
 				s.healCluster()
 			})
 		})
