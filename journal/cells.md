@@ -55,6 +55,15 @@ If the replacement of A1 in (A1, A2, X3) pulled from the fastest source, that co
 faster than a paced one. So it pulls from the third copy. A repair never waits for the node that would keep the pattern. Of 90 nodes,
 at least 26 of the 29 others in the zone receive a dead node's copies (`TestReplacementsKeepTheCellPatternAndSpreadOverTheZone`).
 
+The first version was slower all the same, because the third copies fix two thirds of the destinations. One of 24 local nodes with 60 copies of 1 MB was killed,
+under a bandwidth limit of 500 kB/s. The times include a dead timeout of 5 s.
+
+| Variant | Most copies to one node | Until the last move commits |
+|---|---|---|
+| Without cells | 9, 10, 10 | 21, 23, 23 s |
+| Each copy keeps its cell | 12 | 27 s |
+| Copies with a fixed destination choose first, up to an even share (chosen) | 9, 9, 9 | 21, 21, 21 s |
+
 ## Rebalance
 Bringing 2,000 random buckets on 90 nodes into cells takes 1,805 moves, one for each bucket that gains a cell, and evens out the bytes on the way.
 Filling a new cell moves no more than before: 18.8% of the bytes from 12 to 15 nodes. One new node without a cellmate takes 12% for a share of 8%, because
