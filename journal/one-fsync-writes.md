@@ -42,6 +42,8 @@ A model of one key checked each option under crashes, wipes, imports and moves.
   no receipt, and a repeated Complete overwrote the put. A quorum must now report the value as damaged.
 - **A chosen value needs no write-back.** Every quorum finds it, but after a voter has lost its disk it has one copy until that source has recovered.
   Two of 10,000 seeds showed a read that returned such a value on the word of a notice. It is now written back like an entry.
+- **Reads rarely run Paxos, so each may run its own.** After a fault, the votes predate the config version. Concurrent listings then preempted each
+  other for their whole timeout. In `TestConcurrentListingsOfUndecidedValuesSucceed`, 20 values took about 1,100 prepare messages. A node's reads now share one proposer.
 - **A damaged entry decides a read.** A value accepted above two damaged copies is readable, but the round waited for an intact entry.
 - **A promise from a disk that is not nearly full is enough.** 96 puts of 200 KB got their promises from empty disks of 16 MiB, and some then had
   an unknown outcome. A version query does not know the size of the body, so it promises only with 1 GiB to spare.

@@ -153,21 +153,21 @@ func ranksAbove(value, other *wire.AcceptedValue) bool {
 	return !other.IsChosen && (value.IsChosen || other.Ballot.IsBelow(value.Ballot))
 }
 
-// SelectConfirmers returns the voters through which every later read of key learns of Highest: its holders, and those
-// that have accepted a value in its instance, and only wait for the commit notice.
-func (v *Versions) SelectConfirmers(config *routing.Config, key string) routing.Set {
+// SelectConfirmers returns the voters that hold entry, whose version is Highest: as an entry, or as an accepted value that
+// reads honour.
+func (v *Versions) SelectConfirmers(config *routing.Config, entry *object.Entry) routing.Set {
 	confirmers := v.Holders
 	for _, answer := range v.accepted {
-		if answer.Version == v.Highest && (answer.IsVote || answer.IsChosen) && CommitsLazily(config, key, answer.Version) {
+		if answer.Version == v.Highest && answer.WriterID == entry.WriterID && !answer.IsDamaged && CommitsLazily(config, entry.Key, answer.Version) {
 			confirmers |= answer.voter
 		}
 	}
 	return confirmers
 }
 
-// IsConfirmed reports whether a read of key may return the entry of holder without a write-back.
-func (v *Versions) IsConfirmed(config *routing.Config, key string, holder routing.Set) bool {
-	return v.Holders&holder != 0 && config.HasQuorum(v.SelectConfirmers(config, key)) && v.FindPending(config, key) == nil
+// IsConfirmed reports whether a read may return entry, which holder has reported, without a write-back.
+func (v *Versions) IsConfirmed(config *routing.Config, entry *object.Entry, holder routing.Set) bool {
+	return v.Holders&holder != 0 && config.HasQuorum(v.SelectConfirmers(config, entry)) && v.FindPending(config, entry.Key) == nil
 }
 
 // HasHiddenDamage reports whether a voter holds a damaged entry above Highest.

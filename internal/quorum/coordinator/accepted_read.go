@@ -3,7 +3,10 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
+	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/paxos"
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -12,6 +15,8 @@ import (
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
+
+const maxCompletionBackoff = time.Second
 
 // errValueUnavailable ends an attempt to read after which the other voters may decide without those that have the value.
 var errValueUnavailable = wire.NewError(wire.CodeUnavailable, "no source has sent the highest value of the key")
@@ -47,27 +52,58 @@ func (c *Coordinator) readPending(ctx context.Context, round *peer.VersionRound,
 		return replica.Item{}, 0, err
 	}
 	defer release()
+	timeout := getTimeout(ctx)
 	if !found.Entry.IsInline() && attempt == 1 { // A commit notice may arrive long before a source has copied the chunks.
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, baseWriteBackTimeout)
 		defer cancel()
 	}
-	completion := proposer{coordinator: c, own: found.Item, isOffered: true, ignoresSuperseded: versions.HasHiddenDamage()}
-	chosen := &completion.own
 	// Repeating the accept message preempts no writer. The promises of a token's round would refuse it.
-	err = peer.ErrPreempted
-	if found.ballot.ConfigVersion == config.Version && round.Prepare == nil {
-		err = completion.offerValue(ctx, config, found.ballot, chosen, false)
+	mayRepeat := found.ballot.ConfigVersion == config.Version && round.Prepare == nil
+	completion := &proposer{coordinator: c, own: found.Item, isOffered: true, ignoresSuperseded: versions.HasHiddenDamage()}
+	// The reads of an instance share one proposer. Each with its own would preempt the others.
+	select {
+	case result := <-c.completions.DoChan(fmt.Sprint(wire.NewFence(config), pending.Version, round.Key), func() (any, error) {
+		return completion.completeInstance(config, found.ballot, mayRepeat, timeout)
+	}):
+		if result.Err != nil {
+			return replica.Item{}, 0, result.Err
+		}
+		chosen := result.Val.(chosenItem)
+		return chosen.Item, chosen.holders, nil
+	case <-ctx.Done():
+		return replica.Item{}, 0, wire.NewError(wire.CodeUnavailable, "no quorum has accepted the unfinished write of key %q in time", round.Key)
+	}
+}
+
+// chosenItem is a chosen value, and the voters known to hold it.
+type chosenItem struct {
+	replica.Item
+	holders routing.Set
+}
+
+// completeInstance makes one attempt to have own, which was accepted at ballot, or another accepted value chosen. If it is
+// preempted, it leaves the other proposer time before it returns.
+func (p *proposer) completeInstance(config *routing.Config, ballot paxos.Ballot, mayRepeat bool, timeout time.Duration) (chosenItem, error) {
+	ctx, cancel := context.WithTimeout(p.coordinator.Context, timeout)
+	defer cancel()
+	chosen, start := &p.own, time.Now()
+	var err error = peer.ErrPreempted
+	if mayRepeat {
+		err = p.offerValue(ctx, config, ballot, chosen, false)
 	}
 	if errors.Is(err, peer.ErrPreempted) {
-		chosen, err = completion.runRound(ctx, config, chosen, false)
+		chosen, err = p.runRound(ctx, config, chosen, false)
 	}
-	if completion.winnerID == found.Entry.WriterID {
-		return found.Item, holders, nil
-	} else if err != nil {
-		return replica.Item{}, 0, err
+	switch {
+	case err == nil:
+		return chosenItem{*chosen, config.GetMembers()}, nil // A quorum of them has just voted for it.
+	case p.winnerID == p.own.Entry.WriterID:
+		return chosenItem{Item: p.own}, nil
+	case errors.Is(err, peer.ErrPreempted):
+		_ = clock.Sleep(ctx, paxos.ComputeBackoff(1, time.Since(start), maxCompletionBackoff)) // The readers try again in any case.
 	}
-	return *chosen, config.GetMembers(), nil // A quorum of them has just voted for it.
+	return chosenItem{}, err
 }
 
 // fetchAccepted returns what one of the holders of pending has now.

@@ -35,7 +35,8 @@ type Coordinator struct {
 	GetKnownConfig func(routing.PartitionID) *routing.Config
 
 	catchUps          singleflight.Group
-	macs              sync.Pool // Of hash.Hash.
+	completions       singleflight.Group // By instance.
+	macs              sync.Pool          // Of hash.Hash.
 	waitingBodyBytes  atomic.Int64
 	writeBackBytes    atomic.Int64
 	startedWriteBytes atomic.Int64

@@ -53,5 +53,5 @@ func (c *Coordinator) StartReadInto(read *StartedRead, getBuffer func(size int) 
 // HandleVersions implements peer.VersionsHandler.
 func (r *StartedRead) HandleVersions(versions consensus.Versions, isComplete bool) {
 	round := &r.confirmation.Round
-	r.handler.HandleRead(isComplete && versions.IsConfirmed(round.Config, round.Key, round.Known.Voters))
+	r.handler.HandleRead(isComplete && versions.IsConfirmed(round.Config, &r.Reply.Entry, round.Known.Voters))
 }

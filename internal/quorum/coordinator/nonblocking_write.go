@@ -47,6 +47,7 @@ func (c *Coordinator) StartToken(local *replica.Replica, config *routing.Config,
 	if request.Write != wire.WriteNothing && !t.acquireKey() {
 		return false
 	}
+	t.entry.Key = request.Key
 	t.base = tokenBase{entry: &t.entry, isConfirmed: true, draft: c.createDraftToken()}
 	if isStarted = t.readLocalCopy(local) && c.Caller.StartConfirmation(&t.Confirmation); !isStarted {
 		t.releaseKey()
@@ -99,7 +100,7 @@ func (t *startedToken) releaseKey() {
 func (t *startedToken) HandleVersions(versions consensus.Versions, isComplete bool) {
 	config, key := t.Round.Config, t.request.Key
 	token, err := completeToken(config, t.request, &t.base, 0)
-	if err != nil || !isComplete || versions.Preceding != 0 || !versions.IsConfirmed(config, key, t.Round.Known.Voters) ||
+	if err != nil || !isComplete || versions.Preceding != 0 || !versions.IsConfirmed(config, &t.entry, t.Round.Known.Voters) ||
 		t.state != nil && !versions.IsPrepared(config, token.Version) {
 		t.releaseKey()
 		t.done(nil)

@@ -91,7 +91,7 @@ func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, req
 				return &object.Entry{Key: request.Key, Version: pending.Version, ModifiedAt: max(versions.ModifiedAt, unreadable.ModifiedAt)}, nil, nil
 			}
 		} else {
-			if versions.IsConfirmed(config, request.Key, round.Known.Voters) || versions.Highest.IsZero() && stored.Version.IsZero() {
+			if versions.IsConfirmed(config, &stored.Entry, round.Known.Voters) || versions.Highest.IsZero() && stored.Version.IsZero() {
 				if !isHeld {
 					body, isHeld = c.reloadBody(config, request, stored.Version)
 				}
@@ -213,7 +213,7 @@ func selectFetched(config *routing.Config, replies *peer.Replies[wire.FetchReply
 	case highest.Entry == nil || highest.Entry.Version.IsBelow(versions.Highest):
 		return replica.Item{}, 0, intact
 	case highest.Entry.Version == versions.Highest:
-		holders |= versions.SelectConfirmers(config, highest.Entry.Key)
+		holders |= versions.SelectConfirmers(config, highest.Entry)
 	}
 	return highest, holders, intact
 }

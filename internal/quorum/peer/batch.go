@@ -53,7 +53,7 @@ func (c *Caller) ConfirmVersions(ctx context.Context, config *routing.Config, ke
 				collected.Add(index, &answers[position])
 			}
 		}
-		isConfirmed[position] = collected.IsComplete(config, true) && collected.IsConfirmed(config, keys[position], own)
+		isConfirmed[position] = collected.IsComplete(config, true) && collected.IsConfirmed(config, &object.Entry{Key: keys[position]}, own)
 	}
 	return isConfirmed, nil
 }

@@ -159,6 +159,39 @@ func TestReadWritesBackChosenValueThatHasOneCopy(t *testing.T) {
 	})
 }
 
+// W5: the votes predate the config version, so only Paxos can decide the values. Each message takes as long as on a saturated node.
+func TestConcurrentListingsOfUndecidedValuesSucceed(t *testing.T) {
+	const keyCount = 20
+	runScenario(t, func(s *scenario) {
+		votes := s.network.dropMessages(func(m *message) bool { return m.response != nil && m.request.Method == wire.MethodInstancePaxos }, matchBucket(s.partitionID))
+		var waits []func() error
+		for index := range keyCount {
+			writer, put := s.newClientVia(20*time.Millisecond, "a"), s.newPut(fmt.Sprint(index))
+			waits = append(waits, startCall(func() error { return writer.writeObject(put) }))
+		}
+		for _, wait := range waits {
+			require.Equal(s.t, wire.CodeOutcomeUnknown, wire.GetCode(wait()))
+		}
+		_, err := s.proposeLabel("a", "next")
+		require.NoError(s.t, err)
+		votes.releaseMessages()
+		s.delayMessages(func(*message) time.Duration { return 20 * time.Millisecond }, matchRequests(wire.MethodInstancePaxos))
+		prepareCount := s.countMessages(matchPrepares(), matchBucket(s.partitionID))
+		waits = nil
+		for index := range 24 {
+			lister := s.newClientVia(dispatch.DefaultTimeout, s.names[index%3])
+			waits = append(waits, startCall(func() error {
+				_, err := lister.listObjects(mainBucket, dispatch.ListOptions{})
+				return err
+			}))
+		}
+		for _, wait := range waits {
+			require.NoError(s.t, wait())
+		}
+		require.Less(s.t, prepareCount.Load(), int32(keyCount*24), "a prepare phase is two messages")
+	})
+}
+
 // W5: only a has accepted x. c, which has promised the ballot of y, imports x, and so gives it no vote.
 func TestImportedValueIsNoVote(t *testing.T) {
 	runScenario(t, func(s *scenario) {
