@@ -58,7 +58,7 @@ Pacing interacts with every latency estimate. A paced cellmate looks slower than
 therefore tells how long it was held. Two more rules came from runs on a contended host, in which a node hedged 30 to 80% of its reads, and packets rose from about 9 to 13 per operation:
 a peer is suspected by its silence, not by the age of a batch, and a cellmate is avoided only while it is suspected.
 
-`--peer-write-interval` fixes the interval. The delay of writes on the nodes of a [hot bucket](hot-buckets.md), and poll moderation, stay: both gained on real machines.
+Pacing is off by default, because it [lost on real machines](pacing-on-real-machines.md). `--peer-write-interval` turns it on. The delay of writes on the nodes of a [hot bucket](hot-buckets.md), and poll moderation, stay: both gained on real machines.
 
 ## Not built
 

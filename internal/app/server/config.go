@@ -103,7 +103,8 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Var((*pathValue)(&c.AuditFile), "audit-file", "`file` to which the audit log is appended (default standard error)")
 	flags.BoolVar(&c.IsDataAudited, "audit-data", false, "also record each write and delete of an object in the audit log")
 
-	flags.Var(&c.PeerWriteInterval, "peer-write-interval", "time between two writes to a busy peer: auto follows the CPU load, 0 turns pacing off")
+	c.PeerWriteInterval = WriteInterval{IsFixed: true}
+	flags.Var(&c.PeerWriteInterval, "peer-write-interval", "time between two writes to a busy peer, which saves packets and adds latency; auto follows the CPU load")
 	flags.BoolVar(&c.IsPlaintext, "plaintext", false, "turn off TLS on the native protocol; only to compare with stores that have none")
 	flags.BoolVar(&c.IsAdmissionDisabled, "no-admission", false, "turn off overload control; only to measure what it gains")
 }

@@ -9,8 +9,10 @@ import (
 
 const automaticWriteInterval = "auto"
 
-// WriteInterval is the value of --peer-write-interval. The zero value lets the CPU load decide. A fixed interval gains
-// nothing at a varying load, and serves to measure one or to turn pacing off (journal/peer-exchange.md).
+// WriteInterval is the value of --peer-write-interval. Unless IsFixed is set, the CPU load decides.
+//
+// Pacing is off by default. It saves up to a fifth of the packets and 5 to 8 points of CPU utilization, but on one-core machines at
+// half load it raised the p99. Turn it on where packets saturate the nodes (journal/pacing-on-real-machines.md).
 type WriteInterval struct {
 	IsFixed  bool
 	Duration time.Duration
