@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -170,7 +171,8 @@ func (c *Client) callWithinTimeout(ctx context.Context, operation string, reques
 		ctx, cancel = context.WithTimeout(ctx, c.Timeout)
 		defer cancel()
 	}
-	for attempt := 0; attempt-refusalCount < passCount*len(addresses) && refusalCount < maxRefusalCount; attempt++ {
+	attemptLimit := passCount * len(addresses)
+	for attempt := 0; attempt-refusalCount < attemptLimit && refusalCount < maxRefusalCount; attempt++ {
 		address := addresses[attempt%len(addresses)]
 		// The ping keeps a paused node from consuming the operation's timeout. Later passes omit it, for slow networks.
 		shouldPing := attempt < len(addresses) && (attempt > 0 || time.Since(last.receivedAt) > livenessPeriod)
@@ -196,6 +198,9 @@ func (c *Client) callWithinTimeout(ctx context.Context, operation string, reques
 			}
 		case refusalCount == 0 && failure.Code != wire.CodeDenied:
 			failure = wire.NewError(wire.CodeUnavailable, "no node answered %s; the last one tried was %s: %v", operation, address, err)
+		}
+		if errors.Is(err, io.EOF) { // The node has closed the connection. A new handshake may give the reason, such as a revoked key.
+			attemptLimit = passCount*len(addresses) + 1
 		}
 		_, isUnexecuted := errors.AsType[unexecutedError](err)
 		isRepeated = isRepeated || isSent && !isUnexecuted && (!isStatus || status.Code != wire.CodeOverloaded)
