@@ -31,6 +31,19 @@ A model of one key checked each option under crashes, wipes, imports and moves.
 - **The client decides that its group has overwritten it,** from the winner's ID in the conflict. A client of `3f307f1` would take an OK
   for proof that its own version was stored.
 
+## Measurements
+
+Native uploads of 6.7 KB per server core-second, on three nodes that share eight cores. The rows come from different hosts, and one binary
+varies by 30% or more, so the last step's own gain is not established. [Performance](../docs/performance.md#cost-of-ordered-writes) has the other workloads.
+
+| state | median (range) |
+|---|---|
+| three fsyncs | 745 |
+| [accepted values in memory](accepted-values-in-memory.md) | 1,269 (1,071-1,382) |
+| and W1 to W6 | 2,182 (1,776-2,232) |
+| and tokens and puts on the event loop, commit notices every 5 ms instead of 2, and the source's later tuning | 2,482 (2,263-3,247) |
+| `2fac5f8`, alternating with the row above | 3,004 (2,039-4,304) |
+
 ## Wrong guesses
 
 - **A quorum of fetched entries is a read.** It was, and `selectFetched` used that when the holder of the highest version fell silent. Two
