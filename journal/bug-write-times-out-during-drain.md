@@ -9,4 +9,4 @@ no answer from the other sources. The nodes' logs of that run were not kept. **T
 | The shared disk stalled the write's three fsyncs | An fsync every 20 ms beside the tests that write most | None took 0.25 s. |
 | Other packages' tests starved the servers | The same busy cores | Not reproduced for this test. The split test, which saturates its cores, did fail there with TLS handshakes that timed out. |
 
-The test is unchanged.
+The test failed once more on a later commit, at a load average of 130 to 200 on 32 cores; that failure was not examined. The test is unchanged.
