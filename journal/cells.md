@@ -21,6 +21,34 @@ came first. Its figures are from its own journal, and were not measured again.
 [Two](bug-one-failed-poll-declares-node-dead.md) [bugs](bug-racing-conditional-writes.md) that it had found were fixed, and its
 [README example](bug-readme-example.md) was ported. Its other tests were not searched for further fixes.
 
+## Gains
+`benchmarks/run-tunneled` emulated 24 one-core machines on a 32-core host, with `workloads/small-machines.toml --scale 1.33 --duration 6s` (7,050 operations a second)
+and automatic pacing. The phones were half as many, at twice the rate. Three alternating runs each; the host was contended most in the first. Nothing here ran on real machines.
+
+| Variant | Warm-up | Packets per operation | Busy | Read p99, ms | Write p99, ms |
+|---|---|---|---|---|---|
+| No cells | 5 s | 10.3 to 10.4 | 56 to 57% | 37, 32, 30 | 69, 63, 58 |
+| Cells | 5 s | 9.0 | 51 to 52% | 43, 36, 32 | 84, 73, 60 |
+| Cells, and phones that connect to their buckets (chosen) | 24 s | 8.2 to 8.3 | 48 to 49% | 32, 24, 24 | 60, 46, 45 |
+| No cells; the client or forwarder asks two sources at once | 5 s | 9.7 | 52% | 20, 22, 18 | 70, 77, 64 |
+
+- **Cells alone save 13% of the packets, and no latency.** A link to one of two cellmates carries half of what the link to a single partner would, and pacing holds its frames.
+- The third row also has a longer warm-up, which phones need in order to connect. How much of its gain comes from the warm-up itself was not measured.
+- **Asking two sources has the best read tail,** because it saves a round trip. That row is an upper bound: a throwaway patch skipped the confirmation, sent a ping in place of the
+  second query, and compared no versions. It costs more packets, writes are slower, and a phone would need two connections for each bucket. It was not built, since clients would have to
+  run R4. It remains the candidate if the read tail on real machines misses its target.
+- A source answers a forwarder's batch of one key on the event loop, like a direct read. That is in every row, and was not measured by itself. The forwarder still uses a goroutine.
+- An S3 client cannot be sent to another endpoint, so its requests keep their hop, which costs about six packets on a sparse link.
+
+**Cluster size.** The first count gave each local process 100 operations a second and a write interval of 12 ms. Such a process spends 1.6 ms on an operation, so 100 and 270
+of them saturated 32 cores, with and without cells, and those runs show nothing. On 30, cells cut the writes to peers from 4.1 to 3.4 per operation. But requests rose from 1.20 to 1.45,
+probably because quiet clients derive their hedge delay from the round trip, which on loopback is far below that interval.
+
+## Phones
+A forwarded read costs about six more packets than a direct one, and a handshake about twelve by estimate, so a client connects after its third forwarded request.
+[An earlier policy of direct connections](connection-fan-out.md) collapsed under 80,000 phones on nine nodes. This one dials in the background, and stops at a hint that a node has 2,048 connections.
+In the main job that leaves room: 71 phones for each server hold about 280.
+
 ## Where the cells are stored
 These options were reasoned, not built.
 
