@@ -46,7 +46,8 @@ probably because quiet clients derive their hedge delay from the round trip, whi
 
 ## Phones
 A forwarded read costs about six more packets than a direct one, and a handshake about twelve by estimate, so a client connects after its third forwarded request.
-[An earlier policy of direct connections](connection-fan-out.md) collapsed under 80,000 phones on nine nodes. This one dials in the background, and stops at a hint that a node has 2,048 connections.
+[An earlier policy of direct connections](connection-fan-out.md) collapsed under 80,000 phones on nine nodes. This one dials in the background, and only on a hint that the nodes have fewer than 2,048 connections.
+At first the hint forbade the dial instead, so nodes at their connection limit that sent no hints lost 7 to 10% of the reads (`TestPhonesRecoverNearTheConnectionLimit`).
 In the main job that leaves room: 71 phones for each server hold about 280.
 
 ## Where the cells are stored

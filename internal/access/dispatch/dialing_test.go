@@ -13,7 +13,7 @@ import (
 )
 
 func TestClientDialsASourceOnlyForABucketThatItUsesOften(t *testing.T) {
-	for interval, expectsDirect := range map[time.Duration]bool{time.Minute: false, 300 * time.Millisecond: true} {
+	for interval, expectsDirect := range map[time.Duration]bool{3 * time.Second: false, 300 * time.Millisecond: true} {
 		runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 			dispatcher := cluster.createDispatcher(Options{ConnectionLimit: 64})
 			for range 30 {

@@ -351,7 +351,7 @@ func (o *operation) handleResult(result *attemptResult, now time.Time) (configVe
 			o.recordHedgeSuccess(now)
 		}
 		o.closeSurplusConnections(result.candidate)
-		o.connectToSource(result.candidate, now)
+		o.connectToSource(status.Hints, now)
 		return configVersion, nil, true
 	}
 	if o.route == nil && o.call.request != nil && result.status != nil && status.Code != wire.CodeOverloaded {

@@ -2,10 +2,12 @@ package dispatch
 
 import (
 	"time"
+
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // A forwarded request costs the servers about twice the packets of a direct one. So a quiet client that keeps using a bucket
-// connects to one of its sources in the background, unless the nodes report that they have many connections. See journal/cells.md.
+// connects to one of its sources in the background, if the forwarder reports room for that. See journal/cells.md.
 
 const (
 	// The third forwarded request within forwardedInterval starts the connection. Their extra packets equal those of a handshake.
@@ -15,11 +17,11 @@ const (
 	maxDialedLoad = 96
 )
 
-// connectToSource follows an answer from winner, whose hints are therefore current. A bucket that has split would need a
+// connectToSource follows an answer with hints, which may be nil. A bucket that has split would need a
 // connection for each partition, and one with cache nodes has its own rules.
-func (o *operation) connectToSource(winner candidate, now time.Time) {
+func (o *operation) connectToSource(hints *wire.Hints, now time.Time) {
 	d := o.dispatcher
-	if !winner.isForwarded || !o.isQuietClient() || o.route == nil || len(d.connections.listServers()) >= d.options.ConnectionLimit {
+	if hints == nil || !hints.MayConnect || !o.isQuietClient() || o.route == nil || len(d.connections.listServers()) >= d.options.ConnectionLimit {
 		return
 	}
 	newest := o.partition.route.Load()
@@ -31,7 +33,7 @@ func (o *operation) connectToSource(winner candidate, now time.Time) {
 	for index, source := range newest.servers {
 		switch {
 		case !newest.config.Sources[index].ServesClients() || cellSources != 0 && !cellSources.Contains(index):
-		case o.isConnected(source) || !source.crowdedUntil.isBefore(now) || !source.hedgeForbiddenUntil.isBefore(now) ||
+		case o.isConnected(source) || !source.hedgeForbiddenUntil.isBefore(now) ||
 			source.getLoad(now) >= maxDialedLoad || source.isUnreachable(now):
 			return
 		case best == nil || source.rank < best.rank:

@@ -17,11 +17,11 @@ func TestQuietClientConnectsToACellSourceOfABucketThatItKeepsUsing(t *testing.T)
 		connectionLimit        int
 		expectedForwardedCount int
 	}{
-		"idle nodes":     {nil, 4 * time.Second, 4, 4},
-		"crowded nodes":  {&wire.Hints{IsCrowded: true}, 4 * time.Second, 4, 20},
-		"busy source":    {&wire.Hints{Loads: []uint8{0, 0, maxDialedLoad}}, 4 * time.Second, 4, 20},
-		"rare requests":  {nil, time.Minute, 4, 20},
-		"pool of size 1": {nil, 4 * time.Second, 1, 20},
+		"idle nodes":     {&wire.Hints{MayConnect: true}, 4 * time.Second, 4, 4},
+		"no hint":        {nil, 4 * time.Second, 4, 20},
+		"busy source":    {&wire.Hints{MayConnect: true, Loads: []uint8{0, 0, maxDialedLoad}}, 4 * time.Second, 4, 20},
+		"rare requests":  {&wire.Hints{MayConnect: true}, time.Minute, 4, 20},
+		"pool of size 1": {&wire.Hints{MayConnect: true}, 4 * time.Second, 1, 20},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {

@@ -48,6 +48,7 @@ func (f *Frontend) createHints(config *routing.Config, isForwarded bool) *wire.H
 	}
 	hints.IsHedgeForbidden = hints.IsHedgeForbidden || f.options.Admission.GetLoad() >= wire.MinQueueingLoad
 	hints.IsCrowded = hints.IsCrowded || f.options.IsCrowded()
+	hints.MayConnect = isForwarded && !hints.IsCrowded && config.Interval.IsWhole()
 	if sample := f.balancer.SampleCacheNodes(config.PartitionID); len(sample) > 0 {
 		hints.CacheAddresses = sample
 	}
@@ -59,11 +60,12 @@ func (f *Frontend) createHints(config *routing.Config, isForwarded bool) *wire.H
 		}
 		loads[ownIndex] = ownLoad
 	}
-	if hints.Unreachable == 0 && !hints.IsHedgeForbidden && !hints.IsCrowded && len(hints.CacheAddresses) == 0 && loads == [routing.MaxSourceCount]uint8{} {
+	if hints.Unreachable == 0 && !hints.IsHedgeForbidden && !hints.IsCrowded && !hints.MayConnect && len(hints.CacheAddresses) == 0 && loads == [routing.MaxSourceCount]uint8{} {
 		return nil
 	}
-	return &wire.Hints{Unreachable: hints.Unreachable, IsHedgeForbidden: hints.IsHedgeForbidden, IsCrowded: hints.IsCrowded, CacheAddresses: hints.CacheAddresses,
-		Loads: append([]uint8(nil), loads[:len(config.Sources)]...)}
+	return &wire.Hints{Unreachable: hints.Unreachable, IsHedgeForbidden: hints.IsHedgeForbidden, IsCrowded: hints.IsCrowded, MayConnect: hints.MayConnect,
+		CacheAddresses: hints.CacheAddresses,
+		Loads:          append([]uint8(nil), loads[:len(config.Sources)]...)}
 }
 
 // selectSlowSources returns the other sources that are silent or much slower than the rest, as seen from this node.

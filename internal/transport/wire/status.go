@@ -61,7 +61,8 @@ type Hints struct {
 	Loads            []uint8     // Load of each source of that config, from 0 (idle) to 255 (refusing).
 	IsHedgeForbidden bool
 	CacheAddresses   []string
-	IsCrowded        bool // The sender or a source has so many connections that a quiet client should keep its requests forwarded.
+	IsCrowded        bool // The sender or a source has many connections.
+	MayConnect       bool // The sender has forwarded the request, and knows of no reason against a connection to a source.
 }
 
 // Status starts every response header. A Status with a failure code is the error type of all packages above this one.

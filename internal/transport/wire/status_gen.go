@@ -43,8 +43,8 @@ func (z Code) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint16(o, uint16(z.Unreachable))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
 	for za0001 := range z.Loads {
@@ -56,6 +56,7 @@ func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.CacheAddresses[za0002])
 	}
 	o = msgp.AppendBool(o, z.IsCrowded)
+	o = msgp.AppendBool(o, z.MayConnect)
 	return
 }
 
@@ -146,6 +147,14 @@ func (z *Hints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayConnect, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayConnect")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -164,7 +173,7 @@ func (z *Hints) Msgsize() (s int) {
 	for za0002 := range z.CacheAddresses {
 		s += msgp.StringPrefixSize + len(z.CacheAddresses[za0002])
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
