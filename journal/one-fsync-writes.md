@@ -43,6 +43,11 @@ varies by 30% or more, so the last step's own gain is not established. [Performa
 | and W1 to W6 | 2,182 (1,776-2,232) |
 | and tokens and puts on the event loop, commit notices every 5 ms instead of 2, and the source's later tuning | 2,482 (2,263-3,247) |
 | `2fac5f8`, alternating with the row above | 3,004 (2,039-4,304) |
+| the same two on a quiet host, without other systems | 3,485 (2,934-3,634) against 3,457 (2,756-4,193) |
+
+In the last runs, one node spent 15 to 18% of its CPU time in socket writes, 19 to 22% in the log's writer (6 to 9 of them on the index, 4 to 6 in fsync),
+10 to 13% in accepts, 3 to 7% in commits, 6 to 8% in allocation and 5 to 8% in the scheduler. The token's handler takes 2%, and the put's digest 1 to 2%.
+No single step separates this from 4,000. Reads were 11% slower than in `2fac5f8`, for an unknown reason: looking up accepted values takes 1% at most.
 
 ## Wrong guesses
 
