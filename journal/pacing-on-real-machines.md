@@ -34,3 +34,17 @@ The same machines and method, alternating, each build on its own preload. The ne
 
 Packets are those of the servers' cluster interface, in and out. `bench` reported 40 per operation: it counts every TCP segment of a machine, and these machines tunnel over TCP.
 The goal of 7 is missed.
+
+## With the events
+
+One run of the new build without pacing, with 40 s of warm-up and 120 s of load. It counted, every request succeeded, and no promise was violated; no write was sent with two copies down.
+The latencies miss 50 / 100 ms, as they do on these hosts without any fault. `3f307f1` was not run with the events here, so it is open whether cells make a fault cost more.
+
+| requests | read / write p99, ms | longest stall of a native client, ms |
+|---|---|---|
+| all | 82 / 153 | 787 |
+| affected by the silent server, which held a cell copy | 193 / 516 | 787 |
+| affected by the killed backfill source | 211 / 301 | 646 |
+| of the moving thumbnails; of the moving hottest bucket | 134 / 598; 84 / 163 | 182; 118 |
+
+The median server still called 16 of its 17 peers every second. All runs together used 13.4 core-hours.
