@@ -43,6 +43,8 @@ and automatic pacing. The phones were half as many, at twice the rate. Three alt
 **Cluster size.** The first count gave each local process 100 operations a second and a write interval of 12 ms. Such a process spends 1.6 ms on an operation, so 100 and 270
 of them saturated 32 cores, with and without cells, and those runs show nothing. On 30, cells cut the writes to peers from 4.1 to 3.4 per operation. But requests rose from 1.20 to 1.45,
 probably because quiet clients derive their hedge delay from the round trip, which on loopback is far below that interval.
+At 25 operations a second and without pacing, 30 processes made 4.7 writes to peers per operation, and the median one called 11 peers a second. 100 saturated the five cores
+of that run. **So it is not yet shown that the counts stay flat.**
 
 ## Phones
 A forwarded read costs about six more packets than a direct one, and a handshake about twelve by estimate, so a client connects after its third forwarded request.
