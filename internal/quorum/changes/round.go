@@ -218,7 +218,8 @@ func (r *round) findAgreedState(index int) (highest wire.Change, isAgreed bool) 
 		if highest.Version.IsBelow(state.Version) {
 			highest, holders = state.Change, 0
 		}
-		if highest.Version == state.Version {
+		// A truncated page may omit a chosen value above the entry, which an earlier round has reported.
+		if highest.Version == state.Version && r.pages.Messages[sourceIndex].HasAllAccepted {
 			holders |= routing.NewSet(sourceIndex)
 		}
 	}

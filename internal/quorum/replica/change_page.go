@@ -64,9 +64,9 @@ func (r *Replica) ReadChangePage(config *routing.Config, request *wire.ChangePag
 			return nil
 		}
 		// A value leaves the accepted ones only after its entry has entered the feed, so this order misses none.
-		page.Accepted, page.IsComplete = r.listAcceptedChanges(sourceID, request)
+		page.Accepted, page.HasAllAccepted = r.listAcceptedChanges(sourceID, request)
 		isEnd, err := r.appendChangeRows(page, request)
-		page.IsComplete = page.IsComplete && isEnd
+		page.IsComplete = page.HasAllAccepted && isEnd
 		return err
 	})
 }

@@ -125,6 +125,7 @@ type ChangePage struct {
 	IsComplete     bool     // Neither Rows nor Accepted is truncated.
 	Synced         []Cursor // The source's end-page cursors on its peers (R8), from before the page.
 	ChangeCount    uint64
+	HasAllAccepted bool // Accepted is not truncated.
 }
 
 // KeyState is one source's entry of a key. Its version is zero if there is none.
