@@ -103,8 +103,8 @@ func (z ChangeKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChangePage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Vote.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Vote")
@@ -150,6 +150,7 @@ func (z *ChangePage) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.ChangeCount)
+	o = msgp.AppendBool(o, z.HasAllAccepted)
 	return
 }
 
@@ -345,6 +346,14 @@ func (z *ChangePage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasAllAccepted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasAllAccepted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -371,7 +380,7 @@ func (z *ChangePage) Msgsize() (s int) {
 	for za0003 := range z.Synced {
 		s += z.Synced[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
