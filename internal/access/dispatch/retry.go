@@ -60,6 +60,17 @@ type retryState struct {
 	retryAfter        time.Duration // The longest that a node asked for in this round.
 	lastFailure       *wire.Status  // The most informative failure so far.
 	mayHaveExecuted   bool          // An attempt that has ended may have stored the write.
+	refusalDuration   time.Duration // Of the last attempt that a node has refused.
+}
+
+// maxLateRetryWindow bounds the time before its deadline in which a refused put is not repeated.
+const maxLateRetryWindow = 20 * time.Millisecond
+
+// isTooLateToRetry reports whether another attempt would probably be unanswered at the deadline, and so turn the
+// refusal of a put into an unknown outcome.
+func (o *operation) isTooLateToRetry(now time.Time) bool {
+	return o.call.method == wire.MethodPut && !o.mayHaveExecuted && len(o.outstanding) == 0 &&
+		o.call.deadline.Sub(now) < min(2*o.refusalDuration, maxLateRetryWindow)
 }
 
 func (o *operation) isExcluded(target *server) bool {
@@ -103,6 +114,10 @@ func (o *operation) startNextAttempt(ctx context.Context, now time.Time) *wire.S
 		o.firstAttemptAt = now
 	} else if failure := o.adoptNewestRoute(now); failure != nil {
 		return failure
+	}
+	if o.isTooLateToRetry(now) {
+		o.scheduleAttempt(o.call.deadline, false)
+		return nil
 	}
 	chosen := o.selectNextCandidate(now)
 	if chosen.server == nil || len(o.outstanding) == maxOutstandingCount || o.route == nil && len(o.tried) == maxLookupsPerRound {
@@ -279,6 +294,9 @@ func (o *operation) adoptRoute(newer *route, now time.Time) {
 // handleFailure schedules the attempt that follows a failed one. It returns a failure if the operation should end.
 func (o *operation) handleFailure(result *attemptResult, status *wire.Status, now time.Time) *wire.Status {
 	isAnswered := result.status != nil
+	if isAnswered {
+		o.refusalDuration = now.Sub(o.lastAttemptAt)
+	}
 	o.dispatcher.recordRefusal(result, now)
 	o.dispatcher.dialBudget.recordFailure(status.Code, result, now)
 	// A read continues in the same way whether its hedge is refused before or after its other attempt fails.

@@ -94,3 +94,12 @@ func TestWriteWithoutATokenIsARefusal(t *testing.T) {
 		require.Empty(t, cluster.takeRequests(wire.MethodPut))
 	})
 }
+
+// Without backoff the attempts follow each other at once, so that one would be outstanding at the deadline.
+func TestRefusedPutIsNotRepeatedJustBeforeItsDeadline(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.script = answerPutsInOrder(scriptedAnswer{status: &wire.Status{Code: wire.CodeUnavailable}, delay: 7 * time.Millisecond})
+		err := writeTestEntry(cluster.createDispatcher(Options{IsBackoffDisabled: true}), WriteOptions{Condition: wire.Condition{Kind: wire.IfAbsent}})
+		require.Equal(t, wire.CodeUnavailable, wire.GetCode(err), "error: %v", err)
+	})
+}
