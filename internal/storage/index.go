@@ -73,7 +73,9 @@ func (s *Store) openIndex() (err error) {
 	options.EnsureDefaults()
 	s.entryCache = cache.NewRing(s.options.CacheBytes/2, s.tuning.cacheShardCount) // A rebuild must not see the rows of a failed replay.
 	s.flusher, s.tableOptions = flushState{}, options.MakeReaderOptions()
+	s.counters.isIndexOpen.Store(false)
 	s.index, err = pebble.Open(s.getPath(indexDirectoryName), options)
+	s.counters.isIndexOpen.Store(err == nil)
 	return err
 }
 
@@ -129,8 +131,15 @@ type indexFS struct {
 
 func (f indexFS) Unwrap() vfs.FS { return f.FS }
 
-// Create fails once the store has, so that Pebble cannot record a second copy of a flush whose outcome is unknown.
 func (f indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if isManifestName(f.PathBase(name)) {
+		return f.store.wrapManifest(f.createFile(name, category))
+	}
+	return f.createFile(name, category)
+}
+
+// createFile fails once the store has, so that Pebble cannot record a second copy of a flush whose outcome is unknown.
+func (f indexFS) createFile(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if f.store.getFailure() != nil {
 		if strings.HasSuffix(name, ".sst") {
 			time.Sleep(flushRetryDelay)
@@ -145,6 +154,9 @@ func (f indexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, 
 }
 
 func (f indexFS) Remove(name string) error {
+	if f.store.isIndexAbandoned() {
+		return nil
+	}
 	info, statErr := f.Stat(name)
 	err := f.FS.Remove(name)
 	if err == nil && statErr == nil && strings.HasSuffix(name, ".sst") {
@@ -185,8 +197,8 @@ func (l indexLogger) Errorf(format string, arguments ...any) {
 	l.store.options.Logger.Warn("index", "message", fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf reports a failed write of the MANIFEST. Pebble expects the process to exit here, so what it writes afterwards
-// cannot be trusted.
+// Fatalf reports a broken invariant, or a failed write of the MANIFEST during Open. Pebble expects the process to exit here,
+// so what it writes afterwards cannot be trusted.
 func (l indexLogger) Fatalf(format string, arguments ...any) {
 	l.store.handleIndexCorruption(fmt.Errorf(format, arguments...))
 }

@@ -36,6 +36,7 @@ type counters struct {
 	syncDuration, syncLatency                          atomic.Int64
 	compactedSegmentCount, scrubbedBytes, damagedCount atomic.Uint64
 	isIndexCorrupt                                     atomic.Bool
+	isIndexOpen                                        atomic.Bool // Pebble's Open has succeeded.
 	hasReplayed                                        bool
 	commitStartedAt                                    atomic.Pointer[time.Time] // nil unless the writer is busy with a group.
 	transactionStartedAt                               atomic.Pointer[time.Time] // nil unless a transaction runs, which may read the index.
