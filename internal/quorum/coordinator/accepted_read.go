@@ -61,9 +61,9 @@ func (c *Coordinator) readPending(ctx context.Context, round *peer.VersionRound,
 	// Repeating the accept message preempts no writer. The promises of a token's round would refuse it.
 	mayRepeat := found.ballot.ConfigVersion == config.Version && round.Prepare == nil
 	completion := &proposer{coordinator: c, own: found.Item, isOffered: true, ignoresSuperseded: versions.HasHiddenDamage()}
-	// The reads of an instance share one proposer. Each with its own would preempt the others.
+	// The reads of one value share a proposer. Each with its own would preempt the others. That of another value may be waiting for its chunks.
 	select {
-	case result := <-c.completions.DoChan(fmt.Sprint(wire.NewFence(config), pending.Version, round.Key), func() (any, error) {
+	case result := <-c.completions.DoChan(fmt.Sprintln(wire.NewFence(config), pending.Version, found.Entry.WriterID, round.Key), func() (any, error) {
 		return completion.completeInstance(config, found.ballot, mayRepeat, timeout)
 	}):
 		if result.Err != nil {
