@@ -97,3 +97,8 @@ A seed does not fix the goroutine schedule, so its number is one sample. The sou
 | W5 | A quorum of fetched entries decides a read | none | 25 |
 | W6 | Any blind winner overwrites a loser | `TestLoserIsNotOverwrittenByEarlierGroup` | none |
 | W6 | Token requests form no groups | `TestRacingWritesOfOneKeyShareInstances`: 128 writes take 304 to 342 tokens, against 146 to 192 | none |
+
+## Reads that share a completion
+
+At first all reads of an instance shared one proposer. A read that had found the chosen value then waited behind the completion of a losing one, whose chunks no source
+could copy, and timed out in 36 of 200 runs of `TestAbandonedWriteBehindAcceptedValueDoesNotOverwriteLaterWrite`. Only the reads of one value share a proposer now; 480 runs passed.
