@@ -208,7 +208,9 @@ func TestReadWritesBackTimestampedEntry(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		partial := s.newPut(testKey)
 		s.writeTimestampedOn(partial, "a")
-		isolation := s.isolateMachines("c")
+		// If c missed heartbeats, its next connection would wait four of them for a (R18), which is longer than a read.
+		isolation := s.network.rejectMessages(matchCrossing("c"), matchSender(s.names...), matchReceiver(s.names...),
+			func(m *message) bool { return m.request.Method != wire.MethodHeartbeat })
 		s.requireRead(partial.content, "a")
 		isolation.releaseMessages()
 		s.isolateMachines("a")
