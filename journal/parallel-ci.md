@@ -61,3 +61,9 @@ It also disproved that no simulation depends on the processor's speed: those wit
 | None, by a lock in `localcluster.RunTests`; with a new incarnation at every start | 109 s | A read after the restart was refused as overloaded. |
 
 The lock was dropped. It did not make the test pass, and `go test` counts the wait when it kills a package after 11 minutes.
+
+## The README's command gets all cores
+
+With `go test ./...` on 16 of 32 cores, the load average passed 100 in its first minutes. In two such runs a request in `test/operations` then timed out without any fault
+([the first](bug-write-times-out-during-drain.md); the second was a delete in `TestSplitBucketBehavesAsAnUnsplitOne`). In the second, the client had sent no hedge in 3 s, as if its own
+process had not run. That test then passed 203 runs, 20 at a time. Starvation is a guess: neither failure was reproduced. The step now runs before the race steps, on all cores, and no test has changed.
