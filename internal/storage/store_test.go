@@ -147,11 +147,16 @@ func TestAsyncUpdateCompletesOnceEarlierUpdatesAreVisible(t *testing.T) {
 		versions <- stored.Version.Timestamp
 		results <- err
 	}
-	require.True(t, f.TryUpdateAsync(func(transaction *Transaction) error {
+	startUpdate := func(fn func(*Transaction) error) { // TryUpdateAsync declines while the writer holds the append lock.
+		for deadline := time.Now().Add(time.Minute); !f.TryUpdateAsync(fn, done); {
+			require.True(t, time.Now().Before(deadline), "TryUpdateAsync has declined the update for a minute")
+		}
+	}
+	startUpdate(func(transaction *Transaction) error {
 		_, err := transaction.PutEntry(testSource, buildEntry("key", 5, body), body)
 		return err
-	}, done))
-	require.True(t, f.TryUpdateAsync(func(*Transaction) error { return errAborted }, done))
+	})
+	startUpdate(func(*Transaction) error { return errAborted })
 	require.NoError(t, <-results)
 	require.ErrorIs(t, <-results, errAborted)
 	require.Equal(t, []uint64{5, 5}, []uint64{<-versions, <-versions})
