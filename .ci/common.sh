@@ -68,11 +68,12 @@ print_slowest_tests() {
 	done
 }
 
-# print_failures repeats the names of each failed step's failed tests, or else the end of its output.
+# print_failures repeats each failed step's first error messages and the names of its failed tests, or else the end of its output.
 print_failures() {
 	local name
 	for name in $(list_failed_steps); do
 		printf '\nFAILED: %s, see %s\n' "$name" "$log_directory/$name.log"
+		grep -E -m 3 -A 5 '^(panic:|fatal error:|SIG[A-Z]+:|ThreadSanitizer|WARNING: DATA RACE)|Error Trace:|safety violation:|no progress:' "$log_directory/$name.log" | cut -c 1-300
 		grep '^=== FAIL' "$log_directory/$name.log" || tail -n 30 "$log_directory/$name.log"
 	done
 }

@@ -67,3 +67,10 @@ The lock was dropped. It did not make the test pass, and `go test` counts the wa
 With `go test ./...` on 16 of 32 cores, the load average passed 100 in its first minutes. In two such runs a request in `test/operations` then timed out without any fault
 ([the first](bug-write-times-out-during-drain.md); the second was a delete in `TestSplitBucketBehavesAsAnUnsplitOne`). In the second, the client had sent no hedge in 3 s, as if its own
 process had not run. That test then passed 203 runs, 20 at a time. Starvation is a guess: neither failure was reproduced. The step now runs before the race steps, on all cores, and no test has changed.
+
+## A crash of the simulation under the race detector
+
+One CI run ended the process of `TestFixedSeeds` in seed 27 after 127 s, before any watchdog, and only the test's name was kept. Repeated with `-race` and two threads, the seed crashed once in 400 runs, with a SIGSEGV inside the race detector.
+The cause is in Go 1.26: all timers of a `synctest` bubble share one race context, and a receive from a timer that is already due fires it on the receiver's thread.
+Eight goroutines that loop over `<-time.After(0)` in a bubble crashed 3 of 3 runs with two threads, and 0 of 3 with one.
+So `bubble.Run` uses one thread under the race detector; the runs without it keep their parallelism. CI's summary now repeats the first error messages.

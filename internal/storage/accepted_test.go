@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 var testBase = object.Version{Timestamp: 5}
@@ -139,7 +140,7 @@ func TestReadersFindAcceptedValueOrItsEntry(t *testing.T) {
 
 // The commit's frame is the last one, and has neither a successor nor a mark.
 func TestRottenSharedBodyDoesNotDiscardLastFrame(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		value := f.acceptValue("rotten", generateBody(1, 1000))
 		f.runUpdate(func(transaction *Transaction) error {
@@ -161,7 +162,7 @@ func TestRottenSharedBodyDoesNotDiscardLastFrame(t *testing.T) {
 }
 
 func TestLazyUpdateSharesNextSyncOrStartsItsOwn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		defer f.closeStore()
 		putLazily := func(key string) {

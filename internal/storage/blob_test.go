@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 var (
@@ -18,7 +19,7 @@ var (
 
 // runBlobTest runs script in simulated time, on a store that holds testChunk.
 func runBlobTest(t *testing.T, script func(*testing.T, *fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFixture(t, func(f *fixture) { f.options.ScrubInterval = 100 * time.Hour })
 		require.NoError(t, putChunk(f.Store, testSource, testChunk, testChunkBody))
 		script(t, f)

@@ -12,10 +12,11 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 func TestReadsThatWaitForTheDiskHoldFewBodies(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var isDiskSlow atomic.Bool
 		var readCount atomic.Int64
 		diskResumed := make(chan struct{})

@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 // The sleep stands for a read of the index that blocks under the append lock.
 func TestCommitDurationIncludesBlockedTransaction(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.putObject("key", 1, nil)
 		time.Sleep(time.Hour + time.Second/2) // Background work, which would wait for the lock, has ended.

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 func TestRelocationNeverUndoesAChangeAfterItsLookup(t *testing.T) {
@@ -29,7 +31,7 @@ func TestRelocationNeverUndoesAChangeAfterItsLookup(t *testing.T) {
 		"drop":      {func(transaction *Transaction) error { transaction.DropSource(testSource); return nil }, 0},
 	} {
 		for _, isPublished := range []bool{true, false} {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Run(t, func(t *testing.T) {
 				var isBlocked atomic.Bool
 				unblocked := make(chan struct{})
 				f := newFixture(t, interceptWrites(func(errorfs.Op) error {

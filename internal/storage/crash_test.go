@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 // interceptWrites calls intercept before every operation that changes the disk. An error fails the operation.
@@ -142,7 +143,7 @@ func runWriteErrors(t *testing.T, isPermanent bool) {
 }
 
 func TestFailedSyncStopsTheStore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var shouldFail atomic.Bool
 		var fatalErrors []error
 		f := newFixture(t, interceptWrites(func(op errorfs.Op) error {
@@ -166,7 +167,7 @@ func TestFailedSyncStopsTheStore(t *testing.T) {
 }
 
 func TestUpdatesAreInvisibleUntilSyncedAndShareOneSync(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var shouldBlock atomic.Bool
 		resume := make(chan struct{})
 		f := newFixture(t, interceptWrites(func(op errorfs.Op) error {

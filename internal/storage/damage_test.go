@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 func (f *fixture) flipFileBit(path string, offset int64) {
@@ -72,7 +72,7 @@ func TestDamagedBlockIsMarkedAndRepaired(t *testing.T) {
 }
 
 func TestScrubberFindsDamagedChunk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		id, body := object.ChunkID{Blob: object.BlobID{1}}, generateBody(1, 100)
 		entry := buildLargeEntry("key", 1, object.Extent{Blob: id.Blob, Size: 100})
@@ -105,7 +105,7 @@ func (f *fixture) requireChunkRepair(entry *object.Entry, id object.ChunkID, bod
 }
 
 func TestScrubberIsPaced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFixture(t, func(f *fixture) { f.options.ScrubBytesPerSecond = 10_000 })
 		f.putObject("key", 1, make([]byte, 100_000))
 		startTime := time.Now()
@@ -158,7 +158,7 @@ func TestMissingSegmentLosesTheDisk(t *testing.T) {
 
 // Without a mark or an index, only the confirmation frame tells rot in the last update from a torn write.
 func TestRotInTheLastUpdateIsNotATornWrite(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.putObject("key", 1, []byte("body"))
 		time.Sleep(2 * confirmationDelay)
@@ -289,7 +289,7 @@ func TestRotInTheManifestIsRebuilt(t *testing.T) {
 
 // The header and the metadata of the last frame reached the disk, but a block of its body did not.
 func TestTornBodyDiscardsTheWholeUpdate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.putObject("key", 1, []byte("acknowledged"))
 		identity, mark := f.GetIdentity(), f.mark.Clone()

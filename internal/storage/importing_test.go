@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 // importBodies stores count entries at timestamp in one bulk transaction, and returns their keys and bodies.
@@ -45,7 +47,7 @@ func TestImportedFramesBetweenSmallOnesSurviveARestart(t *testing.T) {
 }
 
 func TestIndexIsCompactedOnceAnImportEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		for timestamp := range uint64(8) {
 			importBodies(t, f.Store, minImportedCount, 0, timestamp+1)

@@ -10,13 +10,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 const defaultSeedCount = 24
@@ -284,7 +284,7 @@ func runSeeds(t *testing.T, run func(t *testing.T, seed uint64)) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { run(t, seed) })
+			bubble.Run(t, func(t *testing.T) { run(t, seed) })
 		})
 	}
 }

@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 // runCommits returns how many of one window's commits wait for the whole interval, and the size of the smallest group.
@@ -36,7 +37,7 @@ func TestPacerWaitsForAsManyUpdatesAsThereAreWriters(t *testing.T) {
 
 func TestOnlyABusyStoreSharesCommits(t *testing.T) {
 	for _, utilization := range []float64{0, 1} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			const writeCount = 600
 			f := newFixture(t)
 			f.SetUtilization(utilization)

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 // readFault fails the reads that its function selects with EIO. A write into such a block fails too if isSector.
@@ -40,7 +40,7 @@ func (r *readFault) failFiles(suffix string) {
 }
 
 func TestBodySurvivesReadErrorsDuringScrubAndCompaction(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var fault readFault
 		f := newFixture(t, fault.configureFixture)
 		chunk, body := object.ChunkID{Blob: object.BlobID{1}}, generateBody(1, 2*blockSize+1)
@@ -77,7 +77,7 @@ func TestBodySurvivesReadErrorsDuringScrubAndCompaction(t *testing.T) {
 func TestReadErrorsAtStartLoseNothing(t *testing.T) {
 	for _, outage := range []time.Duration{5 * time.Second, time.Hour} {
 		t.Run(outage.String(), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Run(t, func(t *testing.T) {
 				var fault readFault
 				f := newFixture(t, fault.configureFixture)
 				f.putObject("key", 1, []byte("body"))
@@ -105,7 +105,7 @@ func TestReadErrorsAtStartLoseNothing(t *testing.T) {
 func TestBadSectorAtTheEndOfTheLogStartsNewSegment(t *testing.T) {
 	for _, isCrash := range []bool{false, true} {
 		t.Run(fmt.Sprint("crash=", isCrash), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Run(t, func(t *testing.T) {
 				fault := readFault{isSector: true}
 				f := newFixture(t, fault.configureFixture)
 				f.putObject("first", 1, generateBody(1, 9000))
@@ -137,7 +137,7 @@ func TestBadSectorAtTheEndOfTheLogStartsNewSegment(t *testing.T) {
 }
 
 func TestUnreadableIndexTableIsRebuilt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var fault readFault
 		f := newFixture(t, fault.configureFixture)
 		f.putObject("key", 1, []byte("body"))

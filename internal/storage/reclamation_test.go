@@ -4,18 +4,18 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // A conditional write stores an entry and a record under a new key, and removes both.
 func TestRemovalsAreReclaimedBesideOlderSegments(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		segmentBytes := f.Store.options.SegmentBytes
 		f.putObject("unchanged", 1, make([]byte, segmentBytes))
@@ -37,7 +37,7 @@ func TestRemovalsAreReclaimedBesideOlderSegments(t *testing.T) {
 
 // The first row of the key stays in a segment that is not compacted. Its second removal does not cover that segment.
 func TestRemovalOutlivesLaterRowOfItsKey(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		body, timestamp := make([]byte, f.Store.options.SegmentBytes), uint64(0)
 		compactNewSegments := func() {
@@ -62,7 +62,7 @@ func TestRemovalOutlivesLaterRowOfItsKey(t *testing.T) {
 }
 
 func TestStoreAboveItsCapacityFreesSpace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		const objectCount = 1000
 		f := newFixture(t, func(f *fixture) { f.options.SegmentBytes = 256 << 10 })
 		for index := range objectCount {
@@ -79,7 +79,7 @@ func TestStoreAboveItsCapacityFreesSpace(t *testing.T) {
 }
 
 func TestBallastStaysWithinTheCapacity(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		disk := newLimitedDisk(4 * limitedDiskBytes)
 		f := newFixture(t, func(f *fixture) {
 			f.wrapFS = func(fs vfs.FS) vfs.FS { return limitedFS{fs, disk} }
@@ -99,7 +99,7 @@ func TestFullStoreDeletesAllItsSmallObjects(t *testing.T) {
 		t.Skip("takes minutes under the race detector")
 	}
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFixture(t, func(f *fixture) { f.options.SegmentBytes, f.options.CapacityBytes = 1<<20, 32<<20 }) // 64 memtables fit the reserve.
 		getKey := func(index int) string { return fmt.Sprintf("%x", generateBody(uint64(index), 250)) }
 		body := limitedBody[:1200]

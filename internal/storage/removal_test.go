@@ -2,13 +2,14 @@ package storage
 
 import (
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 func TestTwoRemovalsOfOneKeyInOneSegment(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		body := make([]byte, f.Store.options.SegmentBytes)
 		removeKey := func(t *Transaction) error { return t.RemoveEntry(testSource, "key") }

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 // restoreSegment replaces a segment by its file in backup.
@@ -85,7 +85,7 @@ func TestSurplusSegmentResurrectsNothing(t *testing.T) {
 
 // After a compaction to the last level, an old checkpoint is visible at any sequence number.
 func TestRotInTheManifestOfCompactedIndexUndoesNoWrite(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		for timestamp := range uint64(40) {
 			f.putObject("key", timestamp+1, nil)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -18,7 +19,7 @@ const limitedDiskBytes = 16 << 20
 var limitedBody = generateBody(1, 10_000)
 
 func runOnLimitedDisk(t *testing.T, test func(*testing.T, *fixture, *limitedDisk)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		disk := newLimitedDisk(limitedDiskBytes)
 		test(t, newFixture(t, func(f *fixture) {
 			f.wrapFS = func(fs vfs.FS) vfs.FS { return limitedFS{fs, disk} }

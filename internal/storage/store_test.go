@@ -3,13 +3,13 @@ package storage
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 func TestScanOptions(t *testing.T) {
@@ -96,7 +96,7 @@ func TestSpaceIsReclaimedInTheBackground(t *testing.T) {
 		"drop":   func(t *Transaction, _ string) error { t.DropSource(testSource); return nil },
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Run(t, func(t *testing.T) {
 				f := newFixture(t, func(f *fixture) { f.options.CapacityBytes, f.options.ReserveBytes = 600_000, 200_000 })
 				count := 0
 				for ; !f.IsNearlyFull(); count++ {
@@ -119,7 +119,7 @@ func TestSpaceIsReclaimedInTheBackground(t *testing.T) {
 }
 
 func TestNearlyFullFollowsTheFilesystem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := newFixture(t)
 		for _, freeBytes := range []uint64{100 << 20, 1 << 30} {
 			f.fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 8 << 30, AvailBytes: freeBytes})

@@ -3,14 +3,15 @@ package storage
 import (
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 func TestSlicedWorkKeepsAThirdOfABusyProcessor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		slicer, start := timeSlicer{yield: func() { time.Sleep(20 * time.Millisecond) }}, time.Now()
 		for range 10_000 {
 			slicer.yieldIfDue()

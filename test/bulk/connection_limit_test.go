@@ -9,13 +9,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -23,7 +23,7 @@ import (
 // Nodes x, y and z have lost their link to the sources. They answer pings, and hold every other request.
 func TestFullPoolLeavesPartitionedNodes(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		c := startCluster(t)
 		partitioned := []string{"x:1", "y:1", "z:1"}
 		var isPartitioned atomic.Bool
@@ -70,7 +70,7 @@ func TestPhonesRecoverNearTheConnectionLimit(t *testing.T) {
 		readTime, handshakeTime       = 3500 * time.Microsecond, 35 * time.Millisecond
 		readInterval, onset, duration = 2400 * time.Millisecond, 30 * time.Second, 15 * time.Second
 	)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Hour) }) // The processor finishes its queue.
 		c := createCluster(t)
 		processor := make(chan struct{}, 1)
@@ -130,7 +130,7 @@ func TestPhonesRecoverNearTheConnectionLimit(t *testing.T) {
 // The phone's node answers late but is not silent, as under load.
 func TestHedgeThatDialsReplacesThePhonesConnection(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // The late answers are sent.
 		c := createCluster(t)
 		var shouldDelay atomic.Bool

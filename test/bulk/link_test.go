@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -122,7 +122,7 @@ func (c *cluster) serveZeros(call *rpc.Call) {
 // runWithIdleSources runs test in virtual time, against sources that serveZeros.
 func runWithIdleSources(t *testing.T, options rpc.ServerOptions, test func(*testing.T, *cluster)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // The segments in transit arrive.
 		c := createCluster(t)
 		options.Handler = handlerFunc(c.serveZeros)

@@ -5,12 +5,12 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -49,7 +49,7 @@ func TestOutageDoesNotExtendTheTimeoutOfSmallPuts(t *testing.T) {
 
 func TestSlowWritesOnAFastLinkRenewNoTimeout(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // The segments in transit arrive.
 		c := createCluster(t)
 		for _, address := range sourceAddresses {
@@ -81,7 +81,7 @@ func (throttlingGate) FilterCall(preview *rpc.Preview) (verdict rpc.Verdict) {
 
 func TestLateResponsesRenewNoTimeoutUnderOverload(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // The segments in transit arrive.
 		c := createCluster(t)
 		for _, address := range sourceAddresses {

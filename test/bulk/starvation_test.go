@@ -6,13 +6,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 // pipeline is one client's closed loop.
@@ -47,7 +47,7 @@ func TestDeepPipelinesKeepTheSourcesBusyAndStarveNoClient(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Run(t, func(t *testing.T) {
 				c, pipelines := startCluster(t), make([]pipeline, testCase.clientCount)
 				ctx, cancel := context.WithCancel(t.Context())
 				var workers sync.WaitGroup

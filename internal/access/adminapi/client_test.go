@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -65,7 +65,7 @@ func newShowReply(config adminapi.Config) adminapi.Page[adminapi.Partition] {
 }
 
 func TestClientSkipsSilentNodesWithoutTheOperationTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		transport := &fakeTransport{serveAdmin: func(address, _ string) (any, error) {
 			return adminapi.Status{ObservedBy: routing.NodeID(address)}, nil
 		}}
@@ -83,7 +83,7 @@ func TestClientSkipsSilentNodesWithoutTheOperationTimeout(t *testing.T) {
 }
 
 func TestRetriedDeletionSucceedsOnlyIfAnEarlierAttemptMayHaveRun(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		for firstCode, expected := range map[wire.Code]wire.Code{
 			wire.CodeOutcomeUnknown: wire.CodeOK, wire.CodeOverloaded: wire.CodeNoSuchBucket, wire.CodeDenied: wire.CodeDenied,
 		} {
@@ -100,7 +100,7 @@ func TestRetriedDeletionSucceedsOnlyIfAnEarlierAttemptMayHaveRun(t *testing.T) {
 
 // Every report comes from a node that knows only the earlier bucket.
 func TestRetriedDeletionIsUnknownIfAnotherBucketHasTheName(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		transport := &fakeTransport{serveAdmin: func(address, operation string) (any, error) {
 			if operation != adminapi.OperationDeleteBucket {
 				return newShowReply(adminapi.Config{BucketID: 2}), nil
@@ -112,7 +112,7 @@ func TestRetriedDeletionIsUnknownIfAnotherBucketHasTheName(t *testing.T) {
 }
 
 func TestDeletionOfEarlierBucketIsRepeatedWithCurrentID(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var shown adminapi.Config
 		transport := &fakeTransport{serveAdmin: func(_, operation string) (any, error) {
 			if operation == adminapi.OperationShowBucket {
@@ -148,7 +148,7 @@ func TestVerifyBucketFindsEachKindOfDifference(t *testing.T) {
 		require.NoError(t, err)
 		return verification
 	}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		verification := verify(t, func() []wire.Row { return intact })
 		assert.True(t, verification.IsMatch)
 		assert.Equal(t, adminapi.VerifiedCopy{NodeID: "c", ObjectCount: keyCount, ByteCount: keyCount}, verification.Copies[2])
@@ -179,7 +179,7 @@ func TestVerifyBucketFindsEachKindOfDifference(t *testing.T) {
 
 func TestVerifyMatchesKeysThatAreOverwrittenContinuously(t *testing.T) {
 	for _, isCopyStalled := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			start := time.Now()
 			transport := &fakeTransport{
 				serveAdmin: func(string, string) (any, error) {

@@ -3,12 +3,12 @@ package adminapi_test
 import (
 	"encoding/json"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 func TestPagesGrowOnlyWhileTheyArriveQuickly(t *testing.T) {
@@ -16,7 +16,7 @@ func TestPagesGrowOnlyWhileTheyArriveQuickly(t *testing.T) {
 		0:                    {250, 500, 1000, 2000, 2000},
 		2 * time.Millisecond: {250, 250, 250, 250, 250},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			var limits []int
 			transport := new(fakeTransport)
 			transport.serveAdmin = func(string, string) (any, error) {

@@ -2,12 +2,12 @@ package adminapi_test
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -36,7 +36,7 @@ func TestOnlyAnUnansweredRequestRenewsItsTimeout(t *testing.T) {
 		"silence":       {backlogDuration: time.Hour, expectedCode: wire.CodeUnavailable, maxDuration: 3 * time.Second},
 		"failure":       {answer: wire.NewError(wire.CodeUnavailable, "no quorum"), expectedCode: wire.CodeUnavailable, maxDuration: time.Second},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			transport := &fakeTransport{serveAdmin: func(string, string) (any, error) { return adminapi.Page[adminapi.BucketName]{}, testCase.answer }}
 			client, start := adminapi.NewClient(backloggedTransport{transport, time.Now().Add(testCase.backlogDuration)}, []string{"a"}), time.Now()
 			client.Timeout, client.MayRenewTimeout = time.Second, func(renewalCount int) bool { return renewalCount < 2 }

@@ -7,13 +7,13 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -69,7 +69,7 @@ func createDestination(address string) routing.Destination {
 
 // runWithCluster runs test on a virtual clock, against a bucket on nodes a, b and c.
 func runWithCluster(t *testing.T, test func(*testing.T, *fakeCluster)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		test(t, &fakeCluster{config: createConfig(t, 7, 1, "a", "b", "c"), chunks: make(map[object.ChunkID][]byte)})
 	})
 }

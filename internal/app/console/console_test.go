@@ -11,11 +11,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -113,7 +113,7 @@ func TestActionRejectsCrossSiteAndMalformedRequests(t *testing.T) {
 }
 
 func TestSessionsAreBoundedAndExpire(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var table sessionTable
 		oldestToken, newestToken := table.addSession("key", "secret"), ""
 		for range maxSessionCount {

@@ -3,13 +3,13 @@ package metrics
 import (
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -17,7 +17,7 @@ import (
 func encodeCode(code wire.Code) []byte { return wire.Encode(&wire.Status{Code: code}) }
 
 func TestTrafficCoversOnlyTheLastInterval(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		requests := NewRequests()
 		getTraffic := requests.NewTrafficSource()
 		for range 96 {

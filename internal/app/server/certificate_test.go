@@ -9,16 +9,16 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/auth"
 )
 
 func TestRenewedCertificateIsUsedOnceItsKeyMatches(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		config := &Config{CertificateFile: filepath.Join(t.TempDir(), "crt"), KeyFile: filepath.Join(t.TempDir(), "key")}
 		writeCertificate := func() (certificate []byte, writeKey func()) {
 			pair := auth.GenerateSecret().NewServerTLSConfig().Certificates[0]

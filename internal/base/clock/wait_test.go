@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 func TestWaitUntilReportsTheErrorFromBeforeTheTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		start := time.Now()
 		err := WaitUntil(t.Context(), time.Second, 10*time.Millisecond, func(ctx context.Context) error {
 			if time.Since(start) < 500*time.Millisecond {

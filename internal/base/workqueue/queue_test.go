@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 func TestKeyAddedWhileRunningRunsOnceMore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var startCount atomic.Int32
 		queue := New(4, func(context.Context, string) time.Duration {
 			startCount.Add(1)
@@ -31,7 +33,7 @@ func TestKeyAddedWhileRunningRunsOnceMore(t *testing.T) {
 }
 
 func TestWorkerLimitAndRetryDelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var startCount atomic.Int32
 		queue := New(2, func(context.Context, int) time.Duration {
 			startCount.Add(1)

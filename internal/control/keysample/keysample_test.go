@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/control/keysample"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 func createSamples(keys ...string) (samples []keysample.Sample) {
@@ -84,7 +84,7 @@ func TestRequestPointMustGoOnDividingTheRequests(t *testing.T) {
 }
 
 func TestMeterFollowsTheLoadAndTheSplits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		parent, child, isSplit := &routing.Config{PartitionID: 2}, &routing.Config{PartitionID: 3}, false
 		meter := keysample.NewMeter(func(_ routing.PartitionID, routingKey string) *routing.Config {
 			if isSplit && routingKey >= "m" {

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/control/monitor"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -105,7 +105,7 @@ func (n *fakeNode) pollExactly() monitor.View {
 }
 
 func TestViewFollowsChangesRemovalsAndRestarts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		cluster := newFakeCluster(t, 3)
 		poller, node := cluster.nodes[0], cluster.nodes[1]
 		for id := range routing.PartitionID(50_000) {
@@ -128,7 +128,7 @@ func TestViewFollowsChangesRemovalsAndRestarts(t *testing.T) {
 }
 
 func TestViewDropsCopiesThatANodeOmits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		cluster := newFakeCluster(t, 3)
 		poller, node, latePoller := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
 		for id := range routing.PartitionID(10) {
@@ -144,7 +144,7 @@ func TestViewDropsCopiesThatANodeOmits(t *testing.T) {
 }
 
 func TestRatesConvergeAndDecayToZero(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		node := newFakeCluster(t, 3).nodes[0]
 		for second := range uint64(200) {
 			time.Sleep(time.Second)
@@ -162,7 +162,7 @@ func TestRatesConvergeAndDecayToZero(t *testing.T) {
 }
 
 func TestNextLeaderKeepsTheOutageTimes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		cluster := newFakeCluster(t, 6)
 		first, second, failed := cluster.nodes[0], cluster.nodes[1], cluster.nodes[5]
 		failed.isSilent = true
@@ -182,7 +182,7 @@ func TestNextLeaderKeepsTheOutageTimes(t *testing.T) {
 }
 
 func TestRestartOfTheLeaderKeepsTheOutageTimes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		cluster := newFakeCluster(t, 6)
 		first, failed := cluster.nodes[0], cluster.nodes[5]
 		failed.isSilent = true
@@ -203,7 +203,7 @@ func TestRestartOfTheLeaderKeepsTheOutageTimes(t *testing.T) {
 }
 
 func TestIsolatedLeaderDeclaresNobodyDead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		cluster := newFakeCluster(t, 6)
 		for _, node := range cluster.nodes[1:] {
 			node.isSilent = true
@@ -218,7 +218,7 @@ func TestIsolatedLeaderDeclaresNobodyDead(t *testing.T) {
 }
 
 func TestPollTrafficPerNodeIsConstantWhileAZoneIsDown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		cluster := newFakeCluster(t, 1000)
 		for index, node := range cluster.nodes {
 			node.isSilent = index%3 == 2

@@ -2,14 +2,15 @@ package monitor_test
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 func TestOneFailedPollDeclaresNobodyDead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		const deadTimeout = 3 * time.Second
 		cluster := newFakeCluster(t, 6)
 		collector, slow := cluster.nodes[0].collector, cluster.nodes[5]

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sort"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -22,6 +21,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/control/placement"
 	"github.com/reelhouse/reelstore/internal/control/placer"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 const (
@@ -85,7 +85,7 @@ type model struct {
 }
 
 func runModel(t *testing.T, nodeCount int, run func(*model)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		m := &model{fixture: newFixture(t, nodeCount, placer.DefaultMovesPerNode), random: rand.New(rand.NewPCG(1, 1)), buckets: map[routing.PartitionID]*modelBucket{}}
 		m.options.Sampler = m
 		m.Placer = placer.New(m.options)

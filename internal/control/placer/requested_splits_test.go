@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -15,6 +14,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/control/placer"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 func (m memoryTable[Record]) List() []*Record { return slices.Collect(maps.Values(m)) }
@@ -31,7 +31,7 @@ type splitFixture struct {
 }
 
 func runWithRequestedSplit(t *testing.T, test func(f *splitFixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		f := &splitFixture{fixture: newFixture(t, 7, 16), beforeProposal: func() error { return nil }}
 		f.bucketID = f.addBuckets(1, "n0", "n1", "n2")
 		f.splits = memoryTable[placer.SplitRecord]{f.bucketID.String(): {BucketID: f.bucketID, Revision: 1, Points: []string{"k"}}}

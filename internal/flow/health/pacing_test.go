@@ -2,14 +2,15 @@ package health
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 func TestPacingDelaysSuspicionButRaisesNoLatency(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		const latency, pacingDelay = 2 * time.Millisecond, 30 * time.Millisecond
 		var endpoint Endpoint
 		for range 100 {
@@ -28,7 +29,7 @@ func TestPacingDelaysSuspicionButRaisesNoLatency(t *testing.T) {
 }
 
 func TestDeferredRequestIsNoSilenceUntilItMustHaveLeft(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		const maxDelay = 20 * time.Millisecond
 		var deferred, overtaken Endpoint
 		deferred.BeginDeferredRequest(maxDelay)

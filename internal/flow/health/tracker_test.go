@@ -2,14 +2,15 @@ package health
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 func TestSilenceRaisesTheEstimateBeforeAnyTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		endpoint := new(Tracker).GetEndpoint("a")
 		start := endpoint.BeginRequest()
 		time.Sleep(7 * time.Millisecond)
@@ -23,7 +24,7 @@ func TestSilenceRaisesTheEstimateBeforeAnyTimeout(t *testing.T) {
 }
 
 func TestFailedServerIsProbedByOneRequest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		endpoint := new(Tracker).GetEndpoint("a")
 		endpoint.RecordOutcome(false)
 		require.True(t, endpoint.IsUnreachable(time.Now()))

@@ -3,17 +3,17 @@ package coordinator
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 func TestWriteLimitDelaysOneBucketUntilItsLeaseEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		c, limited, other := new(Coordinator), &routing.Config{PartitionID: 7}, &routing.Config{PartitionID: 8}
 		timeWrites := func(config *routing.Config, count int) time.Duration {
 			start := time.Now()

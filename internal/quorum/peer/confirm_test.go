@@ -2,7 +2,6 @@ package peer
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +9,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/consensus"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -53,7 +53,7 @@ func startConfirmation(t *testing.T, caller *Caller, config *routing.Config, com
 }
 
 func TestOnlyALargeBatchIsSentWhileAnotherIsInFlight(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		config := createConfig(t)
 		caller := &Caller{NodeID: "a", Transport: slowAndSilentPeers{}, Health: new(health.Tracker)}
 		caller.Health.GetEndpoint("c").RecordOutcome(false)
@@ -71,7 +71,7 @@ func TestOnlyALargeBatchIsSentWhileAnotherIsInFlight(t *testing.T) {
 
 func TestConfirmationBehindASlowBatchDoesNotWaitForASilentPeer(t *testing.T) {
 	const maxHedgeDelay = 20 * time.Millisecond // Of a peer with a steady latency.
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		config := createConfig(t)
 		caller := &Caller{NodeID: "a", Transport: slowAndSilentPeers{}, Health: new(health.Tracker)}
 		caller.Health.GetEndpoint("c").RecordOutcome(false)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/flow/health"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -23,7 +24,7 @@ func (h callbackQueues) Send(address string, _ rpc.Request, done func(rpc.Respon
 }
 
 func TestPeerThatKeepsAnsweringIsSuspectedOnlyOnceItIsSilent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		const batchCount = maxInFlightBatches
 		first, third := make(chan func(rpc.Response, error), batchCount), make(chan func(rpc.Response, error), batchCount)
 		caller := &Caller{NodeID: "a", Health: new(health.Tracker),

@@ -2,17 +2,17 @@ package peer
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 func TestQuorumIncludesTheCellmateUnlessItIsSilent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		caller, config := &Caller{NodeID: "a", Health: new(health.Tracker)}, createConfig(t)
 		config.SetCells(map[routing.NodeID]routing.CellID{"a": 1, "b": 2, "c": 1})
 		caller.GetEndpoint(config.FindSource("c")).BeginRequest()

@@ -2,18 +2,18 @@ package peer
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 	"github.com/stretchr/testify/require"
 )
 
 func TestTransferTimeoutFollowsTheSlowestRecentRequest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		const batchDuration = 20 * time.Second
 		caller := new(Caller)
 		for _, expected := range []time.Duration{3 * time.Second, 9 * time.Second, 27 * time.Second, 3 * batchDuration, 3 * batchDuration} {
@@ -40,7 +40,7 @@ func (timingOutPeers) Send(address string, request rpc.Request, done func(rpc.Re
 }
 
 func TestOutageDoesNotRaiseTransferTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		caller := &Caller{Transport: timingOutPeers{}, Health: new(health.Tracker)}
 		for address, expected := range map[string]time.Duration{"slow": timeoutFactor * minTransferTimeout, "silent": minTransferTimeout} {
 			request := rpc.Request{Method: wire.MethodFeed, Timeout: minTransferTimeout}

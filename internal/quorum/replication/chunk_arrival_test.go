@@ -2,11 +2,11 @@ package replication
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -35,7 +35,7 @@ func TestSourceWaitsOnlyForChunksThatMayBeInFlight(t *testing.T) {
 		"nothing arrives":   {"", 0, time.Hour, chunkArrivalDelay},
 		"only other chunks": {"", 1, time.Hour, maxChunkArrivalWait},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			start := time.Now()
 			waitForPushedChunks(t.Context(), mockChunkReceiver{start.Add(test.arrivalDelay), test.pendingCount}, []wire.FeedRow{{Key: test.key}, {Key: test.key}})
 			require.Equal(t, test.expectedWait, time.Since(start), name)

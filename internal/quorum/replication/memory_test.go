@@ -15,6 +15,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -46,7 +47,7 @@ func (s *blockedSink) ApplyChunk(_ uint64, _ object.ChunkID, _ uint32, body []by
 }
 
 func TestSourceWithSlowDiskBoundsItsFetchedChunks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		config, err := routing.NewConfig(7, "clips", 1, []routing.Destination{{NodeID: "a", Address: "a"}, {NodeID: "b", Address: "b"}, {NodeID: "c", Address: "c"}}, 0)
 		require.NoError(t, err)
 		caller := &peer.Caller{NodeID: "a", Transport: chunkTransport{make([]byte, object.ChunkSize)}, Health: new(health.Tracker)}

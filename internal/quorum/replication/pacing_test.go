@@ -3,16 +3,16 @@ package replication
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 func TestBusyNodeDelaysATransferInProportionToItsWork(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		const maxYield = 100 * time.Millisecond
 		backfill := transfer{Puller: NewPuller(nil, nil, nil, func(ctx context.Context) error { return clock.Sleep(ctx, maxYield) })}
 		for byteCount, expected := range map[int64]time.Duration{

@@ -10,11 +10,13 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 // recordOrder queues one request per bucket behind a single slot, and returns their indexes in the order served.
 func recordOrder(t *testing.T, prefersNewest bool, buckets ...string) (order []int) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		limiter := New(1)
 		if prefersNewest {
 			limiter.PreferNewest(time.Second)
@@ -48,7 +50,7 @@ func TestOtherBucketsOvertakeDominantOne(t *testing.T) {
 }
 
 func TestUnreleasedSlotsExpireAndExcessIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		limiter := New(1)
 		var requests sync.WaitGroup
 		var grantedCount atomic.Int64
@@ -70,7 +72,7 @@ func TestUnreleasedSlotsExpireAndExcessIsRefused(t *testing.T) {
 }
 
 func TestReleaseOfExpiredSlotAddsNoSlot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		limiter := New(1)
 		expired, _, _ := limiter.Acquire("bucket")
 		limiter.Acquire("bucket")

@@ -23,6 +23,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 // memoryStore serves the Body of the object that it is given.
@@ -135,7 +136,7 @@ func TestFailedUploadReturnsItsCause(t *testing.T) {
 }
 
 func TestSpillFilesStayWithinTheSpareSpace(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		manager, _ := createManager(t, 0)
 		manager.getSpillSpace = func() int64 { return 3 * object.ChunkSize }
 		var uploads sync.WaitGroup
@@ -155,7 +156,7 @@ func TestSpillFilesStayWithinTheSpareSpace(t *testing.T) {
 }
 
 func TestSlowUploadUsesMemoryOnNearlyFullDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		manager, store := createManager(t, 64<<20)
 		manager.getSpillSpace = func() int64 { return -1 }
 		data := createData(3 * object.ChunkSize)
@@ -172,7 +173,7 @@ func TestSlowUploadUsesMemoryOnNearlyFullDisk(t *testing.T) {
 }
 
 func TestStalledUploadsDoNotBlockOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		manager, store := createManager(t, 8<<20)
 		var stalled sync.WaitGroup
 		defer stalled.Wait()
@@ -193,7 +194,7 @@ func TestStalledUploadsDoNotBlockOthers(t *testing.T) {
 }
 
 func TestStalledDownloadFreesItsReadAheadAndResumes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		manager, store := createManager(t, 64<<20)
 		data := createData(12 * object.ChunkSize)
 		download, err := manager.OpenDownload(t.Context(), &dispatch.Object{Body: data}, 0, int64(len(data)))

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -25,7 +26,7 @@ func sendMany(t *testing.T, controller *Controller, count int, method rpc.Method
 }
 
 func TestTenfoldOverloadKeepsGoodputLatencyAndFairnessAndThenEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		controller, _ := newBottleneckController(t, serviceTime, false)
 		offerLoad(time.Second, func(int) { sendMany(t, controller, 20, wire.MethodGet, 1, new(outcomes)) })
 		var hot, protected, after outcomes
@@ -57,7 +58,7 @@ func TestTenfoldOverloadKeepsGoodputLatencyAndFairnessAndThenEnds(t *testing.T) 
 }
 
 func TestDisabledControllerLetsLatencyPassTheTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		controller, _ := newBottleneckController(t, serviceTime, true)
 		var results outcomes
 		offerLoad(400*time.Millisecond, func(int) { sendMany(t, controller, 20, wire.MethodGet, 1, &results) })
@@ -81,7 +82,7 @@ func TestBurstsAndStallsCauseNoRefusal(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Run(t, func(t *testing.T) {
 				controller, resource := newBottleneckController(t, serviceTime, false)
 				var results outcomes
 				offerLoad(3*time.Second, func(millisecond int) {
@@ -97,7 +98,7 @@ func TestBurstsAndStallsCauseNoRefusal(t *testing.T) {
 }
 
 func TestHangingBucketHoldsBoundedMemoryAndItsExpiredCallsNeverRun(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var hangingCount atomic.Int64
 		controller := NewController(Options{Serve: func(call *rpc.Call) {
 			if len(call.Body) > 0 {
@@ -138,7 +139,7 @@ func TestClientCannotClaimPeerPriority(t *testing.T) {
 }
 
 func TestExternalRequestsHoldNoSlotAndAreRefusedAtTheirLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		controller, _ := newBottleneckController(t, serviceTime, false)
 		var release func()
 		for range maxExternalRequests {
@@ -161,7 +162,7 @@ func TestExternalRequestsHoldNoSlotAndAreRefusedAtTheirLimit(t *testing.T) {
 }
 
 func TestCloseAnswersEveryCall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		controller, _ := newBottleneckController(t, serviceTime, false)
 		var results outcomes
 		sendMany(t, controller, 500, wire.MethodGet, 1, &results)
@@ -176,7 +177,7 @@ func TestCloseAnswersEveryCall(t *testing.T) {
 }
 
 func TestOverdueProbeHoldsClientsButNotPeersAndOrdersTheBacklog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		started := make(chan rpc.Method, 100)
 		controller := NewController(Options{Serve: func(call *rpc.Call) { started <- call.Method }})
 		defer controller.Close()
@@ -221,7 +222,7 @@ func TestPollProbeLosesNoCall(t *testing.T) {
 }
 
 func TestLongTimeoutsQueueInAClosedLoopButAreRefusedUnderOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		controller, _ := newBottleneckController(t, serviceTime, false)
 		sendCalls := func(count int, results *outcomes) {
 			for range count {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -18,7 +19,7 @@ import (
 // Without free memory, each kind of buffer should keep to a sixteenth of its limit.
 func TestRunningRequestsOfPeersFollowTheMemoryBudget(t *testing.T) {
 	var runningBytes atomic.Int64
-	synctest.Test(t, func(*testing.T) {
+	bubble.Run(t, func(*testing.T) {
 		budget := new(membudget.Budget)
 		budget.SetFreeBytes(128 << 20)
 		budget.AddBytes(128 << 20)

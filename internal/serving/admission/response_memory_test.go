@@ -3,12 +3,12 @@ package admission
 import (
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -24,7 +24,7 @@ func TestRunningListingsFitTheMemoryBound(t *testing.T) {
 			return wire.Encode(&wire.InspectRequest{PartitionID: id, Limit: wire.MaxListLimit})
 		},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			var runningCount atomic.Int64
 			hasQuorum := make(chan struct{})
 			controller := NewController(Options{Serve: func(call *rpc.Call) {

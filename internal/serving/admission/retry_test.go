@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -22,7 +23,7 @@ func TestLookupsOfDifferentBucketsAreDifferentFlows(t *testing.T) {
 }
 
 func TestRequeuedReadDoesNotCountAsANewRequest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		controller := NewController(Options{Serve: respondOK, TryServe: func(call *rpc.Call, requeue func(*rpc.Call)) bool {
 			requeue(call)
 			return true
@@ -37,7 +38,7 @@ func TestRequeuedReadDoesNotCountAsANewRequest(t *testing.T) {
 }
 
 func TestHandlersRefusalIsDelayedOnlyForARetry(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		controller := NewController(Options{Serve: func(call *rpc.Call) {
 			call.Respond(wire.EncodeResponse(nil, &wire.Status{Code: wire.CodeOverloaded, RetryAfterMicros: 1}))
 		}})

@@ -2,11 +2,11 @@ package admission
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -14,7 +14,7 @@ import (
 func TestBurstThatQueuesDuringAStallIsServed(t *testing.T) {
 	const readCount, stallDuration = 2000, 700 * time.Millisecond
 	var reads outcomes
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		controller, resource := newBottleneckController(t, serviceTime, false)
 		resource <- struct{}{}
 		for range readCount {

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -41,7 +41,7 @@ func previewGet(bucket int, isRetry bool) rpc.Preview {
 
 // runUnderOverload runs test while hotBucket draws ten times the capacity and many connections are throttled.
 func runUnderOverload(t *testing.T, test func(*testing.T, *testConnection)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		controller, _ := newBottleneckController(t, serviceTime, false)
 		go offerLoad(3*time.Second, func(millisecond int) {
 			if sendMany(t, controller, 20, wire.MethodGet, hotBucket, new(outcomes)); millisecond%4 == 0 {
@@ -143,7 +143,7 @@ func TestThrottlesConvergeOnTheCapacityAndAllEndAfterTheOverload(t *testing.T) {
 	for _, connectionCount := range []int{4, 100, 5000} {
 		for _, rate := range []int{capacity * 11 / 10, 2 * capacity, 10 * capacity} {
 			t.Run(fmt.Sprintf("%d connections at %d", connectionCount, rate), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
+				bubble.Run(t, func(t *testing.T) {
 					callers := newPopulation(t, connectionCount)
 					callers.offerRequests(3*time.Second, rate)
 					results := callers.offerRequests(5*time.Second, rate)
@@ -162,7 +162,7 @@ func TestThrottlesConvergeOnTheCapacityAndAllEndAfterTheOverload(t *testing.T) {
 }
 
 func TestConnectionsGetEqualTurns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		callers := newPopulation(t, 50)
 		callers.offerRequests(10*time.Second, 10_000)
 		require.Less(t, slices.Max(callers.servedCounts), 2*slices.Min(callers.servedCounts))
@@ -180,7 +180,7 @@ func TestDelaysGrowWithTheirCountUpToALimit(t *testing.T) {
 }
 
 func TestLateInputThrottlesConnectionsAlthoughTheQueueIsEmpty(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		controller, _ := newBottleneckController(t, serviceTime, false)
 		throttleCount := 0
 		sendLateRequest := func(millisecond int) {
@@ -214,7 +214,7 @@ func TestOnlyARequestSentLongAfterItsThrottleMayCloseTheConnection(t *testing.T)
 }
 
 func TestHangingBucketWithFewArrivalsThrottlesNoOtherBucket(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		controller := NewController(Options{Serve: func(call *rpc.Call) {
 			if slices.Equal(call.Header, encodeHeader(hotBucket)) {
 				time.Sleep(200 * time.Millisecond)
@@ -245,7 +245,7 @@ func TestHangingBucketWithFewArrivalsThrottlesNoOtherBucket(t *testing.T) {
 
 func TestTransitDelayCountsOnlyWhileTheCPUIsSaturated(t *testing.T) {
 	for utilization, isThrottleExpected := range map[float64]bool{0.5: false, 1: true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			controller, _ := newBottleneckController(t, serviceTime, false)
 			controller.SetUtilization(utilization)
 			offerLoad(time.Second, func(millisecond int) {

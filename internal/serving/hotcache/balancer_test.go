@@ -8,13 +8,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -111,7 +111,7 @@ func (c *modelCluster) offerLoad(rate int, duration time.Duration) (servedFracti
 }
 
 func TestCacheNodesFollowTheLoad(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		cluster := startModelCluster(t)
 		cluster.offerLoad(nodeCapacity, 2*time.Second)
 		require.Empty(t, cluster.listCacheNodes())
@@ -140,7 +140,7 @@ func TestCacheNodesFollowTheLoad(t *testing.T) {
 }
 
 func TestCacheNodesOutliveTheirLeader(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		cluster := startModelCluster(t)
 		cluster.offerLoad(9*nodeCapacity, 4*time.Second)
 		listMembers := func() []string {

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -17,6 +16,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -84,7 +84,7 @@ func (s *fakeSources) GetBatch(ctx context.Context, _ *routing.Config, queries [
 }
 
 func runWithCache(t *testing.T, test func(*testing.T, *Cache, *fakeSources)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		sources := new(fakeSources)
 		sources.version.Store(1)
 		test(t, NewCache(sources, func(*routing.Config) bool { return false }, 1<<20), sources)

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -17,6 +16,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/app/node"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -106,7 +106,7 @@ type measuredCluster struct {
 
 func measureCluster(t *testing.T, nodeCount int, getPathDelay func(*message) time.Duration) map[string]stepTraffic {
 	c := &measuredCluster{steps: map[string]stepTraffic{}}
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		c.largeCluster = newLargeCluster(t, nodeCount)
 		defer c.close()
 		c.network.onDelivery, c.network.getPathDelay = c.meter.countMessage, getPathDelay

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 // runUndoneConfigScenario is runSplitScenario without the final check of the promises, which an undone config violates at once.
@@ -19,7 +19,7 @@ func runUndoneConfigScenario(t *testing.T, script func(*scenario)) {
 }
 
 func runUncheckedScenario(t *testing.T, machineCount int, script func(*scenario)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var simulated *cluster
 		defer func() { simulated.close() }()
 		script(startSizedScenario(t, func(created *cluster) { simulated = created }, machineCount))

@@ -13,10 +13,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 var (
@@ -41,7 +42,7 @@ const stallTimeout = 3 * time.Minute
 
 // hangTimeout bounds the real time of a whole run. The race detector slows that about tenfold.
 var hangTimeout = func() time.Duration {
-	if info, _ := debug.ReadBuildInfo(); info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if bubble.HasRaceDetector {
 		return 25 * time.Minute
 	}
 	return 3 * time.Minute
@@ -74,7 +75,7 @@ func runInBubble(t *testing.T, simulate func(t *testing.T, setCluster func(*clus
 		}
 		return 0
 	}, func() { abortRun("delivered no further message", stallTimeout) })()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		defer func() { simulated.close() }()
 		simulate(t, func(c *cluster) {
 			simulated = c

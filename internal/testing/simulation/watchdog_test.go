@@ -4,12 +4,12 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 // watchProgress calls onStall once getCount has returned the same value for stallTimeout, unless stop was called.
@@ -29,7 +29,7 @@ func watchProgress(getCount func() uint64, onStall func()) (stop func()) {
 }
 
 func TestWatchdogFiresOnlyWithoutProgress(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var count atomic.Uint64
 		var isStalled atomic.Bool
 		defer watchProgress(count.Load, func() { isStalled.Store(true) })()

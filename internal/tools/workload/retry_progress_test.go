@@ -3,17 +3,17 @@ package workload
 import (
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 func TestOverloadExtendsRetriesOnlyWhileOtherCallsSucceed(t *testing.T) {
 	for _, progressDuration := range []time.Duration{0, 10 * time.Minute} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			var successCount atomic.Int64
 			start := time.Now()
 			err := retryDuringProgress(t.Context(), &successCount, func() error {
