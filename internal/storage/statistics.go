@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/base/histogram"
 	"github.com/reelhouse/reelstore/internal/storage/cache"
 )
 
@@ -19,10 +20,10 @@ type Statistics struct {
 	IsNearlyFull          bool
 	AcceptedFill          float64 // See GetAcceptedFill.
 
-	SyncCount    uint64
-	SyncDuration time.Duration // Total time spent writing and syncing frames.
-	SyncLatency  time.Duration // Moving average for one frame.
-	WrittenBytes uint64
+	SyncCount     uint64
+	SyncDurations histogram.Snapshot // Of writing and syncing each frame.
+	SyncLatency   time.Duration      // Moving average for one frame.
+	WrittenBytes  uint64
 
 	CompactedSegmentCount uint64
 	ScrubbedBytes         uint64
@@ -32,8 +33,9 @@ type Statistics struct {
 
 type counters struct {
 	tableBytes                                         atomic.Int64 // Written to the tables of the index, less the deleted ones.
+	syncDurations                                      histogram.Durations
 	syncCount, writtenBytes                            atomic.Uint64
-	syncDuration, syncLatency                          atomic.Int64
+	syncLatency                                        atomic.Int64
 	compactedSegmentCount, scrubbedBytes, damagedCount atomic.Uint64
 	isIndexCorrupt                                     atomic.Bool
 	isIndexOpen                                        atomic.Bool // Pebble's Open has succeeded.
@@ -47,7 +49,7 @@ type counters struct {
 func (c *counters) recordSync(duration time.Duration, byteCount int64) {
 	c.syncCount.Add(1)
 	c.writtenBytes.Add(uint64(byteCount))
-	c.syncDuration.Add(int64(duration))
+	c.syncDurations.Record(duration)
 	c.syncLatency.Add((int64(duration) - c.syncLatency.Load()) / 8)
 }
 
@@ -107,7 +109,7 @@ func (s *Store) GetStatistics() Statistics {
 		TotalBytes: budget.totalBytes, FreeBytes: s.getAvailableBytes(budget), UsedBytes: sample.usedBytes,
 		LiveBytes: sample.liveBytes, IndexBytes: sample.indexBytes, SegmentCount: sample.segmentCount,
 		ReserveBytes: budget.reserveBytes, IsNearlyFull: s.IsNearlyFull(), AcceptedFill: s.GetAcceptedFill(),
-		SyncCount: c.syncCount.Load(), SyncDuration: time.Duration(c.syncDuration.Load()),
+		SyncCount: c.syncCount.Load(), SyncDurations: c.syncDurations.TakeSnapshot(),
 		SyncLatency: s.GetSyncLatency(), WrittenBytes: c.writtenBytes.Load(),
 		CompactedSegmentCount: c.compactedSegmentCount.Load(), ScrubbedBytes: c.scrubbedBytes.Load(),
 		DamagedCount: c.damagedCount.Load(),

@@ -15,6 +15,7 @@ func NewNetworkCollector(meter *rpc.TrafficMeter, peerPool *rpc.Pool, loop *rpc.
 	return sampler(func(s samples) {
 		s.addGauge("active_peers", "Nodes that this node has called in the last second.", float64(peerPool.CountActiveServers()))
 		s.addGauge("peer_write_interval_seconds", "Time between two writes to a busy peer; 0 without pacing.", loop.GetWriteInterval().Seconds())
+		sampleNetworkStages(s, meter)
 		sampleSockets(s, "client", &meter.Clients)
 		sampleSockets(s, "peer", &meter.Peers)
 		for method := range meter.Calls {

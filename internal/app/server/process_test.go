@@ -178,6 +178,10 @@ func TestAdminPort(t *testing.T) {
 	_, nodeMetrics := fetchURL(endpoint + "/metrics")
 	_, clusterMetrics := fetchURL(endpoint + "/metrics/cluster")
 	require.Contains(t, nodeMetrics, `reelstore_requests_total{code="200",operation="PutObject",outcome="ok",protocol="s3"} 1`)
+	for _, stage := range []string{"peer_receive", "peer_round", "fsync"} {
+		require.Regexp(t, `reelstore_request_stage_seconds_count\{stage="`+stage+`"\} [1-9]`, nodeMetrics)
+	}
+	require.Contains(t, nodeMetrics, "go_sched_latencies_seconds_count")
 	require.Contains(t, clusterMetrics, `reelstore_cluster_nodes{state="up"} 3`)
 	require.NotContains(t, nodeMetrics+clusterMetrics, bucketName)
 	alerts, err := os.ReadFile("../../../deploy/alerts.yml")

@@ -233,6 +233,10 @@ func (r *requestReader) deliverRequest(p *prefix) error {
 }
 
 func (r *requestReader) filterRequest(p *prefix, headerPrefix []byte, now timestamp, backlog time.Duration) Verdict {
+	delay := r.transit.measureDelay(p.sentAt, now)
+	if counters := r.socket.counters; counters != nil && !r.session.isBulk {
+		counters.ReceiveDelays.Record(delay)
+	}
 	if r.server.gate == nil {
 		return Verdict{}
 	}
@@ -246,7 +250,7 @@ func (r *requestReader) filterRequest(p *prefix, headerPrefix []byte, now timest
 		IsRetry:      p.isRetry,
 		ReceivedAt:   epoch.Add(now),
 		Backlog:      backlog,
-		TransitDelay: r.transit.measureDelay(p.sentAt, now) - backlog,
+		TransitDelay: delay - backlog,
 		Connection:   r.connection,
 		GateState:    r.preview.GateState,
 	}

@@ -63,6 +63,7 @@ type sender struct {
 	spareQueue       []frame
 	unwrittenBytes   int64     // Of queue.
 	enqueuedAt       timestamp // Of the last frame, while the loop coalesces.
+	queuedAt         timestamp // Of the first frame in queue, if the connection is metered and on a loop; otherwise 0.
 	writtenAt        timestamp // Of the last batch.
 	flushAt          timestamp // When flushTimer fires, or 0 if it is stopped.
 	flushTimer       *time.Timer
@@ -109,6 +110,9 @@ func (s *sender) startWriteAndUnlock(isAlone bool) {
 
 // appendFrame requires the mutex and an open sender. It starts no write.
 func (s *sender) appendFrame(f frame) {
+	if len(s.queue) == 0 && s.loop != nil && s.link.socket.counters != nil {
+		s.queuedAt = getTimestamp()
+	}
 	s.queue = append(s.queue, f)
 	s.unwrittenBytes += f.getSize()
 	f.account.addBytes(f.getSize())
@@ -186,7 +190,10 @@ func (s *sender) writeBatch(count int, mayBlock bool) (isComplete bool) {
 		s.unwrittenBytes -= batch[index].getSize()
 	}
 	now := getTimestamp()
-	s.recordWrite(count, now)
+	if s.recordWrite(count, now); s.queuedAt != 0 {
+		s.link.socket.counters.SendDelays.Record(now - s.queuedAt)
+		s.queuedAt = 0
+	}
 	if caller := s.caller.Load(); caller != nil {
 		caller.recordDequeue(batch, now)
 	}

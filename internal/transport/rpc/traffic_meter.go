@@ -3,6 +3,8 @@ package rpc
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/reelhouse/reelstore/internal/base/histogram"
 )
 
 // activePeerWindow is how recently a Pool must have called a server for it to count as active.
@@ -13,12 +15,18 @@ type TrafficMeter struct {
 	Clients, Peers TrafficCounters
 	// Calls holds the answered calls to peers, except bulk ones. It is indexed by Method.
 	Calls [1 << 8]CallCounters
+	// Of those calls, DialDelays holds the waits for a connection, if any, and RoundDurations the times from the write to the response.
+	DialDelays, RoundDurations histogram.Durations
 }
 
 // TrafficCounters cover established connections.
 type TrafficCounters struct {
 	WriteCount, ReadCount atomic.Uint64 // System calls that have transferred bytes.
 	SentFrameCount        atomic.Uint64
+	// ReceiveDelays holds how much longer than the fastest of its connection each request took from its sender to this process.
+	ReceiveDelays histogram.Durations
+	// SendDelays holds, for each write, how long its first frame was queued.
+	SendDelays histogram.Durations
 }
 
 // CallCounters hold sums in nanoseconds.
@@ -47,6 +55,9 @@ func (c *callerConnection) recordCall(call *outstandingCall) {
 		counters.TotalTime.Add(int64(c.link.socket.receivedAt.load() - call.sentAt))
 		counters.DialTime.Add(int64(queuedAt - call.sentAt))
 		counters.QueueTime.Add(int64(call.writtenAt - queuedAt))
+		if meter.RoundDurations.Record(c.link.socket.receivedAt.load() - call.writtenAt); queuedAt > call.sentAt {
+			meter.DialDelays.Record(queuedAt - call.sentAt)
+		}
 	}
 }
 

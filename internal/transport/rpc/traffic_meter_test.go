@@ -15,6 +15,7 @@ func TestMeterSeparatesPartiesAndDialTime(t *testing.T) {
 	server := startServer(t, ServerOptions{TrafficMeter: &serverMeter})
 	require.NoError(t, sendPing(server.newPool(t, PoolOptions{}), server.address))
 	require.EqualValues(t, 1, serverMeter.Clients.SentFrameCount.Load())
+	require.EqualValues(t, 1, serverMeter.Clients.ReceiveDelays.TakeSnapshot().Count)
 	require.Zero(t, serverMeter.Peers.SentFrameCount.Load())
 
 	mayDial := make(chan struct{})
@@ -37,6 +38,8 @@ func TestMeterSeparatesPartiesAndDialTime(t *testing.T) {
 	_, err := sendCall(pool, server.address, Request{Method: method})
 	require.NoError(t, err)
 	require.EqualValues(t, 3, calls.Count.Load())
+	require.EqualValues(t, 3, poolMeter.RoundDurations.TakeSnapshot().Count)
+	require.EqualValues(t, 2, poolMeter.DialDelays.TakeSnapshot().Count)
 	require.Equal(t, dialTime, calls.DialTime.Load(), "a call on an open connection has no dial time")
 	require.Greater(t, calls.TotalTime.Load(), dialTime+calls.QueueTime.Load())
 }
