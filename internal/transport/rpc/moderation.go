@@ -10,9 +10,9 @@ import (
 // between its polls. See journal/real-machines.md.
 
 const (
-	// The interval rises from 0 to its limit between these utilizations.
-	minModeratedUtilization = 0.45
-	maxModeratedUtilization = 0.75
+	// The interval rises from 0 to its limit between these utilizations. Below them it only adds latency (journal/tail-latency.md).
+	minModeratedUtilization = 0.75
+	maxModeratedUtilization = 0.95
 	// A node that coalesces for a hot bucket receives batches already, and each request crosses several such nodes.
 	coalescingDiscount = 0.25
 	// The limit is roundTripsPerInterval round trips between nodes, so that it adds little to a request on any network.

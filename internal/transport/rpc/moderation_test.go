@@ -9,9 +9,9 @@ import (
 
 func TestPollIntervalNeedsLoadAndDistance(t *testing.T) {
 	const roundTrip = 2 * time.Millisecond
-	require.Zero(t, computePollInterval(0.4, roundTrip))
+	require.Zero(t, computePollInterval(0.7, roundTrip))
 	require.Zero(t, computePollInterval(1, 50*time.Microsecond), "loopback")
-	require.InDelta(t, 2*time.Millisecond, computePollInterval(0.6, roundTrip), float64(time.Microsecond))
+	require.InDelta(t, 2*time.Millisecond, computePollInterval(0.85, roundTrip), float64(time.Microsecond))
 	require.Equal(t, maxPollInterval, computePollInterval(1, 80*time.Millisecond))
 }
 
