@@ -52,17 +52,17 @@ func startConfirmation(t *testing.T, caller *Caller, config *routing.Config, com
 	require.True(t, caller.StartConfirmation(pending))
 }
 
-func TestOnlyALargeBatchIsSentWhileAnotherIsInFlight(t *testing.T) {
+func TestOnlyLargeBatchesAndAFewSmallOnesAreSentWhileAnotherIsInFlight(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		config := createConfig(t)
 		caller := &Caller{NodeID: "a", Transport: slowAndSilentPeers{}, Health: new(health.Tracker)}
 		caller.Health.GetEndpoint("c").RecordOutcome(false)
-		completions := make(completionChannel, minPipelinedQueries+2)
+		completions := make(completionChannel, smallBatchBurst+minPipelinedQueries+2)
 		for range cap(completions) {
 			startConfirmation(t, caller, config, completions)
 		}
 		time.Sleep(slowPeerLatency + time.Millisecond)
-		require.Len(t, completions, 1+minPipelinedQueries)
+		require.Len(t, completions, 1+smallBatchBurst+minPipelinedQueries)
 		time.Sleep(slowPeerLatency)
 		require.Len(t, completions, cap(completions))
 		time.Sleep(2 * batchTimeout)
@@ -75,6 +75,7 @@ func TestConfirmationBehindASlowBatchDoesNotWaitForASilentPeer(t *testing.T) {
 		config := createConfig(t)
 		caller := &Caller{NodeID: "a", Transport: slowAndSilentPeers{}, Health: new(health.Tracker)}
 		caller.Health.GetEndpoint("c").RecordOutcome(false)
+		caller.getVersionQueue("b").smallBatchDueAt = time.Now().Add(time.Hour)
 		start, completions := time.Now(), make(completionChannel, 2)
 		for range cap(completions) {
 			startConfirmation(t, caller, config, completions)
@@ -84,5 +85,22 @@ func TestConfirmationBehindASlowBatchDoesNotWaitForASilentPeer(t *testing.T) {
 		require.True(t, <-completions)
 		require.Equal(t, 2*slowPeerLatency, time.Since(start))
 		time.Sleep(2 * batchTimeout)
+	})
+}
+
+func TestAllowanceForSmallBatchesRefillsUpToItsBurst(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		var queue versionQueue
+		countReservations := func() (count int) {
+			for queue.reserveSmallBatch() {
+				count++
+			}
+			return count
+		}
+		require.Equal(t, smallBatchBurst, countReservations())
+		time.Sleep(2 * smallBatchInterval)
+		require.Equal(t, 2, countReservations())
+		time.Sleep(time.Hour)
+		require.Equal(t, smallBatchBurst, countReservations())
 	})
 }

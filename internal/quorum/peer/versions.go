@@ -17,8 +17,12 @@ import (
 
 const (
 	maxBatchQueries = 1024
-	// A batch is sent while others are in flight only if it has minPipelinedQueries, which are worth two packets.
+	// A batch is sent while others are in flight if it has minPipelinedQueries, which are worth two packets. A smaller one
+	// is sent once per smallBatchInterval, in bursts of up to smallBatchBurst. So a quiet node does not wait for the
+	// previous answer, and a busy one still forms batches (journal/tail-latency.md).
 	minPipelinedQueries = 16
+	smallBatchInterval  = 10 * time.Millisecond
+	smallBatchBurst     = 6
 	maxInFlightBatches  = 8
 	// While the connection is paced, batches share its packets. To wait for the one in flight would double the delay.
 	maxPacedBatches     = 64
@@ -160,7 +164,7 @@ func (c *Caller) HasReportedSpace(nodeID routing.NodeID) bool {
 	return clock.ToMonotonic(time.Now()) < c.getVersionQueue(nodeID).hasSpaceUntil.Load()
 }
 
-// versionQueue batches the queries to one peer. A small batch waits for those in flight, so batches grow with the load.
+// versionQueue batches the queries to one peer. Most small batches wait for those in flight, so batches grow with the load.
 // A query never joins a batch that has been sent, so its answer is produced after the client's request arrived.
 type versionQueue struct {
 	caller        *Caller
@@ -171,6 +175,7 @@ type versionQueue struct {
 	waiters         []versionWaiter
 	batches         []*versionBatch // In flight, oldest first.
 	isSendScheduled bool
+	smallBatchDueAt time.Time // When the allowance for small batches is whole again.
 
 	// These hedge the confirmations.
 	hedgeTimer   *time.Timer
@@ -211,13 +216,24 @@ func (q *versionQueue) addWaiter(waiter versionWaiter) {
 
 func (q *versionQueue) scheduleBatchAndUnlock() {
 	isDue := !q.isSendScheduled && len(q.waiters) > 0 && (len(q.batches) == 0 ||
-		len(q.waiters) >= minPipelinedQueries && len(q.batches) < maxInFlightBatches ||
-		len(q.batches) < maxPacedBatches && q.caller.EventLoop.GetWriteInterval() > 0)
+		len(q.batches) < maxPacedBatches && q.caller.EventLoop.GetWriteInterval() > 0 ||
+		len(q.batches) < maxInFlightBatches && (len(q.waiters) >= minPipelinedQueries || q.reserveSmallBatch()))
 	q.isSendScheduled = q.isSendScheduled || isDue
 	q.mutex.Unlock()
 	if isDue {
 		q.caller.EventLoop.Defer(q.sendBatch)
 	}
+}
+
+// reserveSmallBatch reports whether a small batch may join those in flight. The caller holds the mutex.
+func (q *versionQueue) reserveSmallBatch() bool {
+	now := time.Now()
+	debt := max(q.smallBatchDueAt.Sub(now), 0) + smallBatchInterval
+	if debt > smallBatchBurst*smallBatchInterval {
+		return false
+	}
+	q.smallBatchDueAt = now.Add(debt)
+	return true
 }
 
 // takeBatch puts the next batch in flight, or returns nil if nobody waits. The caller holds the mutex.
