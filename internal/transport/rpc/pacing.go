@@ -20,6 +20,8 @@ const (
 	maxPacedFrames = 64
 	// A deferrable request waits for up to deferralFactor intervals.
 	deferralFactor = 6
+	// Without pacing, it waits only on a connection whose writes are on average less than maxSharedWriteGap apart.
+	maxSharedWriteGap = 10 * time.Millisecond
 )
 
 // pacingCurve gives the write interval at some CPU utilizations. It is linear between them.
@@ -83,6 +85,8 @@ func (l *EventLoop) GetWriteInterval() time.Duration {
 // computeWriteDelay returns how long f may wait for a later write. The caller holds the mutex.
 func (s *sender) computeWriteDelay(f *frame, interval time.Duration, now timestamp) (delay time.Duration) {
 	switch {
+	case interval == 0 && f.isDeferrable && max(s.meanWriteGap, (now-s.writtenAt)/2) < maxSharedWriteGap:
+		delay = 2 * maxSharedWriteGap
 	case interval == 0:
 	case f.isDeferrable:
 		delay = min(deferralFactor*interval, MaxDeferral)
@@ -97,11 +101,11 @@ func (s *sender) deferWrite() bool {
 	if s.loop == nil || s.phase == phaseClientOutput || s.unwrittenBytes > maxInlineBytes {
 		return false
 	}
-	interval := s.loop.GetWriteInterval()
-	if interval == 0 && s.loop.coalescing.Load() == nil {
+	f, interval := &s.queue[len(s.queue)-1], s.loop.GetWriteInterval()
+	if interval == 0 && !f.isDeferrable && s.loop.coalescing.Load() == nil {
 		return false
 	}
-	f, now := &s.queue[len(s.queue)-1], getTimestamp()
+	now := getTimestamp()
 	delay := s.computeWriteDelay(f, interval, now)
 	if delay == 0 {
 		return false
@@ -119,6 +123,7 @@ func (s *sender) deferWrite() bool {
 
 // recordWrite ends the deferral of the queued frames. The caller holds the mutex.
 func (s *sender) recordWrite(frameCount int, now timestamp) {
+	s.meanWriteGap += (min(now-s.writtenAt, 8*maxSharedWriteGap) - s.meanWriteGap) / 8
 	if s.writtenAt = now; s.flushAt != 0 {
 		s.flushAt = 0
 		s.flushTimer.Stop()

@@ -84,6 +84,23 @@ func TestOnlyDeferrableRequestWaitsOnIdleConnection(t *testing.T) {
 	require.Equal(t, time.Millisecond, idle.computeWriteDelay(&frame{}, interval, now))
 }
 
+func TestUnpacedDeferrableRequestWaitsOnlyOnBusyConnection(t *testing.T) {
+	connection, now := &sender{loop: new(EventLoop)}, time.Hour
+	writeWithGap := func(gap time.Duration) {
+		for range 32 {
+			now += gap
+			connection.recordWrite(1, now)
+		}
+	}
+	deferrable := &frame{isDeferrable: true}
+	writeWithGap(2 * maxSharedWriteGap)
+	require.Zero(t, connection.computeWriteDelay(deferrable, 0, now), "sparse writes")
+	writeWithGap(maxSharedWriteGap / 2)
+	require.Equal(t, 2*maxSharedWriteGap, connection.computeWriteDelay(deferrable, 0, now))
+	require.Zero(t, connection.computeWriteDelay(&frame{}, 0, now))
+	require.Zero(t, connection.computeWriteDelay(deferrable, 0, now+time.Second), "the writes have ended")
+}
+
 func TestClientsAreNotPaced(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, ServerOptions{})

@@ -61,11 +61,12 @@ type sender struct {
 	boundWriteInPass func()
 	queue            []frame
 	spareQueue       []frame
-	unwrittenBytes   int64     // Of queue.
-	enqueuedAt       timestamp // Of the last frame, while the loop coalesces.
-	queuedAt         timestamp // Of the first frame in queue, if the connection is metered and on a loop; otherwise 0.
-	writtenAt        timestamp // Of the last batch.
-	flushAt          timestamp // When flushTimer fires, or 0 if it is stopped.
+	unwrittenBytes   int64         // Of queue.
+	enqueuedAt       timestamp     // Of the last frame, while the loop coalesces.
+	queuedAt         timestamp     // Of the first frame in queue, if the connection is metered and on a loop; otherwise 0.
+	writtenAt        timestamp     // Of the last batch.
+	meanWriteGap     time.Duration // A moving average of the time between batches.
+	flushAt          timestamp     // When flushTimer fires, or 0 if it is stopped.
 	flushTimer       *time.Timer
 	isWriting        bool
 	isClosed         bool
