@@ -24,7 +24,7 @@ const (
 	asyncLockTimeout   = 100 * time.Microsecond
 	// The changes of UpdateLazily wait for another update, whose fdatasync they would share, for minLazyDelay or as long as
 	// lazyDelaySyncCount fdatasyncs take. An fdatasync of their own would delay the next write by that time.
-	minLazyDelay       = 5 * time.Millisecond
+	minLazyDelay       = 50 * time.Millisecond
 	lazyDelaySyncCount = 2
 	// The buffers of a larger group are not reused.
 	maxSpareBytes = 4 << 20
