@@ -47,6 +47,7 @@ func newServerCommand() *cobra.Command {
 			return superviseDisks(cmd, &config, logger)
 		}
 		server.ConfigureGarbageCollector(&config)
+		server.ConfigureTimerSlack()
 		return server.Run(cmd.Context(), config, logger)
 	})
 	cmd.Example = `  reelstore server --config /etc/reelstore/reelstore.toml

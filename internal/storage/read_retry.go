@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -85,18 +86,19 @@ func (f indexFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) 
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
-	return tableReader{file, f.store}, nil
+	return tableReader{file, seglog.NewFileReader(f.store.options.FS, name, file), f.store}, nil
 }
 
 // tableReader treats a block of an index table that stays unreadable as corrupt.
 type tableReader struct {
 	vfs.File
-	store *Store
+	reader io.ReaderAt
+	store  *Store
 }
 
 func (t tableReader) ReadAt(buffer []byte, offset int64) (count int, err error) {
 	read := func() (err error) {
-		count, err = t.File.ReadAt(buffer, offset)
+		count, err = t.reader.ReadAt(buffer, offset)
 		return err
 	}
 	if err = t.store.indexReads.retryRead(indexReadTimeout, read(), read); seglog.IsUnreadable(err) {

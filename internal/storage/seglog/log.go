@@ -42,6 +42,7 @@ type Log struct {
 // handle is a read-only file that closes when its last reference is released. Log.handles holds one reference.
 type handle struct {
 	file           vfs.File
+	reader         io.ReaderAt
 	descriptor     uintptr
 	referenceCount int
 }
@@ -129,7 +130,7 @@ func (l *Log) readOnce(buffer []byte, position Position) error {
 	if err != nil {
 		return err
 	}
-	count, err := opened.file.ReadAt(buffer, position.GetOffset())
+	count, err := opened.reader.ReadAt(buffer, position.GetOffset())
 	l.releaseHandle(opened)
 	if count == len(buffer) {
 		return nil
@@ -185,7 +186,7 @@ func (l *Log) acquireHandle(segment SegmentID) (*handle, error) {
 				break
 			}
 		}
-		opened = &handle{file: file, descriptor: file.Fd(), referenceCount: 1}
+		opened = &handle{file: file, reader: NewFileReader(l.fs, l.GetPath(segment), file), descriptor: file.Fd(), referenceCount: 1}
 		l.handles[segment] = opened
 	}
 	opened.referenceCount++
