@@ -64,6 +64,8 @@ func newBenchCommand() *cobra.Command {
 	flags.UintVar(&options.Round, "round", 1, "`NUMBER` of this run on the preloaded data, if there is no --start-at")
 	flags.StringSliceVar(&options.PriorHistoryPaths, "prior", nil, "this shard's history `FILE`s from earlier phases")
 	flags.BoolVar(&options.HasExternalFaults, "external-faults", false, "something else injects the timeline's faults")
+	flags.BoolVar(&options.HasFinalOutage, "final-outage", false, "after the read-back, let the inject phase kill two copies of a bucket, and write to it")
+	flags.StringVar(&options.SamplePath, "history-sample", "", "write the part of the history that check compares across shards to `FILE`")
 	flags.StringVar(&options.FaultCommand, "fault-command", "", "`PROGRAM` that the inject phase calls with an action and a node ID")
 	flags.StringVar(&options.FaultNodeID, "fault-node", "", "inject only the faults of the node with this `ID`")
 	return cmd

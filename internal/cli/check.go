@@ -19,7 +19,7 @@ func newCheckCommand() *cobra.Command {
 		}
 		return output.emitSummary(cmd, summary)
 	})
-	cmd.Long = cmd.Short + ".\n\nEach file is a history (bench --history) or a summary (bench --summary) of one run. The histories are checked as one."
+	cmd.Long = cmd.Short + ".\n\nEach file is a history (bench --history), a sample of one (--history-sample) or a summary (bench --summary) of one run. The histories are checked as one."
 	cmd.Flags().DurationVar(&options.ClockError, "clock-error", 0, "how far any recording machine's clock may be from the true time; required for several hosts")
 	cmd.Flags().DurationVar(&options.SearchTimeout, "timeout", time.Minute, "limit on the search for one key; a timeout fails the check")
 	output.addFlags(cmd)

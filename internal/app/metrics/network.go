@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/procfs"
 
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 )
 
-// NewNetworkCollector returns the metrics of one node's packets, messages and calls to peers.
+// NewNetworkCollector returns the metrics of one node's messages and calls to peers.
 func NewNetworkCollector(meter *rpc.TrafficMeter, peerPool *rpc.Pool, loop *rpc.EventLoop) prometheus.Collector {
 	return sampler(func(s samples) {
 		s.addGauge("active_peers", "Nodes that this node has called in the last second.", float64(peerPool.CountActiveServers()))
@@ -20,7 +19,6 @@ func NewNetworkCollector(meter *rpc.TrafficMeter, peerPool *rpc.Pool, loop *rpc.
 		for method := range meter.Calls {
 			samplePeerCalls(s, method, &meter.Calls[method])
 		}
-		samplePackets(s)
 	})
 }
 
@@ -44,16 +42,4 @@ func samplePeerCalls(s samples, method int, counters *rpc.CallCounters) {
 	addSeconds("peer_call_seconds_total", "Duration of those calls.", counters.TotalTime.Load())
 	addSeconds("peer_dial_seconds_total", "Time for which those calls waited for a connection.", counters.DialTime.Load())
 	addSeconds("peer_queue_seconds_total", "Time for which those calls waited in the send queue of an open connection.", counters.QueueTime.Load())
-}
-
-// samplePackets adds nothing on a system without /proc.
-func samplePackets(s samples) {
-	process, err := procfs.Self()
-	if err != nil {
-		return
-	}
-	if snmp, err := process.Snmp(); err == nil && snmp.InSegs != nil && snmp.OutSegs != nil {
-		s.addCounters("network_packets_total", "TCP segments of all processes in the node's network namespace.", "direction",
-			map[string]float64{"received": *snmp.InSegs, "sent": *snmp.OutSegs})
-	}
 }

@@ -69,7 +69,7 @@ func (s *server) newAdminHandler() *http.ServeMux {
 	mux.Handle("GET /debug/pprof/", site.RequireBasicAuth(profiles))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.serveReadiness)
-	mux.Handle("GET /metrics", newMetricsHandler(s.requests, metrics.NewNodeCollector(s.node, s.rpcServer, s.peerPool),
+	mux.Handle("GET /metrics", newMetricsHandler(s.requests, metrics.NewNodeCollector(s.node, s.rpcServer, s.peerPool), metrics.NewPacketCollector(s.config.Address),
 		metrics.NewNetworkCollector(&s.traffic, s.peerPool, s.eventLoop), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{})))
 	mux.Handle("GET /metrics/cluster", newMetricsHandler(metrics.NewClusterCollector(func() (*adminapi.Status, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), clusterScrapeTimeout)

@@ -29,6 +29,7 @@ type Header struct {
 	ShardIndex int      `json:"shard_index"`
 	ShardCount int      `json:"shard_count"`
 	Phases     []string `json:"phases"`
+	IsSample   bool     `json:"sample,omitempty"` // The file has only some of the operations, and no other records.
 }
 
 // Writer appends to a history file. It is safe for concurrent use.

@@ -39,7 +39,7 @@ func (r *run) analyzeLoad(load *report.Load) {
 	partitions := listPartitions(r.catalog.buckets)
 	exposures := make([][]exposure, len(partitions))
 	for _, event := range r.events {
-		load.Events = append(load.Events, report.Event{Name: event.Name, Detail: event.Detail, Start: math.MaxInt64})
+		load.Events = append(load.Events, report.Event{Name: event.Name, Detail: event.Detail, Start: math.MaxInt64, NodeIDs: event.listNodes()})
 	}
 	for index, target := range partitions {
 		exposures[index] = r.listExposures(target)
@@ -55,7 +55,7 @@ func (r *run) analyzeLoad(load *report.Load) {
 			event.Start = min(event.Start, r.events[index].At.Duration)
 		}
 	}
-	load.ByteCount = byteCount
+	load.ByteCount, load.SlowRequests = byteCount, r.countSlowRequests(samples)
 	for index, target := range partitions {
 		current := analysis{workload: r.workload, load: load, exposures: exposures[index], outages: r.findOutages(target, exposures[index])}
 		for _, split := range target.Splits {
@@ -66,6 +66,9 @@ func (r *run) analyzeLoad(load *report.Load) {
 	}
 	if len(load.Seconds)*r.Shard.Count > maxPreciseSecondCount {
 		load.CompactSeconds()
+	}
+	for index := range load.Shards {
+		load.Shards[index].ReadP99, load.Shards[index].SendLagP99 = load.Total.Reads.GetQuantile(0.99), load.SendLag.GetQuantile(0.99)
 	}
 	load.BehindShardCount = int(convertBool(load.IsGeneratorBehind()))
 	if r.Shard.Index == 0 {
@@ -95,7 +98,7 @@ func (a *analysis) addPartition(target *partition, samples []sample) {
 	var tables []*report.Traffic
 	for index := range samples {
 		current := &samples[index]
-		latency, lag := current.getEnd()-current.intendedAt, time.Duration(current.lagMicros)*time.Microsecond
+		latency, lag := current.getLatency(), time.Duration(current.lagMicros)*time.Microsecond
 		stalls := &readStalls
 		if current.isWrite {
 			stalls = &writeStalls
@@ -107,10 +110,8 @@ func (a *analysis) addPartition(target *partition, samples []sample) {
 			if second := int(current.getEnd() / time.Second); second < len(a.load.CompletionCounts) {
 				a.load.CompletionCounts[second]++
 			}
-		case statusFailed:
-			latency = report.Infinite
 		case statusNeverSent:
-			latency, lag = report.Infinite, report.Infinite
+			lag = report.Infinite
 		}
 		if !a.workload.IsClosedLoop {
 			a.load.SendLag.Record(lag)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/tools/workload/driver"
+	"github.com/reelhouse/reelstore/internal/tools/workload/report"
 	"github.com/reelhouse/reelstore/internal/tools/workload/spec"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -19,6 +20,7 @@ import (
 // The preload and the read-back send each bucket's requests on one connection, many at a time, so that they share packets
 // there and between the sources. See journal/load-generator.md.
 const (
+	bulkClientID           = 0 // The clients of the load have higher IDs.
 	pipelineDepth          = 128
 	maxSegmentLength       = 1 << 14
 	maxBulkBytes           = 64 << 20
@@ -64,6 +66,7 @@ type bulkTransfer struct {
 	clients              []*client // They route as usual.
 	pipelineCount, depth int
 	successCount         atomic.Int64
+	byteCount            atomic.Int64
 }
 
 // newBulkTransfer returns a transfer whose clients the caller must close.
@@ -83,7 +86,7 @@ func (r *run) newBulkTransfer(template request) (*bulkTransfer, error) {
 			if err != nil {
 				return nil, err
 			}
-			created.id = 0
+			created.id = bulkClientID
 			t.clients = append(t.clients, created)
 		}
 	}
@@ -95,9 +98,18 @@ func (r *run) newBulkTransfer(template request) (*bulkTransfer, error) {
 	return t, nil
 }
 
+// describePhase returns the work that the transfer has done since start.
+func (t *bulkTransfer) describePhase(name string, start time.Time, segments []segment) report.Phase {
+	phase := report.Phase{Name: name, Start: start, ObjectCount: t.successCount.Load(), ByteCount: t.byteCount.Load()}
+	if len(segments) > 0 {
+		phase.LargestBucket = segments[0].bucket.shortName
+	}
+	return phase
+}
+
 // createBulkClient returns a native client that sends only to address, or to any node if that is "".
 func (r *run) createBulkClient(address string) *client {
-	created := &client{group: &spec.ClientGroup{Protocol: spec.ProtocolNative, Retry: spec.RetryBackoff}}
+	created := &client{id: bulkClientID, group: &spec.ClientGroup{Protocol: spec.ProtocolNative, Retry: spec.RetryBackoff}}
 	options := dispatch.Options{Seeds: r.selectLookupAddresses(), Timeout: max(r.workload.Timeout.Duration, minBulkTimeout),
 		QueueingAllowance: bulkQueueingAllowance, OnAttempt: r.recordAttempt}
 	if address == "" {
@@ -168,9 +180,11 @@ func (t *bulkTransfer) processObject(ctx context.Context, name objectName, selec
 	var lastErr error
 	err := retryDuringProgress(ctx, &t.successCount, func() error {
 		call.client = selectClient(lastErr)
-		if _, lastErr = t.run.performRequest(ctx, &call); lastErr != nil {
+		var byteCount int64
+		if byteCount, lastErr = t.run.performRequest(ctx, &call); lastErr != nil {
 			t.run.progress.countFailure(lastErr)
 		}
+		t.byteCount.Add(byteCount)
 		return lastErr
 	})
 	if err != nil {

@@ -10,14 +10,14 @@ import (
 	"github.com/reelhouse/reelstore/internal/tools/workload/report"
 )
 
-// MergeFiles merges the summaries among paths, and checks the histories among them as one. The verdicts on the
+// MergeFiles merges the summaries among paths, and checks the histories among them as one, and likewise the samples. The verdicts on the
 // histories replace those in the summaries, which judge the same operations, unless those report a failure.
 func MergeFiles(ctx context.Context, paths []string, options history.Options, isClockErrorStated bool) (*report.Summary, error) {
 	if options.ClockError < 0 {
 		return nil, fmt.Errorf("clock error %s is negative", options.ClockError)
 	}
 	var merged *report.Summary
-	var historyPaths []string
+	var historyPaths, samplePaths []string
 	var headers []history.Header
 	for index, path := range paths {
 		if slices.Contains(paths[:index], path) {
@@ -30,8 +30,12 @@ func MergeFiles(ctx context.Context, paths []string, options history.Options, is
 		} else {
 			var header history.Header
 			header, err = history.ReadFile(path, nil)
-			summary = &report.Summary{FormatVersion: report.FormatVersion, RunID: header.RunID, ShardCount: header.ShardCount, CheckShards: []int{header.ShardIndex}}
-			historyPaths, headers = append(historyPaths, path), append(headers, header)
+			summary = &report.Summary{FormatVersion: report.FormatVersion, RunID: header.RunID, ShardCount: header.ShardCount}
+			if headers = append(headers, header); header.IsSample {
+				samplePaths = append(samplePaths, path)
+			} else {
+				historyPaths, summary.CheckShards = append(historyPaths, path), []int{header.ShardIndex}
+			}
 		}
 		if err != nil {
 			return nil, err
@@ -42,14 +46,21 @@ func MergeFiles(ctx context.Context, paths []string, options history.Options, is
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	if merged.ExpectsAllShards = true; len(headers) == 0 {
-		return merged, nil
-	}
+	merged.ExpectsAllShards = true
 	for _, header := range headers {
 		if header.Host != headers[0].Host && !isClockErrorStated {
 			return nil, fmt.Errorf("the histories come from hosts %q and %q: state with --clock-error how far each clock may be from the true time",
 				headers[0].Host, header.Host)
 		}
+	}
+	if len(samplePaths) > 0 {
+		var err error
+		if merged.SampleCheck, err = checkSamples(ctx, samplePaths, merged.ShardCount, options); err != nil {
+			merged.Problems = append(merged.Problems, fmt.Sprintf("check the history samples: %v", err))
+		}
+	}
+	if len(historyPaths) == 0 {
+		return merged, nil
 	}
 	options.ShouldRequireReadBack = true
 	result, err := checkFiles(ctx, historyPaths, options)

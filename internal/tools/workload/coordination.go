@@ -14,7 +14,7 @@ import (
 const (
 	planKey        = "plan"
 	revisedPlanKey = "revised-plan"
-	faultPlanKey   = "fault-plan" // The final plan without configs, for the processes that inject faults.
+	faultPlanKey   = "fault-plan" // The faults of the final plan, for the processes that inject faults.
 	endKey         = "end"
 	outcomeKey     = "outcome"
 
@@ -32,6 +32,7 @@ type sharedTimeline struct {
 	Start   time.Time
 	Events  []sharedEvent
 	Changed []sharedPartition
+	Outage  *plannedOutage
 }
 
 type sharedEvent struct {
@@ -85,7 +86,7 @@ func (r *run) agreeOnPlan(ctx context.Context) (start time.Time, err error) {
 	if !isShared {
 		return start, nil
 	}
-	if r.getRevisionLead() >= r.workload.Warmup.Duration {
+	if r.getRevisionLead() >= r.workload.Warmup.Duration || !r.hasSharedEvents() {
 		err = r.publishFinalPlan(ctx, start)
 	}
 	return start, errors.Join(err, r.control.putValue(ctx, planKey, r.exportTimeline(start)))
@@ -96,7 +97,15 @@ func (r *run) publishFinalPlan(ctx context.Context, start time.Time) error {
 		r.logf("Plan: %s", describeEvent(event, r.nodes))
 	}
 	plan := r.exportTimeline(start)
-	plan.Changed = nil
+	for index, event := range r.events {
+		if !event.IsFault() { // Every server reads the plan.
+			plan.Events[index].Moves = nil
+		}
+	}
+	if r.HasFinalOutage {
+		r.outage = r.planOutage()
+	}
+	plan.Changed, plan.Outage = nil, r.outage
 	return r.control.putValue(ctx, faultPlanKey, plan)
 }
 
@@ -235,6 +244,6 @@ func (r *run) importTimeline(timeline *sharedTimeline) error {
 		buckets[shared.Bucket].addConfig(config, shared.SeenAt)
 		buckets[shared.Bucket].findPartition(config.Interval.Start).partitionChanges = shared.partitionChanges
 	}
-	r.events = events
+	r.events, r.outage = events, timeline.Outage
 	return nil
 }

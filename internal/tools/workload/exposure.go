@@ -76,11 +76,7 @@ func (r *run) listExposures(target *partition) []exposure {
 			addExposure(span)
 		default:
 			for position, observed := range moves {
-				from, to := string(observed.From), string(observed.To)
-				if event.Action == spec.ActionDrain && slices.Contains(event.drainedNodes, from) || target.bucket.isChangePlanned.Load() && slices.ContainsFunc(event.moves,
-					func(move *plannedMove) bool {
-						return move.bucket == target.bucket && move.keys.Contains(target.start) && move.from == from && move.to == to
-					}) {
+				if event.hasCausedMove(target, observed) {
 					addExposure(r.getMoveInterval(target, observed))
 					moves = slices.Delete(moves, position, position+1)
 					break
@@ -89,6 +85,14 @@ func (r *run) listExposures(target *partition) []exposure {
 		}
 	}
 	return exposures
+}
+
+func (e *plannedEvent) hasCausedMove(target *partition, observed *adminapi.Move) bool {
+	from, to := string(observed.From), string(observed.To)
+	return slices.Contains(e.drainedNodes, from) || e.Action == spec.ActionMove && target.bucket.isChangePlanned.Load() &&
+		slices.ContainsFunc(e.moves, func(move *plannedMove) bool {
+			return move.bucket == target.bucket && move.keys.Contains(target.start) && move.from == from && move.to == to
+		})
 }
 
 // findRecoveryTime returns when the copy of target's keys on the node of event voted again, or 0.
@@ -131,8 +135,10 @@ func (r *run) listMoveReports() []report.Move {
 	for _, target := range listPartitions(r.catalog.buckets) {
 		for _, move := range target.Moves {
 			objectCount := target.bucket.estimateObjectCount(target.getKeys())
+			byteCount := int64(objectCount) * target.bucket.group.Size.Mean
 			if index, isListed := indexes[target.bucket][move.RequestedAt.UnixNano()]; isListed {
 				moves[index].ObjectCount += objectCount
+				moves[index].ByteCount += byteCount
 				continue
 			} else if indexes[target.bucket] == nil {
 				indexes[target.bucket] = map[int64]int{}
@@ -140,9 +146,12 @@ func (r *run) listMoveReports() []report.Move {
 			indexes[target.bucket][move.RequestedAt.UnixNano()] = len(moves)
 			span := r.getMoveInterval(target, move)
 			moves = append(moves, report.Move{Bucket: target.bucket.shortName, PartitionStart: target.start, From: string(move.From), To: string(move.To),
-				State: string(move.State), ObjectCount: objectCount, Start: span.start,
+				State: string(move.State), ObjectCount: objectCount, ByteCount: byteCount, Start: span.start,
 				Duration: span.end - span.start, IsScheduled: move.ScheduledAt.After(move.RequestedAt),
 				VerifiedCount: move.VerifiedCount, GapCount: move.GapCount})
+			if index := slices.IndexFunc(r.events, func(event *plannedEvent) bool { return event.hasCausedMove(target, move) }); index >= 0 {
+				moves[len(moves)-1].Event = r.events[index].Name
+			}
 		}
 	}
 	return moves

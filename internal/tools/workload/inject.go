@@ -34,8 +34,8 @@ func (r *run) applyNodeAction(action, nodeID string) error {
 }
 
 // injectFaults waits for shard 0's plan, and performs its faults with Options.FaultCommand.
-func (r *run) injectFaults(ctx context.Context) error {
-	start, err := r.receivePlan(ctx, faultPlanKey, r.StartAt)
+func (r *run) injectFaults(runCtx context.Context) error {
+	start, err := r.receivePlan(runCtx, faultPlanKey, r.StartAt)
 	if err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func (r *run) injectFaults(ctx context.Context) error {
 	})
 	r.logf("The load starts at %d. This process injects %d faults.", start.Unix(), len(r.events))
 	r.loadStart.Store(&start)
-	ctx, cancel := context.WithDeadline(ctx, start.Add(r.workload.Duration.Duration+completionTimeout))
+	ctx, cancel := context.WithDeadline(runCtx, start.Add(r.workload.Duration.Duration+completionTimeout))
 	var observers sync.WaitGroup
 	defer observers.Wait()
 	defer cancel()
@@ -65,5 +65,6 @@ func (r *run) injectFaults(ctx context.Context) error {
 		}
 	}
 	r.runTimeline(ctx, nil)
-	return nil
+	cancel()
+	return r.injectOutage(runCtx)
 }

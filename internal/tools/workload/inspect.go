@@ -49,10 +49,16 @@ func (r *run) inspectRows(ctx context.Context, target *bucket, address string, r
 
 // isNodeDown reports whether the node at address fails to answer at all.
 func (r *run) isNodeDown(ctx context.Context, address string) bool {
+	isSilent, isUnavailable := r.probeNode(ctx, address)
+	return isSilent || isUnavailable
+}
+
+// probeNode tells a node that is slow or paused from one whose connection fails at once.
+func (r *run) probeNode(ctx context.Context, address string) (isSilent, isUnavailable bool) {
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()
 	_, err := dispatch.Inspect(ctx, r.pool, address, wire.InspectRequest{PartitionID: routing.SystemBucketID})
-	return ctx.Err() != nil || wire.GetCode(err) == wire.CodeUnavailable
+	return ctx.Err() != nil, ctx.Err() == nil && wire.GetCode(err) == wire.CodeUnavailable
 }
 
 // refreshConfigs records the newest config of every partition. One node lists them, a thousand per request.

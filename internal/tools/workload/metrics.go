@@ -5,10 +5,14 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
 )
+
+// counterPattern matches the names of counters, and of the sums and counts of histograms.
+var counterPattern = regexp.MustCompile(`^\w+_(total|sum|count)$`)
 
 // readMetricsUsage reads the usage of a node from its admin endpoint.
 func readMetricsUsage(ctx context.Context, endpoint string, timeout time.Duration) (read usage, err error) {
@@ -24,23 +28,19 @@ func readMetricsUsage(ctx context.Context, endpoint string, timeout time.Duratio
 		return read, err
 	}
 	defer response.Body.Close()
+	read.counters = map[string]float64{}
 	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-		name, text, _ := strings.Cut(lines.Text(), " ")
-		switch value, _ := strconv.ParseFloat(text, 64); name {
-		case "process_cpu_seconds_total":
-			read.counters[coreSecondsCounter] = value
-		case "process_resident_memory_bytes":
+		line := lines.Text()
+		separator := strings.LastIndexByte(line, ' ')
+		series := line[:max(separator, 0)]
+		name, _, _ := strings.Cut(series, "{")
+		switch value, _ := strconv.ParseFloat(line[separator+1:], 64); {
+		case name == "process_resident_memory_bytes":
 			read.memoryBytes = int64(value)
-		case `reelstore_network_packets_total{direction="received"}`, `reelstore_network_packets_total{direction="sent"}`:
-			read.counters[packetCounter] += value
-		case `reelstore_socket_writes_total{party="client"}`:
-			read.counters[clientWriteCounter] = value
-		case `reelstore_socket_writes_total{party="peer"}`:
-			read.counters[peerWriteCounter] = value
-		case `reelstore_messages_sent_total{party="peer"}`:
-			read.counters[peerMessageCounter] = value
-		case "reelstore_active_peers":
+		case name == "reelstore_active_peers":
 			read.peerCount = value
+		case counterPattern.MatchString(name):
+			read.counters[series] = value
 		}
 	}
 	if read.memoryBytes == 0 {

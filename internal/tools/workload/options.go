@@ -63,10 +63,14 @@ type Options struct {
 	TickInterval time.Duration
 	// HistoryPath receives this process's history. Without it the history is deleted after the check.
 	HistoryPath string
+	// SamplePath receives the part of the history that MergeFiles checks across shards. It may be "".
+	SamplePath string
 	// PriorHistoryPaths hold this shard's histories of earlier phases.
 	PriorHistoryPaths []string
 	// HasExternalFaults declares that something else injects the timeline's faults.
 	HasExternalFaults bool
+	// HasFinalOutage makes the inject phase kill two copies of a bucket after the read-back, while shard 0 writes to it.
+	HasFinalOutage bool
 	// FaultCommand is the program that the inject phase calls with an action and a node ID.
 	FaultCommand string
 	// FaultNodeID limits the inject phase to the faults of one node.
@@ -117,6 +121,10 @@ func (o *Options) validate(workload *spec.Workload) error {
 		return errors.New("the verify phase needs --prior with the histories of the earlier phases")
 	case o.HasExternalFaults && !hasTarget:
 		return errors.New("--external-faults needs --cluster")
+	case o.HasFinalOutage && (!o.HasExternalFaults || o.Target.Cluster == nil || !o.hasPhase(PhaseRun) || !o.hasPhase(PhaseVerify)):
+		return errors.New("--final-outage needs --external-faults, --cluster, and the run and verify phases")
+	case o.SamplePath != "" && (o.ShardCommand != nil || o.SamplePath == o.HistoryPath || slices.Contains(o.PriorHistoryPaths, o.SamplePath)):
+		return errors.New("--history-sample needs a file of its own, and does not apply to --processes")
 	case slices.Contains(o.PriorHistoryPaths, o.HistoryPath):
 		return fmt.Errorf("history file %s would overwrite a prior history", o.HistoryPath)
 	}

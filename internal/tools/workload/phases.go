@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -37,6 +38,7 @@ func (r *run) performPhases(ctx context.Context) (err error) {
 	healedAt := r.getTime()
 	if err == nil && load != nil {
 		healedAt = r.agreeOnEnd(ctx)
+		r.endPhase(report.Phase{Name: report.PhaseEvents, Start: r.loadStart.Load().Add(r.workload.Duration.Duration)})
 	}
 	if err == nil && r.hasPhase(PhaseVerify) && r.Target.Cluster != nil {
 		err = r.compareAllCopies(ctx, healedAt)
@@ -48,6 +50,12 @@ func (r *run) performPhases(ctx context.Context) (err error) {
 		err = r.readBackObjects(ctx)
 	}
 	return err
+}
+
+// endPhase adds phase to the summary. Its end is the current time unless it is set.
+func (r *run) endPhase(phase report.Phase) {
+	phase.Shard, phase.End = r.Shard.Index, cmp.Or(phase.End, time.Now())
+	r.summary.Phases = append(r.summary.Phases, phase)
 }
 
 // planTimeline sets r.events, unless it fails.
@@ -110,6 +118,8 @@ func (r *run) runLoad(ctx context.Context) (*report.Load, error) {
 	stopProgress := r.showProgress("load", 0)
 	r.generateLoad(ctx, groups)
 	stopProgress()
+	r.endPhase(report.Phase{Name: report.PhaseWarmup, Start: start.Add(-r.warmup), End: start})
+	r.endPhase(report.Phase{Name: report.PhaseLoad, Start: start})
 	tasks.Wait()
 	return load, ctx.Err()
 }

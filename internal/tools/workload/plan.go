@@ -25,6 +25,14 @@ type plannedEvent struct {
 	eventOutcome
 }
 
+// listNodes returns the nodes that the event stops or drains.
+func (e *plannedEvent) listNodes() []string {
+	if e.IsFault() {
+		return []string{e.node}
+	}
+	return e.drainedNodes
+}
+
 // eventOutcome is set by the event's goroutine. Times are on the history's clock.
 type eventOutcome struct {
 	Start, End         int64

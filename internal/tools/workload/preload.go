@@ -10,6 +10,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/tools/workload/driver"
+	"github.com/reelhouse/reelstore/internal/tools/workload/report"
 	"github.com/reelhouse/reelstore/internal/tools/workload/spec"
 )
 
@@ -48,6 +49,7 @@ func (r *run) preloadObjects(ctx context.Context) error {
 		return err
 	}
 	defer closeClients(transfer.clients)
+	start := time.Now()
 	if err := r.createBuckets(ctx, transfer); err != nil {
 		return err
 	}
@@ -58,7 +60,8 @@ func (r *run) preloadObjects(ctx context.Context) error {
 	if err := r.createInitialPartitions(ctx, owned); err != nil {
 		return err
 	}
-	start := time.Now()
+	r.endPhase(report.Phase{Name: report.PhaseCreate, Start: start})
+	start = time.Now()
 	segments, count := r.listSegments()
 	r.logf("Preloading %d objects into %d buckets.", count, len(owned))
 	defer r.showProgress("preload", count)()
@@ -66,5 +69,6 @@ func (r *run) preloadObjects(ctx context.Context) error {
 		return fmt.Errorf("preload %w", err)
 	}
 	r.summary.PreloadCount, r.summary.PreloadDuration = count, time.Since(start)
+	r.endPhase(transfer.describePhase(report.PhasePreload, start, segments))
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/tools/history"
+	"github.com/reelhouse/reelstore/internal/tools/workload/report"
 )
 
 const (
@@ -43,6 +44,14 @@ const (
 
 func (s *sample) getEnd() time.Duration {
 	return s.intendedAt + time.Duration(s.latencyMicros)*time.Microsecond
+}
+
+// getLatency returns report.Infinite for a failure.
+func (s *sample) getLatency() time.Duration {
+	if s.status != statusSucceeded {
+		return report.Infinite
+	}
+	return s.getEnd() - s.intendedAt
 }
 
 // recorder collects history records and samples from many goroutines.

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/access/clusterfile"
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
@@ -30,7 +32,8 @@ type run struct {
 	catalog            *catalog
 	recorder           *recorder
 	events             []*plannedEvent
-	planner            *planner // Set in the process that plans.
+	planner            *planner       // Set in the process that plans.
+	outage             *plannedOutage // Set in the processes that plan and inject, if there is a final outage.
 	uploads            []objectName
 	createdAt          time.Time
 	loadStart          atomic.Pointer[time.Time] // Of the measured load.
@@ -94,14 +97,23 @@ func Run(ctx context.Context, workload *spec.Workload, options Options) (summary
 	}
 	if r.hasPhase(PhaseRun) || r.hasPhase(PhaseVerify) {
 		r.logf("Checking the history.")
+		start := time.Now()
 		if r.summary.CheckShards = []int{r.Shard.Index}; r.hasPhase(PhaseVerify) {
 			r.summary.VerifyShards = []int{r.Shard.Index}
 		}
-		r.summary.Check, err = checkFiles(ctx, append(slices.Clone(r.PriorHistoryPaths), r.HistoryPath),
-			history.Options{ShouldRequireReadBack: r.hasPhase(PhaseVerify)})
+		paths := append(slices.Clone(r.PriorHistoryPaths), r.HistoryPath)
+		var sampling errgroup.Group
+		if r.SamplePath != "" {
+			sampling.Go(func() error { return r.writeHistorySample(paths) })
+		}
+		r.summary.Check, err = checkFiles(ctx, paths, history.Options{ShouldRequireReadBack: r.hasPhase(PhaseVerify)})
+		if err := sampling.Wait(); err != nil {
+			r.addProblem("write the history sample: %v", err)
+		}
 		if err != nil {
 			return nil, err
 		}
+		r.endPhase(report.Phase{Name: report.PhaseCheck, Start: start})
 	}
 	if r.ShardCommand != nil {
 		return r.mergeChildShards(ctx, directory)
@@ -149,8 +161,12 @@ func (r *run) recordPhases(ctx context.Context, directory string) (err error) {
 	if err == nil {
 		err = r.children.processes.Wait() // They need the cluster.
 	}
-	if err == nil && ownsCluster && r.hasPhase(PhaseVerify) {
-		if err := r.writeDuringOutage(ctx); err != nil {
+	if err == nil && (ownsCluster || r.HasFinalOutage) && r.hasPhase(PhaseVerify) {
+		testOutage := r.testExternalOutage
+		if ownsCluster {
+			testOutage = r.testLocalOutage
+		}
+		if err := testOutage(ctx); err != nil {
 			r.addProblem("write with two copies down: %v", err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"runtime/metrics"
 	"slices"
 	"strconv"
 	"sync"
@@ -23,19 +24,12 @@ const (
 	localMetricsTimeout = 2 * time.Second
 )
 
-// Indexes of usage.counters.
-const (
-	coreSecondsCounter = iota
-	packetCounter
-	clientWriteCounter
-	peerWriteCounter
-	peerMessageCounter
-	counterCount
-)
+// coreSecondsCounter is the key of usage.counters that every usage has.
+const coreSecondsCounter = "process_cpu_seconds_total"
 
 // usage is a process's CPU time, resident memory and traffic.
 type usage struct {
-	counters    [counterCount]float64
+	counters    map[string]float64 // By the name and labels of their metric.
 	memoryBytes int64
 	peerCount   float64
 	peakCores   float64 // Over metricsPollInterval. Set only by sampleUsage.
@@ -47,7 +41,7 @@ func readProcessUsage(pid int) (read usage, err error) {
 		return read, err
 	}
 	status, err := process.Stat()
-	read.counters[coreSecondsCounter], read.memoryBytes = status.CPUTime(), int64(status.ResidentMemory())
+	read.counters, read.memoryBytes = map[string]float64{coreSecondsCounter: status.CPUTime()}, int64(status.ResidentMemory())
 	return read, err
 }
 
@@ -55,14 +49,15 @@ func readProcessUsage(pid int) (read usage, err error) {
 // mean number of peers.
 func (r *run) sampleUsage(ctx context.Context, interval time.Duration, read func() (usage, error)) (total usage) {
 	var previous *usage
+	total.counters = map[string]float64{}
 	windowStart, windowCoreSeconds, sampleCount := time.Duration(0), 0.0, 0.0
 	for offset, end := time.Duration(0), r.workload.Duration.Duration; r.sleepUntil(ctx, offset) == nil; offset = min(offset+interval, end) {
 		if current, err := read(); err == nil {
-			for index, value := range current.counters {
-				if previous != nil && value >= previous.counters[index] {
-					total.counters[index] += value - previous.counters[index]
-				} else if previous != nil {
-					total.counters[index] += value
+			for name, value := range current.counters {
+				if previous != nil && value > previous.counters[name] {
+					total.counters[name] += value - previous.counters[name]
+				} else if previous != nil && value < previous.counters[name] {
+					total.counters[name] += value
 				}
 			}
 			sampleCount++
@@ -114,11 +109,15 @@ func (s *usageSamplers) createProcessRecorder(name string) func(usage) {
 // createNetworkRecorder counts the packets of a machine only for the first of its nodes.
 func (s *usageSamplers) createNetworkRecorder(index int) func(usage) {
 	host := getHost(s.nodes[index].Address)
-	isFirstOnHost := !slices.ContainsFunc(s.nodes[:index], func(node clusterfile.Node) bool { return getHost(node.Address) == host })
+	isFirstOnHost := !slices.ContainsFunc(s.nodes[:index], func(node clusterfile.Node) bool {
+		other := getHost(node.Address)
+		return other == host || net.ParseIP(other).IsLoopback() && net.ParseIP(host).IsLoopback()
+	})
 	return func(total usage) {
-		s.load.Network.AddUsage(&report.NetworkUsage{PacketCount: convertBool(isFirstOnHost) * total.counters[packetCounter],
-			ClientWriteCount: total.counters[clientWriteCounter], PeerWriteCount: total.counters[peerWriteCounter],
-			PeerMessageCount: total.counters[peerMessageCounter], PeerCounts: []float64{total.peerCount}})
+		packetCount := total.counters[`reelstore_network_packets_total{direction="received"}`] + total.counters[`reelstore_network_packets_total{direction="sent"}`]
+		s.load.AddUsage(&report.ServerUsage{Counters: total.counters, Network: report.NetworkUsage{PacketCount: convertBool(isFirstOnHost) * packetCount,
+			ClientWriteCount: total.counters[`reelstore_socket_writes_total{party="client"}`], PeerWriteCount: total.counters[`reelstore_socket_writes_total{party="peer"}`],
+			PeerMessageCount: total.counters[`reelstore_messages_sent_total{party="peer"}`], PeerCounts: []float64{total.peerCount}}})
 	}
 }
 
@@ -161,7 +160,16 @@ func (r *run) measureUsage(ctx context.Context, load *report.Load) {
 			samplers.startNodeSamplers(ctx, index)
 		}
 	}
-	generator := r.sampleUsage(ctx, r.workload.Duration.Duration, func() (usage, error) { return readProcessUsage(os.Getpid()) })
+	const collectionCounter = "/gc/cycles/total:gc-cycles"
+	generator := r.sampleUsage(ctx, r.workload.Duration.Duration, func() (usage, error) {
+		read, err := readProcessUsage(os.Getpid())
+		if collections := []metrics.Sample{{Name: collectionCounter}}; err == nil {
+			metrics.Read(collections)
+			read.counters[collectionCounter] = float64(collections[0].Value.Uint64())
+		}
+		return read, err
+	})
 	samplers.Wait()
 	load.GeneratorCoreSeconds = generator.counters[coreSecondsCounter]
+	load.Shards = []report.ShardLoad{{Index: r.Shard.Index, CollectionCount: int64(generator.counters[collectionCounter])}}
 }

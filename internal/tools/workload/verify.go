@@ -12,6 +12,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/tools/history"
+	"github.com/reelhouse/reelstore/internal/tools/workload/report"
 	"github.com/reelhouse/reelstore/internal/tools/workload/spec"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -51,6 +52,7 @@ func (r *run) readBackObjects(ctx context.Context) error {
 	start := time.Now()
 	err = errors.Join(transfer.processSegments(ctx, segments), transfer.processObjects(ctx, slices.Values(r.uploads)))
 	r.summary.ReadBackCount, r.summary.ReadBackDuration = r.progress.doneCount.Load(), time.Since(start)
+	r.endPhase(transfer.describePhase(report.PhaseReadBack, start, segments))
 	if err != nil && ctx.Err() == nil {
 		r.addProblem("read back %v", err) // The check still runs, and names the keys that were not read back.
 		return nil
@@ -82,6 +84,7 @@ func (r *run) addPriorUploads() error {
 // compareAllCopies compares the copies of each partition until they match or the convergence limit has passed.
 func (r *run) compareAllCopies(ctx context.Context, healedAt int64) error {
 	r.logf("Comparing the copies of each partition.")
+	defer r.endPhase(report.Phase{Name: report.PhaseCompare, Start: time.Now()})
 	managed := r.Shard.selectManagedBuckets(r.catalog.buckets)
 	if !r.hasPhase(PhaseRun) {
 		if err := r.waitForBuckets(ctx, r.Shard.selectOwnedBuckets(r.catalog.buckets)); err != nil {

@@ -82,6 +82,17 @@ func (l *Latency) GetSuccessCount() int64 {
 // GetCount returns the number of operations.
 func (l *Latency) GetCount() int64 { return l.GetSuccessCount() + l.FailureCount }
 
+// CountAbove returns the number of operations that failed or took longer than limit.
+func (l *Latency) CountAbove(limit time.Duration) int64 {
+	count := l.FailureCount
+	for _, bar := range l.getHistogram().Distribution() {
+		if bar.From > limit.Microseconds() {
+			count += bar.Count
+		}
+	}
+	return count
+}
+
 // GetQuantile returns the latency within which fraction of all operations succeeded, Infinite, or 0 if there are none.
 func (l *Latency) GetQuantile(fraction float64) time.Duration {
 	rank := int64(math.Ceil(fraction * float64(l.GetCount())))

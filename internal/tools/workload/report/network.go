@@ -8,7 +8,7 @@ import (
 
 // NetworkUsage holds what servers sent and received during the measured load.
 type NetworkUsage struct {
-	// PacketCount is the number of TCP segments that the servers' machines sent and received, those of other processes included.
+	// PacketCount is the number of packets that the servers' network interfaces sent and received, those of other processes included.
 	PacketCount      float64 `json:"packet_count"`
 	ClientWriteCount float64 `json:"client_write_count"` // Writes to the sockets of native clients.
 	PeerWriteCount   float64 `json:"peer_write_count"`

@@ -48,6 +48,8 @@ type Event struct {
 	Detail string        `json:"detail"`
 	Start  time.Duration `json:"start_ns"`
 	End    time.Duration `json:"end_ns"`
+	// NodeIDs are the nodes that fail or drain.
+	NodeIDs []string `json:"node_ids,omitempty"`
 	// Affected counts requests to the partitions that the event touches, until 2 s after it. AffectedNative is the part
 	// that used the native protocol. Unaffected counts the requests of the same time to partitions that no event touches.
 	Affected       Traffic `json:"affected"`
@@ -61,10 +63,12 @@ type Event struct {
 type Move struct {
 	Bucket         string        `json:"bucket"`
 	PartitionStart string        `json:"partition_start,omitempty"`
+	Event          string        `json:"event,omitempty"` // "" if the cluster started it by itself.
 	From           string        `json:"from"`
 	To             string        `json:"to"`
 	State          string        `json:"state"`
 	ObjectCount    int           `json:"preloaded_object_count"`
+	ByteCount      int64         `json:"preloaded_byte_count"` // By the mean size.
 	Start          time.Duration `json:"start_ns"`
 	Duration       time.Duration `json:"duration_ns"`
 	IsScheduled    bool          `json:"scheduled"`
@@ -103,11 +107,14 @@ type Load struct {
 	MinSuccessRate float64       `json:"min_success_rate"`
 	MaxSendLag     time.Duration `json:"max_send_lag_ns"`
 	// ExpectsStaleWrites is set if the run counts only when stale writes reached outgoing copies.
-	ExpectsStaleWrites   bool      `json:"expects_stale_writes"`
-	GeneratorCoreSeconds float64   `json:"generator_core_seconds"`
-	BehindShardCount     int       `json:"behind_shard_count"`   // Shards for which IsGeneratorBehind holds.
-	RateSteps            []float64 `json:"rate_steps,omitempty"` // Each was offered for an equal part of Duration.
-	NodeCount            int       `json:"node_count"`           // 0 for another store.
+	ExpectsStaleWrites   bool        `json:"expects_stale_writes"`
+	GeneratorCoreSeconds float64     `json:"generator_core_seconds"`
+	BehindShardCount     int         `json:"behind_shard_count"`   // Shards for which IsGeneratorBehind holds.
+	RateSteps            []float64   `json:"rate_steps,omitempty"` // Each was offered for an equal part of Duration.
+	NodeCount            int         `json:"node_count"`           // 0 for another store.
+	Shards               []ShardLoad `json:"shards"`
+	// SlowRequests holds, by node ID, the requests to the partitions of which that node was a preferred copy.
+	SlowRequests map[string]SlowRequests `json:"slow_requests"`
 	ServerUsage
 }
 
@@ -131,11 +138,14 @@ type ServerUsage struct {
 	LargestServer        string       `json:"largest_server"`
 	MaxServerMemoryBytes int64        `json:"max_server_memory_bytes"`
 	Network              NetworkUsage `json:"network"`
+	// Counters holds the rise of each counter of the servers' metrics, summed over the servers.
+	Counters map[string]float64 `json:"counters,omitempty"`
 }
 
 // AddUsage adds the usage of other servers to u.
 func (u *ServerUsage) AddUsage(other *ServerUsage) {
 	u.Network.AddUsage(&other.Network)
+	u.Counters = mergeMaps(u.Counters, other.Counters, add)
 	u.SampledServerCount += other.SampledServerCount
 	u.ServerCores = append(u.ServerCores, other.ServerCores...)
 	u.ServerCoreSeconds += other.ServerCoreSeconds
@@ -190,9 +200,11 @@ type Summary struct {
 	PreloadDuration  time.Duration   `json:"preload_duration_ns"`
 	ReadBackCount    int64           `json:"read_back_count"`
 	ReadBackDuration time.Duration   `json:"read_back_duration_ns"`
+	Phases           []Phase         `json:"phases"`
 	Load             *Load           `json:"load,omitempty"`
 	Check            *history.Result `json:"check,omitempty"`
-	Problems         []string        `json:"problems"` // Reasons why the run does not count.
+	SampleCheck      *history.Result `json:"sample_check,omitempty"` // Of all shards' history samples as one.
+	Problems         []string        `json:"problems"`               // Reasons why the run does not count.
 	// ExpectsAllShards is set for the result of `check`, which judges the whole run.
 	ExpectsAllShards bool `json:"-"`
 }
@@ -206,7 +218,7 @@ func (s *Summary) Merge(other *Summary) error {
 		return fmt.Errorf("the load of shards %v of run %q is given twice", other.LoadShards, s.RunID)
 	}
 	s.LoadShards, s.CheckShards = append(s.LoadShards, other.LoadShards...), append(s.CheckShards, other.CheckShards...)
-	s.VerifyShards = append(s.VerifyShards, other.VerifyShards...)
+	s.VerifyShards, s.Phases = append(s.VerifyShards, other.VerifyShards...), append(s.Phases, other.Phases...)
 	s.PreloadCount, s.PreloadDuration = s.PreloadCount+other.PreloadCount, max(s.PreloadDuration, other.PreloadDuration)
 	s.ReadBackCount, s.ReadBackDuration = s.ReadBackCount+other.ReadBackCount, max(s.ReadBackDuration, other.ReadBackDuration)
 	for _, problem := range other.Problems {
@@ -256,12 +268,9 @@ func (l *Load) mergeShard(other *Load) error {
 	for index := range l.ClientGroups {
 		l.ClientGroups[index].Traffic.Merge(&other.ClientGroups[index].Traffic)
 	}
-	if l.Errors == nil {
-		l.Errors = map[string]int64{}
-	}
-	for cause, count := range other.Errors {
-		l.Errors[cause] += count
-	}
+	l.Errors = mergeMaps(l.Errors, other.Errors, add)
+	l.SlowRequests = mergeMaps(l.SlowRequests, other.SlowRequests, SlowRequests.Add)
+	l.Shards = append(l.Shards, other.Shards...)
 	// Only shard 0 reports moves and partitions.
 	l.Partitions = cmp.Or(l.Partitions, other.Partitions)
 	l.Moves = append(l.Moves, other.Moves...)
@@ -271,6 +280,19 @@ func (l *Load) mergeShard(other *Load) error {
 	l.AddUsage(&other.ServerUsage)
 	l.ExpectsStaleWrites = l.ExpectsStaleWrites || other.ExpectsStaleWrites
 	return nil
+}
+
+func add[Number int64 | float64](a, b Number) Number { return a + b }
+
+// mergeMaps returns target, or a new map if it is nil, with each value of other combined into it.
+func mergeMaps[Value any](target, other map[string]Value, combine func(a, b Value) Value) map[string]Value {
+	if target == nil {
+		target = map[string]Value{}
+	}
+	for key, value := range other {
+		target[key] = combine(target[key], value)
+	}
+	return target
 }
 
 // listExceededLimits compares the load with MinSuccessRate and MaxSendLag.
@@ -317,9 +339,9 @@ func (s *Summary) ListProblems() []string {
 
 // GetError returns an error if a promise is violated or undecided, or if the run does not count.
 func (s *Summary) GetError() error {
-	if s.Check != nil {
-		if err := s.Check.GetError(); err != nil {
-			return err
+	for _, result := range []*history.Result{s.Check, s.SampleCheck} {
+		if result != nil && result.GetError() != nil {
+			return result.GetError()
 		}
 	}
 	if problems := s.ListProblems(); len(problems) > 0 {

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"github.com/reelhouse/reelstore/internal/tools/history"
 )
 
 const (
@@ -46,6 +48,14 @@ func (s *Summary) Print(output io.Writer, shouldPrintSeconds bool) {
 		s.printCheck(w)
 		if s.ExpectsAllShards && s.Load == nil {
 			fmt.Fprintln(w, "The success rate, the send lag and the events were not checked: only the summary of a load holds them.")
+		}
+	}
+	if s.SampleCheck != nil {
+		verdict := &s.SampleCheck.Verdicts[history.PromiseConsistency]
+		fmt.Fprintf(w, "The shards' history samples as one, with a clock error of %s: promise 2 %s, %d operations checked.\n", s.SampleCheck.ClockError,
+			s.SampleCheck.GetStatus(history.PromiseConsistency), verdict.CheckedCount)
+		for _, example := range verdict.Examples {
+			fmt.Fprintln(w, "    ", example)
 		}
 	}
 	for _, problem := range s.ListProblems() {
