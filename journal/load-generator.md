@@ -95,3 +95,27 @@ halfway through a backfill has no such time. Now shard 0 publishes the plan and 
 under test, which needs no other channel between the machines. Each shard still lists all configs once, in 20 requests.
 
 A shard's summary of 300 s took 238 KB compressed. With eight latency values per power of two in each second it takes 116 KB.
+
+## The preload of a large bucket
+**Problem.** A rehearsal with a million thumbnails on 45 local servers (4 cores in all, one run) loaded all of them into one partition. The placer
+proposed the first split 8 s after the preload had ended, presumably because a copy lagged until then. That split took 71 s, so it reached
+into the measured load. The thumbnails' move waited for it, the backfill source was never killed, and the run did not count. At full size three
+servers would take all 3 million objects, and four generations of splits would follow.
+
+| option | outcome |
+|---|---|
+| `partitions = 16` in the workload | Not built. Only the cluster's policy may split buckets in the main job. |
+| Load up to the limit, wait for the split, and repeat | Not built. The splits would copy 2.25 million objects while most machines wait. |
+| Load a 300th under a 300th of the limit, and restore the limit (`--split-early`, chosen) | The policy made 4 partitions in 4 s. The thumbnails' move took 21 s instead of 76 s, and the run counted. |
+
+The preload and the read-back of a split bucket now have a pipeline for each partition. Both changes together took the preload from 92 to 85 s, which the
+4 cores bound, and the read-back from 49 to 26 s.
+
+## Garbage collection on a generator of its own
+`benchmarks/run-distributed` sets `GOGC=off` and a memory limit of half the machine. The preload touches that memory, and a collection 3 s before the measured load
+frees it. The summary counts the collections of each shard; the rehearsals had none during the load.
+
+## A sample of the histories
+A shard's history of the main job has over a million operations, and those of 100 shards cannot be collected. Uploaded keys are used by one shard only, and the
+overwrites and deletes are under 1% of the operations, so every sample has all of those. Reads may then be dropped freely. I first meant to select keys by a hash,
+but the hottest key alone has 1% of all reads. Exchanging the reads through the store would allow more of them, and was not built.

@@ -47,6 +47,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&bench.isFlat, "flat", false, "make the buckets of a group, and their keys, equally popular")
 	flags.Float64Var(&bench.sizeFactor, "size-factor", 1, "multiply the object sizes by this factor")
 	flags.BoolVar(&bench.hasNoSplits, "no-splits", false, "disable automatic splits in the cluster that bench starts")
+	flags.BoolVar(&options.ShouldSplitEarly, "split-early", false, "let an empty cluster split the large buckets at the start of their preload")
 	flags.IntVar(&bench.partitionCount, "partitions", 0, "initial partitions of the first group of buckets, instead of the file's")
 	flags.StringVar(&bench.partitioning, "partitioning", "", "partitioning of all buckets, instead of the file's: range or hash")
 	flags.StringVar(&bench.uploadKeys, "upload-keys", "", "order of the keys of all uploads, instead of the file's: sequential, random or time")

@@ -84,6 +84,9 @@ func (c *Client) GetStatus(ctx context.Context, request StatusRequest) (*Status,
 	return callOperation[Status](ctx, c, OperationGetStatus, request)
 }
 
+// DefaultSplitObjects applies if Limits.SplitObjects is 0.
+const DefaultSplitObjects = 300_000
+
 // Limits bound the background moves of every node, and control the placer's own splits and moves.
 type Limits struct {
 	MovesPerNode   int   `json:"moves_per_node"`   // Concurrent moves and splits that the placer gives a node. 0 pauses the placer.

@@ -15,7 +15,7 @@ import (
 const (
 	// A partition splits above maxPartitionBytes or maxPartitionObjects, which keeps a move or a repair to minutes.
 	maxPartitionBytes   = 64 << 30
-	maxPartitionObjects = 300_000
+	maxPartitionObjects = adminapi.DefaultSplitObjects
 	// It also splits above a part of the median disk, so that one bucket can fill the disks evenly.
 	partitionsPerDisk = 16
 	// Partitions never merge, so no limit may be lower than these.

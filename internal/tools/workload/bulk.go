@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/tools/workload/driver"
 	"github.com/reelhouse/reelstore/internal/tools/workload/report"
 	"github.com/reelhouse/reelstore/internal/tools/workload/spec"
@@ -23,6 +24,7 @@ const (
 	bulkClientID           = 0 // The clients of the load have higher IDs.
 	pipelineDepth          = 128
 	maxSegmentLength       = 1 << 14
+	splitSegmentDivisor    = 4 // The segments of a split bucket are shorter, so that they spread evenly over its partitions.
 	maxBulkBytes           = 64 << 20
 	maxHTTPBulkConcurrency = 64
 	// minBulkTimeout keeps the queueing in a deep pipeline from causing writes of unknown outcome.
@@ -30,29 +32,41 @@ const (
 	bulkQueueingAllowance = 2 * time.Second
 )
 
-// segment is a run of this shard's preloaded objects in one bucket.
+// segment is the objects in keys among a run of this shard's preloaded objects in one bucket.
 type segment struct {
 	bucket            *bucket
 	firstRank, length int
+	keys              routing.Interval // The zero value is the whole bucket.
 }
 
 func (s segment) iterateObjects() iter.Seq[objectName] {
 	return func(yield func(objectName) bool) {
 		for index := range s.length {
-			if !yield(objectName{s.bucket, s.bucket.getKey(s.firstRank + index*s.bucket.owners.count)}) {
+			if key := s.bucket.getKey(s.firstRank + index*s.bucket.owners.count); s.keys.ContainsKey(key) && !yield(objectName{s.bucket, key}) {
 				return
 			}
 		}
 	}
 }
 
-// listSegments returns this shard's preloaded objects, those of the largest bucket first.
-func (r *run) listSegments() (segments []segment, objectCount int64) {
+// listSegments returns this shard's preloaded objects, those of the largest bucket first. countSkipped is nil, or returns how
+// many of a bucket's first objects to omit.
+func (r *run) listSegments(countSkipped func(*bucket) int) (segments []segment, objectCount int64) {
 	for _, owned := range r.Shard.selectOwnedBuckets(r.catalog.buckets) {
 		firstRank, _ := r.Shard.getFirstRank(owned)
-		count := r.Shard.countOwnedRanks(owned)
-		for index := 0; index < count; index += maxSegmentLength {
-			segments = append(segments, segment{owned, firstRank + index*owned.owners.count, min(count-index, maxSegmentLength)})
+		count, intervals := r.Shard.countOwnedRanks(owned), owned.listIntervals()
+		if countSkipped != nil {
+			firstRank, count = firstRank+countSkipped(owned)*owned.owners.count, count-countSkipped(owned)
+		}
+		// Each of the bucket's owners starts at another partition.
+		rotation, length := firstRank%owned.owners.count*len(intervals)/owned.owners.count, maxSegmentLength*len(intervals)
+		if len(intervals) > 1 {
+			length /= splitSegmentDivisor
+		}
+		for index := 0; index < count; index += length {
+			for _, keys := range slices.Concat(intervals[rotation:], intervals[:rotation]) {
+				segments = append(segments, segment{owned, firstRank + index*owned.owners.count, min(count-index, length), keys})
+			}
 		}
 		objectCount += int64(count)
 	}
@@ -125,7 +139,7 @@ func (r *run) createBulkClient(address string) *client {
 func (t *bulkTransfer) processSegments(ctx context.Context, segments []segment) error {
 	var pipelined, routed []segment
 	for _, current := range segments {
-		if t.run.Target.Cluster != nil && min(t.depth, current.length) >= pipelineDepth/2 {
+		if t.run.Target.Cluster != nil && min(t.depth, current.length/len(current.bucket.listPartitions())) >= pipelineDepth/2 {
 			pipelined = append(pipelined, current)
 		} else {
 			routed = append(routed, current)
@@ -150,8 +164,8 @@ func (t *bulkTransfer) processSegments(ctx context.Context, segments []segment) 
 
 // pipelineSegment sends the requests to one source. After a failure other than overload, or a split, they are routed as usual.
 func (t *bulkTransfer) pipelineSegment(ctx context.Context, current segment) error {
-	root := current.bucket.getRoot()
-	config := root.configs.getNewest()
+	target := current.bucket.findPartition(current.keys.Start)
+	config := target.configs.getNewest()
 	sources := slices.Collect(config.GetNewSet().All())
 	direct := t.run.createBulkClient(config.Sources[sources[rand.N(len(sources))]].Address)
 	defer direct.Close()
@@ -159,7 +173,7 @@ func (t *bulkTransfer) pipelineSegment(ctx context.Context, current segment) err
 	sender.Store(direct)
 	return runParallel(ctx, min(t.depth, current.length), current.iterateObjects(), func(ctx context.Context, _ int, name objectName) error {
 		return t.processObject(ctx, name, func(lastErr error) *client {
-			if newest := root.configs.getNewest(); !newest.Interval.IsWhole() || newest.IsSplitting() || lastErr != nil && wire.GetCode(lastErr) != wire.CodeOverloaded {
+			if newest := target.configs.getNewest(); newest.Interval.End != current.keys.End || newest.IsSplitting() || lastErr != nil && wire.GetCode(lastErr) != wire.CodeOverloaded {
 				sender.Store(t.clients[0])
 			}
 			return sender.Load()

@@ -18,6 +18,8 @@ type bucket struct {
 	group     *bucketGroup
 	weight    float64 // Fraction of all requests.
 	owners    ownerRange
+	// earlyCount is how many of this shard's objects splitEarly has loaded.
+	earlyCount int
 	partitionSet
 	// isChangePlanned is set if an event moves or splits the bucket.
 	isChangePlanned atomic.Bool

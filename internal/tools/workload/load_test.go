@@ -43,7 +43,7 @@ clients = [{ count = 1 }]`))
 	t.Cleanup(func() { require.NoError(t, r.recorder.closeHistory()) })
 	r.loadStart.Store(&start)
 	bodies := map[string][]byte{}
-	segments, _ := r.listSegments()
+	segments, _ := r.listSegments(nil)
 	for name := range segments[0].iterateObjects() {
 		bodies[name.key] = content.Generate(content.HashKey(name.bucket.name, name.key), 1, 6700)
 	}

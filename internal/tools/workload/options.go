@@ -55,6 +55,8 @@ type Options struct {
 	Phases []string
 	// ShardCommand makes this process, as shard 0, start the other shards. It is a bench command that takes further flags.
 	ShardCommand []string
+	// ShouldSplitEarly lowers the cluster's limit on a partition's objects at the start of the preload.
+	ShouldSplitEarly bool
 	// StartAt is when the measured load starts; the warm-up comes before it. The zero time means as soon as all shards are ready.
 	StartAt time.Time
 	// Round tells apart the runs on one preload that have no StartAt. 0 means 1.
@@ -121,6 +123,8 @@ func (o *Options) validate(workload *spec.Workload) error {
 		return errors.New("the verify phase needs --prior with the histories of the earlier phases")
 	case o.HasExternalFaults && !hasTarget:
 		return errors.New("--external-faults needs --cluster")
+	case o.ShouldSplitEarly && hasTarget && o.Target.Cluster == nil:
+		return errors.New("--split-early needs a reelstore cluster")
 	case o.HasFinalOutage && (!o.HasExternalFaults || o.Target.Cluster == nil || !o.hasPhase(PhaseRun) || !o.hasPhase(PhaseVerify)):
 		return errors.New("--final-outage needs --external-faults, --cluster, and the run and verify phases")
 	case o.SamplePath != "" && (o.ShardCommand != nil || o.SamplePath == o.HistoryPath || slices.Contains(o.PriorHistoryPaths, o.SamplePath)):

@@ -20,7 +20,7 @@ clients = [{ count = 1 }]`)
 		data, owners := newCatalog(workload, "run", shardCount), map[objectName]int{}
 		for index := range shardCount {
 			r := &run{Options: Options{Shard: Shard{index, shardCount}}, workload: workload, catalog: data}
-			segments, count := r.listSegments()
+			segments, count := r.listSegments(nil)
 			expectedCount := len(owners) + int(count)
 			for _, current := range segments {
 				for name := range current.iterateObjects() {

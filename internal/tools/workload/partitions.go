@@ -102,6 +102,19 @@ func (b *bucket) hasCompleteMap() bool {
 	return start == ""
 }
 
+// listIntervals returns intervals that cover each key once: those of the partitions if all are known.
+func (b *bucket) listIntervals() (intervals []routing.Interval) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.hasCompleteMap() {
+		return []routing.Interval{{}}
+	}
+	for _, current := range b.listPartitions() {
+		intervals = append(intervals, current.getKeys())
+	}
+	return intervals
+}
+
 // getKeys returns the partition's interval, according to its newest config.
 func (p *partition) getKeys() routing.Interval { return p.configs.getNewest().Interval }
 

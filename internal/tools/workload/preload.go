@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -43,13 +44,18 @@ func (r *run) createBuckets(ctx context.Context, transfer *bulkTransfer) error {
 	})
 }
 
-func (r *run) preloadObjects(ctx context.Context) error {
+func (r *run) preloadObjects(ctx context.Context) (err error) {
 	transfer, err := r.newBulkTransfer(request{operation: spec.Upload})
 	if err != nil {
 		return err
 	}
 	defer closeClients(transfer.clients)
 	start := time.Now()
+	restoreLimit, err := r.lowerSplitLimit(ctx)
+	defer func() { err = errors.Join(err, restoreLimit()) }()
+	if err != nil {
+		return err
+	}
 	if err := r.createBuckets(ctx, transfer); err != nil {
 		return err
 	}
@@ -61,14 +67,20 @@ func (r *run) preloadObjects(ctx context.Context) error {
 		return err
 	}
 	r.endPhase(report.Phase{Name: report.PhaseCreate, Start: start})
-	start = time.Now()
-	segments, count := r.listSegments()
+	if start = time.Now(); len(r.listLargeBuckets()) > 0 {
+		if err := r.splitEarly(ctx, transfer, restoreLimit); err != nil {
+			return err
+		}
+		r.endPhase(report.Phase{Name: report.PhaseEarlySplits, Start: start})
+		start = time.Now()
+	}
+	segments, count := r.listSegments(func(owned *bucket) int { return owned.earlyCount })
 	r.logf("Preloading %d objects into %d buckets.", count, len(owned))
 	defer r.showProgress("preload", count)()
 	if err := transfer.processSegments(ctx, segments); err != nil {
 		return fmt.Errorf("preload %w", err)
 	}
-	r.summary.PreloadCount, r.summary.PreloadDuration = count, time.Since(start)
+	r.summary.PreloadCount, r.summary.PreloadDuration = transfer.successCount.Load(), time.Since(start)
 	r.endPhase(transfer.describePhase(report.PhasePreload, start, segments))
 	return nil
 }

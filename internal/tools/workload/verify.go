@@ -45,7 +45,7 @@ func (r *run) readBackObjects(ctx context.Context) error {
 	slices.SortFunc(r.uploads, func(a, b objectName) int {
 		return cmp.Compare((a.bucket.index+rotation)%bucketCount, (b.bucket.index+rotation)%bucketCount)
 	})
-	segments, count := r.listSegments()
+	segments, count := r.listSegments(nil)
 	count += int64(len(r.uploads))
 	r.logf("Reading back %d keys.", count)
 	defer r.showProgress("read back", count)()

@@ -4,15 +4,16 @@ import "time"
 
 // Values of Phase.Name, in their order.
 const (
-	PhaseCreate   = "create buckets"
-	PhasePreload  = "preload"
-	PhaseWarmup   = "warm-up"
-	PhaseLoad     = "load"
-	PhaseEvents   = "events after the load"
-	PhaseCompare  = "convergence"
-	PhaseReadBack = "read-back"
-	PhaseOutage   = "two copies down"
-	PhaseCheck    = "history check"
+	PhaseCreate      = "create buckets"
+	PhaseEarlySplits = "early splits"
+	PhasePreload     = "preload"
+	PhaseWarmup      = "warm-up"
+	PhaseLoad        = "load"
+	PhaseEvents      = "events after the load"
+	PhaseCompare     = "convergence"
+	PhaseReadBack    = "read-back"
+	PhaseOutage      = "two copies down"
+	PhaseCheck       = "history check"
 )
 
 // Phase is the time that one shard spent on one step of a run.
