@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/reelhouse/reelstore/internal/flow/background"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 )
@@ -18,12 +19,18 @@ const maxReadGap = 2048
 // the entry cache nor the body cache, and reads neighboring bodies together.
 func (s *Store) ReadEntries(source routing.SourceID, keys []string, maxBytes int64) ([]Stored, [][]byte, error) {
 	state := s.getSourceState(source)
-	rows, err := s.readEntryRows(source, state.keyspace, keys, maxBytes)
+	var task background.Task
+	if len(keys) > minReadAheadRows { // A read of a client fetches one key.
+		task = s.budget.StartTask(nil)
+		defer task.EndSlice()
+	}
+	rows, err := s.readEntryRows(&task, source, state.keyspace, keys, maxBytes)
 	if err != nil {
 		return nil, nil, err
 	}
 	entries, bodies := make([]Stored, len(rows)), make([][]byte, len(rows))
 	for start := 0; start < len(rows); {
+		task.YieldIfDue()
 		start += s.readAdjacentBodies(rows[start:], bodies[start:])
 	}
 	for index, row := range rows {
@@ -44,7 +51,7 @@ func (s *Store) ReadEntries(source routing.SourceID, keys []string, maxBytes int
 	return entries, bodies, nil
 }
 
-func (s *Store) readEntryRows(source routing.SourceID, keyspace uint64, keys []string, maxBytes int64) (rows []*operation, err error) {
+func (s *Store) readEntryRows(task *background.Task, source routing.SourceID, keyspace uint64, keys []string, maxBytes int64) (rows []*operation, err error) {
 	if err := s.beginRead(); err != nil {
 		return nil, err
 	}
@@ -63,8 +70,9 @@ func (s *Store) readEntryRows(source routing.SourceID, keyspace uint64, keys []s
 	if err != nil {
 		return nil, errors.Join(err, iterator.Close())
 	}
-	ahead := newReadAhead(s.log, feed, keyspace, keys, found)
+	ahead := newReadAhead(task, s.log, feed, keyspace, keys, found)
 	for byteCount := int64(0); len(rows) < len(keys) && byteCount <= maxBytes && err == nil; {
+		task.YieldIfDue()
 		key, row := keys[len(rows)], &found[len(rows)]
 		if !row.exists() && !object.IsInstanceKey(key) {
 			err = seekEntryRow(iterator, iterator, entryName{keyspace: keyspace, key: key}, row)

@@ -59,7 +59,9 @@ type groupContent struct {
 	callbacks       []func()
 	hasSmallWrite   bool
 	importedBytes   int64
-	needsFrame      bool // Write a frame even if there is no operation.
+	importedCount   int
+	prepaidTime     time.Duration // What imports have charged to the budget for the publication of the group.
+	needsFrame      bool          // Write a frame even if there is no operation.
 }
 
 // completion is the end of one TryUpdateAsync.
@@ -187,7 +189,7 @@ func (s *Store) UpdateBulk(ctx context.Context, byteCount int64, fn func(*Transa
 	defer s.bulkSlots.Release(weight)
 	return s.Update(func(t *Transaction) error {
 		t.isBulk = true
-		return fn(t)
+		return t.runChargingImports(fn)
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/storage/cache"
@@ -27,8 +26,6 @@ const (
 	segmentsPerIndexFlush = 16
 	// Emptied segments may occupy the space that is left for uploads, divided by this.
 	emptiedSpaceDivisor = 4
-	// Freeing the cached pages and the blocks of a segment takes about this many time slices.
-	slicesPerDeletion = 10
 )
 
 var errMetadataDamaged = errors.New("segment metadata is damaged")
@@ -137,7 +134,8 @@ func (s *Store) sealSegment(segment seglog.SegmentID) error {
 // errMetadataDamaged if there were others.
 func (s *Store) visitLoggedOperations(segment seglog.SegmentID, visit func(*operation) error) error {
 	position, end := seglog.NewPosition(segment, 0), min(s.usage.getEnd(), seglog.NewPosition(segment+1, 0))
-	isDamaged, slicer := false, timeSlicer{yield: s.tuning.yield}
+	isDamaged, task := false, s.budget.StartTask(s.mayReclamationWait)
+	defer task.EndSlice()
 	for frame, err := range s.log.IterateFrames(position) {
 		if seglog.IsDataLoss(err) || frame.Position >= end {
 			break
@@ -147,7 +145,7 @@ func (s *Store) visitLoggedOperations(segment seglog.SegmentID, visit func(*oper
 		isDamaged = isDamaged || frame.IsDamaged || frame.Position != position
 		operations, err := decodeOperations(frame.Metadata)
 		for index := 0; index < len(operations) && err == nil; index++ {
-			slicer.yieldIfDue()
+			task.YieldIfDue()
 			err = visit(operations[index])
 		}
 		if err != nil {
@@ -200,7 +198,7 @@ func (s *Store) deleteSegments(segments []seglog.SegmentID) error {
 	err = s.flushIndex()
 	for _, segment := range segments {
 		if err == nil {
-			err = s.log.DeleteSegment(segment)
+			err = s.runReclamationStep(func() error { return s.log.DeleteSegment(segment) })
 		}
 		if err != nil {
 			// Removals are dropped on the assumption that the usage table lists every segment on disk.
@@ -208,7 +206,6 @@ func (s *Store) deleteSegments(segments []seglog.SegmentID) error {
 			return err
 		}
 		s.counters.compactedSegmentCount.Add(1)
-		time.Sleep(slicesPerDeletion * s.getReclamationPause())
 	}
 	s.sampleSpace()
 	return nil
@@ -279,15 +276,14 @@ func (r *relocator) addRelocation(row *operation, cacheToken *cache.Token) error
 		return err
 	}
 	r.batch = append(r.batch, relocation{row: row, body: body, isDamaged: err != nil, cacheToken: cacheToken})
-	pause, limit := r.store.getReclamationPause(), int64(relocationBatchBytes)
-	if pause > 0 {
+	limit := int64(relocationBatchBytes)
+	if r.store.pacing.Load().interval > 0 && r.store.mayReclamationWait() {
 		limit = pacedGroupBytes // Clients' writes share the frame, and wait for all of it.
 	}
 	if r.batchBytes += row.getLogSize(); r.batchBytes < limit && len(r.batch) < maintenanceBatchSize {
 		return nil
 	}
-	defer time.Sleep(pause)
-	return r.commitBatch()
+	return r.store.runReclamationStep(r.commitBatch)
 }
 
 func (r *relocator) commitBatch() error {

@@ -3,12 +3,14 @@ package storage
 import (
 	"context"
 	"slices"
+
+	"github.com/reelhouse/reelstore/internal/flow/background"
 )
 
 // sweepDroppedKeyspaces subtracts the rows of dropped sources from the segment usage, and then deletes them. It changes
 // only the index: a replay of the drop starts it again.
 func (s *Store) sweepDroppedKeyspaces(ctx context.Context) error {
-	sweep := keyspaceSweep{store: s, slicer: timeSlicer{yield: s.tuning.yield, getPause: s.getReclamationPause}}
+	sweep := keyspaceSweep{store: s, task: s.budget.StartTask(s.mayReclamationWait)}
 	err := s.scanPrefix([]byte{tableDropped}, func(key, value []byte) (err error) {
 		for cursor := slices.Clone(value); cursor != nil && err == nil; {
 			if err = ctx.Err(); err == nil {
@@ -30,7 +32,7 @@ func (s *Store) sweepDroppedKeyspaces(ctx context.Context) error {
 // Pebble's next read fragments all those in the memtable again, so an update per keyspace would take quadratic time.
 type keyspaceSweep struct {
 	store      *Store
-	slicer     timeSlicer
+	task       background.Task
 	changes    []usageChange
 	damageKeys [][]byte
 	cursors    []sweepCursor
@@ -47,7 +49,7 @@ func (w *keyspaceSweep) isFull() bool { return len(w.changes)+len(w.cursors) >= 
 func (w *keyspaceSweep) addRows(keyspace uint64, cursor []byte) (next []byte, err error) {
 	var row operation
 	err = w.store.scanRange(cursor, computePrefixEnd(buildTableKey(tableKeyspace, keyspace)), func(key, value []byte) error {
-		if w.slicer.yieldIfDue(); w.isFull() {
+		if w.task.YieldIfDue(); w.isFull() {
 			next = slices.Clone(key)
 			return errStopScan
 		}

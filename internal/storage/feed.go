@@ -72,7 +72,10 @@ func (s *Store) ReadFeed(source routing.SourceID, afterSequence uint64, limit in
 	defer s.endRead()
 	head, iterator, deferred, err := s.viewFeed(source, afterSequence)
 	if page.Head = head; iterator != nil {
+		task := s.budget.StartTask(nil)
+		defer task.EndSlice()
 		err = errors.Join(visitRows(iterator, func(key, value []byte) error {
+			task.YieldIfDue()
 			if page.Rows = append(page.Rows, decodeFeedRow(key, value)); len(page.Rows) > limit {
 				return errStopScan
 			}

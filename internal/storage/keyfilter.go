@@ -79,12 +79,10 @@ func (s *Store) maintainKeyFilter(ctx context.Context) {
 	current.successor = successor
 	s.publishMutex.Unlock()
 	var cacheKey []byte
-	slicer := timeSlicer{yield: s.tuning.yield}
-	if current.minKeyspace == 0 { // Until it is full, nothing waits for its successor.
-		slicer.getPause = s.getIndexPause
-	}
+	task := s.budget.StartTask(func() bool { return current.minKeyspace == 0 }) // Without a complete filter, each write needs a lookup.
+	defer task.EndSlice()
 	addRow := func(key, _ []byte) error {
-		if slicer.yieldIfDue(); key[0] == tableRecord || isEntryRow(key) {
+		if task.YieldIfDue(); key[0] == tableRecord || isEntryRow(key) {
 			cacheKey = appendCacheKeyOfRow(cacheKey[:0], key)
 			successor.addKey(cacheKey)
 		}

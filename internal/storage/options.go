@@ -78,7 +78,6 @@ type tuning struct {
 	maxDeferredRows    int
 	maxAcceptedBytes   int64
 	tableBufferBytes   int
-	yield              func() // For a timeSlicer.
 	cacheShardCount    int
 	keyFilterWordCount int
 }
@@ -100,7 +99,7 @@ func (o *Options) applyDefaults() (tuning, error) {
 		o.FS = vfs.Default
 	}
 	sizes := tuning{memtableBytes: defaultMemtableBytes, maxReplayBytes: 512 << 20, prewriteBytes: 256 << 10, cacheShardCount: 512, keyFilterWordCount: 1 << 20,
-		tableBufferBytes: 128 << 10, maxDeferredRows: 8192, maxAcceptedBytes: 32 << 20, yield: yieldToNetwork}
+		tableBufferBytes: 128 << 10, maxDeferredRows: 8192, maxAcceptedBytes: 32 << 20}
 	if o.IsSimulation {
 		sizes = tuning{memtableBytes: 128 << 10, maxReplayBytes: 256 << 10, prewriteBytes: 4 << 10, cacheShardCount: 4, keyFilterWordCount: 16,
 			tableBufferBytes: 8 << 10, maxDeferredRows: 96, maxAcceptedBytes: 1 << 20}

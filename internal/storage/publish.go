@@ -33,6 +33,11 @@ func (p *publisher) publishGroup(s *Store, g *group) error {
 	if len(g.rows.changes) == 0 && len(g.usageChanges) == 0 {
 		return nil
 	}
+	if g.prepaidTime > 0 {
+		task := s.budget.StartTask(nil)
+		defer s.budget.Charge(-g.prepaidTime)
+		defer task.EndSlice()
+	}
 	batch := s.index.NewBatch()
 	defer func() { _ = batch.Close() }() // Fails only if called twice.
 
@@ -40,7 +45,7 @@ func (p *publisher) publishGroup(s *Store, g *group) error {
 	p.changes = g.rows.listNewest(p.changes)
 	// A large group is a sorted batch already, and the deletion of a prefix must follow the rows that it covers.
 	limit := s.tuning.maxDeferredRows
-	mayDefer := max(len(s.deferred.rows.changes), int(s.deferred.bundleCount)) < limit && len(p.changes) < limit/8 && len(g.deletedPrefixes) == 0
+	mayDefer := max(len(s.deferred.rows.changes), int(s.deferred.bundleCount)) < limit && len(p.changes) < limit/8 && g.importedCount < minImportGroupCount && len(g.deletedPrefixes) == 0
 	err := p.writeChanges(s, g, batch, mayDefer)
 	for _, prefix := range g.deletedPrefixes {
 		err = errors.Join(err, batch.DeleteRange(prefix, computePrefixEnd(prefix), nil))

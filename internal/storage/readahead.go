@@ -5,31 +5,36 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/reelhouse/reelstore/internal/flow/background"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
 )
 
 const (
-	// A pass over the log pays if it finds minReadAheadRows. After maxReadAheadFailures that did not, none follows.
-	minReadAheadRows     = 8
-	maxReadAheadFailures = 2
-	// A pass ends with the frame in which maxUnrelatedOperations in a row were not requested.
-	maxUnrelatedOperations = 64
+	// A pass over the log pays if it finds minReadAheadRows. After one that did not, none follows.
+	minReadAheadRows = 8
+	// A pass ends once it has cost more than it has saved. The unit is the decoding of one operation.
+	lookupCost = 32
+	frameCost  = 10
+	// An entry shares the position of its accepted value, and follows it by all the writes that were then in flight. So a
+	// pass starts with initialCreditPerRow for each missing row.
+	initialCreditPerRow = lookupCost / 4
 )
 
 // readAhead finds the rows of keys that are in feed order. Their operations follow each other in the log, where one costs
 // a tenth of a lookup in the index.
 type readAhead struct {
-	log          *seglog.Log
-	feed         *pebble.Iterator
-	keyspace     uint64
-	missing      map[string]*operation // The rows to set, by key.
-	failureCount int
+	task      *background.Task
+	log       *seglog.Log
+	feed      *pebble.Iterator
+	keyspace  uint64
+	missing   map[string]*operation // The rows to set, by key.
+	hasFailed bool
 }
 
 // newReadAhead returns a readAhead that sets rows[i] to the row of keys[i] in the snapshot of feed.
-func newReadAhead(log *seglog.Log, feed *pebble.Iterator, keyspace uint64, keys []string, rows []operation) *readAhead {
-	r := &readAhead{log: log, feed: feed, keyspace: keyspace}
+func newReadAhead(task *background.Task, log *seglog.Log, feed *pebble.Iterator, keyspace uint64, keys []string, rows []operation) *readAhead {
+	r := &readAhead{task: task, log: log, feed: feed, keyspace: keyspace}
 	// A damaged row keeps its sequence, so the feed cannot tell it from the operation that first wrote it.
 	damagePrefix := append([]byte{tableDamage}, buildTableKey(tableKeyspace, keyspace)...)
 	feed.SetBounds(damagePrefix, computePrefixEnd(damagePrefix))
@@ -50,30 +55,29 @@ func newReadAhead(log *seglog.Log, feed *pebble.Iterator, keyspace uint64, keys 
 func (r *readAhead) readAfter(row *operation) {
 	delete(r.missing, row.Entry.Key)
 	missingCount := len(r.missing)
-	if missingCount < minReadAheadRows || r.failureCount == maxReadAheadFailures || !row.exists() {
+	if missingCount < minReadAheadRows || r.hasFailed || !row.exists() {
 		return
 	}
 	if start, isFound := r.log.FindFrameStart(row.Position, maxGroupBytes); isFound {
 		r.readFrames(start)
 	}
-	if missingCount-len(r.missing) < minReadAheadRows {
-		r.failureCount++
-	}
+	r.hasFailed = missingCount-len(r.missing) < minReadAheadRows
 }
 
 func (r *readAhead) readFrames(start seglog.Position) {
-	unrelatedCount := 0
+	credit := initialCreditPerRow * len(r.missing)
 	for frame, err := range r.log.IterateFrames(start) {
-		for metadata := frame.Metadata; err == nil && len(metadata) > 0 && len(r.missing) > 0; unrelatedCount++ {
+		credit -= frameCost
+		for metadata := frame.Metadata; err == nil && len(metadata) > 0 && len(r.missing) > 0; credit-- {
+			r.task.YieldIfDue()
 			var logged operation
 			if metadata, err = logged.UnmarshalMsg(metadata); err == nil && r.isMissingRow(&logged) {
-				*r.missing[logged.Entry.Key], unrelatedCount = logged, 0
+				*r.missing[logged.Entry.Key] = logged
 				delete(r.missing, logged.Entry.Key)
-			} else if logged.isAccepted() && logged.Keyspace == r.keyspace {
-				unrelatedCount-- // Its entry follows.
+				credit = min(credit+lookupCost, initialCreditPerRow*len(r.missing)+lookupCost)
 			}
 		}
-		if err != nil || len(r.missing) == 0 || unrelatedCount > maxUnrelatedOperations {
+		if err != nil || len(r.missing) == 0 || credit < 0 {
 			return
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/flow/background"
 	"github.com/reelhouse/reelstore/internal/model/object"
 )
 
@@ -60,7 +61,7 @@ func TestReadAheadFindsOnlyCurrentUndamagedRows(t *testing.T) {
 	require.NoError(t, err)
 	feed, err := f.index.NewIter(nil)
 	require.NoError(t, err)
-	newReadAhead(f.log, feed, rows[0].Keyspace, keys, rows).readAfter(&rows[0])
+	newReadAhead(new(background.Task), f.log, feed, rows[0].Keyspace, keys, rows).readAfter(&rows[0])
 	require.NoError(t, feed.Close())
 	for index, row := range rows {
 		require.Equal(t, index != 9, row.exists(), index)
@@ -68,4 +69,35 @@ func TestReadAheadFindsOnlyCurrentUndamagedRows(t *testing.T) {
 	}
 	require.NoError(t, f.markDamaged(&rows[20]))
 	f.requireBulkReadMatches(keys)
+}
+
+func TestReadAheadPassesTheWritesThatWereInFlight(t *testing.T) {
+	f := newFixture(t)
+	f.tuning.maxDeferredRows = 0
+	keys := make([]string, 200)
+	for index := range keys {
+		keys[index] = fmt.Sprint("key", index)
+	}
+	putEntries := func(keys []string) {
+		f.runUpdate(func(transaction *Transaction) (err error) {
+			for _, key := range keys {
+				_, putErr := transaction.PutEntry(1, buildEntry(key, 1, []byte("body")), []byte("body"))
+				err = errors.Join(err, putErr)
+			}
+			return err
+		})
+	}
+	putEntries(keys[:100])
+	putEntries(keys[100:])
+	first := new(operation)
+	_, err := f.getDurableEntry(1, keys[0], first)
+	require.NoError(t, err)
+	feed, err := f.index.NewIter(nil)
+	require.NoError(t, err)
+	rows := make([]operation, 100)
+	newReadAhead(new(background.Task), f.log, feed, first.Keyspace, keys[100:], rows).readAfter(first)
+	require.NoError(t, feed.Close())
+	for index, row := range rows {
+		require.Equal(t, keys[100+index], row.Entry.Key)
+	}
 }

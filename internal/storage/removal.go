@@ -81,9 +81,10 @@ func (s *Store) listObsoleteRemovals(cursor []byte) (obsolete []*operation, next
 	if cursor == nil {
 		cursor = []byte{tableRemoval}
 	}
-	rowCount, slicer := 0, timeSlicer{yield: s.tuning.yield, getPause: s.getReclamationPause}
+	rowCount, task := 0, s.budget.StartTask(s.mayReclamationWait)
+	defer task.EndSlice()
 	err = s.scanRange(cursor, []byte{tableRemoval + 1}, func(key, value []byte) error {
-		if slicer.yieldIfDue(); rowCount == sweepBatchSize {
+		if task.YieldIfDue(); rowCount == sweepBatchSize {
 			next = slices.Clone(key)
 			return errStopScan
 		}

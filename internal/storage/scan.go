@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/reelhouse/reelstore/internal/flow/background"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -26,6 +27,7 @@ type ScanOptions struct {
 	Interval        routing.Interval
 	ExcludeUnrouted bool
 	ExcludedKeys    []wire.DeletedKey // In ascending order.
+	IsBackground    bool              // No client waits for the scan.
 }
 
 // isExcluded reports whether ExcludedKeys has key with version or a higher one.
@@ -157,8 +159,13 @@ type entryScanner struct {
 func (e *entryScanner) collectRows() (rows []wire.Row, isTruncated bool, err error) {
 	rows = make([]wire.Row, 0, max(min(int64(e.options.Limit), e.state.ObjectCount, 1024), 0))
 	var decoded operation // Reused, with its slices.
+	var task background.Task
+	if e.options.IsBackground {
+		task = e.store.budget.StartTask(nil)
+		defer task.EndSlice()
+	}
 	for iterator := e.selectIterator(); iterator != nil; iterator = e.selectIterator() {
-		if e.skipExcludedRow(iterator) {
+		if task.YieldIfDue(); e.skipExcludedRow(iterator) {
 			continue
 		}
 		e.reportSlowStep(e.iterators[0])

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/reelhouse/reelstore/internal/base/idmap"
+	"github.com/reelhouse/reelstore/internal/flow/background"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/storage/cache"
@@ -62,6 +63,7 @@ type Store struct {
 	ballast      ballast
 
 	appender         appendState
+	budget           *background.Budget
 	pacing           atomic.Pointer[pacingLimits]
 	importing        importState
 	flushWaiterCount atomic.Int32
@@ -100,6 +102,7 @@ func Open(options Options) (*Store, error) {
 	s := &Store{
 		options:           options,
 		tuning:            sizes,
+		budget:            newBackgroundBudget(options.IsSimulation),
 		bodyCache:         cache.New[[]byte](options.CacheBytes/4, int(bodyShardCount)),
 		emptyRanges:       emptyRangeTable{probes: make(chan []byte, probeQueueLength)},
 		bulkSlots:         semaphore.NewWeighted(maxBulkBytes),

@@ -6,6 +6,8 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/reelhouse/reelstore/internal/flow/background"
 )
 
 // tableFile buffers the writes of an index table. Pebble's own buffer has 4 KiB, so each block costs a system call.
@@ -13,21 +15,21 @@ import (
 type tableFile struct {
 	vfs.File
 	buffer *bufio.Writer
-	slicer timeSlicer
+	task   background.Task
 	store  *Store
 }
 
 func newTableFile(file vfs.File, s *Store, category vfs.DiskWriteCategory) *tableFile {
 	var output io.Writer = file
+	var mayWait func() bool // Not a flush: commits wait for it once the next memtable is full.
 	if category == compactionCategory {
-		output = compactionOutput{file, s}
+		output, mayWait = compactionOutput{file, s}, s.mayIndexWorkWait
 	}
-	return &tableFile{File: file, store: s, buffer: bufio.NewWriterSize(output, s.tuning.tableBufferBytes),
-		slicer: timeSlicer{yield: s.tuning.yield, getPause: s.getIndexPause}}
+	return &tableFile{File: file, store: s, buffer: bufio.NewWriterSize(output, s.tuning.tableBufferBytes), task: s.budget.StartTask(mayWait)}
 }
 
 func (f *tableFile) Write(data []byte) (int, error) {
-	f.slicer.yieldIfDue()
+	f.task.YieldIfDue()
 	f.store.counters.tableBytes.Add(int64(len(data)))
 	return f.buffer.Write(data)
 }

@@ -1,60 +1,50 @@
 package storage
 
-import "time"
+import (
+	"runtime"
+	"time"
 
-const (
-	// minTimeSlice is how long background work runs before it lets requests run.
-	minTimeSlice = time.Millisecond
-	// On a busy node, background work that can wait sleeps after each slice. It would otherwise take a whole core for seconds.
-	maxBackgroundPause = 4 * minTimeSlice
-	// A compaction of level 0 of the index starts at 4 sublevels. Its pause shrinks from there, to 0 at unpacedSublevelCount.
-	unpacedSublevelCount = 8
+	"github.com/reelhouse/reelstore/internal/base/cpuusage"
+	"github.com/reelhouse/reelstore/internal/flow/background"
 )
 
-func (s *Store) mayPause() bool {
-	return s.pacing.Load().interval > 0 && s.readerCount.Load()&closedFlag == 0
+// A compaction of level 0 of the index starts at 4 sublevels. From urgentSublevelCount it does not wait for the budget.
+const urgentSublevelCount = 8
+
+func newBackgroundBudget(isSimulation bool) *background.Budget {
+	options := background.Options{ProcessorCount: runtime.GOMAXPROCS(0), Now: time.Now}
+	if !isSimulation {
+		options.Yield, options.ReadThreadTime = yieldToNetwork, cpuusage.ReadThreadTime
+	}
+	return background.NewBudget(options)
 }
 
-// getIndexPause returns the pause of the index's flushes and compactions, which is 0 unless they keep up with the writes.
-func (s *Store) getIndexPause() time.Duration {
-	space := s.counters.space.Load()
-	if space == nil || !s.mayPause() || s.flushWaiterCount.Load() > 0 {
-		return 0
+// GetBackgroundBudget returns the budget of the store's background work, which the node's transfers share.
+func (s *Store) GetBackgroundBudget() *background.Budget { return s.budget }
+
+func (s *Store) isRunning() bool { return s.readerCount.Load()&closedFlag == 0 }
+
+// mayIndexWorkWait reports whether the index's compactions keep up with the writes. An import defers them on purpose.
+func (s *Store) mayIndexWorkWait() bool {
+	limit, space := urgentSublevelCount, s.counters.space.Load()
+	if s.importing.hasBacklog.Load() {
+		limit += importSublevelCount
 	}
-	return min(time.Duration(max(unpacedSublevelCount-space.sublevelCount, 0))*minTimeSlice, maxBackgroundPause)
+	return space != nil && space.sublevelCount < limit && s.flushWaiterCount.Load() == 0 && s.isRunning()
 }
 
-// getReclamationPause returns the pause of log compaction and sweeping, which is 0 unless a tenth of the disk is free.
-func (s *Store) getReclamationPause() time.Duration {
-	if budget := s.space.budget.Load(); s.mayPause() && s.getAvailableBytes(budget) > budget.totalBytes/10 && !s.IsNearlyFull() {
-		return maxBackgroundPause
-	}
-	return 0
+// mayReclamationWait reports whether a tenth of the disk is free, so that no write waits for log compaction or sweeping.
+func (s *Store) mayReclamationWait() bool {
+	budget := s.space.budget.Load()
+	return s.isRunning() && s.getAvailableBytes(budget) > budget.totalBytes/10 && !s.IsNearlyFull()
 }
 
-// timeSlicer divides the CPU-bound work of one goroutine into slices. While no processor is idle, the Go runtime polls the
-// network and preempts only every 10 ms, so on one core a compaction would add that delay to each step of a request.
-type timeSlicer struct {
-	yield    func()               // nil disables slicing.
-	getPause func() time.Duration // Optional. A positive result replaces the yield by a sleep.
-	deadline time.Time
-}
-
-// yieldIfDue yields at the end of a slice. The next slice is at least half as long as the wait for a processor, so
-// work without pauses keeps a third of a busy one.
-func (s *timeSlicer) yieldIfDue() {
-	start := time.Now()
-	if s.yield == nil || !start.After(s.deadline) {
-		return
+// runReclamationStep runs step, which occupies the disk, and then leaves the disk to requests for their share of the time.
+func (s *Store) runReclamationStep(step func() error) error {
+	startedAt := time.Now()
+	err := step()
+	if s.mayReclamationWait() {
+		time.Sleep(min(s.budget.ComputePause(time.Since(startedAt)), maintenanceDelay))
 	}
-	var pause time.Duration
-	if s.getPause != nil {
-		pause = s.getPause()
-	}
-	if pause > 0 {
-		time.Sleep(pause)
-	} else {
-		s.yield()
-	}
-	s.deadline = time.Now().Add(max(minTimeSlice, (time.Since(start)-pause)/2))
+	return err
 }

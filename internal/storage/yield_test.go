@@ -3,36 +3,24 @@ package storage
 import (
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestSlicedWorkKeepsAThirdOfABusyProcessor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		slicer, start := timeSlicer{yield: func() { time.Sleep(20 * time.Millisecond) }}, time.Now()
-		for range 10_000 {
-			slicer.yieldIfDue()
-			time.Sleep(100 * time.Microsecond)
-		}
-		require.InDelta(t, 3, time.Since(start).Seconds(), 0.1)
-	})
-}
-
-func TestIndexWorkPausesOnlyWhileItKeepsUpOnABusyNode(t *testing.T) {
+func TestIndexCompactionWaitsOnlyWhileItKeepsUp(t *testing.T) {
 	s := new(Store)
-	getPause := func(utilization float64, sublevelCount int) time.Duration {
-		s.SetUtilization(utilization)
+	mayWait := func(sublevelCount int) bool {
 		s.counters.space.Store(&spaceSample{sublevelCount: sublevelCount})
-		return s.getIndexPause()
+		return s.mayIndexWorkWait()
 	}
-	require.Zero(t, getPause(0, 4))
-	require.Equal(t, maxBackgroundPause, getPause(1, 4))
-	require.Equal(t, minTimeSlice, getPause(1, unpacedSublevelCount-1))
-	require.Zero(t, getPause(1, unpacedSublevelCount+1))
+	require.True(t, mayWait(urgentSublevelCount-1))
+	require.False(t, mayWait(urgentSublevelCount))
+	s.importing.hasBacklog.Store(true)
+	require.True(t, mayWait(importSublevelCount))
+	require.False(t, mayWait(importSublevelCount+urgentSublevelCount))
 	s.flushWaiterCount.Add(1)
-	require.Zero(t, getPause(1, 4))
+	require.False(t, mayWait(4))
 }
 
 func TestConcurrentYieldsReturn(t *testing.T) {

@@ -27,7 +27,9 @@ func (n *Node) recordUtilization(sample cpuusage.Sample) {
 		utilization = sample.Process
 	}
 	average := math.Float64frombits(n.busyShare.Load())
-	n.busyShare.Store(math.Float64bits(average + utilizationSmoothing*(utilization-average)))
+	average += utilizationSmoothing * (utilization - average)
+	n.busyShare.Store(math.Float64bits(average))
+	n.Store.GetBackgroundBudget().SetUtilization(average)
 }
 
 func isLoopback(address string) bool {

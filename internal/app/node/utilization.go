@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/base/cpuusage"
@@ -23,7 +24,11 @@ func (n *Node) reportUtilization(ctx context.Context, balancer *hotcache.Balance
 		return
 	}
 	var total, process float64
-	for sampler := cpuusage.NewSampler(n.options.EventLoop.GetSpinTime); clock.Sleep(ctx, hotcache.BalanceInterval) == nil; {
+	// Background work makes room for requests, so it must not make the node batch, shed or split as if it were busy.
+	getSpareTime := func() time.Duration {
+		return n.options.EventLoop.GetSpinTime() + n.Store.GetBackgroundBudget().GetUsedTime()
+	}
+	for sampler := cpuusage.NewSampler(getSpareTime); clock.Sleep(ctx, hotcache.BalanceInterval) == nil; {
 		sample := sampler.TakeSample()
 		balancer.FinishInterval(sample.Duration, sample.Total)
 		n.recordUtilization(sample)

@@ -262,7 +262,7 @@ func (r *Replica) Scan(request *wire.ScanRequest) (*wire.ScanReply, error) {
 	return reply, r.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) (err error) {
 		options := storage.ScanOptions{Prefix: request.Prefix, Delimiter: request.Delimiter, StartAfter: request.StartAfter,
 			Limit: request.Limit, IncludeTombstones: request.IncludeAll, IncludeHidden: request.IncludeAll,
-			Interval: config.GetIntervalFrom(max(request.From, config.Interval.Start)), ExcludeUnrouted: config.IsView()}
+			Interval: config.GetIntervalFrom(max(request.From, config.Interval.Start)), ExcludeUnrouted: config.IsView(), IsBackground: request.IncludeAll}
 		reply.AcceptedKeys, reply.HasMoreAcceptedKeys = r.registry.listAcceptedKeys(sourceID, &options)
 		if len(request.TombstonesAfter) > 0 {
 			reply.Rows, reply.IsTruncated, err = r.findUnsyncedTombstones(sourceID, options, request)

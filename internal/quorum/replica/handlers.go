@@ -14,9 +14,13 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
+// minPacedReplyBytes is the size from which the reply to a background request waits for the budget. The small pages of a
+// recovery do not.
+const minPacedReplyBytes = 64 << 10
+
 // FencedReply is a reply that embeds wire.Vote.
 type FencedReply interface {
-	msgp.Marshaler
+	msgp.MarshalSizer
 	GetVote() *wire.Vote
 }
 
@@ -48,7 +52,10 @@ func RegisterFenced[Request any, Pointer interface {
 			call.ReleasePayload() // The store retains no chunk.
 		}
 		*reply.GetVote() = replica.GetVote(config)
-		return wire.Reply{Message: reply, Body: body}, nil
+		if wire.IsBackgroundMethod(method) && len(body)+reply.Msgsize() >= minPacedReplyBytes && config.PartitionID != routing.SystemBucketID {
+			err = registry.store.GetBackgroundBudget().Wait(ctx)
+		}
+		return wire.Reply{Message: reply, Body: body}, err
 	})
 }
 

@@ -146,7 +146,7 @@ func (r *Replica) trackImports(config *routing.Config) {
 // order reads a row many times faster than IsLacking looks one up in feed order.
 func (r *Replica) LoadImportedSet(ctx context.Context) error {
 	sourceID := r.imported.getUnloadedSource()
-	options := storage.ScanOptions{Limit: loadPageRows, IncludeTombstones: true, IncludeHidden: true}
+	options := storage.ScanOptions{Limit: loadPageRows, IncludeTombstones: true, IncludeHidden: true, IsBackground: true}
 	for sourceID != 0 && ctx.Err() == nil {
 		rows, isTruncated, err := r.registry.store.Scan(sourceID, options)
 		if err != nil || !r.imported.addRows(sourceID, rows, isTruncated, r.registry.importedSlots) {

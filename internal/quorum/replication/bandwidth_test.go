@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"context"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -16,7 +15,7 @@ func TestChangedBandwidthLimitAppliesToWaitingBatches(t *testing.T) {
 	const batchCount, batchBytes, changeDelay = 40, 1 << 20, time.Second
 	for bytesPerSecond, expected := range map[int64]time.Duration{0: 0, 10 << 20: 4 * time.Second, 1 << 20: 38 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			backfill := transfer{Puller: NewPuller(nil, nil, nil, func(context.Context) error { return nil }), config: &routing.Config{PartitionID: routing.SystemBucketID + 1}}
+			backfill := transfer{Puller: NewPuller(nil, nil, nil, nil), config: &routing.Config{PartitionID: routing.SystemBucketID + 1}}
 			backfill.SetBandwidthLimit(100 << 10)
 			var group sync.WaitGroup
 			for range batchCount {

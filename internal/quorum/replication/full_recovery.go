@@ -67,16 +67,9 @@ func (p *Puller) syncIntoReserve(ctx context.Context, local *replica.Replica, co
 
 // importUnreplicatedRows imports the entries of rows that the sink lacks, unless a quorum among others holds them.
 func (t transfer) importUnreplicatedRows(ctx context.Context, rows []*wire.FeedRow, others routing.Set) error {
-	var lacking []*wire.FeedRow
-	for _, row := range rows {
-		if isLacking, err := t.sink.IsLacking(row); err != nil {
-			return err
-		} else if isLacking {
-			lacking = append(lacking, row)
-		}
-	}
+	lacking, err := t.selectLackingRows(rows)
 	if len(lacking) == 0 {
-		return nil
+		return err
 	}
 	holders := map[*wire.FeedRow]routing.Set{}
 	for index := range others.All() {

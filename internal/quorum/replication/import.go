@@ -106,18 +106,12 @@ func (t transfer) importBatch(ctx context.Context, batch []*wire.FeedRow) (lacki
 	if err := cmp.Or(ctx.Err(), t.awaited.renewIfDue(t.sink, t.config.Version)); err != nil {
 		return nil, err
 	}
-	var byteCount int64
-	for _, row := range batch {
-		isLacking, err := t.sink.IsLacking(row)
-		if err != nil {
-			return nil, err
-		}
-		if isLacking {
-			lacking, byteCount = append(lacking, row), byteCount+min(max(row.Size, 0), object.ChunkSize)+rowOverheadBytes
-		}
+	if lacking, err = t.selectLackingRows(batch); err != nil || len(lacking) == 0 {
+		return nil, cmp.Or(err, t.waitForBudget(ctx, len(batch)*comparedRowBytes))
 	}
-	if len(lacking) == 0 {
-		return nil, t.yieldForWork(ctx, int64(len(batch))*comparedRowBytes)
+	var byteCount int64
+	for _, row := range lacking {
+		byteCount += min(max(row.Size, 0), object.ChunkSize) + rowOverheadBytes
 	}
 	if err := t.replicas.CheckImportSpace(t.config, lacking); err != nil {
 		return nil, err
@@ -145,13 +139,24 @@ func (t transfer) importBatch(ctx context.Context, batch []*wire.FeedRow) (lacki
 	return nil, nil
 }
 
-// waitForBandwidth waits for the foreground and the bandwidth limit, unless a redirected attempt has left its reservation unused.
-func (t transfer) waitForBandwidth(ctx context.Context, byteCount int64) error {
-	if byteCount < yieldThresholdBytes || t.config.PartitionID == routing.SystemBucketID || t.hasReservation != nil && t.hasReservation.Swap(true) {
-		return nil
+func (t transfer) selectLackingRows(rows []*wire.FeedRow) (lacking []*wire.FeedRow, err error) {
+	task := t.budget.StartTask(t.isBackground)
+	defer task.EndSlice()
+	for _, row := range rows {
+		task.YieldIfDue()
+		if isLacking, err := t.sink.IsLacking(row); err != nil {
+			return nil, err
+		} else if isLacking {
+			lacking = append(lacking, row)
+		}
 	}
-	if err := t.yieldForWork(ctx, byteCount); err != nil {
-		return err
+	return lacking, nil
+}
+
+// waitForBandwidth waits for the bandwidth limit, unless a redirected attempt has left its reservation unused.
+func (t transfer) waitForBandwidth(ctx context.Context, byteCount int64) error {
+	if byteCount < minPacedBytes || t.config.PartitionID == routing.SystemBucketID || t.hasReservation != nil && t.hasReservation.Swap(true) {
+		return nil
 	}
 	return t.reserveBandwidth(ctx, byteCount)
 }
@@ -200,6 +205,9 @@ func (t transfer) fetchEntries(ctx context.Context, index int, rows []*wire.Feed
 			return rows, err
 		}
 		t.consumeReservation()
+		if err := t.waitForBudget(ctx, len(bodies)+len(reply.Entries)*rowOverheadBytes); err != nil {
+			return rows, err
+		}
 		fetched, err := replica.SplitFetched(reply, bodies)
 		if err != nil {
 			return rows, err
@@ -320,6 +328,9 @@ func (t transfer) fetchChunk(ctx context.Context, index int, chunk object.ChunkI
 		return err
 	}
 	t.consumeReservation()
+	if err := t.waitForBudget(ctx, len(body)); err != nil {
+		return err
+	}
 	if local, isReplica := t.sink.(*replica.Replica); isReplica {
 		err = local.ApplyChunkOfClass(t.config.Version, chunk, reply.Checksum, body, reply.Lifetime, t.class)
 	} else {

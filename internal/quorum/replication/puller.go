@@ -14,6 +14,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/reelhouse/reelstore/internal/flow/background"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
@@ -52,7 +53,7 @@ type Puller struct {
 	caller    *peer.Caller
 	replicas  *replica.Registry
 	logger    *slog.Logger
-	yield     func(context.Context) error
+	budget    *background.Budget
 	bandwidth atomic.Pointer[bandwidthLimit] // nil without a limit.
 	memory    *semaphore.Weighted
 	buckets   sync.Map // Of *bucketState, by routing.PartitionID.
@@ -66,9 +67,9 @@ type Puller struct {
 	bodyLostAt sync.Map
 }
 
-// NewPuller returns a Puller that calls yield before each large transfer, to leave room for clients' requests.
-func NewPuller(caller *peer.Caller, replicas *replica.Registry, logger *slog.Logger, yield func(context.Context) error) *Puller {
-	return &Puller{caller: caller, replicas: replicas, logger: logger, yield: yield, memory: semaphore.NewWeighted(maxFetchedBytes),
+// NewPuller returns a Puller whose large transfers wait for budget.
+func NewPuller(caller *peer.Caller, replicas *replica.Registry, logger *slog.Logger, budget *background.Budget) *Puller {
+	return &Puller{caller: caller, replicas: replicas, logger: logger, budget: budget, memory: semaphore.NewWeighted(maxFetchedBytes),
 		repairChunks: semaphore.NewWeighted(maxRepairChunks)}
 }
 

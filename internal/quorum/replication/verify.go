@@ -59,7 +59,7 @@ func (p *Puller) Verify(ctx context.Context, local *replica.Replica, config *rou
 		}
 		if result.IsDone = !remote.IsTruncated; !result.IsDone {
 			result.position = remote.Rows[len(remote.Rows)-1].Key
-			if err := t.yieldForWork(ctx, int64(len(remote.Rows))*comparedRowBytes); err != nil {
+			if err := t.waitForBudget(ctx, len(remote.Rows)*comparedRowBytes); err != nil {
 				return err
 			}
 		}
