@@ -19,6 +19,8 @@ const (
 	slackFactor = 0.2
 	// maxDebt bounds each wait. Work that may not wait would otherwise suspend all other work for as long as it has run.
 	maxDebt = 50 * time.Millisecond
+	// transferTimePerKiB is the cost of TLS and the socket on a current x86 core. Any excess counts as the requests' time.
+	transferTimePerKiB = 700 * time.Nanosecond
 )
 
 // Options are the environment of a Budget.
@@ -75,11 +77,17 @@ func (b *Budget) Wait(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	b.yieldIfDue()
+	b.YieldIfDue()
 	if debt := b.getDebt(); debt > 0 {
 		return clock.Sleep(ctx, debt)
 	}
 	return ctx.Err()
+}
+
+// WaitAfterTransfer charges byteCount bytes that have crossed the network, whose cost no Task sees, and then calls Wait.
+func (b *Budget) WaitAfterTransfer(ctx context.Context, byteCount int) error {
+	b.Charge(time.Duration(byteCount) * transferTimePerKiB >> 10)
+	return b.Wait(ctx)
 }
 
 // ComputePause returns how long work that has occupied the disk for duration must leave it to requests.
@@ -107,8 +115,9 @@ func (b *Budget) Charge(used time.Duration) {
 	b.repaidAt = now.Add(min(debt, maxDebt))
 }
 
-// yieldIfDue yields unless the last yield has ended less than a slice ago.
-func (b *Budget) yieldIfDue() {
+// YieldIfDue yields unless the last yield has ended less than a slice ago. Work that is not charged, such as a
+// client's large transfer, may call it too.
+func (b *Budget) YieldIfDue() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	startedAt := b.options.Now()

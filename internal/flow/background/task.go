@@ -43,7 +43,7 @@ func (t *Task) YieldIfDue() {
 	if t.EndSlice(); t.mayWait != nil && t.mayWait() {
 		_ = b.Wait(context.Background()) // The context never ends.
 	} else {
-		b.yieldIfDue()
+		b.YieldIfDue()
 	}
 	t.length = b.getSliceLength()
 	t.startSlice()

@@ -52,8 +52,10 @@ func RegisterFenced[Request any, Pointer interface {
 			call.ReleasePayload() // The store retains no chunk.
 		}
 		*reply.GetVote() = replica.GetVote(config)
-		if wire.IsBackgroundMethod(method) && len(body)+reply.Msgsize() >= minPacedReplyBytes && config.PartitionID != routing.SystemBucketID {
-			err = registry.store.GetBackgroundBudget().Wait(ctx)
+		if wire.IsBackgroundMethod(method) && config.PartitionID != routing.SystemBucketID {
+			if byteCount := len(body) + reply.Msgsize(); byteCount >= minPacedReplyBytes {
+				err = registry.store.GetBackgroundBudget().WaitAfterTransfer(ctx, byteCount)
+			}
 		}
 		return wire.Reply{Message: reply, Body: body}, err
 	})

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -21,10 +20,8 @@ import (
 )
 
 const (
-	maxBatchRows  = 256
-	maxBatchBytes = 512 << 10
-	// At the least effort, one batch uses a processor while two more are on the network or in an fsync.
-	batchConcurrency = 3
+	maxBatchRows     = 256
+	maxBatchBytes    = 512 << 10
 	chunkConcurrency = 4
 )
 
@@ -35,7 +32,7 @@ type transfer struct {
 	config      *routing.Config
 	index       int
 	chunkMethod rpc.Method
-	batchSlots  *semaphore.Weighted // Limits the batches of importRows, over all its calls.
+	window      *batchWindow // Of importRows, over all its calls. It is nil in a repair.
 	regulator   *regulator
 	awaited     *awaitedBlobs
 	class       storage.WriteClass // The least class of what a source imports.
@@ -45,7 +42,7 @@ type transfer struct {
 }
 
 func (p *Puller) newBackfill(sink Sink, config *routing.Config, index int, regulator *regulator) transfer {
-	return transfer{p, sink, config, index, wire.MethodBackfillChunk, semaphore.NewWeighted(batchConcurrency << maxLevel), regulator, new(awaitedBlobs), storage.ClassBody, nil, nil}
+	return transfer{p, sink, config, index, wire.MethodBackfillChunk, newBatchWindow(), regulator, new(awaitedBlobs), storage.ClassBody, nil, nil}
 }
 
 // importRows returns once every row, or a higher version of its key, is durable in sink. It returns the rows that sink
@@ -59,10 +56,9 @@ func (t transfer) importRows(ctx context.Context, rows []wire.FeedRow) ([]*wire.
 	for _, isChunkPass := range []bool{true, false} {
 		group, groupContext := errgroup.WithContext(ctx)
 		for _, batch := range splitIntoBatches(rows, isChunkPass) {
-			slotCount := int64(1) << (maxLevel - t.regulator.getLevel())
-			_ = t.batchSlots.Acquire(context.WithoutCancel(ctx), slotCount) // A batch ends promptly once ctx has.
+			releaseSlot := t.window.acquireSlot(t.regulator.getLevel(), isChunkPass)
 			group.Go(func() error {
-				defer t.batchSlots.Release(slotCount)
+				defer releaseSlot()
 				startedAt := time.Now()
 				var imported []*wire.FeedRow
 				err := t.runAcrossVersions(func(attempt transfer) (err error) {
@@ -71,6 +67,9 @@ func (t transfer) importRows(ctx context.Context, rows []wire.FeedRow) ([]*wire.
 				})
 				if err == nil {
 					t.regulator.recordBatch(batch, time.Since(startedAt))
+				}
+				if isChunkPass && len(imported) > 0 {
+					t.window.recordChunk(time.Since(startedAt))
 				}
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -273,7 +272,7 @@ func (t transfer) storeWithChunks(ctx context.Context, store func() error) error
 			break
 		}
 		group.Go(func() error {
-			if t.batchSlots == nil {
+			if t.window == nil {
 				if err := t.repairChunks.Acquire(groupContext, 1); err != nil {
 					return wire.NewError(wire.CodeUnavailable, "node %s has no memory for chunk %s: %v", t.caller.NodeID, chunk, err)
 				}

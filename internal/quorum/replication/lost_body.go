@@ -20,7 +20,7 @@ const lostBodyDelay = 30 * time.Second
 // becomes readable again repairs every copy.
 func (t transfer) importDamagedEntry(ctx context.Context, row *wire.FeedRow) (isImported bool, err error) {
 	local, isReplica := t.sink.(*replica.Replica)
-	if !isReplica || t.batchSlots == nil { // A repair has other remedies.
+	if !isReplica || t.window == nil { // A repair has other remedies.
 		return false, nil
 	}
 	oldSet := t.config.GetOldSet()

@@ -16,13 +16,13 @@ const (
 
 // isBackground is false for a repair, for which a client may wait, and for a transfer that must gain on its bucket's writes.
 func (t transfer) isBackground() bool {
-	return t.batchSlots != nil && t.regulator.getLevel() == 0 && t.config.PartitionID != routing.SystemBucketID
+	return t.window != nil && t.regulator.getLevel() == 0 && t.config.PartitionID != routing.SystemBucketID
 }
 
-// waitForBudget precedes work on byteCount bytes.
+// waitForBudget follows the receipt of byteCount bytes, and precedes the work on them.
 func (t transfer) waitForBudget(ctx context.Context, byteCount int) error {
 	if byteCount < minPacedBytes || !t.isBackground() {
 		return ctx.Err()
 	}
-	return t.budget.Wait(ctx)
+	return t.budget.WaitAfterTransfer(ctx, byteCount)
 }

@@ -74,7 +74,7 @@ type sender struct {
 // stays off the loop, where each of its frames would delay hundreds of small ones.
 func (s *sender) attachLink(established *link, input *receiver, loop *EventLoop, isBulk bool, outputPhase phase) {
 	if isBulk {
-		loop = nil
+		established.socket.yield, loop = loop.getBulkYield(), nil
 	}
 	input.attachLink(loop, established.socket, outputPhase != phaseClientOutput)
 	s.link, s.loop, s.phase, s.boundWriteInPass = established, input.loop, outputPhase, s.writeInPass

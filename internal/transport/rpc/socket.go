@@ -28,6 +28,7 @@ type socket struct {
 	net.Conn
 	raw      syscall.RawConn  // Nil if Conn has no descriptor.
 	counters *TrafficCounters // May be nil.
+	yield    func()           // Nil unless the connection is for bulk calls.
 
 	// These serve a socket on an EventLoop, whose reads never block.
 	duplicate      *os.File      // Replaces Conn, which is closed.
@@ -138,6 +139,9 @@ func (s *socket) receiveBytes(destination []byte) (count int, err error) {
 			return 0, errSuspended
 		}
 		s.turnReadCount++
+	}
+	if !s.isDrained {
+		s.yieldIfBulk()
 	}
 	if s.raw == nil {
 		count, err = s.Conn.Read(destination)
