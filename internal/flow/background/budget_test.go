@@ -5,10 +5,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 const stepDuration = 100 * time.Microsecond
@@ -33,7 +34,7 @@ func runTask(budget *Budget, mayWait bool, duration time.Duration) (worked time.
 func TestAllTasksTogetherUseWhatRequestsLeave(t *testing.T) {
 	for utilization, expected := range map[float64]float64{0.25: 0.7, 0.5: 0.4, 0.9: minShare, 1: minShare} {
 		for _, taskCount := range []int{1, 16} {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Run(t, func(t *testing.T) {
 				budget, worked := newTestBudget(utilization, nil), make([]time.Duration, taskCount)
 				var tasks sync.WaitGroup
 				for index := range worked {
@@ -50,7 +51,7 @@ func TestAllTasksTogetherUseWhatRequestsLeave(t *testing.T) {
 }
 
 func TestTaskOnIdleNodeYieldsAfterEachSliceWithoutWaiting(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		var yieldCount atomic.Int64
 		require.Equal(t, time.Second, runTask(newTestBudget(0, func() { yieldCount.Add(1) }), true, time.Second))
 		require.EqualValues(t, time.Second/minSlice, yieldCount.Load())
@@ -59,7 +60,7 @@ func TestTaskOnIdleNodeYieldsAfterEachSliceWithoutWaiting(t *testing.T) {
 
 func TestTaskKeepsItsShareOfASaturatedProcessor(t *testing.T) {
 	for _, mayWait := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Run(t, func(t *testing.T) {
 			budget := newTestBudget(1, func() { time.Sleep(20 * time.Millisecond) })
 			require.InDelta(t, minShare, runTask(budget, mayWait, 10*time.Second).Seconds()/10, 0.03, "mayWait %v", mayWait)
 		})
@@ -67,7 +68,7 @@ func TestTaskKeepsItsShareOfASaturatedProcessor(t *testing.T) {
 }
 
 func TestUrgentTaskDelaysOthersByABoundedTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		budget := newTestBudget(1, nil)
 		require.Equal(t, time.Second, runTask(budget, false, time.Second))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
@@ -80,7 +81,7 @@ func TestUrgentTaskDelaysOthersByABoundedTime(t *testing.T) {
 }
 
 func TestTimeOnTheDiskTakesNoBudget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		budget := NewBudget(Options{ProcessorCount: 1, Now: time.Now, ReadThreadTime: func() (int, time.Duration) { return 1, 0 }})
 		budget.SetUtilization(1)
 		require.Equal(t, time.Second, runTask(budget, true, time.Second))
@@ -89,7 +90,7 @@ func TestTimeOnTheDiskTakesNoBudget(t *testing.T) {
 }
 
 func TestRefundedEstimateLeavesNoDebt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		budget := newTestBudget(1, nil)
 		budget.Charge(5 * time.Millisecond)
 		require.Positive(t, budget.getDebt())

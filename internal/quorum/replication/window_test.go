@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/testing/bubble"
 )
 
 // countAdmittedBatches returns how many batches the window admits at once.
@@ -25,7 +27,7 @@ func countAdmittedBatches(window *batchWindow, isChunk bool) int64 {
 }
 
 func TestWindowOfChunksGrowsOnlyWhileTheyAreFast(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
 		window := newBatchWindow()
 		require.EqualValues(t, batchConcurrency, countAdmittedBatches(window, true))
 		window.recordChunk(maxFastChunkDuration / 2)
