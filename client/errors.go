@@ -37,6 +37,9 @@ var (
 	// ErrBodyExpired means that a transfer outlasted its chunks: a download's object was replaced or deleted and its
 	// space reclaimed, or an upload stalled for minutes. Start the transfer again.
 	ErrBodyExpired = errors.New("body is no longer stored")
+	// ErrWrongCluster means that the bucket is a read-only standby, or has been handed over to another cluster. The error's text
+	// names the bucket that accepts writes.
+	ErrWrongCluster = errors.New("bucket belongs to another cluster")
 )
 
 var causesByCode = map[wire.Code]error{
@@ -51,6 +54,7 @@ var causesByCode = map[wire.Code]error{
 	wire.CodeAlreadyExists:      ErrBucketExists,
 	wire.CodeNotEmpty:           ErrBucketNotEmpty,
 	wire.CodeMissingChunk:       ErrBodyExpired,
+	wire.CodeWrongCluster:       ErrWrongCluster,
 }
 
 // Error describes a failed operation. It matches the package's error values with [errors.Is], as well as the error of

@@ -88,6 +88,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The p99 of reads on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+      - alert: ReelstoreStandbyLagging
+        expr: reelstore_standby_lag_seconds > 300
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} copies a standby that is {{ $value | humanizeDuration }} behind its origin."
+          action: "`reelstore cluster status` names the standby and the error. A new standby lags until its first copy has finished."
       - alert: ReelstoreWebhookLagging
         expr: reelstore_webhook_lag_seconds > 300
         for: 2m

@@ -13,7 +13,7 @@ import (
 )
 
 func newBucketCommand() *cobra.Command {
-	return newGroupCommand("bucket", "Create, inspect, move, split and repair buckets",
+	return newGroupCommand("bucket", "Create, inspect, move, split, repair and replicate buckets",
 		newBucketCreateCommand(),
 		newAdminCommand("list", "List the buckets", listBuckets),
 		newBucketShowCommand(),
@@ -22,7 +22,10 @@ func newBucketCommand() *cobra.Command {
 		newBucketSplitCommand(),
 		newAdminCommand("abort-move NAME", "Abort the moves and splits of a bucket", abortMove),
 		newAdminCommand("verify NAME", "List every copy separately, and fail unless they match", verifyBucket),
-		newForceRecoverCommand())
+		newForceRecoverCommand(),
+		newBucketReplicateCommand(),
+		newBucketPromoteCommand(),
+		newAdminCommand("detach NAME", "Make a standby, or a bucket that was handed over, accept writes independently", detachBucket))
 }
 
 func newBucketCreateCommand() *cobra.Command {

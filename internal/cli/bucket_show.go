@@ -31,6 +31,9 @@ func newBucketShowCommand() *cobra.Command {
 
 func printBucket(w io.Writer, bucket *adminapi.Bucket) {
 	fmt.Fprintf(w, "bucket:\t%s\n", bucket.Name)
+	if bucket.Role != "" {
+		fmt.Fprintf(w, "role:\t%s; writes belong to %s\n", bucket.Role, escapeText(bucket.PeerLocation))
+	}
 	if len(bucket.Partitions) > 1 {
 		fmt.Fprintf(w, "partitions:\t%d, by %s (%s)\n", len(bucket.Partitions), bucket.PartitionBy, bucket.Status)
 		printCondition(w, &bucket.Condition)

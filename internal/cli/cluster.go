@@ -72,6 +72,10 @@ func printStatus(w io.Writer, status *adminapi.Status) {
 		fmt.Fprintln(w)
 		printNodes(w, nodes)
 	}
+	if len(status.Standbys) > 0 {
+		fmt.Fprintln(w)
+		printStandbys(w, status.Standbys)
+	}
 	if len(status.Buckets) > 0 {
 		fmt.Fprintln(w, "\nBUCKET\tNODES\tHEALTH")
 	}

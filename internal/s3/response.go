@@ -84,6 +84,7 @@ var statusCodes = map[wire.Code]s3error.Code{
 	wire.CodeDiskFull:           s3error.InsufficientStorage,
 	wire.CodeAlreadyExists:      s3error.BucketAlreadyOwnedByYou,
 	wire.CodeNotEmpty:           s3error.BucketNotEmpty,
+	wire.CodeWrongCluster:       s3error.WrongCluster,
 }
 
 var multipartCodes = map[error]s3error.Code{

@@ -1,4 +1,4 @@
-// Package watch tests watches and webhooks on clusters of real processes.
+// Package watch tests watches, webhooks and standbys on clusters of real processes.
 package watch
 
 import (
@@ -42,6 +42,13 @@ type testCluster struct {
 }
 
 func startCluster(t testing.TB, nodeCount int) *testCluster {
+	c := startEmptyCluster(t, nodeCount)
+	_, err := c.admin.CreateBucket(c.ctx, adminapi.CreateBucketRequest{Name: bucket, NodeIDs: []routing.NodeID{"node-1", "node-2", "node-3"}})
+	require.NoError(t, err)
+	return c
+}
+
+func startEmptyCluster(t testing.TB, nodeCount int) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	cluster, err := localcluster.Start(ctx, localcluster.Options{Binary: binaryPath, NodeCount: nodeCount, ServerArguments: []string{"--discard-grace=200ms"}})
@@ -58,8 +65,6 @@ func startCluster(t testing.TB, nodeCount int) *testCluster {
 	t.Cleanup(pool.Close)
 	c := &testCluster{TB: t, Cluster: cluster, ctx: ctx, admin: adminapi.NewClient(pool, cluster.File.ListAddresses())}
 	c.store = c.openClient(cluster.File.AccessKey, cluster.File.SecretKey)
-	_, err = c.admin.CreateBucket(ctx, adminapi.CreateBucketRequest{Name: bucket, NodeIDs: []routing.NodeID{"node-1", "node-2", "node-3"}})
-	require.NoError(t, err)
 	return c
 }
 

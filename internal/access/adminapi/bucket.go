@@ -52,13 +52,20 @@ type Config struct {
 	Sources      []Source            `json:"sources"`
 	CreatedAt    time.Time           `json:"created_at"`
 	IsPublicRead bool                `json:"public_read"`
-	Move         *Move               `json:"move,omitempty"`  // The current or most recent move.
-	Split        *Split              `json:"split,omitempty"` // The current or most recent split.
+	// Role is "" unless the bucket refuses writes in favor of PeerLocation, which is in another cluster.
+	Role         string `json:"role,omitempty"`
+	PeerLocation string `json:"peer_location,omitempty"`
+	Move         *Move  `json:"move,omitempty"`  // The current or most recent move.
+	Split        *Split `json:"split,omitempty"` // The current or most recent split.
 }
 
 // NewConfig returns the JSON form of config.
 func NewConfig(config *routing.Config) Config {
-	return Config{Name: config.Name, BucketID: config.GetBucketID(), PartitionID: config.PartitionID, PartitionBy: GetPartitioning(config),
+	var role string
+	if config.Settings.Site.Role != routing.RolePrimary {
+		role = config.Settings.Site.Role.String()
+	}
+	return Config{Name: config.Name, Role: role, PeerLocation: config.Settings.Site.Location, BucketID: config.GetBucketID(), PartitionID: config.PartitionID, PartitionBy: GetPartitioning(config),
 		Start: config.Interval.Start, End: config.Interval.End, Version: config.Version, Status: config.Status.String(), Sources: newSources(config.Sources),
 		CreatedAt: DecodeTime(config.Settings.CreatedAt), IsPublicRead: config.Settings.IsPublicRead, Move: NewMove(config), Split: NewSplit(config)}
 }

@@ -73,7 +73,8 @@ type Status struct {
 	StaleShare  float64 `json:"stale_share"`  // Of recent requests, the fraction that named an old config.
 
 	Nodes     []Node             `json:"nodes"`
-	Buckets   []BucketSummary    `json:"buckets"` // Those whose health is not ok, worst first.
+	Buckets   []BucketSummary    `json:"buckets"`            // Those whose health is not ok, worst first.
+	Standbys  []Standby          `json:"standbys,omitempty"` // Up to 100, with the highest lag first.
 	Drains    []DrainProgress    `json:"drains"`
 	Rebalance *RebalanceProgress `json:"rebalance,omitempty"` // nil unless one is in progress.
 	Limits    Limits             `json:"limits"`

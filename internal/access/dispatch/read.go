@@ -76,19 +76,24 @@ func (d *Dispatcher) getObject(ctx context.Context, c *call, key string, options
 	found := &Object{Bucket: c.bucketName}
 	c.method, c.class, c.key, c.message, c.request = wire.MethodGet, classRead, key, request, request
 	c.deadline = d.computeDeadline(ctx)
-	c.decodeReply = func(header, body []byte) error {
-		var reply wire.GetReply
-		if _, err := reply.UnmarshalMsg(header); err != nil {
-			return err
-		}
-		found.Entry, found.Body = reply.Entry, body
-		return verifyGetReply(request, &reply, body)
-	}
+	c.decodeReply = found.createDecoder(request)
 	var err error
 	if found.ConfigVersion, err = d.executeCall(ctx, c); err != nil {
 		return nil, err
 	}
 	return found, nil
+}
+
+// createDecoder returns a decodeReply function that sets the entry and the body of o.
+func (o *Object) createDecoder(request *wire.GetRequest) func(header, body []byte) error {
+	return func(header, body []byte) error {
+		var reply wire.GetReply
+		if _, err := reply.UnmarshalMsg(header); err != nil {
+			return err
+		}
+		o.Entry, o.Body = reply.Entry, body
+		return verifyGetReply(request, &reply, body)
+	}
 }
 
 func verifyGetReply(request *wire.GetRequest, reply *wire.GetReply, body []byte) error {

@@ -332,10 +332,10 @@ func (o *operation) handleFailure(result *attemptResult, status *wire.Status, no
 			return wire.NewError(wire.CodeSuperseded, "the base of the conditional write of key %q was overwritten", o.call.key)
 		}
 		o.scheduleAttempt(o.call.deadline, false)
-	case code == wire.CodeInvalid && o.call.method == wire.MethodPut && len(o.outstanding) > 0:
+	case (code == wire.CodeInvalid || code == wire.CodeWrongCluster) && o.call.method == wire.MethodPut && len(o.outstanding) > 0:
 		o.scheduleAttempt(o.call.deadline, false) // The outcome is unknown until the hedge has been refused too.
 	case code == wire.CodeNotFound || code == wire.CodePreconditionFailed || code == wire.CodeConflict ||
-		code == wire.CodeNoSuchBucket || code == wire.CodeInvalid || code == wire.CodeOverloaded && o.call.isForwarded:
+		code == wire.CodeNoSuchBucket || code == wire.CodeInvalid || code == wire.CodeWrongCluster || code == wire.CodeOverloaded && o.call.isForwarded:
 		return status
 	case isNotSent || isMisrouted || code == wire.CodeMissingChunk || code == wire.CodeDenied || code == wire.CodeDiskFull:
 		o.scheduleAttempt(now, false)

@@ -46,7 +46,7 @@ func (w *watcher) runRound(ctx context.Context, request wire.WatchRequest) resul
 			return result{err: ctx.Err()}
 		}
 		switch wire.GetCode(finished.err) {
-		case wire.CodeOK, wire.CodeNoSuchBucket, wire.CodeDenied, wire.CodeInvalid:
+		case wire.CodeOK, wire.CodeNoSuchBucket, wire.CodeDenied, wire.CodeInvalid, wire.CodeWrongCluster:
 			return finished
 		}
 		if w.options.OnRetry != nil {
@@ -64,6 +64,12 @@ func (f *follower) followInterval(ctx context.Context) {
 		finished := f.runRound(ctx, f.request)
 		if finished.err == nil {
 			finished.reply.Changes = f.removeRepeatedChanges(finished.reply.Changes)
+		} else if wire.GetCode(finished.err) == wire.CodeWrongCluster { // Other intervals may still have changes.
+			select {
+			case f.drained <- finished.err:
+			case <-ctx.Done():
+			}
+			return
 		}
 		select {
 		case f.results <- finished:

@@ -25,6 +25,8 @@ type Cluster interface {
 // Options configure Run.
 type Options struct {
 	Bucket, Prefix string
+	// BucketID, unless it is 0, is the ID that the bucket of a watch without Cursor must have.
+	BucketID routing.PartitionID
 	// Cursor is that of an earlier Batch with the same Bucket and Prefix, or "".
 	Cursor string
 	// IsFromBeginning makes a watch without Cursor report the last change of every key first.
@@ -49,7 +51,9 @@ type watcher struct {
 	cursor        cursor
 	caughtUpAt    map[string]time.Time // By the start of the interval.
 	results       chan result
-	hasNewSources bool // Since the last batch.
+	drained       chan error // Receives the CodeWrongCluster of each interval.
+	hasNewSources bool       // Since the last batch.
+	drainedCount  int        // Of the intervals that have no further change, because the bucket has been handed over.
 	followers     sync.WaitGroup
 }
 
@@ -64,8 +68,8 @@ type result struct {
 // Run calls deliver for each batch, on the calling goroutine. Once it has found the bucket it retries while the cluster is
 // unavailable. It returns the error of deliver, that of ctx, or a *wire.Status that no retry can cure.
 func Run(ctx context.Context, cluster Cluster, options Options, deliver func(Batch) error) (err error) {
-	w := &watcher{cluster: cluster, options: options, caughtUpAt: make(map[string]time.Time), results: make(chan result),
-		cursor: cursor{Prefix: options.Prefix, Intervals: []interval{{}}}}
+	w := &watcher{cluster: cluster, options: options, caughtUpAt: make(map[string]time.Time), results: make(chan result), drained: make(chan error),
+		cursor: cursor{BucketID: options.BucketID, Prefix: options.Prefix, Intervals: []interval{{}}}}
 	if options.Cursor != "" {
 		if w.cursor, err = decodeCursor(options.Cursor); err != nil {
 			return err
@@ -169,6 +173,11 @@ func (w *watcher) deliverBatches(ctx context.Context, deliver func(Batch) error)
 			if changes, err = w.collectChanges(ctx, finished); err != nil {
 				return err
 			}
+		case err := <-w.drained:
+			if w.drainedCount++; w.drainedCount == len(w.cursor.Intervals) {
+				return err
+			}
+			continue
 		case <-emptyBatchDue:
 		case <-ctx.Done():
 			return ctx.Err()

@@ -25,6 +25,7 @@ func NewNodeCollector(n *node.Node, rpcServer *rpc.Server, peerPool *rpc.Pool) p
 		sampleReplicas(s, n.Replicas.ListReplicas())
 		sampleConnections(s, rpcServer.GetStatistics())
 		sampleWebhooks(s, n.Webhooks.GetStatistics())
+		sampleStandbys(s, n.Standbys.GetStatistics())
 	})
 }
 

@@ -59,6 +59,8 @@ var clientMethods = [...]struct {
 	wire.MethodRenewBlob:  {"renew_blob", kindOther},
 	wire.MethodChunkToken: {"chunk_token", kindOther},
 	wire.MethodWatch:      {"watch", kindOther},
+	wire.MethodExport:     {"export", kindOther},
+	wire.MethodImport:     {"import", kindOther},
 	wire.MethodChangeWait: {"change_wait", kindOther},
 }
 

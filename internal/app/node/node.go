@@ -20,6 +20,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/control/keysample"
 	"github.com/reelhouse/reelstore/internal/control/reconfig"
+	"github.com/reelhouse/reelstore/internal/control/standby"
 	"github.com/reelhouse/reelstore/internal/control/webhook"
 	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -70,6 +71,7 @@ type Options struct {
 	AuditLog           *audit.Log   // May be nil.
 	Timing             Timing
 	VersionBound       *version.LowerBound // That of Transport and of the node's server, or nil.
+	ConnectToCluster   standby.Connector   // Reaches the origins of standbys.
 }
 
 // Node is one running server.
@@ -84,6 +86,7 @@ type Node struct {
 	Admission    *admission.Controller
 	IsCrowded    atomic.Bool // See wire.Hints. The owner of the listeners sets it.
 	Webhooks     *webhook.Service
+	Standbys     *standby.Service
 
 	options  Options
 	ctx      context.Context
@@ -128,7 +131,7 @@ func Start(options Options) (*Node, error) {
 	if err := n.resumeWork(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
-	for _, task := range append(tasks, n.sweepDeletedBuckets, n.renewStamps, n.Webhooks.Run) {
+	for _, task := range append(tasks, n.sweepDeletedBuckets, n.renewStamps, n.Webhooks.Run, n.Standbys.Run) {
 		n.tasks.Go(func() { task(n.ctx) })
 	}
 	return n, nil
@@ -199,7 +202,10 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 		ListNodes: n.listNodes, ListPeers: n.listPeers, OnMisdirected: n.Directory.RequestDiscovery}
 	exchanger.Register(mux)
 	antiEntropy := replication.NewAntiEntropy(n.Puller, mux)
-	n.Admin = admin.NewService(admin.Options{Self: n.getDestination(), Addresses: n.addresses, AuditLog: options.AuditLog,
+	n.Standbys = standby.NewService(standby.Options{Directory: n.Directory, Reconfigurer: n.Reconfigurer, Dispatcher: n.Dispatcher, Caller: caller,
+		Connect: options.ConnectToCluster, Clock: options.Clock, Logger: options.Logger})
+	n.Standbys.Register(mux)
+	n.Admin = admin.NewService(admin.Options{Standbys: n.Standbys, Self: n.getDestination(), Addresses: n.addresses, AuditLog: options.AuditLog,
 		Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
 		Store: n.Store, Transport: n.loopback, Dispatcher: n.Dispatcher, Clock: options.Clock, Logger: options.Logger,
 		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit, ListUnreachedPeers: antiEntropy.ListUnreachedPeers,

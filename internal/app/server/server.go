@@ -197,7 +197,7 @@ func (s *server) startNode(secrets auth.Secrets, setProgress func(string)) (err 
 	s.node, err = node.Start(node.Options{
 		ID: routing.NodeID(config.NodeID), Address: config.Address, Zone: config.Zone, S3Endpoint: config.getS3Endpoint(),
 		Seeds: config.Seeds, Secret: secrets[0], OtherSecrets: secrets[1:], Transport: s.peerPool, EventLoop: s.eventLoop, Clock: time.Now, Logger: s.logger,
-		Continuity: s.continuity, HeartbeatTransport: s.unprovenPool, AuditLog: s.auditLog, VersionBound: &s.versionBound,
+		Continuity: s.continuity, HeartbeatTransport: s.unprovenPool, AuditLog: s.auditLog, VersionBound: &s.versionBound, ConnectToCluster: connectToCluster,
 		Store: storage.Options{Directory: config.DataDirectory, Mark: mark, OnProgress: setProgress, CacheBytes: storeCacheBytes,
 			CapacityBytes: int64(config.DiskCapacity), MaxOpenFiles: s.descriptors.storeFileCount},
 		Admission: admission.Options{IsDisabled: config.IsAdmissionDisabled, MemoryBudget: &s.memory},

@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"slices"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
@@ -16,7 +17,7 @@ import (
 var unauditedOperations = []string{
 	adminapi.OperationPing, adminapi.OperationGetStatus, adminapi.OperationListNodes, adminapi.OperationListAddresses, adminapi.OperationGetDrain,
 	adminapi.OperationListBuckets, adminapi.OperationListNames, adminapi.OperationListConfigs, adminapi.OperationShowBucket,
-	adminapi.OperationListWebhooks,
+	adminapi.OperationListWebhooks, adminapi.OperationGetStandby,
 	adminapi.OperationGetSplit, adminapi.OperationCheckQuorum, adminapi.OperationListKeys, adminapi.OperationDeliverRevocation, adminapi.OperationCheckStop,
 }
 
@@ -33,8 +34,11 @@ func (s *Service) auditOperation(call *rpc.Call, envelope *adminapi.Envelope, re
 	if err == nil || len(call.Body) <= maxRefusedArgumentBytes {
 		decoder := json.NewDecoder(bytes.NewReader(call.Body))
 		decoder.UseNumber()
-		_ = decoder.Decode(&record.Arguments)  // A malformed request has none.
-		delete(record.Arguments, "request_id") // Its repetition returns the secret of a new key.
+		_ = decoder.Decode(&record.Arguments)                        // A malformed request has none.
+		delete(record.Arguments, "request_id")                       // Its repetition returns the secret of a new key.
+		if envelope.Operation == adminapi.OperationReplicateBucket { // Every other argument may hold the origin's secret key.
+			maps.DeleteFunc(record.Arguments, func(name string, _ any) bool { return name != "name" && name != "origin_name" })
+		}
 		if address, isString := record.Arguments["url"].(string); isString {
 			record.Arguments["url"] = webhook.RedactURL(address)
 		}

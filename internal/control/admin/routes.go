@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/control/standby"
 	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -82,6 +83,13 @@ func (s *Service) listOperations() map[string]operation {
 		adminapi.OperationSetWebhook:        newOperation(forClusterAdmins, onAnyNode, s.setWebhook),
 		adminapi.OperationListWebhooks:      newOperation(forClusterAdmins, onAnyNode, s.listWebhooks),
 		adminapi.OperationRemoveWebhook:     newOperation(forClusterAdmins, onAnyNode, s.removeWebhook),
+		adminapi.OperationReplicateBucket:   newOperation(forClusterAdmins, onAnyNode, s.replicateBucket),
+		adminapi.OperationGetStandby:        s.newStandbyOperation(forAnyKey, (*standby.Service).DescribeStandby),
+		adminapi.OperationPromoteBucket:     newOperation(forClusterAdmins, onAnyNode, s.promoteBucket),
+		adminapi.OperationAbortPromotion:    s.newStandbyOperation(forClusterAdmins, (*standby.Service).AbortPromotion),
+		adminapi.OperationForcePromotion:    s.newStandbyOperation(forClusterAdmins, (*standby.Service).ForcePromotion),
+		adminapi.OperationDetachBucket:      newOperation(forClusterAdmins, onAnyNode, s.detachBucket),
+		adminapi.OperationHandOver:          newOperation(forAnyKey, onAnyNode, s.handOverBucket),
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/control/monitor"
 	"github.com/reelhouse/reelstore/internal/control/placer"
 	"github.com/reelhouse/reelstore/internal/control/reconfig"
+	"github.com/reelhouse/reelstore/internal/control/standby"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/storage"
@@ -38,6 +39,7 @@ type Options struct {
 	Addresses        *addressbook.Book
 	Directory        *directory.Directory
 	Reconfigurer     *reconfig.Reconfigurer
+	Standbys         *standby.Service
 	Replicas         *replica.Registry
 	Store            *storage.Store
 	Transport        rpc.Transport // Has the peer credential, and also reaches the node itself.

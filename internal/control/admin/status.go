@@ -24,6 +24,7 @@ func (s *Service) getStatus(ctx context.Context, _ caller, request *adminapi.Sta
 		SystemNodeIDs: listSourceNodes(s.options.Directory.GetSystemConfig()), Nodes: summarizeNodes(snapshot),
 		Rebalance: s.placer.MeasureRebalance(snapshot), Limits: s.placer.GetLimits(), ClusterVersion: s.options.Directory.GetClusterVersion()}
 	summarizeBuckets(status, snapshot, min(cmp.Or(max(request.BucketLimit, 0), defaultStatusBucketLimit), adminapi.MaxPageSize))
+	status.Standbys = s.options.Standbys.ListStandbys(ctx, defaultStatusBucketLimit)
 	draining := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(record *directory.NodeRecord) bool { return !record.IsDraining })
 	status.Drains = s.placer.MeasureDrains(snapshot, draining, isDirectoryAvailable)
 	for _, node := range status.Nodes {

@@ -19,6 +19,7 @@ type Creation struct {
 	Destinations []routing.Destination
 	IsHashed     bool
 	IsPublicRead bool
+	Site         routing.Site
 	// AvoidsDestroyedNodes makes a destination that was declared destroyed and does not answer cause a *DestinationError.
 	AvoidsDestroyedNodes bool
 }
@@ -84,7 +85,7 @@ func (d *Directory) prepareFirstConfig(ctx context.Context, request Creation, bu
 		return nil, wire.WrapInvalid(err)
 	}
 	config.OrderCreationAfter(previous)
-	config.Interval.IsHashed, config.Settings.IsPublicRead = request.IsHashed, request.IsPublicRead
+	config.Interval.IsHashed, config.Settings.IsPublicRead, config.Settings.Site = request.IsHashed, request.IsPublicRead, request.Site
 	if config.Settings.Generation = d.selectGeneration(previous); request.Creator != nil && !request.Creator.HasRight(config, RightAdmin) {
 		config.Settings.CreatorKeyID = request.Creator.ID
 	}

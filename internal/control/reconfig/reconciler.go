@@ -172,6 +172,8 @@ func (r *Reconfigurer) selectStep(local *replica.Replica, config *routing.Config
 		return "seal", (*task).renameSuperseded
 	case config.Status == routing.StatusSealed && config.IsRoot():
 		return "delete", (*task).resumeDeletion
+	case source.State == routing.StateActive && config.Settings.Site.Role == routing.RoleHandingOver && config.IsRoot():
+		return phaseWatch, (*task).abortOverdueHandover
 	case source.State == routing.StatePending:
 		return "backfill", (*task).backfillSource
 	case source.State == routing.StateJoining:

@@ -1,7 +1,6 @@
 package webhook
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,8 +9,6 @@ import (
 	"log/slog"
 	"net/http"
 	"reflect"
-	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +16,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/access/watch"
+	"github.com/reelhouse/reelstore/internal/control/assignment"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -47,17 +45,19 @@ type Service struct {
 	buckets directory.Table[bucketRecord]
 	client  *http.Client
 
-	mutex         sync.Mutex
-	subscriptions map[uint64]*subscription       // Those of the buckets whose root has a source on this node.
-	backlogSlots  map[string]*semaphore.Weighted // By target.
+	scheduler    *assignment.Scheduler[*worker]
+	backlogSlots map[string]*semaphore.Weighted // By target. Only the goroutine of the scheduler uses the map.
 
 	eventCount, requestCount, failureCount atomic.Uint64
 }
 
 // NewService returns a Service, which delivers nothing until Run is called.
 func NewService(options Options) *Service {
-	return &Service{options: options, targets: OpenTargets(options.Directory), buckets: directory.NewTable[bucketRecord](options.Directory, "notification"),
-		client: newHTTPClient(), subscriptions: make(map[uint64]*subscription), backlogSlots: make(map[string]*semaphore.Weighted)}
+	s := &Service{options: options, targets: OpenTargets(options.Directory), buckets: directory.NewTable[bucketRecord](options.Directory, "notification"),
+		client: newHTTPClient(), backlogSlots: make(map[string]*semaphore.Weighted)}
+	s.scheduler = assignment.NewScheduler(assignment.Options[*worker]{Directory: options.Directory, Caller: options.Caller,
+		Method: wire.MethodListWebhookWorkers, ListJobs: s.listJobs, RemoveJobs: s.removeRules})
+	return s
 }
 
 // ReadRules returns the rules of the bucket of config.
@@ -153,25 +153,13 @@ func formatCursorKey(subscriptionID uint64) string {
 }
 
 func (s *Service) loadCursor(ctx context.Context, bucket string, subscriptionID uint64) (string, error) {
-	found, err := s.options.Dispatcher.Get(ctx, bucket, formatCursorKey(subscriptionID), dispatch.GetOptions{})
-	if err != nil {
-		return "", err
-	}
-	body := s.options.Dispatcher.OpenBody(ctx, found, object.Range{})
-	defer body.Close()
-	var cursor bytes.Buffer
-	_, err = cursor.ReadFrom(body)
-	return cursor.String(), err
+	cursor, err := assignment.LoadState(ctx, s.options.Dispatcher, bucket, formatCursorKey(subscriptionID))
+	return string(cursor), err
 }
 
 // saveCursor needs no version. Every worker's cursor follows only delivered events, so one that goes back merely repeats some.
 func (s *Service) saveCursor(ctx context.Context, bucket string, subscriptionID uint64, cursor string, condition wire.ConditionKind) error {
-	key := formatCursorKey(subscriptionID)
-	entry, inline, err := s.options.Dispatcher.UploadBody(ctx, bucket, key, strings.NewReader(cursor), int64(len(cursor)))
-	if entry.Key = key; err == nil {
-		_, err = s.options.Dispatcher.Write(ctx, bucket, &entry, inline, dispatch.WriteOptions{Condition: wire.Condition{Kind: condition}})
-	}
-	return err
+	return assignment.SaveState(ctx, s.options.Dispatcher, bucket, formatCursorKey(subscriptionID), []byte(cursor), condition)
 }
 
 // Statistics describe the deliveries of one node.
@@ -185,13 +173,10 @@ type Statistics struct {
 func (s *Service) GetStatistics() Statistics {
 	statistics := Statistics{LagByTarget: make(map[string]time.Duration), EventCount: s.eventCount.Load(), RequestCount: s.requestCount.Load(),
 		FailureCount: s.failureCount.Load()}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, known := range s.subscriptions {
-		if known.worker != nil {
-			statistics.WorkerCount++
-			statistics.LagByTarget[known.targetName] = max(statistics.LagByTarget[known.targetName], known.worker.computeLag())
-		}
+	for _, running := range s.scheduler.GetWorkers() {
+		targetName := running.subscription.targetName
+		statistics.WorkerCount++
+		statistics.LagByTarget[targetName] = max(statistics.LagByTarget[targetName], running.computeLag())
 	}
 	return statistics
 }

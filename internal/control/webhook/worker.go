@@ -40,7 +40,7 @@ var errNoBacklogSlot = errors.New("too many of the target's subscriptions hold a
 // worker delivers the events of one subscription.
 type worker struct {
 	service      *Service
-	subscription *subscription // The worker reads only its immutable fields.
+	subscription *subscription
 	backlogSlots *semaphore.Weighted
 	cancel       context.CancelFunc
 	logger       *slog.Logger
@@ -80,11 +80,17 @@ func computeRetryDelay(attempt int) time.Duration {
 	return clock.AddJitter(min(minRetryDelay<<min(attempt, 16), maxRetryDelay))
 }
 
-func (w *worker) deliverEvents(ctx context.Context) {
+// Run implements assignment.Worker.
+func (w *worker) Run(ctx context.Context) {
+	ctx, w.cancel = context.WithCancel(ctx)
+	defer w.cancel()
 	defer w.releaseBacklogSlot()
 	for attempt := 0; ctx.Err() == nil; {
 		if err := w.runWatch(ctx); errors.Is(err, errNoBacklogSlot) {
 			w.holdsBacklogSlot = w.backlogSlots.Acquire(ctx, 1) == nil
+		} else if wire.GetCode(err) == wire.CodeWrongCluster { // The bucket has been handed over, and every event is delivered.
+			w.recordProgress(ctx, watch.Batch{Cursor: w.cursor, CaughtUpAt: time.Now()})
+			_ = clock.Sleep(ctx, wire.MaxChangeWait)
 		} else if ctx.Err() == nil {
 			w.releaseBacklogSlot()
 			w.logFailure("webhook cannot read the bucket's changes and will retry", err)

@@ -14,7 +14,7 @@ func TestEntryOfFormat1HasUnambiguousDate(t *testing.T) {
 		require.False(t, entry.HasAmbiguousDate())
 		require.Equal(t, 1_790_000_001*second, entry.GetReportedTime())
 
-		successor := Entry{Version: GetUpgradeBase(1).GetSuccessor(), ModifiedAt: EncodeModifiedAt(writtenAt+second, entry.GetReportedTime())}
+		successor := Entry{Version: GetUpgradeBase(1, 0).GetSuccessor(), ModifiedAt: EncodeModifiedAt(writtenAt+second, entry.GetReportedTime())}
 		require.Equal(t, entry.GetReportedTime()/second, successor.GetReportedTime()/second)
 		require.True(t, successor.HasAmbiguousDate(), "an overwrite in the reported second must not validate the old content")
 	}

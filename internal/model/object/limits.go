@@ -34,7 +34,7 @@ const (
 	LegacyPartPrefix   = HiddenPrefix + "p/" // Parts as disk format 1 stored them, without their object's key.
 	PartPrefix         = HiddenPrefix + "q/" // Parts of multipart uploads.
 	UploadPrefix       = HiddenPrefix + "u/" // Records of multipart uploads.
-	SubscriptionPrefix = HiddenPrefix + "w/" // Cursors of webhooks.
+	SubscriptionPrefix = HiddenPrefix + "w/" // Cursors of webhooks and of a standby.
 )
 
 // IsHiddenKey reports whether key is in a hidden namespace.

@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Config Source Settings MoveRecord Standing Interval Split
+//msgp:vartuple Config Source Settings MoveRecord Standing Interval Split Site
 //msgp:replace CellID with:uint32
 //msgp:limit arrays:65536
 
@@ -104,6 +104,21 @@ type Settings struct {
 	CreatorKeyID string
 	// ClusterID is set in the system bucket only. See Config.GetClusterID.
 	ClusterID uint32
+	Site      Site
+}
+
+// SiteRole says which requests a bucket serves while another cluster has a copy of it.
+type SiteRole uint8
+
+// Site is the part of a bucket's settings that concerns other clusters. Clients see it, so it holds no credential.
+type Site struct {
+	Role SiteRole
+	// Generation is 0, or one above that of the origin if the bucket was created as a standby. It never changes.
+	Generation   uint32
+	PeerID       PartitionID // The bucket in the other cluster, or 0 in RolePrimary.
+	Location     string      // Describes that bucket to clients.
+	FenceVersion uint64      // In RoleHandingOver, the root's first version with that role. It identifies the attempt.
+	FenceTimeout int64       // In RoleHandingOver, the nanoseconds after which the root aborts the attempt.
 }
 
 // MoveRecord describes a bucket's current or most recent move. Times are Unix nanoseconds.

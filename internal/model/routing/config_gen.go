@@ -589,14 +589,19 @@ func (z PartitionID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt64(o, z.CreatedAt)
 	o = msgp.AppendBool(o, z.IsPublicRead)
 	o = msgp.AppendString(o, z.CORS)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendString(o, z.CreatorKeyID)
 	o = msgp.AppendUint32(o, z.ClusterID)
+	o, err = z.Site.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Site")
+		return
+	}
 	return
 }
 
@@ -657,6 +662,14 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Site.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Site")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -671,7 +684,132 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.CORS) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.CreatorKeyID) + msgp.Uint32Size
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.CORS) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.CreatorKeyID) + msgp.Uint32Size + z.Site.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Site) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint8(o, uint8(z.Role))
+	o = msgp.AppendUint32(o, z.Generation)
+	o = msgp.AppendUint64(o, uint64(z.PeerID))
+	o = msgp.AppendString(o, z.Location)
+	o = msgp.AppendUint64(o, z.FenceVersion)
+	o = msgp.AppendInt64(o, z.FenceTimeout)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Site) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Role")
+				return
+			}
+			z.Role = SiteRole(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Generation, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PeerID")
+				return
+			}
+			z.PeerID = PartitionID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Location, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Location")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FenceVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FenceVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FenceTimeout, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FenceTimeout")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Site) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint32Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Location) + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SiteRole) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SiteRole) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = SiteRole(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SiteRole) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 

@@ -17,7 +17,7 @@ func (r *round) advancePositions() []wire.Cursor {
 			continue
 		}
 		positions[index] = r.passConfirmedRows(r.pages.Messages[index])
-		if head, isCovered := r.getCoveredHead(index); isCovered && isComplete && r.areEntriesChosen() {
+		if head, isCovered := r.getCoveredHead(index); isCovered && isComplete && !r.config.HasUnchosenEntries() {
 			positions[index].Sequence = max(positions[index].Sequence, head.Sequence)
 		}
 	}
@@ -64,10 +64,6 @@ func (r *round) getCoveredHead(index int) (head wire.Cursor, isCovered bool) {
 	}
 	return head, true
 }
-
-// areEntriesChosen reports whether R7 has chosen every object's entry. A bucket of disk format 1 or 2 may instead hold an
-// interrupted write on one source, of which no quorum knows, and which takes effect when it spreads.
-func (r *round) areEntriesChosen() bool { return r.config.Epoch != 0 && !r.config.WasForced() }
 
 // findQuorumPositions returns, for each source, the highest position whose entries a quorum is known to hold (R8).
 func (r *round) findQuorumPositions() (positions []wire.Cursor) {

@@ -81,6 +81,9 @@ func RunRound(ctx context.Context, quorums *coordinator.Coordinator, config *rou
 	}
 	reply.Changes = append(reply.Changes, r.listChanges()...)
 	reply.Positions, reply.IsComplete, reply.Waits = r.advancePositions(), r.isComplete(), r.listWaits()
+	if config.Settings.Site.Role == routing.RoleHandedOver && reply.IsComplete && reply.End == "" && len(reply.Changes) == 0 {
+		return nil, wire.NewRoleError(config) // The watcher has every change of the interval.
+	}
 	return reply, nil
 }
 
@@ -92,7 +95,7 @@ func (r *round) findStart(ctx context.Context, reply *wire.WatchReply) error {
 		return err
 	}
 	r.request.IsHeadOnly, r.request.Positions = false, nil
-	if !r.areEntriesChosen() {
+	if r.config.HasUnchosenEntries() {
 		reply.Positions = r.findQuorumPositions()
 		return nil
 	}
@@ -201,7 +204,7 @@ func (r *round) confirmCandidates(ctx context.Context) {
 			continue
 		}
 		reads.Go(func() error {
-			if entry, _, err := r.quorums.Read(ctx, r.config, &wire.GetRequest{Key: c.key, IsHeadOnly: true}); err == nil {
+			if entry, _, err := r.quorums.Export(ctx, r.config, &wire.GetRequest{Key: c.key, IsHeadOnly: true}); err == nil {
 				c.confirmed, c.isConfirmed = wire.NewChange(entry), true
 			}
 			return nil

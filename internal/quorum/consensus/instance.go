@@ -8,17 +8,17 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
-// NeedsUpgradeBase reports whether a disk outside the quorum may hold a timestamped write of disk format 1 or 2 above version
-// of key. Buckets of those formats have epoch 0, and after a forced recovery any bucket may be one. Those formats changed
-// directory entries and upload records by R7, so their instances must continue.
+// NeedsUpgradeBase reports whether a disk outside the quorum may hold an entry above version of key that R7 has not chosen.
+// Disk formats 1 and 2 changed directory entries and upload records by R7, so their instances must continue.
 func NeedsUpgradeBase(config *routing.Config, key string, version object.Version) bool {
-	return (config.Epoch == 0 || config.WasForced()) && !version.IsUpgraded() && config.PartitionID != routing.SystemBucketID && !strings.HasPrefix(key, object.UploadPrefix)
+	return config.HasUnchosenEntries() && version.IsBelow(object.GetUpgradeBase(0, config.Settings.Site.Generation)) &&
+		config.PartitionID != routing.SystemBucketID && !strings.HasPrefix(key, object.UploadPrefix)
 }
 
 // ComputeSuccessor returns the version of the write that succeeds base as the version of key (R7).
 func ComputeSuccessor(config *routing.Config, key string, base object.Version) object.Version {
 	if NeedsUpgradeBase(config, key, base) {
-		base = object.GetUpgradeBase(uint64(config.GetBucketID()))
+		base = object.GetUpgradeBase(uint64(config.GetBucketID()), config.Settings.Site.Generation)
 	}
 	return ComputeDirectSuccessor(config, base)
 }

@@ -29,6 +29,9 @@ type BatchRead struct {
 // as during a write, would delay all the others. It stays unanswered unless its query has MustResolve. So does a
 // key of another partition, always.
 func (c *Coordinator) ReadBatch(ctx context.Context, config *routing.Config, queries []wire.BatchQuery) ([]BatchRead, error) {
+	if err := checkReadRole(config, ""); err != nil {
+		return nil, err
+	}
 	reads := make([]BatchRead, len(queries))
 	answeredCount, err := c.readAgreedKeys(ctx, config, queries, reads)
 	if err != nil {

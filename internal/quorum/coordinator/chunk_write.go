@@ -18,6 +18,9 @@ func (c *Coordinator) WriteChunk(ctx context.Context, config *routing.Config, re
 		return err
 	}
 	return runOperation(config, config.Interval.ComputeRoutingKey(request.Key), func(config *routing.Config) error {
+		if err := checkReadRole(config, request.Key); err != nil { // A standby stores the chunks of its origin.
+			return err
+		}
 		if err := c.checkFreeSpace(ctx, config, request.Key, wire.WriteBody); err != nil {
 			return err
 		}

@@ -26,7 +26,9 @@ const (
 // List returns one page of live keys and common prefixes that reflects every operation acknowledged before it (R4).
 func (c *Coordinator) List(ctx context.Context, config *routing.Config, request *wire.ListRequest) (reply *wire.ListReply, err error) {
 	err = runOperation(config, request.ComputeRoutingKey(config.Interval), func(config *routing.Config) (err error) {
-		reply, err = c.ListAtVersion(ctx, config, request)
+		if err = checkReadRole(config, request.Prefix); err == nil {
+			reply, err = c.ListAtVersion(ctx, config, request)
+		}
 		return err
 	})
 	return reply, err

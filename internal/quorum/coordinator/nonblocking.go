@@ -36,7 +36,7 @@ type StartedRead struct {
 func (c *Coordinator) StartReadInto(read *StartedRead, getBuffer func(size int) []byte, local *replica.Replica, config *routing.Config,
 	request *wire.GetRequest, handler ReadHandler,
 ) (isStarted bool) {
-	if !c.servesKey(config, request.Key) || local.FindAccepted(request.Key) != nil { // It is read before the entry (W5).
+	if !c.servesKey(config, request.Key) || checkReadRole(config, request.Key) != nil || local.FindAccepted(request.Key) != nil { // It is read before the entry (W5).
 		return false
 	}
 	stored, body, isRead := local.TryReadEntryInto(getBuffer, config.Version, request.Key, request.Range)

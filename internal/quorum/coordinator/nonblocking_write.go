@@ -39,7 +39,8 @@ type startedToken struct {
 // StartToken creates the token of an object whose entry is in memory, and that no other write races. After a nil token,
 // the operation must start again with CreateToken.
 func (c *Coordinator) StartToken(local *replica.Replica, config *routing.Config, request *wire.TokenRequest, done func(*wire.Token)) (isStarted bool) {
-	if object.IsHiddenKey(request.Key) || config.PartitionID == routing.SystemBucketID || request.PriorityMillis != 0 || !c.servesKey(config, request.Key) {
+	if object.IsHiddenKey(request.Key) || config.PartitionID == routing.SystemBucketID || request.PriorityMillis != 0 || !c.servesKey(config, request.Key) ||
+		checkWriteRole(config, request.Key) != nil {
 		return false
 	}
 	t := &startedToken{coordinator: c, request: request, done: done}
@@ -121,7 +122,8 @@ func (t *startedToken) HandleVersions(versions consensus.Versions, isComplete bo
 func (c *Coordinator) StartWrite(config *routing.Config, request *wire.PutRequest, body []byte, deadline time.Time, releaseBody func(), done func(error)) (isStarted bool) {
 	key, token := request.Entry.Key, &request.Token
 	if token.WriterID == 0 || !request.Entry.IsInline() || len(body) >= bulkBodySize || !consensus.CommitsLazily(config, key, token.Version) ||
-		!c.servesKey(config, key) || c.startedWriteBytes.Load() >= maxStartedWriteBytes || c.writeLimits.isLimited(config.PartitionID) || !c.reachesQuorum(config) {
+		!c.servesKey(config, key) || checkWriteRole(config, key) != nil ||
+		c.startedWriteBytes.Load() >= maxStartedWriteBytes || c.writeLimits.isLimited(config.PartitionID) || !c.reachesQuorum(config) {
 		return false
 	}
 	entry, err := request.CreateEntry(body)

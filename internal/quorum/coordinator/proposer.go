@@ -53,7 +53,9 @@ func (p *proposer) runWrite(ctx context.Context, config *routing.Config) error {
 	own := p.own
 	var winnerID uint64
 	err := runOperation(config, config.Interval.ComputeRoutingKey(own.Entry.Key), func(config *routing.Config) (err error) {
-		winnerID, err = p.resolveOnce(ctx, config)
+		if err = checkWriteRole(config, own.Entry.Key); err == nil {
+			winnerID, err = p.resolveOnce(ctx, config)
+		}
 		return err
 	})
 	switch {

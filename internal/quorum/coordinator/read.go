@@ -27,8 +27,15 @@ const (
 
 // Read returns the entry of request.Key and the requested range of its inline body (R4). The entry may be a tombstone,
 // or have the zero version.
-func (c *Coordinator) Read(ctx context.Context, config *routing.Config, request *wire.GetRequest) (entry *object.Entry, body []byte, err error) {
+func (c *Coordinator) Read(ctx context.Context, config *routing.Config, request *wire.GetRequest) (*object.Entry, []byte, error) {
+	return c.readIfAdmitted(ctx, config, request, checkReadRole)
+}
+
+func (c *Coordinator) readIfAdmitted(ctx context.Context, config *routing.Config, request *wire.GetRequest, checkRole roleCheck) (entry *object.Entry, body []byte, err error) {
 	err = runOperation(config, config.Interval.ComputeRoutingKey(request.Key), func(config *routing.Config) (err error) {
+		if err := checkRole(config, request.Key); err != nil {
+			return err
+		}
 		entry, body, err = c.readEntry(ctx, config, request, new(readOptions), c.writeBackWithinLimit)
 		return err
 	})

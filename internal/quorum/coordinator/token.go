@@ -21,6 +21,9 @@ import (
 func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (wire.Token, error) {
 	var token wire.Token
 	err := runOperation(config, config.Interval.ComputeRoutingKey(request.Key), func(config *routing.Config) error {
+		if err := checkWriteRole(config, request.Key); err != nil {
+			return err
+		}
 		if isTimestamped(request) {
 			token = c.createDraftToken()
 			return c.pickTimestamp(ctx, config, request, &token)

@@ -36,8 +36,15 @@ func (c *Coordinator) Write(ctx context.Context, config *routing.Config, request
 
 // WriteVersioned is the second step of R5, for an entry whose version is fixed.
 func (c *Coordinator) WriteVersioned(ctx context.Context, config *routing.Config, item replica.Item) error {
+	return c.writeIfAdmitted(ctx, config, item, checkWriteRole)
+}
+
+func (c *Coordinator) writeIfAdmitted(ctx context.Context, config *routing.Config, item replica.Item, checkRole roleCheck) error {
 	var mayBeStored bool
 	err := runOperation(config, config.Interval.ComputeRoutingKey(item.Entry.Key), func(config *routing.Config) error {
+		if err := checkRole(config, item.Entry.Key); err != nil {
+			return err
+		}
 		replies, err := peer.Gather(ctx, c.Caller, createReplication(config, item, 0, false, getTimeout(ctx)),
 			func(replies *peer.Replies[wire.Vote]) bool { return config.HasQuorum(replies.Voters) })
 		isSent, err := classifyReplication(config, replies, err)

@@ -97,7 +97,7 @@ func (s *Sweeper) Sweep(ctx context.Context) {
 	swept := make(map[routing.SourceID]sweptSource, len(s.swept))
 	for _, config := range s.options.ListPartitions() {
 		source := config.FindSource(s.options.NodeID)
-		if source == nil || !source.ServesClients() || config.Status != routing.StatusOpen ||
+		if source == nil || !source.ServesClients() || config.Status != routing.StatusOpen || config.Settings.Site.Role != routing.RolePrimary ||
 			config.PartitionID == routing.SystemBucketID || ctx.Err() != nil {
 			continue
 		}

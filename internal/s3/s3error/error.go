@@ -62,6 +62,7 @@ var (
 	ServiceUnavailable           = Code{"ServiceUnavailable", 503}
 	SignatureDoesNotMatch        = Code{"SignatureDoesNotMatch", 403}
 	SlowDown                     = Code{"SlowDown", 503}
+	WrongCluster                 = Code{"WrongCluster", 403} // Amazon S3 has no such code.
 )
 
 // Error is a failure that is reported to an S3 client.

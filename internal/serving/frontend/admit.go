@@ -141,6 +141,8 @@ func (f *Frontend) authorizeKey(ctx context.Context, principal rpc.Principal, na
 		return nil
 	case right == directory.RightRead:
 		return wire.NewError(wire.CodeDenied, "access key %s may not read bucket %q", principal.AccessKey, name)
+	case right == directory.RightAdmin:
+		return wire.NewError(wire.CodeDenied, "access key %s lacks the admin right on bucket %q", principal.AccessKey, name)
 	}
 	return wire.NewError(wire.CodeDenied, "access key %s may not write to bucket %q", principal.AccessKey, name)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -55,6 +56,9 @@ func (f *Frontend) serveChunkToken(ctx context.Context, call *rpc.Call, request 
 	admitted, err := f.admitRequest(ctx, call.Principal, request, directory.RightWrite)
 	if err != nil {
 		return wire.Reply{}, err
+	}
+	if admitted.config.Settings.Site.Role == routing.RoleStandby && !admitted.isForwarded && !object.IsHiddenKey(request.Key) { // The write of the entry would be refused.
+		return f.completeReply(admitted, wire.Reply{}, wire.NewRoleError(admitted.config))
 	}
 	chunk := f.openBlobs.grantChunkID(request.Next, request.IsLast)
 	return f.completeReply(admitted, wire.Reply{Message: &wire.ChunkToken{Chunk: chunk, MAC: computeChunkMAC(f.options.Coordinator.TokenKey, chunk, request.Digest)}}, nil)

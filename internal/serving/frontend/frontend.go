@@ -82,6 +82,8 @@ func (f *Frontend) Register(mux *wire.Mux) {
 	wire.Register(mux, wire.MethodPut, resolveTarget(f, f.serveAuditedPut))
 	mux.RegisterNonBlocking(wire.MethodPut, f.tryServePut)
 	wire.Register(mux, wire.MethodList, resolveTarget(f, f.serveList))
+	wire.Register(mux, wire.MethodExport, f.serveExport)
+	wire.Register(mux, wire.MethodImport, f.serveImport)
 	wire.Register(mux, wire.MethodGetBatch, f.serveGetBatch)
 	mux.RegisterNonBlocking(wire.MethodGetBatch, f.tryServeGetBatch)
 	wire.Register(mux, wire.MethodGetHotBatch, f.serveGetBatch)

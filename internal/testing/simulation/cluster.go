@@ -39,7 +39,7 @@ type cluster struct {
 	trace          *trace
 	network        *network
 	monitor        *monitor
-	contents       contentTable
+	contents       *contentTable
 	timing         node.Timing
 	names          []string
 	seeds          []string
@@ -47,6 +47,8 @@ type cluster struct {
 	machinesByName map[string]*machine
 	processes      sync.WaitGroup
 	isClosed       atomic.Bool
+	// origin is the other cluster that the nodes can reach as clients, or nil. It is set before they start.
+	origin *cluster
 	// areBucketsHashed applies to the buckets that are created from then on.
 	areBucketsHashed bool
 
@@ -57,7 +59,7 @@ type cluster struct {
 
 // newCluster returns a cluster of stopped machines with empty disks, called a, b, c and so on.
 func newCluster(seed uint64, machineCount int, timing node.Timing) *cluster {
-	c := &cluster{random: newRandom(seed), trace: new(trace), timing: timing, machinesByName: map[string]*machine{}}
+	c := &cluster{random: newRandom(seed), trace: new(trace), contents: new(contentTable), timing: timing, machinesByName: map[string]*machine{}}
 	c.network, c.monitor = newNetwork(c.random.deriveStream(), c.trace), newMonitor(c)
 	for index := range machineCount {
 		name := string(rune('a' + index))

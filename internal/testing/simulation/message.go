@@ -111,6 +111,8 @@ var methodTypes = map[rpc.Method]methodType{
 	wire.MethodPut:              describeMethod[wire.PutRequest, struct{}]("Put"),
 	wire.MethodList:             describeMethod[wire.ListRequest, wire.ListReply]("List"),
 	wire.MethodWatch:            describeMethod[wire.WatchRequest, wire.WatchReply]("Watch"),
+	wire.MethodExport:           describeMethod[wire.ExportRequest, wire.GetReply]("Export"),
+	wire.MethodImport:           describeMethod[wire.ImportRequest, struct{}]("Import"),
 	wire.MethodChangeWait:       describeMethod[wire.ChangeWaitRequest, struct{}]("ChangeWait"),
 	wire.MethodChangePage:       describeMethod[wire.ChangePageRequest, wire.ChangePage]("ChangePage"),
 	wire.MethodKeyStates:        describeMethod[wire.FetchRequest, wire.KeyStatesReply]("KeyStates"),

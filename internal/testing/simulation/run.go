@@ -66,13 +66,12 @@ func newRun(seed uint64, options runOptions) *run {
 	return &run{cluster: c, profile: profile, diskBound: &diskBound{cluster: c, isPerPartition: profile.hasSplits}, wakeups: make(chan struct{})}
 }
 
-// simulateSeed returns an error if the cluster fails to start, or to make progress after healing. Violations of safety are
-// left to checkPromises.
-func (r *run) simulateSeed() error {
+// setUpBuckets starts the cluster, and creates the access keys and buckets.
+func (r *run) setUpBuckets(buckets ...string) error {
 	if err := r.createSystemBucket(r.drawNames(r.random, r.profile.systemSourceCount)); err != nil {
 		return fmt.Errorf("initialize the cluster: %w", err)
 	}
-	for _, bucket := range []string{mainBucket, scratchBucket} {
+	for _, bucket := range buckets {
 		if _, err := r.createBucket(r.names[0], bucket, r.drawNames(r.random, routing.CopyCount)); err != nil {
 			return fmt.Errorf("create bucket %s: %w", bucket, err)
 		}
@@ -84,6 +83,15 @@ func (r *run) simulateSeed() error {
 		if err != nil {
 			return fmt.Errorf("create access key %s: %w", guestKeyID, err)
 		}
+	}
+	return nil
+}
+
+// simulateSeed returns an error if the cluster fails to start, or to make progress after healing. Violations of safety are
+// left to checkPromises.
+func (r *run) simulateSeed() error {
+	if err := r.setUpBuckets(mainBucket, scratchBucket); err != nil {
+		return err
 	}
 	var actors []func(deadline time.Time)
 	if r.profile.hasLegacyBucket {

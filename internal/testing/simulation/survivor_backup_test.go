@@ -35,7 +35,7 @@ func (s *scenario) storeEmptyObject(key string, version object.Version) {
 }
 
 func TestBackupOfSurvivorDoesNotUndoWriteOfLaterEpoch(t *testing.T) {
-	for name, version := range map[string]object.Version{"timestamped": {Timestamp: math.MaxInt64}, "upgraded": object.GetUpgradeBase(0).GetSuccessor()} {
+	for name, version := range map[string]object.Version{"timestamped": {Timestamp: math.MaxInt64}, "upgraded": object.GetUpgradeBase(0, 0).GetSuccessor()} {
 		t.Run(name, func(t *testing.T) {
 			runLegacyScenario(t, func(s *scenario) {
 				var later *content

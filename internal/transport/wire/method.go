@@ -20,6 +20,8 @@ const (
 	MethodChunkToken rpc.Method = 14 // Its header starts with a Target too.
 	MethodWatch      rpc.Method = 15 // Its header starts with a Target too.
 	MethodChangeWait rpc.Method = 16
+	MethodExport     rpc.Method = 20 // Its header starts with a Target too.
+	MethodImport     rpc.Method = 21 // Only nodes call it. Its header starts with a Target too.
 )
 
 // Methods for peers, on the path of a client's request or of a config change.
@@ -52,11 +54,12 @@ const (
 	MethodCommit              rpc.Method = 96
 )
 
-// Methods for peers, for watches and webhooks.
+// Methods for peers, for watches, webhooks and standbys.
 const (
 	MethodChangePage         rpc.Method = 100
 	MethodKeyStates          rpc.Method = 101
-	MethodListWebhookWorkers rpc.Method = 102 // Its header is defined by package webhook.
+	MethodListWebhookWorkers rpc.Method = 102 // Its header is defined by package assignment.
+	MethodListStandbyWorkers rpc.Method = 103 // The same.
 )
 
 // Methods for peers that run in the background.

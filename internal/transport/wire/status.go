@@ -42,11 +42,12 @@ const (
 	// CodeSuperseded means that this attempt stored nothing and that the token's base has been overwritten. It is a
 	// conflict if no other attempt with the token can have been executed, and an unknown outcome otherwise.
 	CodeSuperseded
+	CodeWrongCluster // The bucket is a standby or has been handed over. The message names the bucket that accepts writes.
 )
 
 var codeNames = [...]string{"ok", "redirect", "unknown bucket", "no such bucket", "not found", "precondition failed",
 	"conflict", "unavailable", "outcome unknown", "overloaded", "invalid request", "access denied", "missing chunk",
-	"disk full", "already exists", "not empty", "internal error", "superseded"}
+	"disk full", "already exists", "not empty", "internal error", "superseded", "wrong cluster"}
 
 func (c Code) String() string {
 	if int(c) < len(codeNames) {
@@ -86,6 +87,18 @@ func (s *Status) Error() string {
 // NewError returns a failure with a formatted message.
 func NewError(code Code, format string, arguments ...any) *Status {
 	return &Status{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// NewRoleError returns the failure of a request that the site role of config does not admit (R23).
+func NewRoleError(config *routing.Config) *Status {
+	switch site := config.Settings.Site; site.Role {
+	case routing.RoleStandby:
+		return NewError(CodeWrongCluster, "bucket %s is a read-only standby of %s", config.Name, site.Location)
+	case routing.RoleHandedOver:
+		return NewError(CodeWrongCluster, "bucket %s has been handed over to %s", config.Name, site.Location)
+	default:
+		return NewError(CodeUnavailable, "bucket %s is being handed over to %s", config.Name, site.Location)
+	}
 }
 
 // GetStatus returns the Status in err's chain, or one with CodeInternal if there is none. err must not be nil.

@@ -61,6 +61,13 @@ function renderMoves(status) {
       h("p", { class: "muted" }, `Only the ${MAX_STATUS_BUCKET_COUNT} buckets with the worst health are listed. `, h("a", { href: "#/buckets" }, "All buckets")));
 }
 
+function renderStandbys(standbys) {
+  const rows = standbys.map((standby) => [ui.renderBucketLink(standby.name), standby.state,
+    h("span", { class: "nowrap" }, `${standby.lag_seconds.toFixed(1)} s`), standby.origin,
+    standby.origin_unfenced ? "The origin has not been fenced, and may still accept writes." : standby.error ?? ""]);
+  return ui.renderPanel("standbys", "Standbys of other clusters' buckets", ui.renderTable(["Bucket", "State", "Lag", "Origin", "Error"], rows, ""));
+}
+
 function renderProblems(status) {
   const rows = (status.buckets ?? []).filter((bucket) => bucket.health !== "moving").map((bucket) =>
     [ui.renderBucketLink(bucket.name), ui.renderBadge(bucket.health), ui.renderReason(bucket)]);
@@ -82,5 +89,6 @@ export function renderClusterPage(status) {
     renderNodeMap(status.nodes),
     renderMoves(status),
     renderProblems(status),
+    ...(status.standbys ? [renderStandbys(status.standbys)] : []),
   ];
 }

@@ -1,0 +1,218 @@
+package standby
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/access/watch"
+	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+const (
+	// keyConcurrency bounds the keys that one worker copies at a time. Each takes a round trip to the origin.
+	keyConcurrency = 1024
+	// chunkConcurrency bounds the chunks of one object that are in transit.
+	chunkConcurrency = 32
+	// maxPendingBatchCount bounds the batches that may finish before one with a large object.
+	maxPendingBatchCount = 256
+	// An object of minCheckedSize or more is first looked up in the standby, because a watch may repeat changes.
+	minCheckedSize = 16 << 10
+	// A failed step is repeated after a delay that doubles from minRetryDelay to maxRetryDelay.
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 5 * time.Second
+)
+
+// errOriginReset stops the replication for good, because the saved cursor never passes the reset.
+var errOriginReset = wire.NewError(wire.CodeConflict, "the origin has had a forced recovery, so this standby may hold the only copy of lost writes, "+
+	"and no longer follows it; force its promotion or detach it, or replicate the origin to another bucket")
+
+var errCaughtUp = errors.New("the watch has caught up")
+
+// pendingBatch is a batch whose changes are being copied.
+type pendingBatch struct {
+	cursor     string
+	caughtUpAt time.Time
+	copies     sync.WaitGroup
+}
+
+// catchUp returns once a quorum of the standby holds every write that the origin had chosen before the call (R20). No copy is
+// in flight then.
+func (w *worker) catchUp(ctx context.Context) error { return w.copyChanges(ctx, ctx, true) }
+
+// copyChanges watches the origin from the worker's cursor, until watchCtx ends or, if endsWhenCaughtUp is set, the watch has
+// caught up. It then finishes the copies that it has started, unless ctx ends. watchCtx must end if ctx does.
+func (w *worker) copyChanges(ctx, watchCtx context.Context, endsWhenCaughtUp bool) error {
+	batches, keySlots := make(chan *pendingBatch, maxPendingBatchCount), semaphore.NewWeighted(keyConcurrency)
+	var recorder sync.WaitGroup
+	recorder.Go(func() {
+		for batch := range batches {
+			if batch.copies.Wait(); ctx.Err() == nil { // A copy fails only if ctx ends.
+				w.recordBatch(batch)
+			}
+		}
+	})
+	options := watch.Options{Bucket: w.origin.name, BucketID: w.origin.bucketID, Cursor: w.tracker.getProgress().Cursor, IsFromBeginning: true,
+		OnRetry: func(err error) { w.recordFailure(wrapError(err, "watch the origin")) }}
+	err := watch.Run(watchCtx, w.origin.dispatcher, options, func(delivered watch.Batch) error {
+		for index := range delivered.Changes {
+			if delivered.Changes[index].Kind == wire.ChangeReset {
+				return errOriginReset
+			}
+		}
+		batch := &pendingBatch{cursor: delivered.Cursor, caughtUpAt: delivered.CaughtUpAt}
+		defer func() { batches <- batch }()
+		for _, change := range delivered.Changes {
+			if err := keySlots.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			batch.copies.Go(func() {
+				defer keySlots.Release(1)
+				w.copyKey(ctx, change.ListItem)
+			})
+		}
+		if endsWhenCaughtUp && !delivered.CaughtUpAt.IsZero() {
+			return errCaughtUp
+		}
+		return nil
+	})
+	close(batches)
+	if recorder.Wait(); errors.Is(err, errCaughtUp) || watchCtx.Err() != nil {
+		return ctx.Err()
+	}
+	return wrapError(err, "watch the origin")
+}
+
+func (w *worker) recordBatch(batch *pendingBatch) {
+	w.tracker.updateProgress(func(current *progress) {
+		if current.Cursor, current.Error = batch.cursor, ""; !batch.caughtUpAt.IsZero() {
+			current.CaughtUpAt = w.service.options.Clock().Add(-time.Since(batch.caughtUpAt)).UTC()
+		}
+	})
+}
+
+// retryStep calls step until it succeeds, it fails with finalCode, or ctx ends.
+func (w *worker) retryStep(ctx context.Context, finalCode wire.Code, step func() error) error {
+	for attempt := 0; ; attempt++ {
+		err := step()
+		if err == nil || wire.GetCode(err) == finalCode {
+			return err
+		} else if ctx.Err() == nil {
+			w.recordFailure(err)
+		}
+		if err := clock.Sleep(ctx, minRetryDelay+clock.ComputeBackoff(attempt, minRetryDelay, maxRetryDelay)); err != nil {
+			return err
+		}
+	}
+}
+
+// copyKey returns once a quorum of the standby holds the version of changed or a higher one, or ctx has ended.
+func (w *worker) copyKey(ctx context.Context, changed wire.ListItem) {
+	_ = w.retryStep(ctx, wire.CodeOK, func() error { return wrapError(w.tryCopyKey(ctx, &changed), fmt.Sprintf("copy key %q", changed.Key)) })
+}
+
+func (w *worker) tryCopyKey(ctx context.Context, changed *wire.ListItem) error {
+	local, bucket := w.service.options.Dispatcher, w.getRoot().Name
+	if changed.Size >= minCheckedSize {
+		if held, err := w.readStandbyEntry(ctx, changed.Key); err != nil || !held.Version.IsBelow(changed.Version) {
+			return err
+		}
+	}
+	inlineSize := changed.Size
+	if inlineSize > object.MaxInlineSize {
+		inlineSize = 0
+	}
+	if err := w.service.bufferedBytes.Acquire(ctx, inlineSize); err != nil {
+		return err
+	}
+	releaseBytes := sync.OnceFunc(func() { w.service.bufferedBytes.Release(inlineSize) })
+	defer releaseBytes()
+	found, err := w.origin.dispatcher.Export(ctx, w.origin.name, wire.ExportRequest{BucketID: w.origin.bucketID, Key: changed.Key})
+	if err != nil {
+		return wrapError(err, "read from the origin")
+	}
+	entry := &found.Entry
+	if entry.Version.IsZero() { // A forced recovery has lost the key, which the watch reports next.
+		return nil
+	}
+	if !entry.IsInline() {
+		releaseBytes() // The chunks wait for the same bytes.
+		for _, extent := range entry.Extents {
+			defer local.StartRenewals(ctx, bucket, entry.Key, extent.Blob)(nil) // Another worker may need the chunks, so none is released.
+		}
+		if err := w.copyChunks(ctx, bucket, entry); err != nil {
+			return err
+		}
+	}
+	if err := local.Import(ctx, bucket, wire.ImportRequest{BucketID: w.record.BucketID, Entry: *entry}, found.Body); err != nil {
+		return wrapError(err, "write to the standby")
+	}
+	w.countCopy(1, len(found.Body))
+	return nil
+}
+
+// copyChunks stores the chunks of entry under their IDs. It fails only if ctx ends, or if the origin has reclaimed one, so an
+// outage does not restart a large object.
+func (w *worker) copyChunks(ctx context.Context, bucket string, entry *object.Entry) error {
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(chunkConcurrency)
+	for chunk, size := range entry.IterateChunks() {
+		copies.Go(func() error {
+			return w.retryStep(ctx, wire.CodeMissingChunk, func() error {
+				return wrapError(w.tryCopyChunk(ctx, bucket, entry.Key, chunk, size), fmt.Sprintf("chunk %s of key %q", chunk, entry.Key))
+			})
+		})
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return copies.Wait()
+}
+
+func (w *worker) tryCopyChunk(ctx context.Context, bucket, key string, chunk object.ChunkID, size int64) error {
+	if err := w.service.bufferedBytes.Acquire(ctx, size); err != nil {
+		return err
+	}
+	defer w.service.bufferedBytes.Release(size)
+	data, err := w.origin.dispatcher.GetWholeChunk(ctx, w.origin.name, key, chunk, size)
+	if err != nil {
+		return wrapError(err, "read from the origin")
+	}
+	if err := w.service.options.Dispatcher.PutChunk(ctx, bucket, key, chunk, data); err != nil {
+		return wrapError(err, "write to the standby")
+	}
+	w.countCopy(0, int(size))
+	return nil
+}
+
+func (w *worker) countCopy(changeCount, byteCount int) {
+	w.service.changeCount.Add(uint64(changeCount))
+	w.service.byteCount.Add(uint64(byteCount))
+	w.tracker.updateProgress(func(current *progress) {
+		current.ChangeCount += int64(changeCount)
+		current.ByteCount += int64(byteCount)
+	})
+}
+
+// readStandbyEntry returns an entry that a quorum holds, without its body. It may be a tombstone, or have the zero version.
+func (w *worker) readStandbyEntry(ctx context.Context, key string) (*object.Entry, error) {
+	return readEntry(ctx, w.service.options.Dispatcher, w.getRoot().Name, wire.ExportRequest{BucketID: w.record.BucketID, Key: key})
+}
+
+func (w *worker) readOriginEntry(ctx context.Context, key string) (*object.Entry, error) {
+	return readEntry(ctx, w.origin.dispatcher, w.origin.name, wire.ExportRequest{BucketID: w.origin.bucketID, Key: key})
+}
+
+func readEntry(ctx context.Context, dispatcher *dispatch.Dispatcher, bucket string, request wire.ExportRequest) (*object.Entry, error) {
+	request.IsHeadOnly = true
+	found, err := dispatcher.Export(ctx, bucket, request)
+	return &found.Entry, err
+}

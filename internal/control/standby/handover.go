@@ -1,0 +1,154 @@
+package standby
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/model/requester"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+const (
+	// A promotion is given up after maxFenceCount fences, or if no catch-up within maxLagDuration is short enough for one.
+	maxFenceCount  = 5
+	maxLagDuration = 5 * time.Minute
+	// fenceGrace is how much longer than the requested refusal the origin waits for a standby that has failed.
+	fenceGrace = 3 * time.Second
+)
+
+// promoteStandby runs the requested handover (R23). It returns the origin's state once that has handed over to this bucket, and
+// otherwise nil. It withdraws the request after an error that no retry can cure.
+func (w *worker) promoteStandby(ctx context.Context, current mode) (*adminapi.HandoverReply, error) {
+	origin, err := w.runHandover(ctx, current)
+	if wire.GetCode(err) != wire.CodeConflict {
+		return origin, err
+	}
+	w.service.options.Logger.Warn("the promotion of a standby is given up", "bucket", w.getRoot().Name, "error", err)
+	return nil, w.service.records.Update(ctx, w.record.BucketID.String(), func(known *record) (*record, error) {
+		if known != nil && known.PromotionID == current.promotionID {
+			known.PromotionID, known.PromotionError = 0, wire.GetStatus(err).Message
+		}
+		return known, nil
+	})
+}
+
+func (w *worker) runHandover(ctx context.Context, current mode) (*adminapi.HandoverReply, error) {
+	// An earlier worker may have left a fence, or have committed.
+	if origin, err := w.origin.handOver(ctx, adminapi.HandoverRequest{Step: adminapi.HandoverAbort}); err != nil || w.origin.hasHandedOver(origin) {
+		return origin, err
+	}
+	if w.verifiedPromotionID != current.promotionID {
+		w.tracker.updateProgress(func(known *progress) { known.Promotion = adminapi.Promotion{} })
+		if err := w.catchUp(ctx); err != nil {
+			return nil, err
+		}
+		if err := w.verifyListings(ctx); err != nil {
+			return nil, err
+		}
+		w.verifiedPromotionID = current.promotionID
+	}
+	for w.tracker.getProgress().Promotion.FenceCount < maxFenceCount {
+		described, err := w.origin.handOver(ctx, adminapi.HandoverRequest{Step: adminapi.HandoverDescribe})
+		if err == nil {
+			err = w.reduceLag(ctx, current.maxRefusal)
+		}
+		if err != nil {
+			return nil, err
+		}
+		w.tracker.updateProgress(func(known *progress) {
+			known.Promotion.FenceCount++
+			known.Promotion.OpenUploadCount = described.OpenUploadCount
+		})
+		if origin, err := w.tryHandover(ctx, current.maxRefusal); err != nil || w.origin.hasHandedOver(origin) {
+			return origin, err
+		}
+	}
+	return nil, wire.NewError(wire.CodeConflict, "in %d attempts, the origin's last writes were not copied within the refusal of %v; pause large uploads, or raise --max-refusal",
+		maxFenceCount, current.maxRefusal)
+}
+
+// reduceLag catches up repeatedly, until that takes so little time that the writes during it can be copied under the fence.
+func (w *worker) reduceLag(ctx context.Context, maxRefusal time.Duration) error {
+	for deadline := time.Now().Add(maxLagDuration); ; {
+		startedAt := time.Now()
+		if err := w.catchUp(ctx); err != nil || time.Since(startedAt) < maxRefusal/2 {
+			return err
+		} else if startedAt.After(deadline) {
+			return wire.NewError(wire.CodeConflict, "the last catch-up took %v, and none in %v took under half of the refusal of %v; pause large uploads, or raise --max-refusal",
+				time.Since(startedAt).Round(time.Millisecond), maxLagDuration, maxRefusal)
+		}
+	}
+}
+
+// tryHandover fences the origin once, and returns its resulting state. If the final round takes too long, the origin reopens while
+// the round continues.
+func (w *worker) tryHandover(ctx context.Context, maxRefusal time.Duration) (origin *adminapi.HandoverReply, err error) {
+	w.fencedAt = time.Now()
+	abortCtx, abortNow := context.WithTimeout(ctx, maxRefusal*3/4) // The rest is for the commit and the opening, or for the abort.
+	defer abortNow()
+	fenced, err := w.origin.handOver(abortCtx, adminapi.HandoverRequest{Step: adminapi.HandoverBegin, Location: w.service.describeLocation(w.getRoot()),
+		FenceTimeout: maxRefusal + fenceGrace})
+	if err == nil && w.origin.hasHandedOver(fenced) {
+		return fenced, nil
+	}
+	var abort sync.WaitGroup
+	abort.Add(1)
+	cancelAbort := context.AfterFunc(abortCtx, func() {
+		defer abort.Done()
+		// The origin must reopen even if ctx has ended. If this fails, it does so after FenceTimeout.
+		_, _ = w.origin.handOver(context.WithoutCancel(ctx), adminapi.HandoverRequest{Step: adminapi.HandoverAbort})
+	})
+	if err == nil {
+		err = w.catchUp(ctx)
+	}
+	if err == nil && cancelAbort() {
+		return w.origin.handOver(ctx, adminapi.HandoverRequest{Step: adminapi.HandoverCommit, FenceVersion: fenced.Settings.Site.FenceVersion})
+	}
+	abortNow()
+	abort.Wait()
+	return fenced, err
+}
+
+// completeHandover opens the standby, whose origin has handed over to it.
+func (w *worker) completeHandover(ctx context.Context, origin *adminapi.HandoverReply) error {
+	if err := w.service.openStandby(ctx, w.record.BucketID, &origin.Settings); err != nil {
+		return err
+	}
+	if !w.fencedAt.IsZero() {
+		w.tracker.updateProgress(func(known *progress) { known.Promotion.RefusalSeconds = time.Since(w.fencedAt).Seconds() })
+	}
+	w.service.options.Logger.Info("a standby has taken over from its origin", "bucket", w.getRoot().Name, "origin", origin.Location)
+	return nil
+}
+
+// openStandby returns once every partition of the standby refuses imports and accepts writes. It adopts the ACL and the CORS rules
+// of originSettings, unless that is nil.
+func (s *Service) openStandby(ctx context.Context, bucketID routing.PartitionID, originSettings *routing.Settings) error {
+	ctx = requester.WithWaitCheck(ctx, nil) // The record or the origin has decided.
+	root, err := s.options.Reconfigurer.Propose(ctx, bucketID, func(current *routing.Config) (*routing.Config, error) {
+		if current.Settings.Site.Role != routing.RoleStandby {
+			return nil, nil
+		}
+		successor := current.BecomePrimary()
+		if originSettings != nil {
+			successor.Settings.IsPublicRead, successor.Settings.CORS = originSettings.IsPublicRead, originSettings.CORS
+		}
+		return successor, nil
+	})
+	if err == nil {
+		err = s.options.Reconfigurer.PropagateState(ctx, root)
+	}
+	return wrapError(err, "open the standby")
+}
+
+// forceHandover returns nil once the origin accepts no more writes, or does not exist.
+func (s *Service) forceHandover(ctx context.Context, origin *originClient, root *routing.Config) error {
+	_, err := origin.handOver(requester.WithWaitCheck(ctx, nil), adminapi.HandoverRequest{Step: adminapi.HandoverForce, Location: s.describeLocation(root)})
+	if wire.GetCode(err) == wire.CodeNoSuchBucket {
+		return nil
+	}
+	return wrapError(err, "fence")
+}

@@ -1,0 +1,147 @@
+package standby
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+// maxVerificationPause is how long a verification lists before it copies the origin's changes again.
+const maxVerificationPause = time.Second
+
+// verifyListings compares the listings of both buckets, independently of the watch, while the origin accepts writes. It copies
+// the keys that the standby lacks. It returns CodeConflict if the standby has an entry that the origin cannot have had.
+func (w *worker) verifyListings(ctx context.Context) error {
+	var differingKeys []string
+	for startAfter, caughtUpAt := "", time.Now(); ; {
+		originPage, standbyPage, err := w.listPages(ctx, startAfter)
+		if err != nil {
+			return err
+		}
+		comparison := comparePages(originPage, standbyPage)
+		differingKeys, startAfter = append(differingKeys, comparison.differingKeys...), comparison.lastKey
+		if startAfter == "" || len(differingKeys) >= wire.MaxListLimit || time.Since(caughtUpAt) > maxVerificationPause {
+			if err := w.resolveDifferences(ctx, differingKeys); err != nil {
+				return err
+			}
+			differingKeys, caughtUpAt = nil, time.Now()
+		}
+		w.tracker.updateProgress(func(current *progress) { current.Promotion.VerifiedCount += int64(comparison.keyCount) })
+		if startAfter == "" {
+			return nil
+		}
+	}
+}
+
+func (w *worker) listPages(ctx context.Context, startAfter string) (originPage, standbyPage *wire.ListReply, err error) {
+	options := dispatch.ListOptions{StartAfter: startAfter, Limit: wire.MaxListLimit}
+	var listings errgroup.Group
+	listings.Go(func() error {
+		return w.retryStep(ctx, wire.CodeWrongCluster, func() (err error) {
+			originPage, err = w.origin.dispatcher.List(ctx, w.origin.name, options)
+			return wrapError(err, "list the origin")
+		})
+	})
+	listings.Go(func() error {
+		return w.retryStep(ctx, wire.CodeOK, func() (err error) {
+			standbyPage, err = w.service.options.Dispatcher.List(ctx, w.getRoot().Name, options)
+			return wrapError(err, "list the standby")
+		})
+	})
+	err = listings.Wait()
+	return originPage, standbyPage, err
+}
+
+// pageComparison covers the keys up to lastKey, or all remaining keys if that is "".
+type pageComparison struct {
+	lastKey       string
+	keyCount      int
+	differingKeys []string
+}
+
+// comparePages compares two pages that start after the same key, as far as both reach.
+func comparePages(first, second *wire.ListReply) (comparison pageComparison) {
+	for _, page := range []*wire.ListReply{first, second} {
+		if page.IsTruncated && (comparison.lastKey == "" || page.Items[len(page.Items)-1].Key < comparison.lastKey) {
+			comparison.lastKey = page.Items[len(page.Items)-1].Key
+		}
+	}
+	for lower, higher := first.Items, second.Items; len(lower)+len(higher) > 0; comparison.keyCount++ {
+		if len(lower) == 0 || len(higher) > 0 && higher[0].Key < lower[0].Key {
+			lower, higher = higher, lower
+		}
+		item := lower[0]
+		if comparison.lastKey != "" && item.Key > comparison.lastKey {
+			break
+		}
+		if len(higher) == 0 || higher[0] != item {
+			comparison.differingKeys = append(comparison.differingKeys, item.Key)
+		}
+		if lower = lower[1:]; len(higher) > 0 && higher[0].Key == item.Key {
+			higher = higher[1:]
+		}
+	}
+	return comparison
+}
+
+// resolveDifferences tells lag from a gap and from a fork. After a catch-up, the standby's version of a key must lie between the
+// origin's versions from before and after it.
+func (w *worker) resolveDifferences(ctx context.Context, keys []string) error {
+	earlier, err := w.readEntries(ctx, keys, w.readOriginEntry)
+	if err == nil {
+		err = w.catchUp(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	held, err := w.readEntries(ctx, keys, w.readStandbyEntry)
+	if err != nil {
+		return err
+	}
+	later, err := w.readEntries(ctx, keys, w.readOriginEntry)
+	if err != nil {
+		return err
+	}
+	var copies errgroup.Group
+	copies.SetLimit(keyConcurrency)
+	for index, key := range keys {
+		if later[index].Version.IsBelow(held[index].Version) || later[index].Version == held[index].Version && later[index].ComputeDigest(nil) != held[index].ComputeDigest(nil) {
+			err = wire.NewError(wire.CodeConflict, "key %q has version %s and ETag %s in the standby, but version %s and ETag %s in the origin",
+				key, held[index].Version, held[index].GetETag(), later[index].Version, later[index].GetETag())
+			break
+		}
+		if held[index].Version.IsBelow(earlier[index].Version) {
+			w.service.options.Logger.Warn("the verification of a standby has found a change that its watch had not delivered", "bucket", w.getRoot().Name, "key", key)
+			w.tracker.updateProgress(func(current *progress) { current.Promotion.GapCount++ })
+			copies.Go(func() error {
+				w.copyKey(ctx, wire.NewChange(later[index]).ListItem)
+				return ctx.Err()
+			})
+		}
+	}
+	if err := copies.Wait(); err != nil {
+		return err
+	}
+	return err
+}
+
+func (w *worker) readEntries(ctx context.Context, keys []string, read func(context.Context, string) (*object.Entry, error)) ([]*object.Entry, error) {
+	entries := make([]*object.Entry, len(keys))
+	var reads errgroup.Group
+	reads.SetLimit(keyConcurrency)
+	for index, key := range keys {
+		reads.Go(func() error {
+			return w.retryStep(ctx, wire.CodeOK, func() (err error) {
+				entries[index], err = read(ctx, key)
+				return wrapError(err, fmt.Sprintf("verify key %q", key))
+			})
+		})
+	}
+	return entries, reads.Wait()
+}

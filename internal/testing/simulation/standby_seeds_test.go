@@ -1,0 +1,90 @@
+package simulation
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+)
+
+var handoverSeedCount = flag.Uint64("handover-seeds", 6, "the number of seeds of TestHandoverSeeds")
+
+// Both clusters have their own seeded faults, moves and splits, and the link between them fails too. An operator promotes the
+// standby meanwhile. Clients use the origin throughout, and the standby once it accepts writes.
+func TestHandoverSeeds(t *testing.T) {
+	for seed := range *handoverSeedCount {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			t.Parallel()
+			runTwoClusters(t, func(t *testing.T, setClusters func(origin, standby *cluster)) {
+				origin, standby := newRun(seed+1, runOptions{splitRate: .5}), newRun(^seed, runOptions{splitRate: .5})
+				setClusters(origin.cluster, standby.cluster)
+				simulateHandover(t, origin, standby)
+			})
+		})
+	}
+}
+
+func simulateHandover(t *testing.T, origin, standby *run) {
+	standby.profile.keyCount, standby.profile.duration = origin.profile.keyCount, origin.profile.duration
+	require.NoError(t, origin.setUpBuckets(mainBucket, scratchBucket))
+	require.NoError(t, standby.setUpBuckets(scratchBucket))
+	standby.replicateMainBucket(t)
+
+	deadline, stream, admin := time.Now().Add(origin.profile.duration), origin.random.deriveStream(), standby.newOperatorClient()
+	var actors sync.WaitGroup
+	for range origin.profile.clientCount {
+		clients := newWorkload(origin)
+		actors.Go(func() { clients.runOperations(deadline) })
+	}
+	for _, r := range []*run{origin, standby} {
+		commander, injector := newOperator(r), newFaultInjector(r)
+		r.monitor.setConfigCallback(func(config *routing.Config) {
+			r.wakeClient()
+			commander.reportConfig(config)
+			injector.injectFaultAfter(config)
+		})
+		actors.Go(func() { commander.issueCommands(deadline) })
+		actors.Go(func() { injector.injectFaults(deadline) })
+	}
+	actors.Go(func() {
+		for sleepUntil(deadline, stream.drawUniform(origin.profile.duration)) {
+			outage := pickValue(stream, origin.network.dropMessages, origin.network.holdMessages, origin.network.rejectMessages)(matchStandby())
+			time.AfterFunc(stream.drawHeavyTailed(maxMessageDelay), outage.releaseMessages)
+		}
+	})
+	var promoted *adminapi.Standby
+	promote := func() (err error) {
+		ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
+		defer cancel()
+		if promoted, err = admin.PromoteBucket(ctx, adminapi.PromoteRequest{Name: mainBucket}); err == nil && promoted.State != adminapi.StandbyPromoted {
+			err = fmt.Errorf("the standby is %+v", promoted)
+		}
+		return err
+	}
+	promotionDelay := origin.random.deriveStream().drawUniform(origin.profile.duration * 3 / 4)
+	actors.Go(func() {
+		if time.Sleep(promotionDelay); waitUntil(time.Until(deadline), promote) == nil {
+			t.Log("promoted during the faults")
+			newWorkload(standby).runOperations(deadline)
+		}
+	})
+	time.Sleep(time.Until(deadline) + time.Nanosecond)
+	origin.removeFaults()
+	standby.removeFaults()
+	actors.Wait()
+
+	require.NoError(t, waitUntil(progressTimeout, promote))
+	require.Zero(t, promoted.Promotion.GapCount)
+	require.NoError(t, waitUntil(progressTimeout, origin.advanceHealing))
+	require.NoError(t, waitUntil(progressTimeout, standby.advanceHealing))
+	require.Equal(t, routing.RoleHandedOver, origin.monitor.getNewestConfig(mainBucket).Settings.Site.Role)
+	standby.newKeyCount.Store(max(origin.newKeyCount.Load(), standby.newKeyCount.Load()))
+	require.NoError(t, standby.checkAvailability())
+}
