@@ -47,6 +47,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&bench.isFlat, "flat", false, "make the buckets of a group, and their keys, equally popular")
 	flags.Float64Var(&bench.sizeFactor, "size-factor", 1, "multiply the object sizes by this factor")
 	flags.BoolVar(&bench.hasNoSplits, "no-splits", false, "disable automatic splits in the cluster that bench starts")
+	flags.BoolVar(&options.ShouldSplitEarly, "split-early", false, "let an empty cluster split the large buckets at the start of their preload")
 	flags.IntVar(&bench.partitionCount, "partitions", 0, "initial partitions of the first group of buckets, instead of the file's")
 	flags.StringVar(&bench.partitioning, "partitioning", "", "partitioning of all buckets, instead of the file's: range or hash")
 	flags.StringVar(&bench.uploadKeys, "upload-keys", "", "order of the keys of all uploads, instead of the file's: sequential, random or time")
@@ -64,6 +65,8 @@ func newBenchCommand() *cobra.Command {
 	flags.UintVar(&options.Round, "round", 1, "`NUMBER` of this run on the preloaded data, if there is no --start-at")
 	flags.StringSliceVar(&options.PriorHistoryPaths, "prior", nil, "this shard's history `FILE`s from earlier phases")
 	flags.BoolVar(&options.HasExternalFaults, "external-faults", false, "something else injects the timeline's faults")
+	flags.BoolVar(&options.HasFinalOutage, "final-outage", false, "after the read-back, let the inject phase kill two copies of a bucket, and write to it")
+	flags.StringVar(&options.SamplePath, "history-sample", "", "write the part of the history that check compares across shards to `FILE`")
 	flags.StringVar(&options.FaultCommand, "fault-command", "", "`PROGRAM` that the inject phase calls with an action and a node ID")
 	flags.StringVar(&options.FaultNodeID, "fault-node", "", "inject only the faults of the node with this `ID`")
 	return cmd
