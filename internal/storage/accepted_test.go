@@ -180,6 +180,13 @@ func TestLazyUpdateSharesNextSyncOrStartsItsOwn(t *testing.T) {
 		putLazily("third")
 		time.Sleep(2 * minLazyDelay)
 		require.EqualValues(t, 3, f.GetSummary(testSource).ObjectCount)
+
+		f.SetUtilization(1)
+		putLazily("fourth")
+		time.Sleep(maxLazyDelay - time.Millisecond)
+		require.EqualValues(t, 3, f.GetSummary(testSource).ObjectCount, "a busy store waits longer")
+		time.Sleep(2 * time.Millisecond)
+		require.EqualValues(t, 4, f.GetSummary(testSource).ObjectCount)
 	})
 }
 

@@ -24,7 +24,7 @@ const (
 	asyncLockTimeout   = 100 * time.Microsecond
 	// The changes of UpdateLazily wait for another update, whose fdatasync they would share, for minLazyDelay or as long as
 	// lazyDelaySyncCount fdatasyncs take. An fdatasync of their own would delay the next write by that time.
-	minLazyDelay       = 50 * time.Millisecond
+	minLazyDelay       = 5 * time.Millisecond
 	lazyDelaySyncCount = 2
 	// The buffers of a larger group are not reused.
 	maxSpareBytes = 4 << 20
@@ -231,7 +231,7 @@ func (s *Store) runTransaction(fn func(*Transaction) error, mode updateMode) (*g
 	}
 	if mode.isLazy {
 		if open.updateCount == 0 && !hadFrame && open.hasFrame() {
-			a.lazyTimer.Reset(max(minLazyDelay, lazyDelaySyncCount*s.GetSyncLatency()))
+			a.lazyTimer.Reset(max(minLazyDelay, s.pacing.Load().lazyDelay, lazyDelaySyncCount*s.GetSyncLatency()))
 		}
 		return open, err
 	}

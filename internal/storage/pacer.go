@@ -17,7 +17,10 @@ const (
 	minSaturatedUtilization, maxSaturatedUtilization = 0.7, 0.85
 	maxPacingLevel                                   = 2.5
 	maxPacerCores                                    = 4
-	pacerWindowSize                                  = 64 // In commits.
+	// A lazy update waits longer for another fdatasync on a busy node: up to maxLazyDelay, between these utilizations.
+	minLazyUtilization, maxLazyUtilization = 0.2, 0.4
+	maxLazyDelay                           = 50 * time.Millisecond
+	pacerWindowSize                        = 64 // In commits.
 )
 
 // pacingLimits end the wait of a group for more updates.
@@ -25,6 +28,7 @@ type pacingLimits struct {
 	interval    time.Duration
 	updateCount int
 	byteCount   int64
+	lazyDelay   time.Duration // For a group of only lazy updates.
 }
 
 // SetUtilization reports the process's CPU use, as a fraction of GOMAXPROCS. Commits are paced only while it is high.
@@ -36,7 +40,8 @@ func computePacingLimits(utilization float64, coreCount int) pacingLimits {
 	utilization *= float64(max(coreCount, maxPacerCores)) / maxPacerCores
 	getShare := func(low, high float64) float64 { return min(max((utilization-low)/(high-low), 0), 1) }
 	level := getShare(minPacedUtilization, maxPacedUtilization) + (maxPacingLevel-1)*getShare(minSaturatedUtilization, maxSaturatedUtilization)
-	return pacingLimits{time.Duration(level * float64(commitInterval)), int(max(level, 1) * pacedUpdates), int64(max(level, 1) * pacedGroupBytes)}
+	return pacingLimits{time.Duration(level * float64(commitInterval)), int(max(level, 1) * pacedUpdates), int64(max(level, 1) * pacedGroupBytes),
+		time.Duration(getShare(minLazyUtilization, maxLazyUtilization) * float64(maxLazyDelay))}
 }
 
 // commitPacer decides how many updates a group waits for, until the commit interval has passed since the previous one
