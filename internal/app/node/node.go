@@ -59,7 +59,7 @@ type Options struct {
 	Secret                    auth.Secret
 	OtherSecrets              auth.Secrets      // Those that other nodes may use during a rotation.
 	Store                     storage.Options   // Start sets NodeID, Logger and the callbacks.
-	Admission                 admission.Options // Start sets Serve, TryServe and OnRefusal.
+	Admission                 admission.Options // Start sets Serve, TryServe, OnRefusal and EventLoop.
 	Transport                 rpc.Transport     // Authenticates with the peer credential.
 	EventLoop                 *rpc.EventLoop    // That of Transport, or nil.
 	// Continuity gates the new peer connections of Transport and of the node's server, but not those of HeartbeatTransport (R18).
@@ -161,7 +161,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.meter = keysample.NewMeter(func(rootID routing.PartitionID, routingKey string) *routing.Config {
 		return n.Directory.FindPartition(rootID, routingKey)
 	})
-	options.Admission.OnRefusal = n.recordRefusal
+	options.Admission.OnRefusal, options.Admission.EventLoop = n.recordRefusal, options.EventLoop
 	n.Admission = admission.NewController(options.Admission)
 	n.loopback = &loopback{Transport: options.Transport, address: options.Address, identity: n.identity, serve: serve,
 		tryServe: mux.TryServeCall, handoff: make(chan *rpc.Call)}

@@ -33,10 +33,10 @@ const slotBytes = 32 << 10
 
 func newQueues() [ClassCount]*fairQueue {
 	return [ClassCount]*fairQueue{
-		ClassPeer:         newFairQueue(capacity{4096, 1 << 15, 96 << 20}, nil),
-		ClassContinuation: newFairQueue(capacity{1024, 1 << 13, 32 << 20}, newOverloadDetector()),
-		ClassNew:          newFairQueue(capacity{2048, 1 << 15, 96 << 20}, newOverloadDetector()),
-		ClassBackground:   newFairQueue(capacity{1024, 1 << 14, 16 << 20}, nil),
+		ClassPeer:         newFairQueue(capacity{4096, 1 << 15, 96 << 20}, false),
+		ClassContinuation: newFairQueue(capacity{1024, 1 << 13, 32 << 20}, true),
+		ClassNew:          newFairQueue(capacity{2048, 1 << 15, 96 << 20}, true),
+		ClassBackground:   newFairQueue(capacity{1024, 1 << 14, 16 << 20}, false),
 	}
 }
 

@@ -10,8 +10,17 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
+	"github.com/reelhouse/reelstore/internal/flow/overload"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+const (
+	// maxTransitDelay bounds the weight of a caller whose clock has jumped.
+	maxTransitDelay = 500 * time.Millisecond
+	// sheddingDuration is how long all retries are refused after a first attempt was. Most duplicate a request that
+	// another node serves.
+	sheddingDuration = 500 * time.Millisecond
 )
 
 // Options configure a Controller.
@@ -27,6 +36,7 @@ type Options struct {
 	// exists to reproduce the collapse under overload that journal/admission-policy.md describes.
 	IsDisabled   bool
 	MemoryBudget *membudget.Budget // May be nil.
+	EventLoop    *rpc.EventLoop    // May be nil.
 }
 
 // Controller is an rpc.Handler and an rpc.Gate. It has no timer and no running goroutine while it is idle.
@@ -35,6 +45,7 @@ type Controller struct {
 	tryServe       wire.NonBlockingHandler
 	onRefusal      func(rpc.Method, []byte)
 	requeue        func(*rpc.Call) // Bound once, so that a call allocates nothing for it.
+	eventLoop      *rpc.EventLoop
 	isDisabled     bool
 	processorCount int
 	hashSeed       maphash.Seed
@@ -44,16 +55,16 @@ type Controller struct {
 	// isFiltering is set while a refusal is likely. Otherwise FilterCall admits small requests without the mutex.
 	isFiltering   atomic.Bool
 	isLimiting    atomic.Bool
+	isSaturated   atomic.Bool
 	externalCount atomic.Int64
 
 	mutex                   sync.Mutex
 	queues                  [ClassCount]*fairQueue
 	statistics              [ClassCount]ClassStatistics
 	probe                   pollProbe
-	rotation                rotation
-	throttled               []*connectionThrottle
-	throttledAt             time.Time // When the last throttle began.
-	peakThrottledCount      int       // Of the current overload. While it is positive, resumeConnections has a timer.
+	round                   overload.Round
+	refusedAt               time.Time
+	hasCreditTimer          bool
 	reads, externalRefusals delaySchedule
 	idleWorkers             []chan bool
 	workerCount             int
@@ -70,13 +81,13 @@ func NewController(options Options) *Controller {
 		tryServe:       options.TryServe,
 		serve:          options.Serve,
 		onRefusal:      options.OnRefusal,
+		eventLoop:      options.EventLoop,
 		isDisabled:     options.IsDisabled,
 		processorCount: processorCount,
 		hashSeed:       maphash.MakeSeed(),
 		refusals:       newRefusalTable(),
 		load:           loadGauge{epoch: time.Now()},
 		queues:         newQueues(),
-		rotation:       rotation{period: minPeriod, startedAt: time.Now()},
 	}
 	c.requeue = c.continueCall
 	for _, queue := range c.queues {
@@ -116,20 +127,25 @@ func respondClosed(call *rpc.Call) {
 // FilterCall implements rpc.Gate.
 func (c *Controller) FilterCall(preview *rpc.Preview) rpc.Verdict {
 	inputWait := preview.ReadyWait
-	if c.queues[ClassNew].detector.isSaturated.Load() { // Otherwise a longer transit is due to the caller's network.
+	if c.isSaturated.Load() { // Otherwise a longer transit is due to the caller's network.
 		inputWait = max(inputWait, min(preview.TransitDelay, maxTransitDelay))
 	}
-	if c.isDisabled || preview.Size < slotBytes && inputWait < lateInputWait && !c.isFiltering.Load() {
+	if c.isDisabled || preview.Size < slotBytes && inputWait < overload.LateInputWait && !c.isFiltering.Load() {
 		return rpc.Verdict{}
 	}
 	class, key := classifyRequest(preview.Method, preview.HeaderPrefix, preview.IsPeer)
 	key = separateLongFlow(key, preview.Timeout)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if detector := c.queues[ClassNew].detector; class == ClassNew && inputWait >= max(lateInputWait, detector.targetDelay) {
-		detector.lateInputCount++
+	request := newArrival(class, key, preview.ReceivedAt, preview.Timeout, preview.IsRetry)
+	if class == ClassNew {
+		policy := c.queues[ClassNew].policy
+		if policy.RecordInput(key, inputWait); policy.NeedsArrivals() && !c.isFiltering.Load() {
+			c.isFiltering.Store(true)
+		}
+		request.InputWait = inputWait
 	}
-	verdict := c.filterRequest(preview, &arrival{class, key, preview.ReceivedAt, preview.Timeout, preview.IsRetry, inputWait, 0})
+	verdict := c.filterRequest(preview, request)
 	if verdict.Refusal != nil && !verdict.IsAdmitted {
 		c.reportRefusal(preview.Method, preview.HeaderPrefix, preview.IsRetry)
 	}
@@ -186,7 +202,7 @@ func (c *Controller) enqueueCall(call *rpc.Call, class Class, key uint64, now ti
 		c.statistics[class].AdmittedCount++
 		c.goroutines.Go(func() { c.serve(call) })
 		c.mutex.Unlock()
-	case (!call.HasPassedGate || queue.isFull(key)) && c.decideRequest(&arrival{class, key, now, call.Timeout, call.IsRetry, 0, c.rotation.assignOffset()}).isRefused:
+	case (!call.HasPassedGate || queue.isFull(key)) && c.decideRequest(newArrival(class, key, now, call.Timeout, call.IsRetry)).IsRefused:
 		c.mutex.Unlock()
 		c.refuseTask(t)
 	default:
@@ -199,29 +215,25 @@ func (c *Controller) enqueueCall(call *rpc.Call, class Class, key uint64, now ti
 
 // arrival describes a new request.
 type arrival struct {
-	class      Class
-	key        uint64
-	receivedAt time.Time
-	timeout    time.Duration
-	isRetry    bool
-	inputWait  time.Duration
-	position   float64 // Of its connection in the rotation. A request without a connection gets one of its own.
+	overload.Request
+	class Class
+}
+
+func newArrival(class Class, key uint64, receivedAt time.Time, timeout time.Duration, isRetry bool) *arrival {
+	return &arrival{overload.Request{Flow: key, ReceivedAt: receivedAt, IsRetry: isRetry, MayWaitLong: timeout >= wire.LongTimeout}, class}
 }
 
 // decideRequest decides on a new request and counts a refusal. The caller holds the mutex.
-func (c *Controller) decideRequest(request *arrival) (outcome decision) {
+func (c *Controller) decideRequest(request *arrival) (outcome overload.Decision) {
 	queue := c.queues[request.class]
-	c.observeQueue(queue, request.receivedAt)
-	if queue.detector != nil && queue.detector.isActive {
-		outcome = queue.detector.decideRequest(request, queue)
+	if c.observeQueue(queue, request.ReceivedAt); queue.policy != nil {
+		outcome = queue.policy.DecideRequest(&request.Request)
+		outcome.IsRefused = outcome.IsRefused || request.IsRetry && c.isLimiting.Load()
 	}
-	if !outcome.isRefused && request.isRetry && queue.detector != nil && c.queues[ClassNew].detector.isShedding(request.receivedAt) {
-		outcome = decision{isRefused: true}
+	if outcome.IsRefused {
+		c.refusedAt = request.ReceivedAt
 	}
-	if !outcome.isRefused && queue.isFull(request.key) {
-		outcome = decision{true, scopeFlow}
-	}
-	if outcome.isRefused {
+	if outcome.IsRefused = outcome.IsRefused || queue.isFull(request.Flow); outcome.IsRefused {
 		c.statistics[request.class].RefusedCount++
 		if !c.isFiltering.Load() {
 			c.isFiltering.Store(true)
@@ -230,21 +242,17 @@ func (c *Controller) decideRequest(request *arrival) (outcome decision) {
 	return outcome
 }
 
-// observeQueue feeds the queue's detector, and publishes the result at the end of a window. The caller holds the mutex.
+// observeQueue feeds the queue's policy, and publishes the result at the end of a window. The caller holds the mutex.
 func (c *Controller) observeQueue(queue *fairQueue, now time.Time) {
-	if queue.detector == nil || !queue.detector.observeDelay(now, queue.length) {
+	if queue.policy == nil || !queue.policy.ObserveQueue(now) {
 		return
 	}
-	var delay time.Duration
-	var isOverloaded, isRefusing bool
-	for _, class := range [...]Class{ClassContinuation, ClassNew} {
-		other := c.queues[class]
-		if other.detector.observeDelay(now, other.length); other.detector.isOverloaded {
-			isOverloaded, isRefusing = true, isRefusing || now.Sub(other.detector.refusedAt) < loadLifetime
-		}
-		delay = max(delay, other.detector.meanDelay)
-	}
-	c.isFiltering.Store(isOverloaded || c.queues[ClassNew].detector.isActive)
-	c.isLimiting.Store(c.queues[ClassNew].detector.levels.isLimiting())
-	c.load.publishLoad(now, delay, isRefusing)
+	fresh, continued := c.queues[ClassNew].policy, c.queues[ClassContinuation].policy
+	fresh.ObserveQueue(now)
+	continued.ObserveQueue(now)
+	isLimiting := fresh.HasSuspensions() || fresh.HasLimitedSince(now.Add(-sheddingDuration))
+	c.isFiltering.Store(fresh.NeedsArrivals() || continued.NeedsArrivals())
+	c.isLimiting.Store(isLimiting)
+	c.load.publishLoad(now, max(fresh.GetMeanDelay(), continued.GetMeanDelay()), isLimiting || now.Sub(c.refusedAt) < loadLifetime)
+	c.scheduleCreditReturns()
 }

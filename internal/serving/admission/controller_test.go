@@ -182,7 +182,9 @@ func TestOverdueProbeHoldsClientsButNotPeersAndOrdersTheBacklog(t *testing.T) {
 		controller := NewController(Options{Serve: func(call *rpc.Call) { started <- call.Method }})
 		defer controller.Close()
 		controller.processorCount = 0 // No worker is woken; the test runs the tasks.
-		controller.probe = pollProbe{isOutstanding: true, workPeriod: minWorkPeriod}
+		for ; !controller.round.IsExhausted(time.Now()); time.Sleep(time.Millisecond) {
+			controller.round.RecordStart(time.Now(), 1, true)
+		}
 		for _, method := range []rpc.Method{wire.MethodFeed, wire.MethodGet, wire.MethodPut, wire.MethodVersions} {
 			sendMany(t, controller, 4, method, 1, new(outcomes))
 		}
@@ -196,7 +198,7 @@ func TestOverdueProbeHoldsClientsButNotPeersAndOrdersTheBacklog(t *testing.T) {
 		}
 		const feed, get, put, versions = wire.MethodFeed, wire.MethodGet, wire.MethodPut, wire.MethodVersions
 		require.Equal(t, []rpc.Method{versions, versions, versions, versions}, runTasks())
-		controller.probe.recordReturn(time.Now(), minWorkPeriod)
+		controller.round.End(time.Now())
 		require.Equal(t, []rpc.Method{feed, put, put, put, get, put, get, get, get, feed, feed, feed}, runTasks())
 	})
 }
@@ -206,7 +208,7 @@ func TestPollProbeLosesNoCall(t *testing.T) {
 	controller := NewController(Options{Serve: func(*rpc.Call) { served.Done() }})
 	require.NoError(t, controller.StartPollProbe())
 	require.Error(t, controller.StartPollProbe())
-	const batchCount, batchSize = 200, minQueueLimit / 2
+	const batchCount, batchSize = 200, maxBypassedLength / 2
 	for range batchCount {
 		served.Add(batchSize)
 		for range batchSize {
@@ -217,7 +219,7 @@ func TestPollProbeLosesNoCall(t *testing.T) {
 		served.Wait()
 	}
 	controller.Close()
-	assert.False(t, controller.probe.sentAt.IsZero())
+	assert.NotZero(t, controller.round)
 	assert.EqualValues(t, batchCount*batchSize, controller.GetStatistics().Classes[ClassNew].AdmittedCount)
 }
 
@@ -241,10 +243,10 @@ func TestLongTimeoutsQueueInAClosedLoopButAreRefusedUnderOverload(t *testing.T) 
 			sentCount = servedCount + depth
 		})
 		offerLoad(3*time.Second, func(int) { sendCalls(20, &overload) })
-		time.Sleep(3 * maxLongDelay)
+		time.Sleep(3 * time.Second)
 		servedCount, refusedCount := overload.getCounts()
 		require.Equal(t, 60_000, servedCount+refusedCount)
 		require.Greater(t, servedCount, 5400)
-		require.Less(t, overload.getMaxLatency(), 2*maxLongDelay)
+		require.Less(t, overload.getMaxLatency(), 2*time.Second)
 	})
 }

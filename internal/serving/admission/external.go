@@ -46,11 +46,10 @@ func (c *Controller) waitForTurn(key uint64) (isAdmitted bool) {
 	var decision chan bool
 	c.mutex.Lock()
 	switch {
-	case c.isClosed || c.decideRequest(&arrival{class: ClassNew, key: key, receivedAt: now, timeout: externalTimeout,
-		position: c.rotation.assignOffset()}).isRefused:
+	case c.isClosed || c.decideRequest(newArrival(ClassNew, key, now, externalTimeout, false)).IsRefused:
 	case c.externalCount.Load() >= maxExternalRequests:
 		c.statistics[ClassNew].RefusedCount++
-	case queue.length == 0 && !c.probe.isOverdue(now):
+	case queue.length == 0 && !c.round.IsExhausted(now):
 		c.recordStart(ClassNew, now, 0, 0, 1)
 		queue.recordEnd()
 		isAdmitted = true

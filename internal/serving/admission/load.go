@@ -7,12 +7,15 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/flow/overload"
 )
 
 const (
 	// loadLifetime is how long a measurement holds without a newer one.
-	loadLifetime  = 4 * windowDuration
-	fullLoadDelay = 15 * time.Millisecond
+	loadLifetime = 4 * overload.WindowDuration
+	// From saturatedUtilization on, packets queue in the network stack, where only their transit time shows them.
+	saturatedUtilization = 0.85
+	fullLoadDelay        = 15 * time.Millisecond
 	// yieldLoad is the load from which background work waits. It is a mean queueing delay of about 2 ms.
 	yieldLoad = 96
 	maxYield  = 100 * time.Millisecond
@@ -35,7 +38,7 @@ func (g *loadGauge) publishLoad(now time.Time, meanDelay time.Duration, isRefusi
 
 // SetUtilization tells the Controller how busy the node's processors are, from 0 to 1.
 func (c *Controller) SetUtilization(utilization float64) {
-	c.queues[ClassNew].detector.isSaturated.Store(utilization > saturatedUtilization)
+	c.isSaturated.Store(utilization > saturatedUtilization)
 }
 
 // GetLoad returns 255 while requests are refused. Otherwise it returns 0 to 254 in proportion to the square root of

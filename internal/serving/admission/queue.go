@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
+	"github.com/reelhouse/reelstore/internal/flow/overload"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 )
 
@@ -32,9 +33,9 @@ type flow struct {
 }
 
 // recordDequeue reports whether t, which has just left the queue, was queued during a stall of its flow: an interval of
-// minStallDuration in which tasks were running and none started, as when they wait for a quorum.
+// overload.MaxDelay in which tasks were running and none started, as when they wait for a quorum.
 func (f *flow) recordDequeue(t *task, now time.Time) (wasStalled bool) {
-	if f.usedSlots > t.slotCount && now.Sub(f.dequeuedAt) >= minStallDuration {
+	if f.usedSlots > t.slotCount && now.Sub(f.dequeuedAt) >= overload.MaxDelay {
 		f.stallEndedAt = now
 	}
 	f.dequeuedAt = now
@@ -53,7 +54,7 @@ type capacity struct {
 type fairQueue struct {
 	capacity      capacity
 	memory        *membudget.Budget // Counts the queued bytes.
-	detector      *overloadDetector // Nil for a class that is refused only at its capacity.
+	policy        *overload.Policy  // Nil for a class that is refused only at its capacity.
 	flows         map[uint64]*flow
 	head, tail    *flow // The flows with queued tasks.
 	activeCount   int   // How many of those there are.
@@ -61,8 +62,12 @@ type fairQueue struct {
 	usedSlots     int
 }
 
-func newFairQueue(limits capacity, detector *overloadDetector) *fairQueue {
-	return &fairQueue{capacity: limits, detector: detector, flows: map[uint64]*flow{}}
+func newFairQueue(limits capacity, hasPolicy bool) *fairQueue {
+	q := &fairQueue{capacity: limits, flows: map[uint64]*flow{}}
+	if hasPolicy {
+		q.policy = overload.NewPolicy(q)
+	}
+	return q
 }
 
 // isFull reports whether the flow with key has reached its share of the queue's memory.
@@ -74,7 +79,14 @@ func (q *fairQueue) isFull(key uint64) bool {
 	return length >= q.capacity.length || int64(bytes) >= q.memory.ComputeLimit(int64(q.bytes), int64(q.capacity.bytes))
 }
 
-func (q *fairQueue) getFlowLength(key uint64) int {
+// GetLength implements overload.Queue.
+func (q *fairQueue) GetLength() int { return q.length }
+
+// GetFlowCount implements overload.Queue.
+func (q *fairQueue) GetFlowCount() int { return q.activeCount }
+
+// GetFlowLength implements overload.Queue.
+func (q *fairQueue) GetFlowLength(key uint64) int {
 	if f := q.flows[key]; f != nil {
 		return f.length
 	}
@@ -137,8 +149,8 @@ func (q *fairQueue) releaseSlots(t *task) {
 
 // recordEnd counts a request that has ended, or that holds no slot.
 func (q *fairQueue) recordEnd() {
-	if q.detector != nil {
-		q.detector.interval.endCount++
+	if q.policy != nil {
+		q.policy.RecordEnd()
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/flow/overload"
 	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -22,8 +23,8 @@ func TestBurstThatQueuesDuringAStallIsServed(t *testing.T) {
 			call.IsBulk = false
 			controller.HandleCall(call)
 		}
-		for range stallDuration / windowDuration {
-			time.Sleep(windowDuration)
+		for range stallDuration / overload.WindowDuration {
+			time.Sleep(overload.WindowDuration)
 			hedge := newCall(t, wire.MethodGet, 1, new(outcomes))
 			hedge.IsBulk, hedge.IsRetry = false, true
 			controller.HandleCall(hedge)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/flow/overload"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -20,8 +21,8 @@ const (
 	violationMemory = 30 * time.Second
 	// peerThrottle is short, because a forwarder serves many clients and limits its own requests in flight.
 	peerThrottle = 10 * time.Millisecond
-	// A throttle of retries lasts as long as the overload has, up to maxRetryThrottle.
-	maxRetryThrottle = 2 * time.Second
+	// retryThrottle is how long a connection sends no retries after one was refused. It is half the time to recover.
+	retryThrottle = time.Second
 	// refusalDelay is about how long a refusal waits if it would provoke another retry.
 	refusalDelay = 1200 * time.Millisecond
 	// Each delayed refusal costs a timer and a packet, so beyond maxDelayedRefusals per throttle retries get no answer.
@@ -31,8 +32,7 @@ const (
 // connectionThrottle is the state of a connection that has sent a request under overload. All its throttles end together.
 type connectionThrottle struct {
 	connection      rpc.Resumer
-	offset          float64   // In the rotation.
-	isListed        bool      // In Controller.throttled.
+	credit          overload.Credit
 	beganAt, endsAt time.Time // Of the last throttle. beganAt is when its scope last grew.
 	flowKeys        []uint64
 	coversAllFlows  bool
@@ -48,12 +48,6 @@ type connectionThrottle struct {
 // of a connection that was paused.
 func (t *connectionThrottle) coversRequest(key uint64, sentAt time.Time) bool {
 	return sentAt.Before(t.endsAt) && (t.coversAllFlows || slices.Contains(t.flowKeys, key))
-}
-
-// isBelowLevel reports whether a connection at position may send some of the requests that the throttle covers.
-func (t *connectionThrottle) isBelowLevel(levels *levelTable, position float64) bool {
-	return position < levels.commonLevel &&
-		(t.coversAllFlows || slices.ContainsFunc(t.flowKeys, func(key uint64) bool { return position < levels.getLevel(key) }))
 }
 
 func (t *connectionThrottle) isViolated(now time.Time) bool {
@@ -73,7 +67,7 @@ func (t *connectionThrottle) reserveDelayedRefusal() bool {
 
 // extendScope adds the flow with key to the throttle, or all flows.
 func (t *connectionThrottle) extendScope(key uint64, isFlowOnly bool, now time.Time) {
-	if t.beganAt = now; isFlowOnly && len(t.flowKeys) < maxLimitedFlows {
+	if t.beganAt = now; isFlowOnly && len(t.flowKeys) < overload.MaxHotFlowCount {
 		t.flowKeys = append(t.flowKeys, key)
 	} else {
 		t.coversAllFlows = true
@@ -92,15 +86,15 @@ func (c *Controller) filterRequest(preview *rpc.Preview, request *arrival) rpc.V
 	now, sentAt := preview.ReceivedAt, preview.ReceivedAt.Add(-max(preview.Backlog, preview.ReadyWait))
 	throttle, hasState := preview.GateState.(*connectionThrottle)
 	if !hasState {
-		throttle = &connectionThrottle{connection: preview.Connection, offset: c.rotation.assignOffset()}
+		throttle = &connectionThrottle{connection: preview.Connection}
+		throttle.credit.Owner = throttle
 		preview.GateState = throttle
 	}
-	request.position = c.rotation.getPosition(throttle.offset, now)
-	if request.class == ClassNew && throttle.coversRequest(request.key, sentAt) {
-		if throttle.isEarly && sentAt.Before(throttle.beganAt) && !throttle.isViolated(now) && !c.decideRequest(request).isRefused {
+	if request.class == ClassNew && throttle.coversRequest(request.Flow, sentAt) {
+		if throttle.isEarly && sentAt.Before(throttle.beganAt) && !throttle.isViolated(now) && !c.decideRequest(request).IsRefused {
 			return rpc.Verdict{}
 		}
-		if estimateEarliestSendTime(preview).Sub(throttle.beganAt) > throttleGrace+2*c.probe.meanWait {
+		if estimateEarliestSendTime(preview).Sub(throttle.beganAt) > throttleGrace+2*c.round.GetMeanDuration() {
 			throttle.recordLateRequest(now)
 		}
 		c.statistics[ClassNew].RefusedCount++
@@ -108,9 +102,9 @@ func (c *Controller) filterRequest(preview *rpc.Preview, request *arrival) rpc.V
 	}
 	outcome := c.decideRequest(request)
 	switch {
-	case !outcome.isRefused && (outcome.scope == scopeNone || request.class != ClassNew || preview.Method != wire.MethodGet):
+	case !outcome.IsRefused && (outcome.Scope == overload.ScopeNone || request.class != ClassNew || preview.Method != wire.MethodGet):
 		return rpc.Verdict{}
-	case outcome.scope == scopeNone || request.class != ClassNew:
+	case outcome.Scope == overload.ScopeNone || request.class != ClassNew:
 		return c.refuseRequest(throttle, preview)
 	}
 	if !now.Before(throttle.endsAt) {
@@ -119,21 +113,22 @@ func (c *Controller) filterRequest(preview *rpc.Preview, request *arrival) rpc.V
 		}
 		throttle.flowKeys, throttle.coversAllFlows, throttle.lateCount = throttle.flowKeys[:0], false, 0
 		throttle.delayedCount = 0
-		c.startThrottle(throttle, now)
 	}
-	throttle.extendScope(request.key, outcome.scope == scopeFlow, now)
+	c.queues[ClassNew].policy.SuspendCredit(&throttle.credit, request.Flow, now)
+	throttle.endsAt = throttle.credit.GetReturnTime()
+	throttle.extendScope(request.Flow, outcome.Scope == overload.ScopeFlow, now)
 	verdict := c.enforceThrottle(throttle, preview, false)
-	if verdict.IsAdmitted, throttle.isEarly = !outcome.isRefused, !outcome.isRefused; throttle.isEarly {
+	if verdict.IsAdmitted, throttle.isEarly = !outcome.IsRefused, !outcome.IsRefused; throttle.isEarly {
 		throttle.beganAt = now.Add(throttleGrace) // The caller learns of it only with an answer.
 	}
 	return verdict
 }
 
 func (c *Controller) filterPeerRequest(preview *rpc.Preview, request *arrival) (verdict rpc.Verdict) {
-	if !c.decideRequest(request).isRefused {
+	if !c.decideRequest(request).IsRefused {
 		return verdict
 	}
-	if verdict.Refusal = c.refusals.chooseRefusal(0).header; request.class == ClassContinuation && !request.isRetry {
+	if verdict.Refusal = c.refusals.chooseRefusal(0).header; request.class == ClassContinuation && !request.IsRetry {
 		verdict.Throttle, verdict.ScopeSize = peerThrottle, measureScope(preview)
 	}
 	return verdict
@@ -148,8 +143,7 @@ func (c *Controller) refuseRequest(throttle *connectionThrottle, preview *rpc.Pr
 	case now.Before(throttle.retriesEndAt):
 		verdict.Delay, verdict.IsSilent = clock.AddJitter(refusalDelay), throttle.isViolated(now) || !throttle.reserveDelayedRefusal()
 	default:
-		overloadDuration := now.Sub(c.queues[ClassNew].detector.overloadedAt)
-		verdict.Throttle, verdict.IsRetryOnly = min(max(overloadDuration, sheddingDuration), maxRetryThrottle), true
+		verdict.Throttle, verdict.IsRetryOnly = retryThrottle, true
 		throttle.retriesEndAt, throttle.delayedCount = now.Add(verdict.Throttle), 0
 	}
 	return verdict
@@ -178,7 +172,7 @@ func (c *Controller) enforceThrottle(throttle *connectionThrottle, preview *rpc.
 			verdict.Pause = min(remaining, provenAt.Sub(now))
 		}
 	} else if remaining > 0 && !now.Before(throttle.pausedUntil) {
-		verdict.Pause = min(remaining, c.reads.reserveDelay(now, c.queues[ClassNew].detector.convertToDuration(startsPerRead), maxPause))
+		verdict.Pause = min(remaining, c.reads.reserveDelay(now, c.queues[ClassNew].policy.EstimateDuration(startsPerRead), maxPause))
 		throttle.pausedUntil = now.Add(verdict.Pause)
 	}
 	return verdict

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/flow/overload"
 	"github.com/reelhouse/reelstore/internal/testing/bubble"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -200,7 +201,7 @@ func TestLateInputThrottlesConnectionsAlthoughTheQueueIsEmpty(t *testing.T) {
 func TestOnlyARequestSentLongAfterItsThrottleMayCloseTheConnection(t *testing.T) {
 	controller, start := NewController(Options{}), time.Now()
 	defer controller.Close()
-	throttle := &connectionThrottle{beganAt: start, endsAt: start.Add(maxPeriod), coversAllFlows: true, violatedAt: start}
+	throttle := &connectionThrottle{beganAt: start, endsAt: start.Add(overload.MaxSuspension), coversAllFlows: true, violatedAt: start}
 	enforceThrottle := func(age, backlog time.Duration) rpc.Verdict {
 		return controller.enforceThrottle(throttle, &rpc.Preview{ReceivedAt: start.Add(age), Backlog: backlog}, true)
 	}
@@ -210,7 +211,7 @@ func TestOnlyARequestSentLongAfterItsThrottleMayCloseTheConnection(t *testing.T)
 	require.False(t, enforceThrottle(4*time.Second, 2*time.Second).MayClose)
 	verdict = enforceThrottle(4*time.Second, 0)
 	require.True(t, verdict.MayClose)
-	require.Equal(t, maxPeriod-4*time.Second, verdict.Pause)
+	require.Equal(t, overload.MaxSuspension-4*time.Second, verdict.Pause)
 }
 
 func TestHangingBucketWithFewArrivalsThrottlesNoOtherBucket(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 // requests that do not block runs on one goroutine. The caller holds the mutex.
 func (c *Controller) wakeWorker(now time.Time) {
 	startableCount := c.queues[ClassPeer].length
-	if !c.probe.isOverdue(now) {
+	if !c.round.IsExhausted(now) {
 		startableCount += c.queues[ClassContinuation].length + c.queues[ClassNew].length + c.queues[ClassBackground].length
 	}
 	if c.wakingCount >= min(startableCount, c.processorCount) {
@@ -84,7 +85,7 @@ func (c *Controller) popTask(now time.Time) (*task, Class) {
 	if t := c.queues[ClassPeer].popRequest(); t != nil {
 		return t, ClassPeer
 	}
-	if c.probe.isOverdue(now) {
+	if c.round.IsExhausted(now) {
 		return nil, 0
 	}
 	first, second := ClassContinuation, ClassNew
@@ -114,7 +115,7 @@ func (c *Controller) popTask(now time.Time) (*task, Class) {
 
 // decideStart reports whether a task that has left its queue is still worth running.
 func (c *Controller) decideStart(t *task, class Class, now time.Time) bool {
-	statistics, detector, delay := &c.statistics[class], t.queue.detector, now.Sub(t.enqueuedAt)
+	statistics, policy, delay := &c.statistics[class], t.queue.policy, now.Sub(t.enqueuedAt)
 	timeout := externalTimeout
 	if t.call != nil {
 		timeout = t.call.Timeout
@@ -125,23 +126,25 @@ func (c *Controller) decideStart(t *task, class Class, now time.Time) bool {
 	case t.call != nil && delay >= timeout:
 		statistics.ExpiredCount++
 		return false
-	case detector != nil && !wasStalled && detector.isTooLate(delay, timeout):
+	case policy != nil && !wasStalled && policy.IsTooLate(t.flow.key, delay, timeout >= wire.LongTimeout):
 		statistics.RefusedCount++
-		detector.refusedAt = now
+		c.refusedAt = now
 		return false
 	}
-	c.recordStart(class, now, delay, timeout, t.slotCount)
+	if c.recordStart(class, now, delay, timeout, t.slotCount); t.call != nil {
+		statistics.TotalDelay += t.call.ReadyWait
+	}
 	return true
 }
 
 func (c *Controller) recordStart(class Class, now time.Time, delay, timeout time.Duration, slotCount int) {
 	c.statistics[class].AdmittedCount++
 	c.statistics[class].TotalDelay += delay
-	if detector := c.queues[class].detector; detector != nil {
-		detector.recordStart(delay, timeout)
+	if policy := c.queues[class].policy; policy != nil {
+		policy.RecordStart(delay, timeout >= wire.LongTimeout)
 	}
 	if class != ClassPeer {
-		c.probe.recordStart(now, slotCount)
+		c.chargeRound(now, slotCount)
 	}
 }
 

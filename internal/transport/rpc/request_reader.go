@@ -225,6 +225,7 @@ func (r *requestReader) deliverRequest(p *prefix) error {
 		Principal:          r.session.principal,
 		UsesClientProtocol: r.session.usesClientProtocol,
 		ReceivedAt:         epoch.Add(completedAt),
+		ReadyWait:          r.preview.ReadyWait,
 		HasPassedGate:      r.server.gate != nil,
 		Respond:            func(response Response) { c.sendResponse(id, method, response) },
 		pooledPayload:      pooledPayload,

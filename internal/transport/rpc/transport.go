@@ -109,7 +109,8 @@ type Call struct {
 	Request
 	Principal     Principal
 	ReceivedAt    time.Time
-	HasPassedGate bool // The Handler is a Gate, and has admitted this call.
+	ReadyWait     time.Duration // See Preview.
+	HasPassedGate bool          // The Handler is a Gate, and has admitted this call.
 	// UsesClientProtocol is set unless the sender has negotiated a cluster version.
 	UsesClientProtocol bool
 	// Respond must be called exactly once. It does not block.
