@@ -41,7 +41,7 @@ func (r *request) serveCopy(key string, run func(*request) (*xmlDocument, error)
 	detached, results := *r, make(chan copyResult, 1)
 	detached.Headers, detached.Query, detached.http = slices.Clone(r.Headers), slices.Clone(r.Query), nil
 	detached.probedVersion = new(atomic.Pointer[object.Version])
-	r.hasSlot, r.endAdmission, r.isAudited = false, nil, true
+	r.endAdmission, r.isAudited = nil, true
 	go func() {
 		var result copyResult
 		result.err = detached.runRecovering(func() (err error) {

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
-	"github.com/reelhouse/reelstore/internal/s3/limiter"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -61,7 +60,7 @@ func (r *request) serveListing() error {
 	if maxKeys, err := parseCount("max-keys", r.Query.Get("max-keys"), maxPageSize); err == nil && r.bucket != "" && !r.Query.Has("uploads") {
 		itemCount = int64(min(maxKeys, maxPageSize))
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, limiter.MaxWait)
+	ctx, cancel := context.WithTimeout(r.ctx, maxMemoryWait)
 	defer cancel()
 	listings := r.server.listings.addRequests(r.bucket, 1)
 	defer r.server.listings.addRequests(r.bucket, -1)

@@ -20,7 +20,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/s3/httpconn"
-	"github.com/reelhouse/reelstore/internal/s3/limiter"
 	"github.com/reelhouse/reelstore/internal/s3/message"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/s3/signature"
@@ -50,8 +49,6 @@ type request struct {
 	accessKey          *directory.AccessKey // nil if the request is anonymous.
 	config             *routing.Config      // nil unless the bucket has been looked up.
 	configVersion      uint64
-	slot               limiter.Slot
-	hasSlot            bool
 	endAdmission       func()
 	body               clientReader
 	documentBytes      int64

@@ -11,7 +11,6 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
-	"github.com/reelhouse/reelstore/internal/s3/limiter"
 	"github.com/reelhouse/reelstore/internal/s3/multipart"
 	"github.com/reelhouse/reelstore/internal/s3/payload"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
@@ -115,7 +114,7 @@ func (r *request) writeError(err error) s3error.Code {
 	if status, isStatus := errors.AsType[*wire.Status](err); isStatus && status.Code == wire.CodeOverloaded {
 		r.setRetryAfter(time.Duration(status.RetryAfterMicros) * time.Microsecond)
 	} else if failure.Code == s3error.SlowDown && r.http.Response.Header.Peek("Retry-After") == nil {
-		r.setRetryAfter(limiter.MaxWait)
+		r.setRetryAfter(maxMemoryWait)
 	}
 	if redirect, isRedirect := errors.AsType[redirectError](err); isRedirect {
 		r.setRedirectLocation(redirect.digest)

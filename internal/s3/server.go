@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +22,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/s3/httpconn"
-	"github.com/reelhouse/reelstore/internal/s3/limiter"
 	"github.com/reelhouse/reelstore/internal/s3/multipart"
 	"github.com/reelhouse/reelstore/internal/s3/signature"
 	"github.com/reelhouse/reelstore/internal/s3/transfer"
@@ -85,6 +83,7 @@ type Admin interface {
 // Admission is the part of *admission.Controller that the gateway uses.
 type Admission interface {
 	AdmitExternal(bucket string) (release func(), retryAfter time.Duration, isAdmitted bool)
+	EstimateExternalWait() time.Duration
 	GetLoad() uint8
 }
 
@@ -128,7 +127,6 @@ type Options struct {
 type Server struct {
 	options   Options
 	http      *fasthttp.Server
-	limiter   *limiter.Limiter
 	verifier  signature.Verifier
 	transfers *transfer.Manager
 	uploads   multipart.Service
@@ -153,7 +151,7 @@ func NewServer(options Options) *Server {
 		options.Clock = time.Now
 	}
 	s := &Server{
-		options: options, limiter: limiter.New(slotsPerProcessor * runtime.GOMAXPROCS(0)),
+		options: options,
 		transfers: transfer.NewManager(transfer.Options{Store: options.Dispatcher, SpillDirectory: options.SpillDirectory, GetSpillSpace: options.GetSpillSpace,
 			MemoryBytes: cmp.Or(options.TransferMemory, DefaultTransferMemory), MaxSpillFileCount: int64(options.MaxConnections+1) / 2, MemoryBudget: options.MemoryBudget}),
 		uploads: multipart.Service{Dispatcher: options.Dispatcher, Clock: options.Clock, MinPartSize: multipart.DefaultMinPartSize},

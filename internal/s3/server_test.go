@@ -55,6 +55,8 @@ func (m *mockNode) AdmitExternal(string) (func(), time.Duration, bool) {
 	return func() { m.admittedCount.Add(-1) }, 0, true
 }
 
+func (*mockNode) EstimateExternalWait() time.Duration { return 0 }
+
 func (*mockNode) GetLoad() uint8 { return 0 }
 
 func (m *mockNode) Write(_ context.Context, _ string, _ *object.Entry, _ []byte, options dispatch.WriteOptions) (dispatch.WriteResult, error) {

@@ -91,7 +91,7 @@ func (g *group) returnCredits(returned []*Credit, now time.Time, isQueueShort bo
 	})
 	switch {
 	case g.hasExcess:
-		g.hasExcess, g.returnCount = false, 0
+		g.hasExcess, g.returnCount = false, g.returnCount/2 // One burst during a recovery must not restart it.
 		return returned
 	case !isQueueShort:
 		return returned

@@ -97,6 +97,9 @@ func (p *Policy) HasLimitedSince(start time.Time) bool {
 	return !p.limitedAt.IsZero() && !p.limitedAt.Before(start)
 }
 
+// IsInputLate reports whether most requests of the last window waited for LateInputWait to be read.
+func (p *Policy) IsInputLate() bool { return p.detector.isInputLate }
+
 // GetMeanDelay returns the mean delay of the starts in the last window.
 func (p *Policy) GetMeanDelay() time.Duration { return p.meanDelay }
 

@@ -20,12 +20,13 @@ const (
 	ClassPeer         Class = iota // Part of a request that another node has admitted, or of a config change.
 	ClassContinuation              // A write that holds a token, a forwarded request, a read or upload that has started, or an operator's request.
 	ClassNew                       // Any other request of a client.
+	ClassExternal                  // An S3 request. It waits far longer than one of ClassNew before it is refused.
 	ClassBackground                // Backfill, anti-entropy and repair.
 	ClassCount
 )
 
 func (c Class) String() string {
-	return [ClassCount]string{"peer", "continuation", "new", "background"}[c]
+	return [ClassCount]string{"peer", "continuation", "new", "s3", "background"}[c]
 }
 
 // slotBytes is the memory that one slot stands for.
@@ -36,6 +37,7 @@ func newQueues() [ClassCount]*fairQueue {
 		ClassPeer:         newFairQueue(capacity{4096, 1 << 15, 96 << 20}, false),
 		ClassContinuation: newFairQueue(capacity{1024, 1 << 13, 32 << 20}, true),
 		ClassNew:          newFairQueue(capacity{2048, 1 << 15, 96 << 20}, true),
+		ClassExternal:     newFairQueue(capacity{2048, maxExternalRequests, 96 << 20}, true),
 		ClassBackground:   newFairQueue(capacity{1024, 1 << 14, 16 << 20}, false),
 	}
 }

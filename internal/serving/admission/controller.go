@@ -68,8 +68,9 @@ type Controller struct {
 	reads, externalRefusals delaySchedule
 	idleWorkers             []chan bool
 	workerCount             int
-	wakingCount             int // Workers that are woken and have not yet looked at the queues.
-	continuationCount       int // Starts of ClassContinuation since the last of ClassNew.
+	wakingCount             int  // Workers that are woken and have not yet looked at the queues.
+	continuationCount       int  // Starts of ClassContinuation since the last of ClassNew or ClassExternal.
+	isExternalNext          bool // ClassNew and ClassExternal take turns.
 	backgroundStartedAt     time.Time
 	isClosed                bool
 }
@@ -146,6 +147,8 @@ func (c *Controller) FilterCall(preview *rpc.Preview) rpc.Verdict {
 		request.InputWait = inputWait
 	}
 	verdict := c.filterRequest(preview, request)
+	// A reset costs a handshake later, so it pays only if the packets of paused connections delay the others.
+	verdict.MayClose = verdict.MayClose && c.queues[ClassNew].policy.IsInputLate()
 	if verdict.Refusal != nil && !verdict.IsAdmitted {
 		c.reportRefusal(preview.Method, preview.HeaderPrefix, preview.IsRetry)
 	}
@@ -247,12 +250,18 @@ func (c *Controller) observeQueue(queue *fairQueue, now time.Time) {
 	if queue.policy == nil || !queue.policy.ObserveQueue(now) {
 		return
 	}
-	fresh, continued := c.queues[ClassNew].policy, c.queues[ClassContinuation].policy
-	fresh.ObserveQueue(now)
-	continued.ObserveQueue(now)
-	isLimiting := fresh.HasSuspensions() || fresh.HasLimitedSince(now.Add(-sheddingDuration))
-	c.isFiltering.Store(fresh.NeedsArrivals() || continued.NeedsArrivals())
+	var delay time.Duration
+	needsArrivals := false
+	for _, other := range c.queues {
+		if other.policy != nil {
+			other.policy.ObserveQueue(now)
+			delay, needsArrivals = max(delay, other.policy.GetMeanDelay()), needsArrivals || other.policy.NeedsArrivals()
+		}
+	}
+	policy := c.queues[ClassNew].policy
+	isLimiting := policy.HasSuspensions() || policy.HasLimitedSince(now.Add(-sheddingDuration))
+	c.isFiltering.Store(needsArrivals)
 	c.isLimiting.Store(isLimiting)
-	c.load.publishLoad(now, max(fresh.GetMeanDelay(), continued.GetMeanDelay()), isLimiting || now.Sub(c.refusedAt) < loadLifetime)
+	c.load.publishLoad(now, delay, isLimiting || now.Sub(c.refusedAt) < loadLifetime)
 	c.scheduleCreditReturns()
 }

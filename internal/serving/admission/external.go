@@ -19,13 +19,13 @@ const (
 )
 
 // AdmitExternal decides on a request that runs on its caller's goroutine, such as an S3 request before its body is
-// read. The request queues in ClassNew but then holds no slot, so a slow caller delays nobody. If it is admitted, the
-// caller calls release once when it ends.
+// read. The request queues in ClassExternal but then holds no slot, so a slow caller delays nobody. If it is admitted,
+// the caller calls release once when it ends.
 //
 // Under overload AdmitExternal blocks for the queueing delay, and for up to 1.5 s before a refusal. An HTTP/1.1
 // connection is not read meanwhile, which bounds the cost of callers that never back off.
 func (c *Controller) AdmitExternal(bucket string) (release func(), retryAfter time.Duration, isAdmitted bool) {
-	if c.isDisabled || c.waitForTurn(separateLongFlow(maphash.String(c.hashSeed, bucket), externalTimeout)) {
+	if c.isDisabled || c.waitForTurn(maphash.String(c.hashSeed, bucket)) {
 		c.externalCount.Add(1)
 		return c.releaseExternal, 0, true
 	}
@@ -42,15 +42,15 @@ func (c *Controller) AdmitExternal(bucket string) (release func(), retryAfter ti
 func (c *Controller) releaseExternal() { c.externalCount.Add(-1) }
 
 func (c *Controller) waitForTurn(key uint64) (isAdmitted bool) {
-	now, queue := time.Now(), c.queues[ClassNew]
+	now, queue := time.Now(), c.queues[ClassExternal]
 	var decision chan bool
 	c.mutex.Lock()
 	switch {
-	case c.isClosed || c.decideRequest(newArrival(ClassNew, key, now, externalTimeout, false)).IsRefused:
+	case c.isClosed || c.decideRequest(newArrival(ClassExternal, key, now, externalTimeout, false)).IsRefused:
 	case c.externalCount.Load() >= maxExternalRequests:
-		c.statistics[ClassNew].RefusedCount++
+		c.statistics[ClassExternal].RefusedCount++
 	case queue.length == 0 && !c.round.IsExhausted(now):
-		c.recordStart(ClassNew, now, 0, 0, 1)
+		c.recordStart(ClassExternal, now, 0, 0, 1)
 		queue.recordEnd()
 		isAdmitted = true
 	default:
@@ -60,4 +60,12 @@ func (c *Controller) waitForTurn(key uint64) (isAdmitted bool) {
 	}
 	c.mutex.Unlock()
 	return isAdmitted || decision != nil && <-decision
+}
+
+// EstimateExternalWait returns how long the queued external requests take to start.
+func (c *Controller) EstimateExternalWait() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	queue := c.queues[ClassExternal]
+	return queue.policy.EstimateDuration(float64(queue.length))
 }

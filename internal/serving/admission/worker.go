@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
@@ -21,7 +22,7 @@ const (
 func (c *Controller) wakeWorker(now time.Time) {
 	startableCount := c.queues[ClassPeer].length
 	if !c.round.IsExhausted(now) {
-		startableCount += c.queues[ClassContinuation].length + c.queues[ClassNew].length + c.queues[ClassBackground].length
+		startableCount += c.queues[ClassContinuation].length + c.queues[ClassNew].length + c.queues[ClassExternal].length + c.queues[ClassBackground].length
 	}
 	if c.wakingCount >= min(startableCount, c.processorCount) {
 		return
@@ -70,6 +71,7 @@ func (c *Controller) runTasks() {
 			c.refuseTask(t)
 		case t.call == nil:
 			t.decision <- true
+			runtime.Gosched() // The request must run within the round that it counts for.
 		case t.mayTryServe && c.tryServe(t.call, c.requeue):
 		default:
 			c.serve(t.call)
@@ -88,13 +90,15 @@ func (c *Controller) popTask(now time.Time) (*task, Class) {
 	if c.round.IsExhausted(now) {
 		return nil, 0
 	}
-	first, second := ClassContinuation, ClassNew
-	if c.continuationCount >= continuationTurns {
-		first, second = second, first
+	order := [...]Class{ClassContinuation, ClassNew, ClassExternal, ClassBackground}
+	if c.isExternalNext {
+		order[1], order[2] = ClassExternal, ClassNew
 	}
-	order := [...]Class{first, second, ClassBackground}
+	if c.continuationCount >= continuationTurns {
+		order = [...]Class{order[1], order[2], ClassContinuation, ClassBackground}
+	}
 	if c.queues[ClassBackground].length > 0 && now.Sub(c.backgroundStartedAt) >= backgroundInterval {
-		order = [...]Class{ClassBackground, first, second}
+		order = [...]Class{ClassBackground, order[0], order[1], order[2]}
 	}
 	for _, class := range order {
 		t := c.queues[class].popRequest()
@@ -103,8 +107,8 @@ func (c *Controller) popTask(now time.Time) (*task, Class) {
 			continue
 		case class == ClassContinuation:
 			c.continuationCount++
-		case class == ClassNew:
-			c.continuationCount = 0
+		case class == ClassNew || class == ClassExternal:
+			c.continuationCount, c.isExternalNext = 0, class == ClassNew
 		default:
 			c.backgroundStartedAt = now
 		}
