@@ -26,7 +26,7 @@ func (c *Client) CreateBucket(ctx context.Context, name string) error {
 	return wrapError(ctx, "create bucket", name, "", err)
 }
 
-// DeleteBucket deletes a bucket. It fails with [ErrBucketNotEmpty] if the bucket holds an object.
+// DeleteBucket deletes a bucket. It fails with [ErrBucketNotEmpty] if the bucket holds an object, a version or a delete marker.
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	bound, release := c.bindContext(ctx)
 	defer release()

@@ -39,9 +39,13 @@ type ObjectInfo struct {
 	ETag       string
 	Version    Version
 	ModifiedAt time.Time
-	// ContentType and Metadata are empty in listings. Metadata names are in lower case.
+	// VersionID names the version in a bucket with versioning. It is empty in the items of [Client.List], and empty or
+	// [NullVersionID] for an object that was written while versioning was off.
+	VersionID string
+	// ContentType, Metadata and Tags are empty in listings. Metadata names are in lower case.
 	ContentType string
 	Metadata    map[string]string
+	Tags        map[string]string
 }
 
 func describeEntry(entry *object.Entry) ObjectInfo {
@@ -53,14 +57,24 @@ func describeEntry(entry *object.Entry) ObjectInfo {
 				info.Metadata = make(map[string]string)
 			}
 			info.Metadata[name] = attribute.Value
+		} else if attribute.Name == object.VersionStateAttribute {
+			info.VersionID = new(entry.GetVersionState()).FormatID(entry.Key)
+		} else if attribute.Name == object.TagsAttribute {
+			info.Tags = entry.GetTags()
 		}
 	}
 	return info
 }
 
 // createAttributes accepts only what the S3 API can return as HTTP headers.
-func createAttributes(contentType string, metadata map[string]string) ([]object.Attribute, error) {
+func createAttributes(contentType string, metadata, tags map[string]string) ([]object.Attribute, error) {
 	values := make(map[string]string)
+	if len(tags) > 0 {
+		var err error
+		if values[object.TagsAttribute], err = object.EncodeTags(tags); err != nil {
+			return nil, err
+		}
+	}
 	if contentType != "" {
 		values[contentTypeAttribute] = contentType
 	}

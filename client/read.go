@@ -20,6 +20,8 @@ type GetOptions struct {
 	Offset int64
 	// Length limits the bytes to read. 0 reads to the end.
 	Length int64
+	// VersionID selects a version other than the current one. A delete marker gives [ErrNotFound].
+	VersionID string
 	// OnProgress receives the number of bytes delivered so far, on the goroutine that reads.
 	OnProgress func(byteCount int64)
 }
@@ -59,7 +61,7 @@ func (b *inlineBody) Close() error {
 func (c *Client) Get(ctx context.Context, bucket, key string, options *GetOptions) (*Object, error) {
 	options = cmp.Or(options, &GetOptions{})
 	selected := object.Range{Offset: options.Offset, Length: options.Length}
-	found, err := c.readEntry(ctx, bucket, key, dispatch.GetOptions{Range: selected})
+	found, err := c.readEntry(ctx, bucket, key, options.VersionID, dispatch.GetOptions{Range: selected})
 	if err != nil {
 		return nil, wrapError(ctx, "get", bucket, key, err)
 	}
@@ -80,14 +82,10 @@ func (c *Client) Get(ctx context.Context, bucket, key string, options *GetOption
 
 // Stat describes key without reading its body.
 func (c *Client) Stat(ctx context.Context, bucket, key string) (ObjectInfo, error) {
-	found, err := c.readEntry(ctx, bucket, key, dispatch.GetOptions{IsHeadOnly: true})
-	if err != nil {
-		return ObjectInfo{}, wrapError(ctx, "stat", bucket, key, err)
-	}
-	return describeEntry(&found.Entry), nil
+	return c.StatVersion(ctx, bucket, key, "")
 }
 
-func (c *Client) readEntry(ctx context.Context, bucket, key string, options dispatch.GetOptions) (*dispatch.Object, error) {
+func (c *Client) readEntry(ctx context.Context, bucket, key, versionID string, options dispatch.GetOptions) (*dispatch.Object, error) {
 	if err := object.ValidateKey(key); err != nil {
 		return nil, convertInvalid(err)
 	}
@@ -96,7 +94,7 @@ func (c *Client) readEntry(ctx context.Context, bucket, key string, options disp
 	}
 	ctx, release := c.bindContext(ctx)
 	defer release()
-	return c.dispatcher.Get(ctx, bucket, key, options)
+	return c.dispatcher.GetByVersionID(ctx, bucket, key, versionID, options)
 }
 
 // Read implements [io.Reader].

@@ -40,7 +40,9 @@ func IfVersion(version Version) Condition {
 type PutOptions struct {
 	ContentType string
 	// Metadata appears in the S3 API as x-amz-meta-* headers. Names and values may total 16 KiB, in up to 511 items.
-	Metadata  map[string]string
+	Metadata map[string]string
+	// Tags are up to 10 labels, which [Client.SetTags] can change without a new upload.
+	Tags      map[string]string
 	Condition Condition
 	// OnProgress receives the number of bytes read from the body so far, on the goroutine that called Put. Reading runs
 	// at most a few MiB ahead of storing.
@@ -55,7 +57,7 @@ func (c *Client) Put(ctx context.Context, bucket, key string, body io.Reader, op
 }
 
 func (c *Client) putObject(ctx context.Context, bucket, key string, body io.Reader, options *PutOptions) (ObjectInfo, error) {
-	attributes, err := createAttributes(options.ContentType, options.Metadata)
+	attributes, err := createAttributes(options.ContentType, options.Metadata, options.Tags)
 	if err = cmp.Or(object.ValidateKey(key), err); err != nil {
 		return ObjectInfo{}, convertInvalid(err)
 	}
@@ -83,7 +85,7 @@ func (c *Client) putObject(ctx context.Context, bucket, key string, body io.Read
 	written := entry
 	written.Version, written.ModifiedAt = result.Version, result.ModifiedAt
 	info := describeEntry(&written)
-	info.Version.overwrittenWriterID = result.OverwrittenWriterID
+	info.Version.overwrittenWriterID, info.VersionID = result.OverwrittenWriterID, result.VersionState.FormatID(key)
 	return info, nil
 }
 
@@ -92,7 +94,8 @@ type DeleteOptions struct {
 	Condition Condition
 }
 
-// Delete removes key. Without a condition it also succeeds if the key has no object. options may be nil.
+// Delete removes key, or adds a delete marker in a bucket with versioning.
+// Without a condition it also succeeds if the key has no object. options may be nil.
 func (c *Client) Delete(ctx context.Context, bucket, key string, options *DeleteOptions) error {
 	bound, release := c.bindContext(ctx)
 	defer release()

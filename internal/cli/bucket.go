@@ -18,6 +18,7 @@ func newBucketCommand() *cobra.Command {
 		newAdminCommand("list", "List the buckets", listBuckets),
 		newBucketShowCommand(),
 		newAdminCommand("delete NAME", "Delete an empty bucket", deleteBucket),
+		newVersioningCommand(),
 		newBucketMoveCommand(),
 		newBucketSplitCommand(),
 		newAdminCommand("abort-move NAME", "Abort the moves and splits of a bucket", abortMove),

@@ -67,6 +67,10 @@ type objectInfo struct {
 	Size       int64             `json:"size"`
 	ETag       string            `json:"etag,omitempty"`
 	Version    string            `json:"version,omitempty"`
+	VersionID  string            `json:"version_id,omitempty"`
+	IsLatest   bool              `json:"latest,omitempty"`
+	IsMarker   bool              `json:"delete_marker,omitempty"`
+	Tags       map[string]string `json:"tags,omitempty"`
 	ModifiedAt time.Time         `json:"modified_at,omitzero"`
 	Metadata   map[string]string `json:"metadata,omitempty"`
 }
@@ -75,14 +79,22 @@ func describeEntry(bucket string, entry *object.Entry) objectInfo {
 	info := objectInfo{Bucket: bucket, Key: entry.Key, Size: entry.Size, ETag: entry.GetETag(), Version: entry.Version.String(),
 		ModifiedAt: adminapi.DecodeTime(entry.ModifiedAt), Metadata: make(map[string]string)}
 	for _, attribute := range entry.Attributes {
-		info.Metadata[attribute.Name] = attribute.Value
+		switch attribute.Name {
+		case object.VersionStateAttribute:
+			info.VersionID = new(entry.GetVersionState()).FormatID(entry.Key)
+		case object.TagsAttribute:
+			info.Tags = entry.GetTags()
+		default:
+			info.Metadata[attribute.Name] = attribute.Value
+		}
 	}
 	return info
 }
 
 func newStatCommand() *cobra.Command {
-	return newObjectCommand("stat BUCKET/KEY", "Show an object's size, ETag and metadata", func(cmd *cobra.Command, session *objectSession, _ []string) error {
-		found, err := session.Get(cmd.Context(), session.bucket, session.key, dispatch.GetOptions{IsHeadOnly: true})
+	var versionID versionIDFlag
+	cmd := newObjectCommand("stat BUCKET/KEY", "Show an object's size, ETag and metadata", func(cmd *cobra.Command, session *objectSession, _ []string) error {
+		found, err := session.GetByVersionID(cmd.Context(), session.bucket, session.key, string(versionID), dispatch.GetOptions{IsHeadOnly: true})
 		if err != nil {
 			return err
 		}
@@ -91,19 +103,38 @@ func newStatCommand() *cobra.Command {
 			fmt.Fprintf(w, "key:\t%s\nsize:\t%d (%s)\netag:\t%s\n", escapeText(info.Key), info.Size, formatBytes(info.Size), info.ETag)
 			fmt.Fprintf(w, "modified:\t%s\nversion:\t%s\n", formatTime(info.ModifiedAt), info.Version)
 			for _, attribute := range found.Entry.Attributes {
+				if attribute.Name == object.VersionStateAttribute {
+					attribute = object.Attribute{Name: "version ID", Value: info.VersionID}
+				}
 				fmt.Fprintf(w, "%s:\t%s\n", escapeText(attribute.Name), escapeText(attribute.Value))
 			}
 		})
 	})
+	addVersionIDFlag(cmd, &versionID, "show this version instead of the current one")
+	return cmd
 }
 
 func newRemoveCommand() *cobra.Command {
-	return newObjectCommand("rm BUCKET/KEY", "Delete an object; a missing key is no error", func(cmd *cobra.Command, session *objectSession, _ []string) error {
-		tombstone := &object.Entry{Key: session.key, IsTombstone: true}
-		if _, err := session.Write(cmd.Context(), session.bucket, tombstone, nil, dispatch.WriteOptions{}); err != nil {
+	var versionID versionIDFlag
+	cmd := newObjectCommand("rm BUCKET/KEY", "Delete an object; a missing key is no error", func(cmd *cobra.Command, session *objectSession, _ []string) error {
+		output, name := map[string]any{"bucket": session.bucket, "key": session.key, "deleted": true}, escapeText(session.bucket+"/"+session.key)
+		if versionID != "" {
+			if err := session.RemoveVersion(cmd.Context(), session.bucket, session.key, string(versionID)); err != nil {
+				return err
+			}
+			output["version_id"] = versionID
+			return printConfirmation(cmd, output, "deleted version %s of %s", versionID, name)
+		}
+		result, err := session.Write(cmd.Context(), session.bucket, &object.Entry{Key: session.key, IsTombstone: true}, nil, dispatch.WriteOptions{})
+		if err != nil {
 			return err
 		}
-		return printConfirmation(cmd, map[string]any{"bucket": session.bucket, "key": session.key, "deleted": true},
-			"deleted %s", escapeText(session.bucket+"/"+session.key))
+		if markerID := result.VersionState.FormatID(session.key); markerID != "" {
+			output["version_id"], output["delete_marker"] = markerID, true
+			name += " with the delete marker " + markerID
+		}
+		return printConfirmation(cmd, output, "deleted %s", name)
 	})
+	addVersionIDFlag(cmd, &versionID, "delete this version or delete marker for good")
+	return cmd
 }

@@ -18,12 +18,13 @@ import (
 
 func newGetCommand() *cobra.Command {
 	var selected object.Range
+	var versionID versionIDFlag
 	cmd := newObjectCommand("get BUCKET/KEY [FILE]", "Download an object to a file, or to standard output",
 		func(cmd *cobra.Command, session *objectSession, arguments []string) error {
 			if cmd.Flags().Changed("length") && selected.Length <= 0 {
 				return fmt.Errorf("--length %d is not positive", selected.Length)
 			}
-			found, err := session.Get(cmd.Context(), session.bucket, session.key, dispatch.GetOptions{Range: selected})
+			found, err := session.GetByVersionID(cmd.Context(), session.bucket, session.key, string(versionID), dispatch.GetOptions{Range: selected})
 			if err != nil {
 				return err
 			}
@@ -46,6 +47,7 @@ func newGetCommand() *cobra.Command {
 		})
 	cmd.Flags().Int64Var(&selected.Offset, "offset", 0, "first `byte` to read; a negative value counts from the end")
 	cmd.Flags().Int64Var(&selected.Length, "length", 0, "`count` of bytes to read (default: up to the end)")
+	addVersionIDFlag(cmd, &versionID, "read this version instead of the current one")
 	return cmd
 }
 

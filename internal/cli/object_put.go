@@ -22,6 +22,7 @@ type putOptions struct {
 	contentType    string
 	expectedETag   string
 	shouldBeAbsent bool
+	tags           []string
 }
 
 func newPutCommand() *cobra.Command {
@@ -49,16 +50,21 @@ func newPutCommand() *cobra.Command {
 	cmd.Flags().StringVar(&options.contentType, "content-type", "", "media `type` (default: by the key's extension)")
 	cmd.Flags().BoolVar(&options.shouldBeAbsent, "if-absent", false, "fail if the key exists")
 	cmd.Flags().StringVar(&options.expectedETag, "if-match", "", "fail unless the object has this `ETag`")
+	cmd.Flags().StringArrayVar(&options.tags, "tag", nil, "a tag as `NAME=VALUE`; repeat it for more")
 	cmd.MarkFlagsMutuallyExclusive("if-absent", "if-match")
 	return cmd
 }
 
 // putObject uploads body. size is -1 if unknown.
 func putObject(cmd *cobra.Command, session *objectSession, body io.Reader, size int64, options *putOptions) error {
+	tags, err := encodeTags(options.tags)
+	if err != nil {
+		return err
+	}
 	bar := newProgressBar(cmd, size, "uploading", true)
 	var entry object.Entry
 	var inline []byte
-	err := runUntilCancelled(cmd.Context(), func() (err error) {
+	err = runUntilCancelled(cmd.Context(), func() (err error) {
 		entry, inline, err = session.UploadBody(cmd.Context(), session.bucket, session.key, io.TeeReader(body, progressWriter{bar}), size)
 		return err
 	})
@@ -70,6 +76,7 @@ func putObject(cmd *cobra.Command, session *objectSession, body io.Reader, size 
 	if contentType := cmp.Or(options.contentType, mime.TypeByExtension(path.Ext(session.key))); contentType != "" {
 		entry.Attributes = []object.Attribute{{Name: "content-type", Value: contentType}}
 	}
+	entry.Attributes = object.SetAttribute(entry.Attributes, object.TagsAttribute, tags)
 	var condition wire.Condition
 	if options.shouldBeAbsent {
 		condition = wire.Condition{Kind: wire.IfAbsent}
@@ -84,6 +91,9 @@ func putObject(cmd *cobra.Command, session *objectSession, body io.Reader, size 
 	stored.ModifiedAt = result.ModifiedAt
 	info := describeEntry(session.bucket, &stored)
 	info.Version = object.FormatWriteVersion(result.Version, result.OverwrittenWriterID)
-	return printConfirmation(cmd, info, "stored %s (%s, ETag %s)",
-		escapeText(session.bucket+"/"+session.key), formatBytes(stored.Size), stored.GetETag())
+	details := formatBytes(stored.Size) + ", ETag " + stored.GetETag()
+	if info.VersionID = result.VersionState.FormatID(session.key); info.VersionID != "" {
+		details += ", version " + info.VersionID
+	}
+	return printConfirmation(cmd, info, "stored %s (%s)", escapeText(session.bucket+"/"+session.key), details)
 }

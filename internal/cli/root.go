@@ -44,7 +44,7 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(newDevCommand(), newServerCommand(), newVersionCommand(),
 		newClusterCommand(), newNodeCommand(), newBucketCommand(), newKeyCommand(), newWebhookCommand(),
-		newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newWatchCommand())
+		newPutCommand(), newGetCommand(), newListCommand(), newStatCommand(), newRemoveCommand(), newTagCommand(), newRestoreCommand(), newWatchCommand())
 	root.AddCommand(newWorkloadCommands()...)
 	return root
 }

@@ -35,19 +35,33 @@ func parseSchedule(text string, now time.Time) (time.Time, error) {
 	if delay, err := time.ParseDuration(text); err == nil && delay >= 0 {
 		return now.Add(delay), nil
 	}
-	normalized := strings.Replace(strings.ToUpper(text), " ", "T", 1)
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04"} {
-		if instant, err := time.ParseInLocation(layout, normalized, now.Location()); err == nil {
-			return instant, nil
-		}
-	}
-	for _, layout := range []string{time.TimeOnly, "15:04"} {
-		if timeOfDay, err := time.Parse(layout, text); err == nil {
-			return findNextOccurrence(timeOfDay, now), nil
-		}
+	if instant, isValid := parseAbsoluteTime(text, now.Location()); isValid {
+		return instant, nil
+	} else if timeOfDay, isValid := parseTimeOfDay(text); isValid {
+		return findNextOccurrence(timeOfDay, now), nil
 	}
 	return time.Time{}, errors.New("expected a time of day (02:00), a duration (+90m), a local time (2027-01-31T02:00) " +
 		"or an RFC 3339 time (2027-01-31T02:00:00Z)")
+}
+
+// parseAbsoluteTime reads an RFC 3339 time, or a date and time in location.
+func parseAbsoluteTime(text string, location *time.Location) (_ time.Time, isValid bool) {
+	normalized := strings.Replace(strings.ToUpper(text), " ", "T", 1)
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04"} {
+		if instant, err := time.ParseInLocation(layout, normalized, location); err == nil {
+			return instant, true
+		}
+	}
+	return time.Time{}, false
+}
+
+func parseTimeOfDay(text string) (_ time.Time, isValid bool) {
+	for _, layout := range []string{time.TimeOnly, "15:04"} {
+		if timeOfDay, err := time.Parse(layout, text); err == nil {
+			return timeOfDay, true
+		}
+	}
+	return time.Time{}, false
 }
 
 func findNextOccurrence(timeOfDay, now time.Time) time.Time {

@@ -4,16 +4,12 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
-
-// probeKey is read only to learn the config that a bucket's sources have.
-const probeKey = "-"
 
 func (r *request) hasRight(config *routing.Config, right directory.Right) bool {
 	return right == directory.RightNone || r.accessKey != nil && r.accessKey.HasRight(config, right)
@@ -59,23 +55,12 @@ func (r *request) authorizeClient(bucket string, right directory.Right) (*routin
 // fetchConfig returns a config for the name of known that reflects every acknowledged change of its settings (R17).
 func (r *request) fetchConfig(ctx context.Context, known *routing.Config) (*routing.Config, error) {
 	r.server.options.Dispatcher.AdvanceConfig(known)
-	if err := r.probeSources(ctx, known.Name); err != nil {
-		return nil, err
-	}
-	return r.server.options.Dispatcher.GetState(ctx, known.Name)
-}
-
-// probeSources brings the state that a quorum has into the dispatcher's cache.
-func (r *request) probeSources(ctx context.Context, bucket string) error {
-	if _, err := r.server.options.Dispatcher.Get(ctx, bucket, probeKey, dispatch.GetOptions{IsHeadOnly: true}); wire.GetCode(err) != wire.CodeNotFound {
-		return err
-	}
-	return nil
+	return r.server.options.Dispatcher.ReadState(ctx, known.Name)
 }
 
 // confirmReadRight is runRead for an operation that reads nothing from the bucket.
 func (r *request) confirmReadRight() error {
-	return r.runRead(r.bucket, func() error { return r.probeSources(r.ctx, r.bucket) })
+	return r.runRead(r.bucket, func() error { return r.server.options.Dispatcher.ProbeSources(r.ctx, r.bucket) })
 }
 
 // runRead returns the error of read, unless the config under which a quorum confirmed it denies the client that result.

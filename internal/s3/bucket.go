@@ -175,16 +175,8 @@ func (r *request) headBucket() error {
 
 // getBucketLocation returns the empty constraint, which means us-east-1.
 func (r *request) getBucketLocation() error {
-	return r.writeEmptySetting("LocationConstraint")
-}
-
-func (r *request) getBucketVersioning() error {
-	return r.writeEmptySetting("VersioningConfiguration")
-}
-
-func (r *request) writeEmptySetting(root string) error {
 	if err := r.confirmReadRight(); err != nil {
 		return err
 	}
-	return r.writeDocument(startDocument(root))
+	return r.writeDocument(startDocument("LocationConstraint"))
 }

@@ -3,6 +3,7 @@ package s3
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"io"
 	"net/url"
 	"slices"
@@ -17,40 +18,37 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// parseCopySource parses "[/]bucket/key[?versionId=null]", which is form-encoded: as in Amazon S3, "+" is a space.
-func parseCopySource(header string) (bucket, key string, err error) {
+// parseCopySource parses "[/]bucket/key[?versionId=ID]", which is form-encoded: as in Amazon S3, "+" is a space.
+func parseCopySource(header string) (bucket, key string, selector wire.VersionSelector, err error) {
 	escapedPath, versionID, hasVersionID := strings.Cut(header, "?versionId=")
-	if !hasVersionID {
-		versionID = nullVersionID
-	}
 	path, err := url.QueryUnescape(escapedPath)
 	bucket, key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
-	if err != nil || key == "" {
-		return "", "", s3error.New(s3error.InvalidArgument, "%s %q is not a URL-encoded bucket/key", copySourceHeader, header)
+	if err != nil || key == "" || hasVersionID && versionID == "" {
+		return "", "", selector, s3error.New(s3error.InvalidArgument, "%s %q is not a URL-encoded bucket/key", copySourceHeader, header)
 	}
 	if err := routing.ValidateBucketName(bucket); err != nil {
-		return "", "", s3error.New(s3error.NoSuchBucket, "%v", err)
+		return "", "", selector, s3error.New(s3error.NoSuchBucket, "%v", err)
 	}
-	return bucket, key, cmp.Or(validateKey(key), validateVersionID(versionID))
+	selector, err = parseVersionID(key, versionID)
+	return bucket, key, selector, cmp.Or(validateKey(key), err)
 }
 
 // readCopySource returns the source object, with the selected range of an inline body.
 func (r *request) readCopySource(selected object.Range) (*dispatch.Object, error) {
-	bucket, key, err := parseCopySource(r.Headers.Get(copySourceHeader))
+	bucket, key, selector, err := parseCopySource(r.Headers.Get(copySourceHeader))
 	if err = cmp.Or(err, copyConditions.validateDates(r.Headers)); err != nil {
 		return nil, err
 	}
 	if _, err := r.authorizeClient(bucket, readRight); err != nil {
 		return nil, err
 	}
-	var source *dispatch.Object
-	err = r.runRead(bucket, func() (err error) {
-		source, err = r.server.options.Dispatcher.Get(r.ctx, bucket, key, dispatch.GetOptions{Range: selected})
-		return err
-	})
-	if err != nil {
+	source, err := r.readSelectedVersion(bucket, key, selector, dispatch.GetOptions{Range: selected})
+	if _, isMarker := errors.AsType[markerError](err); isMarker {
+		return nil, s3error.New(s3error.InvalidRequest, "the source of the copy is a delete marker")
+	} else if err != nil {
 		return nil, err
 	}
+	r.sourceVersionID = r.getReadVersionID(source)
 	if isNotModified, err := copyConditions.evaluateConditions(r.Headers, &source.Entry, r.getLostWriteBound(&copyConditions, source)); isNotModified || err != nil {
 		return nil, errPreconditionFailed
 	}
@@ -79,12 +77,18 @@ func (r *request) streamCopySource(source *dispatch.Object, selected object.Rang
 
 // selectCopyAttributes returns the attributes of the copy, without checksums.
 func (r *request) selectCopyAttributes(source *dispatch.Object) ([]object.Attribute, error) {
+	tags, tagsErr := r.selectCopyTags(source)
+	attributes, err := r.selectCopyMetadata(source)
+	return object.SetAttribute(attributes, object.TagsAttribute, tags), cmp.Or(err, tagsErr)
+}
+
+func (r *request) selectCopyMetadata(source *dispatch.Object) ([]object.Attribute, error) {
 	switch directive := r.Headers.Get("x-amz-metadata-directive"); directive {
 	case "REPLACE":
 		return parseAttributes(r.Headers)
 	case "", "COPY":
-		if r.isCopyToItself(source) && !r.Headers.Has(payload.AlgorithmHeader) {
-			return nil, s3error.New(s3error.InvalidRequest, "a copy of an object to itself must change its metadata or checksum")
+		if r.isCopyToItself(source) && !r.Headers.Has(payload.AlgorithmHeader) && r.Headers.Get(taggingDirectiveHeader) != "REPLACE" {
+			return nil, s3error.New(s3error.InvalidRequest, "a copy of an object to itself must change its metadata, tags or checksum")
 		}
 		return slices.DeleteFunc(slices.Clone(source.Entry.Attributes), isChecksumAttribute), nil
 	default:
@@ -127,8 +131,9 @@ func (r *request) runObjectCopy() (*xmlDocument, error) {
 	return nil, createConflictError(r.key)
 }
 
+// isCopyToItself is false for the copy of a named version, which is meant to replace the current one.
 func (r *request) isCopyToItself(source *dispatch.Object) bool {
-	return source.Bucket == r.bucket && source.Entry.Key == r.key
+	return source.Bucket == r.bucket && source.Entry.Key == r.key && (r.sourceVersionID == "" || !strings.Contains(r.Headers.Get(copySourceHeader), "?versionId="))
 }
 
 // requireUnchangedSource tests the request's condition on source, and returns the condition of a copy of source to itself.

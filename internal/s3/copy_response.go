@@ -54,6 +54,7 @@ func (r *request) serveCopy(key string, run func(*request) (*xmlDocument, error)
 	interval := r.server.options.ClientTimeout / keepAlivesPerTimeout
 	select {
 	case result := <-results:
+		r.versionID, r.sourceVersionID = detached.versionID, detached.sourceVersionID
 		if r.configVersion = detached.configVersion; result.err != nil {
 			return result.err
 		}

@@ -56,6 +56,9 @@ func (r *request) checkOverwrite(version object.Version, modifiedAt time.Time) e
 
 // readToken returns a token that names the current version of key, which may be that of a tombstone.
 func (r *request) readToken(key string) (wire.Token, error) {
+	if r.isVersioned(r.bucket) { // The token of a write would archive that version.
+		return r.server.options.Dispatcher.ProbeKey(r.ctx, r.bucket, key)
+	}
 	return r.server.options.Dispatcher.CreateToken(r.ctx, r.bucket, &object.Entry{Key: key, IsTombstone: true}, dispatch.WriteOptions{ShouldReserve: true})
 }
 

@@ -35,9 +35,8 @@ type probedToken struct {
 }
 
 // deleteKey succeeds on an absent key unless the condition has If-Match, as in S3. It is safe for concurrent use.
-func (r *request) deleteKey(key string, condition writeCondition, probed probedToken) (configVersion uint64, err error) {
+func (r *request) deleteKey(key string, selector wire.VersionSelector, condition writeCondition, probed probedToken) (result dispatch.WriteResult, err error) {
 	condition.needsObject = condition.hasIfMatch // Only a tombstone keeps an abandoned put from following a successful delete (R7).
-	var result dispatch.WriteResult
 	err = r.writeConditionally(key, condition, func(options dispatch.WriteOptions, violation error) (err error) {
 		if violation != nil {
 			return violation
@@ -45,23 +44,32 @@ func (r *request) deleteKey(key string, condition writeCondition, probed probedT
 		if options.Condition.Kind == wire.Unconditional {
 			options.EarlierToken = probed.Token
 		}
-		options.MayShareTombstone = true
+		options.MayShareTombstone, options.RequiresUnversioned = true, selector.IsNull
 		options.BeforeOverwrite = func(version object.Version, modifiedAt time.Time) error {
 			return r.checkDelete(key, probed, version, modifiedAt)
 		}
 		result, err = r.server.options.Dispatcher.Write(r.ctx, r.bucket, &object.Entry{Key: key, IsTombstone: true}, nil, options)
 		return err
 	})
-	return result.ConfigVersion, err
+	return result, err
 }
 
 func (r *request) deleteObject() error {
 	condition, err := parseWriteCondition(r.Headers)
+	if err == nil && r.selector.IsNull {
+		err = r.refreshVersioning()
+	}
 	if err != nil {
 		return err
+	} else if r.deletesVersion(r.selector) {
+		return r.deleteObjectVersion(condition)
 	}
-	if r.configVersion, err = r.deleteKey(r.key, condition, probedToken{}); err != nil {
+	result, err := r.deleteKey(r.key, r.selector, condition, probedToken{})
+	if r.configVersion = result.ConfigVersion; err != nil {
 		return err
+	}
+	if r.versionID = result.VersionState.FormatID(r.key); r.versionID != "" {
+		r.setHeader(deleteMarkerHeader, "true")
 	}
 	return r.writeNoContent()
 }
@@ -79,8 +87,10 @@ type deleteTarget struct {
 	ETag, LastModifiedTime, Size *string
 	Others                       []struct{ XMLName xml.Name } `xml:",any"`
 
-	configVersion uint64
-	failure       error
+	selector wire.VersionSelector
+	version  *versionDelete // Set by probeForTargets if a version is deleted for good.
+	result   dispatch.WriteResult
+	failure  error
 }
 
 func (t *deleteTarget) parseCondition() (writeCondition, error) {
@@ -96,10 +106,13 @@ func (t *deleteTarget) parseCondition() (writeCondition, error) {
 		}
 	}
 	condition, err := parseWriteCondition(headers)
-	if t.VersionID != nil && *t.VersionID != "" { // minio-js adds an empty element by itself.
-		err = cmp.Or(validateVersionID(*t.VersionID), err)
-	}
-	return condition, cmp.Or(validateKey(t.Key), err)
+	_, versionErr := t.parseSelector()
+	return condition, cmp.Or(validateKey(t.Key), versionErr, err)
+}
+
+// parseSelector ignores an empty element, which minio-js adds by itself.
+func (t *deleteTarget) parseSelector() (wire.VersionSelector, error) {
+	return parseVersionID(t.Key, *cmp.Or(t.VersionID, new("")))
 }
 
 // affectsEveryKey reports whether the failure of one key could repeat for the others. An SDK retries only a request that fails as a whole.
@@ -114,7 +127,12 @@ func (r *request) probeForTargets(targets []*deleteTarget, isFirstRound bool) ([
 	reads.SetLimit(deleteConcurrency)
 	for index, target := range targets {
 		reads.Go(func() error {
-			if _, err := target.parseCondition(); err == nil && readCtx.Err() == nil {
+			if condition, err := target.parseCondition(); err == nil && readCtx.Err() == nil && r.deletesVersion(target.selector) {
+				target.version = new(versionDelete)
+				if *target.version, target.failure = r.findVersionToDelete(target.Key, target.selector, condition); affectsEveryKey(target.failure) {
+					return target.failure
+				}
+			} else if err == nil && readCtx.Err() == nil {
 				token, err := r.readToken(target.Key)
 				if err == nil {
 					tokens[index] = probedToken{Token: &token, isTimely: r.delayedSince.IsZero() && r.getDelayedArrival().IsZero()}
@@ -132,6 +150,8 @@ func (r *request) probeForTargets(targets []*deleteTarget, isFirstRound bool) ([
 	for index, token := range tokens {
 		if token.Token != nil {
 			versions[index] = token.ReadVersion
+		} else if version := targets[index].version; version != nil {
+			versions[index] = version.state.ID
 		}
 	}
 	if isFirstRound { // A redirect must precede the first delete.
@@ -167,12 +187,16 @@ func (r *request) deleteInRounds(pending []*deleteTarget) error {
 func (r *request) deleteTargets(targets []*deleteTarget, tokens []probedToken, hasNextRound bool) error {
 	deletes, deleteCtx := errgroup.WithContext(r.ctx)
 	deletes.SetLimit(deleteConcurrency)
+	versionsByKey := map[string][]*deleteTarget{}
 	for index, target := range targets {
-		tokens[index].hasNextRound = hasNextRound
+		if tokens[index].hasNextRound = hasNextRound; target.version != nil {
+			versionsByKey[target.Key] = append(versionsByKey[target.Key], target)
+			continue
+		}
 		deletes.Go(func() error {
 			condition, err := target.parseCondition()
 			if target.failure = err; err == nil && deleteCtx.Err() == nil {
-				target.configVersion, target.failure = r.deleteKey(target.Key, condition, tokens[index])
+				target.result, target.failure = r.deleteKey(target.Key, target.selector, condition, tokens[index])
 			}
 			if affectsEveryKey(target.failure) {
 				return target.failure
@@ -180,7 +204,40 @@ func (r *request) deleteTargets(targets []*deleteTarget, tokens []probedToken, h
 			return nil
 		})
 	}
+	for _, versions := range versionsByKey { // The deletes of one key would race for its entry.
+		deletes.Go(func() error {
+			for _, target := range versions {
+				if target.failure == nil && deleteCtx.Err() == nil {
+					if target.failure = r.removeVersion(*target.version); affectsEveryKey(target.failure) {
+						return target.failure
+					}
+				}
+			}
+			return nil
+		})
+	}
 	return deletes.Wait()
+}
+
+// selectVersions sets the selector of each target.
+func (r *request) selectVersions(targets []*deleteTarget) error {
+	hasNullVersion := false
+	for _, target := range targets {
+		target.selector, _ = target.parseSelector() // parseCondition reports the error.
+		hasNullVersion = hasNullVersion || target.selector.IsNull
+	}
+	if hasNullVersion {
+		return r.refreshVersioning()
+	}
+	return nil
+}
+
+// getMarkerID returns the ID of the delete marker that the target's delete has added or removed, or "".
+func (t *deleteTarget) getMarkerID() string {
+	if t.version != nil && t.version.state.IsMarker {
+		return *t.VersionID
+	}
+	return t.result.VersionState.FormatID(t.Key)
 }
 
 func (r *request) deleteObjects() error {
@@ -191,9 +248,12 @@ func (r *request) deleteObjects() error {
 	if count := len(input.Objects); count == 0 || count > maxDeleteKeyCount {
 		return s3error.New(s3error.MalformedXML, "the request names %d objects, expected 1 to %d", count, maxDeleteKeyCount)
 	}
-	err := r.deleteInRounds(slices.Clone(input.Objects))
+	err := r.selectVersions(input.Objects)
+	if err == nil {
+		err = r.deleteInRounds(slices.Clone(input.Objects))
+	}
 	for _, target := range input.Objects {
-		r.auditKey(target.Key, cmp.Or(err, target.failure))
+		r.auditKey(target.Key, *cmp.Or(target.VersionID, new("")), cmp.Or(err, target.failure))
 	}
 	if r.isAudited = true; err != nil {
 		return err
@@ -201,7 +261,7 @@ func (r *request) deleteObjects() error {
 
 	document := startDocument("DeleteResult")
 	for _, target := range input.Objects {
-		r.observeConfigVersion(target.configVersion)
+		r.observeConfigVersion(target.result.ConfigVersion)
 		element := "Deleted"
 		if target.failure != nil {
 			element = "Error"
@@ -215,6 +275,9 @@ func (r *request) deleteObjects() error {
 		}
 		if target.failure != nil {
 			document.addFailure(convertError(target.failure))
+		} else if markerID := target.getMarkerID(); markerID != "" {
+			document.addBool("DeleteMarker", true)
+			document.addText("DeleteMarkerVersionId", markerID)
 		}
 		document.closeElement(element)
 	}

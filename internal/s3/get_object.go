@@ -13,15 +13,15 @@ import (
 	"github.com/reelhouse/reelstore/internal/s3/payload"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 func (r *request) readObject(options dispatch.GetOptions) (found *dispatch.Object, err error) {
-	err = r.runRead(r.bucket, func() (err error) {
-		found, err = r.server.options.Dispatcher.Get(r.ctx, r.bucket, r.key, options)
-		return err
-	})
-	if err == nil {
+	if found, err = r.readSelectedVersion(r.bucket, r.key, r.selector, options); err == nil {
 		r.observeConfigVersion(found.ConfigVersion)
+		r.versionID = r.getReadVersionID(found)
+	} else if wire.GetCode(err) == wire.CodeNotFound {
+		err = r.explainMissingKey(err)
 	}
 	return found, err
 }
@@ -181,16 +181,6 @@ func (r *request) writeNotModified(entry *object.Entry) {
 			r.setHeader(contentHeaders[name], value)
 		}
 	}
-}
-
-// getObjectTagging answers although tags cannot be set, because the AWS CLI reads them before a multipart copy.
-func (r *request) getObjectTagging() error {
-	if _, err := r.readObject(dispatch.GetOptions{IsHeadOnly: true}); err != nil {
-		return err
-	}
-	document := startDocument("Tagging")
-	document.addText("TagSet", "")
-	return r.writeDocument(document)
 }
 
 func (r *request) getObjectAttributes() error {

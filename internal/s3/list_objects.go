@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"cmp"
 	"encoding/base64"
 	"slices"
 	"strings"
@@ -97,13 +96,13 @@ func (r *request) listPage(root string, query listQuery) (document *xmlDocument,
 	return document, page.Items, nextMarker, nil
 }
 
-// addItems adds each key as element, with extraMarkup, and then the common prefixes.
-func addItems(document *xmlDocument, items []wire.ListItem, element, extraMarkup string, hasOwner bool) {
+// addItems adds each key, and then the common prefixes.
+func addItems(document *xmlDocument, items []wire.ListItem, hasOwner bool) {
+	const element = "Contents"
 	for index := range items {
 		if item := &items[index]; !item.IsPrefix {
 			document.openElement(element)
 			document.addKey("Key", item.Key)
-			document.addMarkup(extraMarkup)
 			document.addTime("LastModified", object.ComputeReportedTime(item.Version, item.ModifiedAt))
 			document.addETag(item.MD5, item.PartCount)
 			document.addNumber("Size", item.Size)
@@ -114,6 +113,10 @@ func addItems(document *xmlDocument, items []wire.ListItem, element, extraMarkup
 			document.closeElement(element)
 		}
 	}
+	addCommonPrefixes(document, items)
+}
+
+func addCommonPrefixes(document *xmlDocument, items []wire.ListItem) {
 	for index := range items {
 		if items[index].IsPrefix {
 			document.addCommonPrefix(items[index].Key)
@@ -136,7 +139,7 @@ func (r *request) listObjects() error {
 	}
 	document.addKey("Marker", query.StartAfter)
 	document.addOptionalKey("NextMarker", nextMarker)
-	addItems(document, items, "Contents", "", true)
+	addItems(document, items, true)
 	return r.writeDocument(document)
 }
 
@@ -171,28 +174,6 @@ func (r *request) listObjectsV2() error {
 	}
 	document.addOptionalText("NextContinuationToken", encodeContinuationToken(nextMarker))
 	document.addOptionalKey("StartAfter", r.Query.Get("start-after"))
-	addItems(document, items, "Contents", "", r.Query.Get("fetch-owner") == "true")
-	return r.writeDocument(document)
-}
-
-func (r *request) listObjectVersions() error {
-	query, err := r.parseListQuery("max-keys", "key-marker")
-	if err != nil {
-		return err
-	}
-	if err := validateVersionID(cmp.Or(r.Query.Get("version-id-marker"), nullVersionID)); err != nil {
-		return err
-	}
-	document, items, nextMarker, err := r.listPage("ListVersionsResult", query)
-	if err != nil {
-		return err
-	}
-	document.addKey("KeyMarker", query.StartAfter)
-	document.addText("VersionIdMarker", r.Query.Get("version-id-marker"))
-	if nextMarker != "" {
-		document.addKey("NextKeyMarker", nextMarker)
-		document.addText("NextVersionIdMarker", nullVersionID)
-	}
-	addItems(document, items, "Version", "<VersionId>"+nullVersionID+"</VersionId><IsLatest>true</IsLatest>", true)
+	addItems(document, items, r.Query.Get("fetch-owner") == "true")
 	return r.writeDocument(document)
 }

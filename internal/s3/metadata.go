@@ -3,6 +3,7 @@ package s3
 import (
 	"encoding/base64"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
@@ -30,7 +31,7 @@ var contentHeaders = map[string]string{
 	"content-language": "Content-Language", "content-type": "Content-Type", "expires": "Expires",
 }
 
-// parseAttributes returns the content headers and user metadata among fields.
+// parseAttributes returns the content headers, user metadata and tags among fields.
 func parseAttributes(fields message.Fields) (attributes []object.Attribute, err error) {
 	userBytes, contentBytes := 0, 0
 	for _, field := range fields {
@@ -55,7 +56,11 @@ func parseAttributes(fields message.Fields) (attributes []object.Attribute, err 
 		return nil, s3error.New(s3error.MetadataTooLarge, "user metadata has %d bytes and content headers have %d, in %d items; the limits are %d, %d and %d",
 			userBytes, contentBytes, len(attributes), maxUserMetadataBytes, maxContentFieldBytes, object.MaxAttributeCount/2)
 	}
-	return attributes, nil
+	tags, err := parseTaggingHeader(fields)
+	if tags != "" {
+		attributes = append(attributes, object.Attribute{Name: object.TagsAttribute, Value: tags})
+	}
+	return attributes, err
 }
 
 func removeChunkedEncoding(encodings string) string {
@@ -71,6 +76,8 @@ func (r *request) setAttributeHeaders(attributes []object.Attribute) {
 			r.setHeader(header, attribute.Value)
 		} else if strings.HasPrefix(attribute.Name, userMetadataPrefix) && message.IsToken(attribute.Name) {
 			r.setHeader(attribute.Name, attribute.Value)
+		} else if attribute.Name == object.TagsAttribute {
+			r.setHeader("x-amz-tagging-count", strconv.Itoa(strings.Count(attribute.Value, "&")+1))
 		}
 	}
 }
@@ -121,7 +128,6 @@ var restrictedHeaders = map[string]string{
 	"x-amz-bucket-object-lock-enabled": "false",
 	"x-amz-object-ownership":           "BucketOwnerEnforced",
 	"x-amz-bucket-namespace":           "global",
-	"x-amz-tagging":                    "",
 }
 
 func (r *request) rejectUnsupportedFeatures(fields message.Fields) error {

@@ -103,6 +103,7 @@ func (r *request) completeUpload() error {
 	if err != nil {
 		return err
 	}
+	r.versionID = formatWrittenVersionID(r.key, &result.VersionState)
 	document := r.startObjectResult("CompleteMultipartUploadResult", result.ETag)
 	document.addChecksum(getStoredChecksum(result.Attributes))
 	return r.writeDocument(document)

@@ -108,13 +108,13 @@ func (r *request) postObject() error {
 	if err != nil {
 		return err
 	}
-	if form.Has("tagging") {
-		return s3error.New(s3error.NotImplemented, "tagging is not supported")
-	}
 	if err := r.rejectUnsupportedFeatures(append(slices.Clip(form), message.Field{Name: aclHeader, Value: form.Get("acl")})); err != nil {
 		return err
 	}
 	attributes, err := parseAttributes(form)
+	if err == nil {
+		attributes, err = addFormTags(attributes, form)
+	}
 	if err != nil {
 		return err
 	}

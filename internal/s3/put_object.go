@@ -14,6 +14,7 @@ func (r *request) writeObject(entry object.Entry, inline []byte, condition write
 	entry.Key = r.key
 	result, err := r.writeEntry(&entry, inline, condition, blobSourceKey)
 	r.observeConfigVersion(result.ConfigVersion)
+	r.versionID = formatWrittenVersionID(r.key, &result.VersionState)
 	written := entry
 	written.ModifiedAt = result.ModifiedAt
 	return written, err

@@ -25,6 +25,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/s3/signature"
 	"github.com/reelhouse/reelstore/internal/s3/transfer"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // request is the state of one request. It is pooled; its strings stay valid afterwards, its slices do not.
@@ -44,7 +45,10 @@ type request struct {
 
 	operation   *operation
 	bucket, key string
-	hostBucket  string // Equal to bucket with virtual-host addressing, and "" otherwise.
+	selector    wire.VersionSelector // Of the parameter versionId.
+	// versionID and sourceVersionID are reported with a success, unless they are "".
+	versionID, sourceVersionID string
+	hostBucket                 string // Equal to bucket with virtual-host addressing, and "" otherwise.
 
 	claim              signature.Claim
 	accessKey          *directory.AccessKey // nil if the request is anonymous.
@@ -235,6 +239,8 @@ func (r *request) finishResponse(err error, startedAt time.Time) {
 		if r.hasStreamedBody() {
 			r.connection.LingerOnClose()
 		}
+	} else {
+		r.setVersionHeaders()
 	}
 	r.setHeaderBytes("x-amz-request-id", r.id[:])
 	r.setHeader("X-Content-Type-Options", "nosniff") // A browser could otherwise run an upload as HTML or as a script.

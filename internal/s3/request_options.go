@@ -25,12 +25,15 @@ const (
 	objectSizeOption
 	checksumOptions
 	partNumberOption
-	versionIDOption
+	versionIDOption    // The ID null.
+	namedVersionOption // Any other ID.
+	taggingOption
 	bypassRetentionOption // No object has a retention, so a delete accepts it.
 	unsupportedOptions    // No operation applies them.
 
 	safeForReadOptions = noneMatchOption | partialResponseOptions | checksumOptions
-	objectReadOptions  = conditionOptions | versionIDOption
+	anyVersionOptions  = versionIDOption | namedVersionOption
+	objectReadOptions  = conditionOptions | anyVersionOptions
 	objectWriteOptions = conditionOptions | noneMatchOption | writeConditionOptions | versionIDOption
 )
 
@@ -59,6 +62,8 @@ func classifyHeader(name string) optionSet {
 		return objectAttributesOption
 	case objectSizeHeader:
 		return objectSizeOption
+	case taggingHeader:
+		return taggingOption
 	case "x-amz-bypass-governance-retention":
 		return bypassRetentionOption
 	}
@@ -81,6 +86,7 @@ func (r *request) checkHeaderOptions(fields message.Fields) error {
 	}
 	for _, field := range fields {
 		switch option := classifyHeader(field.Name); {
+		case option == taggingOption && field.Value == "":
 		case option&^accepted != 0:
 			return s3error.New(s3error.NotImplemented, "%s does not support %s", r.operation.name, field.Name)
 		case option&^checksumOptions != 0 && field.Value == "" && !r.isRead():

@@ -123,10 +123,11 @@ func (r *request) writeError(err error) s3error.Code {
 	r.http.SetStatusCode(failure.Code.Status)
 	switch failure.Code {
 	case s3error.NoSuchKey:
-		r.setHeader("x-amz-delete-marker", "false")
+		r.setHeader(deleteMarkerHeader, "false")
 	case s3error.BadDigest, s3error.ContentSHA256Mismatch, s3error.IncompleteBody:
 		r.http.SetConnectionClose() // The cause may be a wrong Content-Length, which hides where the next request starts.
 	}
+	r.setMarkerHeaders(err)
 	if document := r.createErrorDocument(err); r.Method != http.MethodHead {
 		_ = r.writeDocument(document) // It never fails.
 	}

@@ -50,13 +50,13 @@ var (
 	createBucketOperation = &operation{name: "CreateBucket", serve: (*request).createBucket, options: checksumOptions}
 	deleteBucketOperation = &operation{name: "DeleteBucket", right: adminRight, serve: (*request).deleteBucket}
 	preflightOperation    = &operation{name: "Preflight", serve: (*request).servePreflight, isUnsigned: true}
-	putObjectOperation    = &operation{name: "PutObject", right: writeRight, serve: (*request).putObject, options: objectWriteOptions | checksumOptions}
+	putObjectOperation    = &operation{name: "PutObject", right: writeRight, serve: (*request).putObject, options: objectWriteOptions | checksumOptions | taggingOption}
 	uploadPartOperation   = &operation{name: "UploadPart", right: writeRight, serve: (*request).uploadPart, options: partNumberOption | checksumOptions}
 )
 
 // copyOperations replace an operation when the request has copySourceHeader.
 var copyOperations = map[*operation]*operation{
-	putObjectOperation:  {name: "CopyObject", right: writeRight, serve: (*request).copyObject, options: objectWriteOptions | copySourceOptions},
+	putObjectOperation:  {name: "CopyObject", right: writeRight, serve: (*request).copyObject, options: objectWriteOptions | copySourceOptions | taggingOption},
 	uploadPartOperation: {name: "UploadPartCopy", right: writeRight, serve: (*request).copyPart, options: partNumberOption | copySourceOptions | copyRangeOption},
 }
 
@@ -71,13 +71,14 @@ var operations = map[routeKey]*operation{
 	{bucketResource, "GET", "uploads"}:    {name: "ListMultipartUploads", right: writeRight, serve: (*request).listUploads, isListing: true},
 	{bucketResource, "GET", "location"}:   {name: "GetBucketLocation", right: readRight, serve: (*request).getBucketLocation},
 	{bucketResource, "GET", "versioning"}: {name: "GetBucketVersioning", right: readRight, serve: (*request).getBucketVersioning},
+	{bucketResource, "PUT", "versioning"}: {name: "PutBucketVersioning", right: adminRight, serve: (*request).putBucketVersioning, options: checksumOptions},
 	{bucketResource, "GET", "acl"}:        {name: "GetBucketAcl", right: adminRight, serve: (*request).getBucketACL},
 	{bucketResource, "PUT", "acl"}:        {name: "PutBucketAcl", right: adminRight, serve: (*request).putBucketACL, options: checksumOptions},
 	{bucketResource, "GET", "cors"}:       {name: "GetBucketCors", right: adminRight, serve: (*request).getBucketCORS},
 	{bucketResource, "PUT", "cors"}:       {name: "PutBucketCors", right: adminRight, serve: (*request).putBucketCORS, options: checksumOptions},
 	{bucketResource, "DELETE", "cors"}:    {name: "DeleteBucketCors", right: adminRight, serve: (*request).deleteBucketCORS},
 	{bucketResource, "POST", "delete"}:    {name: "DeleteObjects", right: writeRight, serve: (*request).deleteObjects, options: checksumOptions | bypassRetentionOption},
-	{bucketResource, "POST", ""}:          {name: "PostObject", serve: (*request).postObject, isUnsigned: true, options: checksumOptions},
+	{bucketResource, "POST", ""}:          {name: "PostObject", serve: (*request).postObject, isUnsigned: true, options: checksumOptions | taggingOption},
 
 	{bucketResource, "GET", "notification"}: {name: "GetBucketNotificationConfiguration", right: adminRight, serve: (*request).getBucketNotification},
 	{bucketResource, "PUT", "notification"}: {name: "PutBucketNotificationConfiguration", right: adminRight, serve: (*request).putBucketNotification, options: checksumOptions},
@@ -85,12 +86,14 @@ var operations = map[routeKey]*operation{
 	{objectResource, "GET", ""}:            {name: "GetObject", right: readRight, serve: (*request).getObject, options: objectReadOptions | partNumberOption},
 	{objectResource, "HEAD", ""}:           {name: "HeadObject", right: readRight, serve: (*request).getObject, options: objectReadOptions | partNumberOption},
 	{objectResource, "PUT", ""}:            putObjectOperation,
-	{objectResource, "DELETE", ""}:         {name: "DeleteObject", right: writeRight, serve: (*request).deleteObject, options: objectWriteOptions | bypassRetentionOption},
+	{objectResource, "DELETE", ""}:         {name: "DeleteObject", right: writeRight, serve: (*request).deleteObject, options: objectWriteOptions | anyVersionOptions | bypassRetentionOption},
 	{objectResource, "GET", "attributes"}:  {name: "GetObjectAttributes", right: readRight, serve: (*request).getObjectAttributes, options: objectReadOptions | objectAttributesOption},
-	{objectResource, "GET", "acl"}:         {name: "GetObjectAcl", right: readRight, serve: (*request).getObjectACL, options: versionIDOption},
-	{objectResource, "PUT", "acl"}:         {name: "PutObjectAcl", right: writeRight, serve: (*request).putObjectACL, options: versionIDOption | checksumOptions},
-	{objectResource, "GET", "tagging"}:     {name: "GetObjectTagging", right: readRight, serve: (*request).getObjectTagging, options: versionIDOption},
-	{objectResource, "POST", "uploads"}:    {name: "CreateMultipartUpload", right: writeRight, serve: (*request).createUpload},
+	{objectResource, "GET", "acl"}:         {name: "GetObjectAcl", right: readRight, serve: (*request).getObjectACL, options: anyVersionOptions},
+	{objectResource, "PUT", "acl"}:         {name: "PutObjectAcl", right: writeRight, serve: (*request).putObjectACL, options: anyVersionOptions | checksumOptions},
+	{objectResource, "GET", "tagging"}:     {name: "GetObjectTagging", right: readRight, serve: (*request).getObjectTagging, options: anyVersionOptions},
+	{objectResource, "PUT", "tagging"}:     {name: "PutObjectTagging", right: writeRight, serve: (*request).putObjectTagging, options: anyVersionOptions | checksumOptions},
+	{objectResource, "DELETE", "tagging"}:  {name: "DeleteObjectTagging", right: writeRight, serve: (*request).deleteObjectTagging, options: anyVersionOptions},
+	{objectResource, "POST", "uploads"}:    {name: "CreateMultipartUpload", right: writeRight, serve: (*request).createUpload, options: taggingOption},
 	{objectResource, "PUT", "uploadId"}:    uploadPartOperation,
 	{objectResource, "GET", "uploadId"}:    {name: "ListParts", right: writeRight, serve: (*request).listParts},
 	{objectResource, "POST", "uploadId"}:   {name: "CompleteMultipartUpload", right: writeRight, serve: (*request).completeUpload, options: objectWriteOptions | objectSizeOption | checksumOptions},
@@ -149,7 +152,7 @@ func (r *request) selectRoute() error {
 		return s3error.New(s3error.NoSuchBucket, "%v", err)
 	}
 	if id, isPresent := r.Query.Lookup("versionId"); kind == objectResource && isPresent && (id != "" || r.operation.right != readRight) {
-		return cmp.Or(validateKey(r.key), validateVersionID(id))
+		return cmp.Or(validateKey(r.key), r.selectVersion(id))
 	} else if kind == objectResource {
 		return validateKey(r.key)
 	}
@@ -195,14 +198,12 @@ func validateKey(key string) error {
 	return s3error.New(s3error.InvalidURI, "%v", err)
 }
 
-// nullVersionID is the only version of an object in an unversioned bucket.
-const nullVersionID = "null"
-
-func validateVersionID(id string) error {
-	if id != nullVersionID {
-		return s3error.New(s3error.InvalidArgument, "version ID %q is invalid; buckets are not versioned", id)
+func (r *request) selectVersion(id string) (err error) {
+	if id == "" || id != object.NullVersionID && r.operation.options&namedVersionOption == 0 {
+		return s3error.New(s3error.InvalidArgument, "%s does not accept the version ID %q", r.operation.name, id)
 	}
-	return nil
+	r.selector, err = parseVersionID(r.key, id)
+	return err
 }
 
 // normalizeDomains returns the domains with a leading dot, longest first.

@@ -62,6 +62,17 @@ func parseGatewayCondition(headers message.Fields) (writeCondition, error) {
 	}}, nil
 }
 
+// acceptsVersion tests the condition on a version that a request names, whose content never changes.
+func (c *writeCondition) acceptsVersion(version *object.Entry) bool {
+	switch {
+	case c.accepts != nil:
+		return c.accepts(version, 0)
+	case c.native.Kind == wire.IfETag:
+		return !version.IsTombstone && version.GetETag() == c.native.ETag
+	}
+	return c.native.Kind != wire.IfAbsent
+}
+
 // getWriteOptions returns the options that R7 requires of a client whose retries are new operations.
 func (r *request) getWriteOptions(condition wire.Condition) dispatch.WriteOptions {
 	return dispatch.WriteOptions{Condition: condition, ShouldReserve: true, BeforeStore: r.checkClientConnected, BeforeOverwrite: r.checkOverwrite,

@@ -26,7 +26,13 @@ type ScanOptions struct {
 	Interval        routing.Interval
 	ExcludeUnrouted bool
 	ExcludedKeys    []wire.DeletedKey // In ascending order.
+	// IncludeVersions adds each row's VersionState, and reports delete markers as live rows. The page ends with a tombstone
+	// once it has passed maxSkippedTombstones others.
+	IncludeVersions bool
 }
+
+// maxSkippedTombstones bounds the duration of a scan for delete markers.
+const maxSkippedTombstones = 1 << 14
 
 // isExcluded reports whether ExcludedKeys has key with version or a higher one.
 func (o *ScanOptions) isExcluded(key string, version object.Version) bool {
@@ -90,7 +96,7 @@ func (s *Store) scanAccepted(source routing.SourceID, options *ScanOptions) (row
 		if err != nil {
 			return nil, err
 		}
-		rows = append(rows, buildRow(&stored))
+		rows = append(rows, buildRow(&stored, false))
 	}
 	return rows, nil
 }
@@ -115,7 +121,7 @@ func (s *Store) scanIndex(source routing.SourceID, options ScanOptions) (rows []
 	}
 	live.seekForward(lower)
 	scanner := entryScanner{store: s, options: &options, state: state, iterators: []*skippingIterator{&live}}
-	if options.IncludeTombstones {
+	if options.IncludeTombstones || options.IncludeVersions && !object.IsHiddenKey(options.Prefix) {
 		lower, upper := options.getBounds(state.keyspace, subtableTombstone)
 		clone, cloneErr := live.Clone(pebble.CloneOptions{})
 		if cloneErr != nil {
@@ -157,6 +163,7 @@ type entryScanner struct {
 func (e *entryScanner) collectRows() (rows []wire.Row, isTruncated bool, err error) {
 	rows = make([]wire.Row, 0, max(min(int64(e.options.Limit), e.state.ObjectCount, 1024), 0))
 	var decoded operation // Reused, with its slices.
+	skippedCount := 0
 	for iterator := e.selectIterator(); iterator != nil; iterator = e.selectIterator() {
 		if e.skipExcludedRow(iterator) {
 			continue
@@ -176,8 +183,16 @@ func (e *entryScanner) collectRows() (rows []wire.Row, isTruncated bool, err err
 			iterator.stepForward()
 			continue
 		}
-		rows, e.lastKey = append(rows, buildRow(&stored)), stored.Key
-		if prefix := e.options.getCommonPrefix(stored.Key); prefix != "" && !stored.IsTombstone {
+		row := buildRow(&stored, e.options.IncludeVersions)
+		if row.IsTombstone && e.options.IncludeVersions {
+			if skippedCount++; skippedCount > maxSkippedTombstones {
+				return append(rows, row), true, nil
+			}
+			iterator.stepForward()
+			continue
+		}
+		rows, e.lastKey = append(rows, row), stored.Key
+		if prefix := e.options.getCommonPrefix(stored.Key); prefix != "" && !row.IsTombstone {
 			e.skipPrefix(prefix)
 		} else {
 			iterator.stepForward()
@@ -237,13 +252,10 @@ func (e *entryScanner) skipPrefix(prefix string) {
 	}
 }
 
-func buildRow(stored *Stored) wire.Row {
-	item := wire.ListItem{
-		Key: stored.Key, Version: stored.Version, Size: stored.Size, MD5: stored.MD5, PartCount: stored.PartCount,
-		ModifiedAt: stored.ModifiedAt,
-	}
+func buildRow(stored *Stored, includeVersions bool) wire.Row {
+	item := wire.DescribeEntry(&stored.Entry, includeVersions)
 	return wire.Row{
-		ListItem: item, Checksum: stored.Checksum, IsTombstone: stored.IsTombstone, IsDamaged: stored.IsDamaged,
+		ListItem: item, Checksum: stored.Checksum, IsTombstone: stored.IsTombstone && !item.IsVersion(), IsDamaged: stored.IsDamaged,
 		Sequence: stored.Sequence,
 	}
 }

@@ -191,7 +191,7 @@ type sourceState struct {
 	tombstoneCount       int64
 	damagedChunkCount    int64
 	unreferencedBytes    int64
-	partBytes            int64 // Of open multipart uploads. It omits the parts in a row that predates this field.
+	partBytes            int64 // Of open multipart uploads and archive rows. It omits the parts in a row that predates this field.
 	lastDeletedAt        int64 // The highest ModifiedAt of an object's tombstone, with the same omission.
 	precedingUploadCount int64 // Of the records for which object.MayPrecedeWrite holds.
 }
@@ -230,7 +230,8 @@ func (s *sourceState) addRow(o *operation, sign int64) {
 	case o.Kind == kindEntry && !object.IsHiddenKey(o.Entry.Key):
 		s.ObjectCount += sign
 		s.ByteCount += sign * o.Entry.Size
-	case o.Kind == kindEntry && (strings.HasPrefix(o.Entry.Key, object.PartPrefix) || strings.HasPrefix(o.Entry.Key, object.LegacyPartPrefix)):
+	case o.Kind == kindEntry && (strings.HasPrefix(o.Entry.Key, object.PartPrefix) || strings.HasPrefix(o.Entry.Key, object.LegacyPartPrefix) ||
+		strings.HasPrefix(o.Entry.Key, object.ArchivePrefix)):
 		s.partBytes = max(s.partBytes+sign*o.Entry.Size, 0)
 	case o.Kind == kindEntry && object.MayPrecedeWrite(&o.Entry):
 		s.precedingUploadCount += sign
@@ -258,7 +259,7 @@ func (s *Store) HasPrecedingUploads(source routing.SourceID) bool {
 	return s.getSourceState(source).precedingUploadCount != 0
 }
 
-// GetPartBytes returns the size of the parts of the open multipart uploads of source.
+// GetPartBytes returns the size of the parts of the open multipart uploads of source, and of its noncurrent versions.
 func (s *Store) GetPartBytes(source routing.SourceID) int64 {
 	return s.getSourceState(source).partBytes
 }

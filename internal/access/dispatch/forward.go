@@ -9,14 +9,13 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// Forward sends a client's TokenRequest, PutRequest, PutChunkRequest, RenewBlobRequest, ListRequest or WatchRequest to the sources of
-// config, and returns the encoded reply message, which may be nil. It overwrites the request's Target.
-// Reads are forwarded by GetFromSources and GetChunkFromSources.
+// Forward sends a client's request to the sources of config, and returns the encoded reply message, which may be nil. It overwrites the request's Target.
+// GetRequest and GetChunkRequest are forwarded by GetFromSources and GetChunkFromSources.
 func (d *Dispatcher) Forward(ctx context.Context, config *routing.Config, request wire.Message, body []byte) (msgp.Marshaler, error) {
 	var c *call
 	switch request := request.(type) {
 	case *wire.TokenRequest:
-		c = createTokenCall(request)
+		c = d.createTokenCall(config.Name, request)
 	case *wire.PutRequest:
 		c = createPutCall(request, body)
 	case *wire.PutChunkRequest:
@@ -25,6 +24,10 @@ func (d *Dispatcher) Forward(ctx context.Context, config *routing.Config, reques
 		c = createRenewBlobCall(request)
 	case *wire.ListRequest:
 		c = createListCall(request)
+	case *wire.GetVersionRequest:
+		c = createGetVersionCall(request)
+	case *wire.ChangeVersionRequest:
+		c = createChangeVersionCall(request)
 	case *wire.WatchRequest:
 		c = createWatchCall(request)
 	default:

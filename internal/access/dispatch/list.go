@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -27,6 +28,9 @@ const (
 type ListOptions struct {
 	Prefix, Delimiter, StartAfter string
 	Limit                         int
+	// IncludeVersions and AfterVersion are as in wire.ListRequest.
+	IncludeVersions bool
+	AfterVersion    object.Version
 	// Partition selects the partition whose own hidden keys, such as its config history, are listed. The default is the root.
 	Partition *routing.Config
 }
@@ -34,7 +38,8 @@ type ListOptions struct {
 // List returns one page of the live keys of bucket, from as many partitions as it takes to fill it (R16).
 func (d *Dispatcher) List(ctx context.Context, bucket string, options ListOptions) (*wire.ListReply, error) {
 	limit := min(cmp.Or(options.Limit, defaultListLimit), wire.MaxListLimit)
-	request := wire.ListRequest{Prefix: options.Prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter, Limit: limit}
+	request := wire.ListRequest{Prefix: options.Prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter, Limit: limit,
+		IncludeVersions: options.IncludeVersions, AfterVersion: options.AfterVersion}
 	var readAhead listReadAhead
 	defer readAhead.cancelRequests()
 	for items, pageCount := []wire.ListItem(nil), 1; ; pageCount++ {
@@ -51,7 +56,7 @@ func (d *Dispatcher) List(ctx context.Context, bucket string, options ListOption
 			return &wire.ListReply{Items: items[:min(limit, len(items))], IsTruncated: page.IsTruncated || len(items) > limit}, nil
 		}
 		if len(items) > 0 {
-			request.StartAfter = items[len(items)-1].Key
+			request.StartAfter, request.AfterVersion = items[len(items)-1].Key, items[len(items)-1].GetVersionID()
 		}
 		request.Limit = max(limit-len(items), 1) // A full page needs one more item to know whether it is truncated.
 		d.startReadAhead(ctx, bucket, request, &readAhead, estimatePartitionCount(limit-len(items), len(items), pageCount))
@@ -130,8 +135,10 @@ func mergeHashedPages(pages []*wire.ListReply) *wire.ListReply {
 		}
 	}
 	merged.Items = slices.DeleteFunc(merged.Items, func(item wire.ListItem) bool { return merged.IsTruncated && item.Key > lastKey })
-	slices.SortFunc(merged.Items, func(first, second wire.ListItem) int { return strings.Compare(first.Key, second.Key) })
-	merged.Items = slices.CompactFunc(merged.Items, func(first, second wire.ListItem) bool { return first.Key == second.Key })
+	slices.SortStableFunc(merged.Items, func(first, second wire.ListItem) int { return strings.Compare(first.Key, second.Key) })
+	merged.Items = slices.CompactFunc(merged.Items, func(first, second wire.ListItem) bool {
+		return first.Key == second.Key && first.GetVersionID() == second.GetVersionID()
+	})
 	return merged
 }
 

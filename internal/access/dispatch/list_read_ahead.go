@@ -74,7 +74,9 @@ func (r *listReadAhead) takePage(request *wire.ListRequest) (*wire.ListReply, er
 	delete(r.results, from)
 	result := <-pending
 	if result.err == nil {
-		result.page.Items = slices.DeleteFunc(result.page.Items, func(item wire.ListItem) bool { return item.Key <= request.StartAfter })
+		result.page.Items = slices.DeleteFunc(result.page.Items, func(item wire.ListItem) bool {
+			return item.Key < request.StartAfter || item.Key == request.StartAfter && !item.GetVersionID().IsBelow(request.AfterVersion)
+		})
 	}
 	return result.page, result.err
 }

@@ -19,7 +19,7 @@ const (
 func (d *Dispatcher) waitForOverwrite(ctx context.Context, bucket, key string, first *wire.Token, latest issuedToken, deadline time.Time) (probe issuedToken, isOverwritten bool) {
 	ctx, cancel := context.WithTimeout(ctx, overwriteTimeout)
 	defer cancel()
-	for object.IsBlindWriter(first.WriterID) && object.IsBlindWriter(latest.ReadWriterID) && clock.Sleep(ctx, clock.AddJitter(overwritePollInterval)) == nil {
+	for latest.VersionState == "" && object.IsBlindWriter(first.WriterID) && object.IsBlindWriter(latest.ReadWriterID) && clock.Sleep(ctx, clock.AddJitter(overwritePollInterval)) == nil {
 		var err error
 		if latest, err = d.probeKey(ctx, bucket, key, deadline); err != nil || first.IsOverwritten(&latest.Token, false) {
 			return latest, err == nil

@@ -42,6 +42,8 @@ type WriteOptions struct {
 	NeedsVersion bool
 	// MayShareTombstone lets a delete with wire.IfAbsent succeed unstored if another tombstone has reached the version of its first token.
 	MayShareTombstone bool
+	// RequiresUnversioned makes the write fail with ErrVersioned if it would add a version.
+	RequiresUnversioned bool
 	// MayStoreAsChunk lets Write upload an inline body as a chunk if conditional writes overtake its transit.
 	MayStoreAsChunk bool
 	// NeedsObjectSpace makes the write of an upload record fail with CodeDiskFull unless a quorum has space for the upload's object.
@@ -74,6 +76,8 @@ type WriteResult struct {
 	// OverwrittenWriterID is not 0 if the write was acknowledged as overwritten. Version is then that of another write, after
 	// which this one is ordered. With WriteOptions.NeedsVersion, such a write was never stored.
 	OverwrittenWriterID uint64
+	// VersionState describes the version that the write has added. It is zero unless the bucket has versioning.
+	VersionState object.VersionState
 }
 
 // Write stores entry, whose body is inline or its already uploaded extents, or a tombstone (R5, R7). entry must have
@@ -95,7 +99,7 @@ func (d *Dispatcher) Write(ctx context.Context, bucket string, entry *object.Ent
 			return token.createResult(&first), nil
 		}
 		// The newer tombstone voids every token that was issued before this write began, as the write's own would (R7).
-		if options.MayShareTombstone && options.Condition.Kind == wire.IfAbsent && !token.ReadVersion.IsBelow(first.Version) {
+		if options.MayShareTombstone && token.VersionState == "" && options.Condition.Kind == wire.IfAbsent && !token.ReadVersion.IsBelow(first.Version) {
 			return WriteResult{Version: token.ReadVersion, ModifiedAt: token.ReadModifiedAt, ConfigVersion: token.configVersion}, nil
 		}
 		checkedAt := time.Now()
@@ -204,7 +208,7 @@ func (d *Dispatcher) WriteWithToken(ctx context.Context, bucket string, token wi
 }
 
 func (d *Dispatcher) requestToken(ctx context.Context, bucket string, request *wire.TokenRequest, deadline time.Time) (token issuedToken, err error) {
-	c := createTokenCall(request)
+	c := d.createTokenCall(bucket, request)
 	c.bucketName, c.deadline, c.decodeReply = bucket, deadline, createDecoder(&token.Token)
 	c.preferred = d.selectRaceCoordinator(bucket, request.Key)
 	token.configVersion, err = d.executeCall(ctx, c)
@@ -221,6 +225,9 @@ func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *obje
 		ShouldReserve: options.ShouldReserve, Write: kind, PriorityMillis: uint32(options.PriorityDuration.Milliseconds())}, deadline)
 	if err == nil { // The token's reply has brought the newest config.
 		err = d.checkSharedBlobs(bucket, entry, options)
+	}
+	if err == nil && options.RequiresUnversioned && token.VersionState != "" {
+		err = ErrVersioned
 	}
 	if err == nil && options.BeforeStore != nil {
 		err = options.BeforeStore()
@@ -258,11 +265,19 @@ func (d *Dispatcher) putEntry(ctx context.Context, bucket string, request *wire.
 	if issued.putDeadline = c.deadline; err != nil {
 		return WriteResult{}, err
 	}
-	return WriteResult{Version: request.Token.Version, ModifiedAt: request.Token.ModifiedAt, ConfigVersion: configVersion}, nil
+	return WriteResult{Version: request.Token.Version, ModifiedAt: request.Token.ModifiedAt, ConfigVersion: configVersion,
+		VersionState: object.DecodeVersionState(request.Token.VersionState)}, nil
 }
 
-func createTokenCall(request *wire.TokenRequest) *call {
-	return &call{method: wire.MethodToken, class: classRead, key: request.Key, message: request, request: request}
+func (d *Dispatcher) createTokenCall(bucket string, request *wire.TokenRequest) *call {
+	c := &call{method: wire.MethodToken, class: classRead, key: request.Key, message: request, request: request}
+	if d.IsVersioned(bucket) && !object.IsHiddenKey(request.Key) && request.Write != wire.WriteNothing {
+		c.class, c.extraHedgeDelay = classPut, conditionalPutDelay
+		if d.selectRaceCoordinator(bucket, request.Key) != nil {
+			c.extraHedgeDelay = versionedWriteDelay
+		}
+	}
+	return c
 }
 
 func createPutCall(request *wire.PutRequest, inline []byte) *call {

@@ -60,6 +60,9 @@ var clientMethods = [...]struct {
 	wire.MethodChunkToken: {"chunk_token", kindOther},
 	wire.MethodWatch:      {"watch", kindOther},
 	wire.MethodChangeWait: {"change_wait", kindOther},
+
+	wire.MethodGetVersion:    {"get_version", kindRead},
+	wire.MethodChangeVersion: {"change_version", kindWrite},
 }
 
 // latencyBounds run from 50 µs to 13 s.

@@ -53,6 +53,12 @@ func (s *Service) serveDeleteBucket(ctx context.Context, principal caller, reque
 // UpdateSettings changes a bucket's settings by a new config version. update may run several times. The caller has
 // checked the right to do so.
 func (s *Service) UpdateSettings(ctx context.Context, name string, update func(*routing.Settings)) error {
+	_, err := s.updateSettings(ctx, name, update)
+	return err
+}
+
+// updateSettings returns the root's config with the new settings.
+func (s *Service) updateSettings(ctx context.Context, name string, update func(*routing.Settings)) (*routing.Config, error) {
 	config, err := s.proposeByName(ctx, name, func(current *routing.Config) (*routing.Config, error) {
 		if current.Status != routing.StatusOpen {
 			return nil, wire.NewError(wire.CodeUnavailable, "bucket %s is %s", name, current.Status)
@@ -62,13 +68,13 @@ func (s *Service) UpdateSettings(ctx context.Context, name string, update func(*
 		return current.ChangeSettings(settings), nil // Proposed even if equal, because another change may be chosen and not installed yet.
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// A chosen config decides no read until a majority of each partition has installed it (R17).
 	if err := s.options.Reconfigurer.PropagateState(ctx, config); err != nil {
-		return wire.NewError(wire.CodeOutcomeUnknown, "the settings of bucket %s are changed, but its sources have not confirmed that: %v", name, err)
+		return nil, wire.NewError(wire.CodeOutcomeUnknown, "the settings of bucket %s are changed, but its sources have not confirmed that: %v", name, err)
 	}
-	return nil
+	return config, nil
 }
 
 // proposeByName is Reconfigurer.Propose for the bucket that has name now, even if this node has not seen a re-creation yet.

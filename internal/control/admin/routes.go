@@ -69,6 +69,8 @@ func (s *Service) listOperations() map[string]operation {
 		adminapi.OperationListConfigs:       newOperation(forAnyKey, onAnyNode, s.listConfigs),
 		adminapi.OperationShowBucket:        newOperation(forAnyKey, onAnyNode, s.showBucket),
 		adminapi.OperationDeleteBucket:      newOperation(forAnyKey, onAnyNode, s.serveDeleteBucket),
+		adminapi.OperationSetVersioning:     newOperation(forAnyKey, onAnyNode, s.setVersioning),
+		adminapi.OperationStartRestore:      newOperation(forAnyKey, onAnyNode, s.startRestore),
 		adminapi.OperationMoveBucket:        newOperation(forClusterAdmins, onLeader, s.moveBucket),
 		adminapi.OperationSplitBucket:       newOperation(forClusterAdmins, onLeader, s.splitBucket),
 		adminapi.OperationGetSplit:          newOperation(forClusterAdmins, onLeader, s.getSplitProgress),

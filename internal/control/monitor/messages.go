@@ -124,7 +124,7 @@ type CopyReport struct {
 	Lag                             Lag
 	UnreferencedBytes               int64
 	HasUnrepairedDamage             bool
-	PartBytes                       int64 // Of open multipart uploads.
+	PartBytes                       int64 // Of open multipart uploads and noncurrent versions.
 	IsConfirmable                   bool  // IsLost ends with `node confirm-disk`.
 	HasRowsOfEarlierEpoch           bool  // The copy has objects from before a forced recovery.
 	IsFenced                        bool  // See routing.Standing.

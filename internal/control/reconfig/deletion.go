@@ -35,7 +35,7 @@ func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.Partit
 						return "", err
 					}
 				}
-				page, err := r.Coordinator.List(ctx, config, &wire.ListRequest{Limit: 1, From: from})
+				page, err := r.Coordinator.FindFirstItem(ctx, config, from)
 				return checkEmptyPage(config, page, err)
 			})
 			if wire.GetCode(err) == wire.CodeUnavailable { // The listing may have met the seal of another deletion.
@@ -86,6 +86,9 @@ func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.Partit
 }
 
 func newNotEmptyError(config *routing.Config) error {
+	if config.Settings.IsVersioned() {
+		return wire.NewError(wire.CodeNotEmpty, "bucket %s holds objects, versions or delete markers", config.Name)
+	}
 	return wire.NewError(wire.CodeNotEmpty, "bucket %s holds objects", config.Name)
 }
 
@@ -138,7 +141,7 @@ func (r *Reconfigurer) listUnderSeal(ctx context.Context, sealed, config *routin
 	if config.StateVersion != sealed.StateVersion || !config.Interval.Contains(from) {
 		return "", wire.NewError(wire.CodeUnavailable, "config %s does not hold %q under the seal of version %d", config, from, sealed.StateVersion)
 	}
-	page, err := r.Coordinator.ListAtVersion(ctx, config, &wire.ListRequest{Limit: 1, From: from})
+	page, err := r.Coordinator.ListFirstItem(ctx, config, from)
 	if err == nil {
 		raiseDeletedAt(page.LastDeletedAt)
 	}

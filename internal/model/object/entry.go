@@ -122,6 +122,14 @@ func CreateBlindWriterID(randomBits uint64, isBaseConfirmed bool) uint64 {
 	return randomBits&^(1|confirmedBaseBit) | 4 // Never 0.
 }
 
+// ClearConfirmedBase returns writerID in a form for which no other write is acknowledged as overwritten.
+func ClearConfirmedBase(writerID uint64) uint64 {
+	if HasConfirmedBase(writerID) {
+		return CreateBlindWriterID(writerID, false)
+	}
+	return writerID
+}
+
 // HasConfirmedBase reports whether writerID belongs to a blind write whose base a quorum held when its token was issued.
 func HasConfirmedBase(writerID uint64) bool {
 	return IsBlindWriter(writerID) && writerID&confirmedBaseBit != 0

@@ -34,6 +34,7 @@ const (
 	LegacyPartPrefix   = HiddenPrefix + "p/" // Parts as disk format 1 stored them, without their object's key.
 	PartPrefix         = HiddenPrefix + "q/" // Parts of multipart uploads.
 	UploadPrefix       = HiddenPrefix + "u/" // Records of multipart uploads.
+	ArchivePrefix      = HiddenPrefix + "v/" // Noncurrent versions of objects.
 	SubscriptionPrefix = HiddenPrefix + "w/" // Cursors of webhooks.
 )
 
@@ -66,9 +67,11 @@ func (e *Entry) ValidateContent(body []byte) error {
 
 // ValidateSizes is ValidateContent without the checksum.
 func (e *Entry) ValidateSizes(body []byte) error {
-	attributeBytes, extentBytes := 0, int64(0)
+	attributeBytes, attributeCount, extentBytes := 0, 0, int64(0)
 	for _, attribute := range e.Attributes {
-		attributeBytes += len(attribute.Name) + len(attribute.Value)
+		if attribute.Name != VersionStateAttribute { // An object at the limits must still be able to become a version.
+			attributeBytes, attributeCount = attributeBytes+len(attribute.Name)+len(attribute.Value), attributeCount+1
+		}
 	}
 	for _, extent := range e.Extents {
 		if extent.Size < 0 || extent.Size > MaxObjectSize {
@@ -77,9 +80,9 @@ func (e *Entry) ValidateSizes(body []byte) error {
 		extentBytes += extent.Size
 	}
 	switch {
-	case attributeBytes > MaxAttributeBytes || len(e.Attributes) > MaxAttributeCount:
+	case attributeBytes > MaxAttributeBytes || attributeCount > MaxAttributeCount:
 		return fmt.Errorf("metadata has %d bytes in %d items; the limits are %d and %d",
-			attributeBytes, len(e.Attributes), MaxAttributeBytes, MaxAttributeCount)
+			attributeBytes, attributeCount, MaxAttributeBytes, MaxAttributeCount)
 	case len(e.Extents) > MaxExtentCount:
 		return fmt.Errorf("entry has %d extents; the limit is %d", len(e.Extents), MaxExtentCount)
 	case e.Size > MaxObjectSize:

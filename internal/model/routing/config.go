@@ -93,6 +93,21 @@ type Source struct {
 	Cell     CellID // That of the node, when the partition was last placed or moved.
 }
 
+// Versioning tells whether a bucket keeps replaced objects (docs/versioning.md). It never returns to VersioningOff.
+type Versioning uint8
+
+// Versioning states.
+const (
+	VersioningOff Versioning = iota
+	VersioningEnabled
+	VersioningSuspended
+)
+
+func (v Versioning) String() string { return getName(int(v), "off", "enabled", "suspended") }
+
+// IsVersioned reports whether the bucket may hold versions.
+func (s *Settings) IsVersioned() bool { return s.Versioning != VersioningOff }
+
 // Settings are the user's options for a bucket.
 type Settings struct {
 	CreatedAt    int64
@@ -103,7 +118,8 @@ type Settings struct {
 	// CreatorKeyID is the access key that created the bucket by a right on its name, or "". It keeps that right.
 	CreatorKeyID string
 	// ClusterID is set in the system bucket only. See Config.GetClusterID.
-	ClusterID uint32
+	ClusterID  uint32
+	Versioning Versioning
 }
 
 // MoveRecord describes a bucket's current or most recent move. Times are Unix nanoseconds.

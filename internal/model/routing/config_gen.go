@@ -589,14 +589,15 @@ func (z PartitionID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt64(o, z.CreatedAt)
 	o = msgp.AppendBool(o, z.IsPublicRead)
 	o = msgp.AppendString(o, z.CORS)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendString(o, z.CreatorKeyID)
 	o = msgp.AppendUint32(o, z.ClusterID)
+	o = msgp.AppendUint8(o, uint8(z.Versioning))
 	return
 }
 
@@ -657,6 +658,18 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versioning")
+				return
+			}
+			z.Versioning = Versioning(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -671,7 +684,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.CORS) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.CreatorKeyID) + msgp.Uint32Size
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.CORS) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.CreatorKeyID) + msgp.Uint32Size + msgp.Uint8Size
 	return
 }
 
@@ -1187,6 +1200,34 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Status) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Versioning) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Versioning) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Versioning(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Versioning) Msgsize() (s int) {
 	s = msgp.Uint8Size
 	return
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/archive"
 	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -20,17 +21,25 @@ type tokenBase struct {
 	isConfirmed bool          // Every later read returns entry or a higher version.
 	preceding   wire.PrecedingWrites
 	draft       wire.Token // See createDraftToken.
+	// body and isDamaged are set only for a write that needs the content of its base.
+	body      []byte
+	isDamaged bool
+}
+
+func (b *tokenBase) getItem() archive.Item {
+	return archive.Item{Entry: b.entry, Body: b.body, IsDamaged: b.isDamaged}
 }
 
 // readBase runs the round of a token, which also prepares the ballot of its put (W1). A blind write need not confirm a base
 // which R7 has chosen: a later write that misses the base learns it from the base's own instance.
 // Nor does a write on the upgrade base, in whose instance every later write competes, unless a receipt depends on the entry.
-func (c *Coordinator) readBase(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (_ *tokenBase, err error) {
+// With needsContent, the base is confirmed, and has its attributes and its inline body.
+func (c *Coordinator) readBase(ctx context.Context, config *routing.Config, request *wire.TokenRequest, needsContent bool) (_ *tokenBase, err error) {
 	isBlind := request.Condition.Kind == wire.Unconditional
-	base, options := &tokenBase{isConfirmed: true, draft: c.createDraftToken()}, &readOptions{acceptsDamage: isBlind}
+	base, options := &tokenBase{isConfirmed: true, draft: c.createDraftToken()}, &readOptions{acceptsDamage: isBlind || needsContent}
 	writeBack := func(ctx context.Context, config *routing.Config, item replica.Item, holders routing.Set) error {
 		isOrdered := item.Entry.WriterID != 0 || consensus.NeedsUpgradeBase(config, request.Key, item.Entry.Version) && options.versions.Preceding&wire.PrecedingUpload == 0
-		if !isBlind || request.Write == wire.WriteNothing || item.Entry.IsInline() || !isOrdered {
+		if !isBlind || needsContent || request.Write == wire.WriteNothing || item.Entry.IsInline() || !isOrdered {
 			return c.writeBack(ctx, config, item, holders)
 		}
 		ctx, cancel := context.WithTimeout(ctx, baseWriteBackTimeout)
@@ -51,7 +60,10 @@ func (c *Coordinator) readBase(ctx context.Context, config *routing.Config, requ
 		options.prepare = new(state.prepared.BeginRound(c.Replicas.Promises, config.Version))
 		state.unlock()
 	}
-	base.entry, _, err = c.readEntry(ctx, config, &wire.GetRequest{Key: request.Key, IsHeadOnly: true}, options, writeBack)
+	base.entry, base.body, err = c.readEntry(ctx, config, &wire.GetRequest{Key: request.Key, IsHeadOnly: !needsContent}, options, writeBack)
+	if base.isDamaged = needsContent && options.isDamaged; base.isDamaged {
+		base.entry, err = c.readDamagedEntry(config, base.entry)
+	}
 	if err != nil {
 		return nil, err
 	}

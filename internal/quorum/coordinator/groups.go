@@ -48,7 +48,7 @@ func (c *Coordinator) readGroupBase(ctx context.Context, config *routing.Config,
 		if base = group.waitForBase(ctx); base != nil && memberIndex < object.MaxGroupSize {
 			return base, memberIndex, nil
 		}
-		base, err = c.readBase(ctx, config, request)
+		base, err = c.readBase(ctx, config, request, false)
 		return base, 0, err
 	}
 	var group *tokenGroup
@@ -58,7 +58,7 @@ func (c *Coordinator) readGroupBase(ctx context.Context, config *routing.Config,
 	}
 	state.busyUntil = time.Now().Add(maxGroupDelay)
 	state.unlock()
-	base, err = c.readBase(ctx, config, request)
+	base, err = c.readBase(ctx, config, request, false)
 	state.lock()
 	defer state.unlock()
 	if group != nil {

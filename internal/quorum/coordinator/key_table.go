@@ -37,9 +37,10 @@ type keyState struct {
 	expiresAt  time.Time
 	// unusedTokenCount estimates the tokens whose puts have not arrived.
 	unusedTokenCount int
-	proposal         *proposal   // The latest.
-	nextGroup        *tokenGroup // It waits for its round.
-	busyUntil        time.Time   // A round that starts earlier would probably read a base that is about to be replaced.
+	proposal         *proposal     // The latest.
+	nextGroup        *tokenGroup   // It waits for its round.
+	busyUntil        time.Time     // A round that starts earlier would probably read a base that is about to be replaced.
+	lastTurn         chan struct{} // See waitForKey. It is closed when the last caller has ended its turn.
 }
 
 type keyShard struct {
@@ -74,7 +75,7 @@ func (s *keyShard) deleteExpired(now time.Time) {
 	if s.states == nil {
 		s.states = map[keyName]*keyState{}
 	}
-	maps.DeleteFunc(s.states, func(_ keyName, state *keyState) bool { return now.After(state.expiresAt) })
+	maps.DeleteFunc(s.states, func(_ keyName, state *keyState) bool { return now.After(state.expiresAt) && state.lastTurn == nil })
 	s.sweepSize = max(2*len(s.states), minSweepSize)
 }
 
@@ -95,7 +96,7 @@ func (s *keyState) isPrepared(version object.Version, now time.Time) bool {
 
 // deleteIfIdle drops the state unless a token or a request is known to need it.
 func (s *keyState) deleteIfIdle() {
-	if s.unusedTokenCount <= 0 && s.nextGroup == nil && s.shard.states[s.name] == s {
+	if s.unusedTokenCount <= 0 && s.nextGroup == nil && s.lastTurn == nil && s.shard.states[s.name] == s {
 		delete(s.shard.states, s.name)
 	}
 }

@@ -20,13 +20,14 @@ const (
 	maxExtraRowCount     = 1024
 	resolveConcurrency   = 64
 	scanGrowthFactor     = 4
+	maxHeadScanCount     = 8 // A page of versions ends after that many scans, which may each pass only deleted keys.
 	maxListBytes         = rpc.MaxFrameSize / 2
 )
 
 // List returns one page of live keys and common prefixes that reflects every operation acknowledged before it (R4).
 func (c *Coordinator) List(ctx context.Context, config *routing.Config, request *wire.ListRequest) (reply *wire.ListReply, err error) {
 	err = runOperation(config, request.ComputeRoutingKey(config.Interval), func(config *routing.Config) (err error) {
-		reply, err = c.ListAtVersion(ctx, config, request)
+		reply, err = c.listPage(ctx, config, request)
 		return err
 	})
 	return reply, err
@@ -34,6 +35,9 @@ func (c *Coordinator) List(ctx context.Context, config *routing.Config, request 
 
 // ListAtVersion is List under exactly this config, which covers the request's routing key and may be sealed (R13).
 func (c *Coordinator) ListAtVersion(ctx context.Context, config *routing.Config, request *wire.ListRequest) (*wire.ListReply, error) {
+	if request.IncludeVersions {
+		return c.scanPages(ctx, config, request, nil)
+	}
 	queue := newWriteBackQueue(ctx, c, config)
 	reply, err := c.scanPages(queue.ctx, config, request, queue)
 	if err := queue.waitForWriteBacks(err); err != nil {
@@ -53,10 +57,14 @@ func (c *Coordinator) scanPages(ctx context.Context, config *routing.Config, req
 	extraRowCount := 0 // A voter that has missed deletes fills its pages with their keys.
 	mayReplaceVoter := true
 	var lastDeletedAt int64
-	for !listing.isExhausted && len(listing.items) <= request.Limit && listing.byteCount <= maxListBytes {
+	for scanCount := 0; !listing.isExhausted && len(listing.items) <= request.Limit && listing.byteCount <= maxListBytes; scanCount++ {
+		if request.IncludeVersions && scanCount >= maxHeadScanCount && listing.markPosition() {
+			break
+		}
 		limit := max(request.Limit+1-len(listing.items), minScanRowCount, extraRowCount)
 		replies, err := c.scanQuorum(ctx, config, wire.ScanRequest{Fence: wire.NewFence(config), Prefix: request.Prefix,
-			Delimiter: request.Delimiter, StartAfter: listing.position, Limit: limit, From: from, DeletedKeys: listing.deletedKeys}, &mayReplaceVoter)
+			Delimiter: request.Delimiter, StartAfter: listing.position, Limit: limit, From: from, DeletedKeys: listing.deletedKeys,
+			IncludeVersions: request.IncludeVersions}, &mayReplaceVoter)
 		if err != nil {
 			return nil, err
 		}
@@ -68,7 +76,7 @@ func (c *Coordinator) scanPages(ctx context.Context, config *routing.Config, req
 		if queue != nil && isTruncated {
 			queue.addTombstones(candidates)
 		}
-		if err := c.resolveCandidates(ctx, config, candidates); err != nil {
+		if err := c.resolveCandidates(ctx, config, candidates, request.IncludeVersions); err != nil {
 			return nil, err
 		}
 		for index := range candidates { // A tombstone that is only accepted is in no voter's LastDeletedAt.
@@ -107,8 +115,8 @@ func (c *Coordinator) scanQuorum(ctx context.Context, config *routing.Config, sc
 		replies, err := peer.Gather(ctx, c.Caller, peer.Request{Config: config, Targets: targets, Reserves: config.GetPossibleVoters(),
 			HedgeDelay: scanHedgeDelay + time.Duration(scan.Limit)*scanHedgeDelayPerRow, Method: wire.MethodScan, IsBulk: scan.Limit > bulkScanRowCount, Message: &scan,
 		}, func(replies *peer.Replies[wire.ScanReply]) bool { return config.HasQuorum(replies.Voters) })
-		if err != nil {
-			return nil, err
+		if err != nil || scan.IncludeVersions { // R7 has chosen every head that ends a version, so no read can undo its tombstone.
+			return replies, err
 		}
 		timeout := fetchTimeout << attempt / 2
 		if attempt == readAttemptCount {
@@ -134,7 +142,7 @@ func (c *Coordinator) scanQuorum(ctx context.Context, config *routing.Config, sc
 }
 
 // resolveCandidates reads each key on which the quorum disagrees, unless resolveTombstones resolves it.
-func (c *Coordinator) resolveCandidates(ctx context.Context, config *routing.Config, candidates []candidate) error {
+func (c *Coordinator) resolveCandidates(ctx context.Context, config *routing.Config, candidates []candidate, includeVersions bool) error {
 	if err := c.resolveTombstones(ctx, config, candidates); err != nil {
 		return err
 	}
@@ -148,9 +156,9 @@ func (c *Coordinator) resolveCandidates(ctx context.Context, config *routing.Con
 		group.Go(func() error {
 			entry, _, err := c.readKey(ctx, config, &wire.GetRequest{Key: candidate.Key, IsHeadOnly: true})
 			if err == nil {
-				candidate.isResolved, candidate.isLive = true, entry.IsLive()
-				candidate.ListItem = wire.ListItem{Key: candidate.Key, Version: entry.Version, Size: entry.Size, MD5: entry.MD5,
-					PartCount: entry.PartCount, ModifiedAt: entry.ModifiedAt}
+				item := wire.DescribeEntry(entry, includeVersions)
+				item.Key = candidate.Key
+				candidate.ListItem, candidate.isResolved, candidate.isLive = item, true, entry.IsLive() || item.IsVersion()
 			}
 			return err
 		})

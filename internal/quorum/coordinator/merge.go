@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -160,6 +161,19 @@ func (l *listing) updateDeletedKeys(candidates []candidate) {
 	slices.SortStableFunc(keys, func(a, b wire.DeletedKey) int { return strings.Compare(a.Key, b.Key) })
 	keys = slices.CompactFunc(keys, func(a, b wire.DeletedKey) bool { return a.Key == b.Key })
 	l.deletedKeys = keys[:min(len(keys), maxExtraRowCount)]
+}
+
+// markPosition lets a page of heads end early, with an item after which the next page starts. It fails within a common prefix,
+// which that page would skip.
+func (l *listing) markPosition() (isMarked bool) {
+	_, isGrouped := l.request.GetCommonPrefix(l.position)
+	if isGrouped || object.IsHiddenKey(l.position) || l.position <= l.request.StartAfter {
+		return false
+	}
+	if len(l.items) == 0 || l.items[len(l.items)-1].Key != l.position {
+		l.items = append(l.items, wire.ListItem{Key: l.position, VersionState: new(object.VersionState)})
+	}
+	return true
 }
 
 func (l *listing) createReply() *wire.ListReply {

@@ -7,6 +7,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/paxos"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/archive"
 	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
@@ -60,7 +61,7 @@ func (t *startedToken) acquireKey() (isAcquired bool) {
 	c, config, now := t.coordinator, t.Round.Config, time.Now()
 	state := c.keys.lockState(config, t.request.Key, now)
 	defer state.unlock()
-	if state.nextGroup != nil || now.Before(state.busyUntil) {
+	if state.nextGroup != nil || state.lastTurn != nil || now.Before(state.busyUntil) {
 		return false
 	}
 	state.busyUntil = now.Add(maxGroupDelay)
@@ -78,7 +79,8 @@ func (t *startedToken) readLocalCopy(local *replica.Replica) bool {
 	}
 	if !answer.Version.IsZero() {
 		stored, isKnown := local.TryGetEntry(config.Version, t.request.Key)
-		if t.entry = stored.Entry; !isKnown || stored.Version != answer.Version || uploads.NeedsReceipt(&t.entry) {
+		if t.entry = stored.Entry; !isKnown || stored.Version != answer.Version || uploads.NeedsReceipt(&t.entry) ||
+			addsVersion(config, t.request) && archive.NeedsPreparation(&t.entry) {
 			return false
 		}
 	}
@@ -120,7 +122,7 @@ func (t *startedToken) HandleVersions(versions consensus.Versions, isComplete bo
 // called once body is no longer needed.
 func (c *Coordinator) StartWrite(config *routing.Config, request *wire.PutRequest, body []byte, deadline time.Time, releaseBody func(), done func(error)) (isStarted bool) {
 	key, token := request.Entry.Key, &request.Token
-	if token.WriterID == 0 || !request.Entry.IsInline() || len(body) >= bulkBodySize || !consensus.CommitsLazily(config, key, token.Version) ||
+	if token.WriterID == 0 || hasPendingChange(token.VersionState) || !request.Entry.IsInline() || len(body) >= bulkBodySize || !consensus.CommitsLazily(config, key, token.Version) ||
 		!c.servesKey(config, key) || c.startedWriteBytes.Load() >= maxStartedWriteBytes || c.writeLimits.isLimited(config.PartitionID) || !c.reachesQuorum(config) {
 		return false
 	}

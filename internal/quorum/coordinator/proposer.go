@@ -215,7 +215,10 @@ func (p *proposer) queueCommit(config *routing.Config, ballot paxos.Ballot, writ
 func (p *proposer) createPhaseRequest(config *routing.Config, ballot paxos.Ballot, value *replica.Item, isClosed bool, timeout time.Duration) (peer.Request, *wire.InstancePaxosRequest) {
 	own := p.own.Entry
 	message := &wire.InstancePaxosRequest{Fence: wire.NewFence(config), Key: own.Key, Base: consensus.ComputeBase(own.Version),
-		Ballot: ballot, IsClosed: isClosed, IsDelete: wire.GetWriteKind(own) == wire.WriteTombstone, BodySize: uint32(len(p.own.Body))}
+		Ballot: ballot, IsClosed: isClosed, IsDelete: wire.GetWriteKind(own) == wire.WriteTombstone}
+	if !message.IsDelete { // The delete of a version may repeat a body, but replaces one and needs no reservation.
+		message.BodySize = uint32(len(p.own.Body))
+	}
 	request := peer.Request{Config: config, Targets: config.GetPossibleVoters(), Method: wire.MethodInstancePaxos, Message: message, Timeout: timeout}
 	if value != nil {
 		message.Value, request.Body, request.IsBulk = value.Entry, value.Body, len(value.Body) >= bulkBodySize
@@ -240,7 +243,7 @@ func (p *proposer) runPhase(ctx context.Context, config *routing.Config, ballot 
 		return votes.WinnerID != 0 || config.HasQuorum(votes.Granted) || p.findRefusal(config, &votes, isClosed) != nil && config.HasQuorum(replies.Voters)
 	}
 	// Deletes and the records of multipart uploads, whose abort frees space, must get through on nearly full disks.
-	mustComplete := value == nil && (message.BodySize == 0 || p.isOffered) || value != nil && value.Entry.IsTombstone || object.IsHiddenKey(message.Key)
+	mustComplete := value == nil && (message.BodySize == 0 || p.isOffered) || value != nil && wire.GetWriteKind(value.Entry) == wire.WriteTombstone || object.IsHiddenKey(message.Key)
 	replies, needsReserve, err := collectWithoutReserve(ctx, collect, mustComplete, isComplete)
 	// isUnstored holds while no source can have accepted value. Otherwise only its completion gives the write a known outcome.
 	isUnstored := needsReserve && (isFirstOffer || value == nil) && selectFullSources(replies) == request.Targets

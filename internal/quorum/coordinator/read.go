@@ -54,6 +54,8 @@ type readOptions struct {
 	prepare *paxos.Ballot
 	// versions receives the result of the last round.
 	versions consensus.Versions
+	// isDamaged is set if the result is due to acceptsDamage.
+	isDamaged bool
 }
 
 // readEntry is readKey with options.
@@ -88,6 +90,7 @@ func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, req
 				}
 			}
 			if reporters = pending.Reporters; options.acceptsDamage && errors.Is(err, errValueUnavailable) && unreadable.AddReporters(config, pending) {
+				options.isDamaged = true
 				return &object.Entry{Key: request.Key, Version: pending.Version, ModifiedAt: max(versions.ModifiedAt, unreadable.ModifiedAt)}, nil, nil
 			}
 		} else {
@@ -100,6 +103,7 @@ func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, req
 				}
 			}
 			if options.acceptsDamage && versions.Holders == 0 {
+				options.isDamaged = true
 				return &object.Entry{Key: request.Key, Version: versions.Highest, ModifiedAt: versions.ModifiedAt}, nil, nil
 			}
 			item, holders, err = c.fetchHighest(ctx, config, request.Key, versions, attempt)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/archive"
 	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -20,27 +21,37 @@ import (
 // It returns CodeDiskFull if no quorum has space for the write.
 func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (wire.Token, error) {
 	var token wire.Token
-	err := runOperation(config, config.Interval.ComputeRoutingKey(request.Key), func(config *routing.Config) error {
+	err := runOperation(config, config.Interval.ComputeRoutingKey(request.Key), func(config *routing.Config) (err error) {
 		if isTimestamped(request) {
 			token = c.createDraftToken()
 			return c.pickTimestamp(ctx, config, request, &token)
 		}
-		found, memberIndex, err := c.findBase(ctx, config, request)
-		if err != nil {
-			return err
+		if addsVersion(config, request) {
+			token, err = c.createVersionedToken(ctx, config, request)
+		} else {
+			token, _, err = c.createOrderedToken(ctx, config, request, false)
 		}
-		if token, err = completeToken(config, request, found, memberIndex); err != nil {
-			return err
-		} else if request.Condition.Kind == wire.Unconditional {
-			return c.checkFreeSpace(ctx, config, request.Key, request.Write)
-		}
-		return c.checkConditionalSpace(ctx, config, request, found.entry)
+		return err
 	})
 	if err != nil {
 		return wire.Token{}, err
 	}
 	token.MAC = c.computeMAC(config.GetBucketID(), request.Key, request.Digest[:], &token)
 	return token, nil
+}
+
+// createOrderedToken returns the token of a write that R7 orders, without a MAC, and its base.
+func (c *Coordinator) createOrderedToken(ctx context.Context, config *routing.Config, request *wire.TokenRequest, needsContent bool) (token wire.Token, found *tokenBase, err error) {
+	found, memberIndex, err := c.findBase(ctx, config, request, needsContent)
+	if err != nil {
+		return token, nil, err
+	}
+	if token, err = completeToken(config, request, found, memberIndex); err != nil {
+		return token, nil, err
+	} else if request.Condition.Kind == wire.Unconditional {
+		return token, found, c.checkFreeSpace(ctx, config, request.Key, request.Write)
+	}
+	return token, found, c.checkConditionalSpace(ctx, config, request, found.entry)
 }
 
 // completeToken tests the condition of request, and returns its token without a MAC.
@@ -53,8 +64,16 @@ func completeToken(config *routing.Config, request *wire.TokenRequest, found *to
 	if found.isConfirmed { // Otherwise a read may still miss base, so no write may be acknowledged as overwritten by it.
 		token.ReadWriterID = base.WriterID
 	}
+	// With versioning, no client of any release may find that its write has been overwritten without being stored (A5).
+	mayOverwrite := !config.Settings.IsVersioned() || object.IsHiddenKey(request.Key)
+	if !mayOverwrite {
+		token.ReadWriterID = object.ClearConfirmedBase(token.ReadWriterID)
+	}
+	if addsVersion(config, request) {
+		token.VersionState = archive.CreateTokenState(config, base, &token)
+	}
 	if request.Condition.Kind == wire.Unconditional {
-		token.WriterID = object.CreateBlindWriterID(token.WriterID, found.isConfirmed)
+		token.WriterID = object.CreateBlindWriterID(token.WriterID, found.isConfirmed && mayOverwrite)
 		return token, nil
 	}
 	if unread := config.SelectUnread(); unread != 0 && consensus.NeedsUpgradeBase(config, request.Key, base.Version) {
@@ -66,11 +85,11 @@ func completeToken(config *routing.Config, request *wire.TokenRequest, found *to
 }
 
 // findBase returns the base of the write of request, once the uploads that precede it have had their effect (R6).
-func (c *Coordinator) findBase(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (base *tokenBase, memberIndex int, err error) {
-	if request.Condition.Kind == wire.Unconditional && request.PriorityMillis == 0 && isObjectWrite(config, request) {
+func (c *Coordinator) findBase(ctx context.Context, config *routing.Config, request *wire.TokenRequest, needsContent bool) (base *tokenBase, memberIndex int, err error) {
+	if request.Condition.Kind == wire.Unconditional && request.PriorityMillis == 0 && isObjectWrite(config, request) && !needsContent {
 		base, memberIndex, err = c.readGroupBase(ctx, config, request)
 	} else {
-		base, err = c.readBase(ctx, config, request)
+		base, err = c.readBase(ctx, config, request, needsContent)
 	}
 	if err != nil {
 		return nil, 0, err
@@ -81,7 +100,7 @@ func (c *Coordinator) findBase(ctx context.Context, config *routing.Config, requ
 			return nil, 0, err
 		}
 		memberIndex = 0
-		if base, err = c.readBase(ctx, config, request); err != nil {
+		if base, err = c.readBase(ctx, config, request, needsContent); err != nil {
 			return nil, 0, err
 		}
 		if err := resolver.StoreLegacyReceipts(ctx, config, request.Key, base.entry); err != nil {
@@ -203,6 +222,10 @@ func computeTokenMAC(mac hash.Hash, bucketID routing.PartitionID, key string, di
 	message = append(message, key...)
 	if len(digest) == sha256.Size {
 		message = append(message, macSuffix)
+	}
+	if token.VersionState != "" {
+		// The first byte is in no key, and the last one differs from macSuffix.
+		message = append(append(append(message, macSuffix), token.VersionState...), 0)
 	}
 	mac.Write(message)
 	return [16]byte(mac.Sum(nil))

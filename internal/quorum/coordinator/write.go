@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
@@ -16,7 +17,11 @@ const bulkBodySize = 64 << 10
 // Write stores the request's entry at its token's version, and returns once a quorum has made it durable (R5, R7).
 func (c *Coordinator) Write(ctx context.Context, config *routing.Config, request *wire.PutRequest, body []byte) error {
 	if !c.isTokenValid(config.GetBucketID(), &request.Token, &request.Entry, body) {
-		if err := c.getUploadResolver().CheckDecision(ctx, config, request); err != nil {
+		err := c.getUploadResolver().CheckDecision(ctx, config, request)
+		if wire.GetCode(err) == wire.CodeInvalid && config.Settings.IsVersioned() && request.Token.VersionState == "" && !object.IsHiddenKey(request.Entry.Key) {
+			request, err = c.recoverVersionState(ctx, config, *request, body)
+		}
+		if err != nil || request == nil {
 			return err
 		}
 	}
@@ -29,7 +34,10 @@ func (c *Coordinator) Write(ctx context.Context, config *routing.Config, request
 	case err != nil:
 		return err
 	case request.Token.WriterID != 0:
-		return c.writeConditionally(ctx, config, item, request.IsRepeated)
+		if err = c.writeConditionally(ctx, config, item, request.IsRepeated); err == nil {
+			c.applyPendingChange(ctx, config, entry)
+		}
+		return err
 	}
 	return c.WriteVersioned(ctx, config, item)
 }

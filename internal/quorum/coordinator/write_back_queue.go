@@ -41,7 +41,7 @@ func (q *writeBackQueue) addTombstones(candidates []candidate) {
 		return
 	}
 	q.group.Go(func() error {
-		err := q.coordinator.resolveCandidates(q.ctx, q.config, tombstones)
+		err := q.coordinator.resolveCandidates(q.ctx, q.config, tombstones, false)
 		if slices.ContainsFunc(tombstones, func(c candidate) bool { return c.isLive }) {
 			q.hasLiveKey.Store(true)
 		}

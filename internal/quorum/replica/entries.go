@@ -261,7 +261,7 @@ func (r *Replica) Scan(request *wire.ScanRequest) (*wire.ScanReply, error) {
 	reply := new(wire.ScanReply)
 	return reply, r.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) (err error) {
 		options := storage.ScanOptions{Prefix: request.Prefix, Delimiter: request.Delimiter, StartAfter: request.StartAfter,
-			Limit: request.Limit, IncludeTombstones: request.IncludeAll, IncludeHidden: request.IncludeAll,
+			Limit: request.Limit, IncludeTombstones: request.IncludeAll, IncludeHidden: request.IncludeAll, IncludeVersions: request.IncludeVersions,
 			Interval: config.GetIntervalFrom(max(request.From, config.Interval.Start)), ExcludeUnrouted: config.IsView()}
 		reply.AcceptedKeys, reply.HasMoreAcceptedKeys = r.registry.listAcceptedKeys(sourceID, &options)
 		if len(request.TombstonesAfter) > 0 {

@@ -32,8 +32,9 @@ type CompleteOptions struct {
 
 // Result describes the object that an upload created.
 type Result struct {
-	ETag       string
-	Attributes []object.Attribute
+	ETag         string
+	Attributes   []object.Attribute
+	VersionState object.VersionState // Zero unless the bucket has versioning.
 }
 
 // Complete creates the object from the referenced parts. A repeated call with the same parts returns the same result and
@@ -85,7 +86,8 @@ func (s *Service) Complete(ctx context.Context, name Name, references []PartRefe
 			isDecided, unsettledMD5 = true, object.FencedUploadMD5
 			upload, err = s.finishDecision(ctx, upload, own)
 		case upload.record.GetAttribute(eTagAttribute) == eTag:
-			return Result{ETag: eTag, Attributes: upload.GetAttributes()}, nil
+			_, token, _ := wire.DecodeUploadDecision(name.Key, &upload.record) // A record without a token predates versioning.
+			return Result{ETag: eTag, Attributes: upload.GetAttributes(), VersionState: object.DecodeVersionState(token.VersionState)}, nil
 		default:
 			return Result{}, createNoSuchUploadError(name)
 		}

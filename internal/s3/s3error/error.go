@@ -39,6 +39,7 @@ var (
 	InvalidPolicyDocument        = Code{"InvalidPolicyDocument", 400}
 	InvalidRange                 = Code{"InvalidRange", 416}
 	InvalidRequest               = Code{"InvalidRequest", 400}
+	InvalidTag                   = Code{"InvalidTag", 400}
 	InvalidURI                   = Code{"InvalidURI", 400}
 	KeyTooLong                   = Code{"KeyTooLongError", 400}
 	MalformedPOSTRequest         = Code{"MalformedPOSTRequest", 400}
@@ -53,6 +54,7 @@ var (
 	NoSuchCORSConfiguration      = Code{"NoSuchCORSConfiguration", 404}
 	NoSuchKey                    = Code{"NoSuchKey", 404}
 	NoSuchUpload                 = Code{"NoSuchUpload", 404}
+	NoSuchVersion                = Code{"NoSuchVersion", 404}
 	NotImplemented               = Code{"NotImplemented", 501}
 	TemporaryRedirect            = Code{"TemporaryRedirect", 307}
 	PreconditionFailed           = Code{"PreconditionFailed", 412}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/reelhouse/reelstore/internal/base/audit"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -19,19 +20,24 @@ func (f *Frontend) serveAuditedPut(ctx context.Context, call *rpc.Call, request 
 		return f.servePut(ctx, call, request)
 	}
 	partitionID := request.PartitionID
-	record := audit.Record{Protocol: "native", Operation: "Put", AccessKey: call.Principal.AccessKey, Key: request.Entry.Key, Outcome: audit.OutcomeOK}
+	record := audit.Record{Operation: "Put", AccessKey: call.Principal.AccessKey, Key: request.Entry.Key}
 	if request.Entry.IsTombstone {
 		record.Operation = "Delete"
 	}
 	reply, err := f.servePut(ctx, call, request)
-	if err != nil {
+	f.auditWrite(partitionID, record, err)
+	return reply, err
+}
+
+// auditWrite completes and writes the record of a client's write that has ended with err.
+func (f *Frontend) auditWrite(partitionID routing.PartitionID, record audit.Record, err error) {
+	if record.Protocol, record.Outcome = "native", audit.OutcomeOK; err != nil {
 		record.Outcome = wire.GetCode(err).String()
 	}
 	if config := f.options.Directory.GetConfig(partitionID); config != nil {
 		record.Bucket = config.Name
 	}
 	f.options.AuditLog.WriteRecord(record)
-	return reply, err
 }
 
 // auditDeniedToken records a write that lacks its right. Such a write ends at its request for a token, and never reaches serveAuditedPut.

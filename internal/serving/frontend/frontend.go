@@ -82,6 +82,8 @@ func (f *Frontend) Register(mux *wire.Mux) {
 	wire.Register(mux, wire.MethodPut, resolveTarget(f, f.serveAuditedPut))
 	mux.RegisterNonBlocking(wire.MethodPut, f.tryServePut)
 	wire.Register(mux, wire.MethodList, resolveTarget(f, f.serveList))
+	wire.Register(mux, wire.MethodGetVersion, f.serveGetVersion)
+	wire.Register(mux, wire.MethodChangeVersion, f.serveChangeVersion)
 	wire.Register(mux, wire.MethodGetBatch, f.serveGetBatch)
 	mux.RegisterNonBlocking(wire.MethodGetBatch, f.tryServeGetBatch)
 	wire.Register(mux, wire.MethodGetHotBatch, f.serveGetBatch)

@@ -163,6 +163,11 @@ func (f *Frontend) serveOrForward(ctx context.Context, call *rpc.Call, request w
 			return reply, err
 		}
 	}
+	if revealsVersions(request) {
+		if err := f.authorizeWithoutACL(ctx, call.Principal, admitted.config); err != nil {
+			return reply, err
+		}
+	}
 	execute := func() (err error) {
 		if admitted.isForwarded {
 			reply.Message, err = f.options.Dispatcher.Forward(ctx, admitted.config, request, call.Body)

@@ -61,7 +61,7 @@ func validateListRequest(principal rpc.Principal, request *wire.ListRequest) err
 		return wire.NewError(wire.CodeInvalid, "list limit is %d, expected 1 to %d", request.Limit, wire.MaxListLimit)
 	case longest > object.MaxHiddenKeyLength:
 		return wire.NewError(wire.CodeInvalid, "prefix, delimiter or start key has %d bytes; the limit is %d", longest, object.MaxHiddenKeyLength)
-	case object.IsHiddenKey(request.Prefix) && !principal.IsPeer:
+	case object.IsHiddenKey(request.Prefix) && (!principal.IsPeer || request.IncludeVersions):
 		return errHiddenKey
 	}
 	return nil

@@ -41,9 +41,9 @@ func validateWatchRequest(request *wire.WatchRequest) error {
 	return nil
 }
 
-// authorizeWatch ignores a public ACL, because a watch also reveals the keys of deleted objects.
-func (h *watchHandlers) authorizeWatch(ctx context.Context, principal rpc.Principal, config *routing.Config) error {
-	return h.authorizeKey(ctx, principal, config.Name, directory.RightRead, func(key *directory.AccessKey) bool { return key.HasRight(config, directory.RightRead) })
+// authorizeWithoutACL ignores a public ACL, for a read that also reveals deleted objects or their keys.
+func (f *Frontend) authorizeWithoutACL(ctx context.Context, principal rpc.Principal, config *routing.Config) error {
+	return f.authorizeKey(ctx, principal, config.Name, directory.RightRead, func(key *directory.AccessKey) bool { return key.HasRight(config, directory.RightRead) })
 }
 
 func (h *watchHandlers) serveWatch(ctx context.Context, call *rpc.Call, request *wire.WatchRequest) (reply wire.Reply, err error) {
@@ -52,7 +52,7 @@ func (h *watchHandlers) serveWatch(ctx context.Context, call *rpc.Call, request 
 	}
 	admitted, err := h.admitRequest(ctx, call.Principal, request, directory.RightRead)
 	if err == nil {
-		err = h.authorizeWatch(ctx, call.Principal, admitted.config)
+		err = h.authorizeWithoutACL(ctx, call.Principal, admitted.config)
 	}
 	switch {
 	case err != nil:

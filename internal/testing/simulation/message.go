@@ -110,6 +110,8 @@ var methodTypes = map[rpc.Method]methodType{
 	wire.MethodToken:            describeMethod[wire.TokenRequest, wire.Token]("Token"),
 	wire.MethodPut:              describeMethod[wire.PutRequest, struct{}]("Put"),
 	wire.MethodList:             describeMethod[wire.ListRequest, wire.ListReply]("List"),
+	wire.MethodGetVersion:       describeMethod[wire.GetVersionRequest, wire.GetVersionReply]("GetVersion"),
+	wire.MethodChangeVersion:    describeMethod[wire.ChangeVersionRequest, wire.ChangeVersionReply]("ChangeVersion"),
 	wire.MethodWatch:            describeMethod[wire.WatchRequest, wire.WatchReply]("Watch"),
 	wire.MethodChangeWait:       describeMethod[wire.ChangeWaitRequest, struct{}]("ChangeWait"),
 	wire.MethodChangePage:       describeMethod[wire.ChangePageRequest, wire.ChangePage]("ChangePage"),

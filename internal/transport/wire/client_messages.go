@@ -117,6 +117,8 @@ type Token struct {
 	ReadModifiedAt int64
 	// ShouldYield advises a conditional write to take a new token later, because a blind write has priority. MAC does not cover it.
 	ShouldYield bool
+	// VersionState is the entry's object.VersionStateAttribute, or "" if the bucket had no versioning (A1).
+	VersionState string
 }
 
 // PutRequest writes Entry, whose inline body is the request body, or a tombstone. The server takes the entry's Version,
@@ -137,6 +139,10 @@ type ListRequest struct {
 	StartAfter string
 	Limit      int    // 1 to MaxListLimit.
 	From       string // The lowest routing key. The page covers only the partition that holds it (R16).
+	// IncludeVersions lists every version and delete marker of each key, from the newest. Unless AfterVersion is zero, the
+	// page then starts with the versions of StartAfter that are older than that ID.
+	IncludeVersions bool
+	AfterVersion    object.Version
 }
 
 // ListItem is one live key, or one common prefix if IsPrefix is set.
@@ -148,6 +154,10 @@ type ListItem struct {
 	MD5        [16]byte
 	PartCount  uint32
 	ModifiedAt int64
+	// VersionState is set with IncludeVersions, unless the bucket has no versioning. If it has no version, the item only marks
+	// how far the page has passed deleted keys.
+	VersionState *object.VersionState
+	IsLatest     bool
 }
 
 // ListReply is one page in key order. A truncated page is full, or holds 4 MiB of keys, and the next one starts after

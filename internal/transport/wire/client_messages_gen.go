@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -695,8 +696,8 @@ func (z *InspectRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListItem) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendBool(o, z.IsPrefix)
 	o, err = z.Version.MarshalMsg(o)
@@ -708,6 +709,16 @@ func (z *ListItem) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, (z.MD5)[:])
 	o = msgp.AppendUint32(o, z.PartCount)
 	o = msgp.AppendInt64(o, z.ModifiedAt)
+	if z.VersionState == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.VersionState.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "VersionState")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.IsLatest)
 	return
 }
 
@@ -776,6 +787,33 @@ func (z *ListItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.VersionState = nil
+		} else {
+			if z.VersionState == nil {
+				z.VersionState = new(object.VersionState)
+			}
+			bts, err = z.VersionState.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "VersionState")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsLatest, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsLatest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -791,6 +829,12 @@ func (z *ListItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListItem) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize + z.Version.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.Uint32Size + msgp.Int64Size
+	if z.VersionState == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.VersionState.Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -887,8 +931,8 @@ func (z *ListReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Target.PartitionID.MarshalMsg(o)
@@ -903,6 +947,12 @@ func (z *ListRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.StartAfter)
 	o = msgp.AppendInt(o, z.Limit)
 	o = msgp.AppendString(o, z.From)
+	o = msgp.AppendBool(o, z.IncludeVersions)
+	o, err = z.AfterVersion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "AfterVersion")
+		return
+	}
 	return
 }
 
@@ -997,6 +1047,22 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IncludeVersions, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IncludeVersions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.AfterVersion.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AfterVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1011,7 +1077,7 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + msgp.StringPrefixSize + len(z.StartAfter) + msgp.IntSize + msgp.StringPrefixSize + len(z.From)
+	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + msgp.StringPrefixSize + len(z.StartAfter) + msgp.IntSize + msgp.StringPrefixSize + len(z.From) + msgp.BoolSize + z.AfterVersion.Msgsize()
 	return
 }
 
@@ -1574,8 +1640,8 @@ func (z *Target) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Version.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Version")
@@ -1592,6 +1658,7 @@ func (z *Token) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.ReadWriterID)
 	o = msgp.AppendInt64(o, z.ReadModifiedAt)
 	o = msgp.AppendBool(o, z.ShouldYield)
+	o = msgp.AppendString(o, z.VersionState)
 	return
 }
 
@@ -1668,6 +1735,14 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.VersionState, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "VersionState")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1682,7 +1757,7 @@ func (z *Token) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Token) Msgsize() (s int) {
-	s = 1 + z.Version.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + z.ReadVersion.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize
+	s = 1 + z.Version.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + z.ReadVersion.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.VersionState)
 	return
 }
 

@@ -78,7 +78,7 @@ func DecodeResponse(response rpc.Response, message msgp.Unmarshaler) (*Status, e
 // PeekTarget returns the Target of a client's request without decoding the rest.
 func PeekTarget(request *rpc.Request) (target Target, isFound bool) {
 	if request.Method < MethodGet || request.Method > MethodList && request.Method != MethodGetBatch && request.Method != MethodRenewBlob &&
-		request.Method != MethodChunkToken && request.Method != MethodWatch {
+		request.Method != MethodChunkToken && request.Method != MethodWatch && request.Method != MethodGetVersion && request.Method != MethodChangeVersion {
 		return target, false
 	}
 	_, rest, err := msgp.ReadArrayHeaderBytes(request.Header)

@@ -35,6 +35,7 @@ func (r *ListRequest) ComputeInterval(interval routing.Interval) routing.Interva
 	remaining := routing.Interval{IsHashed: interval.IsHashed}
 	prefix, isOfUploads := strings.CutPrefix(r.Prefix, object.UploadPrefix)
 	switch lowestKey := max(r.Prefix, r.GetPosition()); {
+	case strings.HasPrefix(r.Prefix, object.ArchivePrefix): // Only From routes these.
 	case object.IsHiddenKey(r.Prefix) && !isOfUploads: // The parts of one upload, or keys that are not routed.
 		remaining.Start = interval.ComputeRoutingKey(r.Prefix)
 		remaining.End = remaining.Start + object.KeySeparator
@@ -47,4 +48,34 @@ func (r *ListRequest) ComputeInterval(interval routing.Interval) routing.Interva
 	}
 	remaining.Start = max(remaining.Start, r.From)
 	return remaining
+}
+
+// DescribeEntry returns the item that lists entry.
+func DescribeEntry(entry *object.Entry, includeVersions bool) ListItem {
+	item := ListItem{Key: entry.Key, Version: entry.Version, Size: entry.Size, MD5: entry.MD5, PartCount: entry.PartCount, ModifiedAt: entry.ModifiedAt}
+	if includeVersions {
+		item.VersionState = new(entry.GetVersionState())
+		item.VersionState.Tags = ""
+	}
+	return item
+}
+
+// IsVersion reports whether the item is a version or a delete marker of a bucket with versioning.
+func (i *ListItem) IsVersion() bool { return i.VersionState != nil && i.VersionState.HasVersion() }
+
+// GetVersionID returns the ListRequest.AfterVersion of the page after the item.
+func (i *ListItem) GetVersionID() (id object.Version) {
+	if i.VersionState != nil {
+		id = i.VersionState.ID
+	}
+	return id
+}
+
+// DescribeVersion returns an item of a listing with IncludeVersions, with its VersionState even if the bucket has no
+// versioning. isVersion is false for a common prefix, and for an item that only marks a position.
+func (i ListItem) DescribeVersion() (_ ListItem, isVersion bool) {
+	if i.VersionState == nil && !i.IsPrefix {
+		i.VersionState, i.IsLatest = &object.VersionState{ID: i.Version, CreatedAt: object.ComputeReportedTime(i.Version, i.ModifiedAt), IsNull: true}, true
+	}
+	return i, i.IsVersion()
 }

@@ -20,6 +20,9 @@ const (
 	MethodChunkToken rpc.Method = 14 // Its header starts with a Target too.
 	MethodWatch      rpc.Method = 15 // Its header starts with a Target too.
 	MethodChangeWait rpc.Method = 16
+
+	MethodGetVersion    rpc.Method = 17 // Its header starts with a Target too.
+	MethodChangeVersion rpc.Method = 18 // Its header starts with a Target too.
 )
 
 // Methods for peers, on the path of a client's request or of a config change.

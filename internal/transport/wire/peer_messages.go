@@ -190,6 +190,8 @@ type ScanRequest struct {
 	LastKey         string
 	// DeletedKeys, in ascending order, are omitted from the live rows, because the listing has resolved them (R4).
 	DeletedKeys []DeletedKey
+	// IncludeVersions adds each row's VersionState, and reports delete markers as live rows.
+	IncludeVersions bool
 }
 
 // DeletedKey stands for the rows of Key up to Version.

@@ -3360,8 +3360,8 @@ func (z *ScanReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Fence.PartitionID.MarshalMsg(o)
@@ -3401,6 +3401,7 @@ func (z *ScanRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.IncludeVersions)
 	return
 }
 
@@ -3587,6 +3588,14 @@ func (z *ScanRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IncludeVersions, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IncludeVersions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3609,6 +3618,7 @@ func (z *ScanRequest) Msgsize() (s int) {
 	for za0002 := range z.DeletedKeys {
 		s += 1 + msgp.StringPrefixSize + len(z.DeletedKeys[za0002].Key) + z.DeletedKeys[za0002].Version.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/reelhouse/reelstore/internal/model/object"
+import (
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/model/object"
+)
 
 // IsOverwritten reports whether the blind write of t may be acknowledged without being stored, because later has read a
 // write that ignored its predecessor and took effect after t was issued (R7). The successor of t's own base does not
@@ -32,9 +36,17 @@ func (t *Token) IsBypassed(current object.Version) bool {
 // CreateEntry checks the content of r against body, and returns what the sources are to store. It does not check the token.
 func (r *PutRequest) CreateEntry(body []byte) (*object.Entry, error) {
 	entry := r.Entry
+	// The client's own attribute may be that of the source of a copy.
+	if r.Token.VersionState != "" || slices.ContainsFunc(entry.Attributes, isVersionState) {
+		entry.Attributes = object.SetAttribute(entry.Attributes, object.VersionStateAttribute, r.Token.VersionState)
+	}
 	if err := entry.ValidateContent(body); err != nil {
 		return nil, WrapInvalid(err)
 	}
 	entry.Version, entry.ModifiedAt, entry.WriterID = r.Token.Version, r.Token.ModifiedAt, r.Token.WriterID
 	return &entry, nil
+}
+
+func isVersionState(attribute object.Attribute) bool {
+	return attribute.Name == object.VersionStateAttribute
 }

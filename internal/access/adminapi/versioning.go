@@ -1,0 +1,38 @@
+package adminapi
+
+import (
+	"context"
+
+	"github.com/reelhouse/reelstore/internal/model/routing"
+)
+
+// Operations on the versions of a bucket.
+const (
+	OperationSetVersioning = "bucket.set-versioning"
+	OperationStartRestore  = "bucket.start-restore"
+)
+
+// VersioningRequest enables or suspends the versioning of a bucket.
+type VersioningRequest struct {
+	Name        string `json:"name"`
+	IsSuspended bool   `json:"suspended"`
+}
+
+// GetVersioning returns the setting that r asks for.
+func (r *VersioningRequest) GetVersioning() routing.Versioning {
+	if r.IsSuspended {
+		return routing.VersioningSuspended
+	}
+	return routing.VersioningEnabled
+}
+
+// SetVersioning returns once every later write follows the setting (R17).
+func (c *Client) SetVersioning(ctx context.Context, request VersioningRequest) error {
+	return classifyBucketChange(c.callWithFailover(ctx, OperationSetVersioning, request, nil))
+}
+
+// StartRestore returns a state version of the bucket under which, or a later one, every later write begins (R17).
+func (c *Client) StartRestore(ctx context.Context, name string) (stateVersion uint64, err error) {
+	_, err = c.callWithFailover(ctx, OperationStartRestore, BucketRequest{Name: name}, &stateVersion)
+	return stateVersion, err
+}

@@ -1,0 +1,225 @@
+package s3
+
+import (
+	"encoding/xml"
+	"errors"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/s3/s3error"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+const (
+	versionIDHeader    = "x-amz-version-id"
+	deleteMarkerHeader = "x-amz-delete-marker"
+)
+
+var versioningStatuses = map[routing.Versioning]string{routing.VersioningEnabled: "Enabled", routing.VersioningSuspended: "Suspended"}
+
+func (r *request) getBucketVersioning() error {
+	if err := r.confirmReadRight(); err != nil {
+		return err
+	}
+	document := startDocument("VersioningConfiguration")
+	document.addOptionalText("Status", versioningStatuses[r.server.options.Dispatcher.GetNewestState(r.config).Settings.Versioning])
+	return r.writeDocument(document)
+}
+
+func (r *request) putBucketVersioning() error {
+	var input struct {
+		XMLName   xml.Name `xml:"VersioningConfiguration"`
+		Status    string
+		MFADelete string `xml:"MfaDelete"`
+	}
+	if err := r.readXML(maxSettingsXMLSize, &input); err != nil {
+		return err
+	}
+	if input.MFADelete != "" && input.MFADelete != "Disabled" {
+		return s3error.New(s3error.NotImplemented, "MfaDelete %q is not supported", input.MFADelete)
+	}
+	for versioning, status := range versioningStatuses {
+		if status == input.Status {
+			return r.updateSettings(func(settings *routing.Settings) { settings.Versioning = versioning })
+		}
+	}
+	return s3error.New(s3error.MalformedXML, "Status is %q, expected Enabled or Suspended", input.Status)
+}
+
+// isVersioned reports whether bucket had versioning at this node's last contact with it. It is safe for concurrent use.
+func (r *request) isVersioned(bucket string) bool {
+	return r.server.options.Dispatcher.IsVersioned(bucket)
+}
+
+func parseVersionID(key, text string) (wire.VersionSelector, error) {
+	selector, err := wire.ParseVersionSelector(key, text)
+	if err != nil {
+		return selector, s3error.New(s3error.InvalidArgument, "%s", wire.GetStatus(err).Message)
+	}
+	return selector, nil
+}
+
+// markerError is the failure of a read that has found a delete marker.
+type markerError struct {
+	error
+	marker *object.Entry
+}
+
+func (e markerError) Unwrap() error { return e.error }
+
+func (r *request) setMarkerHeaders(err error) {
+	if failure, isMarker := errors.AsType[markerError](err); isMarker {
+		r.setHeader(deleteMarkerHeader, "true")
+		r.setHeader(versionIDHeader, formatVersionID(failure.marker))
+		r.setLastModified(failure.marker)
+	}
+}
+
+func (r *request) setVersionHeaders() {
+	if r.versionID != "" {
+		r.setHeader(versionIDHeader, r.versionID)
+	}
+	if r.sourceVersionID != "" {
+		r.setHeader("x-amz-copy-source-version-id", r.sourceVersionID)
+	}
+}
+
+func formatVersionID(entry *object.Entry) string {
+	return new(entry.GetVersionState()).FormatID(entry.Key)
+}
+
+// getReadVersionID returns the ID that a response reports for found, or "".
+func (r *request) getReadVersionID(found *dispatch.Object) string {
+	if !r.isVersioned(found.Bucket) {
+		return ""
+	}
+	return formatVersionID(&found.Entry)
+}
+
+// formatWrittenVersionID returns the ID that the response to an upload reports, or "".
+func formatWrittenVersionID(key string, state *object.VersionState) string {
+	if state.IsNull {
+		return ""
+	}
+	return state.FormatID(key)
+}
+
+// readSelectedVersion returns a version that is no delete marker. Most requests name the current one, which caches serve.
+func (r *request) readSelectedVersion(bucket, key string, selector wire.VersionSelector, options dispatch.GetOptions) (found *dispatch.Object, err error) {
+	err = r.runRead(bucket, func() (err error) {
+		if selector == (wire.VersionSelector{}) {
+			found, err = r.server.options.Dispatcher.Get(r.ctx, bucket, key, options)
+		} else {
+			found, err = r.readNamedVersion(bucket, key, selector, options)
+		}
+		return err
+	})
+	return found, err
+}
+
+func (r *request) readNamedVersion(bucket, key string, selector wire.VersionSelector, options dispatch.GetOptions) (*dispatch.Object, error) {
+	dispatcher := r.server.options.Dispatcher
+	if denial := r.checkVersionRight(bucket); denial != nil || selector.IsNull && !r.isVersioned(bucket) {
+		found, err := dispatcher.Get(r.ctx, bucket, key, options)
+		switch {
+		case err == nil && selector.Matches(new(found.Entry.GetVersionState())):
+			return found, nil
+		case err != nil && (wire.GetCode(err) != wire.CodeNotFound || !r.isVersioned(bucket)):
+			return nil, err
+		case denial != nil:
+			return nil, denial
+		}
+	}
+	found, err := dispatcher.GetVersion(r.ctx, bucket, key, selector, options)
+	if wire.GetCode(err) == wire.CodeNotFound {
+		return nil, s3error.New(s3error.NoSuchVersion, "key %q has no such version", key)
+	} else if err != nil {
+		return nil, err
+	} else if found.Entry.IsTombstone {
+		return nil, markerError{s3error.New(s3error.MethodNotAllowed, "the version is a delete marker"), &found.Entry}
+	}
+	return found, r.checkVersionRight(bucket) // The answer may have come from a later bucket with the name.
+}
+
+// checkVersionRight ignores a public ACL, so that a delete or an overwrite takes an object from the public.
+func (r *request) checkVersionRight(bucket string) error {
+	config, err := r.server.options.Dispatcher.GetState(r.ctx, bucket)
+	if err == nil && !r.hasRight(config, readRight) {
+		return s3error.New(s3error.AccessDenied, "the noncurrent versions of bucket %q need an access key with the read right", bucket)
+	}
+	return err
+}
+
+// explainMissingKey adds the key's delete marker to notFound, if it has one.
+func (r *request) explainMissingKey(notFound error) error {
+	if r.isVersioned(r.bucket) && r.checkVersionRight(r.bucket) == nil {
+		found, err := r.server.options.Dispatcher.GetVersion(r.ctx, r.bucket, r.key, wire.VersionSelector{}, dispatch.GetOptions{IsHeadOnly: true})
+		if err == nil && found.Entry.IsTombstone {
+			return markerError{notFound, &found.Entry}
+		}
+	}
+	return notFound
+}
+
+// versionDelete is the delete of one version for good. It names the version by its ID, so it undoes no write that follows
+// findVersionToDelete.
+type versionDelete struct {
+	key   string
+	state object.VersionState // Only the ID, or zero, if the version does not exist.
+}
+
+// refreshVersioning makes isVersioned current, before a delete of the null version.
+func (r *request) refreshVersioning() error {
+	if r.isVersioned(r.bucket) {
+		return nil
+	}
+	return r.server.options.Dispatcher.ProbeSources(r.ctx, r.bucket)
+}
+
+// deletesVersion reports whether the delete of selector is a versionDelete. Without versioning, that of the null version is an ordinary one.
+func (r *request) deletesVersion(selector wire.VersionSelector) bool {
+	return !selector.ID.IsZero() || selector.IsNull && r.isVersioned(r.bucket)
+}
+
+// findVersionToDelete tests the conditional headers of a delete on the selected version. It is safe for concurrent use.
+func (r *request) findVersionToDelete(key string, selector wire.VersionSelector, condition writeCondition) (versionDelete, error) {
+	found, err := r.server.options.Dispatcher.GetVersion(r.ctx, r.bucket, key, selector, dispatch.GetOptions{IsHeadOnly: true})
+	if wire.GetCode(err) == wire.CodeNotFound && !condition.hasIfMatch {
+		return versionDelete{key, object.VersionState{ID: selector.ID}}, nil
+	} else if err != nil {
+		return versionDelete{}, err
+	}
+	state := found.Entry.GetVersionState()
+	if !condition.acceptsVersion(&found.Entry) {
+		return versionDelete{}, errPreconditionFailed
+	} else if selector.IsNull {
+		err = r.checkDelay(state.ID, time.Unix(0, state.CreatedAt))
+	}
+	return versionDelete{key, state}, err
+}
+
+func (r *request) removeVersion(target versionDelete) (err error) {
+	if target.state.HasVersion() {
+		_, err = r.server.options.Dispatcher.ChangeVersion(r.ctx, r.bucket, wire.ChangeVersionRequest{Key: target.key, ID: target.state.ID, Action: wire.RemoveVersion})
+	}
+	return err
+}
+
+func (r *request) deleteObjectVersion(condition writeCondition) error {
+	target, err := r.findVersionToDelete(r.key, r.selector, condition)
+	if err == nil && target.state.IsNull { // The client may have written it after it gave up this request.
+		err = r.checkOverwrite(target.state.ID, time.Unix(0, target.state.CreatedAt))
+	}
+	if err == nil {
+		err = r.removeVersion(target)
+	}
+	if err != nil {
+		return err
+	}
+	if r.versionID = r.Query.Get("versionId"); target.state.IsMarker {
+		r.setHeader(deleteMarkerHeader, "true")
+	}
+	return r.writeNoContent()
+}

@@ -1,0 +1,88 @@
+package wire
+
+import (
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:vartuple VersionSelector GetVersionRequest GetVersionReply ChangeVersionRequest ChangeVersionReply
+//msgp:limit arrays:1048576
+
+// VersionSelector names one version of a key. The zero value names the current one.
+type VersionSelector struct {
+	ID     object.Version
+	IsNull bool // ID is zero, and the null version is meant.
+}
+
+// ParseVersionSelector returns the selector of a version ID of key, or of the current version if text is "".
+func ParseVersionSelector(key, text string) (VersionSelector, error) {
+	if text == "" || text == object.NullVersionID {
+		return VersionSelector{IsNull: text != ""}, nil
+	}
+	id, err := object.ParseVersionID(key, text)
+	if err != nil {
+		return VersionSelector{}, WrapInvalid(err)
+	}
+	return VersionSelector{ID: id}, nil
+}
+
+// Matches reports whether s, which is not the zero value, names the version with state.
+func (s VersionSelector) Matches(state *object.VersionState) bool {
+	return s.IsNull && state.IsNull || !s.IsNull && s.ID == state.ID
+}
+
+// GetVersionRequest reads an object's version or a delete marker (A6). It fails with CodeNotFound if there is neither.
+type GetVersionRequest struct {
+	Target
+	Key        string
+	Selector   VersionSelector
+	IsHeadOnly bool // The read then also succeeds if the body is damaged.
+}
+
+// GetVersionReply answers a GetVersionRequest.
+type GetVersionReply struct {
+	// Entry has the object's key, and the Version and time of the write that created it. A delete marker is a tombstone.
+	Entry       object.Entry
+	Body        []byte         // The whole inline body.
+	HeadVersion object.Version // Of the key's entry.
+}
+
+// VersionAction is what a ChangeVersionRequest does.
+type VersionAction uint8
+
+// Actions on a version. A late or repeated request for any of them undoes no later write.
+const (
+	// RemoveVersion deletes the version for good, and succeeds if it does not exist (A3).
+	RemoveVersion VersionAction = iota + 1
+	// TagVersion replaces its tags. It fails with CodePreconditionFailed unless the key's entry has HeadVersion.
+	TagVersion
+	// RestoreVersion adds a copy of it, or a delete marker if ID is zero, unless the key was written since StateVersion.
+	RestoreVersion
+)
+
+// ChangeVersionRequest applies Action to the version ID of Key, by one R7 write of the key's entry.
+type ChangeVersionRequest struct {
+	Target
+	Key          string
+	ID           object.Version
+	Action       VersionAction
+	HeadVersion  object.Version
+	Tags         string // The value of object.TagsAttribute.
+	StateVersion uint64 // Of the bucket, when the restore began (R17).
+}
+
+// ChangeVersionReply answers a ChangeVersionRequest.
+type ChangeVersionReply struct {
+	IsSkipped bool // A restore has left the key to a newer write.
+}
+
+// ComputeRoutingKey implements RoutedRequest.
+func (r *GetVersionRequest) ComputeRoutingKey(i routing.Interval) string {
+	return i.ComputeRoutingKey(r.Key)
+}
+
+// ComputeRoutingKey implements RoutedRequest.
+func (r *ChangeVersionRequest) ComputeRoutingKey(i routing.Interval) string {
+	return i.ComputeRoutingKey(r.Key)
+}
