@@ -81,7 +81,7 @@ func FuzzRequestNeverReachesHiddenEntries(f *testing.F) {
 		if query, err := r.parseListQuery("max-keys", "marker"); err == nil {
 			require.False(t, object.IsHiddenKey(query.Prefix))
 		}
-		if bucket, key, err := parseCopySource(r.Headers.Get(copySourceHeader)); err == nil {
+		if bucket, key, _, err := parseCopySource(r.Headers.Get(copySourceHeader)); err == nil {
 			require.False(t, bucket == routing.SystemBucketName || object.IsHiddenKey(key))
 		}
 	})

@@ -21,12 +21,14 @@ import (
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/s3/httpconn"
 	"github.com/reelhouse/reelstore/internal/s3/limiter"
 	"github.com/reelhouse/reelstore/internal/s3/multipart"
 	"github.com/reelhouse/reelstore/internal/s3/signature"
 	"github.com/reelhouse/reelstore/internal/s3/transfer"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // ConfigVersionHeader carries a bucket's config version: in a request the newest that the client has seen, and in a
@@ -63,6 +65,12 @@ type Dispatcher interface {
 	GetState(ctx context.Context, bucket string) (*routing.Config, error)
 	GetNewestState(known *routing.Config) *routing.Config
 	GetLostWriteBound(found *dispatch.Object) int64
+	ProbeSources(ctx context.Context, bucket string) error
+	ReadState(ctx context.Context, bucket string) (*routing.Config, error)
+	IsVersioned(bucket string) bool
+	GetVersion(ctx context.Context, bucket, key string, selector wire.VersionSelector, options dispatch.GetOptions) (*dispatch.Object, error)
+	ChangeVersion(ctx context.Context, bucket string, request wire.ChangeVersionRequest) (wire.ChangeVersionReply, error)
+	TagVersion(ctx context.Context, bucket, key string, selector wire.VersionSelector, tags string, check func(*dispatch.Object, object.Version) error) (object.VersionState, error)
 }
 
 // Directory is the part of *directory.Directory that the gateway uses.

@@ -179,3 +179,5 @@ func TestClosedTLSConnectionCancelsWrite(t *testing.T) {
 	require.NoError(t, connection.Close())
 	require.Eventually(t, func() bool { return options.BeforeStore() != nil }, waitTimeout, time.Millisecond)
 }
+
+func (*mockNode) IsVersioned(string) bool { return false }

@@ -186,7 +186,7 @@ func (r *request) deletesVersion(selector wire.VersionSelector) bool {
 // findVersionToDelete tests the conditional headers of a delete on the selected version. It is safe for concurrent use.
 func (r *request) findVersionToDelete(key string, selector wire.VersionSelector, condition writeCondition) (versionDelete, error) {
 	found, err := r.server.options.Dispatcher.GetVersion(r.ctx, r.bucket, key, selector, dispatch.GetOptions{IsHeadOnly: true})
-	if wire.GetCode(err) == wire.CodeNotFound && !condition.hasIfMatch {
+	if wire.GetCode(err) == wire.CodeNotFound {
 		return versionDelete{key, object.VersionState{ID: selector.ID}}, nil
 	} else if err != nil {
 		return versionDelete{}, err

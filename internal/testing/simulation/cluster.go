@@ -223,7 +223,7 @@ func (c *cluster) checkPromises() error {
 	for _, violation := range c.monitor.violations {
 		failures = append(failures, errors.New(violation))
 	}
-	return errors.Join(append(failures, history.Check(&c.monitor.history, history.Options{}).GetError())...)
+	return errors.Join(append(failures, history.Check(&c.monitor.history, history.Options{}).GetError(), history.CheckVersions(c.monitor.versionOperations))...)
 }
 
 // waitUntil is clock.WaitUntil for a check that does not block.

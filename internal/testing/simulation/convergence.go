@@ -88,13 +88,20 @@ func (m *machine) checkVoter(config *routing.Config) error {
 // checkCopiesMatch compares the keys, versions and checksums of all copies, tombstones included. Stored configs
 // may differ in their encoding only.
 func (c *cluster) checkCopiesMatch(config *routing.Config) error {
+	if err := c.checkRowsMatch(config, ""); err != nil || !config.Settings.IsVersioned() {
+		return err
+	}
+	return c.checkRowsMatch(config, object.ArchivePrefix)
+}
+
+func (c *cluster) checkRowsMatch(config *routing.Config, prefix string) error {
 	var expected []wire.Row
 	for index, source := range config.Sources {
 		running := c.getMachine(string(source.NodeID)).getNode()
 		if running == nil {
 			return errNodeStopped
 		}
-		rows, _, err := running.Store.Scan(source.ID, storage.ScanOptions{Limit: wire.MaxListLimit, IncludeTombstones: true})
+		rows, _, err := running.Store.Scan(source.ID, storage.ScanOptions{Prefix: prefix, Limit: wire.MaxListLimit, IncludeTombstones: true})
 		if err != nil {
 			return err
 		}

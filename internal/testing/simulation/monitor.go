@@ -16,15 +16,16 @@ import (
 type monitor struct {
 	cluster *cluster
 
-	mutex      sync.Mutex
-	onConfig   func(*routing.Config) // Called on a new goroutine for each new config. May be nil.
-	violations []string
-	counters   map[string]int
-	history    history.History
-	buckets    map[routing.PartitionID]*bucketRecord // By bucket ID.
-	configs    map[configKey]*routing.Config
-	newest     map[routing.PartitionID]*routing.Config
-	installed  map[copyKey]installedConfig
+	mutex             sync.Mutex
+	onConfig          func(*routing.Config) // Called on a new goroutine for each new config. May be nil.
+	versionOperations []history.VersionOperation
+	violations        []string
+	counters          map[string]int
+	history           history.History
+	buckets           map[routing.PartitionID]*bucketRecord // By bucket ID.
+	configs           map[configKey]*routing.Config
+	newest            map[routing.PartitionID]*routing.Config
+	installed         map[copyKey]installedConfig
 }
 
 // configKey has a name rather than an ID for a root, because a re-created name continues its version numbers (R13).

@@ -55,6 +55,9 @@ func (o *operator) pickBucket(r random) *routing.Config {
 	if r.drawEvent(o.profile.systemMoveRate) {
 		return o.monitor.getNewestConfig(routing.SystemBucketName)
 	}
+	if o.profile.hasVersions && r.drawEvent(.7) {
+		return o.pickPartition(r, versionsBucket)
+	}
 	return o.pickPartition(r, pickValue(r, mainBucket, mainBucket, mainBucket, scratchBucket))
 }
 

@@ -42,6 +42,7 @@ type profile struct {
 	systemMoveRate  float64
 	hasDrains       bool
 	hasLegacyBucket bool
+	hasVersions     bool
 	hasConsumers    bool
 
 	// The remaining commands split buckets and change their settings only if hasSplits is set.

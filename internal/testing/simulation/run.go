@@ -42,6 +42,7 @@ type runOptions struct {
 	forcedRate      float64 // The share of the seeds with forced recoveries.
 	disasterRate    float64 // The share of the seeds that lose two sources of a partition. No other option applies to those.
 	watchRate       float64 // The share of the seeds in which consumers watch the main bucket.
+	versionRate     float64 // The share of the seeds with versioning.
 	hasLegacyBucket bool    // The main bucket dates from disk format 2.
 }
 
@@ -60,6 +61,7 @@ func newRun(seed uint64, options runOptions) *run {
 	}
 	profile.isBoundExceeded, profile.hasDrains, profile.hasLegacyBucket = options.isBoundExceeded, options.hasDrains, options.hasLegacyBucket
 	profile.hasConsumers = newRandom(seed^math.MaxUint16).Float64() < options.watchRate
+	profile.hasVersions = newRandom(seed^math.MaxUint8).Float64() < options.versionRate
 	c := newCluster(^seed, profile.machineCount, profile.timing)
 	c.areBucketsHashed = profile.isHashed
 	c.trace.addEvent("profile: %+v", profile)
@@ -92,6 +94,13 @@ func (r *run) simulateSeed() error {
 			return err
 		}
 		actors = append(actors, actor)
+	}
+	if r.profile.hasVersions {
+		versionActors, err := r.setUpVersions()
+		if err != nil {
+			return err
+		}
+		actors = append(actors, versionActors...)
 	}
 	for range r.profile.clientCount {
 		actors = append(actors, newWorkload(r).runOperations)
@@ -184,6 +193,9 @@ func (r *run) checkAvailability() error {
 			}
 			return reader.checkServes(bucket, keys)
 		}))
+	}
+	if r.profile.hasVersions {
+		failures = append(failures, r.checkVersionsServed())
 	}
 	return errors.Join(failures...)
 }
