@@ -1,0 +1,30 @@
+# Versioning
+
+## Problem
+
+One wrong `rm --recursive` destroyed objects for good. Versions had to be as durable as any write, and buckets without them had to keep their speed and behaviour.
+
+## Options
+
+Only the chosen options were built. The others were rejected by argument.
+
+| question | option | result |
+|---|---|---|
+| Where do old versions go? | All versions in the key's entry | Every read and write carries them all. |
+| | Each source archives the entry that it replaces | Loses data. Two sources accept v2 and miss its notice; storing v3 drops that instance, so no copy ever archives v2. |
+| | **The coordinator archives the base before the token** | One more round and fsync for an overwrite, none for a new key. |
+| Which version has an archive row? | One fixed version | The first design. It cannot express a change of tags. |
+| | **That of the head from which it was derived** | Equally deterministic, and later tags win. |
+| Who builds the head that deletes a version? | The client, with a token | It would carry the promoted body twice, and could forge it. |
+| | **The coordinator, in one request that may be repeated** | `null` must be resolved to an ID first, or a late duplicate would delete a later null version. |
+| How is "overwritten" turned off? | A flag that clients test | Released clients would ignore it, and acknowledge unstored writes. |
+| | **Tokens never have the confirmed-base bit** | Holds for every client. |
+| What is "newer than the restore"? | A later `ModifiedAt` | A coordinator with a slow clock would lose a user's write. |
+| | The head changed since the listing | A page is listed long after the start. |
+| | **A state version (R17), stored in each head** | One config change per restore, and the number also resumes it. |
+| Who finishes an interrupted delete? | A periodic sweeper | A scan of every bucket, for a rare event. |
+| | **The retry, the key's next write, or a listing** | Answers never depend on it. A row keeps its space if none of these follows. |
+
+The first design also had a list of removed IDs in the head. One write removes at most one version, and each token applies its base's pending change, so one ID suffices.
+
+No cluster version guards the setting: version 4 is unreleased, and no node of an earlier one can join.
