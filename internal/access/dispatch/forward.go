@@ -42,9 +42,12 @@ func (d *Dispatcher) Forward(ctx context.Context, config *routing.Config, reques
 		return nil
 	}
 	var err error
-	if c.method == wire.MethodToken || c.method == wire.MethodPut {
+	switch c.method {
+	case wire.MethodToken, wire.MethodPut:
 		err = d.forwardWrite(ctx, c)
-	} else {
+	case wire.MethodChangeVersion:
+		err = d.executeChange(ctx, c)
+	default:
 		_, err = d.executeCall(ctx, c)
 	}
 	return reply, err

@@ -86,12 +86,16 @@ func (d *Dispatcher) ChangeVersion(ctx context.Context, bucket string, request w
 	c := createChangeVersionCall(&request)
 	c.bucketName, c.deadline, c.decodeReply = bucket, d.computeDeadline(ctx), createDecoder(&reply)
 	c.preferred = d.selectRaceCoordinator(bucket, request.Key)
-	_, err = d.executeCall(ctx, c)
-	switch wire.GetCode(err) {
-	case wire.CodeUnavailable, wire.CodeOverloaded, wire.CodeInternal, wire.CodeUnknownBucket, wire.CodeRedirect: // Another attempt may have proposed.
-		err = wire.NewError(wire.CodeOutcomeUnknown, "%v", err)
+	return reply, d.executeChange(ctx, c)
+}
+
+// executeChange is executeCall for wire.MethodChangeVersion. The refusal of one attempt may be due to the write of another.
+func (d *Dispatcher) executeChange(ctx context.Context, c *call) error {
+	_, err := d.executeCall(ctx, c)
+	if err != nil && c.mayHaveExecuted {
+		return wire.NewError(wire.CodeOutcomeUnknown, "an attempt to change key %q may have been stored; last error: %v", c.key, err)
 	}
-	return reply, err
+	return err
 }
 
 // RemoveVersion deletes the version or delete marker with versionID for good, and succeeds if it does not exist.
@@ -102,15 +106,16 @@ func (d *Dispatcher) RemoveVersion(ctx context.Context, bucket, key, versionID s
 	} else if versionID == "" {
 		return wire.NewError(wire.CodeInvalid, "the version ID is empty")
 	}
-	// The read also lets a bucket without a quorum refuse the delete, instead of leaving its outcome unknown.
-	if found, err := d.GetVersion(ctx, bucket, key, selector, GetOptions{IsHeadOnly: true}); err == nil {
+	if selector.IsNull { // A late attempt must not delete a later null version.
+		found, err := d.GetVersion(ctx, bucket, key, selector, GetOptions{IsHeadOnly: true})
+		if wire.GetCode(err) == wire.CodeNotFound {
+			return nil
+		} else if err != nil {
+			return err
+		}
 		selector.ID = found.Entry.Version
-	} else if wire.GetCode(err) != wire.CodeNotFound {
-		return err
 	}
-	if !selector.ID.IsZero() { // If the version has gone, an interrupted delete may have left its archive row.
-		_, err = d.ChangeVersion(ctx, bucket, wire.ChangeVersionRequest{Key: key, ID: selector.ID, Action: wire.RemoveVersion})
-	}
+	_, err = d.ChangeVersion(ctx, bucket, wire.ChangeVersionRequest{Key: key, ID: selector.ID, Action: wire.RemoveVersion})
 	return err
 }
 
@@ -146,11 +151,7 @@ func (d *Dispatcher) TagVersion(ctx context.Context, bucket, key string, selecto
 	for attempt := 0; ; attempt++ {
 		found, headVersion, err := d.readVersion(ctx, bucket, key, selector, GetOptions{IsHeadOnly: true})
 		if err == nil {
-			// The refusal of an attempt may be due to the write of its own hedge.
-			if state = found.Entry.GetVersionState(); attempt > 0 && !state.IsMarker && found.Entry.GetAttribute(object.TagsAttribute) == tags {
-				return state, nil
-			}
-			if check != nil {
+			if state = found.Entry.GetVersionState(); check != nil {
 				err = check(found, headVersion)
 			}
 		}
@@ -158,12 +159,18 @@ func (d *Dispatcher) TagVersion(ctx context.Context, bucket, key string, selecto
 			return state, err
 		}
 		_, err = d.ChangeVersion(ctx, bucket, wire.ChangeVersionRequest{Key: key, ID: state.ID, Action: wire.TagVersion, HeadVersion: headVersion, Tags: tags})
+		if wire.GetCode(err) == wire.CodeOutcomeUnknown { // Under another head, no attempt can take effect any more.
+			current, currentHead, readErr := d.readVersion(ctx, bucket, key, wire.VersionSelector{ID: state.ID}, GetOptions{IsHeadOnly: true})
+			if readErr == nil && currentHead != headVersion && current.Entry.GetAttribute(object.TagsAttribute) == tags {
+				err = nil
+			}
+		}
 		if wire.GetCode(err) != wire.CodePreconditionFailed {
 			return state, err
 		}
 		d.writeAffinities.getSlot(key).recordRace()
 		if clock.Sleep(ctx, clock.ComputeBackoff(attempt, time.Millisecond, 50*time.Millisecond)) != nil || time.Now().After(deadline) {
-			return state, wire.NewError(wire.CodeOutcomeUnknown, "key %q has changed during each of %d attempts", key, attempt+1)
+			return state, wire.NewError(wire.CodeUnavailable, "key %q has changed during each of %d attempts", key, attempt+1)
 		}
 	}
 }

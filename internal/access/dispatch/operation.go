@@ -52,6 +52,8 @@ type call struct {
 	servedBy    *server
 	replySize   int
 	replyBuffer rpc.BodyBuffer
+	// mayHaveExecuted is set when the call fails, if an attempt has had an unknown outcome or no answer.
+	mayHaveExecuted bool
 }
 
 // attemptResult is the end of one attempt, or of a config refresh if server is nil.
@@ -168,6 +170,7 @@ func (d *Dispatcher) runOperation(ctx context.Context, c *call, start *route) (u
 	if failure == nil {
 		return configVersion, nil
 	}
+	c.mayHaveExecuted = c.mayHaveExecuted || o.mayHaveExecuted || len(o.outstanding) > 0
 	if failure.Code == wire.CodeNoSuchBucket && start != nil {
 		start.partition.bucket.isDeleted.Store(true)
 	}

@@ -190,7 +190,8 @@ func (r *Restore) executeStep(ctx context.Context, step Step) (Step, error) {
 		if reply.IsSkipped {
 			step.Action = ActionSkip
 		}
-		if wire.GetCode(err) != wire.CodeOutcomeUnknown || attempt == attemptCount ||
+		code := wire.GetCode(err)
+		if code != wire.CodeOutcomeUnknown && code != wire.CodeUnavailable && code != wire.CodeOverloaded || attempt == attemptCount ||
 			clock.Sleep(ctx, clock.ComputeBackoff(attempt, 100*time.Millisecond, 2*time.Second)) != nil {
 			return step, err
 		}

@@ -77,16 +77,16 @@ func (c *Coordinator) ReadVersion(ctx context.Context, config *routing.Config, r
 	return reply, err
 }
 
-// ChangeVersion runs request until it wins an instance of its key, or needs none. After CodeUnavailable it may take effect.
+// ChangeVersion runs request until it wins an instance of its key, or needs none.
 func (c *Coordinator) ChangeVersion(ctx context.Context, config *routing.Config, request *wire.ChangeVersionRequest) (*wire.ChangeVersionReply, error) {
 	reply := new(wire.ChangeVersionReply)
 	return reply, runOperation(config, request.ComputeRoutingKey(config.Interval), func(config *routing.Config) (err error) {
 		for attempt := 0; ; attempt++ {
 			start := time.Now()
 			reply.IsSkipped, err = c.attemptChange(ctx, config, request)
-			if code := wire.GetCode(err); code != wire.CodeConflict && code != wire.CodeSuperseded && code != wire.CodeOutcomeUnknown {
+			if code := wire.GetCode(err); code != wire.CodeConflict && code != wire.CodeSuperseded {
 				return err
-			} else if code == wire.CodeOutcomeUnknown || clock.Sleep(ctx, paxos.ComputeBackoff(attempt, time.Since(start), maxRoundBackoff)) != nil {
+			} else if clock.Sleep(ctx, paxos.ComputeBackoff(attempt, time.Since(start), maxRoundBackoff)) != nil {
 				return wire.NewError(wire.CodeUnavailable, "%v", err)
 			}
 		}

@@ -397,3 +397,19 @@ func TestListingOfVersionsPassesManyDeletedKeys(t *testing.T) {
 		require.Equal(t, testKey, page.Items[0].Key)
 	})
 }
+
+// The first attempt is stored, but its reply is lost. The second finds that the version has gone.
+func TestRepeatedChangeOfTagsIsNotRefused(t *testing.T) {
+	runVersionScenario(t, func(s *scenario) {
+		id, tagger := s.addVersion(s.newPut(testKey)), s.newVersionClient()
+		isChange := func(m *message) bool { return m.request.Method == wire.MethodChangeVersion }
+		s.network.dropMessages(isChange, matchReceiver(tagger.name), matchFirst())
+		waitForTags := startCall(func() error { return tagger.tagVersion(testKey, id, "state=seen") })
+		time.Sleep(commitTime)
+		seen, err := s.newVersionClient().readVersion(testKey, wire.VersionSelector{ID: id})
+		require.NoError(t, err)
+		require.Equal(t, "state=seen", seen.Tags)
+		require.NoError(t, s.newVersionClient().removeVersion(testKey, id))
+		require.Equal(t, wire.CodeOutcomeUnknown, wire.GetCode(waitForTags()))
+	})
+}

@@ -65,7 +65,8 @@ func (o *VersionOperation) findVersion(id object.Version) *SeenVersion {
 // knownVersion is a version that a client has been shown.
 type knownVersion struct {
 	SeenVersion
-	createdBy int64 // The first end of an operation that has shown it.
+	createdBy   int64 // The first end of an operation that has shown it.
+	createdFrom int64 // The first start of a write that may have created it.
 }
 
 // CheckVersions returns every violation among operations: a version that is lost, has come back, has changed its content,
@@ -114,7 +115,7 @@ func (c *versionChecker) collectVersions() {
 			switch known := c.versions[seen.ID]; {
 			case seen.ID.IsZero():
 			case known == nil:
-				c.versions[seen.ID] = &knownVersion{seen, operation.End}
+				c.versions[seen.ID] = &knownVersion{SeenVersion: seen, createdBy: operation.End}
 			case known.Value != seen.Value || known.IsNull != seen.IsNull:
 				c.reportViolation(seen.ID, "is both %+v and %+v", known.SeenVersion, seen)
 			default:
@@ -133,7 +134,7 @@ func (c *versionChecker) checkOrigin(version *knownVersion) {
 			earliestStart = min(earliestStart, write.Start)
 		}
 	}
-	if earliestStart > version.createdBy {
+	if version.createdFrom = earliestStart; earliestStart > version.createdBy {
 		c.reportViolation(version.ID, "has %s, which no accepted write had begun to store under that ID", formatValue(version.Value))
 		return
 	}
@@ -173,7 +174,7 @@ func (c *versionChecker) findRemovalBounds(version *knownVersion) (removableFrom
 			continue
 		}
 		written := write.Versions[0]
-		mayBeLaterNull := written.ID.IsZero() && write.getLatestEffect() >= version.createdBy || written.IsNull && version.ID.IsBelow(written.ID)
+		mayBeLaterNull := written.ID.IsZero() && write.getLatestEffect() >= version.createdFrom || written.IsNull && version.ID.IsBelow(written.ID)
 		if write.Kind == VersionRemove && written.ID == version.ID {
 			if removableFrom = min(removableFrom, write.Start); write.Start > version.createdBy {
 				removedBy = min(removedBy, write.getLatestEffect())
