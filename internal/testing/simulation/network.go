@@ -122,7 +122,7 @@ func (e *endpoint) Send(address string, request rpc.Request, done func(rpc.Respo
 // isWrite reports whether a refusal of method promises that nothing was stored. That promise relies on the real
 // transport's at-most-once delivery, so such a request is duplicated only after it has succeeded.
 func isWrite(method rpc.Method) bool {
-	return method == wire.MethodPut || method == wire.MethodReplicate
+	return method == wire.MethodPut || method == wire.MethodReplicate || method == wire.MethodChangeVersion
 }
 
 func (e *endpoint) drawDuplicate(request *message) {
