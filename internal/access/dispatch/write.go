@@ -283,7 +283,7 @@ func (d *Dispatcher) createTokenCall(bucket string, request *wire.TokenRequest) 
 func createPutCall(request *wire.PutRequest, inline []byte) *call {
 	c := &call{method: wire.MethodPut, class: classPut, key: request.Entry.Key, message: request, request: request,
 		body: inline, isConditional: request.Token.WriterID != 0}
-	c.extraHedgeDelay = time.Duration(len(inline))*putDelayPerByte + time.Duration(request.Entry.Size/object.ChunkSize)*putDelayPerChunk
+	c.extraHedgeDelay = computePutDelay(&request.Entry, inline)
 	if c.isConditional {
 		c.extraHedgeDelay += conditionalPutDelay
 	}

@@ -35,7 +35,7 @@ const (
 	PartPrefix         = HiddenPrefix + "q/" // Parts of multipart uploads.
 	UploadPrefix       = HiddenPrefix + "u/" // Records of multipart uploads.
 	ArchivePrefix      = HiddenPrefix + "v/" // Noncurrent versions of objects.
-	SubscriptionPrefix = HiddenPrefix + "w/" // Cursors of webhooks.
+	SubscriptionPrefix = HiddenPrefix + "w/" // Cursors of webhooks and of a standby.
 )
 
 // IsHiddenKey reports whether key is in a hidden namespace.

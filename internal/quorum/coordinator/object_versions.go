@@ -40,6 +40,9 @@ func (c *Coordinator) createVersionedToken(ctx context.Context, config *routing.
 func (c *Coordinator) recoverVersionState(ctx context.Context, config *routing.Config, request wire.PutRequest, body []byte) (recovered *wire.PutRequest, err error) {
 	key, token := request.Entry.Key, &request.Token
 	err = runOperation(config, config.Interval.ComputeRoutingKey(key), func(config *routing.Config) error {
+		if err := checkWriteRole(config, key); err != nil {
+			return err
+		}
 		head, err := archiveQuorum{c}.ReadItem(ctx, config, key, true)
 		if err != nil || head.Entry.Version == token.Version && head.Entry.WriterID == token.WriterID {
 			return err
@@ -71,7 +74,9 @@ func hasPendingChange(encodedState string) bool {
 // ReadVersion returns one version of a key (A6).
 func (c *Coordinator) ReadVersion(ctx context.Context, config *routing.Config, request *wire.GetVersionRequest) (reply *wire.GetVersionReply, err error) {
 	err = runOperation(config, request.ComputeRoutingKey(config.Interval), func(config *routing.Config) (err error) {
-		reply, err = c.getArchive().ReadVersion(ctx, config, request)
+		if err = checkReadRole(config, request.Key); err == nil {
+			reply, err = c.getArchive().ReadVersion(ctx, config, request)
+		}
 		return err
 	})
 	return reply, err
@@ -81,6 +86,9 @@ func (c *Coordinator) ReadVersion(ctx context.Context, config *routing.Config, r
 func (c *Coordinator) ChangeVersion(ctx context.Context, config *routing.Config, request *wire.ChangeVersionRequest) (*wire.ChangeVersionReply, error) {
 	reply := new(wire.ChangeVersionReply)
 	return reply, runOperation(config, request.ComputeRoutingKey(config.Interval), func(config *routing.Config) (err error) {
+		if err := checkWriteRole(config, request.Key); err != nil {
+			return err
+		}
 		for attempt := 0; ; attempt++ {
 			start := time.Now()
 			reply.IsSkipped, err = c.attemptChange(ctx, config, request)
@@ -157,7 +165,9 @@ func (c *Coordinator) ListFirstItem(ctx context.Context, config *routing.Config,
 // FindFirstItem is ListFirstItem under config or a newer one, which must be open.
 func (c *Coordinator) FindFirstItem(ctx context.Context, config *routing.Config, from string) (page *wire.ListReply, err error) {
 	err = runOperation(config, from, func(config *routing.Config) (err error) {
-		page, err = c.ListFirstItem(ctx, config, from)
+		if err = checkReadRole(config, ""); err == nil {
+			page, err = c.ListFirstItem(ctx, config, from)
+		}
 		return err
 	})
 	return page, err

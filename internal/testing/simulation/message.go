@@ -113,6 +113,8 @@ var methodTypes = map[rpc.Method]methodType{
 	wire.MethodGetVersion:       describeMethod[wire.GetVersionRequest, wire.GetVersionReply]("GetVersion"),
 	wire.MethodChangeVersion:    describeMethod[wire.ChangeVersionRequest, wire.ChangeVersionReply]("ChangeVersion"),
 	wire.MethodWatch:            describeMethod[wire.WatchRequest, wire.WatchReply]("Watch"),
+	wire.MethodExport:           describeMethod[wire.ExportRequest, wire.GetReply]("Export"),
+	wire.MethodImport:           describeMethod[wire.ImportRequest, struct{}]("Import"),
 	wire.MethodChangeWait:       describeMethod[wire.ChangeWaitRequest, struct{}]("ChangeWait"),
 	wire.MethodChangePage:       describeMethod[wire.ChangePageRequest, wire.ChangePage]("ChangePage"),
 	wire.MethodKeyStates:        describeMethod[wire.FetchRequest, wire.KeyStatesReply]("KeyStates"),
