@@ -20,7 +20,8 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 )
 
-const defaultMaxConnections = 256
+// defaultMaxConnections lets a busy client reach each of 1,000 nodes directly, with small requests and with chunks.
+const defaultMaxConnections = 2048
 
 // Options configure a [Client].
 type Options struct {
@@ -33,7 +34,7 @@ type Options struct {
 	// bound a whole transfer. On a slow link, the transit of this client's own bodies extends it. The default is 3 s.
 	Timeout time.Duration
 	// MaxConnections bounds the connection pool. With a full pool, a connected node forwards requests for the client.
-	// The default of 256 suits a server; 4 suits a phone.
+	// The default of 2,048 suits a server; 4 suits a phone.
 	MaxConnections int
 	// IsPlaintext turns TLS off, for clusters that were started that way for benchmarks.
 	IsPlaintext bool

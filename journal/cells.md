@@ -46,6 +46,20 @@ probably because quiet clients derive their hedge delay from the round trip, whi
 At 25 operations a second and without pacing, 30 processes made 4.7 writes to peers per operation, and the median one called 11 peers a second. 100 saturated the five cores
 of that run. **So it is not yet shown that the counts stay flat.**
 
+## App servers in a cluster of 900 nodes
+Counts that were flat up to 270 nodes hid a step: the Go client's pool held 256 connections. One dispatcher sent 185 reads a second, as an app server of the main job does,
+to fake nodes on a virtual clock (`TestBusyClientConnectsToAllNodesOfALargeCluster`). The shares are those of the second minute, one run each.
+
+| Nodes | Variant | To a cell copy | To the third copy | Forwarded | Connections |
+|---|---|---|---|---|---|
+| 270 | A pool of 256 | 100% | 0 | 0 | 256 |
+| 900 | A pool of 256 | 52% | 14% | 34% | 256 |
+| 900 | A pool of 2,048 | 99.8% | 0.2% | 0 | 602 |
+| 900 | And a background dial to a node that it could use once in 10 s, instead of once a second (chosen) | 100% | 0 | 0 | 900 |
+
+A forwarded read costs six more packets, so the first change saves about 1.6 packets per operation at that size, by estimate. With 602 connections a client reaches two nodes of each cell.
+That serves all reads, but when one of the two fails, half of its partitions need the third copy or a handshake. Nodes keep the old threshold, because their idle connections send probes.
+
 ## Phones
 A forwarded read costs about six more packets than a direct one, and a handshake about twelve by estimate, so a client connects after its third forwarded request.
 [An earlier policy of direct connections](connection-fan-out.md) collapsed under 80,000 phones on nine nodes. This one dials in the background, and only on a hint that the nodes have fewer than 2,048 connections.

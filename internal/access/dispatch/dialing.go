@@ -18,6 +18,9 @@ const (
 	// A bucket is worth a connection once it has drawn frequentBurst more requests than one per frequentInterval.
 	frequentInterval = time.Second
 	frequentBurst    = 6
+	// nodeDemandInterval is the same for a busy client's connection to a node. In a cluster of 900 nodes, an app server could
+	// use each of them only about every other second. Without that connection, it would have to dial when the node's cellmate fails.
+	nodeDemandInterval = 10 * time.Second
 	// denseInterval is the same for connections to several cache nodes of one bucket.
 	denseInterval = 25 * time.Millisecond
 	// One in hotSourceLeavePeriod requests of a quiet client that is connected to a hot source at hotSourceLeaveLoad
@@ -45,6 +48,14 @@ func (m *usageMeter) recordBurst(now time.Time, interval time.Duration, burstCou
 		m.emptyAt.store(now.Add(level + interval))
 	}
 	return level > time.Duration(burstCount-2)*interval
+}
+
+// recordDemand counts a request that could have used a connection to target, and reports whether such requests are frequent.
+func (d *Dispatcher) recordDemand(target *server, now time.Time) (isFrequent bool) {
+	if d.options.LocalAddress != "" { // A connection between nodes costs packets even while it is idle.
+		return target.demand.recordRequest(now, frequentInterval)
+	}
+	return target.demand.recordRequest(now, nodeDemandInterval)
 }
 
 // planConnections decides whether the operation prefers any healthy connection to a new one, and starts the

@@ -210,7 +210,7 @@ func (s *selection) considerServer(target *server, cost time.Duration, isForward
 	case len(s.operation.outstanding) > 0:
 		cost += costHedgeConnect
 	case s.operation.call.isRefresh || s.operation.call.isBulk && s.operation.isBusyClient:
-	case cost > 0 || !s.operation.isBusyClient || !target.demand.recordRequest(s.now, frequentInterval) ||
+	case cost > 0 || !s.operation.isBusyClient || !s.operation.dispatcher.recordDemand(target, s.now) ||
 		s.operation.dispatcher.startConnection(target, s.now):
 		cost += costConnect
 	}
