@@ -11,7 +11,6 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
-	"github.com/reelhouse/reelstore/internal/s3/limiter"
 	"github.com/reelhouse/reelstore/internal/s3/multipart"
 	"github.com/reelhouse/reelstore/internal/s3/payload"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
@@ -84,6 +83,7 @@ var statusCodes = map[wire.Code]s3error.Code{
 	wire.CodeDiskFull:           s3error.InsufficientStorage,
 	wire.CodeAlreadyExists:      s3error.BucketAlreadyOwnedByYou,
 	wire.CodeNotEmpty:           s3error.BucketNotEmpty,
+	wire.CodeWrongCluster:       s3error.WrongCluster,
 }
 
 var multipartCodes = map[error]s3error.Code{
@@ -115,7 +115,7 @@ func (r *request) writeError(err error) s3error.Code {
 	if status, isStatus := errors.AsType[*wire.Status](err); isStatus && status.Code == wire.CodeOverloaded {
 		r.setRetryAfter(time.Duration(status.RetryAfterMicros) * time.Microsecond)
 	} else if failure.Code == s3error.SlowDown && r.http.Response.Header.Peek("Retry-After") == nil {
-		r.setRetryAfter(limiter.MaxWait)
+		r.setRetryAfter(maxMemoryWait)
 	}
 	if redirect, isRedirect := errors.AsType[redirectError](err); isRedirect {
 		r.setRedirectLocation(redirect.digest)
@@ -123,10 +123,11 @@ func (r *request) writeError(err error) s3error.Code {
 	r.http.SetStatusCode(failure.Code.Status)
 	switch failure.Code {
 	case s3error.NoSuchKey:
-		r.setHeader("x-amz-delete-marker", "false")
+		r.setHeader(deleteMarkerHeader, "false")
 	case s3error.BadDigest, s3error.ContentSHA256Mismatch, s3error.IncompleteBody:
 		r.http.SetConnectionClose() // The cause may be a wrong Content-Length, which hides where the next request starts.
 	}
+	r.setMarkerHeaders(err)
 	if document := r.createErrorDocument(err); r.Method != http.MethodHead {
 		_ = r.writeDocument(document) // It never fails.
 	}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,12 +20,13 @@ import (
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/s3/httpconn"
-	"github.com/reelhouse/reelstore/internal/s3/limiter"
 	"github.com/reelhouse/reelstore/internal/s3/multipart"
 	"github.com/reelhouse/reelstore/internal/s3/signature"
 	"github.com/reelhouse/reelstore/internal/s3/transfer"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // ConfigVersionHeader carries a bucket's config version: in a request the newest that the client has seen, and in a
@@ -63,6 +63,12 @@ type Dispatcher interface {
 	GetState(ctx context.Context, bucket string) (*routing.Config, error)
 	GetNewestState(known *routing.Config) *routing.Config
 	GetLostWriteBound(found *dispatch.Object) int64
+	ProbeSources(ctx context.Context, bucket string) error
+	ReadState(ctx context.Context, bucket string) (*routing.Config, error)
+	IsVersioned(bucket string) bool
+	GetVersion(ctx context.Context, bucket, key string, selector wire.VersionSelector, options dispatch.GetOptions) (*dispatch.Object, error)
+	ChangeVersion(ctx context.Context, bucket string, request wire.ChangeVersionRequest) (wire.ChangeVersionReply, error)
+	TagVersion(ctx context.Context, bucket, key string, selector wire.VersionSelector, tags string, check func(*dispatch.Object, object.Version) error) (object.VersionState, error)
 }
 
 // Directory is the part of *directory.Directory that the gateway uses.
@@ -85,6 +91,7 @@ type Admin interface {
 // Admission is the part of *admission.Controller that the gateway uses.
 type Admission interface {
 	AdmitExternal(bucket string) (release func(), retryAfter time.Duration, isAdmitted bool)
+	EstimateExternalWait() time.Duration
 	GetLoad() uint8
 }
 
@@ -128,7 +135,6 @@ type Options struct {
 type Server struct {
 	options   Options
 	http      *fasthttp.Server
-	limiter   *limiter.Limiter
 	verifier  signature.Verifier
 	transfers *transfer.Manager
 	uploads   multipart.Service
@@ -153,7 +159,7 @@ func NewServer(options Options) *Server {
 		options.Clock = time.Now
 	}
 	s := &Server{
-		options: options, limiter: limiter.New(slotsPerProcessor * runtime.GOMAXPROCS(0)),
+		options: options,
 		transfers: transfer.NewManager(transfer.Options{Store: options.Dispatcher, SpillDirectory: options.SpillDirectory, GetSpillSpace: options.GetSpillSpace,
 			MemoryBytes: cmp.Or(options.TransferMemory, DefaultTransferMemory), MaxSpillFileCount: int64(options.MaxConnections+1) / 2, MemoryBudget: options.MemoryBudget}),
 		uploads: multipart.Service{Dispatcher: options.Dispatcher, Clock: options.Clock, MinPartSize: multipart.DefaultMinPartSize},

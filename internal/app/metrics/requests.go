@@ -59,7 +59,12 @@ var clientMethods = [...]struct {
 	wire.MethodRenewBlob:  {"renew_blob", kindOther},
 	wire.MethodChunkToken: {"chunk_token", kindOther},
 	wire.MethodWatch:      {"watch", kindOther},
+	wire.MethodExport:     {"export", kindOther},
+	wire.MethodImport:     {"import", kindOther},
 	wire.MethodChangeWait: {"change_wait", kindOther},
+
+	wire.MethodGetVersion:    {"get_version", kindRead},
+	wire.MethodChangeVersion: {"change_version", kindWrite},
 }
 
 // latencyBounds run from 50 µs to 13 s.

@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Config Source Settings MoveRecord Standing Interval Split
+//msgp:vartuple Config Source Settings MoveRecord Standing Interval Split Site
 //msgp:replace CellID with:uint32
 //msgp:limit arrays:65536
 
@@ -93,6 +93,21 @@ type Source struct {
 	Cell     CellID // That of the node, when the partition was last placed or moved.
 }
 
+// Versioning tells whether a bucket keeps replaced objects (docs/versioning.md). It never returns to VersioningOff.
+type Versioning uint8
+
+// Versioning states.
+const (
+	VersioningOff Versioning = iota
+	VersioningEnabled
+	VersioningSuspended
+)
+
+func (v Versioning) String() string { return getName(int(v), "off", "enabled", "suspended") }
+
+// IsVersioned reports whether the bucket may hold versions.
+func (s *Settings) IsVersioned() bool { return s.Versioning != VersioningOff }
+
 // Settings are the user's options for a bucket.
 type Settings struct {
 	CreatedAt    int64
@@ -103,7 +118,23 @@ type Settings struct {
 	// CreatorKeyID is the access key that created the bucket by a right on its name, or "". It keeps that right.
 	CreatorKeyID string
 	// ClusterID is set in the system bucket only. See Config.GetClusterID.
-	ClusterID uint32
+	ClusterID  uint32
+	Site       Site
+	Versioning Versioning
+}
+
+// SiteRole says which requests a bucket serves while another cluster has a copy of it.
+type SiteRole uint8
+
+// Site is the part of a bucket's settings that concerns other clusters. Clients see it, so it holds no credential.
+type Site struct {
+	Role SiteRole
+	// Generation is 0, or one above that of the origin if the bucket was created as a standby. It never changes.
+	Generation   uint32
+	PeerID       PartitionID // The bucket in the other cluster, or 0 in RolePrimary.
+	Location     string      // Describes that bucket to clients.
+	FenceVersion uint64      // In RoleHandingOver, the root's first version with that role. It identifies the attempt.
+	FenceTimeout int64       // In RoleHandingOver, the nanoseconds after which the root aborts the attempt.
 }
 
 // MoveRecord describes a bucket's current or most recent move. Times are Unix nanoseconds.

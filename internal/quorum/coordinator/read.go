@@ -27,8 +27,15 @@ const (
 
 // Read returns the entry of request.Key and the requested range of its inline body (R4). The entry may be a tombstone,
 // or have the zero version.
-func (c *Coordinator) Read(ctx context.Context, config *routing.Config, request *wire.GetRequest) (entry *object.Entry, body []byte, err error) {
+func (c *Coordinator) Read(ctx context.Context, config *routing.Config, request *wire.GetRequest) (*object.Entry, []byte, error) {
+	return c.readIfAdmitted(ctx, config, request, checkReadRole)
+}
+
+func (c *Coordinator) readIfAdmitted(ctx context.Context, config *routing.Config, request *wire.GetRequest, checkRole roleCheck) (entry *object.Entry, body []byte, err error) {
 	err = runOperation(config, config.Interval.ComputeRoutingKey(request.Key), func(config *routing.Config) (err error) {
+		if err := checkRole(config, request.Key); err != nil {
+			return err
+		}
 		entry, body, err = c.readEntry(ctx, config, request, new(readOptions), c.writeBackWithinLimit)
 		return err
 	})
@@ -54,6 +61,8 @@ type readOptions struct {
 	prepare *paxos.Ballot
 	// versions receives the result of the last round.
 	versions consensus.Versions
+	// isDamaged is set if the result is due to acceptsDamage.
+	isDamaged bool
 }
 
 // readEntry is readKey with options.
@@ -88,6 +97,7 @@ func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, req
 				}
 			}
 			if reporters = pending.Reporters; options.acceptsDamage && errors.Is(err, errValueUnavailable) && unreadable.AddReporters(config, pending) {
+				options.isDamaged = true
 				return &object.Entry{Key: request.Key, Version: pending.Version, ModifiedAt: max(versions.ModifiedAt, unreadable.ModifiedAt)}, nil, nil
 			}
 		} else {
@@ -100,6 +110,7 @@ func (c *Coordinator) readEntry(ctx context.Context, config *routing.Config, req
 				}
 			}
 			if options.acceptsDamage && versions.Holders == 0 {
+				options.isDamaged = true
 				return &object.Entry{Key: request.Key, Version: versions.Highest, ModifiedAt: versions.ModifiedAt}, nil, nil
 			}
 			item, holders, err = c.fetchHighest(ctx, config, request.Key, versions, attempt)

@@ -42,6 +42,7 @@ type runOptions struct {
 	forcedRate      float64 // The share of the seeds with forced recoveries.
 	disasterRate    float64 // The share of the seeds that lose two sources of a partition. No other option applies to those.
 	watchRate       float64 // The share of the seeds in which consumers watch the main bucket.
+	versionRate     float64 // The share of the seeds with versioning.
 	hasLegacyBucket bool    // The main bucket dates from disk format 2.
 }
 
@@ -60,19 +61,19 @@ func newRun(seed uint64, options runOptions) *run {
 	}
 	profile.isBoundExceeded, profile.hasDrains, profile.hasLegacyBucket = options.isBoundExceeded, options.hasDrains, options.hasLegacyBucket
 	profile.hasConsumers = newRandom(seed^math.MaxUint16).Float64() < options.watchRate
+	profile.hasVersions = newRandom(seed^math.MaxUint8).Float64() < options.versionRate
 	c := newCluster(^seed, profile.machineCount, profile.timing)
 	c.areBucketsHashed = profile.isHashed
 	c.trace.addEvent("profile: %+v", profile)
 	return &run{cluster: c, profile: profile, diskBound: &diskBound{cluster: c, isPerPartition: profile.hasSplits}, wakeups: make(chan struct{})}
 }
 
-// simulateSeed returns an error if the cluster fails to start, or to make progress after healing. Violations of safety are
-// left to checkPromises.
-func (r *run) simulateSeed() error {
+// setUpBuckets starts the cluster, and creates the access keys and buckets.
+func (r *run) setUpBuckets(buckets ...string) error {
 	if err := r.createSystemBucket(r.drawNames(r.random, r.profile.systemSourceCount)); err != nil {
 		return fmt.Errorf("initialize the cluster: %w", err)
 	}
-	for _, bucket := range []string{mainBucket, scratchBucket} {
+	for _, bucket := range buckets {
 		if _, err := r.createBucket(r.names[0], bucket, r.drawNames(r.random, routing.CopyCount)); err != nil {
 			return fmt.Errorf("create bucket %s: %w", bucket, err)
 		}
@@ -85,6 +86,15 @@ func (r *run) simulateSeed() error {
 			return fmt.Errorf("create access key %s: %w", guestKeyID, err)
 		}
 	}
+	return nil
+}
+
+// simulateSeed returns an error if the cluster fails to start, or to make progress after healing. Violations of safety are
+// left to checkPromises.
+func (r *run) simulateSeed() error {
+	if err := r.setUpBuckets(mainBucket, scratchBucket); err != nil {
+		return err
+	}
 	var actors []func(deadline time.Time)
 	if r.profile.hasLegacyBucket {
 		actor, err := r.setUpLegacyBucket()
@@ -92,6 +102,13 @@ func (r *run) simulateSeed() error {
 			return err
 		}
 		actors = append(actors, actor)
+	}
+	if r.profile.hasVersions {
+		versionActors, err := r.setUpVersions()
+		if err != nil {
+			return err
+		}
+		actors = append(actors, versionActors...)
 	}
 	for range r.profile.clientCount {
 		actors = append(actors, newWorkload(r).runOperations)
@@ -184,6 +201,9 @@ func (r *run) checkAvailability() error {
 			}
 			return reader.checkServes(bucket, keys)
 		}))
+	}
+	if r.profile.hasVersions {
+		failures = append(failures, r.checkVersionsServed())
 	}
 	return errors.Join(failures...)
 }
