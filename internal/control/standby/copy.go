@@ -152,11 +152,9 @@ func (w *worker) tryCopyKey(ctx context.Context, changed *wire.ListItem) error {
 			return err
 		}
 	}
-	if err := local.Import(ctx, bucket, wire.ImportRequest{BucketID: w.record.BucketID, Entry: *entry}, found.Body); err != nil {
-		return wrapError(err, "write to the standby")
-	}
-	w.countCopy(1, len(found.Body))
-	return nil
+	return w.writeToStandby(ctx, 1, len(found.Body), func() error {
+		return local.Import(ctx, bucket, wire.ImportRequest{BucketID: w.record.BucketID, Entry: *entry}, found.Body)
+	})
 }
 
 // copyChunks stores the chunks of entry under their IDs. It fails only if ctx ends, or if the origin has reclaimed one, so an
@@ -186,20 +184,25 @@ func (w *worker) tryCopyChunk(ctx context.Context, bucket, key string, chunk obj
 	if err != nil {
 		return wrapError(err, "read from the origin")
 	}
-	if err := w.service.options.Dispatcher.PutChunk(ctx, bucket, key, chunk, data); err != nil {
-		return wrapError(err, "write to the standby")
-	}
-	w.countCopy(0, int(size))
-	return nil
+	return w.writeToStandby(ctx, 0, int(size), func() error { return w.service.options.Dispatcher.PutChunk(ctx, bucket, key, chunk, data) })
 }
 
-func (w *worker) countCopy(changeCount, byteCount int) {
+// writeToStandby runs write within maxWrittenBytes, and counts what it has stored.
+func (w *worker) writeToStandby(ctx context.Context, changeCount, byteCount int, write func() error) error {
+	if err := w.service.writtenBytes.Acquire(ctx, int64(byteCount)); err != nil {
+		return err
+	}
+	defer w.service.writtenBytes.Release(int64(byteCount))
+	if err := write(); err != nil {
+		return wrapError(err, "write to the standby")
+	}
 	w.service.changeCount.Add(uint64(changeCount))
 	w.service.byteCount.Add(uint64(byteCount))
 	w.tracker.updateProgress(func(current *progress) {
 		current.ChangeCount += int64(changeCount)
 		current.ByteCount += int64(byteCount)
 	})
+	return nil
 }
 
 // readStandbyEntry returns an entry that a quorum holds, without its body. It may be a tombstone, or have the zero version.

@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -56,5 +57,5 @@ func wrapError(err error, subject string) error {
 		return nil
 	}
 	status := wire.GetStatus(err)
-	return wire.NewError(status.Code, "%s: %s", subject, status.Message)
+	return wire.NewError(status.Code, "%s: %s", subject, cmp.Or(status.Message, status.Code.String()))
 }

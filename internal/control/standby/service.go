@@ -23,8 +23,12 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// maxBufferedBytes bounds the bodies that all workers of a node have in transit. It allows 800 MB/s over a round trip of 80 ms.
-const maxBufferedBytes = 64 << 20
+const (
+	// maxBufferedBytes bounds the bodies that all workers of a node have in transit. It allows 800 MB/s over a round trip of 80 ms.
+	maxBufferedBytes = 64 << 20
+	// maxWrittenBytes bounds those of them that are being written to a standby. More would only fill the queues of its sources.
+	maxWrittenBytes = 8 << 20
+)
 
 // Connector returns a transport that authenticates as file says, and the function that closes it.
 type Connector func(file *clusterfile.File) (transport rpc.Transport, closeTransport func(), err error)
@@ -57,17 +61,18 @@ type record struct {
 
 // Service serves the commands on standbys, and runs the workers for which its node is responsible.
 type Service struct {
-	options       Options
-	records       directory.Table[record]
-	scheduler     *assignment.Scheduler[*worker]
-	bufferedBytes *semaphore.Weighted
+	options                     Options
+	records                     directory.Table[record]
+	scheduler                   *assignment.Scheduler[*worker]
+	bufferedBytes, writtenBytes *semaphore.Weighted
 
 	changeCount, byteCount, failureCount atomic.Uint64
 }
 
 // NewService returns a Service, which copies nothing until Run is called.
 func NewService(options Options) *Service {
-	s := &Service{options: options, records: directory.NewTable[record](options.Directory, "standby"), bufferedBytes: semaphore.NewWeighted(maxBufferedBytes)}
+	s := &Service{options: options, records: directory.NewTable[record](options.Directory, "standby"),
+		bufferedBytes: semaphore.NewWeighted(maxBufferedBytes), writtenBytes: semaphore.NewWeighted(maxWrittenBytes)}
 	s.scheduler = assignment.NewScheduler(assignment.Options[*worker]{Directory: options.Directory, Caller: options.Caller,
 		Method: wire.MethodListStandbyWorkers, ListJobs: s.listJobs, RemoveJobs: s.removeRecord})
 	return s
