@@ -56,7 +56,7 @@ func waitForStandby(cmd *cobra.Command, wait func(report func(*adminapi.Standby)
 	return wait(func(standby *adminapi.Standby) {
 		description := fmt.Sprintf("%s copied, %s", formatCount(standby.CopiedChangeCount, "change"), formatBytes(standby.CopiedByteCount))
 		if standby.State == adminapi.StandbyPromoting {
-			description += ", " + formatCount(standby.Promotion.VerifiedCount, "key") + " verified"
+			description += ", " + formatCount(standby.Promotion.VerifiedCount, "object") + " verified"
 		}
 		reporter.showProgress(0, description, standby.Error)
 	})
@@ -137,7 +137,7 @@ func printStandby(w io.Writer, standby *adminapi.Standby) {
 		fmt.Fprintf(w, "last promotion:\t%s\n", escapeMessage(standby.PromotionError))
 	}
 	if result := standby.Promotion; standby.State == adminapi.StandbyPromoted && result.RefusalSeconds > 0 {
-		fmt.Fprintf(w, "verified:\t%s, %s\n", formatCount(result.VerifiedCount, "key"), formatCount(result.GapCount, "gap"))
+		fmt.Fprintf(w, "verified:\t%s, %s\n", formatCount(result.VerifiedCount, "object"), formatCount(result.GapCount, "gap"))
 		fmt.Fprintf(w, "refused for:\t%.2f s, in attempt %d\n", result.RefusalSeconds, result.FenceCount)
 	}
 	if count := standby.Promotion.OpenUploadCount; standby.State == adminapi.StandbyPromoted && count > 0 {

@@ -67,8 +67,8 @@ type Standby struct {
 
 // Promotion describes the progress or the result of a handover.
 type Promotion struct {
-	VerifiedCount   int64   `json:"verified_count"` // Keys that both listings were compared in.
-	GapCount        int64   `json:"gap_count"`      // Of those, keys that the watch should have delivered and had not. They were copied.
+	VerifiedCount   int64   `json:"verified_count"` // Versions of objects in the compared listings.
+	GapCount        int64   `json:"gap_count"`      // Entries that the watch should have delivered and had not. They were copied.
 	FenceCount      int     `json:"fence_count"`
 	RefusalSeconds  float64 `json:"refusal_seconds"`   // From the request for the last fence until the standby accepted writes.
 	OpenUploadCount int     `json:"open_upload_count"` // Multipart uploads of the origin before the fence, up to wire.MaxListLimit. They are not copied.

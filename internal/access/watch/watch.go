@@ -31,6 +31,8 @@ type Options struct {
 	Cursor string
 	// IsFromBeginning makes a watch without Cursor report the last change of every key first.
 	IsFromBeginning bool
+	// IncludesArchive is as in wire.WatchRequest. It must have been set in the watch that has returned Cursor.
+	IncludesArchive bool
 	// OnRetry receives each error after which the watch continues. It may be nil, and may be called concurrently.
 	OnRetry func(error)
 }
@@ -111,7 +113,7 @@ func (w *watcher) findStart(ctx context.Context) error {
 
 func (w *watcher) createRequest(index int) wire.WatchRequest {
 	covered := w.cursor.Intervals[index]
-	request := wire.WatchRequest{Prefix: w.options.Prefix, From: covered.Start, Epoch: covered.Epoch, Positions: covered.Positions}
+	request := wire.WatchRequest{Prefix: w.options.Prefix, From: covered.Start, Epoch: covered.Epoch, Positions: covered.Positions, IncludesArchive: w.options.IncludesArchive}
 	if index+1 < len(w.cursor.Intervals) {
 		request.End = w.cursor.Intervals[index+1].Start
 	}

@@ -61,12 +61,16 @@ func (w *worker) copyChanges(ctx, watchCtx context.Context, endsWhenCaughtUp boo
 		}
 	})
 	options := watch.Options{Bucket: w.origin.name, BucketID: w.origin.bucketID, Cursor: w.tracker.getProgress().Cursor, IsFromBeginning: true,
-		OnRetry: func(err error) { w.recordFailure(wrapError(err, "watch the origin")) }}
+		IncludesArchive: true,
+		OnRetry:         func(err error) { w.recordFailure(wrapError(err, "watch the origin")) }}
 	err := watch.Run(watchCtx, w.origin.dispatcher, options, func(delivered watch.Batch) error {
 		for index := range delivered.Changes {
 			if delivered.Changes[index].Kind == wire.ChangeReset {
 				return errOriginReset
 			}
+		}
+		if err := w.retryStep(ctx, wire.CodeOK, func() error { return w.adoptVersioning(ctx) }); err != nil {
+			return err
 		}
 		batch := &pendingBatch{cursor: delivered.Cursor, caughtUpAt: delivered.CaughtUpAt}
 		defer func() { batches <- batch }()
@@ -116,7 +120,9 @@ func (w *worker) retryStep(ctx context.Context, finalCode wire.Code, step func()
 
 // copyKey returns once a quorum of the standby holds the version of changed or a higher one, or ctx has ended.
 func (w *worker) copyKey(ctx context.Context, changed wire.ListItem) {
-	_ = w.retryStep(ctx, wire.CodeOK, func() error { return wrapError(w.tryCopyKey(ctx, &changed), fmt.Sprintf("copy key %q", changed.Key)) })
+	_ = w.retryStep(ctx, wire.CodeOK, func() error {
+		return wrapError(w.tryCopyKey(ctx, &changed), fmt.Sprintf("copy key %q", getObjectKey(changed.Key)))
+	})
 }
 
 func (w *worker) tryCopyKey(ctx context.Context, changed *wire.ListItem) error {
@@ -143,17 +149,29 @@ func (w *worker) tryCopyKey(ctx context.Context, changed *wire.ListItem) error {
 	if entry.Version.IsZero() { // A forced recovery has lost the key, which the watch reports next.
 		return nil
 	}
-	if !entry.IsInline() {
+	hasChunks, err := w.prepareImport(ctx, bucket, entry)
+	if err != nil {
+		return err
+	}
+	if !entry.IsInline() && !hasChunks {
 		releaseBytes() // The chunks wait for the same bytes.
 		for _, extent := range entry.Extents {
-			defer local.StartRenewals(ctx, bucket, entry.Key, extent.Blob)(nil) // Another worker may need the chunks, so none is released.
+			defer local.StartRenewals(ctx, bucket, getObjectKey(entry.Key), extent.Blob)(nil) // Another worker may need the chunks, so none is released.
 		}
 		if err := w.copyChunks(ctx, bucket, entry); err != nil {
 			return err
 		}
 	}
-	return w.writeToStandby(ctx, 1, len(found.Body), func() error {
-		return local.Import(ctx, bucket, wire.ImportRequest{BucketID: w.record.BucketID, Entry: *entry}, found.Body)
+	if err := w.importEntry(ctx, bucket, entry, found.Body); err != nil {
+		return err
+	}
+	w.countCopy(1, len(found.Body))
+	return nil
+}
+
+func (w *worker) importEntry(ctx context.Context, bucket string, entry *object.Entry, inline []byte) error {
+	return w.writeToStandby(ctx, len(inline), func() error {
+		return w.service.options.Dispatcher.Import(ctx, bucket, wire.ImportRequest{BucketID: w.record.BucketID, Entry: *entry}, inline)
 	})
 }
 
@@ -165,7 +183,7 @@ func (w *worker) copyChunks(ctx context.Context, bucket string, entry *object.En
 	for chunk, size := range entry.IterateChunks() {
 		copies.Go(func() error {
 			return w.retryStep(ctx, wire.CodeMissingChunk, func() error {
-				return wrapError(w.tryCopyChunk(ctx, bucket, entry.Key, chunk, size), fmt.Sprintf("chunk %s of key %q", chunk, entry.Key))
+				return wrapError(w.tryCopyChunk(ctx, bucket, getObjectKey(entry.Key), chunk, size), fmt.Sprintf("chunk %s of key %q", chunk, getObjectKey(entry.Key)))
 			})
 		})
 		if ctx.Err() != nil {
@@ -184,25 +202,28 @@ func (w *worker) tryCopyChunk(ctx context.Context, bucket, key string, chunk obj
 	if err != nil {
 		return wrapError(err, "read from the origin")
 	}
-	return w.writeToStandby(ctx, 0, int(size), func() error { return w.service.options.Dispatcher.PutChunk(ctx, bucket, key, chunk, data) })
+	if err = w.writeToStandby(ctx, int(size), func() error { return w.service.options.Dispatcher.PutChunk(ctx, bucket, key, chunk, data) }); err == nil {
+		w.countCopy(0, int(size))
+	}
+	return err
 }
 
-// writeToStandby runs write within maxWrittenBytes, and counts what it has stored.
-func (w *worker) writeToStandby(ctx context.Context, changeCount, byteCount int, write func() error) error {
+// writeToStandby runs write within maxWrittenBytes.
+func (w *worker) writeToStandby(ctx context.Context, byteCount int, write func() error) error {
 	if err := w.service.writtenBytes.Acquire(ctx, int64(byteCount)); err != nil {
 		return err
 	}
 	defer w.service.writtenBytes.Release(int64(byteCount))
-	if err := write(); err != nil {
-		return wrapError(err, "write to the standby")
-	}
+	return wrapError(write(), "write to the standby")
+}
+
+func (w *worker) countCopy(changeCount, byteCount int) {
 	w.service.changeCount.Add(uint64(changeCount))
 	w.service.byteCount.Add(uint64(byteCount))
 	w.tracker.updateProgress(func(current *progress) {
 		current.ChangeCount += int64(changeCount)
 		current.ByteCount += int64(byteCount)
 	})
-	return nil
 }
 
 // readStandbyEntry returns an entry that a quorum holds, without its body. It may be a tombstone, or have the zero version.

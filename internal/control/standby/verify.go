@@ -15,32 +15,30 @@ import (
 // maxVerificationPause is how long a verification lists before it copies the origin's changes again.
 const maxVerificationPause = time.Second
 
-// verifyListings compares the listings of both buckets, independently of the watch, while the origin accepts writes. It copies
+// verifyListings compares the listings of all versions in both buckets, independently of the watch, while the origin accepts writes. It copies
 // the keys that the standby lacks. It returns CodeConflict if the standby has an entry that the origin cannot have had.
 func (w *worker) verifyListings(ctx context.Context) error {
 	var differingKeys []string
-	for startAfter, caughtUpAt := "", time.Now(); ; {
-		originPage, standbyPage, err := w.listPages(ctx, startAfter)
+	for position, caughtUpAt := new(dispatch.ListOptions), time.Now(); position != nil; {
+		originPage, standbyPage, err := w.listPages(ctx, *position)
 		if err != nil {
 			return err
 		}
 		comparison := comparePages(originPage, standbyPage)
-		differingKeys, startAfter = append(differingKeys, comparison.differingKeys...), comparison.lastKey
-		if startAfter == "" || len(differingKeys) >= wire.MaxListLimit || time.Since(caughtUpAt) > maxVerificationPause {
+		differingKeys, position = append(differingKeys, comparison.differingKeys...), comparison.next
+		if position == nil || len(differingKeys) >= wire.MaxListLimit || time.Since(caughtUpAt) > maxVerificationPause {
 			if err := w.resolveDifferences(ctx, differingKeys); err != nil {
 				return err
 			}
 			differingKeys, caughtUpAt = nil, time.Now()
 		}
-		w.tracker.updateProgress(func(current *progress) { current.Promotion.VerifiedCount += int64(comparison.keyCount) })
-		if startAfter == "" {
-			return nil
-		}
+		w.tracker.updateProgress(func(current *progress) { current.Promotion.VerifiedCount += int64(comparison.versionCount) })
 	}
+	return nil
 }
 
-func (w *worker) listPages(ctx context.Context, startAfter string) (originPage, standbyPage *wire.ListReply, err error) {
-	options := dispatch.ListOptions{StartAfter: startAfter, Limit: wire.MaxListLimit}
+func (w *worker) listPages(ctx context.Context, options dispatch.ListOptions) (originPage, standbyPage *wire.ListReply, err error) {
+	options.Limit, options.IncludeVersions = wire.MaxListLimit, true
 	var listings errgroup.Group
 	listings.Go(func() error {
 		return w.retryStep(ctx, wire.CodeWrongCluster, func() (err error) {
@@ -56,38 +54,6 @@ func (w *worker) listPages(ctx context.Context, startAfter string) (originPage, 
 	})
 	err = listings.Wait()
 	return originPage, standbyPage, err
-}
-
-// pageComparison covers the keys up to lastKey, or all remaining keys if that is "".
-type pageComparison struct {
-	lastKey       string
-	keyCount      int
-	differingKeys []string
-}
-
-// comparePages compares two pages that start after the same key, as far as both reach.
-func comparePages(first, second *wire.ListReply) (comparison pageComparison) {
-	for _, page := range []*wire.ListReply{first, second} {
-		if page.IsTruncated && (comparison.lastKey == "" || page.Items[len(page.Items)-1].Key < comparison.lastKey) {
-			comparison.lastKey = page.Items[len(page.Items)-1].Key
-		}
-	}
-	for lower, higher := first.Items, second.Items; len(lower)+len(higher) > 0; comparison.keyCount++ {
-		if len(lower) == 0 || len(higher) > 0 && higher[0].Key < lower[0].Key {
-			lower, higher = higher, lower
-		}
-		item := lower[0]
-		if comparison.lastKey != "" && item.Key > comparison.lastKey {
-			break
-		}
-		if len(higher) == 0 || higher[0] != item {
-			comparison.differingKeys = append(comparison.differingKeys, item.Key)
-		}
-		if lower = lower[1:]; len(higher) > 0 && higher[0].Key == item.Key {
-			higher = higher[1:]
-		}
-	}
-	return comparison
 }
 
 // resolveDifferences tells lag from a gap and from a fork. After a catch-up, the standby's version of a key must lie between the

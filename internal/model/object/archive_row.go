@@ -3,6 +3,7 @@ package object
 import (
 	"fmt"
 	"math"
+	"strings"
 )
 
 // An archive row is the hidden entry of a noncurrent version. It has the Version of the head from which it was derived,
@@ -10,6 +11,9 @@ import (
 
 // MaxVersion is above the version of every write.
 var MaxVersion = Version{Timestamp: math.MaxUint64}
+
+// IsArchiveKey reports whether key is in the namespace of archive rows.
+func IsArchiveKey(key string) bool { return strings.HasPrefix(key, ArchivePrefix) }
 
 // FormatArchivePrefix returns the prefix of the archive rows of key.
 func FormatArchivePrefix(key string) string { return ArchivePrefix + EscapeKey(key) + KeySeparator }

@@ -17,7 +17,7 @@ func (r *round) advancePositions() []wire.Cursor {
 			continue
 		}
 		positions[index] = r.passConfirmedRows(r.pages.Messages[index])
-		if head, isCovered := r.getCoveredHead(index); isCovered && isComplete && !r.config.HasUnchosenEntries() {
+		if head, isCovered := r.getCoveredHead(index); isCovered && isComplete && !r.hasUnchosenRows() {
 			positions[index].Sequence = max(positions[index].Sequence, head.Sequence)
 		}
 	}
@@ -63,6 +63,12 @@ func (r *round) getCoveredHead(index int) (head wire.Cursor, isCovered bool) {
 		}
 	}
 	return head, true
+}
+
+// hasUnchosenRows reports whether one source alone may hold a watched entry, of which no quorum knows, and which takes effect
+// when it spreads. R7 does not choose archive rows.
+func (r *round) hasUnchosenRows() bool {
+	return r.config.HasUnchosenEntries() || r.request.IncludesArchive && r.config.Settings.IsVersioned()
 }
 
 // findQuorumPositions returns, for each source, the highest position whose entries a quorum is known to hold (R8).

@@ -68,7 +68,7 @@ type candidate struct {
 func RunRound(ctx context.Context, quorums *coordinator.Coordinator, config *routing.Config, request *wire.WatchRequest) (*wire.WatchReply, error) {
 	reply := &wire.WatchReply{BucketID: config.GetBucketID(), PartitionID: config.PartitionID, Epoch: config.Epoch, End: request.ComputeEnd(config.Interval)}
 	r := &round{quorums: quorums, config: config, view: cmp.Or(config.GetChildView(), config)}
-	r.request = wire.ChangePageRequest{Fence: wire.NewFence(r.view), Prefix: request.Prefix, Positions: request.Positions,
+	r.request = wire.ChangePageRequest{Fence: wire.NewFence(r.view), Prefix: request.Prefix, Positions: request.Positions, IncludesArchive: request.IncludesArchive,
 		Interval: routing.Interval{Start: request.From, End: cmp.Or(reply.End, request.End), IsHashed: config.Interval.IsHashed}}
 	if len(request.Positions) > 0 && request.Epoch != config.Epoch {
 		r.request.Positions, reply.Changes = nil, []wire.Change{{Kind: wire.ChangeReset}}
@@ -95,7 +95,7 @@ func (r *round) findStart(ctx context.Context, reply *wire.WatchReply) error {
 		return err
 	}
 	r.request.IsHeadOnly, r.request.Positions = false, nil
-	if r.config.HasUnchosenEntries() {
+	if r.hasUnchosenRows() {
 		reply.Positions = r.findQuorumPositions()
 		return nil
 	}

@@ -36,7 +36,8 @@ func (c *Coordinator) Export(ctx context.Context, config *routing.Config, reques
 
 // Import stores the entry of an origin on a quorum of a standby, unless that holds a higher version (R22).
 func (c *Coordinator) Import(ctx context.Context, config *routing.Config, entry *object.Entry, body []byte) error {
-	if floor := object.GetUpgradeBase(0, config.Settings.Site.Generation); entry.Version.IsZero() || !entry.Version.IsBelow(floor) {
+	isRemovedVersion := entry.IsTombstone && object.IsArchiveKey(entry.Key)
+	if floor := object.GetUpgradeBase(0, config.Settings.Site.Generation); entry.Version.IsZero() || !entry.Version.IsBelow(floor) && !isRemovedVersion {
 		return wire.NewError(wire.CodeInvalid, "key %q has version %s, expected one between zero and %s", entry.Key, entry.Version, floor)
 	}
 	if err := c.waitForWriteLimit(ctx, config, len(body)); err != nil {

@@ -72,7 +72,8 @@ func (r *Replica) ReadChangePage(config *routing.Config, request *wire.ChangePag
 }
 
 func isWatchedKey(request *wire.ChangePageRequest, key string) bool {
-	return key != "" && !object.IsHiddenKey(key) && strings.HasPrefix(key, request.Prefix) && request.Interval.ContainsKey(key)
+	return key != "" && (!object.IsHiddenKey(key) || request.IncludesArchive && object.IsArchiveKey(key)) &&
+		strings.HasPrefix(key, request.Prefix) && request.Interval.ContainsKey(key)
 }
 
 func (r *Replica) listAcceptedChanges(sourceID routing.SourceID, request *wire.ChangePageRequest) (changes []wire.ChangeRow, isComplete bool) {

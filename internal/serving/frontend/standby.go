@@ -11,9 +11,17 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
+// validateCopiedKey admits the key of an object or of an archive row.
+func validateCopiedKey(key string) error {
+	if objectKey, _ := object.GetObjectKey(key); object.IsArchiveKey(key) && len(key) == len(object.FormatArchiveKey(objectKey, object.Version{})) {
+		key = objectKey
+	}
+	return validateKey(rpc.Principal{}, key)
+}
+
 // admitStandbyRequest is admitRequest for a request that only a source of the bucket with bucketID serves (R22).
 func (f *Frontend) admitStandbyRequest(ctx context.Context, call *rpc.Call, request wire.RoutedRequest, bucketID routing.PartitionID, key string) (admittedRequest, error) {
-	if err := validateKey(rpc.Principal{}, key); err != nil {
+	if err := validateCopiedKey(key); err != nil {
 		return admittedRequest{}, err
 	}
 	request.GetTarget().MayForward = false

@@ -35,7 +35,7 @@ func validateWatchRequest(request *wire.WatchRequest) error {
 		return wire.NewError(wire.CodeInvalid, "prefix or routing key has %d bytes; the limit is %d", longest, object.MaxKeyLength)
 	case len(request.Positions) > wire.MaxWatchPositions:
 		return wire.NewError(wire.CodeInvalid, "the watch has %d positions; the limit is %d", len(request.Positions), wire.MaxWatchPositions)
-	case object.IsHiddenKey(request.Prefix):
+	case object.IsHiddenKey(request.Prefix) || request.IncludesArchive && request.Prefix != "":
 		return errHiddenKey
 	}
 	return nil

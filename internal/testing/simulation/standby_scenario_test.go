@@ -42,6 +42,7 @@ func runTwoClusters(t *testing.T, simulate func(t *testing.T, setClusters func(o
 			defer second.origin.monitor.mutex.Unlock()
 			moveItems(&moved.Operations, &first.Operations, func(operation history.Operation) bool { return operation.Bucket == mainBucket })
 			moveItems(&moved.Listings, &first.Listings, func(listing history.Listing) bool { return listing.Bucket == mainBucket })
+			moveItems(&second.monitor.versionOperations, &second.origin.monitor.versionOperations, func(history.VersionOperation) bool { return true })
 		}()
 		simulate(t, func(origin, standby *cluster) {
 			setCluster(origin)

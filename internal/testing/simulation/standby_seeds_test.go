@@ -11,13 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
 var handoverSeedCount = flag.Uint64("handover-seeds", 6, "the number of seeds of TestHandoverSeeds")
 
 // Both clusters have their own seeded faults, moves and splits, and the link between them fails too. An operator promotes the
-// standby meanwhile. Clients use the origin throughout, and the standby once it accepts writes.
+// standby meanwhile. Clients use the origin throughout, and the standby once it accepts writes. Every third seed has versioning.
 func TestHandoverSeeds(t *testing.T) {
 	for seed := range *handoverSeedCount {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
@@ -25,13 +27,13 @@ func TestHandoverSeeds(t *testing.T) {
 			runTwoClusters(t, func(t *testing.T, setClusters func(origin, standby *cluster)) {
 				origin, standby := newRun(seed+1, runOptions{splitRate: .5}), newRun(^seed, runOptions{splitRate: .5})
 				setClusters(origin.cluster, standby.cluster)
-				simulateHandover(t, origin, standby)
+				simulateHandover(t, origin, standby, seed%3 == 2)
 			})
 		})
 	}
 }
 
-func simulateHandover(t *testing.T, origin, standby *run) {
+func simulateHandover(t *testing.T, origin, standby *run, hasVersions bool) {
 	standby.profile.keyCount, standby.profile.duration = origin.profile.keyCount, origin.profile.duration
 	require.NoError(t, origin.setUpBuckets(mainBucket, scratchBucket))
 	require.NoError(t, standby.setUpBuckets(scratchBucket))
@@ -39,9 +41,15 @@ func simulateHandover(t *testing.T, origin, standby *run) {
 
 	deadline, stream, admin := time.Now().Add(origin.profile.duration), origin.random.deriveStream(), standby.newOperatorClient()
 	var actors sync.WaitGroup
+	newClient := func(r *run) func(deadline time.Time) { return newWorkload(r).runOperations }
+	if hasVersions {
+		versions, stream := &versionWorkload{run: origin, knownIDs: map[string][]object.Version{}}, origin.random.deriveStream()
+		newClient = versions.newMainBucketActor
+		actors.Go(func() { versions.changeMainVersioning(stream, deadline) })
+	}
 	for range origin.profile.clientCount {
-		clients := newWorkload(origin)
-		actors.Go(func() { clients.runOperations(deadline) })
+		runClient := newClient(origin)
+		actors.Go(func() { runClient(deadline) })
 	}
 	for _, r := range []*run{origin, standby} {
 		commander, injector := newOperator(r), newFaultInjector(r)
@@ -72,7 +80,7 @@ func simulateHandover(t *testing.T, origin, standby *run) {
 	actors.Go(func() {
 		if time.Sleep(promotionDelay); waitUntil(time.Until(deadline), promote) == nil {
 			t.Log("promoted during the faults")
-			newWorkload(standby).runOperations(deadline)
+			newClient(standby)(deadline)
 		}
 	})
 	time.Sleep(time.Until(deadline) + time.Nanosecond)
@@ -86,5 +94,30 @@ func simulateHandover(t *testing.T, origin, standby *run) {
 	require.NoError(t, waitUntil(progressTimeout, standby.advanceHealing))
 	require.Equal(t, routing.RoleHandedOver, origin.monitor.getNewestConfig(mainBucket).Settings.Site.Role)
 	standby.newKeyCount.Store(max(origin.newKeyCount.Load(), standby.newKeyCount.Load()))
-	require.NoError(t, standby.checkAvailability())
+	if !hasVersions {
+		require.NoError(t, standby.checkAvailability())
+		return
+	}
+	require.NoError(t, waitUntil(maxMessageDelay, func() error {
+		_, err := versionClient{standby.newClient(dispatch.Options{}, false), mainBucket}.readAllVersions(objectKeys)
+		return err
+	}))
+}
+
+// newMainBucketActor returns a client of the main bucket in the cluster of r.
+func (w *versionWorkload) newMainBucketActor(r *run) func(deadline time.Time) {
+	stream, client := r.random.deriveStream(), versionClient{r.newClient(dispatch.Options{}, true), mainBucket}
+	return func(deadline time.Time) {
+		for sleepUntil(deadline, stream.drawHeavyTailed(w.profile.clientInterval)) {
+			w.runBurst(stream, client)
+		}
+	}
+}
+
+func (w *versionWorkload) changeMainVersioning(stream random, deadline time.Time) {
+	for sleepUntil(deadline, stream.drawUniform(w.profile.duration/8)) {
+		if w.setVersioning(pickValue(stream, w.names...), mainBucket, pickValue(stream, routing.VersioningEnabled, routing.VersioningEnabled, routing.VersioningSuspended)) == nil {
+			w.isVersioned.Store(true)
+		}
+	}
 }

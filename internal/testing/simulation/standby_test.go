@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -387,5 +388,90 @@ func TestDetachedStandbyAcceptsWritesBesideOrigin(t *testing.T) {
 		p.waitForState(adminapi.StandbyDetached)
 		_, err := p.standby.newClientVia(time.Second).dispatcher.Get(p.t.Context(), mainBucket, "later", dispatch.GetOptions{})
 		require.Equal(p.t, wire.CodeNotFound, wire.GetCode(err))
+	})
+}
+
+// Until its majority has the fence, a partition still acknowledges writes.
+func TestHandoverWaitsForFenceOfEveryPartition(t *testing.T) {
+	runSitePair(t, func(p *sitePair) {
+		childID := p.origin.completeSplit(splitPoint, "dij")
+		adoption := p.origin.network.rejectMessages(matchRequests(wire.MethodConfigPaxos), matchBucket(childID))
+		p.startPromotion()
+		p.origin.waitForCapture(adoption)
+		time.Sleep(time.Second)
+		written := p.origin.putKey(testKey, 100)
+		require.Equal(p.t, routing.RoleStandby, p.standby.getRole())
+		adoption.releaseMessages()
+		p.requireHandedOver(written)
+	})
+}
+
+// addVersion returns the ID of a new version of testKey with size bytes, or of a delete marker if size is 0.
+func (p *sitePair) addVersion(size int) object.Version {
+	added := write{bucket: mainBucket, key: testKey}
+	if size > 0 {
+		added.content = p.origin.contents.createContent(testKey, size, false)
+	}
+	id, err := versionClient{p.origin.newClientVia(time.Second), mainBucket}.addVersion(added)
+	require.NoError(p.t, err)
+	return id
+}
+
+// listStandbyVersions reads all versions of testKey in the standby, and returns their IDs.
+func (p *sitePair) listStandbyVersions() (ids []object.Version) {
+	reader := versionClient{p.standby.newClientVia(time.Second), mainBucket}
+	versions, err := reader.readAllVersions([]string{testKey})
+	require.NoError(p.t, err)
+	for _, version := range versions[testKey] {
+		ids = append(ids, version.ID)
+	}
+	return ids
+}
+
+func TestHandoverKeepsEveryVersion(t *testing.T) {
+	runSitePair(t, func(p *sitePair) {
+		outage := p.origin.network.rejectMessages(matchStandby())
+		null := p.addVersion(100)
+		require.NoError(p.t, p.origin.setVersioning("e", mainBucket, routing.VersioningEnabled))
+		chunked, marker, removed := p.addVersion(object.ChunkSize), p.addVersion(0), p.addVersion(100)
+		current := p.addVersion(100)
+		outage.releaseMessages()
+		p.waitForCatchUp()
+		require.Equal(p.t, []object.Version{current, removed, marker, chunked, null}, p.listStandbyVersions())
+		writer := versionClient{p.origin.newClientVia(time.Second), mainBucket}
+		require.NoError(p.t, errors.Join(writer.removeVersion(testKey, removed), writer.tagVersion(testKey, chunked, "kept=true")))
+		err := p.standby.newClientVia(time.Second).dispatcher.RemoveVersion(p.t.Context(), mainBucket, testKey, object.FormatVersionID(testKey, current))
+		require.Equal(p.t, wire.CodeWrongCluster, wire.GetCode(err))
+		p.waitForCatchUp()
+		p.waitForCatchUp()
+		p.replaceStandbyEntry(object.FormatArchiveKey(testKey, marker), nil)
+
+		p.startPromotion()
+		require.EqualValues(p.t, 1, p.waitForState(adminapi.StandbyPromoted).Promotion.GapCount)
+		promotedWriter := versionClient{p.standby.newClientVia(time.Second), mainBucket}
+		added, err := promotedWriter.addVersion(p.standby.newPut(testKey))
+		require.NoError(p.t, err)
+		require.Equal(p.t, []object.Version{added, current, marker, chunked, null}, p.listStandbyVersions())
+	})
+}
+
+// The delete marker arrives, and the origin is lost before the archive row has.
+func TestForcedPromotionKeepsVersionThatWasCurrent(t *testing.T) {
+	runSitePair(t, func(p *sitePair) {
+		require.NoError(p.t, p.origin.setVersioning("e", mainBucket, routing.VersioningEnabled))
+		first := p.addVersion(object.ChunkSize)
+		p.waitForCatchUp()
+		second := p.addVersion(object.ChunkSize)
+		require.EqualValues(p.t, 2*object.ChunkSize, p.waitForCatchUp().CopiedByteCount, "the archived version was copied again")
+		rows := p.origin.network.dropMessages(matchRequests(wire.MethodExport), func(m *message) bool {
+			return object.IsArchiveKey(m.decodeRequest().(*wire.ExportRequest).Key)
+		})
+		marker := p.addVersion(0)
+		p.origin.waitForCapture(rows)
+		time.Sleep(time.Second)
+		p.origin.network.dropMessages(matchStandby())
+		_, err := p.admin.ForcePromotion(p.t.Context(), mainBucket)
+		require.NoError(p.t, err)
+		require.Equal(p.t, []object.Version{marker, second, first}, p.listStandbyVersions())
 	})
 }

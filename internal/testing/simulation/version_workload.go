@@ -96,11 +96,11 @@ func (w *versionWorkload) runOperation(r random, client versionClient, key strin
 	var id object.Version
 	switch known := w.pickKnownID(r, key); {
 	case r.drawEvent(.05):
-		if started, err := client.startUpload(versionsBucket, key, r.IntN(1000)); err == nil {
+		if started, err := client.startUpload(client.bucket, key, r.IntN(1000)); err == nil {
 			id, _ = client.completeVersion(started)
 		}
 	case known.IsZero() || r.drawEvent(.35):
-		drawn := write{bucket: versionsBucket, key: key, isChunked: r.drawEvent(w.profile.chunkedRate), shouldReserve: r.drawEvent(.5)}
+		drawn := write{bucket: client.bucket, key: key, isChunked: r.drawEvent(w.profile.chunkedRate), shouldReserve: r.drawEvent(.5)}
 		if r.drawEvent(.8) {
 			drawn.content = w.contents.createContent(key, r.IntN(4000), false)
 		}

@@ -28,6 +28,8 @@ type WatchRequest struct {
 	Epoch     uint64 // Of the reply that had Positions.
 	Positions []Cursor
 	IsStart   bool // The reply has no changes, and its positions follow every write so far.
+	// IncludesArchive also asks for the changes of archive rows (A2), under their hidden keys. Prefix must then be "".
+	IncludesArchive bool
 }
 
 // ComputeRoutingKey implements RoutedRequest.
@@ -103,10 +105,11 @@ type ChangeWaitRequest struct {
 // ChangePageRequest asks one source for the feed rows of the objects with Prefix in Interval, after its position.
 type ChangePageRequest struct {
 	Fence
-	Prefix     string
-	Interval   routing.Interval
-	Positions  []Cursor
-	IsHeadOnly bool // A source that is no voter always answers as if this were set.
+	Prefix          string
+	Interval        routing.Interval
+	Positions       []Cursor
+	IsHeadOnly      bool // A source that is no voter always answers as if this were set.
+	IncludesArchive bool
 }
 
 // ChangeRow names a version of an object that a source has stored, or has accepted if Sequence is 0.

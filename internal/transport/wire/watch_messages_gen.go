@@ -387,8 +387,8 @@ func (z *ChangePage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChangePageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Fence.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fence")
@@ -409,6 +409,7 @@ func (z *ChangePageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsHeadOnly)
+	o = msgp.AppendBool(o, z.IncludesArchive)
 	return
 }
 
@@ -478,6 +479,14 @@ func (z *ChangePageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IncludesArchive, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IncludesArchive")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -496,7 +505,7 @@ func (z *ChangePageRequest) Msgsize() (s int) {
 	for za0001 := range z.Positions {
 		s += z.Positions[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1109,8 +1118,8 @@ func (z *WatchReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WatchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Target.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Target")
@@ -1129,6 +1138,7 @@ func (z *WatchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsStart)
+	o = msgp.AppendBool(o, z.IncludesArchive)
 	return
 }
 
@@ -1214,6 +1224,14 @@ func (z *WatchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IncludesArchive, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IncludesArchive")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1232,6 +1250,6 @@ func (z *WatchRequest) Msgsize() (s int) {
 	for za0001 := range z.Positions {
 		s += z.Positions[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
