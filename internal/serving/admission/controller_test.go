@@ -40,9 +40,6 @@ func TestTenfoldOverloadKeepsGoodputLatencyAndFairnessAndThenEnds(t *testing.T) 
 			}
 		})
 		require.EqualValues(t, 255, controller.GetLoad())
-		start := time.Now()
-		require.NoError(t, controller.YieldToForeground(t.Context()))
-		require.Equal(t, maxYield, time.Since(start))
 		offerLoad(time.Second, func(int) { sendMany(t, controller, 1, wire.MethodGet, 1, &after) })
 
 		servedCount, _ := hot.getCounts()

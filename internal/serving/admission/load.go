@@ -1,12 +1,10 @@
 package admission
 
 import (
-	"context"
 	"math"
 	"sync/atomic"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/flow/overload"
 )
 
@@ -16,9 +14,6 @@ const (
 	// From saturatedUtilization on, packets queue in the network stack, where only their transit time shows them.
 	saturatedUtilization = 0.85
 	fullLoadDelay        = 15 * time.Millisecond
-	// yieldLoad is the load from which background work waits. It is a mean queueing delay of about 2 ms.
-	yieldLoad = 96
-	maxYield  = 100 * time.Millisecond
 )
 
 // loadGauge publishes the load for readers that do not take the Controller's mutex.
@@ -49,16 +44,6 @@ func (c *Controller) GetLoad() uint8 {
 		return 0
 	}
 	return uint8(value)
-}
-
-// YieldToForeground delays background work while client requests queue, by at most 100 ms, so that the work still
-// finishes. It returns ctx.Err() if ctx ends.
-func (c *Controller) YieldToForeground(ctx context.Context) error {
-	load := c.GetLoad()
-	if load <= yieldLoad {
-		return ctx.Err()
-	}
-	return clock.Sleep(ctx, maxYield*time.Duration(load-yieldLoad)/(math.MaxUint8-yieldLoad))
 }
 
 // ClassStatistics describe one Class. The counts and TotalDelay accumulate from the start.
