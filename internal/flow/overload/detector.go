@@ -10,17 +10,22 @@ const (
 	minBacklogLength = 64
 	// LateInputWait is the wait to be read from which a request is late. Hypervisors pause a healthy machine for up to that long.
 	LateInputWait = 100 * time.Millisecond
-	// minLateInputCount late requests, and a majority, make the input of a window late. Fewer may share one slow network.
+	// minLateInputCount late requests, and a majority, make a sample of the input late. Fewer may share one slow network.
 	minLateInputCount = 16
+	// maxSampleDuration is too short for the late input after one pause to count as standing.
+	maxSampleDuration = 2 * WindowDuration
 )
 
 // detector tells a standing backlog, in the queue or in the sockets, from a burst or the remainder of a pause.
 type detector struct {
 	// The current window.
 	startLength, minLength int
-	inputCount, lateCount  int
 
-	isInputLate   bool // In the last window that had input.
+	// The current sample of the input.
+	inputCount, lateCount int
+	sampleDuration        time.Duration
+
+	isInputLate   bool // In the last sample.
 	standingCount int  // Windows.
 }
 
@@ -36,8 +41,10 @@ func (d *detector) recordInput(isLate bool) {
 
 // endWindow reports whether a queue above backlogLength, or late input, has stood for long enough.
 func (d *detector) endWindow(elapsed time.Duration, length, backlogLength int, hasStarts bool) (isStanding bool) {
-	if wasOnlyServing := d.inputCount == 0 && hasStarts && length > 0; !wasOnlyServing {
+	// A node that is slow, or that was only serving its queue, needs several windows for a sample of its input.
+	if d.sampleDuration += elapsed; d.inputCount > minLateInputCount || d.sampleDuration >= maxSampleDuration || !d.isSuspecting() {
 		d.isInputLate = d.lateCount > d.inputCount/2 && (d.isInputLate || d.lateCount > minLateInputCount)
+		d.inputCount, d.lateCount, d.sampleDuration = 0, 0, 0
 	}
 	windowCount := int(min(elapsed/WindowDuration, standingWindowCount/2))
 	switch isDraining := length < d.startLength*9/10; {
@@ -50,6 +57,6 @@ func (d *detector) endWindow(elapsed time.Duration, length, backlogLength int, h
 	case !isDraining:
 		d.standingCount += windowCount
 	}
-	d.startLength, d.minLength, d.inputCount, d.lateCount = length, length, 0, 0
+	d.startLength, d.minLength = length, length
 	return d.standingCount >= standingWindowCount
 }

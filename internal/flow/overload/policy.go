@@ -39,6 +39,7 @@ type Request struct {
 	Flow        uint64
 	ReceivedAt  time.Time
 	InputWait   time.Duration // Before the node read it.
+	NetworkWait time.Duration // The part of InputWait before it reached its socket.
 	IsRetry     bool
 	MayWaitLong bool // LongTargetDelay applies.
 }
@@ -132,7 +133,7 @@ func (p *Policy) ObserveQueue(now time.Time) bool {
 	if elapsed < WindowDuration {
 		return false
 	}
-	if rate := float64(p.endCount) / elapsed.Seconds(); rate > p.serviceRate || p.queue.GetLength() > 0 && p.endCount > 0 {
+	if rate := float64(p.endCount) / elapsed.Seconds(); rate > p.serviceRate || (p.queue.GetLength() > 0 || p.detector.isInputLate) && p.endCount > 0 {
 		p.serviceRate += (rate - p.serviceRate) * min(float64(elapsed)/float64(rateTimeConstant), 0.5)
 	}
 	backlogLength := max(refusalFactor*p.getTargetLength(false), minBacklogLength)
@@ -215,8 +216,10 @@ func (p *Policy) DecideRequest(request *Request) (outcome Decision) {
 	switch {
 	case request.IsRetry:
 		return Decision{IsRefused: isLate || aheadCount > targetLength/2}
-	case isLate: // A refusal reaches the caller sooner and costs fewer packets than an answer, so the queue stays short.
-		outcome.IsRefused = aheadCount > targetLength/2
+	case isLate:
+		// A refusal reaches the caller sooner and costs fewer packets than an answer, so the queue stays short. A backlog in
+		// the network stack also delays the packets of peers, so nothing would be served in time.
+		outcome.IsRefused = aheadCount > targetLength/2 || p.detector.isInputLate && request.NetworkWait >= LateInputWait
 	case aheadCount > refusalFactor*targetLength:
 		outcome.IsRefused = true
 	case aheadCount <= targetLength || length < p.startLength: // A queue that is shrinking needs no further suspension.

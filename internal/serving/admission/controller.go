@@ -144,7 +144,7 @@ func (c *Controller) FilterCall(preview *rpc.Preview) rpc.Verdict {
 		if policy.RecordInput(key, inputWait); policy.NeedsArrivals() && !c.isFiltering.Load() {
 			c.isFiltering.Store(true)
 		}
-		request.InputWait = inputWait
+		request.InputWait, request.NetworkWait = inputWait, inputWait-preview.ReadyWait
 	}
 	verdict := c.filterRequest(preview, request)
 	// A reset costs a handshake later, so it pays only if the packets of paused connections delay the others.
