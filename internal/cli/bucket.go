@@ -26,6 +26,7 @@ func newBucketCommand() *cobra.Command {
 		newForceRecoverCommand(),
 		newBucketReplicateCommand(),
 		newBucketPromoteCommand(),
+		newBucketImportCommand(),
 		newAdminCommand("detach NAME", "Make a standby, or a bucket that was handed over, accept writes independently", detachBucket))
 }
 

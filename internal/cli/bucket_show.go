@@ -31,6 +31,9 @@ func newBucketShowCommand() *cobra.Command {
 
 func printBucket(w io.Writer, bucket *adminapi.Bucket) {
 	fmt.Fprintf(w, "bucket:\t%s\n", bucket.Name)
+	if bucket.IsImporting {
+		fmt.Fprintln(w, "import:\tnot ended, so listings may be incomplete")
+	}
 	if bucket.Role != "" {
 		fmt.Fprintf(w, "role:\t%s; writes belong to %s\n", bucket.Role, escapeText(bucket.PeerLocation))
 	}

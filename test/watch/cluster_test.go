@@ -1,4 +1,4 @@
-// Package watch tests watches, webhooks and standbys on clusters of real processes.
+// Package watch tests watches, webhooks, standbys and imports on clusters of real processes.
 package watch
 
 import (

@@ -55,8 +55,9 @@ type Config struct {
 	// Role is "" unless the bucket refuses writes in favor of PeerLocation, which is in another cluster.
 	Role         string `json:"role,omitempty"`
 	PeerLocation string `json:"peer_location,omitempty"`
-	Move         *Move  `json:"move,omitempty"`  // The current or most recent move.
-	Split        *Split `json:"split,omitempty"` // The current or most recent split.
+	IsImporting  bool   `json:"importing,omitempty"` // Listings lack the objects that have not arrived.
+	Move         *Move  `json:"move,omitempty"`      // The current or most recent move.
+	Split        *Split `json:"split,omitempty"`     // The current or most recent split.
 }
 
 // NewConfig returns the JSON form of config.
@@ -65,7 +66,8 @@ func NewConfig(config *routing.Config) Config {
 	if config.Settings.Site.Role != routing.RolePrimary {
 		role = config.Settings.Site.Role.String()
 	}
-	return Config{Name: config.Name, Role: role, PeerLocation: config.Settings.Site.Location, BucketID: config.GetBucketID(), PartitionID: config.PartitionID, PartitionBy: GetPartitioning(config),
+	return Config{Name: config.Name, Role: role, PeerLocation: config.Settings.Site.Location, IsImporting: config.Settings.Site.ImportID != 0,
+		BucketID: config.GetBucketID(), PartitionID: config.PartitionID, PartitionBy: GetPartitioning(config),
 		Start: config.Interval.Start, End: config.Interval.End, Version: config.Version, Status: config.Status.String(), Sources: newSources(config.Sources),
 		CreatedAt: DecodeTime(config.Settings.CreatedAt), IsPublicRead: config.Settings.IsPublicRead, Move: NewMove(config), Split: NewSplit(config)}
 }

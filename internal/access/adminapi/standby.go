@@ -81,11 +81,6 @@ type ReplicateRequest struct {
 	Origin     clusterfile.File `json:"origin"`
 }
 
-// StandbyRequest names a standby.
-type StandbyRequest struct {
-	Name string `json:"name"`
-}
-
 // PromoteRequest starts the handover to a standby.
 type PromoteRequest struct {
 	Name string `json:"name"`
@@ -132,7 +127,7 @@ func (c *Client) ReplicateBucket(ctx context.Context, request ReplicateRequest) 
 
 // GetStandby describes a bucket that is or was a standby.
 func (c *Client) GetStandby(ctx context.Context, name string) (*Standby, error) {
-	return callOperation[Standby](ctx, c, OperationGetStandby, StandbyRequest{name})
+	return callOperation[Standby](ctx, c, OperationGetStandby, BucketRequest{Name: name})
 }
 
 // PromoteBucket starts a handover, which continues in the cluster.
@@ -142,17 +137,17 @@ func (c *Client) PromoteBucket(ctx context.Context, request PromoteRequest) (*St
 
 // AbortPromotion withdraws the request for a handover. One that the origin has committed still completes.
 func (c *Client) AbortPromotion(ctx context.Context, name string) (*Standby, error) {
-	return callOperation[Standby](ctx, c, OperationAbortPromotion, StandbyRequest{name})
+	return callOperation[Standby](ctx, c, OperationAbortPromotion, BucketRequest{Name: name})
 }
 
 // ForcePromotion makes a standby accept writes without the origin's last changes.
 func (c *Client) ForcePromotion(ctx context.Context, name string) (*Standby, error) {
-	return callOperation[Standby](ctx, c, OperationForcePromotion, StandbyRequest{name})
+	return callOperation[Standby](ctx, c, OperationForcePromotion, BucketRequest{Name: name})
 }
 
 // DetachBucket makes a standby, or a bucket that has been handed over, independent. It leaves the other cluster as it is.
 func (c *Client) DetachBucket(ctx context.Context, name string) error {
-	_, err := callOperation[struct{}](ctx, c, OperationDetachBucket, StandbyRequest{name})
+	_, err := callOperation[struct{}](ctx, c, OperationDetachBucket, BucketRequest{Name: name})
 	return err
 }
 

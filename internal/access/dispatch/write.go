@@ -48,6 +48,8 @@ type WriteOptions struct {
 	MayStoreAsChunk bool
 	// NeedsObjectSpace makes the write of an upload record fail with CodeDiskFull unless a quorum has space for the upload's object.
 	NeedsObjectSpace bool
+	// ImportedModifiedAt is as in wire.TokenRequest. Only a peer may set it.
+	ImportedModifiedAt int64
 	// InlineBody is the body to which CreateToken binds the token. Write ignores it.
 	InlineBody []byte
 	// PriorityDuration is for CreateToken after a lost race; see ComputePriorityDuration. Write sets it by itself.
@@ -222,7 +224,7 @@ func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *obje
 		kind = wire.WriteReference
 	}
 	token, err := d.requestTokenInTurn(ctx, bucket, wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(options.InlineBody), Condition: options.Condition,
-		ShouldReserve: options.ShouldReserve, Write: kind, PriorityMillis: uint32(options.PriorityDuration.Milliseconds())}, deadline)
+		ShouldReserve: options.ShouldReserve, Write: kind, PriorityMillis: uint32(options.PriorityDuration.Milliseconds()), ImportedModifiedAt: options.ImportedModifiedAt}, deadline)
 	if err == nil { // The token's reply has brought the newest config.
 		err = d.checkSharedBlobs(bucket, entry, options)
 	}

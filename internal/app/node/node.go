@@ -20,6 +20,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/control/keysample"
 	"github.com/reelhouse/reelstore/internal/control/reconfig"
+	"github.com/reelhouse/reelstore/internal/control/s3import"
 	"github.com/reelhouse/reelstore/internal/control/standby"
 	"github.com/reelhouse/reelstore/internal/control/webhook"
 	"github.com/reelhouse/reelstore/internal/flow/health"
@@ -72,6 +73,7 @@ type Options struct {
 	Timing             Timing
 	VersionBound       *version.LowerBound // That of Transport and of the node's server, or nil.
 	ConnectToCluster   standby.Connector   // Reaches the origins of standbys.
+	ConnectToS3        s3import.Connector  // Reaches the sources of imports.
 }
 
 // Node is one running server.
@@ -206,7 +208,11 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.Standbys = standby.NewService(standby.Options{Directory: n.Directory, Reconfigurer: n.Reconfigurer, Dispatcher: n.Dispatcher, Caller: caller,
 		Connect: options.ConnectToCluster, Clock: options.Clock, Logger: options.Logger})
 	n.Standbys.Register(mux)
-	n.Admin = admin.NewService(admin.Options{Standbys: n.Standbys, Self: n.getDestination(), Addresses: n.addresses, AuditLog: options.AuditLog,
+	imports := s3import.NewService(s3import.Options{Context: n.ctx, Directory: n.Directory, Reconfigurer: n.Reconfigurer, Caller: caller, Connect: options.ConnectToS3,
+		Dispatcher: dispatch.New(dispatch.Options{Transport: n.loopback, Clock: options.Clock, LocalAddress: options.Address, Lookup: n.Directory.Lookup}), Logger: options.Logger})
+	imports.Register(mux)
+	quorums.FetchUnwrittenKey = imports.FetchUnwrittenKey
+	n.Admin = admin.NewService(admin.Options{Standbys: n.Standbys, Imports: imports, Self: n.getDestination(), Addresses: n.addresses, AuditLog: options.AuditLog,
 		Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
 		Store: n.Store, Transport: n.loopback, Dispatcher: n.Dispatcher, Clock: options.Clock, Logger: options.Logger,
 		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit, ListUnreachedPeers: antiEntropy.ListUnreachedPeers,
@@ -228,7 +234,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	reportUtilization := func(ctx context.Context) { n.reportUtilization(ctx, clients.GetBalancer()) }
 	detectSnapshots := func(ctx context.Context) { snapshots.Run(ctx, n.listWitnesses) }
 	return []func(context.Context){n.Directory.Run, exchanger.Run, antiEntropy.Run, clients.ExchangeSlowReports, n.registerSelf, n.Admin.Run, reportUtilization,
-		detectSnapshots, overdue.Run, n.sendHeartbeats}, nil
+		detectSnapshots, overdue.Run, imports.Run, n.sendHeartbeats}, nil
 }
 
 // advanceConfig has an unchanged successor chosen, which fences the requests of earlier versions.

@@ -21,6 +21,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/app/node"
 	"github.com/reelhouse/reelstore/internal/base/audit"
 	"github.com/reelhouse/reelstore/internal/base/version"
+	"github.com/reelhouse/reelstore/internal/control/s3import"
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/continuity"
@@ -197,7 +198,8 @@ func (s *server) startNode(secrets auth.Secrets, setProgress func(string)) (err 
 	s.node, err = node.Start(node.Options{
 		ID: routing.NodeID(config.NodeID), Address: config.Address, Zone: config.Zone, S3Endpoint: config.getS3Endpoint(),
 		Seeds: config.Seeds, Secret: secrets[0], OtherSecrets: secrets[1:], Transport: s.peerPool, EventLoop: s.eventLoop, Clock: time.Now, Logger: s.logger,
-		Continuity: s.continuity, HeartbeatTransport: s.unprovenPool, AuditLog: s.auditLog, VersionBound: &s.versionBound, ConnectToCluster: connectToCluster,
+		Continuity: s.continuity, HeartbeatTransport: s.unprovenPool, AuditLog: s.auditLog, VersionBound: &s.versionBound,
+		ConnectToCluster: connectToCluster, ConnectToS3: s3import.NewS3Connector(),
 		Store: storage.Options{Directory: config.DataDirectory, Mark: mark, OnProgress: setProgress, CacheBytes: storeCacheBytes,
 			CapacityBytes: int64(config.DiskCapacity), MaxOpenFiles: s.descriptors.storeFileCount},
 		Admission: admission.Options{IsDisabled: config.IsAdmissionDisabled, MemoryBudget: &s.memory},

@@ -17,7 +17,7 @@ import (
 var unauditedOperations = []string{
 	adminapi.OperationPing, adminapi.OperationGetStatus, adminapi.OperationListNodes, adminapi.OperationListAddresses, adminapi.OperationGetDrain,
 	adminapi.OperationListBuckets, adminapi.OperationListNames, adminapi.OperationListConfigs, adminapi.OperationShowBucket,
-	adminapi.OperationListWebhooks, adminapi.OperationGetStandby,
+	adminapi.OperationListWebhooks, adminapi.OperationGetStandby, adminapi.OperationGetImport,
 	adminapi.OperationGetSplit, adminapi.OperationCheckQuorum, adminapi.OperationListKeys, adminapi.OperationDeliverRevocation, adminapi.OperationCheckStop,
 }
 
@@ -34,9 +34,9 @@ func (s *Service) auditOperation(call *rpc.Call, envelope *adminapi.Envelope, re
 	if err == nil || len(call.Body) <= maxRefusedArgumentBytes {
 		decoder := json.NewDecoder(bytes.NewReader(call.Body))
 		decoder.UseNumber()
-		_ = decoder.Decode(&record.Arguments)                        // A malformed request has none.
-		delete(record.Arguments, "request_id")                       // Its repetition returns the secret of a new key.
-		if envelope.Operation == adminapi.OperationReplicateBucket { // Every other argument may hold the origin's secret key.
+		_ = decoder.Decode(&record.Arguments)                                                                               // A malformed request has none.
+		delete(record.Arguments, "request_id")                                                                              // Its repetition returns the secret of a new key.
+		if envelope.Operation == adminapi.OperationReplicateBucket || envelope.Operation == adminapi.OperationStartImport { // The other arguments hold a secret key.
 			maps.DeleteFunc(record.Arguments, func(name string, _ any) bool { return name != "name" && name != "origin_name" })
 		}
 		if address, isString := record.Arguments["url"].(string); isString {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
-	"github.com/reelhouse/reelstore/internal/control/standby"
 	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -86,12 +85,15 @@ func (s *Service) listOperations() map[string]operation {
 		adminapi.OperationListWebhooks:      newOperation(forClusterAdmins, onAnyNode, s.listWebhooks),
 		adminapi.OperationRemoveWebhook:     newOperation(forClusterAdmins, onAnyNode, s.removeWebhook),
 		adminapi.OperationReplicateBucket:   newOperation(forClusterAdmins, onAnyNode, s.replicateBucket),
-		adminapi.OperationGetStandby:        s.newStandbyOperation(forAnyKey, (*standby.Service).DescribeStandby),
+		adminapi.OperationGetStandby:        newRootOperation(s, forAnyKey, s.options.Standbys.DescribeStandby),
 		adminapi.OperationPromoteBucket:     newOperation(forClusterAdmins, onAnyNode, s.promoteBucket),
-		adminapi.OperationAbortPromotion:    s.newStandbyOperation(forClusterAdmins, (*standby.Service).AbortPromotion),
-		adminapi.OperationForcePromotion:    s.newStandbyOperation(forClusterAdmins, (*standby.Service).ForcePromotion),
+		adminapi.OperationAbortPromotion:    newRootOperation(s, forClusterAdmins, s.options.Standbys.AbortPromotion),
+		adminapi.OperationForcePromotion:    newRootOperation(s, forClusterAdmins, s.options.Standbys.ForcePromotion),
 		adminapi.OperationDetachBucket:      newOperation(forClusterAdmins, onAnyNode, s.detachBucket),
 		adminapi.OperationHandOver:          newOperation(forAnyKey, onAnyNode, s.handOverBucket),
+		adminapi.OperationStartImport:       newOperation(forClusterAdmins, onAnyNode, s.startImport),
+		adminapi.OperationGetImport:         newRootOperation(s, forClusterAdmins, s.options.Imports.DescribeImport),
+		adminapi.OperationStopImport:        newRootOperation(s, forClusterAdmins, s.options.Imports.StopImport),
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/control/monitor"
 	"github.com/reelhouse/reelstore/internal/control/placer"
 	"github.com/reelhouse/reelstore/internal/control/reconfig"
+	"github.com/reelhouse/reelstore/internal/control/s3import"
 	"github.com/reelhouse/reelstore/internal/control/standby"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
@@ -40,6 +41,7 @@ type Options struct {
 	Directory        *directory.Directory
 	Reconfigurer     *reconfig.Reconfigurer
 	Standbys         *standby.Service
+	Imports          *s3import.Service
 	Replicas         *replica.Registry
 	Store            *storage.Store
 	Transport        rpc.Transport // Has the peer credential, and also reaches the node itself.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/control/directory"
-	"github.com/reelhouse/reelstore/internal/control/standby"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -15,7 +14,7 @@ func (s *Service) findRoot(ctx context.Context, principal caller, name string, r
 	if err := principal.checkRight(name, right); err != nil {
 		return nil, err
 	} else if name == routing.SystemBucketName {
-		return nil, wire.NewError(wire.CodeInvalid, "the system bucket cannot be replicated")
+		return nil, wire.NewError(wire.CodeInvalid, "the system bucket has neither standbys nor imports")
 	}
 	root, err := s.proposeByName(ctx, name, func(*routing.Config) (*routing.Config, error) { return nil, nil })
 	if err != nil {
@@ -24,14 +23,14 @@ func (s *Service) findRoot(ctx context.Context, principal caller, name string, r
 	return root, principal.checkResolvedRight(root, right)
 }
 
-// newStandbyOperation returns an operation that passes the root of the request's bucket to serve.
-func (s *Service) newStandbyOperation(allowed accessLevel, serve func(*standby.Service, context.Context, *routing.Config) (*adminapi.Standby, error)) operation {
-	return newOperation(allowed, onAnyNode, func(ctx context.Context, principal caller, request *adminapi.StandbyRequest) (*adminapi.Standby, error) {
+// newRootOperation returns an operation that passes the root of the request's bucket to serve.
+func newRootOperation[Reply any](s *Service, allowed accessLevel, serve func(context.Context, *routing.Config) (*Reply, error)) operation {
+	return newOperation(allowed, onAnyNode, func(ctx context.Context, principal caller, request *adminapi.BucketRequest) (*Reply, error) {
 		root, err := s.findRoot(ctx, principal, request.Name, directory.RightRead)
 		if err != nil {
 			return nil, err
 		}
-		return serve(s.options.Standbys, ctx, root)
+		return serve(ctx, root)
 	})
 }
 
@@ -47,7 +46,7 @@ func (s *Service) promoteBucket(ctx context.Context, principal caller, request *
 	return s.options.Standbys.Promote(ctx, root, request.MaxRefusal)
 }
 
-func (s *Service) detachBucket(ctx context.Context, principal caller, request *adminapi.StandbyRequest) (empty, error) {
+func (s *Service) detachBucket(ctx context.Context, principal caller, request *adminapi.BucketRequest) (empty, error) {
 	root, err := s.findRoot(ctx, principal, request.Name, directory.RightAdmin)
 	if err != nil {
 		return empty{}, err

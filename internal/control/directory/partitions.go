@@ -116,3 +116,11 @@ func (d *Directory) reportStateChange(root *routing.Config) {
 		}
 	}
 }
+
+// GetHighestEpoch returns the highest epoch of the partitions of the bucket of root in this node's copy. Each forced recovery raises it.
+func (d *Directory) GetHighestEpoch(root *routing.Config) (epoch uint64) {
+	for _, config := range d.ListBucketPartitions(root) {
+		epoch = max(epoch, config.Epoch)
+	}
+	return epoch
+}

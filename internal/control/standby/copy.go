@@ -60,7 +60,7 @@ func (w *worker) copyChanges(ctx, watchCtx context.Context, endsWhenCaughtUp boo
 			}
 		}
 	})
-	options := watch.Options{Bucket: w.origin.name, BucketID: w.origin.bucketID, Cursor: w.tracker.getProgress().Cursor, IsFromBeginning: true,
+	options := watch.Options{Bucket: w.origin.name, BucketID: w.origin.bucketID, Cursor: w.tracker.GetState().Cursor, IsFromBeginning: true,
 		IncludesArchive: true,
 		OnRetry:         func(err error) { w.recordFailure(wrapError(err, "watch the origin")) }}
 	err := watch.Run(watchCtx, w.origin.dispatcher, options, func(delivered watch.Batch) error {
@@ -96,7 +96,7 @@ func (w *worker) copyChanges(ctx, watchCtx context.Context, endsWhenCaughtUp boo
 }
 
 func (w *worker) recordBatch(batch *pendingBatch) {
-	w.tracker.updateProgress(func(current *progress) {
+	w.tracker.UpdateState(func(current *progress) {
 		if current.Cursor, current.Error = batch.cursor, ""; !batch.caughtUpAt.IsZero() {
 			current.CaughtUpAt = w.service.options.Clock().Add(-time.Since(batch.caughtUpAt)).UTC()
 		}
@@ -220,7 +220,7 @@ func (w *worker) writeToStandby(ctx context.Context, byteCount int, write func()
 func (w *worker) countCopy(changeCount, byteCount int) {
 	w.service.changeCount.Add(uint64(changeCount))
 	w.service.byteCount.Add(uint64(byteCount))
-	w.tracker.updateProgress(func(current *progress) {
+	w.tracker.UpdateState(func(current *progress) {
 		current.ChangeCount += int64(changeCount)
 		current.ByteCount += int64(byteCount)
 	})

@@ -42,7 +42,7 @@ func (w *worker) runHandover(ctx context.Context, current mode) (*adminapi.Hando
 		return origin, err
 	}
 	if w.verifiedPromotionID != current.promotionID {
-		w.tracker.updateProgress(func(known *progress) { known.Promotion = adminapi.Promotion{} })
+		w.tracker.UpdateState(func(known *progress) { known.Promotion = adminapi.Promotion{} })
 		if err := w.catchUp(ctx); err != nil {
 			return nil, err
 		}
@@ -51,7 +51,7 @@ func (w *worker) runHandover(ctx context.Context, current mode) (*adminapi.Hando
 		}
 		w.verifiedPromotionID = current.promotionID
 	}
-	for w.tracker.getProgress().Promotion.FenceCount < maxFenceCount {
+	for w.tracker.GetState().Promotion.FenceCount < maxFenceCount {
 		described, err := w.origin.handOver(ctx, adminapi.HandoverRequest{Step: adminapi.HandoverDescribe})
 		if err == nil {
 			err = w.reduceLag(ctx, current.maxRefusal)
@@ -59,7 +59,7 @@ func (w *worker) runHandover(ctx context.Context, current mode) (*adminapi.Hando
 		if err != nil {
 			return nil, err
 		}
-		w.tracker.updateProgress(func(known *progress) {
+		w.tracker.UpdateState(func(known *progress) {
 			known.Promotion.FenceCount++
 			known.Promotion.OpenUploadCount = described.OpenUploadCount
 		})
@@ -119,7 +119,7 @@ func (w *worker) completeHandover(ctx context.Context, origin *adminapi.Handover
 		return err
 	}
 	if !w.fencedAt.IsZero() {
-		w.tracker.updateProgress(func(known *progress) { known.Promotion.RefusalSeconds = time.Since(w.fencedAt).Seconds() })
+		w.tracker.UpdateState(func(known *progress) { known.Promotion.RefusalSeconds = time.Since(w.fencedAt).Seconds() })
 	}
 	w.service.options.Logger.Info("a standby has taken over from its origin", "bucket", w.getRoot().Name, "origin", origin.Location)
 	return nil

@@ -106,7 +106,7 @@ func (s *Service) GetStatistics() Statistics {
 	statistics := Statistics{LagByBucket: make(map[string]time.Duration), ChangeCount: s.changeCount.Load(), ByteCount: s.byteCount.Load(),
 		FailureCount: s.failureCount.Load()}
 	for _, running := range s.scheduler.GetWorkers() {
-		if root, known := running.getRoot(), running.tracker.getProgress(); root.Settings.Site.Role == routing.RoleStandby && known != nil {
+		if root, known := running.getRoot(), running.tracker.GetState(); root.Settings.Site.Role == routing.RoleStandby && known != nil {
 			statistics.LagByBucket[root.Name] = known.computeLag(root, s.options.Clock())
 		}
 	}

@@ -32,7 +32,7 @@ func (w *worker) verifyListings(ctx context.Context) error {
 			}
 			differingKeys, caughtUpAt = nil, time.Now()
 		}
-		w.tracker.updateProgress(func(current *progress) { current.Promotion.VerifiedCount += int64(comparison.versionCount) })
+		w.tracker.UpdateState(func(current *progress) { current.Promotion.VerifiedCount += int64(comparison.versionCount) })
 	}
 	return nil
 }
@@ -84,7 +84,7 @@ func (w *worker) resolveDifferences(ctx context.Context, keys []string) error {
 		}
 		if held[index].Version.IsBelow(earlier[index].Version) {
 			w.service.options.Logger.Warn("the verification of a standby has found a change that its watch had not delivered", "bucket", w.getRoot().Name, "key", key)
-			w.tracker.updateProgress(func(current *progress) { current.Promotion.GapCount++ })
+			w.tracker.UpdateState(func(current *progress) { current.Promotion.GapCount++ })
 			copies.Go(func() error {
 				w.copyKey(ctx, wire.NewChange(later[index]).ListItem)
 				return ctx.Err()

@@ -7,18 +7,16 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/control/assignment"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 const (
-	// saveInterval bounds the changes that are copied again after a crash.
-	saveInterval = time.Second
 	// modePollInterval separates a worker's looks at this node's copy of the directory.
 	modePollInterval = 250 * time.Millisecond
 	warningInterval  = time.Minute
@@ -32,7 +30,7 @@ type worker struct {
 	service  *Service
 	record   *record // As at the start. The fields of the promotion may have changed.
 	origin   *originClient
-	tracker  progressTracker
+	tracker  *assignment.Tracker[progress]
 	warnings rate.Sometimes
 
 	verifiedPromotionID uint64
@@ -40,7 +38,7 @@ type worker struct {
 }
 
 func newWorker(service *Service, known *record) *worker {
-	return &worker{service: service, record: known, tracker: progressTracker{saveSlot: semaphore.NewWeighted(1)}, warnings: rate.Sometimes{Interval: warningInterval}}
+	return &worker{service: service, record: known, tracker: assignment.NewTracker[progress](service.options.Dispatcher, progressKey), warnings: rate.Sometimes{Interval: warningInterval}}
 }
 
 func (w *worker) getRoot() *routing.Config {
@@ -59,9 +57,7 @@ type mode struct {
 func (w *worker) getMode() (current mode) {
 	root := w.getRoot()
 	current.isStandby = root.Settings.Site.Role == routing.RoleStandby
-	for _, config := range w.service.options.Directory.ListBucketPartitions(root) {
-		current.epoch = max(current.epoch, config.Epoch)
-	}
+	current.epoch = w.service.options.Directory.GetHighestEpoch(root)
 	if known, isFound := w.service.records.Get(w.record.BucketID.String()); isFound {
 		current.promotionID, current.maxRefusal, current.finalState = known.PromotionID, known.MaxRefusal, known.FinalState
 	}
@@ -70,17 +66,12 @@ func (w *worker) getMode() (current mode) {
 
 // Run implements assignment.Worker.
 func (w *worker) Run(ctx context.Context) {
-	var saver sync.WaitGroup
-	defer saver.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	saver.Go(func() {
-		for clock.Sleep(ctx, saveInterval) == nil {
-			if root := w.getRoot(); root.Settings.Site.Role == routing.RoleStandby {
-				_ = w.tracker.saveProgress(ctx, w.service, root.Name) // The next call repeats it, and the lag in the status grows meanwhile.
-			}
-		}
-	})
+	defer w.tracker.StartSaving(ctx, func() (bucket string, shouldSave bool) {
+		root := w.getRoot()
+		return root.Name, root.Settings.Site.Role == routing.RoleStandby
+	})()
 	for attempt := 0; ctx.Err() == nil; {
 		switch err := w.runStep(ctx); {
 		case errors.Is(err, errFinished):
@@ -100,7 +91,7 @@ func (w *worker) Run(ctx context.Context) {
 
 func (w *worker) recordFailure(err error) {
 	w.service.failureCount.Add(1)
-	w.tracker.updateProgress(func(current *progress) { current.Error = err.Error() })
+	w.tracker.UpdateState(func(current *progress) { current.Error = err.Error() })
 	w.warnings.Do(func() {
 		w.service.options.Logger.Warn("the replication to a standby failed and will be retried", "bucket", w.getRoot().Name, "error", err)
 	})
@@ -109,14 +100,12 @@ func (w *worker) recordFailure(err error) {
 // prepareStep connects to the origin and loads the progress, once.
 func (w *worker) prepareStep(ctx context.Context, current mode) (err error) {
 	root := w.getRoot()
-	if w.tracker.getProgress() == nil {
-		loaded, err := w.service.loadProgress(ctx, root.Name)
-		if err != nil {
+	if w.tracker.GetState() == nil {
+		if err := w.tracker.LoadState(ctx, root.Name); err != nil {
 			return err
 		}
-		w.tracker.setLoaded(loaded)
 	}
-	w.tracker.updateProgress(func(known *progress) {
+	w.tracker.UpdateState(func(known *progress) {
 		if current.isStandby {
 			known.Origin = root.Settings.Site.Location
 		}
@@ -192,10 +181,10 @@ func (w *worker) finishStandby(ctx context.Context) error {
 	if err := w.service.openStandby(ctx, known.BucketID, nil); err != nil {
 		return err
 	}
-	w.tracker.updateProgress(func(current *progress) {
+	w.tracker.UpdateState(func(current *progress) {
 		current.FinalState, current.Error = cmp.Or(known.FinalState, adminapi.StandbyPromoted), ""
 	})
-	if err := cmp.Or(w.tracker.saveProgress(ctx, w.service, w.getRoot().Name), fenceErr); err != nil {
+	if err := cmp.Or(w.tracker.SaveState(ctx, w.getRoot().Name), fenceErr); err != nil {
 		return err
 	}
 	return cmp.Or(w.service.removeRecord(ctx, known.BucketID), errFinished)

@@ -35,7 +35,7 @@ const (
 	PartPrefix         = HiddenPrefix + "q/" // Parts of multipart uploads.
 	UploadPrefix       = HiddenPrefix + "u/" // Records of multipart uploads.
 	ArchivePrefix      = HiddenPrefix + "v/" // Noncurrent versions of objects.
-	SubscriptionPrefix = HiddenPrefix + "w/" // Cursors of webhooks and of a standby.
+	SubscriptionPrefix = HiddenPrefix + "w/" // Cursors of webhooks, of a standby and of an import.
 )
 
 // IsHiddenKey reports whether key is in a hidden namespace.

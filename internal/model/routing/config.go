@@ -126,7 +126,7 @@ type Settings struct {
 // SiteRole says which requests a bucket serves while another cluster has a copy of it.
 type SiteRole uint8
 
-// Site is the part of a bucket's settings that concerns other clusters. Clients see it, so it holds no credential.
+// Site is the part of a bucket's settings that concerns other clusters and stores. Clients see it, so it holds no credential.
 type Site struct {
 	Role SiteRole
 	// Generation is 0, or one above that of the origin if the bucket was created as a standby. It never changes.
@@ -135,6 +135,7 @@ type Site struct {
 	Location     string      // Describes that bucket to clients.
 	FenceVersion uint64      // In RoleHandingOver, the root's first version with that role. It identifies the attempt.
 	FenceTimeout int64       // In RoleHandingOver, the nanoseconds after which the root aborts the attempt.
+	ImportID     uint64      // Not 0 while a key that was never written may have an object in an S3 store (R24).
 }
 
 // MoveRecord describes a bucket's current or most recent move. Times are Unix nanoseconds.

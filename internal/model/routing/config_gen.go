@@ -704,14 +704,15 @@ func (z *Settings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Site) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Role))
 	o = msgp.AppendUint32(o, z.Generation)
 	o = msgp.AppendUint64(o, uint64(z.PeerID))
 	o = msgp.AppendString(o, z.Location)
 	o = msgp.AppendUint64(o, z.FenceVersion)
 	o = msgp.AppendInt64(o, z.FenceTimeout)
+	o = msgp.AppendUint64(o, z.ImportID)
 	return
 }
 
@@ -780,6 +781,14 @@ func (z *Site) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ImportID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ImportID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -794,7 +803,7 @@ func (z *Site) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Site) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint32Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Location) + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + msgp.Uint8Size + msgp.Uint32Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Location) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 

@@ -42,6 +42,8 @@ func (c *Config) BeginHandover(standbyID PartitionID, location string, timeout t
 		return nil, nil
 	} else if err := c.checkPrimary(); err != nil {
 		return nil, err
+	} else if site.ImportID != 0 {
+		return nil, fmt.Errorf("bucket %s has an import that has not ended", c.Name)
 	}
 	return c.changeSite(Site{Role: RoleHandingOver, PeerID: standbyID, Location: location, FenceVersion: c.Version + 1, FenceTimeout: int64(timeout)}), nil
 }
@@ -75,6 +77,22 @@ func (c *Config) ForceHandover(standbyID PartitionID, location string) (*Config,
 // BecomePrimary makes the bucket serve every request.
 func (c *Config) BecomePrimary() *Config {
 	if c.Settings.Site.Role == RolePrimary {
+		return nil
+	}
+	return c.changeSite(Site{})
+}
+
+// StartImport makes the bucket fetch its unwritten keys for the import importID, which replaces any other.
+func (c *Config) StartImport(importID uint64) (*Config, error) {
+	if err := c.checkPrimary(); err != nil {
+		return nil, err
+	}
+	return c.changeSite(Site{ImportID: importID}), nil
+}
+
+// EndImport ends the import importID, unless another has replaced it.
+func (c *Config) EndImport(importID uint64) *Config {
+	if c.Settings.Site.ImportID != importID {
 		return nil
 	}
 	return c.changeSite(Site{})

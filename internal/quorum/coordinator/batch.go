@@ -70,7 +70,7 @@ func (c *Coordinator) readAgreedKeys(ctx context.Context, config *routing.Config
 			stored, reads[index].Body, err = local.ReadEntry(config.Version, query.Key, object.Range{})
 			byteCount += len(reads[index].Body)
 		}
-		if err == nil && !stored.IsDamaged && !local.IsFenced(config.Version) {
+		if err == nil && !stored.IsDamaged && !local.IsFenced(config.Version) && !mayNeedImport(config, stored.Version) {
 			reads[index].Entry = stored.Entry
 			indexes, keys, versions = append(indexes, index), append(keys, query.Key), append(versions, stored.Version)
 		}

@@ -33,6 +33,8 @@ type Coordinator struct {
 	OtherTokenKeys [][]byte
 	// GetKnownConfig returns the newest config in this node's copy of the directory, or nil.
 	GetKnownConfig func(routing.PartitionID) *routing.Config
+	// FetchUnwrittenKey returns nil once key has been written, or the source of the import of config is known to lack it (R24).
+	FetchUnwrittenKey func(ctx context.Context, config *routing.Config, key string) error
 
 	catchUps          singleflight.Group
 	completions       singleflight.Group // By instance.

@@ -40,7 +40,7 @@ func (c *Coordinator) StartReadInto(read *StartedRead, getBuffer func(size int) 
 		return false
 	}
 	stored, body, isRead := local.TryReadEntryInto(getBuffer, config.Version, request.Key, request.Range)
-	if !isRead || local.IsFenced(config.Version) {
+	if !isRead || local.IsFenced(config.Version) || mayNeedImport(config, stored.Version) {
 		return false
 	}
 	read.Reply.Entry, read.Body, read.handler = stored.Entry, body, handler

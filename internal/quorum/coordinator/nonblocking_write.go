@@ -75,7 +75,8 @@ func (t *startedToken) acquireKey() (isAcquired bool) {
 func (t *startedToken) readLocalCopy(local *replica.Replica) bool {
 	c, config := t.coordinator, t.Round.Config
 	answer, isKnown := c.Replicas.TryAnswerQuery(new(t.Round.GetQuery()))
-	if !isKnown || answer.Code != wire.CodeOK || t.state != nil && !answer.IsPromised || answer.Accepted != nil || answer.IsDamaged || answer.Preceding != 0 {
+	if !isKnown || answer.Code != wire.CodeOK || t.state != nil && !answer.IsPromised || answer.Accepted != nil || answer.IsDamaged || answer.Preceding != 0 ||
+		mayNeedImport(config, answer.Version) && dependsOnBase(config, t.request) {
 		return false
 	}
 	if !answer.Version.IsZero() {

@@ -74,7 +74,7 @@ func hasPendingChange(encodedState string) bool {
 // ReadVersion returns one version of a key (A6).
 func (c *Coordinator) ReadVersion(ctx context.Context, config *routing.Config, request *wire.GetVersionRequest) (reply *wire.GetVersionReply, err error) {
 	err = runOperation(config, request.ComputeRoutingKey(config.Interval), func(config *routing.Config) (err error) {
-		if err = checkReadRole(config, request.Key); err == nil {
+		if err = c.prepareRead(ctx, config, request.Key); err == nil {
 			reply, err = c.getArchive().ReadVersion(ctx, config, request)
 		}
 		return err
@@ -87,6 +87,8 @@ func (c *Coordinator) ChangeVersion(ctx context.Context, config *routing.Config,
 	reply := new(wire.ChangeVersionReply)
 	return reply, runOperation(config, request.ComputeRoutingKey(config.Interval), func(config *routing.Config) (err error) {
 		if err := checkWriteRole(config, request.Key); err != nil {
+			return err
+		} else if err := c.importIfUnwritten(ctx, config, request.Key); err != nil {
 			return err
 		}
 		for attempt := 0; ; attempt++ {

@@ -28,7 +28,7 @@ const (
 // Read returns the entry of request.Key and the requested range of its inline body (R4). The entry may be a tombstone,
 // or have the zero version.
 func (c *Coordinator) Read(ctx context.Context, config *routing.Config, request *wire.GetRequest) (*object.Entry, []byte, error) {
-	return c.readIfAdmitted(ctx, config, request, checkReadRole)
+	return c.readIfAdmitted(ctx, config, request, func(config *routing.Config, key string) error { return c.prepareRead(ctx, config, key) })
 }
 
 func (c *Coordinator) readIfAdmitted(ctx context.Context, config *routing.Config, request *wire.GetRequest, checkRole roleCheck) (entry *object.Entry, body []byte, err error) {

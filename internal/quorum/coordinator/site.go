@@ -29,7 +29,15 @@ func checkWriteRole(config *routing.Config, key string) error {
 	return wire.NewRoleError(config)
 }
 
-// Export is Read in every site role.
+// prepareRead precedes a client's read of key under each config.
+func (c *Coordinator) prepareRead(ctx context.Context, config *routing.Config, key string) error {
+	if err := checkReadRole(config, key); err != nil {
+		return err
+	}
+	return c.importIfUnwritten(ctx, config, key)
+}
+
+// Export is Read in every site role, and fetches nothing for an import.
 func (c *Coordinator) Export(ctx context.Context, config *routing.Config, request *wire.GetRequest) (*object.Entry, []byte, error) {
 	return c.readIfAdmitted(ctx, config, request, func(*routing.Config, string) error { return nil })
 }

@@ -25,6 +25,11 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 		if err := checkWriteRole(config, request.Key); err != nil {
 			return err
 		}
+		if dependsOnBase(config, request) {
+			if err := c.importIfUnwritten(ctx, config, request.Key); err != nil {
+				return err
+			}
+		}
 		if isTimestamped(request) {
 			token = c.createDraftToken()
 			return c.pickTimestamp(ctx, config, request, &token)
@@ -64,6 +69,9 @@ func completeToken(config *routing.Config, request *wire.TokenRequest, found *to
 	token.ReadVersion, token.ReadModifiedAt = base.Version, base.ModifiedAt
 	token.Version = consensus.ComputeSuccessor(config, request.Key, base.Version)
 	token.ModifiedAt = computeModifiedAt(config, request.Key, base.GetReportedTime(), token.ModifiedAt)
+	if request.ImportedModifiedAt != 0 {
+		token.ModifiedAt = min(token.ModifiedAt, request.ImportedModifiedAt)
+	}
 	if found.isConfirmed { // Otherwise a read may still miss base, so no write may be acknowledged as overwritten by it.
 		token.ReadWriterID = base.WriterID
 	}

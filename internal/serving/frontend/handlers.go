@@ -114,7 +114,7 @@ func (f *Frontend) serveRenewBlob(ctx context.Context, call *rpc.Call, request *
 }
 
 func (f *Frontend) serveToken(ctx context.Context, call *rpc.Call, request *wire.TokenRequest) (wire.Reply, error) {
-	if err := cmp.Or(validateKey(call.Principal, request.Key), validateCondition(request.Condition)); err != nil {
+	if err := validateTokenRequest(call.Principal, request); err != nil {
 		return wire.Reply{}, err
 	}
 	return f.serveOrForward(ctx, call, request, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {

@@ -10,7 +10,7 @@ import (
 
 func (f *Frontend) tryServeToken(call *rpc.Call, requeue func(*rpc.Call)) (isTaken bool) {
 	var request wire.TokenRequest
-	if _, err := request.UnmarshalMsg(call.Header); cmp.Or(err, validateKey(call.Principal, request.Key), validateCondition(request.Condition)) != nil {
+	if _, err := request.UnmarshalMsg(call.Header); cmp.Or(err, validateTokenRequest(call.Principal, &request)) != nil {
 		return false
 	}
 	local, admitted := f.tryAdmitRequest(call.Principal, request.Target, directory.RightWrite)

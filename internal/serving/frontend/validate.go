@@ -32,6 +32,15 @@ func validateRange(selected object.Range) error {
 	return nil
 }
 
+func validateTokenRequest(principal rpc.Principal, request *wire.TokenRequest) error {
+	if request.ImportedModifiedAt != 0 && !principal.IsPeer {
+		return wire.NewError(wire.CodeDenied, "only an import may choose the modification time of an object")
+	} else if err := validateKey(principal, request.Key); err != nil {
+		return err
+	}
+	return validateCondition(request.Condition)
+}
+
 func validateCondition(condition wire.Condition) error {
 	switch {
 	case condition.Kind > wire.IfVersion:

@@ -16,6 +16,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/control/reconfig"
+	"github.com/reelhouse/reelstore/internal/control/s3import"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/tools/history"
@@ -49,6 +50,8 @@ type cluster struct {
 	isClosed       atomic.Bool
 	// origin is the other cluster that the nodes can reach as clients, or nil. It is set before they start.
 	origin *cluster
+	// importSource is what every import reads. It is set before one starts.
+	importSource s3import.Source
 	// areBucketsHashed applies to the buckets that are created from then on.
 	areBucketsHashed bool
 

@@ -3,7 +3,9 @@ package simulation
 import (
 	"strings"
 
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/access/clusterfile"
+	"github.com/reelhouse/reelstore/internal/control/s3import"
 	"github.com/reelhouse/reelstore/internal/control/standby"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 )
@@ -21,6 +23,10 @@ type originTransport struct{ *endpoint }
 // Send implements rpc.Transport.
 func (t originTransport) Send(address string, request rpc.Request, done func(rpc.Response, error)) {
 	t.endpoint.Send(strings.TrimSuffix(address, portSuffix), request, done)
+}
+
+func (c *cluster) connectToS3(*adminapi.ImportSource) (s3import.Source, error) {
+	return c.importSource, nil
 }
 
 // createConnector returns the standby.Connector of the process with the endpoint own. Its transports are closed with that.

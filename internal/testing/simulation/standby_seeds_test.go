@@ -51,16 +51,8 @@ func simulateHandover(t *testing.T, origin, standby *run, hasVersions bool) {
 		runClient := newClient(origin)
 		actors.Go(func() { runClient(deadline) })
 	}
-	for _, r := range []*run{origin, standby} {
-		commander, injector := newOperator(r), newFaultInjector(r)
-		r.monitor.setConfigCallback(func(config *routing.Config) {
-			r.wakeClient()
-			commander.reportConfig(config)
-			injector.injectFaultAfter(config)
-		})
-		actors.Go(func() { commander.issueCommands(deadline) })
-		actors.Go(func() { injector.injectFaults(deadline) })
-	}
+	origin.startDisturbances(&actors, deadline)
+	standby.startDisturbances(&actors, deadline)
 	actors.Go(func() {
 		for sleepUntil(deadline, stream.drawUniform(origin.profile.duration)) {
 			outage := pickValue(stream, origin.network.dropMessages, origin.network.holdMessages, origin.network.rejectMessages)(matchStandby())
@@ -120,4 +112,16 @@ func (w *versionWorkload) changeMainVersioning(stream random, deadline time.Time
 			w.isVersioned.Store(true)
 		}
 	}
+}
+
+// startDisturbances injects the faults and issues the commands of the seed until deadline.
+func (r *run) startDisturbances(actors *sync.WaitGroup, deadline time.Time) {
+	commander, injector := newOperator(r), newFaultInjector(r)
+	r.monitor.setConfigCallback(func(config *routing.Config) {
+		r.wakeClient()
+		commander.reportConfig(config)
+		injector.injectFaultAfter(config)
+	})
+	actors.Go(func() { commander.issueCommands(deadline) })
+	actors.Go(func() { injector.injectFaults(deadline) })
 }

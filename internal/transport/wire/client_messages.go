@@ -102,6 +102,8 @@ type TokenRequest struct {
 	Write         WriteKind // The token is refused unless a quorum has space for such a write.
 	// PriorityMillis makes conditional writes of the key yield for that long, or until a blind write has been stored (R7).
 	PriorityMillis uint32
+	// ImportedModifiedAt is not 0 only in the write of an import (R24). It is the time of the source's object, in whole seconds.
+	ImportedModifiedAt int64
 }
 
 // Token fixes the version of one write. Every retry and hedge of that write reuses it.

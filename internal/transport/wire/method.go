@@ -57,12 +57,14 @@ const (
 	MethodCommit              rpc.Method = 96
 )
 
-// Methods for peers, for watches, webhooks and standbys.
+// Methods for peers, for watches, webhooks, standbys and imports.
 const (
 	MethodChangePage         rpc.Method = 100
 	MethodKeyStates          rpc.Method = 101
 	MethodListWebhookWorkers rpc.Method = 102 // Its header is defined by package assignment.
 	MethodListStandbyWorkers rpc.Method = 103 // The same.
+	MethodListImportWorkers  rpc.Method = 104 // The same.
+	MethodFetchUnwrittenKey  rpc.Method = 105 // Its header is defined by package s3import.
 )
 
 // Methods for peers that run in the background.

@@ -1,0 +1,105 @@
+package s3import
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+const (
+	// maxFetchCount bounds the keys that a node fetches at a time, and maxWaiterCount the requests that wait for them. Each of
+	// those holds a slot of the node's admission control.
+	maxFetchCount  = 128
+	maxWaiterCount = 256
+	// maxFetchWait bounds the wait of a request without a deadline.
+	maxFetchWait = time.Minute
+)
+
+var errTooManyFetches = wire.NewError(wire.CodeOverloaded, "too many requests wait for objects that are being imported")
+
+// FetchUnwrittenKey returns nil once key has been written, or the source is known to lack it. The fetch continues after ctx has ended.
+// One of the partition's sources runs it, so that the hedges and retries of a request do not download the object again.
+func (s *Service) FetchUnwrittenKey(ctx context.Context, config *routing.Config, key string) error {
+	request := &fetchRequest{BucketID: config.GetBucketID(), ImportID: config.Settings.Site.ImportID, Key: key}
+	candidates := slices.Collect(s.options.Caller.SelectReachable(config, config.GetOldSet()).All())
+	if len(candidates) == 0 {
+		return s.waitForFetch(ctx, request)
+	}
+	computeRank := func(index int) uint64 { return xxh3.HashString(string(config.Sources[index].NodeID) + key) }
+	owner := config.Sources[slices.MaxFunc(candidates, func(first, second int) int { return cmp.Compare(computeRank(first), computeRank(second)) })]
+	if owner.NodeID == s.options.Caller.NodeID {
+		return s.waitForFetch(ctx, request)
+	}
+	defer s.waiterCount.Add(-1)
+	if s.waiterCount.Add(1) > maxWaiterCount {
+		return errTooManyFetches
+	}
+	// The wait says nothing about the owner's health, so it bypasses Caller.GetTransport.
+	response, err := wire.Call(ctx, s.options.Caller.Transport, s.options.Caller.Addresses.Resolve(owner.NodeID, owner.Address), rpc.Request{
+		Method: wire.MethodFetchUnwrittenKey, Header: wire.Encode(request), Timeout: maxFetchWait, Recipient: rpc.Recipient{NodeHash: wire.HashNodeID(owner.NodeID)}})
+	if err == nil {
+		_, err = wire.DecodeResponse(response, nil)
+		return err
+	} else if ctx.Err() != nil || errors.Is(err, rpc.ErrTimeout) {
+		return newUnfinishedError(key)
+	}
+	return s.waitForFetch(ctx, request)
+}
+
+func newUnfinishedError(key string) error {
+	return wire.NewError(wire.CodeUnavailable, "key %q is being imported; retry later", key)
+}
+
+func (s *Service) serveFetch(ctx context.Context, _ *rpc.Call, request *fetchRequest) (wire.Reply, error) {
+	return wire.Reply{}, s.waitForFetch(ctx, request)
+}
+
+func (s *Service) waitForFetch(ctx context.Context, request *fetchRequest) error {
+	defer s.waiterCount.Add(-1)
+	if s.waiterCount.Add(1) > maxWaiterCount {
+		return errTooManyFetches
+	}
+	select {
+	case result := <-s.fetches.DoChan(fmt.Sprint(request.ImportID, "/", request.Key), func() (any, error) { return nil, s.fetchKey(request) }):
+		return result.Err
+	case <-ctx.Done():
+		return newUnfinishedError(request.Key)
+	}
+}
+
+// fetchKey returns errors for clients, so these name neither the source nor its address.
+func (s *Service) fetchKey(request *fetchRequest) (err error) {
+	defer s.fetchCount.Add(-1)
+	if s.fetchCount.Add(1) > maxFetchCount {
+		return errTooManyFetches
+	}
+	ctx := s.options.Context
+	known, _ := s.records.Get(request.BucketID.String())
+	if known == nil || known.ImportID != request.ImportID {
+		readCtx, cancel := context.WithTimeout(ctx, sourceTimeout)
+		defer cancel()
+		if known, err = s.records.Read(readCtx, request.BucketID.String()); err != nil || known == nil || known.ImportID != request.ImportID {
+			return wire.NewError(wire.CodeUnavailable, "the import of the bucket is starting or ending, or its record cannot be read")
+		}
+	}
+	c, err := s.newCopier(known, s.fetchBytes)
+	if err == nil {
+		_, err = c.copyObject(ctx, request.Key)
+	}
+	if err == nil || errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	s.fetchWarnings.Do(func() {
+		s.options.Logger.Warn("a key could not be fetched for an import", "source", known.describeSource(), "key", request.Key, "error", err)
+	})
+	return wire.NewError(wire.CodeUnavailable, "key %q could not be imported; the log of node %s has the cause", request.Key, s.options.Caller.NodeID)
+}

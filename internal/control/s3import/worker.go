@@ -1,0 +1,236 @@
+package s3import
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/control/assignment"
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+const (
+	// progressKey is not routed, and so stays in the bucket's root (R15).
+	progressKey = object.SubscriptionPrefix + "import"
+	// A pass that has failures, or disagrees with the separate listing, is followed by another, up to maxPassCount.
+	maxPassCount = 3
+	// maxAttemptCount bounds the attempts of one pass at an object that fails in the source. Failures of this cluster do not count.
+	maxAttemptCount = 3
+	// maxPendingCount bounds the objects that may finish before a large one.
+	maxPendingCount   = 4096
+	maxListedFailures = 10
+	minRetryDelay     = 50 * time.Millisecond
+	maxRetryDelay     = 5 * time.Second
+	warningInterval   = time.Minute
+)
+
+// progress is the saved state of a worker.
+type progress struct {
+	adminapi.Import
+	ImportID   uint64
+	PassCount  int    // Of the passes that have ended.
+	StartAfter string // The pass has handled every listed key up to this one.
+	// Epoch is the highest of the bucket's partitions when the pass began. A forced recovery raises it, and may lose copied objects.
+	Epoch uint64
+}
+
+// worker runs the passes of one import. Two workers only download objects twice.
+type worker struct {
+	service  *Service
+	record   *record
+	tracker  *assignment.Tracker[progress]
+	warnings rate.Sometimes
+}
+
+func newWorker(service *Service, known *record) *worker {
+	return &worker{service: service, record: known, tracker: assignment.NewTracker[progress](service.options.Dispatcher, progressKey),
+		warnings: rate.Sometimes{Interval: warningInterval}}
+}
+
+func (w *worker) getRoot() *routing.Config {
+	return w.service.options.Directory.GetConfig(w.record.BucketID)
+}
+
+// retryStep calls step until it succeeds or ctx ends.
+func (w *worker) retryStep(ctx context.Context, step func() error) error {
+	for attempt := 0; ; attempt++ {
+		err := step()
+		if err == nil {
+			return nil
+		} else if ctx.Err() == nil {
+			w.tracker.UpdateState(func(current *progress) { current.Error = err.Error() })
+			w.warnings.Do(func() {
+				w.service.options.Logger.Warn("an import failed and will be retried", "bucket", w.getRoot().Name, "error", err)
+			})
+		}
+		if err := clock.Sleep(ctx, minRetryDelay+clock.ComputeBackoff(attempt, minRetryDelay, maxRetryDelay)); err != nil {
+			return err
+		}
+	}
+}
+
+// Run implements assignment.Worker.
+func (w *worker) Run(ctx context.Context) {
+	var c *copier
+	err := w.retryStep(ctx, func() (err error) {
+		if c, err = w.service.newCopier(w.record, w.service.workerBytes); err == nil {
+			err = w.tracker.LoadState(ctx, w.getRoot().Name)
+		}
+		return err
+	})
+	if err != nil {
+		return
+	}
+	w.tracker.UpdateState(func(current *progress) {
+		if current.ImportID != w.record.ImportID {
+			*current = progress{ImportID: w.record.ImportID, Epoch: w.getEpoch(), Import: adminapi.Import{Source: w.record.describeSource(), State: adminapi.ImportRunning}}
+		}
+	})
+	stopSaving := w.tracker.StartSaving(ctx, func() (bucket string, shouldSave bool) {
+		root := w.getRoot()
+		return root.Name, root.Settings.Site.ImportID == w.record.ImportID
+	})
+	for w.tracker.GetState().State == adminapi.ImportRunning && w.runPass(ctx, c) == nil {
+		w.tracker.UpdateState(w.endPass)
+	}
+	stopSaving()
+	_ = w.retryStep(ctx, func() error { // It fails only if ctx has ended, and another worker then repeats it.
+		w.tracker.UpdateState(func(current *progress) {
+			if current.State == adminapi.ImportDone {
+				current.Error = ""
+			}
+		})
+		if err := w.tracker.SaveState(ctx, w.getRoot().Name); err != nil || w.tracker.GetState().State != adminapi.ImportDone {
+			return err
+		}
+		return w.service.endImport(ctx, w.record.BucketID, w.record.ImportID)
+	})
+}
+
+func (w *worker) getEpoch() uint64 { return w.service.options.Directory.GetHighestEpoch(w.getRoot()) }
+
+// endPass sets the state of the import, or prepares the next pass.
+func (w *worker) endPass(current *progress) {
+	var problem string
+	switch epoch := w.getEpoch(); {
+	case current.FailedCount > 0:
+		problem = fmt.Sprintf("%d of the source's objects could not be copied", current.FailedCount)
+	case current.HandledCount != current.TotalCount || current.HandledBytes != current.TotalBytes:
+		problem = fmt.Sprintf("two listings of the source differ, with %d and %d objects; stop its writers", current.HandledCount, current.TotalCount)
+	case current.Epoch != epoch:
+		problem = "the bucket has had a forced recovery during the last pass"
+	default:
+		current.State = adminapi.ImportDone
+		return
+	}
+	if current.PassCount++; current.PassCount == maxPassCount {
+		current.State, current.Error = adminapi.ImportFailed, problem
+		return
+	}
+	*current = progress{ImportID: current.ImportID, PassCount: current.PassCount, Epoch: w.getEpoch(),
+		Import: adminapi.Import{Source: current.Source, State: current.State, CopiedCount: current.CopiedCount, SizeOnlyCount: current.SizeOnlyCount}}
+}
+
+// pendingObject is an object that is being copied. outcome and err are valid once done is closed.
+type pendingObject struct {
+	listed  SourceObject
+	done    chan struct{}
+	outcome copyOutcome
+	err     error
+}
+
+// runPass handles the source's objects from the saved position on, and counts them all meanwhile. It fails only if ctx ends.
+func (w *worker) runPass(ctx context.Context, c *copier) error {
+	var tasks sync.WaitGroup
+	pending, slots := make(chan *pendingObject, maxPendingCount), semaphore.NewWeighted(maxObjectCount)
+	tasks.Go(func() { _ = w.retryStep(ctx, func() error { return w.countObjects(ctx, c.source) }) })
+	tasks.Go(func() {
+		for copied := range pending {
+			if <-copied.done; ctx.Err() == nil {
+				w.tracker.UpdateState(copied.addToProgress)
+			}
+		}
+	})
+	startAfter := w.tracker.GetState().StartAfter
+	_ = w.retryStep(ctx, func() error {
+		for listed, err := range c.source.ListObjects(ctx, startAfter) {
+			if err == nil {
+				err = slots.Acquire(ctx, 1)
+			}
+			if err != nil {
+				return fmt.Errorf("list the source: %w", err)
+			}
+			started := &pendingObject{listed: listed, done: make(chan struct{})}
+			go func() {
+				defer close(started.done)
+				defer slots.Release(1)
+				w.copyWithRetries(ctx, c, started)
+			}()
+			pending <- started
+			startAfter = listed.Key
+		}
+		return nil
+	})
+	close(pending)
+	tasks.Wait()
+	return ctx.Err()
+}
+
+// countObjects sets the totals from one uninterrupted listing. They reveal a resumed listing that has skipped keys.
+func (w *worker) countObjects(ctx context.Context, source Source) error {
+	if w.tracker.GetState().IsTotalKnown {
+		return nil
+	}
+	var count, byteCount int64
+	for listed, err := range source.ListObjects(ctx, "") {
+		if err != nil {
+			return fmt.Errorf("list the source: %w", err)
+		}
+		count, byteCount = count+1, byteCount+listed.Size
+		w.tracker.UpdateState(func(current *progress) { current.TotalCount, current.TotalBytes = count, byteCount })
+	}
+	w.tracker.UpdateState(func(current *progress) {
+		current.TotalCount, current.TotalBytes, current.IsTotalKnown = count, byteCount, true
+	})
+	return nil
+}
+
+func (w *worker) copyWithRetries(ctx context.Context, c *copier, copied *pendingObject) {
+	attemptCount := 0
+	_ = w.retryStep(ctx, func() error {
+		if copied.outcome, copied.err = c.copyObject(ctx, copied.listed.Key); copied.err == nil {
+			return nil
+		}
+		copied.err = fmt.Errorf("key %q: %w", copied.listed.Key, copied.err)
+		if _, isOfCluster := errors.AsType[*wire.Status](copied.err); !isOfCluster {
+			if attemptCount++; attemptCount == maxAttemptCount {
+				return nil
+			}
+		}
+		return copied.err
+	})
+}
+
+func (p *pendingObject) addToProgress(current *progress) {
+	current.StartAfter, current.Error = p.listed.Key, ""
+	current.HandledCount, current.HandledBytes = current.HandledCount+1, current.HandledBytes+p.listed.Size
+	switch {
+	case p.err != nil:
+		if current.FailedCount++; len(current.Failures) < maxListedFailures {
+			current.Failures = append(current.Failures, p.err.Error())
+		}
+	case p.outcome == outcomeSizeOnly:
+		current.CopiedCount, current.SizeOnlyCount = current.CopiedCount+1, current.SizeOnlyCount+1
+	case p.outcome == outcomeVerified:
+		current.CopiedCount++
+	}
+}

@@ -1,0 +1,267 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/control/s3import"
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/tools/history"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+var importSeedCount = flag.Uint64("import-seeds", 6, "the number of seeds of TestImportSeeds")
+
+// simulatedStore is an s3import.Source whose objects do not change.
+type simulatedStore struct {
+	contents map[string]*content
+	// listLimit is the number of keys that a listing reaches. It waits at the next one.
+	listLimit                  atomic.Int64
+	latency                    atomic.Int64 // Of a request for a body, in nanoseconds.
+	isDown, isCorrupt, isFlaky atomic.Bool  // A flaky store ends each body after half of it.
+	sentBytes                  atomic.Int64
+}
+
+var errStoreDown = errors.New("the store is down")
+
+// newSimulatedStore records a put of each key in the history, since reads must return the source's objects.
+func (c *cluster) newSimulatedStore(size int, keys ...string) *simulatedStore {
+	store, writer := &simulatedStore{contents: map[string]*content{}}, c.newClient(dispatch.Options{}, false)
+	for index, key := range keys {
+		store.contents[key] = c.contents.createContent(key, size, index%3 == 2)
+		writer.endOperation(writer.beginWrite(write{bucket: mainBucket, key: key, content: store.contents[key]}), nil)
+	}
+	store.listLimit.Store(1) // The command lists one key.
+	c.importSource = store
+	return store
+}
+
+func (s *simulatedStore) ListObjects(ctx context.Context, startAfter string) iter.Seq2[s3import.SourceObject, error] {
+	return func(yield func(s3import.SourceObject, error) bool) {
+		for index, key := range slices.Sorted(maps.Keys(s.contents)) {
+			var err error
+			for int64(index) >= s.listLimit.Load() && err == nil {
+				err = clock.Sleep(ctx, 100*time.Millisecond)
+			}
+			if key > startAfter && (!yield(s3import.SourceObject{Key: key, Size: int64(len(s.contents[key].body))}, err) || err != nil) {
+				return
+			}
+		}
+	}
+}
+
+func (s *simulatedStore) DescribeObject(_ context.Context, key string) (*s3import.SourceObject, error) {
+	found := s.contents[key]
+	if s.isDown.Load() {
+		return nil, errStoreDown
+	} else if found == nil {
+		return nil, s3import.ErrNotFound
+	}
+	return &s3import.SourceObject{Key: key, Size: int64(len(found.body)), ETag: found.getETag(), ModifiedAt: time.Unix(1, 0)}, nil
+}
+
+func (s *simulatedStore) GetPartSize(_ context.Context, described *s3import.SourceObject, partNumber int) (int64, error) {
+	return int64(len(s.contents[described.Key].splitBody()[partNumber-1])), nil
+}
+
+func (s *simulatedStore) OpenObject(ctx context.Context, described *s3import.SourceObject, offset int64) (io.ReadCloser, error) {
+	body := bytes.Clone(s.contents[described.Key].body[offset:])
+	if s.isCorrupt.Load() {
+		body[0]++
+	}
+	if s.isFlaky.Load() {
+		body = body[:(len(body)+1)/2]
+	}
+	s.sentBytes.Add(int64(len(body)))
+	return io.NopCloser(io.MultiReader(bytes.NewReader(body), iotest.ErrReader(errStoreDown))), clock.Sleep(ctx, time.Duration(s.latency.Load()))
+}
+
+func (c *cluster) startImport(t *testing.T) {
+	_, err := c.newOperatorClient().StartImport(t.Context(), adminapi.ImportRequest{Name: mainBucket})
+	require.NoError(t, err)
+}
+
+// finishImport lets the listings of store reach their end, and returns the result.
+func (c *cluster) finishImport(t *testing.T, store *simulatedStore) *adminapi.Import {
+	store.listLimit.Store(int64(len(store.contents)))
+	ctx, cancel := context.WithTimeout(t.Context(), progressTimeout)
+	defer cancel()
+	result, err := c.newOperatorClient().WaitForImport(ctx, mainBucket, func(*adminapi.Import) {})
+	require.NoError(t, err)
+	return result
+}
+
+// R24
+func TestRequestsFetchKeysThatHaveNotArrived(t *testing.T) {
+	runSplitScenario(t, func(s *scenario) {
+		s.completeSplit(splitPoint, "dij")
+		store := s.newSimulatedStore(100, lowerKey, "conditional", "deleted", testKey, "overwritten", "relayed")
+		s.startImport(s.t)
+		s.requireContents(store.contents[testKey])
+		relayed, err := s.getMachine("l").getNode().Dispatcher.Get(s.t.Context(), mainBucket, "relayed", dispatch.GetOptions{})
+		require.NoError(s.t, err)
+		require.Equal(s.t, int64(time.Second), relayed.Entry.ModifiedAt)
+		writer, refused := s.newClientVia(time.Second), s.newPut("conditional")
+		refused.condition = history.IfAbsent
+		require.Equal(s.t, wire.CodePreconditionFailed, wire.GetCode(writer.writeObject(refused)))
+		require.NoError(s.t, writer.writeObject(write{bucket: mainBucket, key: "deleted"}))
+		overwritten := s.putKey("overwritten", 100)
+
+		store.isDown.Store(true)
+		_, err = writer.getObject(mainBucket, "absent", dispatch.GetOptions{})
+		require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err))
+		store.isDown.Store(false)
+		result := s.finishImport(s.t, store)
+		require.Equal(s.t, []any{adminapi.ImportDone, int64(6)}, []any{result.State, result.HandledCount})
+		store.isDown.Store(true)
+		for _, key := range []string{"absent", "deleted"} {
+			found, err := writer.getObject(mainBucket, key, dispatch.GetOptions{})
+			require.NoError(s.t, err)
+			require.Nil(s.t, found)
+		}
+		s.requireContents(store.contents[lowerKey], store.contents["conditional"], overwritten)
+	})
+}
+
+func TestDeleteDuringFetchWins(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		store := s.newSimulatedStore(100, lowerKey, testKey)
+		store.latency.Store(int64(time.Second))
+		s.startImport(s.t)
+		_, _ = s.newClientVia(100*time.Millisecond).getObject(mainBucket, testKey, dispatch.GetOptions{}) // It starts the fetch, and times out.
+		require.Positive(s.t, store.sentBytes.Load())
+		require.NoError(s.t, s.newClientVia(time.Second).writeObject(write{bucket: mainBucket, key: testKey}))
+		require.Equal(s.t, adminapi.ImportDone, s.finishImport(s.t, store).State)
+		s.requireRead(nil)
+	})
+}
+
+func TestSlowFetchDownloadsObjectOnce(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const size = 2 * object.ChunkSize
+		store := s.newSimulatedStore(size, lowerKey, testKey)
+		s.startImport(s.t)
+		s.requireContents(store.contents[lowerKey])
+		time.Sleep(observationTime)
+		store.sentBytes.Store(0)
+		store.latency.Store(int64(2 * time.Second))
+		s.requireContents(store.contents[testKey])
+		require.EqualValues(s.t, size, store.sentBytes.Load())
+	})
+}
+
+func TestWriteToVersionedBucketKeepsSourceObject(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		require.NoError(s.t, s.setVersioning("e", mainBucket, routing.VersioningEnabled))
+		store := s.newSimulatedStore(100, lowerKey, testKey)
+		s.startImport(s.t)
+		written := s.putKey(testKey, 100)
+		page, err := s.newClientVia(time.Second).dispatcher.List(s.t.Context(), mainBucket, dispatch.ListOptions{Prefix: testKey, IncludeVersions: true})
+		require.NoError(s.t, err)
+		require.Len(s.t, page.Items, 2)
+		require.Equal(s.t, [][16]byte{written.md5, store.contents[testKey].md5}, [][16]byte{page.Items[0].MD5, page.Items[1].MD5})
+	})
+}
+
+func TestImportStoresNoCorruptObject(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		store := s.newSimulatedStore(100, lowerKey, "b", testKey)
+		store.isCorrupt.Store(true)
+		s.startImport(s.t)
+		failed := s.finishImport(s.t, store)
+		require.Equal(s.t, []any{adminapi.ImportFailed, int64(3)}, []any{failed.State, failed.FailedCount})
+		require.Contains(s.t, failed.Failures[2], `key "key": the body has ETag`)
+		s.requireReadRefused()
+
+		store.isCorrupt.Store(false)
+		store.isFlaky.Store(true)
+		s.startImport(s.t)
+		require.Equal(s.t, adminapi.ImportDone, s.finishImport(s.t, store).State)
+		s.requireContents(slices.Collect(maps.Values(store.contents))...)
+	})
+}
+
+func TestImportResumesAfterCrashAndStops(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		store := s.newSimulatedStore(100, lowerKey, "b", "c", "d")
+		store.listLimit.Store(2)
+		s.startImport(s.t)
+		waitForCount := func(count int64) {
+			s.waitForCondition("objects are handled", func() bool {
+				current, err := s.newOperatorClient().GetImport(s.t.Context(), mainBucket)
+				return err == nil && current.HandledCount == count
+			})
+		}
+		waitForCount(2)
+		s.crashMachines(s.names...)
+		s.healCluster()
+		store.listLimit.Store(3)
+		waitForCount(3)
+		require.EqualValues(s.t, 300, store.sentBytes.Load())
+		stopped, err := s.newOperatorClient().StopImport(s.t.Context(), mainBucket)
+		require.NoError(s.t, err)
+		require.Equal(s.t, adminapi.ImportStopped, stopped.State)
+		_, err = s.newClientVia(time.Second).dispatcher.Get(s.t.Context(), mainBucket, "d", dispatch.GetOptions{})
+		require.Equal(s.t, wire.CodeNotFound, wire.GetCode(err))
+	})
+}
+
+// The ordinary clients, faults, moves and splits run during an import. The history counts the source's objects as earlier puts.
+func TestImportSeeds(t *testing.T) {
+	for seed := range *importSeedCount {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			t.Parallel()
+			runInBubble(t, func(t *testing.T, setCluster func(*cluster)) {
+				r := newRun(seed+1, runOptions{splitRate: .5})
+				setCluster(r.cluster)
+				require.NoError(t, r.setUpBuckets(mainBucket, scratchBucket))
+				keys := slices.Clone(objectKeys[:r.profile.keyCount])
+				for number := range int64(40) {
+					keys = append(keys, formatNewKey(number+1))
+				}
+				store, stream := r.newSimulatedStore(1000, keys...), r.random.deriveStream()
+				r.startImport(t)
+				deadline := time.Now().Add(r.profile.duration)
+				var actors sync.WaitGroup
+				for range r.profile.clientCount {
+					clients := newWorkload(r)
+					actors.Go(func() { clients.runOperations(deadline) })
+				}
+				r.startDisturbances(&actors, deadline)
+				for sleepUntil(deadline, stream.drawUniform(r.profile.duration/8)) {
+					store.listLimit.Add(int64(stream.IntN(8)))
+					store.latency.Store(int64(stream.drawHeavyTailed(time.Second)))
+					store.isFlaky.Store(stream.drawEvent(.1))
+				}
+				store.latency.Store(0)
+				r.removeFaults()
+				actors.Wait()
+				require.NoError(t, waitUntil(progressTimeout, r.advanceHealing))
+				require.Equal(t, adminapi.ImportDone, r.finishImport(t, store).State)
+				r.monitor.updateHistory(func(recorded *history.History) { // Listings are complete only from now on.
+					recorded.Listings = slices.DeleteFunc(recorded.Listings, func(listing history.Listing) bool { return listing.Bucket == mainBucket })
+				})
+				r.newKeyCount.Store(max(r.newKeyCount.Load(), 40))
+				require.NoError(t, r.checkAvailability())
+			})
+		})
+	}
+}
