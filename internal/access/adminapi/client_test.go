@@ -25,6 +25,8 @@ type fakeTransport struct {
 	serveAdmin func(address, operation string) (any, error)
 	listRows   func(address string) []wire.Row
 	lastBody   []byte // Of the last admin request.
+	// installTimes has, by address, the time before which an inspection finds no bucket.
+	installTimes map[string]time.Time
 }
 
 func (f *fakeTransport) IsConnected(string) bool { return true }
@@ -36,6 +38,8 @@ func (f *fakeTransport) Send(address string, request rpc.Request, done func(rpc.
 		time.AfterFunc(request.Timeout, func() { done(rpc.Response{}, rpc.ErrTimeout) })
 	case address == "refused":
 		done(rpc.Response{}, rpc.ErrNotSent)
+	case request.Method == wire.MethodInspect && time.Now().Before(f.installTimes[address]):
+		done(wire.EncodeResponse(nil, wire.NewError(wire.CodeUnknownBucket, "no such copy")), nil)
 	case request.Method == wire.MethodInspect:
 		done(f.serveInspect(address, request.Header), nil)
 	default:
@@ -123,6 +127,22 @@ func TestDeletionOfEarlierBucketIsRepeatedWithCurrentID(t *testing.T) {
 		}}
 		assert.Equal(t, wire.CodeNotEmpty, wire.GetCode(adminapi.NewClient(transport, []string{"a"}).DeleteBucket(t.Context(), "clips")))
 		assert.JSONEq(t, `{"name": "clips", "bucket_id": "2"}`, string(transport.lastBody))
+	})
+}
+
+func TestVerifyWaitsForSourceThatHasNotInstalledNewBucket(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		var config adminapi.Config
+		for _, name := range []string{"a", "b", "c"} {
+			config.Sources = append(config.Sources, adminapi.Source{NodeID: routing.NodeID(name), Address: name, State: routing.StateActive.String()})
+		}
+		for delay, isMatchExpected := range map[time.Duration]bool{time.Second: true, time.Hour: false} {
+			transport := &fakeTransport{installTimes: map[string]time.Time{"c": time.Now().Add(delay)},
+				serveAdmin: func(string, string) (any, error) { return newShowReply(config), nil }, listRows: func(string) []wire.Row { return nil }}
+			verification, err := adminapi.NewClient(transport, []string{"a"}).VerifyBucket(t.Context(), "clips", nil)
+			require.NoError(t, err)
+			assert.Equal(t, isMatchExpected, verification.IsMatch, "installed after %v", delay)
+		}
 	})
 }
 

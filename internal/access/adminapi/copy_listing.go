@@ -123,9 +123,10 @@ func (c *Client) fillCursor(ctx context.Context, cursor *copyCursor) error {
 	return nil
 }
 
-// listCopy reads one page of one copy, and retries while the node is overloaded.
+// listCopy reads one page of one copy, and retries while the node is overloaded or lacks the partition, which exists
+// as soon as a quorum has installed it.
 func (c *Client) listCopy(ctx context.Context, cursor *copyCursor, request wire.InspectRequest) (*wire.InspectReply, error) {
-	for attempt := 0; ; attempt++ {
+	for attempt, startedAt := 0, time.Now(); ; attempt++ {
 		reply := new(wire.InspectReply)
 		response, err := wire.Call(ctx, c.transport, cursor.address,
 			rpc.Request{Method: wire.MethodInspect, Header: wire.Encode(&request), Timeout: cmp.Or(c.Timeout, inspectTimeout), IsBulk: request.Limit > 1})
@@ -133,8 +134,8 @@ func (c *Client) listCopy(ctx context.Context, cursor *copyCursor, request wire.
 			return nil, err
 		}
 		_, err = wire.DecodeResponse(response, reply)
-		switch {
-		case wire.GetCode(err) == wire.CodeOverloaded && attempt < maxRefusalCount:
+		switch code := wire.GetCode(err); {
+		case (code == wire.CodeOverloaded || code == wire.CodeUnknownBucket) && time.Since(startedAt) < inspectTimeout:
 			_ = clock.Sleep(ctx, clock.ComputeBackoff(attempt, 50*time.Millisecond, time.Second)) // The next call fails if ctx has ended.
 		case err != nil:
 			return nil, err
