@@ -55,6 +55,8 @@ func (m *mockNode) AdmitExternal(string) (func(), time.Duration, bool) {
 	return func() { m.admittedCount.Add(-1) }, 0, true
 }
 
+func (*mockNode) EstimateExternalWait() time.Duration { return 0 }
+
 func (*mockNode) GetLoad() uint8 { return 0 }
 
 func (m *mockNode) Write(_ context.Context, _ string, _ *object.Entry, _ []byte, options dispatch.WriteOptions) (dispatch.WriteResult, error) {
@@ -179,3 +181,5 @@ func TestClosedTLSConnectionCancelsWrite(t *testing.T) {
 	require.NoError(t, connection.Close())
 	require.Eventually(t, func() bool { return options.BeforeStore() != nil }, waitTimeout, time.Millisecond)
 }
+
+func (*mockNode) IsVersioned(string) bool { return false }
