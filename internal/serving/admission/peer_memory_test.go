@@ -11,7 +11,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/testing/bubble"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -35,7 +34,23 @@ func TestRunningRequestsOfPeersFollowTheMemoryBudget(t *testing.T) {
 		}
 	})
 	require.Positive(t, runningBytes.Load())
-	knownbug.ExpectFailure(t, "Peers' requests are outside a node's memory budget", func(t require.TestingT) {
-		require.LessOrEqual(t, runningBytes.Load(), int64(newQueues()[ClassPeer].capacity.slotCount*slotBytes/16))
+	require.LessOrEqual(t, runningBytes.Load(), int64(newQueues()[ClassPeer].capacity.slotCount*slotBytes/16))
+}
+
+func TestRunningRequestsCountTowardsTheMemoryBudgetUntilTheyEnd(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		const freeBytes, requestCount = 256 << 20, 16
+		budget := new(membudget.Budget)
+		budget.SetFreeBytes(freeBytes)
+		controller := NewController(Options{MemoryBudget: budget, Serve: func(*rpc.Call) { time.Sleep(time.Second) }})
+		defer controller.Close()
+		request := rpc.Request{Method: wire.MethodReplicate, Body: make([]byte, object.MaxInlineSize), Timeout: time.Minute}
+		for range requestCount {
+			controller.HandleCall(&rpc.Call{Request: request, Principal: rpc.Principal{IsPeer: true}, Respond: func(rpc.Response) {}})
+			synctest.Wait()
+		}
+		require.EqualValues(t, freeBytes-requestCount*object.MaxInlineSize, budget.ComputeLimit(0, freeBytes))
+		time.Sleep(time.Minute)
+		require.EqualValues(t, freeBytes, budget.ComputeLimit(0, freeBytes))
 	})
 }

@@ -53,7 +53,7 @@ type capacity struct {
 // takes at most half, and a bucket whose requests hang leaves room for the others.
 type fairQueue struct {
 	capacity      capacity
-	memory        *membudget.Budget // Counts the queued bytes.
+	memory        *membudget.Budget // Counts the bytes of the queued and the running tasks.
 	policy        *overload.Policy  // Nil for a class that is refused only at its capacity.
 	flows         map[uint64]*flow
 	head, tail    *flow // The flows with queued tasks.
@@ -112,9 +112,17 @@ func (q *fairQueue) pushRequest(key uint64, t *task) {
 	q.memory.AddBytes(int64(t.size))
 }
 
+// computeSlotLimit shrinks the slots for peers' requests with the free memory. A client's request meets the budget on its connection.
+func (q *fairQueue) computeSlotLimit() int {
+	if q.policy != nil {
+		return q.capacity.slotCount
+	}
+	return int(q.memory.ComputeLimit(int64(q.usedSlots)*slotBytes, int64(q.capacity.slotCount)*slotBytes) / slotBytes)
+}
+
 // popRequest removes the next task that may start and charges its slots, or returns nil.
 func (q *fairQueue) popRequest() *task {
-	freeSlots := q.capacity.slotCount - q.usedSlots
+	freeSlots := q.computeSlotLimit() - q.usedSlots
 	if freeSlots <= 0 {
 		return nil
 	}
@@ -128,7 +136,6 @@ func (q *fairQueue) popRequest() *task {
 		f.head, t.next = t.next, nil
 		f.length, f.bytes, f.usedSlots = f.length-1, f.bytes-t.size, f.usedSlots+t.slotCount
 		q.length, q.bytes, q.usedSlots = q.length-1, q.bytes-t.size, q.usedSlots+t.slotCount
-		q.memory.AddBytes(-int64(t.size))
 		if f.length > 0 {
 			q.appendFlow(f)
 		} else {
@@ -142,6 +149,7 @@ func (q *fairQueue) popRequest() *task {
 // releaseSlots frees the slots of a task that pop returned.
 func (q *fairQueue) releaseSlots(t *task) {
 	q.usedSlots -= t.slotCount
+	q.memory.AddBytes(-int64(t.size))
 	if t.flow.usedSlots -= t.slotCount; t.flow.usedSlots == 0 && t.flow.length == 0 {
 		delete(q.flows, t.flow.key)
 	}
