@@ -74,3 +74,8 @@ One CI run ended the process of `TestFixedSeeds` in seed 27 after 127 s, before 
 The cause is in Go 1.26: all timers of a `synctest` bubble share one race context, and a receive from a timer that is already due fires it on the receiver's thread.
 Eight goroutines that loop over `<-time.After(0)` in a bubble crashed 3 of 3 runs with two threads, and 0 of 3 with one.
 So `bubble.Run` uses one thread under the race detector; the runs without it keep their parallelism. CI's summary now repeats the first error messages.
+
+## Rare events of the fixed seeds
+
+`TestFixedSeedsWithDrains` once drained no node in its 30 seeds. Another run drained 4, and three other required events also happened only 3 or 4 times, so each such test failed by chance.
+`runFixedSeeds` runs the same seeds with the same checks, and then further ones until every required event has happened. It fails after five times as many.

@@ -344,11 +344,7 @@ func (f *disasterRun) requireKeptKeys() {
 }
 
 func TestFixedSeedsWithDisasters(t *testing.T) {
-	seeds, err := parseSeeds("1-40", "")
-	require.NoError(t, err)
-	totals := runSeeds(t, seeds, runOptions{disasterRate: 1})
-	for _, name := range []string{"recovery forced", "forced recovery lost to a concurrent one", "forced recovery refused for a silent node",
-		"survivor destroyed during its rebuild", "disaster run with all keys checked"} {
-		require.Positive(t, totals[name], "count of %q", name)
-	}
+	runFixedSeeds(t, 40, runOptions{disasterRate: 1},
+		"recovery forced", "forced recovery lost to a concurrent one", "forced recovery refused for a silent node",
+		"survivor destroyed during its rebuild", "disaster run with all keys checked")
 }

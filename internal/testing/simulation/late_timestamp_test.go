@@ -152,10 +152,6 @@ func TestOverwriteDoesNotWaitForChunksOfEarlierRelease(t *testing.T) {
 }
 
 func TestFixedSeedsWithLegacyBucket(t *testing.T) {
-	seeds, err := parseSeeds("1-20", "")
-	require.NoError(t, err)
-	totals := runSeeds(t, seeds, runOptions{splitRate: .5, hasLegacyBucket: true})
-	for _, name := range []string{"write interrupted by the upgrade", "conditional write refused for an interrupted write", "conditional put succeeded", "write abandoned"} {
-		require.Positive(t, totals[name], "count of %q", name)
-	}
+	runFixedSeeds(t, 20, runOptions{splitRate: .5, hasLegacyBucket: true},
+		"write interrupted by the upgrade", "conditional write refused for an interrupted write", "conditional put succeeded", "write abandoned")
 }

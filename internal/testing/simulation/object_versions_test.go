@@ -22,12 +22,8 @@ import (
 )
 
 func TestFixedSeedsWithVersions(t *testing.T) {
-	seeds, err := parseSeeds("1-20", "")
-	require.NoError(t, err)
-	totals := runSeeds(t, seeds, runOptions{splitRate: .5, versionRate: 1})
-	for _, name := range []string{"version added", "version removed", "version tagged", "version read", "versioning enabled", "versioning suspended", "move committed"} {
-		require.Positive(t, totals[name], "count of %q", name)
-	}
+	runFixedSeeds(t, 20, runOptions{splitRate: .5, versionRate: 1},
+		"version added", "version removed", "version tagged", "version read", "versioning enabled", "versioning suspended", "move committed")
 }
 
 func (s *scenario) changeVersioning(versioning routing.Versioning) {

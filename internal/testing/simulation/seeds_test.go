@@ -117,6 +117,16 @@ func runSeeds(t *testing.T, seeds []uint64, options runOptions) map[string]int {
 	return totals
 }
 
+// runFixedSeeds runs the seeds 1 to seedCount, and requires that each of eventNames happens. A seed does not fix the goroutine
+// schedule, so those seeds can miss a rare event. Further seeds then run until it has happened, up to five times as many in all.
+func runFixedSeeds(t *testing.T, seedCount uint64, options runOptions, eventNames ...string) {
+	for seed := uint64(1); seed <= seedCount || len(eventNames) > 0 && seed <= 5*seedCount; seed++ {
+		counts := runSeeds(t, []uint64{seed}, options)
+		eventNames = slices.DeleteFunc(eventNames, func(name string) bool { return counts[name] > 0 })
+	}
+	require.Empty(t, eventNames, "these events never happened")
+}
+
 // parseSeeds returns the seeds that the values of the flags -seeds and -shard select.
 func parseSeeds(rangeText, shardText string) (seeds []uint64, err error) {
 	var first, last, shardIndex, shardCount uint64
@@ -151,69 +161,47 @@ func TestShardsPartitionTheSeedRange(t *testing.T) {
 
 // TestFixedSeeds also requires that the seeds exercise what the simulation claims to.
 func TestFixedSeeds(t *testing.T) {
-	seeds, err := parseSeeds("1-60", "")
-	require.NoError(t, err)
-	totals := runSeeds(t, seeds, runOptions{})
-	for _, name := range []string{"put succeeded", "put had an unknown outcome", "put was refused", "delete succeeded", "get succeeded",
+	runFixedSeeds(t, 60, runOptions{},
+		"put succeeded", "put had an unknown outcome", "put was refused", "delete succeeded", "get succeeded",
 		"conditional put succeeded", "conditional put failed its condition", "chunked put succeeded", "listing succeeded",
 		"write abandoned", "multipart upload completed", "multipart upload aborted", "move committed", "move scheduled", "move aborted", "moves raced",
 		"move of the system bucket committed", "recovery ended", "bucket created again", "disk confirmed",
 		"fault: crash", "fault: reboot", "fault: power cut of all machines", "fault: pause", "fault: full partition",
 		"fault: inbound partition", "fault: outbound partition", "fault: clock jump", "fault: wipe", "fault: restore", "fault: bit rot",
-		"fault: slow disk", "fault: full disk", "fault: failed fsync", "fault: memory rollback"} {
-		require.Positive(t, totals[name], "count of %q", name)
-	}
+		"fault: slow disk", "fault: full disk", "fault: failed fsync", "fault: memory rollback")
 }
 
 // TestFixedSeedsWithSplits requires the events that most of these seeds reach. A long search counts the rare ones.
 func TestFixedSeedsWithSplits(t *testing.T) {
-	seeds, err := parseSeeds("1-60", "")
-	require.NoError(t, err)
-	totals := runSeeds(t, seeds, runOptions{splitRate: 1})
-	for _, name := range []string{"split pending", "split joint", "split committed", "split settled", "split aborted while pending",
+	runFixedSeeds(t, 60, runOptions{splitRate: 1},
+		"split pending", "split joint", "split committed", "split settled", "split aborted while pending",
 		"split aborted while joint", "split of a child committed", "split of a bounded interval committed", "split of a hashed bucket committed",
 		"splits overlapped in one bucket", "key of the child served during a joint split", "recovery during a pending split",
 		"move of a child committed", "listing of a split bucket succeeded", "multipart upload passed to a child",
-		"settings of a split bucket acknowledged", "status of a split bucket changed to deleted", "bucket created again", "fault: wipe", "fault: restore"} {
-		require.Positive(t, totals[name], "count of %q", name)
-	}
+		"settings of a split bucket acknowledged", "status of a split bucket changed to deleted", "bucket created again", "fault: wipe", "fault: restore")
 }
 
 func TestSplitsCommitUnderFullFaults(t *testing.T) {
-	seeds, err := parseSeeds("1-30", "")
-	require.NoError(t, err)
-	totals := runSeeds(t, seeds, runOptions{splitRate: 1, hasFullFaults: true})
-	for _, name := range []string{"run with a committed split", "fault: bit rot", "fault: slow disk", "fault: full disk", "fault: failed fsync"} {
-		require.Positive(t, totals[name], "count of %q", name)
-	}
+	runFixedSeeds(t, 30, runOptions{splitRate: 1, hasFullFaults: true},
+		"run with a committed split", "fault: bit rot", "fault: slow disk", "fault: full disk", "fault: failed fsync")
 }
 
 func TestFixedSeedsWithDrains(t *testing.T) {
-	seeds, err := parseSeeds("1-30", "")
-	require.NoError(t, err)
-	require.Positive(t, runSeeds(t, seeds, runOptions{splitRate: .5, hasDrains: true})["node drained"])
+	runFixedSeeds(t, 30, runOptions{splitRate: .5, hasDrains: true}, "node drained")
 }
 
 func TestFixedSeedsWithForcedRecoveries(t *testing.T) {
-	seeds, err := parseSeeds("1-30", "")
-	require.NoError(t, err)
-	require.Positive(t, runSeeds(t, seeds, runOptions{splitRate: .5, forcedRate: 1})["recovery forced"])
+	runFixedSeeds(t, 30, runOptions{splitRate: .5, forcedRate: 1}, "recovery forced")
 }
 
 func TestFixedSeedsWithFullVoters(t *testing.T) {
-	seeds, err := parseSeeds("1-30", "")
-	require.NoError(t, err)
-	totals := runSeeds(t, seeds, runOptions{hasFullVoters: true})
-	for _, name := range []string{"fault: full disk", "conditional put succeeded", "conditional put failed its condition"} {
-		require.Positive(t, totals[name], "count of %q", name)
-	}
+	runFixedSeeds(t, 30, runOptions{hasFullVoters: true},
+		"fault: full disk", "conditional put succeeded", "conditional put failed its condition")
 }
 
 func TestWipesBeyondFaultBoundBlockButAreSafe(t *testing.T) {
-	seeds, err := parseSeeds("1-20", "")
-	require.NoError(t, err)
-	require.Positive(t, runSeeds(t, seeds, runOptions{isBoundExceeded: true})["cluster blocked"])
-	require.Positive(t, runSeeds(t, seeds, runOptions{isBoundExceeded: true, splitRate: 1})["split pending"])
+	runFixedSeeds(t, 20, runOptions{isBoundExceeded: true}, "cluster blocked")
+	runFixedSeeds(t, 20, runOptions{isBoundExceeded: true, splitRate: 1}, "split pending")
 }
 
 // TestSeedsThatHaveFailed keeps each seed that has found a bug. A seed fixes the faults but not the goroutine schedule, so

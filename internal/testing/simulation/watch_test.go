@@ -17,12 +17,8 @@ import (
 )
 
 func TestFixedSeedsWithConsumers(t *testing.T) {
-	seeds, err := parseSeeds("1-24", "")
-	require.NoError(t, err)
-	totals := runSeeds(t, seeds, runOptions{splitRate: .5, forcedRate: .2, watchRate: 1})
-	for _, name := range []string{"watch reported a put", "watch reported a delete", "move committed", "split committed", "fault: wipe"} {
-		require.Positive(t, totals[name], "count of %q", name)
-	}
+	runFixedSeeds(t, 24, runOptions{splitRate: .5, forcedRate: .2, watchRate: 1},
+		"watch reported a put", "watch reported a delete", "move committed", "split committed", "fault: wipe")
 }
 
 func saveAlways() bool { return true }
