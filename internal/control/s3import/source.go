@@ -124,6 +124,12 @@ func (s *s3Source) DescribeObject(ctx context.Context, key string) (*SourceObjec
 // GetPartSize implements Source.
 func (s *s3Source) GetPartSize(ctx context.Context, described *SourceObject, partNumber int) (int64, error) {
 	info, err := s.client.StatObject(ctx, s.bucket, described.Key, minio.StatObjectOptions{PartNumber: partNumber})
+	if err == nil && info.Size == described.Size { // SeaweedFS heeds the part's number only in a GET.
+		var body io.ReadCloser
+		if body, info, _, err = s.client.GetObject(ctx, s.bucket, described.Key, minio.GetObjectOptions{PartNumber: partNumber}); err == nil {
+			err = body.Close()
+		}
+	}
 	if slices.Contains([]int{http.StatusBadRequest, http.StatusRequestedRangeNotSatisfiable, http.StatusNotImplemented}, minio.ToErrorResponse(err).StatusCode) {
 		return 0, nil
 	}
