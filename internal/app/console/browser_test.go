@@ -113,6 +113,7 @@ func TestOperatorWorksInBrowser(t *testing.T) {
 	require.Contains(t, b.getText("#rates"), "reads 249,000")
 	require.Contains(t, b.getText("#latency"), "p99 9.00 ms")
 	require.Contains(t, b.getText("#problems"), markupText)
+	require.Contains(t, b.getText("#standbys"), "12.3 s")
 	require.Zero(t, b.countElements("#injected"))
 	b.saveScreenshot("cluster")
 

@@ -58,6 +58,7 @@ func (c *fakeCluster) GetStatus(context.Context, adminapi.StatusRequest) (*admin
 	defer c.mutex.Unlock()
 	status := &adminapi.Status{Health: adminapi.HealthDegraded, ObservedAt: time.Now(), ObservedBy: "node-1", IsDirectoryAvailable: true,
 		BucketCount: 20_000, DegradedCount: 1, Drains: c.drains,
+		Standbys: []adminapi.Standby{{Name: "copy", State: adminapi.StandbyFollowing, LagSeconds: 12.34, Origin: markupText}},
 		Buckets: []adminapi.BucketSummary{{Name: "clips", Condition: adminapi.Condition{Health: adminapi.HealthDegraded, Reason: markupText}}}}
 	for index := range 1000 {
 		node := adminapi.Node{State: adminapi.NodeUp, SourceCount: 60, RequestRate: float64(index * 37 % 500),
