@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -236,14 +237,19 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	o.outstanding = append(o.outstanding, chosen.server)
 	request := rpc.Request{Method: c.method, Header: wire.Encode(c.message), Body: c.body, Timeout: c.deadline.Sub(now) + o.link.getTransitAllowance() + o.nodeTransit.getAllowance(),
 		IsBulk: c.isBulk, Flow: c.bucketName, IsContinuation: c.method == wire.MethodPut, IsRetry: isRetry, Buffer: c.buffer.Share(), BodyChecksums: c.bodyChecksums}
-	attempt.StartedAt = chosen.server.endpoint.BeginRequest()
+	attempt.StartedAt = time.Now()
+	sent := health.Request{SentAt: attempt.StartedAt}
+	if c.class == classPut {
+		sent.Kind = health.KindWrite
+	}
+	chosen.server.endpoint.BeginRequest(sent)
 	// The callback outlives the operation if a hedge wins, so it must not retain the call and its body.
 	dispatcher, results, class, extraDelay := o.dispatcher, o.results, c.class, c.extraHedgeDelay
 	delays, isInlinePut := o.getHedgeDelays(), o.link != nil && o.link.isInlinePut
 	dispatcher.options.Transport.Send(attempt.Address, request, func(response rpc.Response, err error) {
 		result := &attemptResult{candidate: chosen, configVersion: attempt.ConfigVersion, isRetry: isRetry, isHedge: isHedge, transportErr: err,
 			body: response.Body, buffer: response.Buffer}
-		dispatcher.recordLiveness(chosen.server, attempt.StartedAt, response.IsLocal, err)
+		dispatcher.recordLiveness(chosen.server, sent, response.IsLocal, err)
 		if err == nil {
 			now := time.Now()
 			result.status, _ = wire.DecodeResponse(response, &result.header)
@@ -268,13 +274,14 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	})
 }
 
-// recordLiveness records what the end of the request sent at startedAt shows about target. A local refusal shows nothing.
-func (d *Dispatcher) recordLiveness(target *server, startedAt time.Time, isLocal bool, transportErr error) {
+// recordLiveness records what the end of the request sent shows about target. A local refusal shows nothing.
+func (d *Dispatcher) recordLiveness(target *server, sent health.Request, isLocal bool, transportErr error) {
 	if isLocal {
 		target.endpoint.CancelRequest()
 		return
 	}
-	now := startedAt.Add(target.endpoint.EndRequest(startedAt, transportErr == nil))
+	now := time.Now()
+	target.endpoint.EndRequest(sent, now, 0, transportErr == nil)
 	if transportErr == nil {
 		d.connections.setListed(target, true)
 		target.avoidedUntil.update(false, now)

@@ -26,8 +26,8 @@ const (
 	slowScore, recoveredScore    = 0.55, 0.2
 )
 
-// IsLatencyHigh reports whether a server with latency is worth avoiding, given the reference of the others.
-func IsLatencyHigh(latency, reference time.Duration) bool {
+// isLatencyHigh reports whether a server with latency is worth avoiding, given the reference of the others.
+func isLatencyHigh(latency, reference time.Duration) bool {
 	return latency > max(minSlowLatency, slowFactor*reference)
 }
 
@@ -84,7 +84,7 @@ func compareRecords(endpoints map[string]*Endpoint, kind RequestKind) {
 	}
 	sorted := slices.Sorted(slices.Values(means))
 	for index, record := range sampled {
-		record.updateScore(IsLatencyHigh(means[index], sorted[(len(sorted)-1)/2]), scoreWeight)
+		record.updateScore(isLatencyHigh(means[index], sorted[(len(sorted)-1)/2]), scoreWeight)
 	}
 }
 

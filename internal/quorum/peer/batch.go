@@ -34,12 +34,8 @@ func (c *Caller) ConfirmVersions(ctx context.Context, config *routing.Config, ke
 	}
 	ownIndex := config.FindIndex(c.NodeID)
 	own := routing.NewSet(ownIndex)
-	targets, hedgeDelay := c.SelectQuorum(config)&^own, minHedgeDelay
-	for index := range targets.All() {
-		hedgeDelay = max(hedgeDelay, c.getVersionQueue(config.Sources[index].NodeID).getHedgeDelay())
-	}
-	replies, err := Gather(ctx, c, Request{Config: config, Targets: targets, Reserves: config.GetPossibleVoters() &^ own,
-		HedgeDelay: hedgeDelay, Method: wire.MethodVersions, Message: request, Timeout: batchTimeout,
+	replies, err := Gather(ctx, c, Request{Config: config, Targets: c.SelectQuorum(config) &^ own, Reserves: config.GetPossibleVoters() &^ own,
+		Method: wire.MethodVersions, Message: request, Timeout: batchTimeout,
 	}, func(replies *Replies[batchVersions]) bool { return config.HasQuorum(replies.Voters | own) })
 	if err != nil {
 		return nil, err

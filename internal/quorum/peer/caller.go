@@ -49,11 +49,6 @@ type pushKey struct {
 	fence  wire.Fence
 }
 
-// GetEndpoint returns the health record of the node of source.
-func (c *Caller) GetEndpoint(source *routing.Source) *health.Endpoint {
-	return c.Health.GetEndpoint(string(source.NodeID))
-}
-
 func newExchangeRequest(partitionID routing.PartitionID, config *routing.Config, forcedBallot *paxos.Ballot) rpc.Request {
 	return rpc.Request{Method: wire.MethodExchangeConfig, Timeout: DefaultTimeout,
 		Header: wire.Encode(&wire.ExchangeConfigRequest{PartitionID: partitionID, Config: config, ForcedBallot: forcedBallot})}
@@ -166,7 +161,7 @@ func (c *Caller) SortByLatency(order []int, config *routing.Config, set routing.
 		if source := &config.Sources[index]; source.NodeID == c.NodeID {
 			latencies[index] = -1
 		} else {
-			latencies[index] = c.GetEndpoint(source).EstimateLatency(now)
+			latencies[index] = c.probeEndpoint(source, now).EstimateLatency(now)
 		}
 	}
 	slices.SortFunc(order[start:], func(first, second int) int { return cmp.Compare(latencies[first], latencies[second]) })

@@ -22,7 +22,8 @@ var ErrPreempted = wire.NewError(wire.CodeUnavailable, "another proposal has a h
 type Request struct {
 	Config  *routing.Config
 	Targets routing.Set
-	// Reserves receive the request only if a target fails or has not answered after HedgeDelay.
+	// Reserves receive the request only if a target fails or has not answered after its hedge delay plus HedgeDelay,
+	// which allows for the work of a request beyond that of a version query.
 	Reserves   routing.Set
 	HedgeDelay time.Duration
 	Method     rpc.Method
@@ -101,7 +102,7 @@ func (g *gathering[Reply, Pointer]) collectReplies(ctx context.Context, isComple
 	replies := &Replies[Reply]{Messages: make([]*Reply, sourceCount), Bodies: make([][]byte, sourceCount), Errors: make([]error, sourceCount)}
 	var hedge <-chan time.Time
 	if request.Reserves&^g.sent != 0 {
-		timer := time.NewTimer(request.HedgeDelay)
+		timer := time.NewTimer(g.caller.computeHedgeDelay(config, request.Targets) + request.HedgeDelay)
 		defer timer.Stop()
 		hedge = timer.C
 	}

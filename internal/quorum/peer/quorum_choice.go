@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
 )
 
 // SelectQuorum returns sources that would form a quorum, or all possible voters if there are too few. It takes this node,
@@ -42,7 +43,7 @@ func (c *Caller) preferCellmate(order []int, config *routing.Config) {
 		return
 	}
 	now, cellmate := time.Now(), peers[position]
-	if !c.GetEndpoint(&config.Sources[cellmate]).ShouldAvoid(now, c.GetEndpoint(&config.Sources[peers[0]]).EstimateLatency(now)) {
+	if !c.GetEndpoint(&config.Sources[cellmate]).ShouldAvoid(now, c.GetEndpoint(&config.Sources[peers[0]]).EstimateLatency(now), rpc.GetRoundTrip(c.Transport)) {
 		copy(peers[1:], peers[:position])
 		peers[0] = cellmate
 	}

@@ -47,7 +47,7 @@ func (t NodeTransport) Send(listedAddress string, request rpc.Request, done func
 		c.Transport.Send(address, request, func(response rpc.Response, err error) {
 			c.addBacklog(endpoint, -size)
 			err = t.checkDelivery(listedAddress, response, err)
-			endpoint.RecordOutcome(err == nil)
+			endpoint.RecordOutcome(time.Now(), err == nil)
 			if isTransfer {
 				t.recordTransfer(listedAddress, min(time.Since(sentAt), timeout), err)
 			}
@@ -55,20 +55,21 @@ func (t NodeTransport) Send(listedAddress string, request rpc.Request, done func
 		})
 		return
 	}
-	maxDelay, endRequest := time.Duration(0), (*health.Endpoint).EndPacedRequest
-	if request.IsDeferrable {
-		maxDelay, endRequest = rpc.MaxDeferral, (*health.Endpoint).EndDeferredRequest
+	method, sent := request.Method, health.Request{Kind: health.KindWrite, SentAt: time.Now()}
+	if method == wire.MethodVersions || method == wire.MethodFetch || method == wire.MethodProbe || method == wire.MethodPing {
+		sent.Kind = health.KindQuery
 	}
-	start, method := endpoint.BeginDeferredRequest(maxDelay), request.Method
+	if request.IsDeferrable {
+		sent.MaxDeferral = rpc.MaxDeferral
+	}
+	endpoint.BeginRequest(sent)
 	c.Transport.Send(address, request, func(response rpc.Response, err error) {
 		c.addBacklog(endpoint, -size)
 		err = t.checkDelivery(listedAddress, response, err)
-		switch latency := endRequest(endpoint, start, response.PacingDelay, err == nil); {
-		case err != nil && !errors.Is(err, rpc.ErrTimeout):
-		case method == wire.MethodVersions:
-			endpoint.RecordSample(health.KindQuery, latency)
-		case method == wire.MethodReplicate || method == wire.MethodInstancePaxos:
-			endpoint.RecordSample(health.KindWrite, latency)
+		latency := endpoint.EndRequest(sent, time.Now(), response.PacingDelay, err == nil)
+		isComparable := method == wire.MethodVersions || method == wire.MethodReplicate || method == wire.MethodInstancePaxos
+		if isComparable && (err == nil || errors.Is(err, rpc.ErrTimeout)) {
+			endpoint.RecordSample(sent.Kind, latency)
 		}
 		done(response, err)
 	})

@@ -25,7 +25,6 @@ const (
 	maxQueuedQueries    = 16 * maxBatchQueries
 	batchTimeout        = time.Second
 	spaceReportLifetime = time.Second
-	minHedgeDelay       = 2 * time.Millisecond
 )
 
 // VersionRound describes one round of version queries.
@@ -83,17 +82,14 @@ func (c *Caller) CollectVersions(ctx context.Context, round *VersionRound) (cons
 	config, versions := round.Config, round.Known
 	results := make(chan versionResult, len(config.Sources))
 	sent, answered := versions.Voters|round.Excluded, versions.Voters|round.Excluded
-	hedgeDelay := minHedgeDelay
 	sendTo := func(targets routing.Set) {
 		for index := range (targets &^ sent).All() {
-			queue := c.getVersionQueue(config.Sources[index].NodeID)
-			hedgeDelay = max(hedgeDelay, queue.getHedgeDelay())
-			queue.addWaiter(versionWaiter{round: round, index: index, results: results})
+			c.getVersionQueue(config.Sources[index].NodeID).addWaiter(versionWaiter{round: round, index: index, results: results})
 		}
 		sent |= targets
 	}
 	sendTo(c.SelectQuorum(config))
-	hedge := time.NewTimer(hedgeDelay)
+	hedge := time.NewTimer(c.computeHedgeDelay(config, sent&^answered))
 	defer hedge.Stop()
 	var errs [routing.MaxSourceCount]error
 	// A complete round is extended by one hedge delay if it needs more answers.
@@ -105,7 +101,7 @@ func (c *Caller) CollectVersions(ctx context.Context, round *VersionRound) (cons
 			mayWait := !hasExpired && round.needsMoreAnswers(&versions)
 			if mayWait && !isExtended {
 				sendTo(config.GetPossibleVoters()) // A source with a slow disk counts as unreachable, but answers a query.
-				hedge.Reset(hedgeDelay)
+				hedge.Reset(c.computeHedgeDelay(config, c.SelectReachable(config, sent&^answered)))
 				isExtended = true
 			}
 			if !mayWait || answered == sent {

@@ -42,7 +42,7 @@ func (f *Frontend) createHints(config *routing.Config, isForwarded bool) *wire.H
 		hints = f.options.Dispatcher.GetHints(config)
 	}
 	now, ownIndex := time.Now(), config.FindIndex(f.options.NodeID)
-	hints.Unreachable |= f.selectSlowSources(config, now)
+	hints.Unreachable |= f.options.Coordinator.Caller.SelectAvoided(config)
 	if f.slowReports.isNodeSlow.Load() {
 		hints.Unreachable |= routing.NewSet(ownIndex) | routing.NewSet(wire.SenderIndex)
 	}
@@ -66,24 +66,4 @@ func (f *Frontend) createHints(config *routing.Config, isForwarded bool) *wire.H
 	return &wire.Hints{Unreachable: hints.Unreachable, IsHedgeForbidden: hints.IsHedgeForbidden, IsCrowded: hints.IsCrowded, MayConnect: hints.MayConnect,
 		CacheAddresses: hints.CacheAddresses,
 		Loads:          append([]uint8(nil), loads[:len(config.Sources)]...)}
-}
-
-// selectSlowSources returns the other sources that are silent or much slower than the rest, as seen from this node.
-func (f *Frontend) selectSlowSources(config *routing.Config, now time.Time) (slow routing.Set) {
-	others := config.GetMembers() &^ routing.NewSet(config.FindIndex(f.options.NodeID))
-	fastest := time.Hour
-	for index := range others.All() {
-		endpoint := f.options.Health.GetEndpoint(string(config.Sources[index].NodeID))
-		if endpoint.IsSlow() {
-			slow |= routing.NewSet(index)
-		}
-		fastest = min(fastest, endpoint.EstimateLatency(now))
-	}
-	// If all others look slow, this node is the likelier cause, and it marks none.
-	for index := range others.All() {
-		if f.options.Health.GetEndpoint(string(config.Sources[index].NodeID)).ShouldAvoid(now, fastest) {
-			slow |= routing.NewSet(index)
-		}
-	}
-	return slow
 }
