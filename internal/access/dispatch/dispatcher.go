@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -85,14 +86,13 @@ type Dispatcher struct {
 	namedRequests        usageMeter
 	budget               retryBudget
 	dialBudget           dialBudget
-	peakLatency          peakLatency
 	writeAffinities      writeAffinities
 	nextHedgeDialAt      atomicTime
 	backgroundDialsEndAt atomicTime
 	nextDialAt           atomicTime
-	hedgeDelays          [requestClassCount]hedgeDelay
-	// hotHedgeDelays are for buckets with cache nodes, whose rounds must not delay the hedges of other buckets.
-	hotHedgeDelays     [requestClassCount]hedgeDelay
+	estimates            [requestClassCount]health.Estimate
+	// hotEstimates are for buckets with cache nodes, whose rounds must not delay the hedges of other buckets.
+	hotEstimates       [requestClassCount]health.Estimate
 	links              map[rpc.Method]*linkState
 	linkSaturatedUntil atomicTime // Bodies are hedged late until then.
 	nextHedgeProbeAt   atomicTime

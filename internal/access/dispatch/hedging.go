@@ -1,61 +1,133 @@
 package dispatch
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/flow/health"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
+// A request is hedged after the timeout of health.Estimate, over the answers of all nodes to requests of its class. A
+// slow node therefore does not delay the hedges that avoid it.
+
+// requestClass groups requests of similar duration.
+type requestClass uint8
+
 const (
+	classRead requestClass = iota
+	classPut
+	classLookup
+	classList
+	classGetChunk
+	classPutChunk
+	requestClassCount
+)
+
+// minHedgeDelays exceed health.MinTimeout by the work of a request, so that its node can hedge to a peer first.
+var minHedgeDelays = [requestClassCount]time.Duration{
+	classRead:     3 * time.Millisecond,
+	classPut:      8 * time.Millisecond,
+	classLookup:   3 * time.Millisecond,
+	classList:     5 * time.Millisecond,
+	classGetChunk: 20 * time.Millisecond,
+	classPutChunk: 100 * time.Millisecond,
+}
+
+const (
+	// minProposalHedgeDelay applies to a put that R7 orders. An early hedge would be a second proposer, and preempt the first.
+	minProposalHedgeDelay = 38 * time.Millisecond
+	// The hedge delay of a small request leaves room for minAttemptCount attempts within the timeout.
+	minAttemptCount = 4
+	// A quiet client has few samples. It allows for quietHopCount round trips between nodes, each as long as its own or maxHopDuration.
+	quietHopCount  = 6
+	maxHopDuration = 2500 * time.Microsecond
+	// pingLeadTime shortens the delay of a quiet client, whose hedge normally waits for a ping too.
+	pingLeadTime = time.Millisecond
+	// connectAllowance is added to the hedge delay of an attempt that needs a handshake.
+	connectAllowance = time.Millisecond
+	// hedgeDelayGrowth multiplies the delay before each further hedge.
+	hedgeDelayGrowth = 4
+	// forbiddenHedgeDelay is how much longer a request waits for a node that reports a queue.
+	forbiddenHedgeDelay = 45 * time.Millisecond
+	// congestedHedgeDelay replaces it while the bucket's window limits the requests, which a hedge would bypass.
+	congestedHedgeDelay = 200 * time.Millisecond
+	// refusedHedgeDelay applies after a refusal for overload. It exceeds the time for which the next refusal is delayed.
+	refusedHedgeDelay = 2 * time.Second
 	// A hedge timer that fires more than maxTimerLateness late shows that this process was stalled.
 	maxTimerLateness = 1500 * time.Microsecond
 	maxPostponement  = 50 * time.Millisecond
-	// A quiet client allows for quietHopCount round trips between nodes, each as long as its own or maxHopDuration,
-	// and for peakLatencyFactor times its recent peak latency.
-	quietHopCount     = 6
-	maxHopDuration    = 2500 * time.Microsecond
-	peakLatencyFactor = 3
-	maxPeakLatency    = 300 * time.Millisecond
-	peakHalfLife      = time.Second
-	// pingLeadTime shortens the delay of a quiet client, whose hedge normally waits for a ping too.
-	pingLeadTime = time.Millisecond
 )
 
-// peakLatency rises at once, and falls with each faster answer and with age. It may lose a concurrent update.
-type peakLatency struct{ nanoseconds, recordedAt atomic.Int64 }
-
-func (p *peakLatency) recordLatency(latency time.Duration, now time.Time) {
-	p.nanoseconds.Store(int64(max(min(latency, maxPeakLatency), p.getLatency(now)*3/4)))
-	p.recordedAt.Store(clock.ToMonotonic(now))
-}
-
-func (p *peakLatency) getLatency(now time.Time) time.Duration {
-	return time.Duration(p.nanoseconds.Load() >> (max(clock.ToMonotonic(now)-p.recordedAt.Load(), 0) / int64(peakHalfLife)))
-}
-
-// getHedgeDelays returns the estimate that the operation's latency feeds.
-func (o *operation) getHedgeDelays() *hedgeDelay {
+// getEstimate returns the estimate that the operation's latency feeds.
+func (o *operation) getEstimate() *health.Estimate {
 	if len(o.cacheNodes) > 0 {
-		return &o.dispatcher.hotHedgeDelays[o.call.class]
+		return &o.dispatcher.hotEstimates[o.call.class]
 	}
-	return &o.dispatcher.hedgeDelays[o.call.class]
+	return &o.dispatcher.estimates[o.call.class]
+}
+
+// recordLatency takes a sample from an answer that no hedge has overtaken. A handshake has its own allowance, and a
+// refusal says something only if it is late.
+func (o *operation) recordLatency(result *attemptResult, now time.Time) {
+	if result.status == nil || !result.isConnected {
+		return
+	}
+	estimate, latency := o.getEstimate(), result.latency-o.call.extraHedgeDelay
+	if code := result.status.Code; code == wire.CodeOK || code == wire.CodeNotFound || code == wire.CodeOverloaded && latency > estimate.GetLatency() {
+		estimate.AddSample(now, latency)
+	}
 }
 
 func (o *operation) getHedgeDelay() time.Duration {
-	class := o.call.class
-	if o.isQuietClient() && class < classGetChunk {
-		// The few samples of a quiet client say little, and may date from a storm that has ended.
-		if roundTrip := o.dispatcher.getRoundTrip(); roundTrip > 0 {
-			hopCount := time.Duration(quietHopCount)
-			if len(o.cacheNodes) > 0 || class == classPut {
-				hopCount *= 2
-			}
-			return minHedgeDelays[class] - pingLeadTime + max(roundTrip*3/2+hopCount*min(roundTrip, maxHopDuration),
-				peakLatencyFactor*o.dispatcher.peakLatency.getLatency(time.Now())-minHedgeDelays[classRead])
-		}
+	d, class := o.dispatcher, o.call.class
+	delay := max(minHedgeDelays[class], d.estimates[class].GetTimeout(), o.getEstimate().GetTimeout())
+	if class >= classGetChunk {
+		return delay
 	}
-	return max(o.dispatcher.hedgeDelays[class].getDelay(class), o.getHedgeDelays().getDelay(class))
+	if o.call.isConditional {
+		delay = max(delay, minProposalHedgeDelay)
+	}
+	if roundTrip := d.getRoundTrip(); o.isQuietClient() && roundTrip > 0 {
+		hopCount := time.Duration(quietHopCount)
+		if len(o.cacheNodes) > 0 || class == classPut {
+			hopCount *= 2
+		}
+		delay = max(delay-pingLeadTime, minHedgeDelays[class]-pingLeadTime+roundTrip*3/2+hopCount*min(roundTrip, maxHopDuration))
+	}
+	return min(max(delay, d.estimates[classRead].GetTimeout()), max(d.options.Timeout/minAttemptCount, minProposalHedgeDelay))
+}
+
+func (o *operation) scheduleHedge(sent candidate, now time.Time) {
+	delay := o.getHedgeDelay() + o.call.extraHedgeDelay
+	if o.isLocalChunkWrite(sent.server) {
+		delay = max(delay, localChunkHedgeDelay)
+	}
+	if o.isBodyBehindBacklog(now) {
+		delay += pacedHedgeDelay
+	}
+	if !sent.isConnected {
+		delay += connectAllowance
+	}
+	switch {
+	case o.wasRefused:
+		o.scheduleAttempt(now.Add(clock.AddJitter(refusedHedgeDelay)), true)
+	case o.partition != nil && o.partition.window.isCongested.Load():
+		o.scheduleAttempt(now.Add(delay+clock.AddJitter(congestedHedgeDelay)), true)
+	case !sent.server.hedgeForbiddenUntil.isBefore(now) && !o.dispatcher.options.IsBackoffDisabled && !o.isHot():
+		o.scheduleAttempt(now.Add(delay+clock.AddJitter(forbiddenHedgeDelay)), true)
+	case o.isFreeRetryUsed:
+		if !sent.isConnected {
+			delay = max(delay, slowHandshakeDelay)
+		}
+		for range len(o.outstanding) - 1 {
+			delay = max(delay, min(delay*hedgeDelayGrowth, silenceBeforeRefresh))
+		}
+		o.scheduleAttempt(now.Add(clock.AddJitter(delay)), true)
+	default:
+		o.scheduleAttempt(now.Add(delay), false)
+		o.isHedgeScheduled = true
+	}
 }
 
 // postponeLateHedge delays, once, a hedge that became due while this process was stalled. The answer is probably

@@ -129,6 +129,15 @@ func (o *operation) sendPing(target *server, now time.Time) {
 	})
 }
 
+// refundDials follows an answer. The limits on dials protect an overloaded cluster, which a prompt answer rules out. Otherwise
+// the false alarms of a contended network would leave the client no dial for a node that is silent.
+func (o *operation) refundDials(now time.Time) {
+	if d := o.dispatcher; len(o.dialed) > 0 && now.Sub(o.firstAttemptAt) < longSilence && d.dialBudget.overloadedUntil.isBefore(now) {
+		d.nextHedgeDialAt.update(false, now)
+		d.dialBudget.fullAt.update(false, now)
+	}
+}
+
 // recordOvertaken avoids a node that a hedge has overtaken. A quiet client also disconnects if the node stays silent.
 // A node skips the requests of closed connections, so thousands of obsolete ones do not overload it when it resumes.
 func (o *operation) recordOvertaken(overtaken *server, now time.Time) {

@@ -47,6 +47,8 @@ type call struct {
 	isForwarded bool
 	// preferred can serve a write in fewer rounds than the other candidates; see write_affinity.go. It may be nil.
 	preferred *server
+	// preferredVersion is the config version from which preferred counts. A client that is pinned to an older one must reach the sources that redirect.
+	preferredVersion uint64
 	// pinned has state that the call needs, and so gets the first attempt unless it is unreachable. It may be nil.
 	pinned *server
 	// servedBy, replySize and replyBuffer, which may hold the reply's body, are set when the call succeeds.
@@ -58,8 +60,9 @@ type call struct {
 // attemptResult is the end of one attempt, or of a config refresh if server is nil.
 type attemptResult struct {
 	candidate
-	configVersion uint64       // The version that the attempt named.
-	status        *wire.Status // nil if there was no answer.
+	configVersion uint64        // The version that the attempt named.
+	status        *wire.Status  // nil if there was no answer.
+	latency       time.Duration // Of an answer.
 	transportErr  error
 	isRetry       bool
 	isHedge       bool      // It was sent while another attempt was outstanding.
@@ -244,8 +247,7 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	}
 	chosen.server.endpoint.BeginRequest(sent)
 	// The callback outlives the operation if a hedge wins, so it must not retain the call and its body.
-	dispatcher, results, class, extraDelay := o.dispatcher, o.results, c.class, c.extraHedgeDelay
-	delays, isInlinePut := o.getHedgeDelays(), o.link != nil && o.link.isInlinePut
+	dispatcher, results, isInlinePut := o.dispatcher, o.results, o.link != nil && o.link.isInlinePut
 	dispatcher.options.Transport.Send(attempt.Address, request, func(response rpc.Response, err error) {
 		result := &attemptResult{candidate: chosen, configVersion: attempt.ConfigVersion, isRetry: isRetry, isHedge: isHedge, transportErr: err,
 			body: response.Body, buffer: response.Buffer}
@@ -253,16 +255,10 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 		if err == nil {
 			now := time.Now()
 			result.status, _ = wire.DecodeResponse(response, &result.header)
+			result.latency = now.Sub(attempt.StartedAt)
 			dispatcher.recordAnswer(served, result, now)
-			if isInlinePut && result.status.Code == wire.CodeOK && now.Sub(attempt.StartedAt) > pacedTransitTime {
+			if isInlinePut && result.status.Code == wire.CodeOK && result.latency > pacedTransitTime {
 				dispatcher.probeLinkQueue(chosen.server, now)
-			}
-			if chosen.isConnected && (class == classRead || class == classLookup) {
-				dispatcher.peakLatency.recordLatency(now.Sub(attempt.StartedAt), now)
-			}
-			// Handshakes and standing queues have their own allowances.
-			if result.status.Code == wire.CodeOK && chosen.isConnected && chosen.server.hedgeForbiddenUntil.isBefore(now) {
-				delays.recordLatency(class, now.Sub(attempt.StartedAt)-extraDelay)
 			}
 		}
 		if dispatcher.options.OnAttempt != nil {
@@ -337,6 +333,7 @@ func (o *operation) handleResult(result *attemptResult, now time.Time) (configVe
 		failure = o.adoptNewestRoute(now)
 		return 0, failure, failure != nil
 	}
+	o.recordLatency(result, now)
 	status := result.status
 	switch {
 	case status == nil:
@@ -349,11 +346,14 @@ func (o *operation) handleResult(result *attemptResult, now time.Time) (configVe
 		}
 	}
 	configVersion = max(result.configVersion, status.Config.GetVersion())
-	if status.Code == wire.CodeOK {
-		o.call.servedBy, o.call.replySize, o.call.replyBuffer = result.server, len(result.header)+len(result.body), result.buffer
+	if status.Code == wire.CodeOK || status.Code == wire.CodeNotFound {
 		for _, overtaken := range o.outstanding[:index] {
 			o.recordOvertaken(overtaken, now)
 		}
+		o.refundDials(now)
+	}
+	if status.Code == wire.CodeOK {
+		o.call.servedBy, o.call.replySize, o.call.replyBuffer = result.server, len(result.header)+len(result.body), result.buffer
 		if index > 0 && index == len(o.outstanding) {
 			o.recordHedgeSuccess(now)
 		}

@@ -17,16 +17,6 @@ const (
 	maxBackoff  = 500 * time.Millisecond
 	// unbudgetedInterval paces the retries of a client without budget, unless the cause is overload, which fails.
 	unbudgetedInterval = 500 * time.Millisecond
-	// hedgeDelayGrowth multiplies the delay before each further hedge.
-	hedgeDelayGrowth = 4
-	// forbiddenHedgeDelay is how long a request waits for a busy node before it assumes that the node is silent.
-	forbiddenHedgeDelay = 45 * time.Millisecond
-	// congestedHedgeDelay replaces it while the bucket's window limits the requests, which a hedge would bypass.
-	congestedHedgeDelay = 200 * time.Millisecond
-	// refusedHedgeDelay applies after a refusal for overload. It exceeds the time for which the next refusal is delayed.
-	refusedHedgeDelay = 2 * time.Second
-	// connectAllowance is added to the hedge delay of an attempt that needs a handshake.
-	connectAllowance = time.Millisecond
 	// slowHandshakeDelay spaces further handshakes, so that clients that start together do not each dial every node.
 	slowHandshakeDelay = 50 * time.Millisecond
 	// silenceBeforeRefresh is how long all sources must be silent before the client refreshes its config.
@@ -167,38 +157,6 @@ func (o *operation) selectNextCandidate(now time.Time) candidate {
 		return candidate{}
 	}
 	return candidate{server: refuser, isForwarded: o.refusedBy.isForwarded, isConnected: true}
-}
-
-func (o *operation) scheduleHedge(sent candidate, now time.Time) {
-	delay := o.getHedgeDelay() + o.call.extraHedgeDelay
-	if o.isLocalChunkWrite(sent.server) {
-		delay = max(delay, localChunkHedgeDelay)
-	}
-	if o.isBodyBehindBacklog(now) {
-		delay += pacedHedgeDelay
-	}
-	if !sent.isConnected {
-		delay += connectAllowance
-	}
-	switch {
-	case o.wasRefused:
-		o.scheduleAttempt(now.Add(clock.AddJitter(refusedHedgeDelay)), true)
-	case o.partition != nil && o.partition.window.isCongested.Load():
-		o.scheduleAttempt(now.Add(max(delay*hedgeDelayGrowth, clock.AddJitter(congestedHedgeDelay))), true)
-	case !sent.server.hedgeForbiddenUntil.isBefore(now) && !o.dispatcher.options.IsBackoffDisabled && !o.isHot():
-		o.scheduleAttempt(now.Add(max(delay*hedgeDelayGrowth, clock.AddJitter(forbiddenHedgeDelay))), true)
-	case o.isFreeRetryUsed:
-		if !sent.isConnected {
-			delay = max(delay, slowHandshakeDelay)
-		}
-		for range len(o.outstanding) - 1 {
-			delay = max(delay, min(delay*hedgeDelayGrowth, silenceBeforeRefresh))
-		}
-		o.scheduleAttempt(now.Add(clock.AddJitter(delay)), true)
-	default:
-		o.scheduleAttempt(now.Add(delay), false)
-		o.isHedgeScheduled = true
-	}
 }
 
 // endRound runs when every candidate has been tried. It returns a failure if the operation should end.

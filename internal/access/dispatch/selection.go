@@ -217,7 +217,7 @@ func (s *selection) considerServer(target *server, cost time.Duration, isForward
 	if target == s.upstream {
 		cost += costUpstream
 	}
-	if target == s.operation.call.preferred {
+	if c := s.operation.call; target == c.preferred && s.operation.route.config.Version >= c.preferredVersion {
 		cost += costPreferred
 	}
 	if target.isUnreachable(s.now) {

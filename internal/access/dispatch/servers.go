@@ -49,6 +49,7 @@ type server struct {
 	rank                 uint64 // A hash of address that differs between clients.
 	endpoint             health.Endpoint
 	unreachableUntil     atomicTime
+	reporter             atomic.Pointer[server] // The node that has last hinted that this one is unreachable.
 	hedgeForbiddenUntil  atomicTime
 	crowdedUntil         atomicTime
 	avoidedUntil         atomicTime // A hedge overtook a request to this node, and the node has not answered since.
@@ -87,6 +88,16 @@ func (s *server) isUnreachable(now time.Time) bool {
 	return !s.unreachableUntil.isBefore(now) || s.endpoint.IsUnreachable(now)
 }
 
+// applyUnreachableHint lets only the reporter or the node itself withdraw a hint. Any other sender may not have called the node lately.
+func (s *server) applyUnreachableHint(sender *server, isUnreachable bool, now time.Time) {
+	if isUnreachable {
+		s.reporter.Store(sender)
+	}
+	if sender == s || sender == s.reporter.Load() {
+		s.unreachableUntil.update(isUnreachable, now.Add(unreachableHintLifetime))
+	}
+}
+
 // applyHints records what sender reports about the sources of served. A node rarely knows the load of the others, so a
 // load of 0 and a permission to hedge count only for sender itself.
 func (d *Dispatcher) applyHints(served *route, sender *server, hints *wire.Hints, now time.Time) {
@@ -101,7 +112,7 @@ func (d *Dispatcher) applyHints(served *route, sender *server, hints *wire.Hints
 		if load != 0 || source == sender {
 			source.setLoad(load, now)
 		}
-		source.unreachableUntil.update(hints.Unreachable.Contains(index), now.Add(unreachableHintLifetime))
+		source.applyUnreachableHint(sender, hints.Unreachable.Contains(index), now)
 		if hints.IsHedgeForbidden || source == sender {
 			source.hedgeForbiddenUntil.update(hints.IsHedgeForbidden, now.Add(loadHintLifetime))
 		}
@@ -111,7 +122,7 @@ func (d *Dispatcher) applyHints(served *route, sender *server, hints *wire.Hints
 	}
 	isSource := slices.Contains(served.servers, sender)
 	if !isSource && len(served.servers) <= wire.SenderIndex && hints.Unreachable.Contains(wire.SenderIndex) {
-		sender.unreachableUntil.store(now.Add(unreachableHintLifetime))
+		sender.applyUnreachableHint(sender, true, now)
 	}
 	d.mergeCacheNodes(&served.partition.cacheNodes, sender, isSource, hints.CacheAddresses, now)
 }

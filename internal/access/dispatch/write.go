@@ -14,8 +14,6 @@ import (
 const (
 	putDelayPerByte  = 50 * time.Nanosecond
 	putDelayPerChunk = 100 * time.Microsecond
-	// An early hedge of a conditional put would be a second proposer, and preempt the first.
-	conditionalPutDelay = 30 * time.Millisecond
 )
 
 // WriteOptions modify a write.
@@ -247,9 +245,7 @@ func (d *Dispatcher) checkSamePartition(bucket, sourceKey, key string) error {
 func (d *Dispatcher) putEntry(ctx context.Context, bucket string, request *wire.PutRequest, inline []byte, issued *issuedToken, deadline time.Time) (WriteResult, error) {
 	c := createPutCall(request, inline)
 	c.bucketName, c.deadline = bucket, deadline
-	if d.options.PinConfig == nil { // The puts of a pinned client must also reach the sources that redirect.
-		c.preferred = issued.issuer
-	}
+	c.preferred, c.preferredVersion = issued.issuer, issued.configVersion
 	execute := d.executeCall
 	if !request.Entry.IsInline() {
 		execute = d.executeUploadStep
@@ -269,9 +265,6 @@ func createPutCall(request *wire.PutRequest, inline []byte) *call {
 	c := &call{method: wire.MethodPut, class: classPut, key: request.Entry.Key, message: request, request: request,
 		body: inline, isConditional: request.Token.WriterID != 0}
 	c.extraHedgeDelay = time.Duration(len(inline))*putDelayPerByte + time.Duration(request.Entry.Size/object.ChunkSize)*putDelayPerChunk
-	if c.isConditional {
-		c.extraHedgeDelay += conditionalPutDelay
-	}
 	return c
 }
 
