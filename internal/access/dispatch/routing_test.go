@@ -170,7 +170,7 @@ func TestHedgeDelayRecoversSoonAfterASlowPeriod(t *testing.T) {
 		for range 7 {
 			measureGet(t, dispatcher)
 		}
-		require.Equal(t, minHedgeDelays[classRead], dispatcher.hedgeDelays[classRead].getDelay(classRead))
+		require.Equal(t, minHedgeDelays[classRead], (&operation{dispatcher: dispatcher, call: &call{class: classRead}}).getHedgeDelay())
 	})
 }
 

@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/flow/health"
 )
 
 // stepWallClock returns what time.Now would have returned instead of instant after a step of the wall clock. Package time
@@ -44,8 +46,9 @@ func TestStepsOfWallClockChangeNoDuration(t *testing.T) {
 		require.True(t, usage.recordRequest(getTimeAfter(0), time.Second))
 		require.False(t, usage.recordRequest(getTimeAfter(time.Minute), time.Second))
 
-		var peak peakLatency
-		peak.recordLatency(200*time.Millisecond, start)
-		require.Equal(t, 100*time.Millisecond, peak.getLatency(getTimeAfter(peakHalfLife)))
+		var estimate health.Estimate
+		estimate.AddSample(start, 100*time.Millisecond)
+		estimate.AddSample(getTimeAfter(5*time.Second), 200*time.Millisecond)
+		require.Equal(t, 150*time.Millisecond, estimate.GetLatency())
 	}
 }
