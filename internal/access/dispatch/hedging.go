@@ -5,6 +5,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/flow/health"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -68,14 +69,14 @@ func (o *operation) getEstimate() *health.Estimate {
 }
 
 // recordLatency takes a sample from an answer that no hedge has overtaken. A handshake has its own allowance, and a
-// refusal says something only if it is late.
+// refusal says something only if it is late. One late answer raises the delay by a bounded factor.
 func (o *operation) recordLatency(result *attemptResult, now time.Time) {
 	if result.status == nil || !result.isConnected {
 		return
 	}
 	estimate, latency := o.getEstimate(), result.latency-o.call.extraHedgeDelay
 	if code := result.status.Code; code == wire.CodeOK || code == wire.CodeNotFound || code == wire.CodeOverloaded && latency > estimate.GetLatency() {
-		estimate.AddSample(now, latency)
+		estimate.AddSample(now, min(latency, hedgeDelayGrowth*o.getHedgeDelay()))
 	}
 }
 
@@ -114,7 +115,7 @@ func (o *operation) scheduleHedge(sent candidate, now time.Time) {
 		o.scheduleAttempt(now.Add(clock.AddJitter(refusedHedgeDelay)), true)
 	case o.partition != nil && o.partition.window.isCongested.Load():
 		o.scheduleAttempt(now.Add(delay+clock.AddJitter(congestedHedgeDelay)), true)
-	case !sent.server.hedgeForbiddenUntil.isBefore(now) && !o.dispatcher.options.IsBackoffDisabled && !o.isHot():
+	case (!sent.server.hedgeForbiddenUntil.isBefore(now) || o.isNeededForQuorum(sent, now)) && !o.dispatcher.options.IsBackoffDisabled && !o.isHot():
 		o.scheduleAttempt(now.Add(delay+clock.AddJitter(forbiddenHedgeDelay)), true)
 	case o.isFreeRetryUsed:
 		if !sent.isConnected {
@@ -128,6 +129,23 @@ func (o *operation) scheduleHedge(sent candidate, now time.Time) {
 		o.scheduleAttempt(now.Add(delay), false)
 		o.isHedgeScheduled = true
 	}
+}
+
+// isNeededForQuorum reports whether sent is a source without which the reachable ones have no quorum. The node that
+// gets a hedge must then wait for it too, and adds to its load.
+func (o *operation) isNeededForQuorum(sent candidate, now time.Time) bool {
+	if sent.isForwarded || !sent.isConnected || o.route == nil || o.call.isBulk {
+		return false
+	}
+	var reachable, others routing.Set
+	for index, source := range o.route.servers {
+		if source.unreachableUntil.isBefore(now) {
+			if reachable |= routing.NewSet(index); source != sent.server {
+				others |= routing.NewSet(index)
+			}
+		}
+	}
+	return reachable != o.route.config.GetAllSources() && o.route.config.HasQuorum(reachable) && !o.route.config.HasQuorum(others)
 }
 
 // postponeLateHedge delays, once, a hedge that became due while this process was stalled. The answer is probably

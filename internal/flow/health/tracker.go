@@ -14,7 +14,7 @@ const (
 	// maxQueueingDelay bounds the hedge delay beyond two round trips of the network. A peer that takes longer is worth a hedge
 	// even if it always does, and one late answer on a quiet link must not delay the next hedge.
 	maxQueueingDelay = 25 * time.Millisecond
-	// unreachableSilence is how long requests must stay unanswered before the server counts as unreachable. It exceeds the
+	// unreachableSilence is how long requests must be overdue before the server counts as unreachable. It exceeds the
 	// usual stall of a busy or contended machine, which ends before clients could act on it.
 	unreachableSilence = 100 * time.Millisecond
 	// probeInterval is how long a record holds without a request. It then needs a probe.
@@ -87,7 +87,8 @@ func (e *Endpoint) EndRequest(request Request, now time.Time, pacingDelay time.D
 	defer e.mutex.Unlock()
 	e.outstandingCount--
 	if isAnswered && request.MaxDeferral == 0 {
-		e.estimates[request.Kind].AddSample(now, min(latency, unreachableSilence))
+		estimate := &e.estimates[request.Kind]
+		estimate.AddSample(now, min(latency, estimate.GetLatency()+unreachableSilence)) // A longer one is an outage.
 		e.pacingAllowance = max(pacingDelay, e.pacingAllowance-e.pacingAllowance/pacingAllowanceDecay)
 	}
 	e.recordOutcome(now, isAnswered)
@@ -180,5 +181,7 @@ func (e *Endpoint) IsResponsive(now time.Time) bool {
 
 // IsUnreachable reports whether the last request failed or the outstanding ones have met silence.
 func (e *Endpoint) IsUnreachable(now time.Time) bool {
-	return e.EstimateLatency(now) > unreachableSilence
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.hasFailed && !e.isExpired(now) || e.measureSilence(now) > e.estimates[KindQuery].GetLatency()+unreachableSilence
 }

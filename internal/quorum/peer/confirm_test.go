@@ -56,7 +56,7 @@ func TestOnlyALargeBatchIsSentWhileAnotherIsInFlight(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		config := createConfig(t)
 		caller := &Caller{NodeID: "a", Transport: slowAndSilentPeers{}, Health: new(health.Tracker)}
-		caller.Health.GetEndpoint("c").RecordOutcome(false)
+		caller.Health.GetEndpoint("c").RecordOutcome(time.Now(), false)
 		completions := make(completionChannel, minPipelinedQueries+2)
 		for range cap(completions) {
 			startConfirmation(t, caller, config, completions)
@@ -74,7 +74,7 @@ func TestConfirmationBehindASlowBatchDoesNotWaitForASilentPeer(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		config := createConfig(t)
 		caller := &Caller{NodeID: "a", Transport: slowAndSilentPeers{}, Health: new(health.Tracker)}
-		caller.Health.GetEndpoint("c").RecordOutcome(false)
+		caller.Health.GetEndpoint("c").RecordOutcome(time.Now(), false)
 		start, completions := time.Now(), make(completionChannel, 2)
 		for range cap(completions) {
 			startConfirmation(t, caller, config, completions)

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,6 +19,6 @@ func TestOnlyASourceOutsideTheQuorumOfAPacingNodeIsDeferrable(t *testing.T) {
 	require.Zero(t, caller.SelectDeferrable(config))
 
 	loop.FixWriteInterval(rpc.MaxWriteInterval)
-	caller.Health.GetEndpoint("b").RecordOutcome(false)
+	caller.Health.GetEndpoint("b").RecordOutcome(time.Now(), false)
 	require.Equal(t, routing.NewSet(config.FindIndex("b")), caller.SelectDeferrable(config))
 }

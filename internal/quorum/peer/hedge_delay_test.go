@@ -29,7 +29,7 @@ func TestPeerThatKeepsAnsweringIsSuspectedOnlyOnceItIsSilent(t *testing.T) {
 		first, third := make(chan func(rpc.Response, error), batchCount), make(chan func(rpc.Response, error), batchCount)
 		caller := &Caller{NodeID: "a", Health: new(health.Tracker),
 			Transport: callbackQueues{callbacks: map[string]chan func(rpc.Response, error){"b": first, "c": third}}}
-		caller.Health.GetEndpoint("c").RecordOutcome(false)
+		caller.Health.GetEndpoint("c").RecordOutcome(time.Now(), false)
 		config, completions := createConfig(t), make(completionChannel, batchCount*minPipelinedQueries)
 		for range 1 + (batchCount-1)*minPipelinedQueries {
 			startConfirmation(t, caller, config, completions)
