@@ -38,7 +38,7 @@ var minHedgeDelays = [requestClassCount]time.Duration{
 const (
 	// minProposalHedgeDelay applies to a put that R7 orders. An early hedge would be a second proposer, and preempt the first.
 	minProposalHedgeDelay = 38 * time.Millisecond
-	// The hedge delay of a small request leaves room for minAttemptCount attempts within the timeout.
+	// The estimate for a small request leaves room for minAttemptCount attempts within the timeout.
 	minAttemptCount = 4
 	// A quiet client has few samples. It allows for quietHopCount round trips between nodes, each as long as its own or maxHopDuration.
 	quietHopCount  = 6
@@ -82,13 +82,11 @@ func (o *operation) recordLatency(result *attemptResult, now time.Time) {
 
 func (o *operation) getHedgeDelay() time.Duration {
 	d, class := o.dispatcher, o.call.class
-	delay := max(minHedgeDelays[class], d.estimates[class].GetTimeout(), o.getEstimate().GetTimeout())
+	delay := max(d.estimates[class].GetTimeout(), o.getEstimate().GetTimeout())
 	if class >= classGetChunk {
-		return delay
+		return max(delay, minHedgeDelays[class])
 	}
-	if o.call.isConditional {
-		delay = max(delay, minProposalHedgeDelay)
-	}
+	delay = max(min(max(delay, d.estimates[classRead].GetTimeout()), d.options.Timeout/minAttemptCount), minHedgeDelays[class])
 	if roundTrip := d.getRoundTrip(); o.isQuietClient() && roundTrip > 0 {
 		hopCount := time.Duration(quietHopCount)
 		if len(o.cacheNodes) > 0 || class == classPut {
@@ -96,7 +94,7 @@ func (o *operation) getHedgeDelay() time.Duration {
 		}
 		delay = max(delay-pingLeadTime, minHedgeDelays[class]-pingLeadTime+roundTrip*3/2+hopCount*min(roundTrip, maxHopDuration))
 	}
-	return min(max(delay, d.estimates[classRead].GetTimeout()), max(d.options.Timeout/minAttemptCount, minProposalHedgeDelay))
+	return max(delay, o.call.minHedgeDelay)
 }
 
 func (o *operation) scheduleHedge(sent candidate, now time.Time) {

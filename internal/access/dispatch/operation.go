@@ -37,7 +37,8 @@ type call struct {
 	decodeReply func(header, body []byte) error
 
 	extraHedgeDelay  time.Duration // For a request that is larger than is usual in its class.
-	isRefresh        bool          // A lookup that should not always go to the same node.
+	minHedgeDelay    time.Duration
+	isRefresh        bool // A lookup that should not always go to the same node.
 	isConditional    bool
 	isAmongSmallPuts bool // A put whose body reaches minPacedBodySize only with those of the others in flight.
 	isInRound        bool // The caller has waited for the bucket's next round.

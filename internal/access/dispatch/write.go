@@ -265,6 +265,9 @@ func createPutCall(request *wire.PutRequest, inline []byte) *call {
 	c := &call{method: wire.MethodPut, class: classPut, key: request.Entry.Key, message: request, request: request,
 		body: inline, isConditional: request.Token.WriterID != 0}
 	c.extraHedgeDelay = time.Duration(len(inline))*putDelayPerByte + time.Duration(request.Entry.Size/object.ChunkSize)*putDelayPerChunk
+	if c.isConditional {
+		c.minHedgeDelay = minProposalHedgeDelay
+	}
 	return c
 }
 
