@@ -42,7 +42,6 @@ type loadedCluster struct {
 }
 
 type latencySample struct {
-	start   time.Time
 	latency time.Duration
 	isWrite bool
 }
@@ -52,7 +51,8 @@ var loadedSources = [][]string{{"a", "b", "f"}, {"a", "c", "e"}, {"a", "b", "i"}
 
 func getCell(name string) routing.CellID { return routing.CellID(1 + (name[0]-'a')/3) }
 
-func runLoadedCluster(t *testing.T, delays hardware, script func(*loadedCluster)) {
+// runLoadedCluster offers about 200 operations a second, times scale.
+func runLoadedCluster(t *testing.T, delays hardware, scale int, script func(*loadedCluster)) {
 	runInBubble(t, func(t *testing.T, setCluster func(*cluster)) {
 		c := &loadedCluster{scenario: &scenario{t: t, cluster: newCluster(1, 9, node.Timing{DiscardGrace: time.Second})}}
 		setCluster(c.cluster)
@@ -69,7 +69,6 @@ func runLoadedCluster(t *testing.T, delays hardware, script func(*loadedCluster)
 			require.NoError(t, err)
 			c.buckets = append(c.buckets, config)
 		}
-		c.partitionID = c.buckets[0].PartitionID
 		c.waitForCheck(c.checkSessionsOpen)
 		for _, host := range c.machines {
 			host.diskFaults.syncLatency.Store(int64(delays.syncLatency))
@@ -78,7 +77,7 @@ func runLoadedCluster(t *testing.T, delays hardware, script func(*loadedCluster)
 		var senders sync.WaitGroup
 		defer senders.Wait()
 		defer stopLoad()
-		c.startLoad(ctx, &senders)
+		c.startLoad(ctx, &senders, scale)
 		script(c)
 	})
 }
@@ -110,8 +109,9 @@ func (h hardware) createPathDelay(source random) func(*message) time.Duration {
 }
 
 // startLoad starts open-loop clients. App servers send 70% of the requests. A third of all clients stay on the first configs.
-func (c *loadedCluster) startLoad(ctx context.Context, senders *sync.WaitGroup) {
-	const appServerCount, appServerInterval, phoneCount, phoneInterval = 9, 11 * time.Millisecond, 450, 1300 * time.Millisecond
+func (c *loadedCluster) startLoad(ctx context.Context, senders *sync.WaitGroup, scale int) {
+	const appServerInterval, phoneInterval = 22 * time.Millisecond, 1300 * time.Millisecond
+	appServerCount, phoneCount := 3*scale, 75*scale
 	for index := range appServerCount + phoneCount {
 		transport := &dialingTransport{connections: map[string]*dialedConnection{},
 			endpoint: &endpoint{network: c.network, name: fmt.Sprint("client", index), principal: rpc.Principal{AccessKey: accessKeyID}}}
@@ -129,11 +129,11 @@ func (c *loadedCluster) startLoad(ctx context.Context, senders *sync.WaitGroup) 
 		c.transports = append(c.transports, transport)
 		dispatcher := dispatch.New(options)
 		senders.Go(func() {
-			for {
+			for delay := source.drawUniform(interval); ; delay = time.Duration(source.ExpFloat64() * float64(interval)) {
 				select {
 				case <-ctx.Done():
 					return
-				case <-time.After(time.Duration(source.ExpFloat64() * float64(interval))):
+				case <-time.After(delay):
 				}
 				bucket, isWrite, key := pickValue(source, buckets...).Name, source.drawEvent(.15), fmt.Sprint("key", source.IntN(1000))
 				senders.Go(func() { c.measureOperation(dispatcher, bucket, key, isWrite) })
@@ -155,7 +155,7 @@ func (c *loadedCluster) measureOperation(dispatcher *dispatch.Dispatcher, bucket
 	assert.NoError(c.t, err)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.samples = append(c.samples, latencySample{start, time.Since(start), isWrite})
+	c.samples = append(c.samples, latencySample{time.Since(start), isWrite})
 }
 
 // latencies are sorted.

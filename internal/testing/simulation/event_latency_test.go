@@ -1,0 +1,108 @@
+package simulation
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/model/routing"
+)
+
+var eventScale = flag.Int("event-scale", 0, "run TestReportEventLatencies with this `multiple` of 200 operations a second")
+
+// silenceNode pauses node a for duration.
+func (c *loadedCluster) silenceNode(duration time.Duration) {
+	c.getMachine("a").pauseProcess(duration)
+	time.Sleep(duration)
+}
+
+// killNode stops node b, which resets its connections.
+func (c *loadedCluster) killNode() {
+	killed := c.getMachine("b").process.Load()
+	c.getMachine("b").crashProcess()
+	killed.endpoint.resetCalls()
+}
+
+// moveBuckets moves the copies of four buckets from a to d.
+func (c *loadedCluster) moveBuckets() {
+	for _, bucket := range c.buckets[:4] {
+		_, err := c.startMove("g", bucket.PartitionID, "a", "d", 0)
+		require.NoError(c.t, err)
+		c.waitForConfig(bucket.PartitionID, func(config *routing.Config) bool { return config.FindSource("a") == nil })
+	}
+}
+
+// splitBuckets splits the other two buckets.
+func (c *loadedCluster) splitBuckets() {
+	for _, bucket := range c.buckets[4:] {
+		_, err := c.startSplit("g", bucket.PartitionID, "key5", []string{"g", "b", "c"})
+		require.NoError(c.t, err)
+		c.waitForConfig(bucket.PartitionID, func(config *routing.Config) bool { return !config.Interval.IsWhole() })
+	}
+}
+
+func (c *loadedCluster) waitForConfig(partitionID routing.PartitionID, isExpected func(*routing.Config) bool) {
+	c.partitionID = partitionID
+	c.waitForCondition("the config has changed", func() bool { return isExpected(c.getConfig()) })
+}
+
+// runEvents passes the latencies during each event and in the next 2 s to check.
+func (c *loadedCluster) runEvents(warmUp, silence time.Duration, check func(event string, reads, writes latencies)) {
+	time.Sleep(warmUp)
+	for _, event := range []struct {
+		name string
+		run  func()
+	}{
+		{"none", func() { time.Sleep(warmUp / 2) }}, {"silent", func() { c.silenceNode(silence) }},
+		{"move", c.moveBuckets}, {"split", c.splitBuckets}, {"killed", c.killNode},
+	} {
+		reads, writes := c.measurePhase(event.name, func() {
+			event.run()
+			time.Sleep(2 * time.Second)
+		})
+		check(event.name, reads, writes)
+	}
+}
+
+// The durations are virtual, so they do not depend on the machine. The silence outlasts every timeout, so the records of the silent node expire.
+func TestEventsStallNoRequest(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		hardware
+		maxRead, maxWrite time.Duration
+	}{
+		"one machine":      {hardware{}, 50 * time.Millisecond, 50 * time.Millisecond},
+		"2 ms round trip":  {hardware{linkDelay: time.Millisecond, syncLatency: time.Millisecond}, 100 * time.Millisecond, 100 * time.Millisecond},
+		"20 ms round trip": {hardware{linkDelay: 10 * time.Millisecond}, time.Second, time.Second},
+		"slow disk":        {hardware{syncLatency: 40 * time.Millisecond}, 250 * time.Millisecond, 500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runLoadedCluster(t, testCase.hardware, 1, func(c *loadedCluster) {
+				c.runEvents(4*time.Second, 6*time.Second, func(event string, reads, writes latencies) {
+					require.Less(c.t, reads.getPercentile(100), testCase.maxRead, "slowest read, event %s", event)
+					require.Less(c.t, writes.getPercentile(100), testCase.maxWrite, "slowest write, event %s", event)
+				})
+			})
+		})
+	}
+}
+
+// TestReportEventLatencies logs the tables of journal/peer-health.md.
+func TestReportEventLatencies(t *testing.T) {
+	if *eventScale == 0 {
+		t.Skip("needs -event-scale")
+	}
+	quiet := hardware{linkDelay: time.Millisecond, meanQueuing: 1500 * time.Microsecond, syncLatency: 2 * time.Millisecond}
+	contended := quiet
+	contended.stallInterval, contended.stallDuration = 200*time.Millisecond, 15*time.Millisecond
+	for name, delays := range map[string]hardware{"local": {}, "quiet": quiet, "contended": contended,
+		"distant": {linkDelay: 10 * time.Millisecond, meanQueuing: 500 * time.Microsecond}, "slow-disk": {syncLatency: 40 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runLoadedCluster(t, delays, *eventScale, func(c *loadedCluster) {
+				c.runEvents(24*time.Second, 24*time.Second, func(string, latencies, latencies) {})
+			})
+		})
+	}
+}
