@@ -66,6 +66,12 @@ func (c *loadedCluster) runEvents(warmUp, silence time.Duration, check func(even
 	}
 }
 
+// requireBelow allows one request five times limit. A client may dial the silent node before any other knows of the silence.
+func (c *loadedCluster) requireBelow(sorted latencies, limit time.Duration, kind, event string) {
+	require.Less(c.t, sorted[len(sorted)-2], limit, "second slowest %s, event %s", kind, event)
+	require.Less(c.t, sorted[len(sorted)-1], 5*limit, "slowest %s, event %s", kind, event)
+}
+
 // The durations are virtual, so they do not depend on the machine. The silence outlasts every timeout, so the records of the silent node expire.
 func TestEventsStallNoRequest(t *testing.T) {
 	for name, testCase := range map[string]struct {
@@ -74,14 +80,14 @@ func TestEventsStallNoRequest(t *testing.T) {
 	}{
 		"one machine":      {hardware{}, 50 * time.Millisecond, 50 * time.Millisecond},
 		"2 ms round trip":  {hardware{linkDelay: time.Millisecond, syncLatency: time.Millisecond}, 100 * time.Millisecond, 100 * time.Millisecond},
-		"20 ms round trip": {hardware{linkDelay: 10 * time.Millisecond}, time.Second, time.Second},
+		"20 ms round trip": {hardware{linkDelay: 10 * time.Millisecond}, 700 * time.Millisecond, 700 * time.Millisecond},
 		"slow disk":        {hardware{syncLatency: 40 * time.Millisecond}, 250 * time.Millisecond, 500 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runLoadedCluster(t, testCase.hardware, 1, func(c *loadedCluster) {
 				c.runEvents(4*time.Second, 6*time.Second, func(event string, reads, writes latencies) {
-					require.Less(c.t, reads.getPercentile(100), testCase.maxRead, "slowest read, event %s", event)
-					require.Less(c.t, writes.getPercentile(100), testCase.maxWrite, "slowest write, event %s", event)
+					c.requireBelow(reads, testCase.maxRead, "read", event)
+					c.requireBelow(writes, testCase.maxWrite, "write", event)
 				})
 			})
 		})
