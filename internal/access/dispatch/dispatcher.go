@@ -81,6 +81,7 @@ type Dispatcher struct {
 	buckets              sync.Map // Bucket name to *bucketState.
 	servers              sync.Map // Address to *server.
 	connections          connectionList
+	silentNodes          silentNodes
 	lookups              lookupGroup
 	prefetch             prefetchState
 	namedRequests        usageMeter

@@ -137,7 +137,7 @@ func (o *operation) isNeededForQuorum(sent candidate, now time.Time) bool {
 	}
 	var reachable, others routing.Set
 	for index, source := range o.route.servers {
-		if source.unreachableUntil.isBefore(now) {
+		if !source.isHintedUnreachable(now) {
 			if reachable |= routing.NewSet(index); source != sent.server {
 				others |= routing.NewSet(index)
 			}

@@ -91,3 +91,38 @@ func TestQuietClientKeepsItsDialsAfterPromptAnswers(t *testing.T) {
 		time.Sleep(DefaultTimeout)
 	})
 }
+
+func TestReportedNodeIsAvoidedUntilAReplyFindsTheReportExpired(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.hints = &wire.Hints{SilentNodes: []wire.SilenceReport{{Address: "a", AgeMillis: 100}}}
+		dispatcher := cluster.createDispatcher(Options{})
+		countReads := func(count int) int {
+			for range count {
+				measureGet(t, dispatcher)
+			}
+			return countByAddress(cluster.takeRequests(wire.MethodGet))["a"]
+		}
+		require.Zero(t, countReads(100))
+		cluster.hints = nil
+		require.Zero(t, countReads(100))
+		time.Sleep(2 * silenceReportLifetime)
+		require.True(t, dispatcher.getServer("a").isUnreachable(time.Now()))
+		require.Positive(t, countReads(100))
+	})
+}
+
+func TestCirculatingSilenceReportsExpireAndAreBounded(t *testing.T) {
+	const transitTime = 10 * time.Millisecond
+	sender, receiver, start := New(Options{}), New(Options{}), time.Now()
+	for _, address := range []string{"a", "b", "c", "d", "e", "f"} {
+		sender.ReportSilentNode(address, start)
+	}
+	now := start
+	for ; len(sender.ListSilentNodes(now)) > 0; now = now.Add(transitTime) {
+		require.LessOrEqual(t, now.Sub(start), silenceReportLifetime)
+		require.Len(t, sender.ListSilentNodes(now), maxSilentNodeCount)
+		receiver.applySilenceReports(&wire.Hints{SilentNodes: sender.ListSilentNodes(now)}, now, now.Add(transitTime))
+		sender, receiver = receiver, sender
+	}
+	require.Greater(t, now.Sub(start), silenceReportLifetime/2)
+}

@@ -289,6 +289,7 @@ func (d *Dispatcher) recordLiveness(target *server, sent health.Request, isLocal
 // recordAnswer caches the config and the hints of an answer to a request that named the route served.
 func (d *Dispatcher) recordAnswer(served *route, result *attemptResult, now time.Time) {
 	status := result.status
+	d.applySilenceReports(status.Hints, now.Add(-result.latency), now)
 	if status.Config != nil {
 		served = d.getRoute(status.Config)
 	}

@@ -50,6 +50,7 @@ type server struct {
 	endpoint             health.Endpoint
 	unreachableUntil     atomicTime
 	reporter             atomic.Pointer[server] // The node that has last hinted that this one is unreachable.
+	reportedSilentAt     atomicTime             // When a cellmate has last found the node silent; see silent_nodes.go.
 	hedgeForbiddenUntil  atomicTime
 	crowdedUntil         atomicTime
 	avoidedUntil         atomicTime // A hedge overtook a request to this node, and the node has not answered since.
@@ -85,7 +86,11 @@ func (s *server) setLoad(load uint8, now time.Time) {
 }
 
 func (s *server) isUnreachable(now time.Time) bool {
-	return !s.unreachableUntil.isBefore(now) || s.endpoint.IsUnreachable(now)
+	return s.isHintedUnreachable(now) || s.endpoint.IsUnreachable(now)
+}
+
+func (s *server) isHintedUnreachable(now time.Time) bool {
+	return !s.unreachableUntil.isBefore(now) || s.isReportedSilent(now)
 }
 
 // applyUnreachableHint lets only the reporter or the node itself withdraw a hint. Any other sender may not have called the node lately.

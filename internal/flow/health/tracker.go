@@ -17,6 +17,8 @@ const (
 	// unreachableSilence is how long requests must be overdue before the server counts as unreachable. It exceeds the
 	// usual stall of a busy or contended machine, which ends before clients could act on it.
 	unreachableSilence = 100 * time.Millisecond
+	// reportedSilence is the same for a report to the whole cluster, which takes seconds to withdraw.
+	reportedSilence = 250 * time.Millisecond
 	// probeInterval is how long a record holds without a request. It then needs a probe.
 	probeInterval = time.Second
 	// failureLatency is the estimate for a server whose last request failed. It sorts that server after all others.
@@ -183,5 +185,16 @@ func (e *Endpoint) IsResponsive(now time.Time) bool {
 func (e *Endpoint) IsUnreachable(now time.Time) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.hasFailed && !e.isExpired(now) || e.measureSilence(now) > e.estimates[KindQuery].GetLatency()+unreachableSilence
+	return e.isOverdue(now, unreachableSilence)
+}
+
+// IsSilent is IsUnreachable with a longer limit, within which the server has answered nothing.
+func (e *Endpoint) IsSilent(now time.Time) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.isOverdue(now, reportedSilence) && now.Sub(e.lastAnswer) > reportedSilence
+}
+
+func (e *Endpoint) isOverdue(now time.Time, limit time.Duration) bool {
+	return e.hasFailed && !e.isExpired(now) || e.measureSilence(now) > e.estimates[KindQuery].GetLatency()+limit
 }

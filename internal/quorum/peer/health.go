@@ -56,3 +56,15 @@ func (c *Caller) SelectAvoided(config *routing.Config) routing.Set {
 	}
 	return slow | unreachable
 }
+
+// SelectSilentCellmates returns this node's cellmates in set that the whole cluster should avoid. A cellmate's busy link shows a
+// silence first, and a node that has lost several links accuses no others.
+func (c *Caller) SelectSilentCellmates(config *routing.Config, set routing.Set) (silent routing.Set) {
+	for index := range set.All() {
+		source, own := &config.Sources[index], config.FindSource(c.NodeID)
+		if own != nil && own.Cell != 0 && own.Cell == source.Cell && c.GetEndpoint(source).IsSilent(time.Now()) {
+			silent |= routing.NewSet(index)
+		}
+	}
+	return silent
+}

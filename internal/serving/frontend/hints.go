@@ -42,7 +42,11 @@ func (f *Frontend) createHints(config *routing.Config, isForwarded bool) *wire.H
 		hints = f.options.Dispatcher.GetHints(config)
 	}
 	now, ownIndex := time.Now(), config.FindIndex(f.options.NodeID)
-	hints.Unreachable |= f.options.Coordinator.Caller.SelectAvoided(config)
+	avoided := f.options.Coordinator.Caller.SelectAvoided(config)
+	for index := range f.options.Coordinator.Caller.SelectSilentCellmates(config, avoided).All() {
+		f.options.Dispatcher.ReportSilentNode(config.Sources[index].Address, now)
+	}
+	hints.Unreachable, hints.SilentNodes = hints.Unreachable|avoided, f.options.Dispatcher.ListSilentNodes(now)
 	if f.slowReports.isNodeSlow.Load() {
 		hints.Unreachable |= routing.NewSet(ownIndex) | routing.NewSet(wire.SenderIndex)
 	}
@@ -60,10 +64,10 @@ func (f *Frontend) createHints(config *routing.Config, isForwarded bool) *wire.H
 		}
 		loads[ownIndex] = ownLoad
 	}
-	if hints.Unreachable == 0 && !hints.IsHedgeForbidden && !hints.IsCrowded && !hints.MayConnect && len(hints.CacheAddresses) == 0 && loads == [routing.MaxSourceCount]uint8{} {
+	if hints.Unreachable == 0 && !hints.IsHedgeForbidden && !hints.IsCrowded && !hints.MayConnect && len(hints.CacheAddresses)+len(hints.SilentNodes) == 0 && loads == [routing.MaxSourceCount]uint8{} {
 		return nil
 	}
 	return &wire.Hints{Unreachable: hints.Unreachable, IsHedgeForbidden: hints.IsHedgeForbidden, IsCrowded: hints.IsCrowded, MayConnect: hints.MayConnect,
-		CacheAddresses: hints.CacheAddresses,
-		Loads:          append([]uint8(nil), loads[:len(config.Sources)]...)}
+		CacheAddresses: hints.CacheAddresses, SilentNodes: hints.SilentNodes,
+		Loads: append([]uint8(nil), loads[:len(config.Sources)]...)}
 }

@@ -2,12 +2,15 @@ package simulation
 
 import (
 	"flag"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 var eventScale = flag.Int("event-scale", 0, "run TestReportEventLatencies with this `multiple` of 200 operations a second")
@@ -36,7 +39,7 @@ func (c *loadedCluster) moveBuckets() {
 
 // splitBuckets splits the other two buckets.
 func (c *loadedCluster) splitBuckets() {
-	for _, bucket := range c.buckets[4:] {
+	for _, bucket := range c.buckets[4:6] {
 		_, err := c.startSplit("g", bucket.PartitionID, "key5", []string{"g", "b", "c"})
 		require.NoError(c.t, err)
 		c.waitForConfig(bucket.PartitionID, func(config *routing.Config) bool { return !config.Interval.IsWhole() })
@@ -84,7 +87,7 @@ func TestEventsStallNoRequest(t *testing.T) {
 		"slow disk":        {hardware{syncLatency: 40 * time.Millisecond}, 250 * time.Millisecond, 500 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runLoadedCluster(t, testCase.hardware, 1, func(c *loadedCluster) {
+			runLoadedCluster(t, testCase.hardware, createLoad(1), func(c *loadedCluster) {
 				c.runEvents(4*time.Second, 6*time.Second, func(event string, reads, writes latencies) {
 					c.requireBelow(reads, testCase.maxRead, "read", event)
 					c.requireBelow(writes, testCase.maxWrite, "write", event)
@@ -92,6 +95,38 @@ func TestEventsStallNoRequest(t *testing.T) {
 			})
 		})
 	}
+}
+
+// createSparseLoad has app servers that send one request in 2 s to the buckets of node a, as each does in a cluster of 900 nodes.
+// A phone sends a third of its requests there.
+func createSparseLoad(appServerCount int) eventLoad {
+	return eventLoad{appServerCount: appServerCount, phoneCount: appServerCount * 6 / 10, appServerInterval: 40 * time.Millisecond,
+		appServerUnaffectedShare: .98, phoneUnaffectedShare: 2.0 / 3}
+}
+
+// Nodes f, g and h are no cellmates of a. They learn of its silence from the replies to what they forward.
+func TestClientOfOtherBucketsLearnsOfASilentNode(t *testing.T) {
+	runLoadedCluster(t, hardware{linkDelay: time.Millisecond}, createLoad(1), func(c *loadedCluster) {
+		client := c.newClient(dispatch.Options{}, false)
+		client.dispatcher.AdvanceConfig(c.buckets[6])
+		listSilentNodes := func() (addresses []string) {
+			for _, name := range []string{"f", "g", "h"} {
+				_, err := c.getMachine(name).getNode().Dispatcher.Get(c.t.Context(), c.buckets[1].Name, "absent", dispatch.GetOptions{})
+				require.Equal(c.t, wire.CodeNotFound, wire.GetCode(err))
+			}
+			_, err := client.dispatcher.Get(c.t.Context(), c.buckets[6].Name, "absent", dispatch.GetOptions{})
+			require.Equal(c.t, wire.CodeNotFound, wire.GetCode(err))
+			for _, report := range client.dispatcher.ListSilentNodes(time.Now()) {
+				addresses = append(addresses, report.Address)
+			}
+			return addresses
+		}
+		time.Sleep(2 * time.Second)
+		require.Empty(c.t, listSilentNodes())
+		c.getMachine("a").pauseProcess(8 * time.Second)
+		c.waitForCondition("a is reported", func() bool { return slices.Equal(listSilentNodes(), []string{"a"}) })
+		c.waitForCondition("the report has expired", func() bool { return len(listSilentNodes()) == 0 })
+	})
 }
 
 // TestReportEventLatencies logs the tables of journal/peer-health.md.
@@ -102,11 +137,18 @@ func TestReportEventLatencies(t *testing.T) {
 	quiet := hardware{linkDelay: time.Millisecond, meanQueuing: 1500 * time.Microsecond, syncLatency: 2 * time.Millisecond}
 	contended := quiet
 	contended.stallInterval, contended.stallDuration = 200*time.Millisecond, 15*time.Millisecond
+	t.Run("sparse", func(t *testing.T) {
+		runLoadedCluster(t, quiet, createSparseLoad(10**eventScale), func(c *loadedCluster) {
+			time.Sleep(30 * time.Second)
+			c.measurePhase("none", func() { time.Sleep(30 * time.Second) })
+			c.measurePhase("silent", func() { c.silenceNode(time.Minute) })
+		})
+	})
 	for name, delays := range map[string]hardware{"local": {}, "quiet": quiet, "contended": contended,
 		"distant": {linkDelay: 10 * time.Millisecond, meanQueuing: 500 * time.Microsecond}, "slow-disk": {syncLatency: 40 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runLoadedCluster(t, delays, *eventScale, func(c *loadedCluster) {
+			runLoadedCluster(t, delays, createLoad(*eventScale), func(c *loadedCluster) {
 				c.runEvents(24*time.Second, 24*time.Second, func(string, latencies, latencies) {})
 			})
 		})

@@ -30,7 +30,20 @@ type hardware struct {
 	stallInterval, stallDuration time.Duration
 }
 
-// loadedCluster has three cells of three nodes, and the main job's kinds of clients. Each bucket has a copy on node a.
+// eventLoad describes the clients of a loadedCluster.
+type eventLoad struct {
+	appServerCount, phoneCount int
+	appServerInterval          time.Duration
+	// These shares of the requests go to a bucket that no event touches, as in a large cluster. They are not measured.
+	appServerUnaffectedShare, phoneUnaffectedShare float64
+}
+
+// createLoad returns about 200 operations a second, times scale. App servers send 70% of them.
+func createLoad(scale int) eventLoad {
+	return eventLoad{appServerCount: 3 * scale, phoneCount: 75 * scale, appServerInterval: 22 * time.Millisecond}
+}
+
+// loadedCluster has three cells of three nodes, and the main job's kinds of clients.
 type loadedCluster struct {
 	*scenario
 	buckets    []*routing.Config // At their creation.
@@ -46,13 +59,12 @@ type latencySample struct {
 	isWrite bool
 }
 
-// loadedSources are the sources of the buckets: a with each of its cellmates b and c, and a as the third copy.
-var loadedSources = [][]string{{"a", "b", "f"}, {"a", "c", "e"}, {"a", "b", "i"}, {"a", "c", "h"}, {"a", "e", "f"}, {"a", "h", "i"}}
+// loadedSources are the sources of the buckets: a with each of its cellmates b and c, and a as the third copy. The last one is unaffected.
+var loadedSources = [][]string{{"a", "b", "f"}, {"a", "c", "e"}, {"a", "b", "i"}, {"a", "c", "h"}, {"a", "e", "f"}, {"a", "h", "i"}, {"g", "h", "f"}}
 
 func getCell(name string) routing.CellID { return routing.CellID(1 + (name[0]-'a')/3) }
 
-// runLoadedCluster offers about 200 operations a second, times scale.
-func runLoadedCluster(t *testing.T, delays hardware, scale int, script func(*loadedCluster)) {
+func runLoadedCluster(t *testing.T, delays hardware, load eventLoad, script func(*loadedCluster)) {
 	runInBubble(t, func(t *testing.T, setCluster func(*cluster)) {
 		c := &loadedCluster{scenario: &scenario{t: t, cluster: newCluster(1, 9, node.Timing{DiscardGrace: time.Second})}}
 		setCluster(c.cluster)
@@ -69,6 +81,7 @@ func runLoadedCluster(t *testing.T, delays hardware, scale int, script func(*loa
 			require.NoError(t, err)
 			c.buckets = append(c.buckets, config)
 		}
+		c.partitionID = c.buckets[0].PartitionID
 		c.waitForCheck(c.checkSessionsOpen)
 		for _, host := range c.machines {
 			host.diskFaults.syncLatency.Store(int64(delays.syncLatency))
@@ -77,7 +90,7 @@ func runLoadedCluster(t *testing.T, delays hardware, scale int, script func(*loa
 		var senders sync.WaitGroup
 		defer senders.Wait()
 		defer stopLoad()
-		c.startLoad(ctx, &senders, scale)
+		c.startLoad(ctx, &senders, load)
 		script(c)
 	})
 }
@@ -108,16 +121,22 @@ func (h hardware) createPathDelay(source random) func(*message) time.Duration {
 	}
 }
 
-// startLoad starts open-loop clients. App servers send 70% of the requests. A third of all clients stay on the first configs.
-func (c *loadedCluster) startLoad(ctx context.Context, senders *sync.WaitGroup, scale int) {
-	const appServerInterval, phoneInterval = 22 * time.Millisecond, 1300 * time.Millisecond
-	appServerCount, phoneCount := 3*scale, 75*scale
-	for index := range appServerCount + phoneCount {
+// startLoad starts open-loop clients. A third of all clients stay on the first configs.
+func (c *loadedCluster) startLoad(ctx context.Context, senders *sync.WaitGroup, load eventLoad) {
+	const phoneInterval = 1300 * time.Millisecond
+	unaffected := c.buckets[len(c.buckets)-1].Name
+	for index := range load.appServerCount + load.phoneCount {
 		transport := &dialingTransport{connections: map[string]*dialedConnection{},
 			endpoint: &endpoint{network: c.network, name: fmt.Sprint("client", index), principal: rpc.Principal{AccessKey: accessKeyID}}}
-		options := dispatch.Options{Transport: transport, Seeds: c.names, ConnectionLimit: 256, OnAttempt: func(dispatch.Attempt) { c.requestCount.Add(1) }}
-		interval, buckets, source := appServerInterval, c.buckets, c.random.deriveStream()
-		if index >= appServerCount {
+		options := dispatch.Options{Transport: transport, Seeds: c.names, ConnectionLimit: 256, OnAttempt: func(attempt dispatch.Attempt) {
+			if attempt.Bucket != unaffected {
+				c.requestCount.Add(1)
+			}
+		}}
+		interval, buckets, source := load.appServerInterval, c.buckets[:len(c.buckets)-1], c.random.deriveStream()
+		unaffectedShare := load.appServerUnaffectedShare
+		if index >= load.appServerCount {
+			unaffectedShare = load.phoneUnaffectedShare
 			first := source.IntN(len(buckets) - 1)
 			options.ConnectionLimit, interval, buckets = 4, phoneInterval, buckets[first:first+2]
 		}
@@ -136,7 +155,11 @@ func (c *loadedCluster) startLoad(ctx context.Context, senders *sync.WaitGroup, 
 				case <-time.After(delay):
 				}
 				bucket, isWrite, key := pickValue(source, buckets...).Name, source.drawEvent(.15), fmt.Sprint("key", source.IntN(1000))
-				senders.Go(func() { c.measureOperation(dispatcher, bucket, key, isWrite) })
+				if source.drawEvent(unaffectedShare) {
+					senders.Go(func() { _, _ = dispatcher.Get(ctx, unaffected, key, dispatch.GetOptions{}) })
+				} else {
+					senders.Go(func() { c.measureOperation(dispatcher, bucket, key, isWrite) })
+				}
 			}
 		})
 	}

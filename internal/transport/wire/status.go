@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Status Hints
+//msgp:vartuple Status Hints SilenceReport
 //msgp:limit arrays:1024
 //msgp:replace routing.Set with:uint16
 
@@ -62,8 +62,15 @@ type Hints struct {
 	Loads            []uint8     // Load of each source of that config, from 0 (idle) to 255 (refusing).
 	IsHedgeForbidden bool
 	CacheAddresses   []string
-	IsCrowded        bool // The sender or a source has many connections.
-	MayConnect       bool // The sender has forwarded the request, and knows of no reason against a connection to a source.
+	IsCrowded        bool            // The sender or a source has many connections.
+	MayConnect       bool            // The sender has forwarded the request, and knows of no reason against a connection to a source.
+	SilentNodes      []SilenceReport // They need not be sources of the bucket.
+}
+
+// SilenceReport names a node that one of its cellmates found silent, at most AgeMillis before the reply.
+type SilenceReport struct {
+	Address   string
+	AgeMillis uint32
 }
 
 // Status starts every response header. A Status with a failure code is the error type of all packages above this one.

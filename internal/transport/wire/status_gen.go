@@ -43,8 +43,8 @@ func (z Code) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint16(o, uint16(z.Unreachable))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
 	for za0001 := range z.Loads {
@@ -57,6 +57,13 @@ func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsCrowded)
 	o = msgp.AppendBool(o, z.MayConnect)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SilentNodes)))
+	for za0003 := range z.SilentNodes {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.SilentNodes[za0003].Address)
+		o = msgp.AppendUint32(o, z.SilentNodes[za0003].AgeMillis)
+	}
 	return
 }
 
@@ -155,6 +162,57 @@ func (z *Hints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SilentNodes")
+			return
+		}
+		if zb0005 > z5630a442limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.SilentNodes) >= int(zb0005) {
+			z.SilentNodes = (z.SilentNodes)[:zb0005]
+		} else {
+			z.SilentNodes = make([]SilenceReport, zb0005)
+		}
+		for za0003 := range z.SilentNodes {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SilentNodes", za0003)
+				return
+			}
+			for zb0006 > 0 {
+				z.SilentNodes[za0003].Address, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SilentNodes", za0003, "Address")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.SilentNodes[za0003].AgeMillis, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SilentNodes", za0003, "AgeMillis")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -173,7 +231,63 @@ func (z *Hints) Msgsize() (s int) {
 	for za0002 := range z.CacheAddresses {
 		s += msgp.StringPrefixSize + len(z.CacheAddresses[za0002])
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.SilentNodes {
+		s += 1 + msgp.StringPrefixSize + len(z.SilentNodes[za0003].Address) + msgp.Uint32Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SilenceReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Address)
+	o = msgp.AppendUint32(o, z.AgeMillis)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SilenceReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Address, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Address")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AgeMillis, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AgeMillis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SilenceReport) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Address) + msgp.Uint32Size
 	return
 }
 
