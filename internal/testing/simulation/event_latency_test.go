@@ -15,9 +15,9 @@ import (
 
 var eventScale = flag.Int("event-scale", 0, "run TestReportEventLatencies with this `multiple` of 200 operations a second")
 
-// silenceNode pauses node a for duration.
+// silenceNode holds the messages of node a for duration.
 func (c *loadedCluster) silenceNode(duration time.Duration) {
-	c.getMachine("a").pauseProcess(duration)
+	defer c.network.holdMessages(matchCrossing("a")).releaseMessages()
 	time.Sleep(duration)
 }
 
@@ -123,8 +123,11 @@ func TestClientOfOtherBucketsLearnsOfASilentNode(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 		require.Empty(c.t, listSilentNodes())
-		c.getMachine("a").pauseProcess(8 * time.Second)
+		silence := c.network.holdMessages(matchCrossing("a"))
 		c.waitForCondition("a is reported", func() bool { return slices.Equal(listSilentNodes(), []string{"a"}) })
+		time.Sleep(5 * time.Second)
+		require.Equal(c.t, []string{"a"}, listSilentNodes())
+		silence.releaseMessages()
 		c.waitForCondition("the report has expired", func() bool { return len(listSilentNodes()) == 0 })
 	})
 }
