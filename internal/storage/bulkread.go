@@ -9,6 +9,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/flow/background"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/storage/seglog"
 )
 
 // maxReadGap is the number of unneeded bytes between two bodies up to which one read is cheaper than two.
@@ -108,4 +109,16 @@ func (s *Store) readAdjacentBodies(rows []*operation, bodies [][]byte) (count in
 		}
 	}
 	return count
+}
+
+// ReadChunkUncached is ReadChunk of a whole chunk for a backfill. It bypasses the page cache, whose filling costs a third of the
+// source's CPU time and evicts what clients read. It calls allocate at most once, and the result may be a part of that buffer.
+func (s *Store) ReadChunkUncached(allocate func(size int) []byte, source routing.SourceID, id object.ChunkID) ([]byte, error) {
+	if row, err := s.getDurableChunk(source, id); err == nil && !row.IsDamaged && row.getBodySize() > object.MaxInlineSize {
+		size := int(row.getBodySize())
+		if body := s.log.ReadUncached(allocate(seglog.GetUncachedBufferSize(size)), row.Position, size); body != nil && row.verifyBlocks(body, 0) {
+			return body, nil
+		}
+	}
+	return s.ReadChunk(source, id, object.Range{})
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/storage/seglog"
 )
 
@@ -84,4 +86,31 @@ func TestUnreadableBlocksAfterTheMarkLoseNothing(t *testing.T) {
 	require.NoError(t, err)
 	defer store.Close()
 	requireContinuation(t, identity, store.GetIdentity())
+}
+
+func TestUncachedReadReturnsOnlyIntactChunks(t *testing.T) {
+	store, err := Open(Options{Directory: t.TempDir(), NodeID: "node-1", SegmentBytes: 8 << 20, ReserveBytes: 1 << 20})
+	require.NoError(t, err)
+	defer store.Close()
+	allocate := func(size int) []byte { return make([]byte, size+1)[1:] }
+	var id object.ChunkID
+	for index, size := range []int{1, object.MaxInlineSize + 1, object.ChunkSize - 1, object.ChunkSize} {
+		id = object.ChunkID{Blob: object.BlobID{1}, Index: uint32(index)}
+		expected := generateBody(uint64(index), size)
+		require.NoError(t, putChunk(store, testSource, id, expected))
+		body, err := store.ReadChunkUncached(allocate, testSource, id)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, body), "size %d", size)
+	}
+	row, err := store.getDurableChunk(testSource, id)
+	require.NoError(t, err)
+	file, err := os.OpenFile(store.log.GetPath(row.Position.GetSegment()), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.WriteAt([]byte("damage"), row.Position.GetOffset()+object.ChunkSize/2)
+	require.NoError(t, err)
+	_, err = store.ReadChunkUncached(allocate, testSource, id)
+	require.ErrorIs(t, err, ErrDamaged)
+	_, err = store.ReadChunkUncached(allocate, testSource, object.ChunkID{})
+	require.ErrorIs(t, err, ErrChunkNotFound)
 }

@@ -170,7 +170,6 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	quorums := &coordinator.Coordinator{Context: n.ctx, Caller: caller, Replicas: n.Replicas, Clock: options.Clock, TokenKey: options.Secret.DeriveKey("write token"),
 		OtherTokenKeys: options.OtherSecrets.DeriveKeys("write token"),
 		GetKnownConfig: func(partitionID routing.PartitionID) *routing.Config { return n.Directory.GetConfig(partitionID) }}
-	options.EventLoop.SetBulkYield(n.Store.GetBackgroundBudget().YieldIfDue)
 	n.Puller = replication.NewPuller(caller, n.Replicas, options.Logger, n.Store.GetBackgroundBudget())
 	n.Directory, err = directory.Open(directory.Options{Seeds: options.Seeds, Store: n.Store, Replicas: n.Replicas, Caller: caller,
 		Coordinator: quorums, Puller: n.Puller, Clock: options.Clock, Logger: options.Logger, BucketIDKey: options.Secret.DeriveKey("bucket ID"),

@@ -77,7 +77,7 @@ func (b *Budget) Wait(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	b.YieldIfDue()
+	b.yieldIfDue()
 	if debt := b.getDebt(); debt > 0 {
 		return clock.Sleep(ctx, debt)
 	}
@@ -115,9 +115,8 @@ func (b *Budget) Charge(used time.Duration) {
 	b.repaidAt = now.Add(min(debt, maxDebt))
 }
 
-// YieldIfDue yields unless the last yield has ended less than a slice ago. Work that is not charged, such as a
-// client's large transfer, may call it too.
-func (b *Budget) YieldIfDue() {
+// yieldIfDue yields unless the last yield has ended less than a slice ago.
+func (b *Budget) yieldIfDue() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	startedAt := b.options.Now()

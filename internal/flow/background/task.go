@@ -10,6 +10,9 @@ const (
 	minSlice = 500 * time.Microsecond
 	// maxSlice is the interval at which the Go runtime preempts a goroutine anyway.
 	maxSlice = 10 * time.Millisecond
+	// YieldIfDue reads the clock about every checkInterval, and at least every maxUncheckedCount calls.
+	checkInterval     = minSlice / 16
+	maxUncheckedCount = 16
 	// timerResolution is that of an idle Go process.
 	timerResolution = time.Millisecond
 )
@@ -23,6 +26,8 @@ type Task struct {
 	length    time.Duration
 	threadID  int
 	usedTime  time.Duration // Of the thread, at startedAt.
+	// Calls of YieldIfDue in this slice, and the next one that reads the clock.
+	callCount, nextCheckCount int
 }
 
 // StartTask starts the first slice of a task. It waits for the budget between slices while mayWait returns true. Otherwise,
@@ -36,20 +41,26 @@ func (b *Budget) StartTask(mayWait func() bool) Task {
 // YieldIfDue ends the slice if it has lasted long enough, and then returns at the start of the next. Call it in each
 // iteration of a loop, without a lock that requests need.
 func (t *Task) YieldIfDue() {
-	if t.budget == nil || t.budget.options.Now().Sub(t.startedAt) < t.length {
+	if t.callCount++; t.budget == nil || t.callCount < t.nextCheckCount {
 		return
 	}
 	b := t.budget
+	if elapsed := b.options.Now().Sub(t.startedAt); elapsed < t.length {
+		// Reading the clock costs as much as a short iteration.
+		t.nextCheckCount = t.callCount + min(t.callCount*int(checkInterval)/int(max(elapsed, 1)), t.callCount, maxUncheckedCount)
+		return
+	}
 	if t.EndSlice(); t.mayWait != nil && t.mayWait() {
 		_ = b.Wait(context.Background()) // The context never ends.
 	} else {
-		b.YieldIfDue()
+		b.yieldIfDue()
 	}
 	t.length = b.getSliceLength()
 	t.startSlice()
 }
 
 func (t *Task) startSlice() {
+	t.callCount, t.nextCheckCount = 0, 0
 	if t.startedAt = t.budget.options.Now(); t.budget.options.ReadThreadTime != nil {
 		t.threadID, t.usedTime = t.budget.options.ReadThreadTime()
 	}

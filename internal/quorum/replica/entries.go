@@ -243,13 +243,17 @@ func (r *Replica) ReadChunk(chunk object.ChunkID, byteRange object.Range) ([]byt
 // ReadChunkInto is ReadChunk, whose result is a part of buffer if that is large enough.
 func (r *Replica) ReadChunkInto(buffer []byte, chunk object.ChunkID, byteRange object.Range) ([]byte, error) {
 	body, err := r.registry.store.ReadChunkInto(buffer, r.GetSourceID(), chunk, byteRange)
+	return body, r.describeChunkError(chunk, err)
+}
+
+func (r *Replica) describeChunkError(chunk object.ChunkID, err error) error {
 	switch {
 	case errors.Is(err, storage.ErrChunkNotFound):
-		return nil, wire.NewError(wire.CodeNotFound, "node %s lacks chunk %s", r.registry.nodeID, chunk)
+		return wire.NewError(wire.CodeNotFound, "node %s lacks chunk %s", r.registry.nodeID, chunk)
 	case errors.Is(err, storage.ErrDamaged):
-		return nil, wire.NewError(wire.CodeMissingChunk, "chunk %s is damaged on node %s", chunk, r.registry.nodeID)
+		return wire.NewError(wire.CodeMissingChunk, "chunk %s is damaged on node %s", chunk, r.registry.nodeID)
 	}
-	return body, err
+	return err
 }
 
 // Scan returns one page of this copy's rows under the request's fence.

@@ -31,6 +31,8 @@ type FencedCall struct {
 	Body    []byte
 	// BodyChecksums may be nil; see rpc.Request.
 	BodyChecksums *object.BlockChecksums
+	// replyBuffer may back the body of the reply to wire.MethodBackfillChunk. It is nil for other methods.
+	replyBuffer *rpc.BodyBuffer
 }
 
 // RegisterFenced makes handle serve a fenced method, and adds this node's vote to its replies.
@@ -44,7 +46,11 @@ func RegisterFenced[Request any, Pointer interface {
 		if err != nil {
 			return wire.Reply{}, err
 		}
-		reply, body, err := handle(ctx, FencedCall{replica, config, call.Body, call.BodyChecksums}, request)
+		fenced := FencedCall{Replica: replica, Config: config, Body: call.Body, BodyChecksums: call.BodyChecksums}
+		if method == wire.MethodBackfillChunk {
+			fenced.replyBuffer = new(rpc.BodyBuffer)
+		}
+		reply, body, err := handle(ctx, fenced, request)
 		if err != nil {
 			return wire.Reply{}, err
 		}
@@ -56,6 +62,9 @@ func RegisterFenced[Request any, Pointer interface {
 			if byteCount := len(body) + reply.Msgsize(); byteCount >= minPacedReplyBytes {
 				err = registry.store.GetBackgroundBudget().WaitAfterTransfer(ctx, byteCount)
 			}
+		}
+		if fenced.replyBuffer != nil {
+			return wire.Reply{Message: reply, Body: body, Buffer: *fenced.replyBuffer}, err
 		}
 		return wire.Reply{Message: reply, Body: body}, err
 	})
@@ -151,8 +160,15 @@ func serveFetch(_ context.Context, call FencedCall, request *wire.FetchRequest) 
 func serveFetchChunk(_ context.Context, call FencedCall, request *wire.FetchChunkRequest) (reply FencedReply, body []byte, err error) {
 	var lifetime time.Duration
 	err = call.Replica.readFenced(request.ConfigVersion, func(sourceID routing.SourceID) (err error) {
-		if body, err = call.Replica.ReadChunk(request.Chunk, object.Range{}); err == nil {
-			lifetime, err = call.Replica.registry.store.GetBlobLifetime(sourceID, request.Chunk.Blob)
+		store := call.Replica.registry.store
+		if call.replyBuffer != nil {
+			body, err = store.ReadChunkUncached(call.replyBuffer.Allocate, sourceID, request.Chunk)
+			err = call.Replica.describeChunkError(request.Chunk, err)
+		} else {
+			body, err = call.Replica.ReadChunk(request.Chunk, object.Range{})
+		}
+		if err == nil {
+			lifetime, err = store.GetBlobLifetime(sourceID, request.Chunk.Blob)
 		}
 		return err
 	})

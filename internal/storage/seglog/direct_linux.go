@@ -23,6 +23,10 @@ func openDirectFile(path string) (writerAtCloser, error) {
 	return &directFile{File: file}, nil
 }
 
+func openDirectReader(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
+}
+
 // WriteAt releases the processor while the disk works.
 func (f *directFile) WriteAt(data []byte, offset int64) (total int, err error) {
 	for total < len(data) {

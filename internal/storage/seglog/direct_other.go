@@ -2,7 +2,12 @@
 
 package seglog
 
-import "errors"
+import (
+	"errors"
+	"os"
+)
+
+func openDirectReader(string) (*os.File, error) { return nil, errors.ErrUnsupported }
 
 func openDirectFile(string) (writerAtCloser, error) { return nil, errors.ErrUnsupported }
 

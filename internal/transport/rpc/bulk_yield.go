@@ -1,26 +1,36 @@
 package rpc
 
+import (
+	"runtime"
+	"time"
+)
+
 // A bulk connection has goroutines of its own, which block only when its socket does. While they occupy every processor, the
-// Go runtime polls the other connections only every 10 ms.
+// Go runtime polls the network only every 10 ms. So they watch the sockets of the EventLoop in its place.
 
-// SetBulkYield makes each later bulk connection call yield between two of its reads, and between two of its writes. yield
-// must return at once if it has recently let the runtime poll the network.
-func (l *EventLoop) SetBulkYield(yield func()) {
-	if l != nil {
-		l.bulkYield.Store(&yield)
+// bulkPollInterval keeps these polls below 1% of a processor.
+const bulkPollInterval = 200 * time.Microsecond
+
+// yieldFromBulk lets the loop run next on the calling goroutine's processor, if the loop is idle and a socket is ready.
+func (l *EventLoop) yieldFromBulk() {
+	if l == nil || l.hasLeader.Load() {
+		return
 	}
-}
-
-func (l *EventLoop) getBulkYield() func() {
-	if l == nil || l.bulkYield.Load() == nil {
-		return nil
+	now := getTimestamp()
+	if now-l.bulkPolledAt.load() < bulkPollInterval || l.poller.moderator.getPollDelay() > 0 {
+		return
 	}
-	return *l.bulkYield.Load()
-}
-
-// yieldIfBulk precedes a system call that continues a large transfer.
-func (s *socket) yieldIfBulk() {
-	if s.yield != nil {
-		s.yield()
+	l.bulkPolledAt.store(now)
+	l.mutex.Lock()
+	isStarted := !l.isClosed && l.poller.hasEvents() && !l.hasLeader.Swap(true)
+	if isStarted {
+		l.startWorker(func() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			l.runLeader()
+		})
+	}
+	if l.mutex.Unlock(); isStarted {
+		runtime.Gosched()
 	}
 }

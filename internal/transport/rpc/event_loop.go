@@ -89,7 +89,7 @@ type EventLoop struct {
 	pushCount      atomic.Uint32              // Lets a spinning helper notice tasks without the mutex.
 	polledAt       atomicTimestamp
 	spinTime       atomic.Int64 // In nanoseconds.
-	bulkYield      atomic.Pointer[func()]
+	bulkPolledAt   atomicTimestamp
 
 	mutex         sync.Mutex
 	receivers     map[int]*receiver // By descriptor.

@@ -36,7 +36,7 @@ func (w *recordWriter) writeBytes(data []byte) {
 	if plaintext, isPlaintext := w.link.stream.(*socket); isPlaintext && len(data) >= flushSize {
 		if w.finishRecord(); w.err == nil {
 			w.err, w.unflushedBytes = plaintext.writeDirectly(data), 0
-			plaintext.yieldIfBulk()
+			plaintext.bulkLoop.yieldFromBulk()
 		}
 		return
 	}
@@ -66,7 +66,7 @@ func (w *recordWriter) writeRecord(record []byte) {
 	if w.unflushedBytes += len(record); w.unflushedBytes >= flushSize {
 		w.unflushedBytes = 0
 		_, w.err = w.link.socket.flushOutput(true)
-		w.link.socket.yieldIfBulk()
+		w.link.socket.bulkLoop.yieldFromBulk()
 	}
 }
 

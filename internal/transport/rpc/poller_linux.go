@@ -96,6 +96,14 @@ func (p *poller) appendEvents(events []socketEvent) []socketEvent {
 	}
 }
 
+// hasEvents reports whether appendEvents would find an event, and consumes none.
+func (p *poller) hasEvents() bool {
+	watched, timeout := unix.PollFd{Fd: int32(p.socketSet), Events: unix.POLLIN}, unix.Timespec{}
+	// The kernel writes only to watched and timeout.
+	count, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&watched)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+	return errno == 0 && count > 0
+}
+
 // watch calls handleReadiness when an event follows a call of arm, until stopWatching. It may also call it needlessly.
 func (p *poller) watch(handleReadiness func()) {
 	raw, _ := p.notifier.SyscallConn() // It fails only for a nil file.

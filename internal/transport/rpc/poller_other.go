@@ -17,6 +17,7 @@ func (*poller) addSocket(syscall.RawConn) (*os.File, int, error) {
 	return nil, 0, errors.ErrUnsupported
 }
 func (*poller) appendEvents(events []socketEvent) []socketEvent { return events }
+func (*poller) hasEvents() bool                                 { return false }
 func (*poller) setInputWatched(int, bool)                       {}
 func (*poller) watch(func())                                    {}
 func (*poller) arm(bool)                                        {}

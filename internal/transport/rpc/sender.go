@@ -75,7 +75,7 @@ type sender struct {
 // stays off the loop, where each of its frames would delay hundreds of small ones.
 func (s *sender) attachLink(established *link, input *receiver, loop *EventLoop, isBulk bool, outputPhase phase) {
 	if isBulk {
-		established.socket.yield, loop = loop.getBulkYield(), nil
+		established.socket.bulkLoop, loop = loop, nil
 	}
 	input.attachLink(loop, established.socket, outputPhase != phaseClientOutput)
 	s.link, s.loop, s.phase, s.boundWriteInPass = established, input.loop, outputPhase, s.writeInPass
@@ -90,6 +90,9 @@ func (s *sender) enqueueAndUnlock(f frame, isAlone bool) {
 		return
 	}
 	s.appendFrame(f)
+	if s.link != nil {
+		defer s.link.socket.bulkLoop.yieldFromBulk() // The caller has just read or hashed a large body, and may have more to do.
+	}
 	if s.isWriting || s.link == nil || s.deferWrite() {
 		s.mutex.Unlock()
 		return

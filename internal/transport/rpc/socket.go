@@ -28,7 +28,7 @@ type socket struct {
 	net.Conn
 	raw      syscall.RawConn  // Nil if Conn has no descriptor.
 	counters *TrafficCounters // May be nil.
-	yield    func()           // Nil unless the connection is for bulk calls.
+	bulkLoop *EventLoop       // The loop to which a bulk connection yields; otherwise nil.
 
 	// These serve a socket on an EventLoop, whose reads never block.
 	duplicate      *os.File      // Replaces Conn, which is closed.
@@ -140,9 +140,7 @@ func (s *socket) receiveBytes(destination []byte) (count int, err error) {
 		}
 		s.turnReadCount++
 	}
-	if !s.isDrained {
-		s.yieldIfBulk()
-	}
+	s.bulkLoop.yieldFromBulk()
 	if s.raw == nil {
 		count, err = s.Conn.Read(destination)
 		s.isDrained, s.hasWaited = true, true
