@@ -73,7 +73,8 @@ type Status struct {
 	StaleShare  float64 `json:"stale_share"`  // Of recent requests, the fraction that named an old config.
 
 	Nodes     []Node             `json:"nodes"`
-	Buckets   []BucketSummary    `json:"buckets"` // Those whose health is not ok, worst first.
+	Buckets   []BucketSummary    `json:"buckets"`            // Those whose health is not ok, worst first.
+	Standbys  []Standby          `json:"standbys,omitempty"` // Up to 100, with the highest lag first.
 	Drains    []DrainProgress    `json:"drains"`
 	Rebalance *RebalanceProgress `json:"rebalance,omitempty"` // nil unless one is in progress.
 	Limits    Limits             `json:"limits"`
@@ -83,6 +84,9 @@ type Status struct {
 func (c *Client) GetStatus(ctx context.Context, request StatusRequest) (*Status, error) {
 	return callOperation[Status](ctx, c, OperationGetStatus, request)
 }
+
+// DefaultSplitObjects applies if Limits.SplitObjects is 0.
+const DefaultSplitObjects = 300_000
 
 // Limits bound the background moves of every node, and control the placer's own splits and moves.
 type Limits struct {
