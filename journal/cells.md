@@ -106,5 +106,8 @@ the planner tries to give it requests through third copies.
 | Unless it takes a node further beyond the tolerance | 5 |
 | No step raises the imbalance of bytes, and only one that lowers it leaves a cell (chosen) | 0; 2 with 300 more buckets |
 
+With those rules, 12 of 12,000 random clusters still alternated between two layouts for good: a gain can be a rounding error, an exchange ignored the
+bytes, and a step changes the means by which it was judged. A plan is now dropped unless it lowers a score of the whole layout. All 12,000 then ended, within 9 plans.
+
 A plan for 20,000 buckets on 1,000 nodes at first took 4 to 11 s, because nodes that no move can correct searched again after every step of another.
 They now wait for half as many steps as there are nodes: 1.6 to 5.3 s, against 0.8 to 2.2 s without cells, in single runs on a busy machine.

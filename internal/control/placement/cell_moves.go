@@ -52,19 +52,25 @@ func (s step) computeGain() (gain float64) {
 }
 
 // computeBytesGain returns how much the step lowers the squared deviations in bytes beyond Tolerance. No step may raise them, and only
-// one that lowers them may take a pair of cellmates apart. So repeated plans do not undo each other.
+// one that lowers them may take a pair of cellmates apart.
 func (s step) computeBytesGain() (gain float64) {
-	addChange := func(node *layoutNode, weight vector, factor float64) {
-		before, after := max(math.Abs(node.deviation[bytesDimension])-Tolerance, 0), max(math.Abs(node.getDeviationWith(weight, factor)[bytesDimension])-Tolerance, 0)
-		gain += node.share * (before*before - after*after)
-	}
 	for _, held := range s.held.bucket.copies {
 		if destination := s.getNode(held); destination != held.node {
-			addChange(held.node, held.weight, -1)
-			addChange(destination, held.weight, 1)
+			gain += computeTransferBytesGain(held.node, destination, held.weight)
 		}
 	}
 	return gain
+}
+
+// computeTransferBytesGain is computeBytesGain for the move of weight from origin to destination.
+func computeTransferBytesGain(origin, destination *layoutNode, weight vector) float64 {
+	return origin.computeBytesExcess(origin.deviation) - origin.computeBytesExcess(origin.getDeviationWith(weight, -1)) +
+		(destination.computeBytesExcess(destination.deviation) - destination.computeBytesExcess(destination.getDeviationWith(weight, 1)))
+}
+
+func (n *layoutNode) computeBytesExcess(deviation vector) float64 {
+	excess := max(math.Abs(deviation[bytesDimension])-Tolerance, 0)
+	return n.share * excess * excess
 }
 
 // computeGain returns how much the node's penalty falls if weight is added to it.

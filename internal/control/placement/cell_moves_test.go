@@ -95,3 +95,22 @@ func TestRepeatedRebalancesConverge(t *testing.T) {
 		require.Empty(t, placement.PlanRebalance(nodes, buckets).Moves, "seed %d", seed)
 	}
 }
+
+// In each of these clusters, the steps of one plan undo those of the previous one.
+func TestRebalancesOfFewLargeBucketsDoNotAlternate(t *testing.T) {
+	for _, seed := range []uint64{19, 97, 21011, 21133, 22079} {
+		random := newRandom(seed)
+		nodes, zoneCount := createNodes(6+random.IntN(15), 1), 2+random.IntN(4)
+		for _, node := range nodes {
+			if node.Zone = fmt.Sprint(random.IntN(zoneCount)); seed > 20000 {
+				node.Address = fmt.Sprintf("10.0.%s.%d:7400", node.Zone, random.IntN(3))
+			}
+		}
+		buckets := createBuckets(t, nodes, 5+random.IntN(100), 10_000, random)
+		placement.AssignCells(nodes)
+		for range 8 {
+			buckets = applyPlan(t, nodes, buckets, placement.PlanRebalance(nodes, buckets))
+		}
+		assert.Empty(t, placement.PlanRebalance(nodes, buckets).Moves, "seed %d", seed)
+	}
+}

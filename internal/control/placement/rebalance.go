@@ -69,12 +69,13 @@ type Plan struct {
 // PlanRebalance returns moves that first spread each bucket over as many zones and hosts as possible, then put two of its copies into
 // one cell, and then bring the bytes and request load of nodes, per byte of capacity, within Tolerance of the mean, as far as bucket
 // sizes allow. It gives up a cell only for the balance of bytes. It moves no
-// copy twice and exceeds no node's SpareBytes. Sources on other nodes than nodes stay. Equal input gives an equal plan.
+// copy twice and exceeds no node's SpareBytes. Sources on other nodes than nodes stay. Equal input gives an equal plan,
+// and repeated plans end, because each lowers computeScore.
 func PlanRebalance(nodes []*Node, buckets []Bucket) Plan {
 	current := &planner{layout: newLayout(nodes, buckets), random: rand.New(rand.NewPCG(1, 1))}
 	plan := Plan{Before: current.measureImbalance()}
 	pairedCount := current.countPairedBuckets()
-	current.computeDeviations(true)
+	initialScore := current.computeScore()
 	current.spreadCopies()
 	current.computeDeviations(true)
 	for iteration := range maxIterationCount {
@@ -87,8 +88,31 @@ func PlanRebalance(nodes []*Node, buckets []Bucket) Plan {
 			current.balanceNodes(true)
 		}
 	}
+	if slices.Compare(current.computeScore(), initialScore) >= 0 {
+		return Plan{Before: plan.Before, After: plan.Before}
+	}
 	plan.Moves, plan.After, plan.PairedCount = current.listMoves(), current.measureImbalance(), current.countPairedBuckets()-pairedCount
 	return plan
+}
+
+// computeScore updates the deviations, and returns what a plan lowers, in the order of priority. A single step is judged by the means from
+// before it, which it may change, and so can be undone by the next plan. The score depends only on the layout.
+func (l *layout) computeScore() []float64 {
+	l.computeDeviations(true)
+	var overlap, bytesExcess, penalty float64
+	for _, bucket := range l.buckets {
+		for index, location := range bucket.locations {
+			for _, other := range bucket.locations[:index] {
+				overlap += float64(location.measureOverlap(other))
+			}
+		}
+	}
+	for _, node := range l.nodes {
+		bytesExcess += node.computeBytesExcess(node.deviation)
+		penalty += node.share * computePenalty(node.deviation)
+	}
+	const resolution = 1e-9 // Above the rounding errors, which depend on the order of the sums.
+	return []float64{overlap, math.Round(bytesExcess / resolution), -float64(l.countPairedBuckets()), math.Round(penalty / resolution)}
 }
 
 type planner struct {
@@ -230,7 +254,7 @@ func (p *planner) swapCopies(node *layoutNode) bool {
 			for _, incoming := range incomingCopies {
 				change := incoming.weight.add(outgoing.weight, -1)
 				gain := penalty - computeTransferPenalty(partner, node, change)
-				if gain > 0 && gain > bestEfficiency*(p.getCost(outgoing)+p.getCost(incoming)) && incoming.canMoveTo(node) && incoming.keepsShares(node) {
+				if gain > 0 && computeTransferBytesGain(partner, node, change) >= 0 && gain > bestEfficiency*(p.getCost(outgoing)+p.getCost(incoming)) && incoming.canMoveTo(node) && incoming.keepsShares(node) {
 					bestOutgoing, bestIncoming, bestEfficiency = outgoing, incoming, gain/(p.getCost(outgoing)+p.getCost(incoming))
 				}
 			}
