@@ -135,7 +135,7 @@ func (r *Replica) RollBack(version uint64, damaged *storage.Stored, replacement 
 		}
 		transaction.OnCommit(r.markChanged)
 		transaction.AllowClass(storage.ClassQuorum)
-		r.imported.setSource(0, 0, r.registry.importedSlots)
+		r.imported.setSource(0, false, r.registry.importedSlots)
 		if err := transaction.RemoveEntry(sourceID, damaged.Key); err != nil || replacement.Entry.Version.IsZero() {
 			return err
 		}

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"hash/maphash"
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -16,50 +15,55 @@ import (
 )
 
 const (
-	// maxImportedSlots bounds the sets of one node to 64 MiB, or 6.7 million hashes. Further entries are looked up.
-	maxImportedSlots = 8 << 20
-	minImportedSlots = 256
+	// maxImportedSlots bounds the sets of one node to 64 MiB, or 4.4 million entries. Further entries are looked up.
+	maxImportedSlots = minImportedSlots << 14
+	minImportedSlots = 341
 	loadPageRows     = 4096
 )
 
 var importedHashSeeds = [...]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
-// importedSet holds 64-bit hashes of each key and version that a pending or lost source has stored. It is filled from the feeds of
-// two or three sources, and would otherwise look up each repeated row in the index. A pending source has one hash per entry. A collision,
-// with a chance of one in a million for 3 million entries, would skip a row, which verification then fetches (R9).
-// A lost source is not verified, so it has two: as many bits as a fingerprint.
+// importedHash has 96 bits, and is never zero. A collision would skip a row, and has a chance of 10^-16 in a full set.
+type importedHash [3]uint32
+
+// importedSet holds a hash of each key and version that a pending or lost source has stored. It is filled from the feeds of
+// two or three sources, and would otherwise look up each repeated row in the index.
 type importedSet struct {
 	mutex     sync.Mutex
 	sourceID  routing.SourceID // 0 unless the source is pending or lost.
-	slots     []uint64         // Open addressing; 0 marks a free slot.
+	isLost    bool
+	slots     []importedHash // Open addressing; zero marks a free slot.
 	usedCount int
-	seeds     []maphash.Seed // One for each hash of an entry.
-	isLoaded  bool           // LoadImportedSet has added the entries that the source held before.
+	isLoaded  bool // LoadImportedSet has added the entries that the source held before.
 }
 
-func hashImported(seed maphash.Seed, key string, version object.Version) uint64 {
-	return max(maphash.Comparable(seed, struct {
+func hashImported(key string, version object.Version) importedHash {
+	row := struct {
 		key     string
 		version object.Version
-	}{key, version}), 1)
+	}{key, version}
+	first, second := maphash.Comparable(importedHashSeeds[0], row), maphash.Comparable(importedHashSeeds[1], row)
+	return importedHash{uint32(first >> 32), uint32(first), max(uint32(second), 1)}
 }
 
 // findImportedSlot returns the slot that holds hash, or the free one in which it belongs.
-func findImportedSlot(slots []uint64, hash uint64) *uint64 {
-	index, _ := bits.Mul64(hash, uint64(len(slots)))
-	for slots[index] != 0 && slots[index] != hash {
-		index = (index + 1) & uint64(len(slots)-1)
+func findImportedSlot(slots []importedHash, hash importedHash) *importedHash {
+	index := int(uint64(hash[0]) * uint64(len(slots)) >> 32)
+	for slots[index] != (importedHash{}) && slots[index] != hash {
+		if index++; index == len(slots) {
+			index = 0
+		}
 	}
 	return &slots[index]
 }
 
-// setSource empties the set unless it belongs to sourceID already. 0 disables it.
-func (s *importedSet) setSource(sourceID routing.SourceID, hashCount int, budget *semaphore.Weighted) {
+// setSource empties the set unless it belongs to sourceID already, in the same state. 0 disables it.
+func (s *importedSet) setSource(sourceID routing.SourceID, isLost bool, budget *semaphore.Weighted) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.sourceID != sourceID || len(s.seeds) != hashCount {
+	if s.sourceID != sourceID || s.isLost != isLost {
 		budget.Release(int64(len(s.slots)))
-		s.sourceID, s.slots, s.usedCount, s.seeds, s.isLoaded = sourceID, nil, 0, importedHashSeeds[:hashCount], false
+		s.sourceID, s.isLost, s.slots, s.usedCount, s.isLoaded = sourceID, isLost, nil, 0, false
 	}
 }
 
@@ -90,12 +94,10 @@ func (s *importedSet) addVersion(sourceID routing.SourceID, key string, version 
 	if s.sourceID != sourceID || s.usedCount >= len(s.slots)*4/5 && !s.growSlots(budget) {
 		return false
 	}
-	for _, seed := range s.seeds {
-		hash := hashImported(seed, key, version)
-		if slot := findImportedSlot(s.slots, hash); *slot == 0 {
-			*slot = hash
-			s.usedCount++
-		}
+	hash := hashImported(key, version)
+	if slot := findImportedSlot(s.slots, hash); *slot != hash {
+		*slot = hash
+		s.usedCount++
 	}
 	return true
 }
@@ -114,9 +116,9 @@ func (s *importedSet) growSlots(budget *semaphore.Weighted) (isGrown bool) {
 	if !budget.TryAcquire(int64(slotCount - len(s.slots))) {
 		return false
 	}
-	grown := make([]uint64, slotCount)
+	grown := make([]importedHash, slotCount)
 	for _, hash := range s.slots {
-		if hash != 0 {
+		if hash != (importedHash{}) {
 			*findImportedSlot(grown, hash) = hash
 		}
 	}
@@ -127,18 +129,15 @@ func (s *importedSet) growSlots(budget *semaphore.Weighted) (isGrown bool) {
 func (s *importedSet) hasVersion(key string, version object.Version) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.usedCount > 0 && !slices.ContainsFunc(s.seeds, func(seed maphash.Seed) bool { return *findImportedSlot(s.slots, hashImported(seed, key, version)) == 0 })
+	return s.usedCount > 0 && *findImportedSlot(s.slots, hashImported(key, version)) != importedHash{}
 }
 
 // trackImports enables the importedSet if this node's source is pending or lost under config, and otherwise frees it.
 func (r *Replica) trackImports(config *routing.Config) {
-	switch source, budget := config.FindSource(r.registry.nodeID), r.registry.importedSlots; {
-	case source != nil && source.IsLost:
-		r.imported.setSource(source.ID, len(importedHashSeeds), budget)
-	case source != nil && source.State == routing.StatePending:
-		r.imported.setSource(source.ID, 1, budget)
-	default:
-		r.imported.setSource(0, 0, budget)
+	if source := config.FindSource(r.registry.nodeID); source != nil && (source.IsLost || source.State == routing.StatePending) {
+		r.imported.setSource(source.ID, source.IsLost, r.registry.importedSlots)
+	} else {
+		r.imported.setSource(0, false, r.registry.importedSlots)
 	}
 }
 

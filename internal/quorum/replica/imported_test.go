@@ -18,7 +18,7 @@ func TestImportedSetHoldsExactVersionsWithinItsBudget(t *testing.T) {
 	for index := range slotCount {
 		items = append(items, Item{Entry: &object.Entry{Key: fmt.Sprint(index), Version: version}})
 	}
-	set.setSource(5, 1, budget)
+	set.setSource(5, false, budget)
 	set.addItems(4, items, budget)
 	require.False(t, set.hasVersion("0", version), "items of another source")
 
@@ -27,7 +27,7 @@ func TestImportedSetHoldsExactVersionsWithinItsBudget(t *testing.T) {
 		require.Equal(t, index < slotCount*4/5, set.hasVersion(fmt.Sprint(index), version))
 		require.False(t, set.hasVersion(fmt.Sprint(index), version.GetSuccessor()))
 	}
-	set.setSource(6, 1, budget)
+	set.setSource(6, false, budget)
 	require.False(t, set.hasVersion("0", version))
 	require.True(t, budget.TryAcquire(slotCount))
 }

@@ -53,10 +53,14 @@ func (t transfer) importRows(ctx context.Context, rows []wire.FeedRow) ([]*wire.
 	if receiver, isReceiver := t.sink.(chunkReceiver); isReceiver {
 		waitForPushedChunks(ctx, receiver, rows)
 	}
+	// A chunk costs little CPU time, so the disks need more in flight. More entries would lengthen the commits that clients' writes
+	// share, but none waits for a lost source.
+	own := t.config.FindSource(t.caller.NodeID)
+	isLost := own != nil && own.IsLost
 	for _, isChunkPass := range []bool{true, false} {
 		group, groupContext := errgroup.WithContext(ctx)
 		for _, batch := range splitIntoBatches(rows, isChunkPass) {
-			releaseSlot := t.window.acquireSlot(t.regulator.getLevel(), isChunkPass)
+			releaseSlot := t.window.acquireSlot(t.regulator.getLevel(), isChunkPass || isLost)
 			group.Go(func() error {
 				defer releaseSlot()
 				startedAt := time.Now()
@@ -68,8 +72,8 @@ func (t transfer) importRows(ctx context.Context, rows []wire.FeedRow) ([]*wire.
 				if err == nil {
 					t.regulator.recordBatch(batch, time.Since(startedAt))
 				}
-				if isChunkPass && len(imported) > 0 {
-					t.window.recordChunk(time.Since(startedAt))
+				if len(imported) > 0 {
+					t.window.recordBatch(time.Since(startedAt))
 				}
 				mutex.Lock()
 				defer mutex.Unlock()

@@ -11,16 +11,16 @@ import (
 const (
 	// At the least effort, one batch uses a processor while two more are on the network or in an fsync.
 	batchConcurrency = 3
-	// A chunk costs little CPU time, so its disks and link need more in flight. While chunks take less than
-	// maxFastChunkDuration, they have the window of fastChunkLevel, which then cannot bring them near their timeout.
-	fastChunkLevel       = 2
-	maxFastChunkDuration = 200 * time.Millisecond
+	// A transfer that may widen its window has that of wideLevel while its batches take less than maxFastDuration. The
+	// additional ones then cannot bring them near their timeout.
+	wideLevel       = 2
+	maxFastDuration = 200 * time.Millisecond
 )
 
 // batchWindow limits the batches that one transfer has in flight.
 type batchWindow struct {
-	slots         *semaphore.Weighted
-	hasFastChunks atomic.Bool // The last chunk that was fetched took less than maxFastChunkDuration.
+	slots  *semaphore.Weighted
+	isFast atomic.Bool // The last batch that was fetched took less than maxFastDuration.
 }
 
 func newBatchWindow() *batchWindow {
@@ -29,15 +29,15 @@ func newBatchWindow() *batchWindow {
 
 // acquireSlot waits until a batch may start at the regulator's level. It needs no context, because each batch ends promptly
 // once that of the transfer has.
-func (w *batchWindow) acquireSlot(level int, isChunk bool) (release func()) {
-	if isChunk && w.hasFastChunks.Load() {
-		level = max(level, fastChunkLevel)
+func (w *batchWindow) acquireSlot(level int, mayWiden bool) (release func()) {
+	if mayWiden && w.isFast.Load() {
+		level = max(level, wideLevel)
 	}
 	weight := int64(1) << (maxLevel - level)
 	_ = w.slots.Acquire(context.Background(), weight) // The context never ends.
 	return func() { w.slots.Release(weight) }
 }
 
-func (w *batchWindow) recordChunk(duration time.Duration) {
-	w.hasFastChunks.Store(duration < maxFastChunkDuration)
+func (w *batchWindow) recordBatch(duration time.Duration) {
+	w.isFast.Store(duration < maxFastDuration)
 }

@@ -12,11 +12,11 @@ import (
 )
 
 // countAdmittedBatches returns how many batches the window admits at once.
-func countAdmittedBatches(window *batchWindow, isChunk bool) int64 {
+func countAdmittedBatches(window *batchWindow, mayWiden bool) int64 {
 	var admittedCount atomic.Int64
 	for range 100 {
 		go func() {
-			defer window.acquireSlot(0, isChunk)()
+			defer window.acquireSlot(0, mayWiden)()
 			admittedCount.Add(1)
 			time.Sleep(time.Second)
 		}()
@@ -26,14 +26,14 @@ func countAdmittedBatches(window *batchWindow, isChunk bool) int64 {
 	return admittedCount.Load()
 }
 
-func TestWindowOfChunksGrowsOnlyWhileTheyAreFast(t *testing.T) {
+func TestWindowWidensOnlyWhileBatchesAreFast(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		window := newBatchWindow()
 		require.EqualValues(t, batchConcurrency, countAdmittedBatches(window, true))
-		window.recordChunk(maxFastChunkDuration / 2)
-		require.EqualValues(t, batchConcurrency<<fastChunkLevel, countAdmittedBatches(window, true))
+		window.recordBatch(maxFastDuration / 2)
+		require.EqualValues(t, batchConcurrency<<wideLevel, countAdmittedBatches(window, true))
 		require.EqualValues(t, batchConcurrency, countAdmittedBatches(window, false))
-		window.recordChunk(maxFastChunkDuration)
+		window.recordBatch(maxFastDuration)
 		require.EqualValues(t, batchConcurrency, countAdmittedBatches(window, true))
 	})
 }
