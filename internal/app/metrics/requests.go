@@ -62,6 +62,9 @@ var clientMethods = [...]struct {
 	wire.MethodExport:     {"export", kindOther},
 	wire.MethodImport:     {"import", kindOther},
 	wire.MethodChangeWait: {"change_wait", kindOther},
+
+	wire.MethodGetVersion:    {"get_version", kindRead},
+	wire.MethodChangeVersion: {"change_version", kindWrite},
 }
 
 // latencyBounds run from 50 µs to 13 s.
