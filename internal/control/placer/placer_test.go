@@ -246,6 +246,22 @@ func TestRebalanceContinuesOnAnotherPlacer(t *testing.T) {
 	assert.Empty(t, placer.PlanRebalance(f.TakeSnapshot()).Moves)
 }
 
+func TestRebalanceUnderLoadStartsOneMovePerNodeAndPass(t *testing.T) {
+	f := newFixture(t, 6, placer.DefaultMovesPerNode)
+	f.addBuckets(100, "n0", "n1", "n2")
+	for partitionID, report := range f.view["n0"].Copies {
+		report.RequestRate = 10
+		f.view["n0"].Copies[partitionID] = report
+	}
+	plan, err := f.StartRebalance(f.Context(), 0)
+	require.NoError(t, err)
+	require.Len(t, f.runPass(), 3)
+	require.Len(t, f.runPass(), 6)
+	f.setMovesPerNode(4 * placer.DefaultMovesPerNode)
+	require.Len(t, f.runPass(), 18)
+	require.Equal(t, len(plan.Moves), f.runToCompletion())
+}
+
 func TestRepeatedRebalanceKeepsTheLaterMovesOfMovingBuckets(t *testing.T) {
 	f := newFixture(t, 9, 16)
 	f.addBuckets(12, "n0", "n1", "n2")

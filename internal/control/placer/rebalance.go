@@ -11,6 +11,9 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
+// minPacedRequestRate is the mean requests per second and node from which a rebalance starts its moves gradually.
+const minPacedRequestRate = 10
+
 // RebalanceRecord is the directory's record of the rebalance in progress. The plan is only in the leader's memory; a new
 // leader plans again from what has moved so far.
 type RebalanceRecord struct {
@@ -107,7 +110,7 @@ func newRebalance(record RebalanceRecord, snapshot *monitor.Snapshot, plan place
 // A move that is aborted is not started again.
 func (p *pass) planRebalance(current *rebalance) {
 	p.countMoves()
-	configs := indexConfigs(p.Configs)
+	configs, startLimit, startCounts := indexConfigs(p.Configs), p.computeStartLimit(), map[routing.NodeID]int{}
 	current.moves = slices.DeleteFunc(current.moves, func(move *plannedMove) bool {
 		config, destination := configs[move.PartitionID], p.byID[move.To]
 		switch {
@@ -126,7 +129,7 @@ func (p *pass) planRebalance(current *rebalance) {
 		case len(p.actions) >= maxActionCount || p.isDeferred(move.PartitionID):
 		case p.limits.MovesPerNode == 0:
 			p.waitReasons[""] = pausedReason
-		case destination.IsBusy || p.isAtLimit(move.From):
+		case destination.IsBusy || p.isAtLimit(move.From) || max(startCounts[move.From], startCounts[move.To]) >= startLimit:
 		case destination.IsDown:
 			p.waitReasons[""] = fmt.Sprintf("destination %s is down", move.To)
 		case p.GetHealth(config) != adminapi.HealthOK:
@@ -137,10 +140,25 @@ func (p *pass) planRebalance(current *rebalance) {
 			return true
 		default:
 			p.startMove(action{planned: move}, config, move.From, destination, current.record.SwitchAt)
+			startCounts[move.From]++
+			startCounts[move.To]++
 		}
 		return false
 	})
 	current.hasCellUpdates = len(current.moves) == 0 && p.planCellUpdates()
+}
+
+// computeStartLimit returns how many moves of a rebalance one pass may start from or to one node. The config changes, handshakes
+// and fsyncs of a move are outside the budget for background work, so a burst of small moves would delay clients.
+func (p *pass) computeStartLimit() int {
+	requestRate := 0.0
+	for _, config := range p.Configs {
+		requestRate += p.GetLoad(config).RequestRate
+	}
+	if requestRate < minPacedRequestRate*float64(len(p.candidates)) {
+		return p.limits.MovesPerNode
+	}
+	return (p.limits.MovesPerNode + DefaultMovesPerNode - 1) / DefaultMovesPerNode
 }
 
 // planCellUpdates records the current cells in each idle partition whose clients would then prefer other sources, as one of an
