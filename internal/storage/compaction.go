@@ -66,7 +66,7 @@ func (s *Store) compactSegments(ctx context.Context, isIdle bool) error {
 			continue
 		}
 		// The limit falls as space returns. A relocation that cannot finish would only take space.
-		if candidate.getLiveFraction() >= s.getLiveFractionLimit() || candidate.liveBytes > 0 && s.checkFloor(ClassReclaim, candidate.liveBytes) != nil {
+		if candidate.getLiveFraction() >= s.getLiveFractionLimit() || !s.hasRelocationSpace(&candidate) {
 			continue
 		}
 		if err := s.relocateRows(ctx, candidate); err != nil {
@@ -206,6 +206,7 @@ func (s *Store) deleteSegments(segments []seglog.SegmentID) error {
 			return err
 		}
 		s.counters.compactedSegmentCount.Add(1)
+		delete(s.measuredSegments, segment)
 	}
 	s.sampleSpace()
 	return nil

@@ -7,19 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
-	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
-
-// allowRefusedDelete skips the test if err, the result of a delete, shows the known issue.
-func allowRefusedDelete(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		require.Equal(t, wire.CodeDiskFull, wire.GetCode(err), "%v", err)
-	}
-	knownbug.AllowFailure(t, "Compaction on a full disk can take the space of deletes", func(t require.TestingT) { require.NoError(t, err) })
-}
 
 // A relocation writes its rows to the index again. With long keys and no bodies, that takes more than the segment frees.
 func TestCompactionOfNearlyLiveSegmentLeavesSpaceForDeletes(t *testing.T) {
@@ -44,7 +32,7 @@ func TestCompactionOfNearlyLiveSegmentLeavesSpaceForDeletes(t *testing.T) {
 			time.Sleep(spaceSampleInterval * 3 / 2)
 		}
 		time.Sleep(time.Minute + spaceSampleInterval/4)
-		allowRefusedDelete(t, putEntry(f.Store, testSource, buildTombstone(formatKey(40), 2), nil))
+		require.NoError(t, putEntry(f.Store, testSource, buildTombstone(formatKey(40), 2), nil))
 	})
 }
 

@@ -157,7 +157,11 @@ func TestIndexCompactionWithoutSpaceIsPostponed(t *testing.T) {
 		disk.fillDisk()
 		for index := 0; f.importing.lastSpaceFailure.Load() == nil; index++ {
 			require.Less(t, index, 1000, "no compaction of the index ran out of space")
-			allowRefusedDelete(t, putEntry(f.Store, testSource, buildTombstone(fmt.Sprint(index*7%keyCount, strings.Repeat("k", 500)), 2), nil))
+			f.runUpdate(func(transaction *Transaction) error {
+				transaction.AllowClass(ClassReclaim) // These tombstones free nothing, so they use up the space of deletes.
+				_, err := transaction.PutEntry(testSource, buildTombstone(fmt.Sprint(index*7%keyCount, strings.Repeat("k", 500)), 2), nil)
+				return err
+			})
 			require.NoError(t, f.flushIndex())
 			time.Sleep(spaceSampleInterval)
 			synctest.Wait() // The sample may start a compaction, whose output takes the space of deletes until it ends.

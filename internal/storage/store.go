@@ -84,8 +84,9 @@ type Store struct {
 	stampLock           chan struct{}       // Serializes RenewStamp.
 
 	maintenanceSignal chan struct{}
-	maintenanceSlot   *semaphore.Weighted // Serializes reclaimSpace.
-	removalCursor     []byte              // Of sweepRemovals. Guarded by maintenanceSlot.
+	maintenanceSlot   *semaphore.Weighted                  // Serializes reclaimSpace.
+	removalCursor     []byte                               // Of sweepRemovals. Guarded by maintenanceSlot.
+	measuredSegments  map[seglog.SegmentID]measuredSegment // Guarded by maintenanceSlot.
 	stopBackground    context.CancelFunc
 	background        sync.WaitGroup
 	pipeline          sync.WaitGroup
@@ -111,6 +112,7 @@ func Open(options Options) (*Store, error) {
 		failed:            make(chan struct{}),
 		stampLock:         make(chan struct{}, 1),
 		maintenanceSignal: make(chan struct{}, 1),
+		measuredSegments:  map[seglog.SegmentID]measuredSegment{},
 		maintenanceSlot:   semaphore.NewWeighted(1),
 	}
 	s.SetUtilization(0)
