@@ -231,7 +231,7 @@ func (s *Store) runTransaction(fn func(*Transaction) error, mode updateMode) (*g
 	}
 	if mode.isLazy {
 		if open.updateCount == 0 && !hadFrame && open.hasFrame() {
-			a.lazyTimer.Reset(max(minLazyDelay, lazyDelaySyncCount*s.GetSyncLatency()))
+			a.lazyTimer.Reset(max(minLazyDelay, s.pacing.Load().lazyDelay, lazyDelaySyncCount*s.GetSyncLatency()))
 		}
 		return open, err
 	}
