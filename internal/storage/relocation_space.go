@@ -26,7 +26,10 @@ func (s *Store) measureMetadata(segment *segmentUsage) int64 {
 		measured = measuredSegment{totalBytes: segment.totalBytes}
 		task := s.budget.StartTask(nil)
 		defer task.EndSlice()
-		for frame := range s.log.IterateFrames(seglog.NewPosition(segment.id, 0)) { // The relocation meets any error again.
+		for frame, err := range s.log.IterateFrames(seglog.NewPosition(segment.id, 0)) {
+			if err != nil {
+				return 0 // The relocation meets the error again.
+			}
 			task.YieldIfDue()
 			measured.metadataBytes += int64(len(frame.Metadata))
 		}
