@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -77,6 +78,7 @@ func TestShardsAndInjectorCoordinateWithoutAStartTime(t *testing.T) {
 	requirePromisesHeldWithoutOutage(t, first.Check)
 	require.Equal(t, 7, first.Load.SampledServerCount)
 	require.Len(t, first.Load.Network.PeerCounts, 7)
+	require.Positive(t, slices.Max(first.Load.Network.AcceptedCounts))
 	require.Greater(t, first.Load.Network.PacketCount, first.Load.Network.PeerWriteCount)
 	require.Positive(t, first.Load.Network.PeerWriteCount)
 	var text strings.Builder

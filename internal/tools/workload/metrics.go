@@ -39,6 +39,10 @@ func readMetricsUsage(ctx context.Context, endpoint string, timeout time.Duratio
 			read.memoryBytes = int64(value)
 		case name == "reelstore_active_peers":
 			read.peerCount = value
+		case name == "reelstore_connections":
+			read.acceptedCount = value
+		case name == "reelstore_peer_connections":
+			read.dialedCount = value
 		case counterPattern.MatchString(name):
 			read.counters[series] = value
 		}

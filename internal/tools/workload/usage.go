@@ -32,7 +32,9 @@ type usage struct {
 	counters    map[string]float64 // By the name and labels of their metric.
 	memoryBytes int64
 	peerCount   float64
-	peakCores   float64 // Over metricsPollInterval. Set only by sampleUsage.
+	// The connections that a node has accepted, and those that it has dialed. sampleUsage returns the highest.
+	acceptedCount, dialedCount float64
+	peakCores                  float64 // Over metricsPollInterval. Set only by sampleUsage.
 }
 
 func readProcessUsage(pid int) (read usage, err error) {
@@ -62,6 +64,7 @@ func (r *run) sampleUsage(ctx context.Context, interval time.Duration, read func
 			}
 			sampleCount++
 			total.peerCount += (current.peerCount - total.peerCount) / sampleCount
+			total.acceptedCount, total.dialedCount = max(total.acceptedCount, current.acceptedCount), max(total.dialedCount, current.dialedCount)
 			previous, total.memoryBytes = &current, max(total.memoryBytes, current.memoryBytes)
 			if elapsed, coreSeconds := offset-windowStart, total.counters[coreSecondsCounter]; elapsed >= min(metricsPollInterval, end) {
 				total.peakCores = max(total.peakCores, (coreSeconds-windowCoreSeconds)/elapsed.Seconds())
@@ -117,7 +120,8 @@ func (s *usageSamplers) createNetworkRecorder(index int) func(usage) {
 		packetCount := total.counters[`reelstore_network_packets_total{direction="received"}`] + total.counters[`reelstore_network_packets_total{direction="sent"}`]
 		s.load.AddUsage(&report.ServerUsage{Counters: total.counters, Network: report.NetworkUsage{PacketCount: convertBool(isFirstOnHost) * packetCount,
 			ClientWriteCount: total.counters[`reelstore_socket_writes_total{party="client"}`], PeerWriteCount: total.counters[`reelstore_socket_writes_total{party="peer"}`],
-			PeerMessageCount: total.counters[`reelstore_messages_sent_total{party="peer"}`], PeerCounts: []float64{total.peerCount}}})
+			PeerMessageCount: total.counters[`reelstore_messages_sent_total{party="peer"}`], PeerCounts: []float64{total.peerCount},
+			AcceptedCounts: []float64{total.acceptedCount}, DialedCounts: []float64{total.dialedCount}}})
 	}
 }
 
