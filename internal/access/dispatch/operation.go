@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -36,7 +37,8 @@ type call struct {
 	decodeReply func(header, body []byte) error
 
 	extraHedgeDelay  time.Duration // For a request that is larger than is usual in its class.
-	isRefresh        bool          // A lookup that should not always go to the same node.
+	minHedgeDelay    time.Duration
+	isRefresh        bool // A lookup that should not always go to the same node.
 	isConditional    bool
 	isAmongSmallPuts bool // A put whose body reaches minPacedBodySize only with those of the others in flight.
 	isInRound        bool // The caller has waited for the bucket's next round.
@@ -46,6 +48,8 @@ type call struct {
 	isForwarded bool
 	// preferred can serve a write in fewer rounds than the other candidates; see write_affinity.go. It may be nil.
 	preferred *server
+	// preferredVersion is the config version from which preferred counts. A client that is pinned to an older one must reach the sources that redirect.
+	preferredVersion uint64
 	// pinned has state that the call needs, and so gets the first attempt unless it is unreachable. It may be nil.
 	pinned *server
 	// servedBy, replySize and replyBuffer, which may hold the reply's body, are set when the call succeeds.
@@ -59,8 +63,9 @@ type call struct {
 // attemptResult is the end of one attempt, or of a config refresh if server is nil.
 type attemptResult struct {
 	candidate
-	configVersion uint64       // The version that the attempt named.
-	status        *wire.Status // nil if there was no answer.
+	configVersion uint64        // The version that the attempt named.
+	status        *wire.Status  // nil if there was no answer.
+	latency       time.Duration // Of an answer.
 	transportErr  error
 	isRetry       bool
 	isHedge       bool      // It was sent while another attempt was outstanding.
@@ -239,27 +244,25 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	o.outstanding = append(o.outstanding, chosen.server)
 	request := rpc.Request{Method: c.method, Header: wire.Encode(c.message), Body: c.body, Timeout: c.deadline.Sub(now) + o.link.getTransitAllowance() + o.nodeTransit.getAllowance(),
 		IsBulk: c.isBulk, Flow: c.bucketName, IsContinuation: c.method == wire.MethodPut, IsRetry: isRetry, Buffer: c.buffer.Share(), BodyChecksums: c.bodyChecksums}
-	attempt.StartedAt = chosen.server.endpoint.BeginRequest()
+	attempt.StartedAt = time.Now()
+	sent := health.Request{SentAt: attempt.StartedAt}
+	if c.class == classPut {
+		sent.Kind = health.KindWrite
+	}
+	chosen.server.endpoint.BeginRequest(sent)
 	// The callback outlives the operation if a hedge wins, so it must not retain the call and its body.
-	dispatcher, results, class, extraDelay := o.dispatcher, o.results, c.class, c.extraHedgeDelay
-	delays, isInlinePut := o.getHedgeDelays(), o.link != nil && o.link.isInlinePut
+	dispatcher, results, isInlinePut := o.dispatcher, o.results, o.link != nil && o.link.isInlinePut
 	dispatcher.options.Transport.Send(attempt.Address, request, func(response rpc.Response, err error) {
 		result := &attemptResult{candidate: chosen, configVersion: attempt.ConfigVersion, isRetry: isRetry, isHedge: isHedge, transportErr: err,
 			body: response.Body, buffer: response.Buffer}
-		dispatcher.recordLiveness(chosen.server, attempt.StartedAt, response.IsLocal, err)
+		dispatcher.recordLiveness(chosen.server, sent, response.IsLocal, err)
 		if err == nil {
 			now := time.Now()
 			result.status, _ = wire.DecodeResponse(response, &result.header)
+			result.latency = now.Sub(attempt.StartedAt)
 			dispatcher.recordAnswer(served, result, now)
-			if isInlinePut && result.status.Code == wire.CodeOK && now.Sub(attempt.StartedAt) > pacedTransitTime {
+			if isInlinePut && result.status.Code == wire.CodeOK && result.latency > pacedTransitTime {
 				dispatcher.probeLinkQueue(chosen.server, now)
-			}
-			if chosen.isConnected && (class == classRead || class == classLookup) {
-				dispatcher.peakLatency.recordLatency(now.Sub(attempt.StartedAt), now)
-			}
-			// Handshakes and standing queues have their own allowances.
-			if result.status.Code == wire.CodeOK && chosen.isConnected && chosen.server.hedgeForbiddenUntil.isBefore(now) {
-				delays.recordLatency(class, now.Sub(attempt.StartedAt)-extraDelay)
 			}
 		}
 		if dispatcher.options.OnAttempt != nil {
@@ -271,13 +274,14 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	})
 }
 
-// recordLiveness records what the end of the request sent at startedAt shows about target. A local refusal shows nothing.
-func (d *Dispatcher) recordLiveness(target *server, startedAt time.Time, isLocal bool, transportErr error) {
+// recordLiveness records what the end of the request sent shows about target. A local refusal shows nothing.
+func (d *Dispatcher) recordLiveness(target *server, sent health.Request, isLocal bool, transportErr error) {
 	if isLocal {
 		target.endpoint.CancelRequest()
 		return
 	}
-	now := startedAt.Add(target.endpoint.EndRequest(startedAt, transportErr == nil))
+	now := time.Now()
+	target.endpoint.EndRequest(sent, now, 0, transportErr == nil)
 	if transportErr == nil {
 		d.connections.setListed(target, true)
 		target.avoidedUntil.update(false, now)
@@ -288,6 +292,7 @@ func (d *Dispatcher) recordLiveness(target *server, startedAt time.Time, isLocal
 // recordAnswer caches the config and the hints of an answer to a request that named the route served.
 func (d *Dispatcher) recordAnswer(served *route, result *attemptResult, now time.Time) {
 	status := result.status
+	d.applySilenceReports(status.Hints, now.Add(-result.latency), now)
 	if status.Config != nil {
 		served = d.getRoute(status.Config)
 	}
@@ -333,6 +338,7 @@ func (o *operation) handleResult(result *attemptResult, now time.Time) (configVe
 		failure = o.adoptNewestRoute(now)
 		return 0, failure, failure != nil
 	}
+	o.recordLatency(result, now)
 	status := result.status
 	switch {
 	case status == nil:
@@ -345,11 +351,14 @@ func (o *operation) handleResult(result *attemptResult, now time.Time) (configVe
 		}
 	}
 	configVersion = max(result.configVersion, status.Config.GetVersion())
-	if status.Code == wire.CodeOK {
-		o.call.servedBy, o.call.replySize, o.call.replyBuffer = result.server, len(result.header)+len(result.body), result.buffer
+	if status.Code == wire.CodeOK || status.Code == wire.CodeNotFound {
 		for _, overtaken := range o.outstanding[:index] {
 			o.recordOvertaken(overtaken, now)
 		}
+		o.refundDials(now)
+	}
+	if status.Code == wire.CodeOK {
+		o.call.servedBy, o.call.replySize, o.call.replyBuffer = result.server, len(result.header)+len(result.body), result.buffer
 		if index > 0 && index == len(o.outstanding) {
 			o.recordHedgeSuccess(now)
 		}
