@@ -59,7 +59,7 @@ func (c *fakeCluster) GetStatus(context.Context, adminapi.StatusRequest) (*admin
 	status := &adminapi.Status{Health: adminapi.HealthDegraded, ObservedAt: time.Now(), ObservedBy: "node-1", IsDirectoryAvailable: true,
 		BucketCount: 20_000, DegradedCount: 1, Drains: c.drains,
 		Standbys: []adminapi.Standby{{Name: "copy", State: adminapi.StandbyFollowing, LagSeconds: 12.34, Origin: markupText}},
-		Buckets: []adminapi.BucketSummary{{Name: "clips", Condition: adminapi.Condition{Health: adminapi.HealthDegraded, Reason: markupText}}}}
+		Buckets:  []adminapi.BucketSummary{{Name: "clips", Condition: adminapi.Condition{Health: adminapi.HealthDegraded, Reason: markupText}}}}
 	for index := range 1000 {
 		node := adminapi.Node{State: adminapi.NodeUp, SourceCount: 60, RequestRate: float64(index * 37 % 500),
 			Traffic: adminapi.Traffic{ReadsPerSecond: 250, WritesPerSecond: 15, P50Micros: 800, P99Micros: 9000}}
