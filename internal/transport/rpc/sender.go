@@ -26,8 +26,9 @@ type frame struct {
 	isRetry      bool
 	isDeferrable bool
 	id           uint32
-	deadline     timestamp // When a request expires or a throttle ends.
-	deferredAt   timestamp // When pacing began to hold the frame, or 0.
+	deadline     timestamp     // When a request expires or a throttle ends.
+	deferredAt   timestamp     // When pacing began to hold the frame, or 0.
+	inputDelay   time.Duration // Of a response.
 	header, body []byte
 	buffer       BodyBuffer
 	recipient    Recipient
