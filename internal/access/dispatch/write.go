@@ -14,8 +14,6 @@ import (
 const (
 	putDelayPerByte  = 50 * time.Nanosecond
 	putDelayPerChunk = 100 * time.Microsecond
-	// An early hedge of a conditional put would be a second proposer, and preempt the first.
-	conditionalPutDelay = 30 * time.Millisecond
 )
 
 // WriteOptions modify a write.
@@ -254,9 +252,7 @@ func (d *Dispatcher) checkSamePartition(bucket, sourceKey, key string) error {
 func (d *Dispatcher) putEntry(ctx context.Context, bucket string, request *wire.PutRequest, inline []byte, issued *issuedToken, deadline time.Time) (WriteResult, error) {
 	c := createPutCall(request, inline)
 	c.bucketName, c.deadline = bucket, deadline
-	if d.options.PinConfig == nil { // The puts of a pinned client must also reach the sources that redirect.
-		c.preferred = issued.issuer
-	}
+	c.preferred, c.preferredVersion = issued.issuer, issued.configVersion
 	execute := d.executeCall
 	if !request.Entry.IsInline() {
 		execute = d.executeUploadStep
@@ -285,7 +281,7 @@ func createPutCall(request *wire.PutRequest, inline []byte) *call {
 		body: inline, isConditional: request.Token.WriterID != 0}
 	c.extraHedgeDelay = computePutDelay(&request.Entry, inline)
 	if c.isConditional {
-		c.extraHedgeDelay += conditionalPutDelay
+		c.minHedgeDelay = minProposalHedgeDelay
 	}
 	return c
 }
