@@ -268,9 +268,9 @@ func (d *Dispatcher) putEntry(ctx context.Context, bucket string, request *wire.
 func (d *Dispatcher) createTokenCall(bucket string, request *wire.TokenRequest) *call {
 	c := &call{method: wire.MethodToken, class: classRead, key: request.Key, message: request, request: request}
 	if d.IsVersioned(bucket) && !object.IsHiddenKey(request.Key) && request.Write != wire.WriteNothing {
-		c.class, c.extraHedgeDelay = classPut, conditionalPutDelay
+		c.class, c.minHedgeDelay = classPut, minProposalHedgeDelay
 		if d.selectRaceCoordinator(bucket, request.Key) != nil {
-			c.extraHedgeDelay = versionedWriteDelay
+			c.minHedgeDelay = versionedWriteDelay
 		}
 	}
 	return c
