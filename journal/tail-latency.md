@@ -8,3 +8,4 @@ One machine cannot answer these, because the cost of a packet, of a wake-up and 
 1. Where does a request's time go, and what does each deliberate delay cost? Do cells make a fault cost more than in `3f307f1`?
 2. The hosts' stalls dominate. Do earlier hedges, or routing around stalled machines, hide them? What do fewer fsyncs and wake-ups gain, and does poll moderation pay near saturation?
 3. What does each resulting change gain by itself, and would asking two sources at once gain more?
+4. A few stalled machines cause most slow requests. Does it pay to route around those that report reading their requests late?
