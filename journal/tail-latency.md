@@ -9,3 +9,5 @@ One machine cannot answer these, because the cost of a packet, of a wake-up and 
 2. The hosts' stalls dominate. Do earlier hedges, or routing around stalled machines, hide them? What do fewer fsyncs and wake-ups gain, and does poll moderation pay near saturation?
 3. What does each resulting change gain by itself, and would asking two sources at once gain more?
 4. A few stalled machines cause most slow requests. Does it pay to route around those that report reading their requests late?
+5. The same with stalls that are injected on three servers, because the hosts were quiet. What causes the slow seconds on quiet hosts?
+6. Does the tail stay flat on 90 servers, without and with the events? Does the routing around stalls pay on that many hosts? 18 servers lose a sixth of their capacity to the events.
