@@ -270,7 +270,7 @@ func (d *Dispatcher) createTokenCall(bucket string, request *wire.TokenRequest) 
 	if d.IsVersioned(bucket) && !object.IsHiddenKey(request.Key) && request.Write != wire.WriteNothing {
 		c.class, c.minHedgeDelay = classPut, minProposalHedgeDelay
 		if d.selectRaceCoordinator(bucket, request.Key) != nil {
-			c.minHedgeDelay = versionedWriteDelay
+			c.extraHedgeDelay = versionedWriteDelay
 		}
 	}
 	return c
