@@ -21,6 +21,7 @@ import (
 // DefaultTimeout applies to requests that take one round trip and at most one fsync.
 const DefaultTimeout = 2 * time.Second
 
+// probeTimeout is how much longer than its hedge delay a transfer waits for a source, which may be busy with other transfers.
 const probeTimeout = 50 * time.Millisecond
 
 // Caller is one node's connection to its peers.
@@ -144,7 +145,7 @@ func (c *Caller) SelectResponsive(ctx context.Context, config *routing.Config, s
 	now := time.Now()
 	responsive := set & config.SelectSources(func(source *routing.Source) bool { return c.GetEndpoint(source).IsResponsive(now) })
 	if unknown := c.SelectReachable(config, set) &^ responsive; unknown != 0 {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		ctx, cancel := context.WithTimeout(ctx, c.computeHedgeDelay(config, unknown)+probeTimeout)
 		defer cancel()
 		replies, _ := c.Probe(ctx, config, unknown, nil) // The transfer meets any error again.
 		responsive |= replies.Responders
