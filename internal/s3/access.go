@@ -20,7 +20,7 @@ func (r *request) hasRightOnName(bucket string, right directory.Right) bool {
 }
 
 func (r *request) isAuthorized(config *routing.Config, right directory.Right) bool {
-	return r.hasRight(config, right) || right == readRight && config.Settings.IsPublicRead
+	return directory.IsAuthorized(r.accessKey, config, right)
 }
 
 // authorizeClient looks bucket up, and checks right on it. It also returns the config with a denial. This node's copy of

@@ -15,6 +15,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/flow/health"
+	"github.com/reelhouse/reelstore/internal/flow/retry"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -85,7 +86,7 @@ type Dispatcher struct {
 	lookups              lookupGroup
 	prefetch             prefetchState
 	namedRequests        usageMeter
-	budget               retryBudget
+	budget               retry.Budget
 	dialBudget           dialBudget
 	writeAffinities      writeAffinities
 	nextHedgeDialAt      atomicTime

@@ -152,7 +152,7 @@ func (d *Dispatcher) runOperation(ctx context.Context, c *call, start *route) (u
 		o.partition.waitForRound(ctx)
 	}
 	now := time.Now()
-	o.isBusyClient = d.budget.recordRequest(now)
+	o.isBusyClient = d.budget.RecordRequest(now)
 	o.cacheNodes = o.listCacheNodes(ctx, now)
 	o.planConnections(now)
 	now, failure := o.enterWindow(ctx, now)

@@ -122,7 +122,7 @@ func (o *operation) startNextAttempt(ctx context.Context, now time.Time) *wire.S
 		o.nextAttemptAt = startAt
 		return nil
 	}
-	if o.needsBudget && !o.dispatcher.budget.withdrawRetry(now) {
+	if o.needsBudget && !o.dispatcher.budget.WithdrawRetry(now) {
 		isOverloaded := o.hasFailedWith(wire.CodeOverloaded)
 		if isOverloaded && len(o.outstanding) == 0 {
 			return o.lastFailure

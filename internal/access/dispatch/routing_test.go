@@ -216,7 +216,9 @@ func TestSpentBudgetDoesNotStallAHealthyBucket(t *testing.T) {
 		cluster.script = answerFrom(refuseWith(wire.CodeUnavailable), "a", "b")
 		for range 20 {
 			dispatcher := cluster.createDispatcher(Options{})
-			dispatcher.budget.surplus, dispatcher.budget.decayedAt = -budgetReserve, time.Now()
+			for dispatcher.budget.WithdrawRetry(time.Now()) {
+				continue
+			}
 			require.Less(t, measureGet(t, dispatcher), 100*time.Millisecond)
 		}
 	})

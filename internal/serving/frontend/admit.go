@@ -119,7 +119,7 @@ func (f *Frontend) runRead(ctx context.Context, principal rpc.Principal, admitte
 
 func (f *Frontend) authorizeBucket(ctx context.Context, principal rpc.Principal, config *routing.Config, right directory.Right) error {
 	return f.authorizeKey(ctx, principal, config.Name, right, func(key *directory.AccessKey) bool {
-		return key.HasRight(config, right) || right == directory.RightRead && config.Settings.IsPublicRead
+		return directory.IsAuthorized(key, config, right)
 	})
 }
 

@@ -12,8 +12,12 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
+func validateGet(principal rpc.Principal, request *wire.GetRequest) error {
+	return cmp.Or(validateKey(principal, request.Key), validateRange(request.Range))
+}
+
 func (f *Frontend) serveGet(ctx context.Context, call *rpc.Call, request *wire.GetRequest) (wire.Reply, error) {
-	if err := cmp.Or(validateKey(call.Principal, request.Key), validateRange(request.Range)); err != nil {
+	if err := validateGet(call.Principal, request); err != nil {
 		return wire.Reply{}, err
 	}
 	admitted, err := f.admitRequest(ctx, call.Principal, request, directory.RightRead)

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
-	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/coordinator"
@@ -16,11 +15,11 @@ var _ dispatch.LocalReader = readCache{}
 
 // GetLocal implements dispatch.LocalReader. It declines a hot bucket, whose replies carry hints for the dispatcher.
 func (c readCache) GetLocal(ctx context.Context, config *routing.Config, key string, selected object.Range) (*dispatch.Object, error) {
-	f, self := c.frontend, rpc.Principal{IsPeer: true}
+	f := c.frontend
 	request := wire.GetRequest{Target: wire.Target{PartitionID: config.PartitionID, ConfigVersion: config.Version}, Key: key, Range: selected}
-	local, admitted := f.tryAdmitRequest(self, request.Target, directory.RightRead)
+	local, admitted := f.tryAdmitGet(rpc.Principal{IsPeer: true}, &request)
 	// Only a reply teaches the dispatcher a newer config.
-	if local == nil || admitted.config.Version != config.Version || f.isHot(config) || validateKey(self, key) != nil || validateRange(selected) != nil {
+	if local == nil || admitted.config.Version != config.Version || f.isHot(config) {
 		return nil, nil
 	}
 	get := &localGet{outcome: make(chan bool, 1)}

@@ -1,8 +1,6 @@
 package frontend
 
 import (
-	"cmp"
-
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/coordinator"
@@ -16,11 +14,11 @@ import (
 
 func (f *Frontend) tryServeGet(call *rpc.Call, requeue func(*rpc.Call)) (isTaken bool) {
 	var request wire.GetRequest
-	if _, err := request.UnmarshalMsg(call.Header); cmp.Or(err, validateKey(call.Principal, request.Key), validateRange(request.Range)) != nil {
+	if _, err := request.UnmarshalMsg(call.Header); err != nil {
 		return false
 	}
-	local, admitted := f.tryAdmitRequest(call.Principal, request.Target, directory.RightRead)
-	if local == nil || request.IsHeadOnly {
+	local, admitted := f.tryAdmitGet(call.Principal, &request)
+	if local == nil {
 		return false
 	}
 	get := &startedGet{frontend: f, call: call, requeue: requeue, local: local, admitted: admitted}
@@ -48,6 +46,14 @@ func (g *startedGet) HandleRead(isConfirmed bool) {
 	reply, err := g.frontend.completeGetReply(g.admitted, &g.Reply, g.Body, checkLiveness(g.admitted.config, &g.Reply.Entry))
 	reply.Buffer = g.buffer
 	sendReply(g.call, g.local, g.admitted, &reply, err)
+}
+
+// tryAdmitGet is tryAdmitRequest for a valid read of a body, from a client or from this node's gateway.
+func (f *Frontend) tryAdmitGet(principal rpc.Principal, request *wire.GetRequest) (*replica.Replica, admittedRequest) {
+	if request.IsHeadOnly || validateGet(principal, request) != nil {
+		return nil, admittedRequest{}
+	}
+	return f.tryAdmitRequest(principal, request.Target, directory.RightRead)
 }
 
 // tryAdmitRequest returns a nil replica unless this node has the named config, or a newer one, that is not overridden, and principal has right.
