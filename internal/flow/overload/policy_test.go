@@ -211,3 +211,18 @@ func TestSuspensionIsInProportionToTheLastTurn(t *testing.T) {
 	node.SuspendCredit(&quiet, 1, node.now)
 	require.InEpsilon(t, 10*busy.GetReturnTime().Sub(node.now), quiet.GetReturnTime().Sub(node.now), 0.1)
 }
+
+func TestSlowNodeRefusesOnlyTheLateInputThatWaitedInTheNetwork(t *testing.T) {
+	const arrivalInterval = 5 * time.Millisecond // A window has fewer than minLateInputCount.
+	for networkWait, isRefusalExpected := range map[time.Duration]bool{0: false, time.Second: true} {
+		node := newModelNode(200, 1, 0)
+		var outcome Decision
+		for flow := range uint64(time.Second / arrivalInterval) {
+			node.now = node.now.Add(arrivalInterval)
+			node.RecordInput(flow, time.Second)
+			node.ObserveQueue(node.now)
+			outcome = node.DecideRequest(&Request{Flow: flow, ReceivedAt: node.now, InputWait: time.Second, NetworkWait: networkWait})
+		}
+		require.Equal(t, Decision{IsRefused: isRefusalExpected, Scope: ScopeAllFlows}, outcome)
+	}
+}
