@@ -40,7 +40,6 @@ type scriptedAnswer struct {
 	isSilent     bool
 	isCorrupt    bool
 	delay        time.Duration
-	inputDelay   time.Duration
 }
 
 // fakeCluster is a Transport whose nodes a to h all know config. Every key holds testBody.
@@ -121,7 +120,6 @@ func (c *connection) Send(address string, request rpc.Request, done func(rpc.Res
 			response.Body[0] ^= 1
 		}
 	}
-	response.InputDelay = answer.inputDelay
 	time.AfterFunc(testLatency+answer.delay, func() { done(response, answer.transportErr) })
 }
 

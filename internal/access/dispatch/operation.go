@@ -255,7 +255,7 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	dispatcher.options.Transport.Send(attempt.Address, request, func(response rpc.Response, err error) {
 		result := &attemptResult{candidate: chosen, configVersion: attempt.ConfigVersion, isRetry: isRetry, isHedge: isHedge, transportErr: err,
 			body: response.Body, buffer: response.Buffer}
-		dispatcher.recordLiveness(chosen.server, sent, &response, err)
+		dispatcher.recordLiveness(chosen.server, sent, response.IsLocal, err)
 		if err == nil {
 			now := time.Now()
 			result.status, _ = wire.DecodeResponse(response, &result.header)
@@ -275,15 +275,14 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 }
 
 // recordLiveness records what the end of the request sent shows about target. A local refusal shows nothing.
-func (d *Dispatcher) recordLiveness(target *server, sent health.Request, response *rpc.Response, transportErr error) {
-	if response.IsLocal {
+func (d *Dispatcher) recordLiveness(target *server, sent health.Request, isLocal bool, transportErr error) {
+	if isLocal {
 		target.endpoint.CancelRequest()
 		return
 	}
 	now := time.Now()
 	target.endpoint.EndRequest(sent, now, 0, transportErr == nil)
 	if transportErr == nil {
-		target.endpoint.RecordInputDelay(now, response.InputDelay)
 		d.connections.setListed(target, true)
 		target.avoidedUntil.update(false, now)
 		target.aliveUntil.store(now.Add(aliveLifetime))

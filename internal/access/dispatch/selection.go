@@ -123,20 +123,15 @@ func (s *selection) considerSources() {
 	}
 	route, wallTime := s.operation.route, s.operation.dispatcher.options.Clock().UnixNano()
 	areShielded, thirdCopies := s.operation.areSourcesShielded(s.now), s.selectThirdCopies(wallTime)
-	stalling := s.selectStallingSources()
 	for index := range route.config.Sources {
-		cost := baseCost
-		if stalling.Contains(index) {
-			cost += costStalling
-		}
 		switch source := &route.config.Sources[index]; {
 		case areShielded && (!s.operation.avoidsDialing || !s.operation.dispatcher.options.Transport.IsConnected(source.Address)):
 		case source.IsWindowOpen(wallTime) && thirdCopies.Contains(index):
-			s.considerServer(route.servers[index], cost+costThirdCopy, false)
+			s.considerServer(route.servers[index], baseCost+costThirdCopy, false)
 		case source.IsWindowOpen(wallTime):
-			s.considerServer(route.servers[index], cost, false)
+			s.considerServer(route.servers[index], baseCost, false)
 		case source.ServesClients():
-			s.considerServer(route.servers[index], cost+costClosedWindow, false)
+			s.considerServer(route.servers[index], baseCost+costClosedWindow, false)
 		case s.operation.roundCount > 0:
 			// The source cannot serve under this config, but it may know the next one.
 			s.considerServer(route.servers[index], costLastResort, false)

@@ -23,7 +23,6 @@ func NewNodeCollector(n *node.Node, rpcServer *rpc.Server, peerPool *rpc.Pool) p
 		s.addGauge("storage_unreferenced_bytes", "Chunks that no object refers to: of running uploads, or waiting for their expiry.",
 			float64(n.Store.SumUnreferencedBytes()))
 		sampleReplicas(s, n.Replicas.ListReplicas())
-		s.addGauge("input_delay_seconds", "Mean time by which this node has lately read the requests of its peers late.", rpcServer.GetInputDelay().Seconds())
 		sampleConnections(s, rpcServer.GetStatistics())
 		sampleWebhooks(s, n.Webhooks.GetStatistics())
 		sampleStandbys(s, n.Standbys.GetStatistics())

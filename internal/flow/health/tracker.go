@@ -44,11 +44,10 @@ func (t *Tracker) GetEndpoint(name string) *Endpoint {
 // Endpoint is the health record of one server.
 type Endpoint struct {
 	// BacklogBytes is the size of the bodies that the server has not answered. The sender maintains it.
-	BacklogBytes             atomic.Int64
-	estimates                [kindCount]Estimate
-	records                  [kindCount]latencyRecord
-	isSlow                   atomic.Bool
-	inputDelay, inputDelayAt atomic.Int64
+	BacklogBytes atomic.Int64
+	estimates    [kindCount]Estimate
+	records      [kindCount]latencyRecord
+	isSlow       atomic.Bool
 
 	mutex            sync.Mutex
 	pacingAllowance  time.Duration // A decaying maximum of the answered requests' pacing delays.

@@ -9,12 +9,11 @@ import (
 )
 
 // SelectQuorum returns sources that would form a quorum, or all possible voters if there are too few. It takes this node,
-// then a cellmate unless that is slow, and then the fastest, unless that stalls. The messages to a cellmate share packets.
+// then a cellmate unless that is slow, and then the fastest. The messages to a cellmate share packets.
 func (c *Caller) SelectQuorum(config *routing.Config) routing.Set {
 	var buffer [routing.MaxSourceCount]int
 	order := c.SortByLatency(buffer[:0], config, config.GetPossibleVoters())
 	c.preferCellmate(order, config)
-	c.demoteStallingPeer(order, config)
 	var selected routing.Set
 	for _, index := range order {
 		if selected |= routing.NewSet(index); config.HasQuorum(selected) {
@@ -47,16 +46,5 @@ func (c *Caller) preferCellmate(order []int, config *routing.Config) {
 	if !c.GetEndpoint(&config.Sources[cellmate]).ShouldAvoid(now, c.GetEndpoint(&config.Sources[peers[0]]).EstimateLatency(now), rpc.GetRoundTrip(c.Transport)) {
 		copy(peers[1:], peers[:position])
 		peers[0] = cellmate
-	}
-}
-
-// demoteStallingPeer swaps the first two peers of order if the first stalls much more, and the second answers.
-func (c *Caller) demoteStallingPeer(order []int, config *routing.Config) {
-	if len(order) < 3 || config.Sources[order[0]].NodeID != c.NodeID {
-		return
-	}
-	now, first, second := time.Now(), c.GetEndpoint(&config.Sources[order[1]]), c.GetEndpoint(&config.Sources[order[2]])
-	if first.StallsMoreThan(second, now) && !second.ShouldAvoid(now, first.EstimateLatency(now), rpc.GetRoundTrip(c.Transport)) {
-		order[1], order[2] = order[2], order[1]
 	}
 }

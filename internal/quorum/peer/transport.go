@@ -48,7 +48,6 @@ func (t NodeTransport) Send(listedAddress string, request rpc.Request, done func
 			c.addBacklog(endpoint, -size)
 			err = t.checkDelivery(listedAddress, response, err)
 			endpoint.RecordOutcome(time.Now(), err == nil)
-			recordInputDelay(endpoint, &response, err)
 			if isTransfer {
 				t.recordTransfer(listedAddress, min(time.Since(sentAt), timeout), err)
 			}
@@ -68,17 +67,10 @@ func (t NodeTransport) Send(listedAddress string, request rpc.Request, done func
 		c.addBacklog(endpoint, -size)
 		err = t.checkDelivery(listedAddress, response, err)
 		latency := endpoint.EndRequest(sent, time.Now(), response.PacingDelay, err == nil)
-		recordInputDelay(endpoint, &response, err)
 		isComparable := method == wire.MethodVersions || method == wire.MethodReplicate || method == wire.MethodInstancePaxos
 		if isComparable && (err == nil || errors.Is(err, rpc.ErrTimeout)) {
 			endpoint.RecordSample(sent.Kind, latency)
 		}
 		done(response, err)
 	})
-}
-
-func recordInputDelay(endpoint *health.Endpoint, response *rpc.Response, err error) {
-	if err == nil {
-		endpoint.RecordInputDelay(time.Now(), response.InputDelay)
-	}
 }

@@ -35,7 +35,6 @@ type prefix struct {
 	timeout    time.Duration // What remained at sentAt of a request's timeout or of a throttle. For a response, its pacing delay.
 	sentAt     uint32        // The sender's monotonic clock in microseconds, modulo 2^32.
 	recipient  Recipient
-	inputDelay time.Duration // Replaces recipient in a response.
 }
 
 func (p *prefix) getPayloadSize() int { return p.headerSize + p.bodySize }
@@ -56,9 +55,6 @@ func (p *prefix) appendTo(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(p.bodySize))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(min(p.timeout.Microseconds(), math.MaxUint32)))
 	buffer = binary.BigEndian.AppendUint32(buffer, p.sentAt)
-	if p.kind == kindResponse {
-		return binary.BigEndian.AppendUint64(buffer, uint64(p.inputDelay.Microseconds()))
-	}
 	buffer = binary.BigEndian.AppendUint32(buffer, p.recipient.ClusterID)
 	return binary.BigEndian.AppendUint32(buffer, p.recipient.NodeHash)
 }
@@ -102,7 +98,7 @@ func (r *frameReader) readPrefix() (prefix, error) {
 	case kind == kindIntroduction && (headerSize != introductionSize || bodySize > 0):
 		return prefix{}, fmt.Errorf("introduction has a header of %d bytes and a body of %d, expected %d and 0", headerSize, bodySize, introductionSize)
 	}
-	p := prefix{
+	return prefix{
 		kind:       kind,
 		method:     Method(encoded[1]),
 		isRetry:    encoded[0]&retryFlag != 0,
@@ -111,13 +107,8 @@ func (r *frameReader) readPrefix() (prefix, error) {
 		bodySize:   int(bodySize),
 		timeout:    time.Duration(binary.BigEndian.Uint32(encoded[14:])) * time.Microsecond,
 		sentAt:     binary.BigEndian.Uint32(encoded[18:]),
-	}
-	if kind == kindResponse {
-		p.inputDelay = min(time.Duration(binary.BigEndian.Uint32(encoded[26:]))*time.Microsecond, maxInputDelay)
-	} else {
-		p.recipient = Recipient{binary.BigEndian.Uint32(encoded[22:]), binary.BigEndian.Uint32(encoded[26:])}
-	}
-	return p, nil
+		recipient:  Recipient{binary.BigEndian.Uint32(encoded[22:]), binary.BigEndian.Uint32(encoded[26:])},
+	}, nil
 }
 
 // readHeaderPrefix reads the start of the header without allocating. The result is valid until the next frame.

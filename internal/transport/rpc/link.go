@@ -83,7 +83,7 @@ func (l *link) encodeFrames(frames []frame) error {
 	for index := range frames {
 		f := &frames[index]
 		p := prefix{kind: f.kind, method: f.method, isRetry: f.isRetry, id: f.id, headerSize: len(f.header), bodySize: len(f.body),
-			sentAt: uint32(startedAt.Microseconds()), recipient: f.recipient, inputDelay: f.inputDelay}
+			sentAt: uint32(startedAt.Microseconds()), recipient: f.recipient}
 		if f.deadline != 0 {
 			now := getTimestamp()
 			if p.timeout, p.sentAt = max(f.deadline-now, 0), uint32(now.Microseconds()); p.timeout == 0 && f.kind == kindRequest {

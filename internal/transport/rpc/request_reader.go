@@ -23,20 +23,19 @@ const (
 
 // requestReader is the inputProcessor of a serverConnection.
 type requestReader struct {
-	connection         *serverConnection
-	server             *Server
-	session            *session
-	socket             *socket
-	frames             *frameReader
-	pooledPayload      *[]byte // Backs the payload that is being read, unless nil.
-	estimator          backlogEstimator
-	transit            transitEstimator
-	measuresInputDelay bool
-	preview            Preview
-	pausedUntil        timestamp // The pause begins when the backlog is consumed.
-	pauseTimer         *time.Timer
-	pauseTimerAt       timestamp
-	resumeCount        uint32 // Calls of Resume that have taken effect on the pause.
+	connection    *serverConnection
+	server        *Server
+	session       *session
+	socket        *socket
+	frames        *frameReader
+	pooledPayload *[]byte // Backs the payload that is being read, unless nil.
+	estimator     backlogEstimator
+	transit       transitEstimator
+	preview       Preview
+	pausedUntil   timestamp // The pause begins when the backlog is consumed.
+	pauseTimer    *time.Timer
+	pauseTimerAt  timestamp
+	resumeCount   uint32 // Calls of Resume that have taken effect on the pause.
 
 	// These serve a two-way connection.
 	adoptionID        *processID      // Set while the node's Pool should move its calls for that process to this connection.
@@ -65,8 +64,6 @@ const (
 func newRequestReader(connection *serverConnection, session *session, frames *frameReader) *requestReader {
 	r := &requestReader{connection: connection, server: connection.server, session: session, socket: session.link.socket, frames: frames}
 	r.socket.beforeRead, r.socket.hasWaited = nil, true
-	// A client's link may be slow. Nodes on loopback share their CPUs, so none of them is the better choice.
-	r.measuresInputDelay = session.principal.IsPeer && !session.isBulk && !isLoopback(r.socket.RemoteAddr())
 	if !session.principal.IsPeer {
 		r.socket.beforeRead, r.socket.lentBufferCount = r.applyPause, &r.server.lentBufferCount
 		if r.socket.readBuffer != nil { // It holds requests that arrived with the handshake.
@@ -240,9 +237,6 @@ func (r *requestReader) filterRequest(p *prefix, headerPrefix []byte, now timest
 	delay := r.transit.measureDelay(p.sentAt, now)
 	if counters := r.socket.counters; counters != nil && !r.session.isBulk {
 		counters.ReceiveDelays.Record(delay)
-	}
-	if r.measuresInputDelay {
-		r.server.inputDelays.recordDelay(delay, now)
 	}
 	if r.server.gate == nil {
 		return Verdict{}

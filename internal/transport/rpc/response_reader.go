@@ -49,7 +49,7 @@ func (c *callerConnection) processResponse(p *prefix) (err error) {
 			c.pool.slowResponseAt.store(c.payloadEndedAt.load())
 		}
 	}
-	response.Buffer, response.InputDelay = getResponseBuffer(response.Body), p.inputDelay
+	response.Buffer = getResponseBuffer(response.Body)
 	if p.kind == kindHeartbeat {
 		c.pausedUntil.store(c.link.socket.receivedAt.load() + min(p.timeout, maxThrottle))
 		return nil

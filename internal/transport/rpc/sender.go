@@ -26,9 +26,8 @@ type frame struct {
 	isRetry      bool
 	isDeferrable bool
 	id           uint32
-	deadline     timestamp     // When a request expires or a throttle ends.
-	deferredAt   timestamp     // When pacing began to hold the frame, or 0.
-	inputDelay   time.Duration // Of a response.
+	deadline     timestamp // When a request expires or a throttle ends.
+	deferredAt   timestamp // When pacing began to hold the frame, or 0.
 	header, body []byte
 	buffer       BodyBuffer
 	recipient    Recipient

@@ -102,7 +102,6 @@ type Server struct {
 	usedCredentials  sync.Map // Has a key for each clientCredential that has connected and is not revoked.
 	logLimiter       rate.Sometimes
 	hasDialFilter    atomic.Bool
-	inputDelays      inputDelayMeter
 
 	clientHandshakeCount, lentBufferCount                   atomic.Int32
 	queuedBytes                                             atomic.Int64

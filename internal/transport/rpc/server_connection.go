@@ -113,8 +113,7 @@ func (c *serverConnection) sendResponse(id uint32, method Method, response Respo
 	c.pipeline.recordResponse(len(response.Body), c.callCount.Load())
 	c.sendPendingThrottle(id)
 	isAlone := c.callCount.Add(-1) == 0
-	c.sendFrame(frame{kind: kindResponse, method: method, id: id, header: response.Header, body: response.Body, buffer: response.Buffer,
-		inputDelay: c.server.inputDelays.getAverage(c.link.socket.receivedAt.load())}, isAlone)
+	c.sendFrame(frame{kind: kindResponse, method: method, id: id, header: response.Header, body: response.Body, buffer: response.Buffer}, isAlone)
 	c.server.checkMemoryPressure()
 	c.evictAboveHardLimit()
 }

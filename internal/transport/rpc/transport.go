@@ -52,8 +52,6 @@ type Response struct {
 	IsLocal bool
 	// PacingDelay is how long the two nodes have held the request and the response to save packets. A Pool sets it.
 	PacingDelay time.Duration
-	// InputDelay is the mean time by which the server has lately read its peers' requests late. A Pool sets it.
-	InputDelay time.Duration
 }
 
 // Errors that a Transport passes to done, possibly wrapped. After any error other than ErrNotSent and
