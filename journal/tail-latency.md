@@ -94,3 +94,20 @@ I expected early hedges to hide the stalls. Their packets cost what they gain. A
 **Asking two sources at once.** App servers sent an unconfirmed read to one source and a ping to another, and waited for both. That bounds the gain, since no versions were compared.
 The read p50 / p90 / p99 fell from 5.9 / 14.1 / 34 to 4.8 / 11.8 / 32 ms, with 0.8 fewer packets per operation and 2 points less CPU time. Phones and S3 clients cannot use it.
 It was not built: it hardly moves the p99, and a client's connection has no [proof of continuity](../docs/snapshots.md), so a machine that resumed from a snapshot could vote in a read.
+
+**Routing around machines that stall.** Each node reported in its responses how late it read its peers' requests on average. Clients and coordinators left a source whose figure was over twice another's.
+With three of 17 servers stopped for about 15 ms seven times a second, those got half as many reads and queries, and the reads above 20 ms fell from 0.79 to 0.53% (median slot). The p99 stayed at 18 ms.
+On 90 servers with the hosts' own stalls, the share was 3.6% without and 3.3% with it, and single slots ranged from 1.3 to 9.8%. So it was removed; `a8585d9e` holds it.
+
+**Two spoiled runs.** Copying a new binary to the machines loads each for about 10 s. That hit one run with the events, and the run of `3f307f1` below.
+
+## Do cells make a fault cost more?
+18 servers, 120 s with the events, one run each, before the changes above. The victims differed, and so did their hosts. Read / write p99 in ms:
+
+| requests | `2ea5ae83` | `3f307f1` |
+|---|---|---|
+| unaffected, while a server is silent | 73 / 129 | 84 / 220 |
+| affected by the silent server | 180 / 305 | 106 / 295 |
+| affected by the killed backfill source | 277 / 688 | 179 / 373 |
+
+So a fault probably did cost more with cells. [Peer health](peer-health.md) has the changes that followed.
