@@ -475,3 +475,19 @@ func TestForcedPromotionKeepsVersionThatWasCurrent(t *testing.T) {
 		require.Equal(p.t, []object.Version{marker, second, first}, p.listStandbyVersions())
 	})
 }
+
+// The survivor has missed the whole handover. The directory has not.
+func TestForcedRecoveryDoesNotReopenHandedOverOrigin(t *testing.T) {
+	runSitePair(t, func(p *sitePair) {
+		written := p.origin.putKey(testKey, 100)
+		p.waitForCatchUp()
+		isolation := p.origin.network.rejectMessages(matchCrossing("a"))
+		p.startPromotion()
+		p.requireHandedOver(written)
+		p.origin.crashMachines("b", "c")
+		isolation.releaseMessages()
+		forced, err := p.origin.forceRecover("a", p.origin.partitionID, "a", []string{"d", "e"}, "b", "c")
+		require.NoError(p.t, err)
+		require.Equal(p.t, routing.RoleHandedOver, forced.Settings.Site.Role)
+	})
+}
