@@ -79,3 +79,10 @@ So `bubble.Run` uses one thread under the race detector; the runs without it kee
 
 `TestFixedSeedsWithDrains` once drained no node in its 30 seeds. Another run drained 4, and three other required events also happened only 3 or 4 times, so each such test failed by chance.
 `runFixedSeeds` runs the same seeds with the same checks, and then further ones until every required event has happened. It fails after five times as many.
+
+## Scripts that depended on the phase of a timer
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestListingDoesNotExposeTombstoneWithoutQuorum` | A scenario drops announcements, so two sources could first connect in the middle of a script. If a heartbeat had fallen into an isolation, R18 held that connection for 4 s. | A scenario starts with its three sources connected, as they are in a cluster. |
+| `TestOverwriteThroughSlowerClockHasLaterDate` | A clock reading in the first 3.1 ms of a second reads as up to 30 earlier skips, so the next date was the same and ambiguous, which is safe. | The first write avoids that window. |

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
@@ -17,6 +19,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -62,7 +65,27 @@ func startSizedScenario(t *testing.T, setCluster func(*cluster), machineCount in
 	s.waitForCheck(s.checkSettled)
 	s.waitForCheck(s.checkSessionsOpen)
 	s.network.dropMessages(matchRequests(wire.MethodAnnounce))
+	s.connectMachines("a", "b", "c")
 	return s
+}
+
+// connectMachines opens the connections that announcements keep between the sources of a bucket. A new connection waits for
+// a proof (R18), which takes seconds if a heartbeat happens to fall into an isolation.
+func (s *scenario) connectMachines(names ...string) {
+	var pings sync.WaitGroup
+	for _, sender := range names {
+		for _, receiver := range names {
+			if sender != receiver {
+				pings.Add(1)
+				s.getMachine(sender).process.Load().endpoint.Send(s.getMachine(receiver).address, rpc.Request{Method: wire.MethodPing, Timeout: stepTimeout},
+					func(_ rpc.Response, err error) {
+						assert.NoError(s.t, err)
+						pings.Done()
+					})
+			}
+		}
+	}
+	pings.Wait()
 }
 
 func (s *scenario) waitForCheck(check func() error) {
