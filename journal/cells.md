@@ -44,7 +44,33 @@ and automatic pacing. The phones were half as many, at twice the rate. Three alt
 of them saturated 32 cores, with and without cells, and those runs show nothing. On 30, cells cut the writes to peers from 4.1 to 3.4 per operation. But requests rose from 1.20 to 1.45,
 probably because quiet clients derive their hedge delay from the round trip, which on loopback is far below that interval.
 At 25 operations a second and without pacing, 30 processes made 4.7 writes to peers per operation, and the median one called 11 peers a second. 100 saturated the five cores
-of that run. **So it is not yet shown that the counts stay flat.**
+of that run. On 32 cores, packets, messages and CPU time per node were [flat from 30 to 270 processes](../docs/cells.md#figures).
+
+**Why the median node of 18 called 16 peers.** It is not its reads. In a second it also sends 8 heartbeats, 2 checkpoints, up to 12 announcements, and third copies and forwarded requests.
+Each of these has a rate that does not depend on the cluster's size, so they reach nearly all of 17 peers, and 13.5 of 269 at a twelfth of that load.
+
+## The packets of an operation
+30 local nodes, one run of 10 s for each kind alone, with 500 to 1,500 operations a second. The idle cluster's 3,100 packets a second are subtracted, and so are the generator's own,
+by estimate: three for a read and five for a write. Links are sparser than in the main job, where a real operation took 9.8 packets.
+
+| Kind | Packets on the servers | Calls between nodes |
+|---|---|---|
+| A read of an app server | 8.4 | 1 confirmation |
+| A read of a phone, 15% of them forwarded | 10.3 | 1.15 |
+| A read of an S3 client, 91% of them forwarded | 14.0 | 1.9 |
+| A write of an app server | 34.6 | 1 token query, 2 accepts, 2 commit notices, 0.7 announcements |
+| An idle node, per second | 104 | 8 to 9 heartbeats, 2 checkpoints, 1 load report |
+
+In the main job a client's request, the response and TCP's acknowledgement take 3.2 packets per operation, and the confirmation 4 while it shares none. That is above the goal of 7 before any
+write, forwarder or background message. So only fewer or shared confirmations can reach it, and [pacing](pacing-on-real-machines.md) buys those with latency. None of these was built:
+
+| Idea | Estimated gain per operation | Against it |
+|---|---|---|
+| Commit notices without a response | 0.2 | A new kind of frame. |
+| The third copy gets the chosen value in one message | 0.25 | Its accept is a free hedge while the cellmate is slow. |
+| Half as many announcements | 0.15 | A copy that has missed a write lags twice as long. |
+| Phones connect to the partitions of split buckets | 0.5 at full size | A phone would need dozens of connections. |
+| No acknowledgement from the client | 1 | TCP delays it by 200 ms at most, and a connection carries a request every few seconds. |
 
 ## App servers in a cluster of 900 nodes
 Counts that were flat up to 270 nodes hid a step: the Go client's pool held 256 connections. One dispatcher sent 185 reads a second, as an app server of the main job does,

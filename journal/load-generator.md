@@ -119,3 +119,10 @@ frees it. The summary counts the collections of each shard; the rehearsals had n
 A shard's history of the main job has over a million operations, and those of 100 shards cannot be collected. Uploaded keys are used by one shard only, and the
 overwrites and deletes are under 1% of the operations, so every sample has all of those. Reads may then be dropped freely. I first meant to select keys by a hash,
 but the hottest key alone has 1% of all reads. Exchanging the reads through the store would allow more of them, and was not built.
+
+## A shard of the main job
+One generator with the full size's share (20,000 buckets, 10 app servers, 790 other clients, 2,650 operations a second) used 0.5 cores and 3.3 GB, and collected no garbage during the load.
+Its profile is flat: 45% system calls, 27% scheduler, 5% allocation. Its send lag p99 of 7.8 ms came with nine servers on the same four cores. So the shards that fell behind on 270 servers
+probably met collections or steal, and the table of generators now shows both.
+
+**A wrong setup.** `GOGC=off` and `GOMAXPROCS` in the environment of `bench` also reach the nodes that it starts. They grew to 15 GB each, and that measurement of the peak was void.
