@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +23,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/s3/httpconn"
-	"github.com/reelhouse/reelstore/internal/s3/limiter"
 	"github.com/reelhouse/reelstore/internal/s3/multipart"
 	"github.com/reelhouse/reelstore/internal/s3/signature"
 	"github.com/reelhouse/reelstore/internal/s3/transfer"
@@ -93,6 +91,7 @@ type Admin interface {
 // Admission is the part of *admission.Controller that the gateway uses.
 type Admission interface {
 	AdmitExternal(bucket string) (release func(), retryAfter time.Duration, isAdmitted bool)
+	EstimateExternalWait() time.Duration
 	GetLoad() uint8
 }
 
@@ -136,7 +135,6 @@ type Options struct {
 type Server struct {
 	options   Options
 	http      *fasthttp.Server
-	limiter   *limiter.Limiter
 	verifier  signature.Verifier
 	transfers *transfer.Manager
 	uploads   multipart.Service
@@ -161,7 +159,7 @@ func NewServer(options Options) *Server {
 		options.Clock = time.Now
 	}
 	s := &Server{
-		options: options, limiter: limiter.New(slotsPerProcessor * runtime.GOMAXPROCS(0)),
+		options: options,
 		transfers: transfer.NewManager(transfer.Options{Store: options.Dispatcher, SpillDirectory: options.SpillDirectory, GetSpillSpace: options.GetSpillSpace,
 			MemoryBytes: cmp.Or(options.TransferMemory, DefaultTransferMemory), MaxSpillFileCount: int64(options.MaxConnections+1) / 2, MemoryBudget: options.MemoryBudget}),
 		uploads: multipart.Service{Dispatcher: options.Dispatcher, Clock: options.Clock, MinPartSize: multipart.DefaultMinPartSize},

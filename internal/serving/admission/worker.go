@@ -1,9 +1,11 @@
 package admission
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 const (
@@ -19,8 +21,8 @@ const (
 // requests that do not block runs on one goroutine. The caller holds the mutex.
 func (c *Controller) wakeWorker(now time.Time) {
 	startableCount := c.queues[ClassPeer].length
-	if !c.probe.isOverdue(now) {
-		startableCount += c.queues[ClassContinuation].length + c.queues[ClassNew].length + c.queues[ClassBackground].length
+	if !c.round.IsExhausted(now) {
+		startableCount += c.queues[ClassContinuation].length + c.queues[ClassNew].length + c.queues[ClassExternal].length + c.queues[ClassBackground].length
 	}
 	if c.wakingCount >= min(startableCount, c.processorCount) {
 		return
@@ -69,6 +71,7 @@ func (c *Controller) runTasks() {
 			c.refuseTask(t)
 		case t.call == nil:
 			t.decision <- true
+			runtime.Gosched() // The request must run within the round that it counts for.
 		case t.mayTryServe && c.tryServe(t.call, c.requeue):
 		default:
 			c.serve(t.call)
@@ -84,16 +87,18 @@ func (c *Controller) popTask(now time.Time) (*task, Class) {
 	if t := c.queues[ClassPeer].popRequest(); t != nil {
 		return t, ClassPeer
 	}
-	if c.probe.isOverdue(now) {
+	if c.round.IsExhausted(now) {
 		return nil, 0
 	}
-	first, second := ClassContinuation, ClassNew
-	if c.continuationCount >= continuationTurns {
-		first, second = second, first
+	order := [...]Class{ClassContinuation, ClassNew, ClassExternal, ClassBackground}
+	if c.isExternalNext {
+		order[1], order[2] = ClassExternal, ClassNew
 	}
-	order := [...]Class{first, second, ClassBackground}
+	if c.continuationCount >= continuationTurns {
+		order = [...]Class{order[1], order[2], ClassContinuation, ClassBackground}
+	}
 	if c.queues[ClassBackground].length > 0 && now.Sub(c.backgroundStartedAt) >= backgroundInterval {
-		order = [...]Class{ClassBackground, first, second}
+		order = [...]Class{ClassBackground, order[0], order[1], order[2]}
 	}
 	for _, class := range order {
 		t := c.queues[class].popRequest()
@@ -102,8 +107,8 @@ func (c *Controller) popTask(now time.Time) (*task, Class) {
 			continue
 		case class == ClassContinuation:
 			c.continuationCount++
-		case class == ClassNew:
-			c.continuationCount = 0
+		case class == ClassNew || class == ClassExternal:
+			c.continuationCount, c.isExternalNext = 0, class == ClassNew
 		default:
 			c.backgroundStartedAt = now
 		}
@@ -114,7 +119,7 @@ func (c *Controller) popTask(now time.Time) (*task, Class) {
 
 // decideStart reports whether a task that has left its queue is still worth running.
 func (c *Controller) decideStart(t *task, class Class, now time.Time) bool {
-	statistics, detector, delay := &c.statistics[class], t.queue.detector, now.Sub(t.enqueuedAt)
+	statistics, policy, delay := &c.statistics[class], t.queue.policy, now.Sub(t.enqueuedAt)
 	timeout := externalTimeout
 	if t.call != nil {
 		timeout = t.call.Timeout
@@ -125,23 +130,25 @@ func (c *Controller) decideStart(t *task, class Class, now time.Time) bool {
 	case t.call != nil && delay >= timeout:
 		statistics.ExpiredCount++
 		return false
-	case detector != nil && !wasStalled && detector.isTooLate(delay, timeout):
+	case policy != nil && !wasStalled && policy.IsTooLate(t.flow.key, delay, timeout >= wire.LongTimeout):
 		statistics.RefusedCount++
-		detector.refusedAt = now
+		c.refusedAt = now
 		return false
 	}
-	c.recordStart(class, now, delay, timeout, t.slotCount)
+	if c.recordStart(class, now, delay, timeout, t.slotCount); t.call != nil {
+		statistics.TotalDelay += t.call.ReadyWait
+	}
 	return true
 }
 
 func (c *Controller) recordStart(class Class, now time.Time, delay, timeout time.Duration, slotCount int) {
 	c.statistics[class].AdmittedCount++
 	c.statistics[class].TotalDelay += delay
-	if detector := c.queues[class].detector; detector != nil {
-		detector.recordStart(delay, timeout)
+	if policy := c.queues[class].policy; policy != nil {
+		policy.RecordStart(delay, timeout >= wire.LongTimeout)
 	}
 	if class != ClassPeer {
-		c.probe.recordStart(now, slotCount)
+		c.chargeRound(now, slotCount)
 	}
 }
 
