@@ -153,3 +153,13 @@ func TestRestoreResumesAndKeepsNewerWrites(t *testing.T) {
 	_, err = store.Restore(ctx, bucket, at, &client.RestoreOptions{ResumeID: result.ID + 1000})
 	require.ErrorIs(t, err, client.ErrInvalid)
 }
+
+func TestLifecycleRulesAreValidatedAndStored(t *testing.T) {
+	ctx, store := t.Context(), openSlowClient(t)
+	bucket, rules := createBucket(t, store), []client.LifecycleRule{{ID: "logs", Prefix: "logs/", ExpirationDays: 30}}
+	require.ErrorIs(t, store.SetLifecycle(ctx, bucket, []client.LifecycleRule{{Prefix: "logs/"}}), client.ErrInvalid)
+	require.NoError(t, store.SetLifecycle(ctx, bucket, rules))
+	stored, err := openSlowClient(t).GetLifecycle(ctx, bucket)
+	require.NoError(t, err)
+	require.Equal(t, rules, stored)
+}

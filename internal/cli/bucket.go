@@ -19,6 +19,7 @@ func newBucketCommand() *cobra.Command {
 		newBucketShowCommand(),
 		newAdminCommand("delete NAME", "Delete an empty bucket", deleteBucket),
 		newVersioningCommand(),
+		newLifecycleCommand(),
 		newBucketMoveCommand(),
 		newBucketSplitCommand(),
 		newAdminCommand("abort-move NAME", "Abort the moves and splits of a bucket", abortMove),

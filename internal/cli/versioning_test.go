@@ -44,6 +44,14 @@ func TestVersionCommands(t *testing.T) {
 	require.Equal(t, "state=kept=1\n", r.requireSuccess("tags", "clips/a"))
 	require.Contains(t, r.requireSuccess("stat", "clips/a", "--version-id", good.VersionID), good.VersionID)
 
+	r.stdin = `[{"prefx": "logs/", "expiration_days": 1}]`
+	r.requireFailure(`unknown field "prefx"`, "bucket", "lifecycle", "clips", "--set", "-")
+	r.stdin = `[{"id": "old", "noncurrent_days": 30}]`
+	r.requireSuccess("bucket", "lifecycle", "clips", "--set", "-")
+	require.JSONEq(t, r.stdin, r.requireSuccess("bucket", "lifecycle", "clips"))
+	r.requireSuccess("bucket", "lifecycle", "clips", "--clear")
+	require.Equal(t, "[]\n", r.requireSuccess("bucket", "lifecycle", "clips"))
+
 	versions := requireJSON[[]objectInfo](r, "ls", "clips", "--versions")
 	require.Len(t, versions, 5)
 	r.requireFailure("expected an ID", "rm", "clips/a", "--version-id", "")

@@ -79,7 +79,9 @@ func (r *request) getObject() error {
 		r.http.SetStatusCode(http.StatusPartialContent)
 		r.http.Response.Header.SetContentRange(int(start), int(end-1), int(entry.Size))
 	}
-	r.setObjectHeaders(entry, partNumber, isPartial)
+	if r.setObjectHeaders(entry, partNumber, isPartial); r.selector == (wire.VersionSelector{}) {
+		r.setExpirationHeader(entry)
+	}
 	return nil
 }
 

@@ -64,6 +64,7 @@ func (r *request) putObject() error {
 		return err
 	}
 	r.setETag(&entry)
+	r.setExpirationHeader(&entry)
 	r.setChecksumHeaders(body.GetChecksum())
 	return nil
 }

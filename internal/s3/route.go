@@ -80,6 +80,10 @@ var operations = map[routeKey]*operation{
 	{bucketResource, "POST", "delete"}:    {name: "DeleteObjects", right: writeRight, serve: (*request).deleteObjects, options: checksumOptions | bypassRetentionOption},
 	{bucketResource, "POST", ""}:          {name: "PostObject", serve: (*request).postObject, isUnsigned: true, options: checksumOptions | taggingOption},
 
+	{bucketResource, "GET", "lifecycle"}:    {name: "GetBucketLifecycleConfiguration", right: adminRight, serve: (*request).getBucketLifecycle},
+	{bucketResource, "PUT", "lifecycle"}:    {name: "PutBucketLifecycleConfiguration", right: adminRight, serve: (*request).putBucketLifecycle, options: checksumOptions},
+	{bucketResource, "DELETE", "lifecycle"}: {name: "DeleteBucketLifecycle", right: adminRight, serve: (*request).deleteBucketLifecycle},
+
 	{bucketResource, "GET", "notification"}: {name: "GetBucketNotificationConfiguration", right: adminRight, serve: (*request).getBucketNotification},
 	{bucketResource, "PUT", "notification"}: {name: "PutBucketNotificationConfiguration", right: adminRight, serve: (*request).putBucketNotification, options: checksumOptions},
 

@@ -133,14 +133,15 @@ type Options struct {
 
 // Server is the S3 endpoint of one node.
 type Server struct {
-	options   Options
-	http      *fasthttp.Server
-	verifier  signature.Verifier
-	transfers *transfer.Manager
-	uploads   multipart.Service
-	requests  sync.Pool // Of *request.
-	corsCache corsCache
-	listings  *listingLimit
+	options        Options
+	http           *fasthttp.Server
+	verifier       signature.Verifier
+	transfers      *transfer.Manager
+	uploads        multipart.Service
+	requests       sync.Pool // Of *request.
+	lifecycleCache lifecycleCache
+	corsCache      corsCache
+	listings       *listingLimit
 	// documentMemory is held by requests that work on a large XML body.
 	documentMemory   *semaphore.Weighted
 	connectionLimit  atomic.Int64

@@ -88,13 +88,17 @@ func (r *request) getObjectTagging() error {
 	tags, document := found.Entry.GetTags(), startDocument("Tagging")
 	document.openElement("TagSet")
 	for _, key := range slices.Sorted(maps.Keys(tags)) {
-		document.openElement("Tag")
-		document.addText("Key", key)
-		document.addText("Value", tags[key])
-		document.closeElement("Tag")
+		document.addTag(key, tags[key])
 	}
 	document.closeElement("TagSet")
 	return r.writeDocument(document)
+}
+
+func (d *xmlDocument) addTag(key, value string) {
+	d.openElement("Tag")
+	d.addText("Key", key)
+	d.addText("Value", value)
+	d.closeElement("Tag")
 }
 
 func (r *request) putObjectTagging() error {

@@ -3,13 +3,16 @@ package adminapi
 import (
 	"context"
 
+	"github.com/reelhouse/reelstore/internal/model/lifecycle"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// Operations on the versions of a bucket.
+// Operations on the versions and the lifecycle rules of a bucket.
 const (
 	OperationSetVersioning = "bucket.set-versioning"
 	OperationStartRestore  = "bucket.start-restore"
+	OperationSetLifecycle  = "bucket.set-lifecycle"
 )
 
 // VersioningRequest enables or suspends the versioning of a bucket.
@@ -35,4 +38,18 @@ func (c *Client) SetVersioning(ctx context.Context, request VersioningRequest) e
 func (c *Client) StartRestore(ctx context.Context, name string) (stateVersion uint64, err error) {
 	_, err = c.callWithFailover(ctx, OperationStartRestore, BucketRequest{Name: name}, &stateVersion)
 	return stateVersion, err
+}
+
+// LifecycleRequest replaces the lifecycle rules of a bucket.
+type LifecycleRequest struct {
+	Name  string          `json:"name"`
+	Rules lifecycle.Rules `json:"rules"`
+}
+
+// SetLifecycle returns once no expiry can begin under the earlier rules (R17).
+func (c *Client) SetLifecycle(ctx context.Context, request LifecycleRequest) error {
+	if _, err := request.Rules.Encode(); err != nil { // JSON would replace the bytes that are not UTF-8.
+		return wire.WrapInvalid(err)
+	}
+	return classifyBucketChange(c.callWithFailover(ctx, OperationSetLifecycle, request, nil))
 }

@@ -18,11 +18,13 @@ import (
 	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/control/admin"
 	"github.com/reelhouse/reelstore/internal/control/directory"
+	"github.com/reelhouse/reelstore/internal/control/expiry"
 	"github.com/reelhouse/reelstore/internal/control/keysample"
 	"github.com/reelhouse/reelstore/internal/control/reconfig"
 	"github.com/reelhouse/reelstore/internal/control/standby"
 	"github.com/reelhouse/reelstore/internal/control/webhook"
 	"github.com/reelhouse/reelstore/internal/flow/health"
+	"github.com/reelhouse/reelstore/internal/model/lifecycle"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/continuity"
 	"github.com/reelhouse/reelstore/internal/quorum/coordinator"
@@ -87,6 +89,7 @@ type Node struct {
 	IsCrowded    atomic.Bool // See wire.Hints. The owner of the listeners sets it.
 	Webhooks     *webhook.Service
 	Standbys     *standby.Service
+	Expiry       *expiry.Sweeper
 
 	options  Options
 	ctx      context.Context
@@ -131,7 +134,7 @@ func Start(options Options) (*Node, error) {
 	if err := n.resumeWork(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
-	for _, task := range append(tasks, n.sweepDeletedBuckets, n.renewStamps, n.Webhooks.Run, n.Standbys.Run) {
+	for _, task := range append(tasks, n.sweepDeletedBuckets, n.renewStamps, n.Webhooks.Run, n.Standbys.Run, n.Expiry.Run) {
 		n.tasks.Go(func() { task(n.ctx) })
 	}
 	return n, nil
@@ -206,6 +209,8 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.Standbys = standby.NewService(standby.Options{Directory: n.Directory, Reconfigurer: n.Reconfigurer, Dispatcher: n.Dispatcher, Caller: caller,
 		Connect: options.ConnectToCluster, Clock: options.Clock, Logger: options.Logger})
 	n.Standbys.Register(mux)
+	quorums.RegisterClock(mux)
+	n.Expiry = &expiry.Sweeper{NodeID: options.ID, Replicas: n.Replicas, Coordinator: quorums, Logger: options.Logger, Day: lifecycle.GetDay()}
 	n.Admin = admin.NewService(admin.Options{Standbys: n.Standbys, Self: n.getDestination(), Addresses: n.addresses, AuditLog: options.AuditLog,
 		Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
 		Store: n.Store, Transport: n.loopback, Dispatcher: n.Dispatcher, Clock: options.Clock, Logger: options.Logger,

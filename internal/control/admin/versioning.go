@@ -15,6 +15,15 @@ func (s *Service) setVersioning(ctx context.Context, principal caller, request *
 	return empty{}, err
 }
 
+func (s *Service) setLifecycle(ctx context.Context, principal caller, request *adminapi.LifecycleRequest) (empty, error) {
+	encoded, err := request.Rules.Encode()
+	if err != nil {
+		return empty{}, wire.WrapInvalid(err)
+	}
+	_, err = s.updateSettingsAs(ctx, principal, request.Name, func(settings *routing.Settings) { settings.Lifecycle = encoded })
+	return empty{}, err
+}
+
 // startRestore changes no setting. The new state version separates the later writes from the earlier ones without a clock.
 func (s *Service) startRestore(ctx context.Context, principal caller, request *adminapi.BucketRequest) (stateVersion uint64, err error) {
 	config, err := s.updateSettingsAs(ctx, principal, request.Name, func(*routing.Settings) {})

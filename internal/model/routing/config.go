@@ -121,6 +121,7 @@ type Settings struct {
 	ClusterID  uint32
 	Site       Site
 	Versioning Versioning
+	Lifecycle  string // The result of lifecycle.Rules.Encode.
 }
 
 // SiteRole says which requests a bucket serves while another cluster has a copy of it.

@@ -27,6 +27,8 @@ func (a Archive) PrepareChange(ctx context.Context, config *routing.Config, chan
 		next, err = a.prepareTags(ctx, config, change)
 	case wire.RestoreVersion:
 		return a.prepareRestore(ctx, config, change)
+	case wire.ExpireVersion:
+		next, err = a.prepareExpiry(ctx, config, change)
 	default:
 		err = wire.NewError(wire.CodeInvalid, "unknown version action %d", change.Request.Action)
 	}
@@ -52,6 +54,25 @@ func (a Archive) prepareRemoval(ctx context.Context, config *routing.Config, cha
 	}
 	// The key's content changes, so its date must: a cache would take an earlier one for "not modified".
 	return change.createHead(config, promoted, state.CreateRemovalState(id, new(promoted.Entry.GetVersionState())), change.Token.ModifiedAt)
+}
+
+// prepareExpiry is prepareRemoval, or deletes the current object, if nothing has changed since the sweeper's listing (B1).
+func (a Archive) prepareExpiry(ctx context.Context, config *routing.Config, change Change) (Item, error) {
+	head, request := change.Head, change.Request
+	if head.Entry.Version != request.HeadVersion || config.StateVersion != request.StateVersion {
+		return Item{}, wire.NewError(wire.CodePreconditionFailed, "the key has version %s, and the bucket state version %d", head.Entry.Version, config.StateVersion)
+	} else if !request.ID.IsZero() {
+		return a.prepareRemoval(ctx, config, change)
+	}
+	var state object.VersionState
+	if isNull := config.Settings.Versioning == routing.VersioningSuspended; config.Settings.IsVersioned() {
+		if err := a.PrepareWrite(ctx, config, head, isNull); err != nil {
+			return Item{}, err
+		}
+		state = object.CreateSuccessorState(head.Entry, change.Token.Version, change.Token.ModifiedAt, isNull)
+		state.IsMarker = true
+	}
+	return change.createHead(config, Item{Entry: new(object.Entry)}, state, change.Token.ModifiedAt)
 }
 
 // readNewestNoncurrent returns the archive row of the version before that of head, or an empty tombstone.
@@ -151,7 +172,9 @@ func (c *Change) createHead(config *routing.Config, content Item, state object.V
 	head := *content.Entry
 	head.Key, head.IsTombstone = c.Request.Key, state.IsMarker || !state.HasVersion()
 	head.Version, head.WriterID, head.ModifiedAt = c.Token.Version, c.Token.WriterID, modifiedAt
-	head.Attributes = object.SetAttribute(head.Attributes, object.VersionStateAttribute, encodeHeadState(config, state))
+	if config.Settings.IsVersioned() || state.HasVersion() { // Otherwise it is an ordinary tombstone.
+		head.Attributes = object.SetAttribute(head.Attributes, object.VersionStateAttribute, encodeHeadState(config, state))
+	}
 	return Item{Entry: &head, Body: content.Body}, nil
 }
 

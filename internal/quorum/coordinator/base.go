@@ -36,7 +36,7 @@ func (b *tokenBase) getItem() archive.Item {
 // With needsContent, the base is confirmed, and has its attributes and its inline body.
 func (c *Coordinator) readBase(ctx context.Context, config *routing.Config, request *wire.TokenRequest, needsContent bool) (_ *tokenBase, err error) {
 	isBlind := request.Condition.Kind == wire.Unconditional
-	base, options := &tokenBase{isConfirmed: true, draft: c.createDraftToken()}, &readOptions{acceptsDamage: isBlind || needsContent}
+	base, options := &tokenBase{isConfirmed: true, draft: c.createDraftToken(config)}, &readOptions{acceptsDamage: isBlind || needsContent}
 	writeBack := func(ctx context.Context, config *routing.Config, item replica.Item, holders routing.Set) error {
 		isOrdered := item.Entry.WriterID != 0 || consensus.NeedsUpgradeBase(config, request.Key, item.Entry.Version) && options.versions.Preceding&wire.PrecedingUpload == 0
 		if !isBlind || needsContent || request.Write == wire.WriteNothing || item.Entry.IsInline() || !isOrdered {

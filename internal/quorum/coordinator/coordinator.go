@@ -36,6 +36,7 @@ type Coordinator struct {
 
 	catchUps          singleflight.Group
 	completions       singleflight.Group // By instance.
+	clockSamples      sync.Map           // Of clockSample, by the ID of a partition with lifecycle rules.
 	macs              sync.Pool          // Of hash.Hash.
 	waitingBodyBytes  atomic.Int64
 	writeBackBytes    atomic.Int64

@@ -41,7 +41,7 @@ type startedToken struct {
 // the operation must start again with CreateToken.
 func (c *Coordinator) StartToken(local *replica.Replica, config *routing.Config, request *wire.TokenRequest, done func(*wire.Token)) (isStarted bool) {
 	if object.IsHiddenKey(request.Key) || config.PartitionID == routing.SystemBucketID || request.PriorityMillis != 0 || !c.servesKey(config, request.Key) ||
-		checkWriteRole(config, request.Key) != nil {
+		checkWriteRole(config, request.Key) != nil || c.needsClockSample(config) {
 		return false
 	}
 	t := &startedToken{coordinator: c, request: request, done: done}
@@ -50,7 +50,7 @@ func (c *Coordinator) StartToken(local *replica.Replica, config *routing.Config,
 		return false
 	}
 	t.entry.Key = request.Key
-	t.base = tokenBase{entry: &t.entry, isConfirmed: true, draft: c.createDraftToken()}
+	t.base = tokenBase{entry: &t.entry, isConfirmed: true, draft: c.createDraftToken(config)}
 	if isStarted = t.readLocalCopy(local) && c.Caller.StartConfirmation(&t.Confirmation); !isStarted {
 		t.releaseKey()
 	}

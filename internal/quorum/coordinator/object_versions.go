@@ -91,7 +91,7 @@ func (c *Coordinator) ChangeVersion(ctx context.Context, config *routing.Config,
 		}
 		for attempt := 0; ; attempt++ {
 			start := time.Now()
-			reply.IsSkipped, err = c.attemptChange(ctx, config, request)
+			*reply, err = c.attemptChange(ctx, config, request)
 			if code := wire.GetCode(err); code != wire.CodeConflict && code != wire.CodeSuperseded {
 				return err
 			} else if clock.Sleep(ctx, paxos.ComputeBackoff(attempt, time.Since(start), maxRoundBackoff)) != nil {
@@ -101,14 +101,14 @@ func (c *Coordinator) ChangeVersion(ctx context.Context, config *routing.Config,
 	})
 }
 
-func (c *Coordinator) attemptChange(ctx context.Context, config *routing.Config, request *wire.ChangeVersionRequest) (isSkipped bool, err error) {
+func (c *Coordinator) attemptChange(ctx context.Context, config *routing.Config, request *wire.ChangeVersionRequest) (reply wire.ChangeVersionReply, err error) {
 	endTurn, err := c.waitForKey(ctx, config, request.Key)
 	if err != nil {
-		return false, err
+		return reply, err
 	}
 	next, isSkipped, err := c.prepareChange(ctx, config, request)
 	if endTurn(next.Entry != nil); next.Entry == nil {
-		return isSkipped, err
+		return wire.ChangeVersionReply{IsSkipped: isSkipped}, err
 	}
 	if err = c.waitForWriteLimit(ctx, config, len(next.Body)); err == nil {
 		err = c.writeConditionally(ctx, config, replica.Item{Entry: next.Entry, Body: next.Body}, false)
@@ -116,7 +116,7 @@ func (c *Coordinator) attemptChange(ctx context.Context, config *routing.Config,
 	if err == nil && config.Settings.IsVersioned() {
 		c.applyPendingChange(ctx, config, next.Entry)
 	}
-	return false, err
+	return wire.ChangeVersionReply{HeadVersion: next.Entry.Version}, err
 }
 
 func (c *Coordinator) prepareChange(ctx context.Context, config *routing.Config, request *wire.ChangeVersionRequest) (next archive.Item, isSkipped bool, err error) {

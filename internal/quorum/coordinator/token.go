@@ -26,7 +26,7 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 			return err
 		}
 		if isTimestamped(request) {
-			token = c.createDraftToken()
+			token = c.createDraftToken(config)
 			return c.pickTimestamp(ctx, config, request, &token)
 		}
 		if addsVersion(config, request) {
@@ -89,6 +89,9 @@ func completeToken(config *routing.Config, request *wire.TokenRequest, found *to
 
 // findBase returns the base of the write of request, once the uploads that precede it have had their effect (R6).
 func (c *Coordinator) findBase(ctx context.Context, config *routing.Config, request *wire.TokenRequest, needsContent bool) (base *tokenBase, memberIndex int, err error) {
+	if err := c.refreshClockSample(ctx, config); err != nil {
+		return nil, 0, err
+	}
 	if request.Condition.Kind == wire.Unconditional && request.PriorityMillis == 0 && isObjectWrite(config, request) && !needsContent {
 		base, memberIndex, err = c.readGroupBase(ctx, config, request)
 	} else {
@@ -129,8 +132,8 @@ func isTimestamped(request *wire.TokenRequest) bool {
 }
 
 // createDraftToken returns a token without a MAC, whose timestamp is that of the clock.
-func (c *Coordinator) createDraftToken() wire.Token {
-	now := c.Clock().UnixNano()
+func (c *Coordinator) createDraftToken(config *routing.Config) wire.Token {
+	now := c.getWriteTime(config)
 	return wire.Token{ModifiedAt: now, Version: object.Version{Timestamp: uint64(max(now, 1)), OperationID: rand.Uint64() | 1}}
 }
 

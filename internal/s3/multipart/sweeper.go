@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/model/lifecycle"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
@@ -46,7 +47,8 @@ type SweeperOptions struct {
 	Clock          clock.Clock
 	GetUptime      func() time.Duration // Monotonic; the default is the time since NewSweeper.
 	Logger         *slog.Logger
-	Expiry         time.Duration // The age at which an open upload is aborted.
+	Expiry         time.Duration // The age at which an open upload is aborted, unless a lifecycle rule selects it.
+	Day            time.Duration // The unit of lifecycle rules. The default is lifecycle.GetDay().
 }
 
 // Sweeper aborts abandoned uploads, finishes decided ones, and deletes leftover records and parts, in the partitions of
@@ -60,20 +62,22 @@ type Sweeper struct {
 
 // sweptSource records that a source at feed position head has no work before the uptime dueAt, or none if that is 0.
 type sweptSource struct {
-	head   uint64
-	dueAt  time.Duration
-	timers map[timerKey]time.Duration // The uptime at which each timer ends, whatever the wall clock says.
+	head, stateVersion uint64
+	dueAt              time.Duration
+	timers             map[timerKey]time.Duration // The uptime at which each timer ends, whatever the wall clock says.
 }
 
 // timerKey names the expiry of an upload or, with a version, the time for which that version of its record is left alone.
 type timerKey struct {
-	id      string
-	version object.Version
+	id       string
+	version  object.Version
+	lifetime time.Duration // Of the upload. A change of the rules starts another timer.
 }
 
 // NewSweeper returns a Sweeper, which does nothing until Run or Sweep is called.
 func NewSweeper(options SweeperOptions) *Sweeper {
 	options.Expiry = cmp.Or(options.Expiry, DefaultExpiry)
+	options.Day = cmp.Or(options.Day, lifecycle.GetDay())
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.Clock == nil {
 		options.Clock = time.Now
@@ -86,7 +90,7 @@ func NewSweeper(options SweeperOptions) *Sweeper {
 
 // Run sweeps until ctx ends.
 func (s *Sweeper) Run(ctx context.Context) {
-	interval := min(s.options.Expiry/4, maxSweepInterval)
+	interval := min(s.options.Expiry/4, s.options.Day/4, maxSweepInterval)
 	for delay := min(firstSweepDelay, interval); clock.Sleep(ctx, clock.AddJitter(delay)) == nil; delay = interval {
 		s.Sweep(ctx)
 	}
@@ -103,14 +107,14 @@ func (s *Sweeper) Sweep(ctx context.Context) {
 		}
 		uptime, head := s.options.GetUptime(), s.options.Store.GetSummary(source.ID).Head
 		last, isKnown := s.swept[source.ID]
-		if head == 0 || head == last.head && (last.dueAt == 0 || uptime < last.dueAt) {
+		if head == 0 || head == last.head && config.StateVersion == last.stateVersion && (last.dueAt == 0 || uptime < last.dueAt) {
 			swept[source.ID] = last
 			continue
 		}
 		sweep := partitionSweep{Sweeper: s, config: config, source: source.ID, now: s.options.Clock(), uptime: uptime, isFirst: !isKnown,
-			previousTimers: last.timers, timers: map[timerKey]time.Duration{}}
+			previousTimers: last.timers, timers: map[timerKey]time.Duration{}, rules: lifecycle.Decode(config.Settings.Lifecycle)}
 		if err := sweep.sweepPartition(ctx); err == nil {
-			swept[source.ID] = sweptSource{head: head, dueAt: sweep.dueAt, timers: sweep.timers}
+			swept[source.ID] = sweptSource{head: head, stateVersion: config.StateVersion, dueAt: sweep.dueAt, timers: sweep.timers}
 		} else if ctx.Err() == nil {
 			if maps.Copy(sweep.timers, last.timers); isKnown {
 				swept[source.ID] = sweptSource{timers: sweep.timers}
@@ -126,6 +130,7 @@ type partitionSweep struct {
 	*Sweeper
 	config                 *routing.Config
 	source                 routing.SourceID
+	rules                  lifecycle.Rules
 	now                    time.Time
 	uptime                 time.Duration
 	isFirst                bool                       // No sweep of the source has ended before.
@@ -150,22 +155,22 @@ func (p *partitionSweep) advanceTimer(key timerKey, duration time.Duration) time
 // computeExpiryDelay returns the time until an upload expires. A wall clock that is ahead does not shorten it, because it
 // is also measured in uptime from the upload's first sighting.
 func (p *partitionSweep) computeExpiryDelay(name Name) time.Duration {
-	expiry := p.options.Expiry
+	expiry := cmp.Or(p.rules.FindUploadLifetime(name.Key, p.options.Day), p.options.Expiry)
 	remaining, retention := name.GetCreationTime().Add(expiry).Sub(p.now), expiry
 	if p.isFirst {
 		retention = min(max(remaining, expiry/minRetentionDivisor), expiry)
 	}
-	return max(remaining, p.advanceTimer(timerKey{id: name.ID}, retention))
+	return max(remaining, p.advanceTimer(timerKey{id: name.ID, lifetime: expiry}, retention))
 }
 
 // computeRecordDelay returns the time until a version of an upload's record needs work.
 func (p *partitionSweep) computeRecordDelay(name Name, current state, version object.Version) time.Duration {
 	if current == stateCompleted {
-		return p.advanceTimer(timerKey{name.ID, version}, completedRetention)
+		return p.advanceTimer(timerKey{id: name.ID, version: version}, completedRetention)
 	}
 	expiryDelay := p.computeExpiryDelay(name) // This timer continues while the upload is decided.
 	if current == stateDecided {
-		return p.advanceTimer(timerKey{name.ID, version}, decisionGrace)
+		return p.advanceTimer(timerKey{id: name.ID, version: version}, decisionGrace)
 	}
 	return expiryDelay
 }

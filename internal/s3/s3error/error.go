@@ -53,6 +53,7 @@ var (
 	NoSuchBucket                 = Code{"NoSuchBucket", 404}
 	NoSuchCORSConfiguration      = Code{"NoSuchCORSConfiguration", 404}
 	NoSuchKey                    = Code{"NoSuchKey", 404}
+	NoSuchLifecycleConfiguration = Code{"NoSuchLifecycleConfiguration", 404}
 	NoSuchUpload                 = Code{"NoSuchUpload", 404}
 	NoSuchVersion                = Code{"NoSuchVersion", 404}
 	NotImplemented               = Code{"NotImplemented", 501}

@@ -112,6 +112,7 @@ var methodTypes = map[rpc.Method]methodType{
 	wire.MethodList:             describeMethod[wire.ListRequest, wire.ListReply]("List"),
 	wire.MethodGetVersion:       describeMethod[wire.GetVersionRequest, wire.GetVersionReply]("GetVersion"),
 	wire.MethodChangeVersion:    describeMethod[wire.ChangeVersionRequest, wire.ChangeVersionReply]("ChangeVersion"),
+	wire.MethodReadClock:        describeMethod[wire.Fence, wire.ClockReply]("ReadClock"),
 	wire.MethodWatch:            describeMethod[wire.WatchRequest, wire.WatchReply]("Watch"),
 	wire.MethodExport:           describeMethod[wire.ExportRequest, wire.GetReply]("Export"),
 	wire.MethodImport:           describeMethod[wire.ImportRequest, struct{}]("Import"),

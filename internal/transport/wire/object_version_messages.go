@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple VersionSelector GetVersionRequest GetVersionReply ChangeVersionRequest ChangeVersionReply
+//msgp:vartuple VersionSelector GetVersionRequest GetVersionReply ChangeVersionRequest ChangeVersionReply ClockReply
 //msgp:limit arrays:1048576
 
 // VersionSelector names one version of a key. The zero value names the current one.
@@ -59,6 +59,9 @@ const (
 	TagVersion
 	// RestoreVersion adds a copy of it, or a delete marker if ID is zero, unless the key was written since StateVersion.
 	RestoreVersion
+	// ExpireVersion is RemoveVersion, or an ordinary delete if ID is zero. It fails with CodePreconditionFailed unless the
+	// key's entry has HeadVersion, and the bucket StateVersion (B1). Only a node's own sweeper uses it.
+	ExpireVersion
 )
 
 // ChangeVersionRequest applies Action to the version ID of Key, by one R7 write of the key's entry.
@@ -69,12 +72,19 @@ type ChangeVersionRequest struct {
 	Action       VersionAction
 	HeadVersion  object.Version
 	Tags         string // The value of object.TagsAttribute.
-	StateVersion uint64 // Of the bucket, when the restore began (R17).
+	StateVersion uint64 // Of the bucket, when the restore or the sweep began (R17).
 }
 
 // ChangeVersionReply answers a ChangeVersionRequest.
 type ChangeVersionReply struct {
-	IsSkipped bool // A restore has left the key to a newer write.
+	IsSkipped   bool           // A restore has left the key to a newer write.
+	HeadVersion object.Version // Of the entry that has been written, or zero.
+}
+
+// ClockReply answers the Fence of MethodReadClock.
+type ClockReply struct {
+	Vote
+	Time int64 // Unix nanoseconds.
 }
 
 // ComputeRoutingKey implements RoutedRequest.

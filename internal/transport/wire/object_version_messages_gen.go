@@ -12,11 +12,16 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z ChangeVersionReply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ChangeVersionReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.IsSkipped)
+	o, err = z.HeadVersion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "HeadVersion")
+		return
+	}
 	return
 }
 
@@ -37,6 +42,14 @@ func (z *ChangeVersionReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.HeadVersion.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HeadVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -50,8 +63,8 @@ func (z *ChangeVersionReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ChangeVersionReply) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize
+func (z *ChangeVersionReply) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + z.HeadVersion.Msgsize()
 	return
 }
 
@@ -166,6 +179,63 @@ func (z *ChangeVersionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChangeVersionRequest) Msgsize() (s int) {
 	s = 1 + z.Target.Msgsize() + msgp.StringPrefixSize + len(z.Key) + z.ID.Msgsize() + msgp.Uint8Size + z.HeadVersion.Msgsize() + msgp.StringPrefixSize + len(z.Tags) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ClockReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Vote.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Vote")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Time)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ClockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Vote.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Vote")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ClockReply) Msgsize() (s int) {
+	s = 1 + z.Vote.Msgsize() + msgp.Int64Size
 	return
 }
 

@@ -1,0 +1,81 @@
+// Package expiry applies the lifecycle rules of buckets to their objects and versions (docs/lifecycle.md).
+package expiry
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/model/lifecycle"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/coordinator"
+	"github.com/reelhouse/reelstore/internal/quorum/replica"
+)
+
+const maxPollInterval = time.Minute
+
+// Sweeper sweeps the partitions of which its node is a source. The sources take turns, so each sweeps once a day, and one
+// that is down delays nothing by more than a third of a day. Concurrent sweeps are harmless (B1).
+type Sweeper struct {
+	NodeID      routing.NodeID
+	Replicas    *replica.Registry
+	Coordinator *coordinator.Coordinator
+	Logger      *slog.Logger
+	Day         time.Duration
+
+	finished map[routing.PartitionID]turn
+}
+
+// turn is a period in which one source sweeps a partition. A change of the bucket's settings starts another.
+type turn struct{ number, stateVersion uint64 }
+
+// Run sweeps until ctx ends.
+func (s *Sweeper) Run(ctx context.Context) {
+	for clock.Sleep(ctx, min(s.Day/20, maxPollInterval)) == nil {
+		s.sweepDuePartitions(ctx)
+	}
+}
+
+func (s *Sweeper) sweepDuePartitions(ctx context.Context) {
+	finished := map[routing.PartitionID]turn{}
+	for _, local := range s.Replicas.ListReplicas() {
+		config := local.GetConfig()
+		if config.Settings.Lifecycle == "" || config.Status != routing.StatusOpen || config.Settings.Site.Role != routing.RolePrimary || config.IsView() {
+			continue
+		}
+		current, isOwn := s.findTurn(config)
+		if isOwn && s.finished[config.PartitionID] != current {
+			if err := s.SweepPartition(ctx, config); err != nil {
+				if ctx.Err() == nil {
+					s.Logger.Warn("a lifecycle sweep failed and will be retried", "bucket", config.Name, "interval", config.Interval.String(), "error", err)
+				}
+				continue
+			}
+		}
+		finished[config.PartitionID] = current
+	}
+	s.finished = finished
+}
+
+// findTurn offsets the turns by the partition's ID, which spreads a node's sweeps over the day.
+func (s *Sweeper) findTurn(config *routing.Config) (current turn, isOwn bool) {
+	duration := uint64(s.Day / routing.CopyCount)
+	current = turn{(uint64(s.Coordinator.Clock().UnixNano()) + uint64(config.PartitionID)%uint64(s.Day)) / duration, config.StateVersion}
+	source := &config.Sources[current.number%uint64(len(config.Sources))]
+	return current, source.NodeID == s.NodeID && source.ServesClients()
+}
+
+// SweepPartition deletes what the rules of config have expired in its interval, by the time of its sources' clocks.
+func (s *Sweeper) SweepPartition(ctx context.Context, config *routing.Config) error {
+	bounds, err := s.Coordinator.ReadClocks(ctx, config)
+	if err != nil {
+		return err
+	}
+	sweep := partitionSweep{coordinator: s.Coordinator, config: config, rules: lifecycle.Decode(config.Settings.Lifecycle), now: bounds.Earliest, day: s.Day}
+	err = sweep.expireKeys(ctx)
+	if deletedCount, removedCount := sweep.deletedCount.Load(), sweep.removedCount.Load(); deletedCount+removedCount > 0 {
+		s.Logger.Info("lifecycle rules applied", "bucket", config.Name, "interval", config.Interval.String(), "deleted_objects", deletedCount, "removed_versions", removedCount)
+	}
+	return err
+}
