@@ -19,5 +19,5 @@ Only the chosen options were built. The others were rejected by argument.
 | | **A sample of the sources' clocks per minute, only in buckets with rules** | Does not cover objects from before the first rule. |
 | How do tests shorten a day? | A server flag | One node with that flag would expire everything early. |
 | | **A linker variable** | No released binary has it. |
-| When is an object due? | At the next midnight, as in Amazon S3 | All of a day's deletes fall into one sweep. |
-| | **After exactly that many days** | |
+| When is an object due? | After exactly that many days | Built first. It deletes up to a day before Amazon S3 would, and fails three tests of ceph/s3-tests on `x-amz-expiration`. |
+| | **At the next midnight** | A day's deletes fall into one sweep of each partition. |

@@ -33,18 +33,27 @@ func (r *Rule) matches(c *Candidate) bool {
 	return true
 }
 
+// addDays rounds up to a midnight in UTC, as Amazon S3 does. The short days of a test have none.
+func addDays(since time.Time, count int, day time.Duration) time.Time {
+	instant := since.Add(time.Duration(count) * day)
+	if day != Day {
+		return instant
+	}
+	return instant.Add(Day - 1).Truncate(Day)
+}
+
 // computeExpiry returns the zero time if the rule never expires c.
 func (r *Rule) computeExpiry(c *Candidate, day time.Duration) time.Time {
 	switch {
 	case !r.matches(c):
 	case c.NewerCount > 0:
 		if r.NoncurrentDays > 0 && c.NewerCount > r.KeptNoncurrentCount {
-			return c.Since.Add(time.Duration(r.NoncurrentDays) * day)
+			return addDays(c.Since, r.NoncurrentDays, day)
 		}
 	case c.IsMarker && r.ShouldRemoveLoneMarkers:
 		return c.Since
 	case r.ExpirationDays > 0:
-		return c.Since.Add(time.Duration(r.ExpirationDays) * day)
+		return addDays(c.Since, r.ExpirationDays, day)
 	default:
 		return r.ExpirationDate
 	}

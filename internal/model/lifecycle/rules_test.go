@@ -74,6 +74,8 @@ func TestFindExpiry(t *testing.T) {
 			require.Equal(t, []any{test.expectedID, midnight.Add(test.days * Day)}, []any{rule.ID, expiresAt}, "%+v", test.candidate)
 		}
 	}
+	_, expiresAt := rules.FindExpiry(&Candidate{Key: "logs/a", Since: midnight.Add(time.Second)}, Day)
+	require.Equal(t, midnight.Add(31*Day), expiresAt)
 	require.Equal(t, []string{"clips/", "logs/"}, rules.ListPrefixes())
 	require.Equal(t, []time.Duration{3 * Day, 0}, []time.Duration{rules.FindUploadLifetime("uploads/a", Day), rules.FindUploadLifetime("logs/a", Day)})
 }
