@@ -88,6 +88,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The p99 of reads on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+      - alert: ReelstoreErasureOverdue
+        expr: reelstore_storage_unerased_seconds > reelstore_storage_erase_deadline_seconds
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} still holds bytes that were deleted {{ $value | humanizeDuration }} ago."
+          action: Free space on a nearly full disk, or replace one that has unreadable blocks. A node that was down catches up by itself.
       - alert: ReelstoreStandbyLagging
         expr: reelstore_standby_lag_seconds > 300
         for: 2m

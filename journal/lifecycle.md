@@ -21,3 +21,5 @@ Only the chosen options were built. The others were rejected by argument.
 | | **A linker variable** | No released binary has it. |
 | When is an object due? | After exactly that many days | Built first. It deletes up to a day before Amazon S3 would, and fails three tests of ceph/s3-tests on `x-amz-expiration`. |
 | | **At the next midnight** | A day's deletes fall into one sweep of each partition. |
+
+Without either condition of B1, `TestChangeAfterListingStopsExpiry` fails. Without either half of B2, `TestOneWrongClockExpiresNothingEarly` does.

@@ -28,3 +28,20 @@ Only the chosen options were built. The others were rejected by argument.
 The first design also had a list of removed IDs in the head. One write removes at most one version, and each token applies its base's pending change, so one ID suffices.
 
 No cluster version guards the setting: version 4 is unreleased, and no node of an earlier one can join.
+
+## Rule removal
+
+| removed | failing test in `internal/testing/simulation` |
+|---|---|
+| A1: the state of an earlier client's token is derived again | `TestClientOfEarlierReleaseAddsVersions` |
+| A2: the archive row | `TestSkippedVersionSurvivesTransfer`, and 13 others |
+| A2: the pending change precedes the next token | `TestInterruptedDeleteOfVersionHolds` |
+| A2: a tombstone has the highest version | `TestLateArchiveRowResurrectsNothing` |
+| A3: reads apply a pending delete; pending tags | `TestInterruptedDeleteOfVersionHolds`; `TestTagsFollowTheirVersion` |
+| A3: the space of deletes | `TestVersionsCanBeDeletedOnFullDisks` |
+| A3: a restore skips later heads | `TestRestoreKeepsWriteThatFollowsItsListing` |
+| A4 | `TestTokenFromBeforeEnablingWinsAfterItsBaseWasArchived` |
+| A5 | `TestRacingWritesEachAddAVersion` |
+
+The first 600 seeds with versions found one bug. A change of tags was stored, its repeated attempt found the version deleted, and the client reported a refusal.
+Any failure after an attempt that may have run is now an unknown outcome: `TestRepeatedChangeOfTagsIsNotRefused`.

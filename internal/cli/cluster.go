@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -48,6 +49,7 @@ func printStatus(w io.Writer, status *adminapi.Status) {
 	fmt.Fprintf(w, "content:\t%s, %s\n", formatCount(status.ObjectCount, "object"), formatBytes(status.ByteCount))
 	fmt.Fprintf(w, "requests:\t%.0f/s, %s naming an old config\n", status.RequestRate, formatPercent(status.StaleShare))
 	fmt.Fprintf(w, "version:\t%s\n", describeClusterVersion(status))
+	fmt.Fprintf(w, "erasure:\t%s\n", describeErasure(status.Nodes))
 	if !status.IsDirectoryAvailable {
 		fmt.Fprintf(w, "directory:\tunavailable (on %s); what follows may be out of date\n", joinNames(status.SystemNodeIDs))
 	}
@@ -82,6 +84,22 @@ func printStatus(w io.Writer, status *adminapi.Status) {
 	for _, bucket := range status.Buckets {
 		fmt.Fprintf(w, "%s\t%s\t%s\n", bucket.Name, describeNodes(bucket.NodeIDs), describeCondition(&bucket.Condition))
 	}
+}
+
+func describeErasure(nodes []adminapi.Node) string {
+	description, oldestSeconds, downCount := "no deleted bytes remain", int64(0), 0
+	for _, node := range nodes {
+		if node.State != adminapi.NodeUp {
+			downCount++
+		} else if node.UnerasedSeconds > oldestSeconds {
+			oldestSeconds = node.UnerasedSeconds
+			description = fmt.Sprintf("the oldest deleted bytes have remained for %s, on %s", time.Duration(oldestSeconds)*time.Second, node.ID)
+		}
+	}
+	if downCount > 0 {
+		description += "; unknown on " + formatCount(int64(downCount), "node")
+	}
+	return description
 }
 
 func describeWaitingWork(progress *adminapi.WorkProgress) string {

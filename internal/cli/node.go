@@ -51,6 +51,9 @@ func listNodeStates(node *adminapi.Node) []string {
 	if node.IsNearlyFull {
 		states = append(states, "nearly-full")
 	}
+	if node.IsErasureOverdue {
+		states = append(states, "erasure-overdue")
+	}
 	return states
 }
 

@@ -51,7 +51,9 @@ func (t *Transaction) removeCommitted(o *operation, state *sourceState) {
 	base := object.Version{Timestamp: o.Entry.Version.Timestamp, OperationID: o.Entry.Version.OperationID, CASCount: o.Entry.Version.CASCount - 1}
 	if value := FindAccepted(t.GetAccepted(o.Source, o.Entry.Key), base); value != nil { // Untraced damage may have erased it.
 		removal := t.buildRemoval(&value.row)
-		t.addLiveBytes(&value.row, -1)
+		change := value.row.getUsageChange(-1)
+		change.hasDeadBody = false // The entry refers to it.
+		t.group.usageChanges = append(t.group.usageChanges, change)
 		t.replaceSourceRow(&removal, nil, &value.row, state)
 		t.setAccepted(&removal, nil)
 	}

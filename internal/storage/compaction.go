@@ -53,7 +53,7 @@ func (s *Store) compactSegments(ctx context.Context, isIdle bool) error {
 	candidates := s.usage.listSegments(func(usage *segmentUsage) bool {
 		hasMuchGarbage := usage.totalBytes-usage.liveBytes >= s.options.SegmentBytes/16
 		isEligible := usage.id < active || usage.isDamaged || isIdle && hasMuchGarbage
-		return isEligible && usage.getLiveFraction() < limit
+		return isEligible && usage.getLiveFraction() < limit || s.isErasureDue(usage)
 	})
 	slices.SortStableFunc(candidates, func(a, b segmentUsage) int { return cmp.Compare(a.getLiveFraction(), b.getLiveFraction()) })
 	retained, err := s.listRetainedSegments(candidates)
@@ -66,7 +66,7 @@ func (s *Store) compactSegments(ctx context.Context, isIdle bool) error {
 			continue
 		}
 		// The limit falls as space returns. A relocation that cannot finish would only take space.
-		if candidate.getLiveFraction() >= s.getLiveFractionLimit() || candidate.liveBytes > 0 && s.checkFloor(ClassReclaim, candidate.liveBytes) != nil {
+		if candidate.getLiveFraction() >= s.getLiveFractionLimit() && !s.isErasureDue(&candidate) || candidate.liveBytes > 0 && s.checkFloor(ClassReclaim, candidate.liveBytes) != nil {
 			continue
 		}
 		if err := s.relocateRows(ctx, candidate); err != nil {

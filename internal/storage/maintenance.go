@@ -79,7 +79,7 @@ func (s *Store) reclaimSpace(ctx context.Context, isIdle bool) error {
 	if err := s.sweepDroppedKeyspaces(ctx); err != nil {
 		return err
 	}
-	if err := s.sweepRemovals(ctx); err != nil {
+	if err := errors.Join(s.sweepRemovals(ctx), s.trackEarlierSegments()); err != nil {
 		return err
 	}
 	return errors.Join(s.compactIndexDeletions(ctx), s.compactSegments(ctx, isIdle))

@@ -39,6 +39,7 @@ type Options struct {
 
 	SegmentBytes        int64         // Size at which a segment is sealed. Default: 1/8 of the reserve, from 1 to 64 MiB.
 	BlobLifetime        time.Duration // Of an unreferenced blob after its last chunk, renewal or unpin. Default: object.BlobLifetime.
+	EraseDeadline       time.Duration // Within which a dead body leaves the log. Default: DefaultEraseDeadline.
 	ScrubInterval       time.Duration // Delay between passes of the scrubber. Default: 24 h.
 	ScrubBytesPerSecond int64         // Default: 16 MiB.
 	// ReserveBytes is the free space below which IsNearlyFull is true. Default: 2% of the disk, from 256 MiB to 4 GiB,
@@ -90,8 +91,8 @@ func (o *Options) applyDefaults() (tuning, error) {
 		return tuning{}, fmt.Errorf("SegmentBytes is %d, expected 0 to %d", o.SegmentBytes, 1<<30)
 	case min(o.CacheBytes, o.ScrubBytesPerSecond, o.ReserveBytes, o.CapacityBytes) < 0:
 		return tuning{}, errors.New("CacheBytes, ScrubBytesPerSecond, ReserveBytes and CapacityBytes must not be negative")
-	case o.ScrubInterval < 0:
-		return tuning{}, errors.New("ScrubInterval must not be negative")
+	case o.ScrubInterval < 0 || o.EraseDeadline < 0:
+		return tuning{}, errors.New("ScrubInterval and EraseDeadline must not be negative")
 	case o.BlobLifetime != 0 && (o.BlobLifetime < time.Second || o.BlobLifetime > maxBlobLifetime):
 		return tuning{}, fmt.Errorf("BlobLifetime is %v, expected 1s to %v", o.BlobLifetime, maxBlobLifetime)
 	}
@@ -113,6 +114,7 @@ func (o *Options) applyDefaults() (tuning, error) {
 	sizes.prewriteBytes = min(sizes.prewriteBytes, max(o.SegmentBytes/256/minPrewriteBytes, 1)*minPrewriteBytes) // It also sizes the reserved space.
 	totalBytes, _ := readDiskSpace(o)
 	sizes.memtableBytes = min(sizes.memtableBytes, max(computeReserveBytes(o, totalBytes)/memtablesPerReserve, minMemtableBytes))
+	o.EraseDeadline = cmp.Or(o.EraseDeadline, DefaultEraseDeadline)
 	o.BlobLifetime = cmp.Or(o.BlobLifetime, object.BlobLifetime)
 	o.ScrubInterval = cmp.Or(o.ScrubInterval, 24*time.Hour)
 	o.ScrubBytesPerSecond = cmp.Or(o.ScrubBytesPerSecond, 16<<20)

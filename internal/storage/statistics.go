@@ -19,6 +19,8 @@ type Statistics struct {
 	ReserveBytes          int64 // The free space below which IsNearlyFull is set.
 	IsNearlyFull          bool
 	AcceptedFill          float64 // See GetAcceptedFill.
+	// DeadBodyAge is the longest time for which the log has held a body that no row refers to. It should stay below EraseDeadline.
+	DeadBodyAge, EraseDeadline time.Duration
 
 	SyncCount     uint64
 	SyncDurations histogram.Snapshot // Of writing and syncing each frame.
@@ -59,6 +61,7 @@ func (c *counters) sumWrittenBytes() int64 { return int64(c.writtenBytes.Load())
 // spaceSample is one measurement of the store's files.
 type spaceSample struct {
 	usedBytes, liveBytes, indexBytes int64
+	deadBodyAge                      time.Duration
 	segmentCount                     int
 	sublevelCount                    int   // Of level 0 of the index.
 	writtenBytes                     int64 // The result of sumWrittenBytes at the time.
@@ -78,7 +81,9 @@ func (s *Store) sampleSpace() {
 		s.endRead()
 	}
 	sample.usedBytes = sample.indexBytes
+	now := time.Now()
 	s.usage.visitSegments(func(usage *segmentUsage) {
+		sample.deadBodyAge = max(sample.deadBodyAge, usage.getDeadBodyAge(now))
 		sample.usedBytes += usage.totalBytes
 		sample.liveBytes += min(usage.liveBytes, usage.totalBytes)
 		sample.segmentCount++
@@ -109,6 +114,7 @@ func (s *Store) GetStatistics() Statistics {
 		TotalBytes: budget.totalBytes, FreeBytes: s.getAvailableBytes(budget), UsedBytes: sample.usedBytes,
 		LiveBytes: sample.liveBytes, IndexBytes: sample.indexBytes, SegmentCount: sample.segmentCount,
 		ReserveBytes: budget.reserveBytes, IsNearlyFull: s.IsNearlyFull(), AcceptedFill: s.GetAcceptedFill(),
+		DeadBodyAge: sample.deadBodyAge, EraseDeadline: s.options.EraseDeadline,
 		SyncCount: c.syncCount.Load(), SyncDurations: c.syncDurations.TakeSnapshot(),
 		SyncLatency: s.GetSyncLatency(), WrittenBytes: c.writtenBytes.Load(),
 		CompactedSegmentCount: c.compactedSegmentCount.Load(), ScrubbedBytes: c.scrubbedBytes.Load(),

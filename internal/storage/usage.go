@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -20,18 +21,21 @@ type segmentUsage struct {
 	isDamaged bool
 	// stamp is that of the file when the segment was sealed or last verified, or 0 if it is unknown.
 	stamp uint64
+	// deadSince is the Unix time in nanoseconds from which the segment has held a body that no row refers to, or 0.
+	deadSince   int64
+	isUntracked bool // The row predates deadSince.
 }
 
 func (u *segmentUsage) encode() []byte {
 	if u.isDamaged {
-		return encodeWords(uint64(u.totalBytes), uint64(u.liveBytes), 1, u.stamp)
+		return encodeWords(uint64(u.totalBytes), uint64(u.liveBytes), 1, u.stamp, uint64(u.deadSince))
 	}
-	return encodeWords(uint64(u.totalBytes), uint64(u.liveBytes), 0, u.stamp)
+	return encodeWords(uint64(u.totalBytes), uint64(u.liveBytes), 0, u.stamp, uint64(u.deadSince))
 }
 
 func (u *segmentUsage) decode(value []byte) {
 	u.totalBytes, u.liveBytes, u.isDamaged = int64(decodeWord(value, 0)), int64(decodeWord(value, 1)), decodeWord(value, 2) == 1
-	u.stamp = decodeWord(value, 3)
+	u.stamp, u.deadSince, u.isUntracked = decodeWord(value, 3), int64(decodeWord(value, 4)), len(value) < len(u.encode())
 }
 
 // usageChange is added to a segmentUsage.
@@ -39,12 +43,13 @@ type usageChange struct {
 	segment               seglog.SegmentID
 	totalBytes, liveBytes int64
 	isDamaged, isDeleted  bool
+	hasDeadBody           bool
 	stamp                 uint64 // Replaces the stamp, unless it is 0.
 }
 
 // getUsageChange makes the bytes of o live if sign is 1, and garbage if sign is -1.
 func (o *operation) getUsageChange(sign int64) usageChange {
-	return usageChange{segment: o.Position.GetSegment(), liveBytes: sign * o.getLogSize()}
+	return usageChange{segment: o.Position.GetSegment(), liveBytes: sign * o.getLogSize(), hasDeadBody: sign < 0 && o.getBodySize() > 0}
 }
 
 // usageTable has an element for every segment file.
@@ -74,6 +79,9 @@ func (t *usageTable) applyChanges(changes []usageChange, batch *pebble.Batch) (l
 		usage.liveBytes += change.liveBytes
 		usage.isDamaged = usage.isDamaged || change.isDamaged
 		usage.stamp = cmp.Or(change.stamp, usage.stamp)
+		if (change.hasDeadBody || usage.isUntracked) && usage.deadSince == 0 {
+			usage.deadSince, usage.isUntracked = time.Now().UnixNano(), false
+		}
 		changed[change.segment] = usage
 		logBytes += change.totalBytes
 	}

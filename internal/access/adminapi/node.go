@@ -39,17 +39,20 @@ type Node struct {
 	Build    string        `json:"build,omitempty"`   // The release that the node runs.
 	Versions version.Range `json:"versions,omitzero"` // The cluster versions that it speaks. Zero if it has never reported.
 
-	SourceCount       int     `json:"source_count"`     // Configs that list the node.
-	RecoveringCount   int     `json:"recovering_count"` // Of those, the ones in which it is up and does not vote yet.
-	LaggingCount      int     `json:"lagging_count"`    // Of those configs, the ones in which its copy lags.
-	MoveCount         int     `json:"move_count"`       // Moves from or to the node.
-	ObjectCount       int64   `json:"object_count"`
-	ByteCount         int64   `json:"byte_count"`         // Live bytes in the sources that configs list.
-	UnreferencedBytes int64   `json:"unreferenced_bytes"` // Chunks of running uploads, and those that wait for their expiry.
-	DiskTotalBytes    int64   `json:"disk_total_bytes"`
-	DiskFreeBytes     int64   `json:"disk_free_bytes"`
-	RequestRate       float64 `json:"request_rate"` // Client requests per second, since the previous report.
-	Traffic           Traffic `json:"traffic"`
+	SourceCount       int   `json:"source_count"`     // Configs that list the node.
+	RecoveringCount   int   `json:"recovering_count"` // Of those, the ones in which it is up and does not vote yet.
+	LaggingCount      int   `json:"lagging_count"`    // Of those configs, the ones in which its copy lags.
+	MoveCount         int   `json:"move_count"`       // Moves from or to the node.
+	ObjectCount       int64 `json:"object_count"`
+	ByteCount         int64 `json:"byte_count"`         // Live bytes in the sources that configs list.
+	UnreferencedBytes int64 `json:"unreferenced_bytes"` // Chunks of running uploads, and those that wait for their expiry.
+	// UnerasedSeconds is the age of the oldest deleted bytes that are still on the disk.
+	UnerasedSeconds  int64   `json:"unerased_seconds"`
+	IsErasureOverdue bool    `json:"erasure_overdue,omitempty"`
+	DiskTotalBytes   int64   `json:"disk_total_bytes"`
+	DiskFreeBytes    int64   `json:"disk_free_bytes"`
+	RequestRate      float64 `json:"request_rate"` // Client requests per second, since the previous report.
+	Traffic          Traffic `json:"traffic"`
 }
 
 // Traffic is what a server process measured over its most recent interval, over both protocols.

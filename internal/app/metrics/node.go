@@ -35,6 +35,8 @@ func sampleStorage(s samples, store storage.Statistics) {
 	s.addGauge("disk_nearly_full", "1 while uploads are refused for lack of space.", convertBoolean(store.IsNearlyFull))
 	s.addGauge("storage_used_bytes", "Size of the log and the index.", float64(store.UsedBytes))
 	s.addGauge("storage_live_bytes", "Part of the log that compaction cannot reclaim.", float64(store.LiveBytes))
+	s.addGauge("storage_unerased_seconds", "Age of the oldest deleted bytes that are still in the log.", store.DeadBodyAge.Seconds())
+	s.addGauge("storage_erase_deadline_seconds", "The setting erase_deadline.", store.EraseDeadline.Seconds())
 	s.addGauge("storage_accepted_fill_ratio", "Memory of the writes that are not committed yet, as a fraction of its limit.", store.AcceptedFill)
 	s.addCounter("storage_syncs_total", "Group commits.", float64(store.SyncCount))
 	s.addCounter("storage_sync_seconds_total", "Time spent writing and syncing the log.", store.SyncDurations.Sum.Seconds())

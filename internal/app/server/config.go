@@ -22,6 +22,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/app/node"
 	"github.com/reelhouse/reelstore/internal/s3"
 	"github.com/reelhouse/reelstore/internal/s3/multipart"
+	"github.com/reelhouse/reelstore/internal/storage"
 )
 
 // Config holds the settings of one server. Each field has a flag, and a key in the TOML file that is named after it.
@@ -49,6 +50,7 @@ type Config struct {
 	IsPlainHTTPAllowed bool
 
 	CacheSize       ByteSize
+	EraseDeadline   time.Duration
 	DiskCapacity    ByteSize
 	DiscardGrace    time.Duration
 	AbortTimeout    time.Duration
@@ -92,6 +94,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 
 	c.CacheSize = 256 << 20
 	flags.Var(&c.CacheSize, "cache-size", "memory for cached objects and index blocks")
+	flags.DurationVar(&c.EraseDeadline, "erase-deadline", storage.DefaultEraseDeadline, "time within which the bytes of deleted objects leave the disk")
 	flags.Var(&c.DiskCapacity, "disk-capacity", "most space that the node uses of a disk that it shares; 0 for the whole disk")
 	flags.DurationVar(&c.DiscardGrace, "discard-grace", node.DefaultDiscardGrace, "how long a copy is kept after its move has committed")
 	flags.DurationVar(&c.AbortTimeout, "abort-timeout", node.DefaultAbortTimeout, "how long a move waits for an unreachable destination")
@@ -142,6 +145,7 @@ func (c *Config) validateSettings() *settingError {
 		{"s3-listen", checkDistinctAddresses(c.S3ListenAddress, cmp.Or(c.ListenAddress, c.Address), "the native protocol")},
 		{"admin-listen", checkDistinctAddresses(c.AdminListenAddress, cmp.Or(c.ListenAddress, c.Address), "the native protocol")},
 		{"admin-listen", checkDistinctAddresses(c.AdminListenAddress, c.S3ListenAddress, "S3")},
+		{"erase-deadline", checkCondition(c.EraseDeadline >= time.Hour, "%s is below 1h", c.EraseDeadline)},
 		{"disk-capacity", checkCondition(c.DiskCapacity == 0 || c.DiskCapacity >= 32<<20, "%s is below the minimum of 32 MiB; give a unit, as in 500GiB", &c.DiskCapacity)},
 		{"cache-size", checkCondition(c.CacheSize >= 1<<20, "%s is below the minimum of 1 MiB; give a unit, as in 512MiB", &c.CacheSize)},
 		{"discard-grace", checkCondition(c.DiscardGrace > 0, "%s is not positive", c.DiscardGrace)},

@@ -48,7 +48,8 @@ func (l *localState) ReadNode() monitor.NodeReport {
 	statistics := l.store.GetStatistics()
 	report := monitor.NodeReport{NodeID: l.nodeID, Address: l.address, Incarnation: l.replicas.GetIncarnation(), DiskTotalBytes: statistics.TotalBytes,
 		DiskFreeBytes: statistics.FreeBytes, DiskUsedBytes: statistics.UsedBytes, DiskReserveBytes: statistics.ReserveBytes, IsNearlyFull: statistics.IsNearlyFull,
-		UnreferencedBytes: l.store.SumUnreferencedBytes()}
+		UnreferencedBytes: l.store.SumUnreferencedBytes(),
+		DeadBodyAge:       statistics.DeadBodyAge.Truncate(time.Second), IsErasureOverdue: statistics.DeadBodyAge > statistics.EraseDeadline}
 	for nodeID, duration := range l.listUnreachedPeers() {
 		if duration >= monitor.LagThreshold {
 			report.UnreachedPeers = append(report.UnreachedPeers, monitor.UnreachedPeer{NodeID: nodeID, Duration: duration.Truncate(time.Second)})

@@ -153,6 +153,7 @@ func newNode(snapshot *monitor.Snapshot, record *directory.NodeRecord) adminapi.
 	view := snapshot.GetNode(record.NodeID)
 	node := adminapi.Node{NodeIdentity: newNodeIdentity(record), State: adminapi.NodeUp, IsDraining: record.IsDraining,
 		IsNearlyFull: view.Report.IsNearlyFull, DiskTotalBytes: view.Report.DiskTotalBytes, DiskFreeBytes: view.Report.DiskFreeBytes,
+		UnerasedSeconds: int64(view.Report.DeadBodyAge.Seconds()), IsErasureOverdue: view.Report.IsErasureOverdue,
 		UnreferencedBytes: view.Report.UnreferencedBytes, Build: view.Report.Build, Versions: version.Range{Min: view.Report.MinVersion, Max: view.Report.MaxVersion}}
 	if !view.IsDown() {
 		node.RequestRate, node.Traffic = view.Report.RequestRate, adminapi.Traffic(view.Report.Traffic)

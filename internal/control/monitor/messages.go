@@ -75,7 +75,9 @@ type NodeReport struct {
 	Address                                      string
 	Demand                                       Demand
 	Build                                        string
-	MinVersion, MaxVersion                       uint8 // The cluster versions that the node speaks.
+	MinVersion, MaxVersion                       uint8         // The cluster versions that the node speaks.
+	DeadBodyAge                                  time.Duration // See storage.Statistics.
+	IsErasureOverdue                             bool
 }
 
 // Demand is what clients ask of a node. Loads are those of keysample.Meter.

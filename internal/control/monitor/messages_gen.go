@@ -716,8 +716,8 @@ func (z Lag) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o, err = z.NodeID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "NodeID")
@@ -761,6 +761,8 @@ func (z *NodeReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Build)
 	o = msgp.AppendUint8(o, z.MinVersion)
 	o = msgp.AppendUint8(o, z.MaxVersion)
+	o = msgp.AppendDuration(o, z.DeadBodyAge)
+	o = msgp.AppendBool(o, z.IsErasureOverdue)
 	return
 }
 
@@ -952,6 +954,22 @@ func (z *NodeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DeadBodyAge, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeadBodyAge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsErasureOverdue, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsErasureOverdue")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -970,7 +988,7 @@ func (z *NodeReport) Msgsize() (s int) {
 	for za0001 := range z.UnreachedPeers {
 		s += 1 + z.UnreachedPeers[za0001].NodeID.Msgsize() + msgp.DurationSize
 	}
-	s += msgp.Int64Size + msgp.StringPrefixSize + len(z.Address) + z.Demand.Msgsize() + msgp.StringPrefixSize + len(z.Build) + msgp.Uint8Size + msgp.Uint8Size
+	s += msgp.Int64Size + msgp.StringPrefixSize + len(z.Address) + z.Demand.Msgsize() + msgp.StringPrefixSize + len(z.Build) + msgp.Uint8Size + msgp.Uint8Size + msgp.DurationSize + msgp.BoolSize
 	return
 }
 

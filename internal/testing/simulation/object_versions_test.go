@@ -252,7 +252,7 @@ func TestRacingWritesEachAddAVersion(t *testing.T) {
 func TestDamagedCurrentVersionCanBeDeleted(t *testing.T) {
 	runVersionScenario(t, func(s *scenario) {
 		first, damaged := s.addVersion(s.newPut(testKey)), s.newPut(testKey)
-		second := s.addVersion(damaged)
+		second := s.addVersion(damaged, "a") // A late hedge of the token would archive an intact copy.
 		for _, name := range []string{"a", "b", "c"} {
 			s.corruptBody(name, damaged.content.body)
 		}
@@ -311,10 +311,12 @@ func TestTagsFollowTheirVersion(t *testing.T) {
 		require.NoError(t, client.tagVersion(testKey, first, "state=current"))
 		second := s.addVersion(s.newPut(testKey))
 		requireTags("state=current")
-		rows := s.network.rejectMessages(matchArchiveRows(false))
-		require.NoError(t, client.tagVersion(testKey, first, "state=pending"))
+		votes := s.network.holdMessages(matchReceiver("a"), func(m *message) bool { return m.response != nil && m.request.Method == wire.MethodInstancePaxos && m.isAccept() })
+		waitForTags := startCall(func() error { return s.newVersionClient("a").tagVersion(testKey, first, "state=pending") })
+		s.waitForCapture(votes)
+		s.getMachine("a").crashProcess() // The head is chosen, and the archive row still has the earlier tags.
+		require.Equal(t, wire.CodeOutcomeUnknown, wire.GetCode(waitForTags()))
 		requireTags("state=pending")
-		rows.releaseMessages()
 		require.NoError(t, client.removeVersion(testKey, second))
 		requireTags("state=pending")
 		require.NoError(t, client.tagVersion(testKey, first, "state=promoted"))
