@@ -21,6 +21,7 @@ import (
 // DefaultTimeout applies to requests that take one round trip and at most one fsync.
 const DefaultTimeout = 2 * time.Second
 
+// probeTimeout is how much longer than its hedge delay a transfer waits for a source, which may be busy with other transfers.
 const probeTimeout = 50 * time.Millisecond
 
 // Caller is one node's connection to its peers.
@@ -47,11 +48,6 @@ type Caller struct {
 type pushKey struct {
 	nodeID routing.NodeID
 	fence  wire.Fence
-}
-
-// GetEndpoint returns the health record of the node of source.
-func (c *Caller) GetEndpoint(source *routing.Source) *health.Endpoint {
-	return c.Health.GetEndpoint(string(source.NodeID))
 }
 
 func newExchangeRequest(partitionID routing.PartitionID, config *routing.Config, forcedBallot *paxos.Ballot) rpc.Request {
@@ -149,7 +145,7 @@ func (c *Caller) SelectResponsive(ctx context.Context, config *routing.Config, s
 	now := time.Now()
 	responsive := set & config.SelectSources(func(source *routing.Source) bool { return c.GetEndpoint(source).IsResponsive(now) })
 	if unknown := c.SelectReachable(config, set) &^ responsive; unknown != 0 {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		ctx, cancel := context.WithTimeout(ctx, c.computeHedgeDelay(config, unknown)+probeTimeout)
 		defer cancel()
 		replies, _ := c.Probe(ctx, config, unknown, nil) // The transfer meets any error again.
 		responsive |= replies.Responders
@@ -166,7 +162,7 @@ func (c *Caller) SortByLatency(order []int, config *routing.Config, set routing.
 		if source := &config.Sources[index]; source.NodeID == c.NodeID {
 			latencies[index] = -1
 		} else {
-			latencies[index] = c.GetEndpoint(source).EstimateLatency(now)
+			latencies[index] = c.probeEndpoint(source, now).EstimateLatency(now)
 		}
 	}
 	slices.SortFunc(order[start:], func(first, second int) int { return cmp.Compare(latencies[first], latencies[second]) })
