@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,7 +93,7 @@ func TestVersionsAndMarkerExpireInTurn(t *testing.T) {
 	})
 }
 
-// The sweeper has listed the key, and its first read of the key's entry is held.
+// The sweeper has listed the key, and the first round of its delete is held.
 func TestChangeAfterListingStopsExpiry(t *testing.T) {
 	for name, change := range map[string]func(s *scenario, client versionClient, first, second object.Version) (expected []object.Version){
 		"overwrite": func(s *scenario, _ versionClient, first, second object.Version) []object.Version {
@@ -116,7 +117,9 @@ func TestChangeAfterListingStopsExpiry(t *testing.T) {
 				first, second := s.addVersion(s.newPut(testKey)), s.addVersion(s.newPut(testKey))
 				s.setRules(lifecycle.Rule{ExpirationDays: 1, NoncurrentDays: 1})
 				s.advanceClocks(2 * lifecycle.Day)
-				reads := s.network.holdMessages(matchRequests(wire.MethodVersions), matchSender("a"))
+				reads := s.network.holdMessages(matchRequests(wire.MethodVersions), matchSender("a"), func(m *message) bool {
+					return slices.ContainsFunc(m.decodeRequest().(*wire.VersionsRequest).Queries, func(query wire.VersionQuery) bool { return query.IsForToken })
+				})
 				waitForSweep := startCall(func() error { return s.sweepOn("a") })
 				s.waitForCapture(reads)
 				expected := change(s, s.newVersionClient("b"), first, second)
