@@ -125,8 +125,8 @@ func (w *worker) completeHandover(ctx context.Context, origin *adminapi.Handover
 	return nil
 }
 
-// openStandby returns once every partition of the standby refuses imports and accepts writes. It adopts the ACL, the CORS rules and
-// the versioning of originSettings, unless that is nil.
+// openStandby returns once every partition of the standby refuses imports and accepts writes. It adopts the ACL, the CORS and lifecycle
+// rules and the versioning of originSettings, unless that is nil.
 func (s *Service) openStandby(ctx context.Context, bucketID routing.PartitionID, originSettings *routing.Settings) error {
 	ctx = requester.WithWaitCheck(ctx, nil) // The record or the origin has decided.
 	root, err := s.options.Reconfigurer.Propose(ctx, bucketID, func(current *routing.Config) (*routing.Config, error) {
@@ -136,6 +136,7 @@ func (s *Service) openStandby(ctx context.Context, bucketID routing.PartitionID,
 		successor := current.BecomePrimary()
 		if originSettings != nil {
 			successor.Settings.IsPublicRead, successor.Settings.CORS = originSettings.IsPublicRead, originSettings.CORS
+			successor.Settings.Lifecycle = originSettings.Lifecycle
 			successor.Settings.Versioning = cmp.Or(originSettings.Versioning, current.Settings.Versioning)
 		}
 		return successor, nil

@@ -311,7 +311,9 @@ func TestTagsFollowTheirVersion(t *testing.T) {
 		require.NoError(t, client.tagVersion(testKey, first, "state=current"))
 		second := s.addVersion(s.newPut(testKey))
 		requireTags("state=current")
-		votes := s.network.holdMessages(matchReceiver("a"), func(m *message) bool { return m.response != nil && m.request.Method == wire.MethodInstancePaxos && m.isAccept() })
+		votes := s.network.holdMessages(matchReceiver("a"), func(m *message) bool {
+			return m.response != nil && m.request.Method == wire.MethodInstancePaxos && m.isAccept()
+		})
 		waitForTags := startCall(func() error { return s.newVersionClient("a").tagVersion(testKey, first, "state=pending") })
 		s.waitForCapture(votes)
 		s.getMachine("a").crashProcess() // The head is chosen, and the archive row still has the earlier tags.
