@@ -14,6 +14,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/access/watch"
+	"github.com/reelhouse/reelstore/internal/model/lifecycle"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
@@ -452,6 +453,17 @@ func TestHandoverKeepsEveryVersion(t *testing.T) {
 		added, err := promotedWriter.addVersion(p.standby.newPut(testKey))
 		require.NoError(p.t, err)
 		require.Equal(p.t, []object.Version{added, current, marker, chunked, null}, p.listStandbyVersions())
+	})
+}
+
+func TestHandoverAdoptsLifecycleRules(t *testing.T) {
+	runSitePair(t, func(p *sitePair) {
+		p.origin.setRules(lifecycle.Rule{ID: "old-versions", NoncurrentDays: 30})
+		p.waitForCatchUp()
+		require.Empty(p.t, p.standby.getConfig().Settings.Lifecycle)
+		p.startPromotion()
+		p.waitForState(adminapi.StandbyPromoted)
+		require.Contains(p.t, p.standby.getConfig().Settings.Lifecycle, "old-versions")
 	})
 }
 
