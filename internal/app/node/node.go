@@ -18,12 +18,14 @@ import (
 	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/control/admin"
 	"github.com/reelhouse/reelstore/internal/control/directory"
+	"github.com/reelhouse/reelstore/internal/control/expiry"
 	"github.com/reelhouse/reelstore/internal/control/keysample"
 	"github.com/reelhouse/reelstore/internal/control/reconfig"
 	"github.com/reelhouse/reelstore/internal/control/s3import"
 	"github.com/reelhouse/reelstore/internal/control/standby"
 	"github.com/reelhouse/reelstore/internal/control/webhook"
 	"github.com/reelhouse/reelstore/internal/flow/health"
+	"github.com/reelhouse/reelstore/internal/model/lifecycle"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/continuity"
 	"github.com/reelhouse/reelstore/internal/quorum/coordinator"
@@ -89,6 +91,7 @@ type Node struct {
 	IsCrowded    atomic.Bool // See wire.Hints. The owner of the listeners sets it.
 	Webhooks     *webhook.Service
 	Standbys     *standby.Service
+	Expiry       *expiry.Sweeper
 
 	options  Options
 	ctx      context.Context
@@ -133,7 +136,7 @@ func Start(options Options) (*Node, error) {
 	if err := n.resumeWork(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
-	for _, task := range append(tasks, n.sweepDeletedBuckets, n.renewStamps, n.Webhooks.Run, n.Standbys.Run) {
+	for _, task := range append(tasks, n.sweepDeletedBuckets, n.renewStamps, n.Webhooks.Run, n.Standbys.Run, n.Expiry.Run) {
 		n.tasks.Go(func() { task(n.ctx) })
 	}
 	return n, nil
@@ -207,6 +210,8 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.Standbys = standby.NewService(standby.Options{Directory: n.Directory, Reconfigurer: n.Reconfigurer, Dispatcher: n.Dispatcher, Caller: caller,
 		Connect: options.ConnectToCluster, Clock: options.Clock, Logger: options.Logger})
 	n.Standbys.Register(mux)
+	quorums.RegisterClock(mux)
+	n.Expiry = &expiry.Sweeper{NodeID: options.ID, Replicas: n.Replicas, Coordinator: quorums, Logger: options.Logger, Day: lifecycle.GetDay()}
 	imports := s3import.NewService(s3import.Options{Context: n.ctx, Directory: n.Directory, Reconfigurer: n.Reconfigurer, Caller: caller, Connect: options.ConnectToS3,
 		Dispatcher: dispatch.New(dispatch.Options{Transport: n.loopback, Clock: options.Clock, LocalAddress: options.Address, Lookup: n.Directory.Lookup}), Logger: options.Logger})
 	imports.Register(mux)

@@ -201,7 +201,7 @@ func (s *server) startNode(secrets auth.Secrets, setProgress func(string)) (err 
 		Continuity: s.continuity, HeartbeatTransport: s.unprovenPool, AuditLog: s.auditLog, VersionBound: &s.versionBound,
 		ConnectToCluster: connectToCluster, ConnectToS3: s3import.NewS3Connector(),
 		Store: storage.Options{Directory: config.DataDirectory, Mark: mark, OnProgress: setProgress, CacheBytes: storeCacheBytes,
-			CapacityBytes: int64(config.DiskCapacity), MaxOpenFiles: s.descriptors.storeFileCount},
+			CapacityBytes: int64(config.DiskCapacity), EraseDeadline: config.EraseDeadline, MaxOpenFiles: s.descriptors.storeFileCount},
 		Admission: admission.Options{IsDisabled: config.IsAdmissionDisabled, MemoryBudget: &s.memory},
 		Timing:    node.Timing{DiscardGrace: config.DiscardGrace, AbortTimeout: config.AbortTimeout, DeadTimeout: config.DeadTimeout},
 	})
