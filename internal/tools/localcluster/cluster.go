@@ -31,6 +31,8 @@ type Options struct {
 	Environment     []string // NAME=value pairs added to each node's environment.
 	IsPlaintext     bool     // No TLS on the native protocol.
 	CPUs            []int    // The CPUs that all nodes share. Default: those of this process.
+	// IsAsynchronous makes Start return once the processes of an initialized cluster run, although they may not serve yet.
+	IsAsynchronous bool
 	// OnExit is called, on any goroutine, when a node exits without a call to this package. It may be nil.
 	OnExit func(nodeID string, reason error)
 }
@@ -154,6 +156,8 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 		if err := c.initializeNodes(ctx); err != nil {
 			return err
 		}
+	} else if c.options.IsAsynchronous {
+		return c.saveFile()
 	}
 	if err := c.waitForNodes(ctx, c.nodes, servicePath); err != nil {
 		return err
