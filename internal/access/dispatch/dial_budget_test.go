@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/flow/handshake"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -19,7 +20,7 @@ func TestRefusedQuietClientDialsAgainOnlyAfterTheDialInterval(t *testing.T) {
 			require.Error(t, err)
 		}
 		require.Len(t, countByAddress(cluster.takeRequests(wire.MethodGet)), 1)
-		time.Sleep(dialInterval)
+		time.Sleep(handshake.HedgeInterval)
 		measureGet(t, dispatcher)
 	})
 }

@@ -27,11 +27,7 @@ const (
 	// dials a cache node.
 	hotSourceLeavePeriod     = 4
 	hotSourceLeaveLoad       = 112
-	backgroundDialInterval   = 100 * time.Millisecond
-	backgroundDialBurst      = 4
 	backgroundRedialInterval = 2 * time.Second // For one node.
-	// busyDialDelay is about how long a client dials no node after one had no room. The others are likely full too.
-	busyDialDelay = time.Second
 )
 
 // usageMeter is a leaky bucket of requests. It may lose a concurrent update.
@@ -89,22 +85,12 @@ func (o *operation) dependsOnBusySource(now time.Time) bool {
 // startConnection connects to target in the background. It returns false if the transport cannot do that.
 func (d *Dispatcher) startConnection(target *server, now time.Time) (isSupported bool) {
 	connector, isSupported := d.options.Transport.(rpc.Connector)
-	if isSupported && !d.options.Transport.IsConnected(target.address) && d.nextDialAt.isBefore(now) &&
-		d.dialBudget.isAvailable(now) && !target.isUnreachable(now) && d.reserveBackgroundDial(target, now) {
+	if isSupported && !d.options.Transport.IsConnected(target.address) && !target.isUnreachable(now) &&
+		target.nextBackgroundDialAt.isBefore(now) && d.dialBudget.ReserveBackgroundDial(now) {
+		target.nextBackgroundDialAt.store(now.Add(clock.AddJitter(backgroundRedialInterval)))
 		connector.Connect(target.address)
 	}
 	return isSupported
-}
-
-// reserveBackgroundDial paces the dials that no request waits for, as when the nodes of a whole zone return.
-func (d *Dispatcher) reserveBackgroundDial(target *server, now time.Time) (isReserved bool) {
-	backlog := max(d.backgroundDialsEndAt.load().Sub(now), 0)
-	if backlog >= backgroundDialBurst*backgroundDialInterval || !target.nextBackgroundDialAt.isBefore(now) {
-		return false
-	}
-	d.backgroundDialsEndAt.store(now.Add(backlog + backgroundDialInterval))
-	target.nextBackgroundDialAt.store(now.Add(clock.AddJitter(backgroundRedialInterval)))
-	return true
 }
 
 func (o *operation) isQuietClient() bool {
@@ -115,7 +101,7 @@ func (o *operation) isQuietClient() bool {
 // be waiting for sources that handshakes keep busy.
 func (d *Dispatcher) recordRefusal(result *attemptResult, now time.Time) {
 	if errors.Is(result.transportErr, rpc.ErrBusy) || result.isForwarded && result.status != nil && result.status.Code == wire.CodeOverloaded {
-		d.nextDialAt.store(now.Add(clock.AddJitter(busyDialDelay)))
+		d.dialBudget.RecordBusy(now)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/flow/handshake"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -80,13 +81,13 @@ func TestHedgesAreMarkedAsRetriesAndSlowSourcesCauseNoLookup(t *testing.T) {
 func TestRefusedHandshakeIsNotRepeatedAtEveryOtherNode(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.script = answerFrom(scriptedAnswer{transportErr: errors.Join(rpc.ErrNotSent, rpc.ErrBusy)}, "a", "b", "c")
-		dispatcher := New(Options{Transport: queueingTransport{&connection{cluster: cluster}}, ConnectionLimit: 64, Timeout: busyDialDelay / 4})
+		dispatcher := New(Options{Transport: queueingTransport{&connection{cluster: cluster}}, ConnectionLimit: 64, Timeout: handshake.BusyDelay / 4})
 		dispatcher.AdvanceConfig(cluster.config)
 		_, err := dispatcher.Get(t.Context(), testBucket, "key", GetOptions{})
 		require.Error(t, err)
 		require.Len(t, cluster.takeRequests(wire.MethodGet), 1)
 		cluster.script = nil
-		time.Sleep(2 * busyDialDelay)
+		time.Sleep(2 * handshake.BusyDelay)
 		measureGet(t, dispatcher)
 	})
 }

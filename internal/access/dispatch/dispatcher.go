@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/flow/handshake"
 	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/flow/retry"
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -78,21 +79,19 @@ type Attempt struct {
 
 // Dispatcher holds the state of one logical client. It is safe for concurrent use, and runs no goroutine while idle.
 type Dispatcher struct {
-	options              Options
-	buckets              sync.Map // Bucket name to *bucketState.
-	servers              sync.Map // Address to *server.
-	connections          connectionList
-	silentNodes          silentNodes
-	lookups              lookupGroup
-	prefetch             prefetchState
-	namedRequests        usageMeter
-	budget               retry.Budget
-	dialBudget           dialBudget
-	writeAffinities      writeAffinities
-	nextHedgeDialAt      atomicTime
-	backgroundDialsEndAt atomicTime
-	nextDialAt           atomicTime
-	estimates            [requestClassCount]health.Estimate
+	options         Options
+	buckets         sync.Map // Bucket name to *bucketState.
+	servers         sync.Map // Address to *server.
+	connections     connectionList
+	silentNodes     silentNodes
+	lookups         lookupGroup
+	prefetch        prefetchState
+	namedRequests   usageMeter
+	budget          retry.Budget
+	dialBudget      handshake.DialBudget
+	writeAffinities writeAffinities
+	nextHedgeDialAt atomicTime
+	estimates       [requestClassCount]health.Estimate
 	// hotEstimates are for buckets with cache nodes, whose rounds must not delay the hedges of other buckets.
 	hotEstimates       [requestClassCount]health.Estimate
 	links              map[rpc.Method]*linkState

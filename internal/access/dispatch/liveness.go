@@ -38,7 +38,7 @@ const (
 func (o *operation) computeStartTime(chosen candidate, now time.Time) time.Time {
 	d, isDial := o.dispatcher, !chosen.isConnected && o.isQuietClient()
 	switch {
-	case isDial && !d.nextDialAt.isBefore(now):
+	case isDial && d.dialBudget.IsBusy(now):
 		return now.Add(slowHandshakeDelay)
 	case len(o.outstanding) == 0 || !isDial && !o.awaitsForwarder && !o.isHot():
 		return now
@@ -70,7 +70,7 @@ func (o *operation) computeStartTime(chosen candidate, now time.Time) time.Time 
 // but partitioned from the quorum, so their liveness holds back neither a hedge nor a dial. All attempts of a call share
 // one such wait, because a zone has too many nodes for one each. A sign of overload rules out a stall.
 func (o *operation) computeStallDelay(now time.Time) time.Duration {
-	if o.call.createdAt.IsZero() || len(o.outstanding) == 0 || !o.dispatcher.dialBudget.overloadedUntil.isBefore(now) || o.hasQueuedHandshake() {
+	if o.call.createdAt.IsZero() || len(o.outstanding) == 0 || o.dispatcher.dialBudget.IsOverloaded(now) || o.hasQueuedHandshake() {
 		return math.MaxInt64
 	}
 	startedAt := o.call.createdAt.Add(o.windowWait)
@@ -132,9 +132,9 @@ func (o *operation) sendPing(target *server, now time.Time) {
 // refundDials follows an answer. The limits on dials protect an overloaded cluster, which a prompt answer rules out. Otherwise
 // the false alarms of a contended network would leave the client no dial for a node that is silent.
 func (o *operation) refundDials(now time.Time) {
-	if d := o.dispatcher; len(o.dialed) > 0 && now.Sub(o.firstAttemptAt) < longSilence && d.dialBudget.overloadedUntil.isBefore(now) {
+	if d := o.dispatcher; len(o.dialed) > 0 && now.Sub(o.firstAttemptAt) < longSilence && !d.dialBudget.IsOverloaded(now) {
 		d.nextHedgeDialAt.update(false, now)
-		d.dialBudget.fullAt.update(false, now)
+		d.dialBudget.RefundHedges()
 	}
 }
 

@@ -17,7 +17,7 @@ func TestQuietClientForwardsThroughTheDestinationOfAMove(t *testing.T) {
 		require.NoError(t, err)
 		dispatcher := cluster.createDispatcher(Options{ConnectionLimit: 4})
 		measureGet(t, dispatcher)
-		dispatcher.dialBudget.recordFailure(wire.CodeOverloaded, new(attemptResult), time.Now())
+		dispatcher.chargeDialBudget(wire.CodeOverloaded, new(attemptResult), time.Now())
 		_, err = dispatcher.Get(t.Context(), testBucket, "key", GetOptions{})
 		require.NoError(t, err)
 	})

@@ -137,7 +137,7 @@ func (o *operation) startNextAttempt(ctx context.Context, now time.Time) *wire.S
 	}
 	if !chosen.isConnected {
 		o.dialed = append(o.dialed, chosen.server)
-		o.dispatcher.dialBudget.recordDial(now, slices.ContainsFunc(o.outstanding, o.isConnected))
+		o.dispatcher.dialBudget.RecordDial(now, slices.ContainsFunc(o.outstanding, o.isConnected))
 	}
 	o.isFreeRetryUsed = o.isFreeRetryUsed || o.isHedgeScheduled
 	o.tried, o.lastAttemptAt, o.lastServer = append(o.tried, chosen.server), now, chosen.server
@@ -256,7 +256,7 @@ func (o *operation) handleFailure(result *attemptResult, status *wire.Status, no
 		o.refusalDuration = now.Sub(o.lastAttemptAt)
 	}
 	o.dispatcher.recordRefusal(result, now)
-	o.dispatcher.dialBudget.recordFailure(status.Code, result, now)
+	o.dispatcher.chargeDialBudget(status.Code, result, now)
 	// A read continues in the same way whether its hedge is refused before or after its other attempt fails.
 	isHedge := len(o.outstanding) > 0 || result.isHedge && o.call.class == classRead && o.hasFailedWith(wire.CodeUnavailable)
 	if status.Code == wire.CodeOverloaded && result.isRetry && isHedge && !o.dispatcher.options.IsBackoffDisabled && !o.isSuperseded {

@@ -203,7 +203,7 @@ func (s *selection) considerServer(target *server, cost time.Duration, isForward
 	case isLocal:
 		cost += costLocal
 	case isConnected:
-	case s.operation.isQuietClient() && !s.operation.dispatcher.nextDialAt.isBefore(s.now), !s.operation.mayDial(s.now):
+	case s.operation.isQuietClient() && s.operation.dispatcher.dialBudget.IsBusy(s.now), !s.operation.mayDial(s.now):
 		cost += costUnreachable + costLastResort
 	case s.avoidsDialing:
 		cost += costLastResort

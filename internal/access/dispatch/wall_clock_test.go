@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/flow/handshake"
+
 	"github.com/reelhouse/reelstore/internal/flow/health"
 )
 
@@ -33,11 +35,11 @@ func TestStepsOfWallClockChangeNoDuration(t *testing.T) {
 		require.True(t, nextDialAt.isBefore(getTimeAfter(2*time.Second)))
 		require.Equal(t, time.Second, nextDialAt.load().Sub(getTimeAfter(0)))
 
-		var budget dialBudget
-		budget.recordDial(start, true)
-		budget.recordDial(start, true)
-		require.False(t, budget.isAvailable(getTimeAfter(0)))
-		require.True(t, budget.isAvailable(getTimeAfter(2*dialInterval)))
+		var budget handshake.DialBudget
+		budget.RecordDial(start, true)
+		budget.RecordDial(start, true)
+		require.False(t, budget.HasHedge(getTimeAfter(0)))
+		require.True(t, budget.HasHedge(getTimeAfter(2*handshake.HedgeInterval)))
 
 		var usage usageMeter
 		for range 2 * frequentBurst {

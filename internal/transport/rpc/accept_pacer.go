@@ -8,25 +8,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/base/rawio"
+	"github.com/reelhouse/reelstore/internal/flow/handshake"
 )
 
 const (
-	// overloadedAcceptRate is per second and processor.
-	overloadedAcceptRate  = 40
-	overloadedAcceptBurst = 16
-	maxDiscardedCount     = 4096
+	maxDiscardedCount = 4096
 	// With fewer than minLimitedConnections, the dials of the clients are no flood.
 	minLimitedConnections = 1500
-	// The share of the dials that pass the filter starts at initialDialShare. Under overload it grows by at most
-	// maxDialShareFactor per filterInterval, because the dials that have passed are accepted up to seconds later.
-	initialDialShare   = 1.0 / 32
-	maxDialShareFactor = 1.2
-	minDialShare       = 1.0 / 256
-	filterInterval     = 250 * time.Millisecond
 )
 
 // acceptPacer limits new connections while the server refuses requests. Clients dial when answers are late, and even a
@@ -35,14 +25,12 @@ const (
 type acceptPacer struct {
 	listener      net.Listener
 	server        *Server
-	limiter       *rate.Limiter
 	acceptedCount atomic.Int64
 	isLimiting    atomic.Bool // filterDials is running.
 }
 
 func newAcceptPacer(listener net.Listener, server *Server) *acceptPacer {
-	return &acceptPacer{listener: listener, server: server,
-		limiter: rate.NewLimiter(rate.Limit(overloadedAcceptRate*runtime.GOMAXPROCS(0)), overloadedAcceptBurst)}
+	return &acceptPacer{listener: listener, server: server}
 }
 
 func (s *Server) shouldLimitAccepts() bool {
@@ -57,7 +45,7 @@ func (p *acceptPacer) waitForTurn(ctx context.Context) {
 		go p.filterDials(ctx)
 	}
 	if !p.server.hasDialFilter.Load() && p.server.options.EventLoop.hasClientBacklog() {
-		_ = p.limiter.Wait(ctx) // Accept then reports that the server is closed.
+		_ = clock.Sleep(ctx, p.server.budget.ReserveAccept(time.Now())) // Accept then reports that the server is closed.
 	}
 }
 
@@ -83,27 +71,22 @@ func isClosedByCaller(conn net.Conn) bool {
 	return err == nil && rawio.IsClosed(raw)
 }
 
-// filterDials keeps the accepts near their limit during the overload, and then doubles them per interval. It returns at
+// filterDials applies the budget's share of the dials until the overload has ended. It returns at
 // once if the listener takes no filter; the limit on handshakes still applies then.
 func (p *acceptPacer) filterDials(ctx context.Context) {
 	defer p.isLimiting.Store(false)
 	defer p.server.hasDialFilter.Store(false)
 	defer func() { _ = setDialShare(p.listener, 1) }() // It fails only if there is no filter.
-	expectedCount := float64(p.limiter.Limit()) * filterInterval.Seconds()
-	for share := initialDialShare; (share < 1 || p.server.shouldLimitAccepts()) && setDialShare(p.listener, share) == nil; {
+	for share := handshake.InitialDialShare; (share < 1 || p.server.shouldLimitAccepts()) && setDialShare(p.listener, share) == nil; {
 		if !p.server.hasDialFilter.Load() {
 			discardBacklog(p.listener)
 			p.server.hasDialFilter.Store(true)
 		}
 		p.acceptedCount.Store(0)
-		if clock.Sleep(ctx, filterInterval) != nil {
+		if clock.Sleep(ctx, handshake.FilterInterval) != nil {
 			return
 		}
-		factor := 2.0
-		if p.server.options.ShouldLimitAccepts() {
-			factor = min(expectedCount/float64(p.acceptedCount.Load()), maxDialShareFactor)
-		}
-		share = min(max(share*factor, minDialShare), 1)
+		share = p.server.budget.AdjustDialShare(share, p.acceptedCount.Load(), p.server.options.ShouldLimitAccepts())
 	}
 }
 

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -151,22 +152,24 @@ func (c *callerConnection) dialServer(ctx context.Context) (*link, error) {
 	if proveContinuity != nil {
 		flags |= flagNeedsProof
 	}
+	timeout := c.pool.options.HandshakeTimeout
+	timer := startHandshakeTimer(conn, timeout, func() bool { return c.pool.options.Credentials.isNode })
 	link, err := openLink(ctx, conn, c.pool.options.Credentials, c.pool.tlsConfig, flags, &c.isGreeted)
-	if err == nil && proveContinuity != nil {
-		ctx, cancel := context.WithTimeout(ctx, proofTimeout)
-		defer cancel()
-		err = proveContinuity(ctx)
+	if err = cmp.Or(err, timer.stop()); err == nil && proveContinuity != nil {
+		err = waitForProof(ctx, proveContinuity, timeout)
 	}
 	if err != nil {
 		_ = conn.Close()
+		return nil, err
 	}
-	return link, err
+	timeout.RecordHandshake(startedAt, getTimestamp())
+	return link, nil
 }
 
 // sendRequest calls done later exactly if it returns nil. It returns net.ErrClosed if the connection is closed.
 func (c *callerConnection) sendRequest(request *Request, done func(Response, error)) error {
 	now := getTimestamp()
-	deadline := now + min(request.Timeout, 24*time.Hour)
+	deadline := now + c.pool.scaleTimeout(min(request.Timeout, 24*time.Hour), now)
 	c.mutex.Lock()
 	if err := c.checkCapacity(); err != nil {
 		c.mutex.Unlock()
@@ -314,6 +317,9 @@ func (c *callerConnection) getCloseDeadline(now timestamp) (timestamp, error) {
 		return now, errIdle
 	case c.isOwedInput():
 		silentSince, timeout := max(c.waitingSince, c.link.socket.receivedAt.load(), c.pausedUntil.load()), c.pool.options.SilenceTimeout
+		if scaled := c.pool.scaleTimeout(timeout, now); now >= silentSince+timeout && now < silentSince+scaled {
+			return min(now+timeout, silentSince+scaled), errSilent
+		}
 		if now >= silentSince+timeout && c.isLastEstablished() {
 			return min(now+timeout, silentSince+lastSilenceFactor*timeout), errSilent
 		}

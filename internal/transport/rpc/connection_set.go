@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/reelhouse/reelstore/internal/flow/handshake"
 )
 
 const (
@@ -14,10 +16,8 @@ const (
 	evictionSampleSize = 32
 	// minEvictionIdleTime protects connections in use: replacing one costs more than refusing a new one.
 	minEvictionIdleTime = time.Second
-	// A client that has used its connection within activeClientTime is likely to dial again, and to evict another. New
-	// clients therefore replace at most the limit's number of such connections per replacementPeriod.
-	activeClientTime  = 10 * time.Second
-	replacementPeriod = time.Minute
+	// A client that has used its connection within activeClientTime is replaced only within the handshake budget.
+	activeClientTime = 10 * time.Second
 )
 
 // connectionSet holds the listeners and connections of a Server, and enforces its connection limit.
@@ -25,11 +25,10 @@ type connectionSet struct {
 	maxCount           int
 	getDescriptorLimit func() int // May be nil.
 
-	mutex             sync.Mutex
-	members           map[*serverConnection]struct{}
-	listeners         []net.Listener
-	isClosed          bool
-	nextReplacementAt atomicTimestamp
+	mutex     sync.Mutex
+	members   map[*serverConnection]struct{}
+	listeners []net.Listener
+	isClosed  bool
 }
 
 // getLimit returns the limit for clients, which leaves descriptors for the margin of addConnection.
@@ -75,17 +74,9 @@ func (s *connectionSet) addTwoWayConnection(connection *serverConnection, gorout
 }
 
 // reserveClientSlot reports whether a member that has identified itself as a client may stay.
-func (s *connectionSet) reserveClientSlot() bool {
-	limit, now := s.getLimit(), getTimestamp()
-	if s.getCount() <= limit || s.evictIdleFor(activeClientTime) {
-		return true
-	}
-	nextAt := max(s.nextReplacementAt.load(), now-time.Second) // It may lose a concurrent update.
-	if nextAt > now || !s.evictIdle() {
-		return false
-	}
-	s.nextReplacementAt.store(nextAt + replacementPeriod/time.Duration(max(limit, 1)))
-	return true
+func (s *connectionSet) reserveClientSlot(budget *handshake.AcceptBudget) bool {
+	limit := s.getLimit()
+	return s.getCount() <= limit || s.evictIdleFor(activeClientTime) || budget.ReserveReplacement(time.Now(), limit) && s.evictIdle()
 }
 
 // evictIdle closes a connection that has long been idle and is not a peer's, if it finds one.

@@ -6,19 +6,16 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/version"
 )
 
 // The handshake delays the first request by one round trip after TCP's; docs/protocol.md describes its messages.
 const (
-	protocolMagic    = "REEL"
-	priorityTagSize  = 16
-	nonceSize        = 16
-	exporterLabel    = "EXPORTER-reelstore-authentication"
-	handshakeTimeout = 5 * time.Second
-	proofTimeout     = handshakeTimeout / 2 // Of ProveContinuity.
+	protocolMagic   = "REEL"
+	priorityTagSize = 16
+	nonceSize       = 16
+	exporterLabel   = "EXPORTER-reelstore-authentication"
 )
 
 const (

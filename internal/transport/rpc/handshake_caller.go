@@ -10,7 +10,6 @@ import (
 	"io"
 	"net"
 	"sync/atomic"
-	"time"
 )
 
 // callerHandshake is the caller's side of the handshake.
@@ -24,9 +23,6 @@ type callerHandshake struct {
 // openLink authenticates the server. The caller's proof leaves with the first flush, so the first requests cost no
 // further round trip. tlsConfig is nil for plaintext. openLink sets isGreeted when the server has accepted conn.
 func openLink(ctx context.Context, conn net.Conn, credentials Credentials, tlsConfig *tls.Config, flags uint8, isGreeted *atomic.Bool) (*link, error) {
-	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return nil, err
-	}
 	if tcpConn, isTCP := conn.(*net.TCPConn); isTCP && !credentials.principal.IsPeer {
 		// Closing fails all calls, so nothing remains to be delivered. A reset takes one packet instead of four.
 		_ = tcpConn.SetLinger(0)
@@ -51,7 +47,7 @@ func openLink(ctx context.Context, conn net.Conn, credentials Credentials, tlsCo
 		link.recordSize = clientRecordSize
 	}
 	h.socket.beforeRead = nil
-	return link, conn.SetDeadline(time.Time{})
+	return link, nil
 }
 
 // negotiateLink sends the preamble and the TLS hello in one packet, and completes TLS.

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"cmp"
-	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/tls"
@@ -11,31 +10,25 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/base/rawio"
 )
 
-const (
-	// maxClientHandshakes bounds the client handshakes in progress. One that waits for the rate limit holds about 8 KB.
-	maxClientHandshakes = 4096
-	// maxHandshakeDelay is how long a client may wait for the rate limit before it is refused instead.
-	maxHandshakeDelay = time.Second
-	// A handshake counts once towards the rate limit, and once more for each loadPerHandshakeCost of the server's load.
-	loadPerHandshakeCost = 80
-	// lingerTimeout is how long a refused connection stays open, since closing it with unread input would reset it
-	// and could destroy the refusal.
-	lingerTimeout = 100 * time.Millisecond
-)
+// lingerTimeout is how long a refused connection stays open, since closing it with unread input would reset it and could
+// destroy the refusal.
+const lingerTimeout = 100 * time.Millisecond
 
 // serverHandshake is the server's side of the handshake.
 type serverHandshake struct {
 	transcript
-	server  *Server
-	conn    net.Conn
-	hasSlot bool          // Counted in server.clientHandshakeCount.
-	delay   time.Duration // Imposed by the rate limit.
+	server     *Server
+	conn       net.Conn
+	hasSlot    bool          // Counted in server.budget.
+	delay      time.Duration // Imposed by the rate limit.
+	hasPeerTag atomic.Bool
 }
 
 // session is the result of a server's handshake.
@@ -54,30 +47,27 @@ func (s *Server) acceptLink(conn net.Conn) (*session, error) {
 	h := serverHandshake{server: s, conn: conn}
 	defer func() {
 		if h.hasSlot {
-			s.clientHandshakeCount.Add(-1)
+			s.budget.EndHandshake()
 		}
 	}()
-	if err := conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return nil, err
-	}
+	startedAt, timer := getTimestamp(), startHandshakeTimer(conn, s.options.HandshakeTimeout, h.hasPeerTag.Load)
+	var result *session
 	link, err := h.negotiateLink()
-	if err != nil {
-		return nil, err
+	if err == nil {
+		result, err = h.verifyIdentity(link)
 	}
-	result, err := h.verifyIdentity(link)
-	if err != nil {
+	if err = cmp.Or(err, timer.stop()); err != nil {
 		return nil, err
 	}
 	prove, needsProof := s.options.ProveContinuity, h.preamble.Flags&flagNeedsProof != 0
 	result.mayBeTwoWay = result.principal.IsPeer && !result.usesClientProtocol && !result.isBulk && (needsProof || prove == nil)
 	if prove != nil && result.principal.IsPeer && needsProof {
-		ctx, cancel := context.WithTimeout(s.ctx, proofTimeout)
-		defer cancel()
-		if err := prove(ctx); err != nil {
-			return nil, err
-		}
+		err = waitForProof(s.ctx, prove, s.options.HandshakeTimeout)
 	}
-	return result, conn.SetDeadline(time.Time{})
+	if err == nil && result.principal.IsPeer && !result.usesClientProtocol {
+		s.options.HandshakeTimeout.RecordHandshake(startedAt, getTimestamp())
+	}
+	return result, err
 }
 
 func (h *serverHandshake) negotiateLink() (*link, error) {
@@ -146,19 +136,19 @@ func (h *serverHandshake) decideStatus() handshakeStatus {
 	case (h.preamble.Flags&flagTLS != 0) != (s.tlsConfig != nil):
 		return statusTLSMismatch
 	case h.findPeerKeys() != nil:
+		h.hasPeerTag.Store(true)
 		return statusAccepted
 	}
 	h.hasSlot = true
-	if s.clientHandshakeCount.Add(1) > maxClientHandshakes || !s.connections.reserveClientSlot() {
+	if !s.budget.BeginHandshake() || !s.connections.reserveClientSlot(s.budget) {
 		return statusBusy
 	}
-	now, cost := time.Now(), 1
+	var load uint8
 	if s.options.GetLoad != nil {
-		cost = min(1+int(s.options.GetLoad())/loadPerHandshakeCost, s.handshakeLimiter.Burst())
+		load = s.options.GetLoad()
 	}
-	reservation := s.handshakeLimiter.ReserveN(now, cost)
-	if h.delay = reservation.DelayFrom(now); h.delay > maxHandshakeDelay {
-		reservation.CancelAt(now)
+	var isReserved bool
+	if h.delay, isReserved = s.budget.ReserveHandshake(time.Now(), load); !isReserved {
 		return statusBusy
 	}
 	return statusAccepted

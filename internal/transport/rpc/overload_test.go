@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 )
 
 func TestRetryOnlyThrottleLetsFirstAttemptsPass(t *testing.T) {
@@ -52,14 +51,14 @@ func TestCallerTellsAQueuedHandshakeFromASilentServer(t *testing.T) {
 
 func TestLoadLowersTheHandshakeRate(t *testing.T) {
 	t.Parallel()
-	countHandshakeTokens := func(load uint8) float64 {
-		server := startServer(t, ServerOptions{GetLoad: func() uint8 { return load }})
-		server.handshakeLimiter.SetLimit(rate.Every(time.Hour))
+	for load, expected := range map[uint8]time.Duration{0: time.Second, 255: 4 * time.Second} {
+		server, startedAt := startServer(t, ServerOptions{HandshakeRate: 1, GetLoad: func() uint8 { return load }}), time.Now()
 		require.NoError(t, sendPing(server.newPool(t, PoolOptions{}), server.address))
-		return handshakeBurst - server.handshakeLimiter.Tokens()
+		elapsed := time.Since(startedAt)
+		delay, _ := server.budget.ReserveHandshake(startedAt, 0)
+		require.GreaterOrEqual(t, delay, expected)
+		require.LessOrEqual(t, delay, expected+elapsed)
 	}
-	require.InDelta(t, 1, countHandshakeTokens(0), 0.1)
-	require.InDelta(t, 4, countHandshakeTokens(255), 0.1)
 }
 
 func TestHangingDialsDoNotEvictTheLastConnection(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/flow/handshake"
 	"github.com/reelhouse/reelstore/internal/transport/auth"
 )
 
@@ -59,7 +60,9 @@ type PoolOptions struct {
 	Exchange     *Exchange     // May be nil.
 	// ProveContinuity, unless nil, must succeed before a new connection carries a call, and so must the server's (R18).
 	ProveContinuity func(context.Context) error
-	Dial            func(ctx context.Context, address string) (net.Conn, error)
+	// HandshakeTimeout may be shared by the pools and the server of a node, and may be nil.
+	HandshakeTimeout *handshake.Timeout
+	Dial             func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // Pool is a Transport over TCP. It holds up to two connections per address, one of them for bulk calls. A Pool without
@@ -103,6 +106,7 @@ func NewPool(options PoolOptions) *Pool {
 	options.MaxConnections = cmp.Or(options.MaxConnections, defaultClientConnections)
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultIdleTimeout)
 	options.SilenceTimeout = cmp.Or(options.SilenceTimeout, defaultSilenceTimeout)
+	options.HandshakeTimeout = cmp.Or(options.HandshakeTimeout, new(handshake.Timeout))
 	if options.Dial == nil {
 		options.Dial = DialTCP
 	}
@@ -149,6 +153,15 @@ func (p *Pool) IsConnected(address string) bool {
 	defer p.mutex.RUnlock()
 	connection := p.connections[route{address: address}]
 	return connection != nil && connection.isEstablished.Load()
+}
+
+// scaleTimeout extends a node's timeout while its handshakes are slow. The other nodes are then probably as starved as this one,
+// and each call or connection that timed out would be repeated.
+func (p *Pool) scaleTimeout(timeout time.Duration, now timestamp) time.Duration {
+	if !p.options.Credentials.isNode {
+		return timeout
+	}
+	return p.options.HandshakeTimeout.ScaleTimeout(timeout, now)
 }
 
 // GetRoundTrip implements RoundTripObserver.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/base/version"
+	"github.com/reelhouse/reelstore/internal/flow/handshake"
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
 	"github.com/reelhouse/reelstore/internal/transport/auth"
 )
@@ -27,7 +28,6 @@ const (
 	defaultServerIdleTimeout = 5 * time.Minute // Above the callers' default, so that they close first.
 	defaultStallTimeout      = 30 * time.Second
 	defaultHandshakeRate     = 2400 // Per second and processor, on an idle server.
-	handshakeBurst           = 16   // Handshakes that start together delay the established connections.
 	defaultMaxBufferedBytes  = 192 << 20
 	defaultMaxConnections    = 1 << 15
 	acceptRetryDelay         = 20 * time.Millisecond
@@ -49,6 +49,8 @@ type ServerOptions struct {
 	Exchange           *Exchange     // May be nil.
 	// ProveContinuity is the server's side of PoolOptions.ProveContinuity. It may be nil.
 	ProveContinuity func(context.Context) error
+	// HandshakeTimeout is that of the node's pools, or nil. Only nodes' handshakes change it, since a client's link may be slow.
+	HandshakeTimeout *handshake.Timeout
 	// VersionBound excludes the nodes of earlier builds. It may be nil.
 	VersionBound *version.LowerBound
 	// MaxConnections defaults to 32,768. Peers may exceed it by a sixteenth.
@@ -87,23 +89,23 @@ type ServerStatistics struct {
 
 // Server accepts connections and passes their requests to a Handler.
 type Server struct {
-	options          ServerOptions
-	gate             Gate        // Nil unless the Handler is one.
-	tlsConfig        *tls.Config // Nil for plaintext.
-	peerKeys         []*callerKeys
-	ctx              context.Context // It ends at Close.
-	cancel           context.CancelFunc
-	goroutines       sync.WaitGroup
-	connections      connectionSet
-	handshakeLimiter *rate.Limiter
-	bulkBudget       *receiveBudget
-	ordinaryBudget   *receiveBudget
-	memoryPressure   chan struct{}
-	usedCredentials  sync.Map // Has a key for each clientCredential that has connected and is not revoked.
-	logLimiter       rate.Sometimes
-	hasDialFilter    atomic.Bool
+	options         ServerOptions
+	gate            Gate        // Nil unless the Handler is one.
+	tlsConfig       *tls.Config // Nil for plaintext.
+	peerKeys        []*callerKeys
+	ctx             context.Context // It ends at Close.
+	cancel          context.CancelFunc
+	goroutines      sync.WaitGroup
+	connections     connectionSet
+	budget          *handshake.AcceptBudget
+	bulkBudget      *receiveBudget
+	ordinaryBudget  *receiveBudget
+	memoryPressure  chan struct{}
+	usedCredentials sync.Map // Has a key for each clientCredential that has connected and is not revoked.
+	logLimiter      rate.Sometimes
+	hasDialFilter   atomic.Bool
 
-	clientHandshakeCount, lentBufferCount                   atomic.Int32
+	lentBufferCount                                         atomic.Int32
 	queuedBytes                                             atomic.Int64
 	handshakeCount, resumedCount, refusedCount, failedCount atomic.Uint64
 	evictionCount, expiredCount, pauseCount                 atomic.Uint64
@@ -122,15 +124,16 @@ func NewServer(options ServerOptions) (*Server, error) {
 	options.MaxBufferedBytes = cmp.Or(options.MaxBufferedBytes, defaultMaxBufferedBytes)
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultServerIdleTimeout)
 	options.StallTimeout = cmp.Or(options.StallTimeout, defaultStallTimeout)
+	options.HandshakeTimeout = cmp.Or(options.HandshakeTimeout, new(handshake.Timeout))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{
-		options:          options,
-		connections:      connectionSet{maxCount: options.MaxConnections, getDescriptorLimit: options.GetConnectionLimit, members: map[*serverConnection]struct{}{}},
-		handshakeLimiter: rate.NewLimiter(rate.Limit(options.HandshakeRate), min(handshakeBurst, options.HandshakeRate)),
-		bulkBudget:       newReceiveBudget(options.MaxBufferedBytes / 4),
-		ordinaryBudget:   newReceiveBudget(options.MaxBufferedBytes / 3),
-		memoryPressure:   make(chan struct{}, 1),
-		logLimiter:       rate.Sometimes{Interval: 10 * time.Second},
+		options:        options,
+		connections:    connectionSet{maxCount: options.MaxConnections, getDescriptorLimit: options.GetConnectionLimit, members: map[*serverConnection]struct{}{}},
+		budget:         handshake.NewAcceptBudget(options.HandshakeRate),
+		bulkBudget:     newReceiveBudget(options.MaxBufferedBytes / 4),
+		ordinaryBudget: newReceiveBudget(options.MaxBufferedBytes / 3),
+		memoryPressure: make(chan struct{}, 1),
+		logLimiter:     rate.Sometimes{Interval: 10 * time.Second},
 	}
 	for _, secret := range append(auth.Secrets{options.Secret}, options.OtherSecrets...) {
 		s.peerKeys = append(s.peerKeys, derivePeerKeys(secret))

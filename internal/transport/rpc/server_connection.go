@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"github.com/reelhouse/reelstore/internal/flow/handshake"
 )
 
 // Limits at which a connection is no longer read. The number of a peer's calls has none: they may depend on each
@@ -98,7 +100,7 @@ func (c *serverConnection) isPeer() bool {
 func (c *serverConnection) getLastUse() (usedAt timestamp, isIdle bool) {
 	session := c.session.Load()
 	if session == nil {
-		return c.acceptedAt + maxHandshakeDelay, true
+		return c.acceptedAt + handshake.MaxDelay, true
 	}
 	return session.link.socket.receivedAt.load(), c.callCount.Load() == 0 && c.queuedBytes.Load() == 0
 }

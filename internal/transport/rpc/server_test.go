@@ -54,9 +54,7 @@ func TestConnectionLimitRefusesClientsAdmitsPeersAndEvictsIdleOnes(t *testing.T)
 func TestHandshakeRateLimitsClientsOnly(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, ServerOptions{HandshakeRate: 1})
-	for range 100 {
-		server.handshakeLimiter.Reserve()
-	}
+	server.budget.ReserveHandshake(time.Now().Add(time.Hour), 0)
 	require.ErrorIs(t, sendPing(server.newPool(t, PoolOptions{}), server.address), ErrBusy)
 	require.NoError(t, sendPing(server.newPool(t, PoolOptions{Credentials: NewPeerCredentials(server.options.Secret)}), server.address))
 }

@@ -65,7 +65,7 @@ var (
 // Transport sends requests. Tests and simulations supply their own.
 type Transport interface {
 	// Send does not block. It calls done exactly once, on any goroutine and possibly before it returns, and soon after
-	// request.Timeout at the latest. done must not block.
+	// request.Timeout at the latest, which a starved node's Pool extends. done must not block.
 	Send(address string, request Request, done func(Response, error))
 	// IsConnected reports whether Send can reach address without a new connection.
 	IsConnected(address string) bool
