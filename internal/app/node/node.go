@@ -22,6 +22,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/control/reconfig"
 	"github.com/reelhouse/reelstore/internal/control/standby"
 	"github.com/reelhouse/reelstore/internal/control/webhook"
+	"github.com/reelhouse/reelstore/internal/flow/handshake"
 	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/continuity"
@@ -58,11 +59,12 @@ type Options struct {
 	Address, Zone, S3Endpoint string
 	Seeds                     []string
 	Secret                    auth.Secret
-	OtherSecrets              auth.Secrets      // Those that other nodes may use during a rotation.
-	Store                     storage.Options   // Start sets NodeID, Logger and the callbacks.
-	Admission                 admission.Options // Start sets Serve, TryServe, OnRefusal and EventLoop.
-	Transport                 rpc.Transport     // Authenticates with the peer credential.
-	EventLoop                 *rpc.EventLoop    // That of Transport, or nil.
+	OtherSecrets              auth.Secrets       // Those that other nodes may use during a rotation.
+	Store                     storage.Options    // Start sets NodeID, Logger and the callbacks.
+	Admission                 admission.Options  // Start sets Serve, TryServe, OnRefusal and EventLoop.
+	Transport                 rpc.Transport      // Authenticates with the peer credential.
+	EventLoop                 *rpc.EventLoop     // That of Transport, or nil.
+	Timeouts                  *handshake.Timeout // Those of Transport, or nil.
 	// Continuity gates the new peer connections of Transport and of the node's server, but not those of HeartbeatTransport (R18).
 	Continuity         *continuity.Monitor
 	HeartbeatTransport rpc.Transport
@@ -185,7 +187,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	}
 	n.repairer.Store(replication.NewRepairer(n.Puller, n.advanceConfig))
 	snapshots := replication.NewSnapshotDetector(caller, n.Replicas, options.Logger, mux)
-	n.Reconfigurer = reconfig.New(reconfig.Options{Store: n.Store, Address: options.Address, Zone: options.Zone, Caller: caller, Replicas: n.Replicas, Coordinator: quorums,
+	n.Reconfigurer = reconfig.New(reconfig.Options{Store: n.Store, Timeouts: options.Timeouts, Address: options.Address, Zone: options.Zone, Caller: caller, Replicas: n.Replicas, Coordinator: quorums,
 		Puller: n.Puller, Directory: n.Directory, Clock: options.Clock, Logger: options.Logger,
 		DiscardGrace: options.Timing.DiscardGrace, AbortTimeout: options.Timing.AbortTimeout, DeadTimeout: options.Timing.DeadTimeout}, mux)
 	n.Replicas.AskWitnesses = func() { snapshots.AskWitnesses(n.ctx, n.listWitnesses) }
@@ -226,8 +228,15 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	overdue := replication.OverdueResolver{Replicas: n.Replicas, Commit: quorums.CommitAccepted, Logger: options.Logger}
 	reportUtilization := func(ctx context.Context) { n.reportUtilization(ctx, clients.GetBalancer()) }
 	detectSnapshots := func(ctx context.Context) { snapshots.Run(ctx, n.listWitnesses) }
-	return []func(context.Context){n.Directory.Run, exchanger.Run, antiEntropy.Run, clients.ExchangeSlowReports, n.registerSelf, n.Admin.Run, reportUtilization,
-		detectSnapshots, overdue.Run, n.sendHeartbeats}, nil
+	recoverSources := func(ctx context.Context) {
+		n.Reconfigurer.RunFirstRecoveries(ctx, func() {
+			for _, task := range []func(context.Context){antiEntropy.Run, n.registerSelf, detectSnapshots} {
+				n.tasks.Go(func() { task(ctx) })
+			}
+		})
+	}
+	return []func(context.Context){n.Directory.Run, exchanger.Run, clients.ExchangeSlowReports, n.Admin.Run, reportUtilization,
+		recoverSources, overdue.Run, n.sendHeartbeats}, nil
 }
 
 // advanceConfig has an unchanged successor chosen, which fences the requests of earlier versions.

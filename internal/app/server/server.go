@@ -21,6 +21,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/app/node"
 	"github.com/reelhouse/reelstore/internal/base/audit"
 	"github.com/reelhouse/reelstore/internal/base/version"
+	"github.com/reelhouse/reelstore/internal/flow/handshake"
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/continuity"
@@ -37,20 +38,21 @@ type server struct {
 	config Config
 	logger *slog.Logger
 
-	auditLog     *audit.Log
-	descriptors  *descriptorBudget
-	memory       membudget.Budget
-	eventLoop    *rpc.EventLoop
-	exchange     *rpc.Exchange
-	traffic      rpc.TrafficMeter
-	peerPool     *rpc.Pool
-	unprovenPool *rpc.Pool // For heartbeats and commands, which carry no vote and so need no proof of continuity.
-	versionBound version.LowerBound
-	continuity   *continuity.Monitor
-	node         *node.Node
-	requests     *metrics.Requests
-	calls        *callHandler
-	rpcServer    *rpc.Server
+	auditLog         *audit.Log
+	descriptors      *descriptorBudget
+	memory           membudget.Budget
+	eventLoop        *rpc.EventLoop
+	exchange         *rpc.Exchange
+	traffic          rpc.TrafficMeter
+	peerPool         *rpc.Pool
+	unprovenPool     *rpc.Pool // For heartbeats and commands, which carry no vote and so need no proof of continuity.
+	versionBound     version.LowerBound
+	handshakeTimeout handshake.Timeout
+	continuity       *continuity.Monitor
+	node             *node.Node
+	requests         *metrics.Requests
+	calls            *callHandler
+	rpcServer        *rpc.Server
 	// drainS3 stops accepting S3 requests and waits for the active ones. It is nil if S3 is off.
 	drainS3 func(context.Context) error
 
@@ -135,7 +137,7 @@ func (s *server) startServices() error {
 	s.rpcServer, err = rpc.NewServer(rpc.ServerOptions{Secret: secrets[0], OtherSecrets: secrets[1:], LookupAccessSecret: s.node.LookupAccessSecret, VersionBound: &s.versionBound,
 		ProveContinuity: s.continuity.Prove, Handler: s.calls, EventLoop: s.eventLoop, GetLoad: s.node.Admission.GetLoad, ShouldLimitAccepts: s.node.Admission.IsLimitingClients,
 		GetConnectionLimit: s.descriptors.getNativeLimit, MemoryBudget: &s.memory, TrafficMeter: &s.traffic,
-		Exchange: s.exchange, IsPlaintext: s.config.IsPlaintext, Logger: s.logger})
+		Exchange: s.exchange, HandshakeTimeout: &s.handshakeTimeout, IsPlaintext: s.config.IsPlaintext, Logger: s.logger})
 	if err != nil {
 		return err
 	}
@@ -184,7 +186,7 @@ func (s *server) startNode(secrets auth.Secrets, setProgress func(string)) (err 
 		s.eventLoop.FixWriteInterval(config.PeerWriteInterval.Duration)
 	}
 	s.continuity = continuity.NewMonitor(continuity.State{})
-	poolOptions := rpc.PoolOptions{EventLoop: s.eventLoop, TrafficMeter: &s.traffic, Dial: rpc.DialPriorityTCP,
+	poolOptions := rpc.PoolOptions{EventLoop: s.eventLoop, TrafficMeter: &s.traffic, Dial: rpc.DialPriorityTCP, HandshakeTimeout: &s.handshakeTimeout,
 		Credentials: rpc.NewPeerCredentials(secrets...).WithVersionBound(&s.versionBound), IsPlaintext: config.IsPlaintext}
 	s.unprovenPool = rpc.NewPool(poolOptions)
 	s.addCloser(s.unprovenPool.Close)
@@ -197,7 +199,7 @@ func (s *server) startNode(secrets auth.Secrets, setProgress func(string)) (err 
 	s.node, err = node.Start(node.Options{
 		ID: routing.NodeID(config.NodeID), Address: config.Address, Zone: config.Zone, S3Endpoint: config.getS3Endpoint(),
 		Seeds: config.Seeds, Secret: secrets[0], OtherSecrets: secrets[1:], Transport: s.peerPool, EventLoop: s.eventLoop, Clock: time.Now, Logger: s.logger,
-		Continuity: s.continuity, HeartbeatTransport: s.unprovenPool, AuditLog: s.auditLog, VersionBound: &s.versionBound, ConnectToCluster: connectToCluster,
+		Continuity: s.continuity, HeartbeatTransport: s.unprovenPool, Timeouts: &s.handshakeTimeout, AuditLog: s.auditLog, VersionBound: &s.versionBound, ConnectToCluster: connectToCluster,
 		Store: storage.Options{Directory: config.DataDirectory, Mark: mark, OnProgress: setProgress, CacheBytes: storeCacheBytes,
 			CapacityBytes: int64(config.DiskCapacity), MaxOpenFiles: s.descriptors.storeFileCount},
 		Admission: admission.Options{IsDisabled: config.IsAdmissionDisabled, MemoryBudget: &s.memory},

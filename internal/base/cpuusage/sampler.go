@@ -3,6 +3,7 @@ package cpuusage
 
 import (
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -50,14 +51,20 @@ func computeSample(duration, processTime, machineTime time.Duration, processorCo
 		min(max(processTime, machineTime).Seconds()/capacity, 1)}
 }
 
+// machineCPUCount spares a confined process the parsing of /proc/stat, which takes 0.3 ms with 32 CPUs.
+var machineCPUCount atomic.Int32
+
 // readMachineBusyTime returns 0 if the process is confined to some of the CPUs, or the system has no /proc/stat.
 func readMachineBusyTime() time.Duration {
+	if int(machineCPUCount.Load()) > runtime.GOMAXPROCS(0) {
+		return 0
+	}
 	filesystem, err := procfs.NewDefaultFS()
 	if err != nil {
 		return 0
 	}
 	stat, err := filesystem.Stat()
-	if err != nil || len(stat.CPU) != runtime.GOMAXPROCS(0) {
+	if machineCPUCount.Store(int32(len(stat.CPU))); err != nil || len(stat.CPU) != runtime.GOMAXPROCS(0) {
 		return 0
 	}
 	cpu := stat.CPUTotal

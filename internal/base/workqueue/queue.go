@@ -62,6 +62,23 @@ func (q *Queue[Key]) AddAfter(key Key, delay time.Duration) {
 	q.startTimer(key, delay)
 }
 
+// SetWorkerLimit changes how many tasks run at once. Those that are running go on.
+func (q *Queue[Key]) SetWorkerLimit(workerLimit int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.workerLimit = workerLimit
+	for range min(len(q.ready), workerLimit-q.workerCount) {
+		q.startWorker()
+	}
+}
+
+// CountWorkers returns the number of tasks that are running.
+func (q *Queue[Key]) CountWorkers() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.workerCount
+}
+
 // Close cancels the running tasks and waits for them.
 func (q *Queue[Key]) Close() {
 	q.mutex.Lock()
@@ -92,6 +109,10 @@ func (q *Queue[Key]) startTimer(key Key, delay time.Duration) {
 
 func (q *Queue[Key]) enqueueKey(key Key) {
 	q.ready = append(q.ready, key)
+	q.startWorker()
+}
+
+func (q *Queue[Key]) startWorker() {
 	if q.workerCount < q.workerLimit && q.ctx.Err() == nil {
 		q.workerCount++
 		q.workers.Go(q.runWorker)
@@ -100,7 +121,7 @@ func (q *Queue[Key]) enqueueKey(key Key) {
 
 func (q *Queue[Key]) runWorker() {
 	q.mutex.Lock()
-	for len(q.ready) > 0 && q.ctx.Err() == nil {
+	for len(q.ready) > 0 && q.workerCount <= q.workerLimit && q.ctx.Err() == nil {
 		key := q.ready[0]
 		q.ready = q.ready[1:]
 		entry := q.items[key]

@@ -52,3 +52,21 @@ func TestWorkerLimitAndRetryDelay(t *testing.T) {
 		require.EqualValues(t, 10, startCount.Load())
 	})
 }
+
+func TestWorkerLimitChangesWhileTasksRun(t *testing.T) {
+	bubble.Run(t, func(t *testing.T) {
+		queue := New(2, func(context.Context, int) time.Duration {
+			time.Sleep(time.Second)
+			return 0
+		})
+		defer queue.Close()
+		for key := range 20 {
+			queue.Add(key)
+		}
+		for _, workerLimit := range []int{5, 1, 3} {
+			queue.SetWorkerLimit(workerLimit)
+			time.Sleep(time.Second + time.Millisecond)
+			require.Equal(t, workerLimit, queue.CountWorkers())
+		}
+	})
+}

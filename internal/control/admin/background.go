@@ -62,7 +62,7 @@ func (s *Service) runLeader(ctx context.Context) {
 		s.nodeCount.Store(int64(nodeCount))
 		systemConfig := s.options.Directory.GetSystemConfig()
 		s.collector.CheckPeerAdvisories(ctx, systemConfig)
-		if s.local.checkDisk() != nil {
+		if s.local.checkDisk() != nil || s.options.Directory.IsStartingQuietly() {
 			s.leadership.ReleaseLease()
 		}
 		isLeader, interval := s.leadership.UpdateRole(systemConfig, nodeCount), s.getPollInterval()

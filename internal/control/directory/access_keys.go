@@ -2,7 +2,6 @@ package directory
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -200,9 +199,12 @@ func (d *Directory) fetchRevocations(ctx context.Context, id string) bool {
 	defer group.Wait()
 	ctx, cancel := context.WithTimeout(ctx, peer.DefaultTimeout)
 	defer cancel()
+	if d.WaitForQuietStart(ctx); ctx.Err() != nil {
+		return false // None of the node's sources votes yet.
+	}
 	readErrors, surveyResults := make(chan error, 1), make(chan bool, 1)
 	group.Go(func() {
-		_, err := d.readItem(ctx, keyTable+id)
+		err := d.refreshItem(ctx, keyTable+id)
 		if err == nil && d.GetSystemConfig().WasForced() && !d.HasRefreshed() {
 			_, err = d.readItem(ctx, restorationTable+keySuspensionID)
 		}
@@ -230,7 +232,7 @@ func (d *Directory) surveyRevocation(ctx context.Context, id string) (isAnswered
 	nodes := slices.DeleteFunc(d.listNodes(), func(node routing.Destination) bool {
 		return node.NodeID == "" || node.NodeID == d.options.Caller.NodeID
 	})
-	rand.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
+	d.shuffleConnectedFirst(nodes)
 	nodes = nodes[:min(len(nodes), keySurveySize)]
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -242,18 +244,24 @@ func (d *Directory) surveyRevocation(ctx context.Context, id string) (isAnswered
 	}
 	results, deadline := make(chan result, len(nodes)), time.Now().Add(keySurveyTimeout)
 	codes := map[routing.NodeID]wire.Code{d.options.Caller.NodeID: wire.GetCode(d.checkCopy())}
+	ownConfigs := []*routing.Config{d.GetSystemConfig()} // Most answers are from peers, so these usually suffice.
+	for _, local := range d.options.Replicas.ListReplicas() {
+		ownConfigs = append(ownConfigs, d.GetConfig(local.GetConfig().PartitionID))
+	}
 	for _, node := range nodes {
 		group.Go(func() { results <- result{node.NodeID, d.fetchRevocation(ctx, node, id)} })
 	}
+	var hasUnprovenAnswer bool
 	for range nodes {
 		answer := <-results
+		hasUnprovenAnswer = hasUnprovenAnswer || isUnprovenCopy(wire.GetCode(answer.err))
 		codes[answer.nodeID] = wire.GetCode(answer.err)
-		if !isAnswered && (answer.err == nil || isUnprovenCopy(codes[answer.nodeID]) && (d.HasRefreshed() || d.hasSharedPartition(codes))) {
+		if !isAnswered && (answer.err == nil || isUnprovenCopy(codes[answer.nodeID]) && (d.HasRefreshed() || hasSharedPartition(codes, ownConfigs))) {
 			isAnswered = true
 			time.AfterFunc(time.Until(deadline), cancel)
 		}
 	}
-	return isAnswered
+	return isAnswered || hasUnprovenAnswer && hasSharedPartition(codes, d.ListPartitions())
 }
 
 // isUnprovenCopy reports whether code, a result of checkCopy, is that of a filled copy which may have lost a revocation.
@@ -261,16 +269,16 @@ func isUnprovenCopy(code wire.Code) bool {
 	return code == wire.CodePreconditionFailed || code == wire.CodeConflict
 }
 
-// hasSharedPartition reports whether two members of one partition have unproven copies, at least one of them without signs
+// hasSharedPartition reports whether two members of one of configs have unproven copies, at least one of them without signs
 // of a restore. codes holds the results of checkCopy.
-func (d *Directory) hasSharedPartition(codes map[routing.NodeID]wire.Code) bool {
+func hasSharedPartition(codes map[routing.NodeID]wire.Code, configs []*routing.Config) bool {
 	isShared := func(config *routing.Config) bool {
-		if config == nil {
+		if !isLive(config) {
 			return false
 		}
 		unproven := config.GetOldSet() & config.SelectSources(func(source *routing.Source) bool { return isUnprovenCopy(codes[source.NodeID]) })
 		rebooted := config.SelectSources(func(source *routing.Source) bool { return codes[source.NodeID] == wire.CodePreconditionFailed })
 		return unproven.Count() >= 2 && unproven&rebooted != 0
 	}
-	return isShared(d.GetSystemConfig()) || slices.ContainsFunc(d.ListPartitions(), isShared)
+	return slices.ContainsFunc(configs, isShared)
 }

@@ -20,7 +20,10 @@ import (
 
 const (
 	announcementInterval = 500 * time.Millisecond
-	announcementTimeout  = time.Second
+	// In a large cluster the interval is announcementSpacing for each node, but stays below announcementDelay.
+	announcementSpacing     = 10 * time.Millisecond
+	maxAnnouncementInterval = 1500 * time.Millisecond
+	announcementTimeout     = time.Second
 	// announcementDelay is how long a source must have run to have an announcement of each node that reaches it.
 	announcementDelay    = 2 * time.Second
 	announcementLifetime = time.Minute
@@ -40,9 +43,9 @@ type receivedAnnouncement struct {
 // runAnnouncements announces this node whenever a poll has cast doubt on the system bucket, until a quorum has answered
 // and the node has no entries to write back. It returns when ctx ends.
 func (d *Directory) runAnnouncements(ctx context.Context) {
-	for clock.Sleep(ctx, announcementInterval) == nil {
+	for clock.Sleep(ctx, min(max(announcementInterval, time.Duration(d.countNodes())*announcementSpacing), maxAnnouncementInterval)) == nil {
 		system := d.GetSystemConfig()
-		if system == nil || !d.announcements.isDue.Swap(false) && (!system.WasForced() || d.hasRestoredEntries(system.Epoch)) {
+		if system == nil || d.IsStartingQuietly() || !d.announcements.isDue.Swap(false) && (!system.WasForced() || d.hasRestoredEntries(system.Epoch)) {
 			continue
 		}
 		if !system.HasQuorum(d.announceNode(ctx, system)) {

@@ -136,7 +136,7 @@ func (d *Directory) writeVersionedItem(ctx context.Context, item replica.Item) e
 
 // ReadConfig reads the bucket's recorded config (R4). It returns that config or a newer one, or nil if none is known.
 func (d *Directory) ReadConfig(ctx context.Context, partitionID routing.PartitionID) (*routing.Config, error) {
-	_, err := d.readItem(ctx, configTable+partitionID.String())
+	err := d.refreshItem(ctx, configTable+partitionID.String())
 	return d.GetConfig(partitionID), err
 }
 

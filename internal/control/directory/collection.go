@@ -26,6 +26,9 @@ func (d *Directory) isCollected(system *routing.Config) bool {
 
 // runAfterCollection calls read once the system bucket's epoch has had its collection, and again if read meets a later epoch.
 func (d *Directory) runAfterCollection(ctx context.Context, read func(context.Context) error) error {
+	if d.IsStartingQuietly() {
+		return wire.NewError(wire.CodeUnavailable, "node %s has just started, and waits for the system bucket to recover", d.options.Caller.NodeID)
+	}
 	for deadline := time.Now().Add(collectionTimeout); ; {
 		system, err := d.getSystemConfig()
 		if err == nil && !d.isCollected(system) {

@@ -22,6 +22,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/quorum/replication"
 	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/transport/addressbook"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -75,6 +76,8 @@ type Directory struct {
 	sortedTables    sync.Map      // Of []*record, by table.
 	nodeChangeCount atomic.Uint64 // Rises with each change of Nodes.
 	hasRelay        atomic.Bool
+	startup         startup
+	contacts        addressbook.ContactLimiter
 	keys            keyConfirmations
 
 	refreshLock      chan struct{}
@@ -98,6 +101,7 @@ func Open(options Options) (*Directory, error) {
 		refusingNodes: make(chan string, discoverySampleSize)}
 	d.Nodes, d.AccessKeys = NewTable[NodeRecord](d, nodeTable), NewTable[AccessKey](d, keyTable)
 	d.keys.attempts = workqueue.New(keyConfirmationConcurrency, d.confirmKey)
+	d.startup = newStartup()
 	d.announcements.startedAt = time.Now()
 	d.mirror = &mirror{directory: d, store: options.Store}
 	if err := d.mirror.loadEntries(); err != nil {
@@ -107,6 +111,9 @@ func Open(options Options) (*Directory, error) {
 		return nil, fmt.Errorf("load the restored epoch of the directory: %w", err)
 	}
 	d.adoptUpgradedCopy()
+	if d.computeQuietStart() <= 0 {
+		d.EndQuietStart()
+	}
 	for _, local := range options.Replicas.ListReplicas() {
 		d.AdvanceConfig(local.GetConfig())
 	}
@@ -152,6 +159,35 @@ func (d *Directory) readStoredItem(ctx context.Context, key string) (replica.Ite
 	}
 	item := replica.Item{Entry: entry, Body: body}
 	return item, d.applyItems(item)
+}
+
+// refreshItem is readItem for a caller that then reads the copy in memory.
+func (d *Directory) refreshItem(ctx context.Context, key string) error {
+	err := d.runAfterCollection(ctx, func(ctx context.Context) error {
+		if isConfirmed, err := d.confirmCopy(ctx, key); isConfirmed || err != nil {
+			return err
+		}
+		_, err := d.readStoredItem(ctx, key)
+		return err
+	})
+	if err == nil {
+		d.startup.markAvailable()
+	}
+	return err
+}
+
+// confirmCopy reports whether a read of key (R4) would return the entry of this node's copy. It fetches no body.
+func (d *Directory) confirmCopy(ctx context.Context, key string) (isConfirmed bool, err error) {
+	system := d.GetSystemConfig()
+	stored, err := d.options.Store.GetEntry(routing.MirrorSourceID, key)
+	if err != nil || system == nil || stored.Version.IsZero() || stored.IsDamaged || d.mirror.hasDamage {
+		return false, nil
+	}
+	versions, err := d.options.Caller.CollectVersions(ctx, &peer.VersionRound{Config: system, Key: key, IsRead: true})
+	if err != nil && peer.GetNewerConfig(system, err) == nil {
+		return false, fmt.Errorf("read the directory: %w", err)
+	}
+	return err == nil && versions.Highest == stored.Version && system.HasQuorum(versions.Holders) && versions.FindPending(system, key) == nil, nil
 }
 
 // newItem returns the entry for value, or a tombstone if value is nil.

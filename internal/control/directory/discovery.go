@@ -50,10 +50,28 @@ func convertSeeds(addresses ...string) (nodes []routing.Destination) {
 	return nodes
 }
 
+// sampleNodes returns the nodes for one discovery.
 func (d *Directory) sampleNodes() []routing.Destination {
 	nodes := d.listNodes()
-	rand.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
+	connectedCount := d.shuffleConnectedFirst(nodes)
+	if connectedCount >= discoverySampleSize && d.contacts.ReserveContact(len(nodes)) {
+		index := rand.N(len(nodes))
+		nodes[0], nodes[index] = nodes[index], nodes[0]
+	}
 	return nodes[:min(len(nodes), discoverySampleSize)]
+}
+
+// shuffleConnectedFirst shuffles nodes, and moves those that need no handshake to the front. Samples of all nodes would connect
+// each node to every other while the system bucket is down.
+func (d *Directory) shuffleConnectedFirst(nodes []routing.Destination) (connectedCount int) {
+	rand.Shuffle(len(nodes), func(first, second int) { nodes[first], nodes[second] = nodes[second], nodes[first] })
+	for index, node := range nodes {
+		if d.options.Caller.GetTransport(node.NodeID).IsConnected(node.Address) {
+			nodes[connectedCount], nodes[index] = node, nodes[connectedCount]
+			connectedCount++
+		}
+	}
+	return connectedCount
 }
 
 // discoverSystemConfig exchanges the system config with each of nodes, and returns the failures.

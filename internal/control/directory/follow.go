@@ -34,11 +34,10 @@ type follower struct {
 	refreshRetryAt     time.Time
 	failedRefreshCount int
 
-	relay         *NodeRecord // Nil if this node follows the sources.
-	relayInputs   relayInputs
-	relayPosition relayRequest
-	relayedAt     time.Time // When the last page of a relay was applied.
-	relayRetryAt  time.Time
+	relay        *NodeRecord // Nil if this node follows the sources.
+	relayInputs  relayInputs
+	relayedAt    time.Time // When the last page of a relay was applied.
+	relayRetryAt time.Time
 }
 
 // relayInputs changes whenever the result of chooseRelay may.
@@ -55,6 +54,7 @@ func (d *Directory) Run(ctx context.Context) {
 	}
 	var background sync.WaitGroup
 	defer background.Wait()
+	background.Go(func() { d.limitQuietStart(ctx) })
 	background.Go(func() { d.runRestorations(ctx) })
 	background.Go(func() { d.runAnnouncements(ctx) })
 	background.Go(func() { d.runTakeovers(ctx) })
@@ -67,7 +67,7 @@ func (d *Directory) Run(ctx context.Context) {
 			d.options.Logger.Debug("directory poll failed", "error", err)
 			f.pollCount += pollsPerSource
 			d.discoverSystemConfig(ctx, d.sampleNodes())
-		} else {
+		} else if d.HasBeenAvailable() {
 			f.refreshOnce(ctx)
 		}
 		interval := f.getPollInterval()
@@ -141,7 +141,7 @@ func (f *follower) pollFeed(ctx context.Context) error {
 func (f *follower) pollRelay(ctx context.Context) (isRelayUsable bool) {
 	for {
 		startedAt := time.Now()
-		isEnd, err := f.pullFromRelay(ctx, f.relay, &f.relayPosition)
+		isEnd, err := f.pullFromRelay(ctx, f.relay)
 		if err != nil {
 			f.options.Logger.Debug("directory relay failed", "relay", f.relay.NodeID, "error", err)
 			break
@@ -151,7 +151,7 @@ func (f *follower) pollRelay(ctx context.Context) (isRelayUsable bool) {
 			return true
 		}
 	}
-	if time.Since(f.relayedAt) < maxRelayLag {
+	if time.Since(f.relayedAt) < maxRelayLag || f.IsStartingQuietly() {
 		return true
 	}
 	f.relayRetryAt = time.Now().Add(clock.AddJitter(relayRetryDelay))
@@ -165,6 +165,11 @@ func (f *follower) pollSource(ctx context.Context, config *routing.Config) error
 		candidates := cmp.Or(f.options.Caller.SelectReachable(config, config.GetPossibleVoters()), config.GetMembers())
 		index, startedAt := slices.Collect(candidates.All())[rotation%candidates.Count()], time.Now()
 		standing, err := f.options.Puller.Sync(ctx, f.mirror, config, index)
+		if err == nil && config.IsVoter(index, standing) {
+			f.startup.markAvailable()
+		} else if err == nil {
+			f.pollCount += pollsPerSource - 1 // The next source may have recovered.
+		}
 		if err != nil || !config.IsVoter(index, standing) || !config.HasQuorum(candidates) {
 			f.announcements.isDue.Store(true)
 		}

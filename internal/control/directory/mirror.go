@@ -29,6 +29,7 @@ type mirrorRecord struct {
 	SystemConfig *routing.Config
 	DamageCount  uint64
 	Cursors      []wire.Cursor
+	RelayCursor  wire.Cursor // Without it, each follower would fetch the whole directory after a power cut.
 }
 
 // mirror is this node's copy on disk of the system bucket, and the replication.Sink that fills it. It never votes.
@@ -37,10 +38,11 @@ type mirror struct {
 	store     *storage.Store
 	hasDamage bool // loadEntries has found a damaged entry.
 
-	mutex      sync.Mutex
-	cursors    []wire.Cursor
-	savedValue string
-	pulledAt   time.Time // When a page of a source's feed was last applied.
+	mutex       sync.Mutex
+	cursors     []wire.Cursor
+	relayCursor wire.Cursor
+	savedValue  string
+	pulledAt    time.Time // When a page of a source's feed was last applied.
 }
 
 func (m *mirror) loadEntries() error {
@@ -56,7 +58,7 @@ func (m *mirror) loadEntries() error {
 		m.directory.AdvanceConfig(saved.SystemConfig)
 	}
 	if saved.DamageCount == m.store.GetIdentity().DamageCount {
-		m.cursors = saved.Cursors
+		m.cursors, m.relayCursor = saved.Cursors, saved.RelayCursor
 	}
 	options := storage.ScanOptions{Limit: loadPageRows, IncludeTombstones: true}
 	for isTruncated := true; isTruncated; {
@@ -64,20 +66,31 @@ func (m *mirror) loadEntries() error {
 		if rows, isTruncated, err = m.store.Scan(routing.MirrorSourceID, options); err != nil {
 			return err
 		}
-		for _, row := range rows {
-			options.StartAfter = row.Key
-			stored, body, err := m.store.ReadEntry(routing.MirrorSourceID, row.Key, object.Range{})
-			if errors.Is(err, storage.ErrDamaged) {
-				m.cursors, m.hasDamage = nil, true // The feeds deliver the entry again.
-				continue
-			}
-			if err == nil {
-				_, err = m.directory.cacheItem(replica.Item{Entry: &stored.Entry, Body: body})
-			}
-			if err != nil {
+		keys := make([]string, len(rows))
+		for index, row := range rows {
+			keys[index], options.StartAfter = row.Key, row.Key
+		}
+		if err := m.loadKeys(keys); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *mirror) loadKeys(keys []string) error {
+	for len(keys) > 0 {
+		entries, bodies, err := m.store.ReadEntries(routing.MirrorSourceID, keys, relayPageBytes)
+		if err != nil {
+			return err
+		}
+		for index := range entries {
+			if entries[index].IsDamaged {
+				m.cursors, m.relayCursor, m.hasDamage = nil, wire.Cursor{}, true // The feeds deliver the entry again.
+			} else if _, err := m.directory.cacheItem(replica.Item{Entry: &entries[index].Entry, Body: bodies[index]}); err != nil {
 				return err
 			}
 		}
+		keys = keys[len(entries):]
 	}
 	return nil
 }
@@ -85,7 +98,7 @@ func (m *mirror) loadEntries() error {
 // saveCursors persists the cursors and the system config, if they have changed.
 func (m *mirror) saveCursors() error {
 	m.mutex.Lock()
-	value := wire.Encode(&mirrorRecord{m.directory.GetSystemConfig(), m.store.GetIdentity().DamageCount, m.cursors})
+	value := wire.Encode(&mirrorRecord{m.directory.GetSystemConfig(), m.store.GetIdentity().DamageCount, m.cursors, m.relayCursor})
 	isChanged := string(value) != m.savedValue
 	m.mutex.Unlock()
 	if !isChanged {
@@ -154,6 +167,19 @@ func (m *mirror) adoptCursors(config *routing.Config, cursors []wire.Cursor) {
 			m.cursors = wire.ReplaceCursor(m.cursors, config, cursor)
 		}
 	}
+}
+
+func (m *mirror) getRelayCursor() wire.Cursor {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.relayCursor
+}
+
+// setRelayCursor requires that the entries which cursor covers are durable.
+func (m *mirror) setRelayCursor(cursor wire.Cursor) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.relayCursor = cursor
 }
 
 func (m *mirror) getSourceProgress() (cursors []wire.Cursor, pulledAt time.Time) {

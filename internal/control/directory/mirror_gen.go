@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *mirrorRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	if z.SystemConfig == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -30,6 +30,11 @@ func (z *mirrorRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Cursors", za0001)
 			return
 		}
+	}
+	o, err = z.RelayCursor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RelayCursor")
+		return
 	}
 	return
 }
@@ -91,6 +96,14 @@ func (z *mirrorRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.RelayCursor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RelayCursor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -115,5 +128,6 @@ func (z *mirrorRecord) Msgsize() (s int) {
 	for za0001 := range z.Cursors {
 		s += z.Cursors[za0001].Msgsize()
 	}
+	s += z.RelayCursor.Msgsize()
 	return
 }

@@ -26,10 +26,11 @@ const (
 
 // relayRequest is the header of wire.MethodRelay. It asks for the entries after a position in the feed of a relay's mirror.
 type relayRequest struct {
-	Incarnation   routing.Incarnation // Of the relay. Sequence means nothing under another one.
+	Incarnation   routing.Incarnation // Of the relay.
 	Sequence      uint64
 	Fingerprint   [2]uint64 // Of the follower's mirror. A relay with the same one sends no entries.
 	SystemVersion uint64    // The reply's status carries a newer config of the system bucket.
+	Head          uint64    // See wire.Cursor.
 }
 
 type relayReply struct {
@@ -39,7 +40,9 @@ type relayReply struct {
 	IsEnd       bool
 	// SourceCursors are the relay's cursors from before it read the page. A follower that has applied the end page holds
 	// everything that they cover (R8), and so continues from them in a refresh or after the relay has failed.
-	SourceCursors []wire.Cursor
+	SourceCursors    []wire.Cursor
+	HasBeenAvailable bool // The relay's Directory.HasBeenAvailable.
+	Head             uint64
 }
 
 type relayedItem struct {
@@ -47,9 +50,11 @@ type relayedItem struct {
 	Body  []byte
 }
 
-// pullFromRelay applies one page of relay, and advances request past it.
-func (d *Directory) pullFromRelay(ctx context.Context, relay *NodeRecord, request *relayRequest) (isEnd bool, err error) {
-	request.Fingerprint, request.SystemVersion = d.mirror.getIntactFingerprint(), d.GetSystemConfig().GetVersion()
+// pullFromRelay applies the next page of relay.
+func (d *Directory) pullFromRelay(ctx context.Context, relay *NodeRecord) (isEnd bool, err error) {
+	cursor := d.mirror.getRelayCursor()
+	request := &relayRequest{Incarnation: cursor.Incarnation, Sequence: cursor.Sequence, Head: cursor.Head,
+		Fingerprint: d.mirror.getIntactFingerprint(), SystemVersion: d.GetSystemConfig().GetVersion()}
 	response, err := wire.Call(ctx, d.options.Caller.GetTransport(relay.NodeID), relay.Address,
 		rpc.Request{Method: wire.MethodRelay, Header: wire.Encode(request), Timeout: d.options.Caller.GetTransferTimeout(relay.Address), IsBulk: true})
 	if err != nil {
@@ -66,7 +71,10 @@ func (d *Directory) pullFromRelay(ctx context.Context, relay *NodeRecord, reques
 	if err != nil {
 		return false, err
 	}
-	if request.Incarnation, request.Sequence = reply.Incarnation, reply.Sequence; reply.IsEnd {
+	if reply.HasBeenAvailable {
+		d.startup.markAvailable()
+	}
+	if d.mirror.setRelayCursor(wire.Cursor{Incarnation: reply.Incarnation, Sequence: reply.Sequence, Head: reply.Head}); reply.IsEnd {
 		d.mirror.adoptCursors(d.GetSystemConfig(), reply.SourceCursors)
 	}
 	return reply.IsEnd, nil
@@ -88,25 +96,24 @@ func (d *Directory) serveRelay(_ context.Context, _ *rpc.Call, request *relayReq
 	if time.Since(pulledAt) > maxRelayLag {
 		return wire.Reply{}, wire.NewError(wire.CodeUnavailable, "node %s has not followed the system bucket for %s", d.options.Caller.NodeID, maxRelayLag)
 	}
-	page := &relayReply{Incarnation: d.options.Replicas.GetIncarnation(), SourceCursors: cursors}
+	page := &relayReply{Incarnation: d.options.Replicas.GetIncarnation(), SourceCursors: cursors, HasBeenAvailable: d.HasBeenAvailable()}
 	reply := wire.Reply{Message: page}
 	if config := d.GetSystemConfig(); config.GetVersion() > request.SystemVersion {
 		reply.Status.Config = config
 	}
 	if summary := d.mirror.GetSummary(); summary.Fingerprint == request.Fingerprint {
-		page.Sequence, page.IsEnd = summary.Head, true
+		page.Sequence, page.Head, page.IsEnd = summary.Head, summary.Head, true
 		return reply, nil
 	}
-	if request.Incarnation == page.Incarnation {
-		page.Sequence = request.Sequence
-	}
+	cursor := wire.Cursor{Incarnation: request.Incarnation, Sequence: request.Sequence, Head: request.Head}
+	page.Sequence = replica.GetResumeSequence(cursor, cursor.SourceID, d.options.Store.GetIdentity())
 	return reply, d.fillRelayPage(page)
 }
 
 // fillRelayPage adds the entries after page.Sequence, and advances that.
 func (d *Directory) fillRelayPage(page *relayReply) error {
 	feed, err := d.options.Store.ReadFeed(routing.MirrorSourceID, page.Sequence, relayPageRows)
-	if page.IsEnd = feed.IsEnd; err != nil || len(feed.Rows) == 0 {
+	if page.Head, page.IsEnd = max(feed.Head, page.Sequence), feed.IsEnd; err != nil || len(feed.Rows) == 0 {
 		return err
 	}
 	keys := make([]string, len(feed.Rows))

@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *relayReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Incarnation.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Incarnation")
@@ -43,6 +43,8 @@ func (z *relayReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.HasBeenAvailable)
+	o = msgp.AppendUint64(o, z.Head)
 	return
 }
 
@@ -171,6 +173,22 @@ func (z *relayReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasBeenAvailable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasBeenAvailable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Head, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Head")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -193,14 +211,15 @@ func (z *relayReply) Msgsize() (s int) {
 	for za0002 := range z.SourceCursors {
 		s += z.SourceCursors[za0002].Msgsize()
 	}
+	s += msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *relayRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Incarnation.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Incarnation")
@@ -212,6 +231,7 @@ func (z *relayRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Fingerprint[za0001])
 	}
 	o = msgp.AppendUint64(o, z.SystemVersion)
+	o = msgp.AppendUint64(o, z.Head)
 	return
 }
 
@@ -268,6 +288,14 @@ func (z *relayRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Head, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Head")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -282,7 +310,7 @@ func (z *relayRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *relayRequest) Msgsize() (s int) {
-	s = 1 + z.Incarnation.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size)) + msgp.Uint64Size
+	s = 1 + z.Incarnation.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (2 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -113,7 +113,12 @@ func (r *Reconfigurer) runRounds(ctx context.Context, config, proposal *routing.
 		start := time.Now()
 		chosen, err := proposer.RunRound(config.Version, proposal, func(ballot paxos.Ballot, value *routing.Config) ([]paxos.Promise[routing.Config], error) {
 			hasSentValue = hasSentValue || value != nil
-			return r.runPhase(ctx, config, ballot, value)
+			phaseStart := time.Now()
+			promises, err := r.runPhase(ctx, config, ballot, value)
+			if err == nil {
+				r.pace.recordPhase(time.Since(phaseStart))
+			}
+			return promises, err
 		})
 		if err == nil {
 			return chosen, true, r.announceChosen(ctx, config, chosen)
@@ -122,7 +127,7 @@ func (r *Reconfigurer) runRounds(ctx context.Context, config, proposal *routing.
 			return newer, hasSentValue, nil
 		}
 		if !errors.Is(err, peer.ErrPreempted) || round == maxRoundCount ||
-			clock.Sleep(ctx, paxos.ComputeBackoff(round, time.Since(start), time.Second)) != nil {
+			clock.Sleep(ctx, paxos.ComputeBackoff(round, time.Since(start), max(time.Second, r.pace.scaleDuration(proposalStagger)))) != nil {
 			if hasSentValue {
 				err = wire.NewError(wire.CodeOutcomeUnknown, "version %d of bucket %s may still be chosen: %v", proposal.Version, config.Name, err)
 			}
@@ -143,6 +148,9 @@ func (r *Reconfigurer) finishProposal(ctx context.Context, fence wire.Fence) tim
 	installed, accepted := r.Replicas.GetReplica(fence.PartitionID).GetAcceptedSuccessor()
 	if installed.Version != fence.ConfigVersion {
 		return 0
+	}
+	if delay := r.computeRecoveryWait(); delay > 0 { // The proposal of the node's incarnation usually finishes it.
+		return delay
 	}
 	if _, err := r.chooseSuccessor(ctx, installed, accepted); err != nil {
 		return clock.AddJitter(takeoverDelay)
@@ -219,7 +227,7 @@ func (r *Reconfigurer) checkDirectory(ctx context.Context, config *routing.Confi
 	if config.PartitionID == routing.SystemBucketID {
 		newest, err = r.Directory.SurveySystemConfig(ctx)
 	} else {
-		newest, err = r.Directory.ReadConfig(ctx, config.PartitionID)
+		newest, err = r.readRecordedConfig(ctx, config.PartitionID)
 	}
 	if err == nil && newest.GetVersion() > config.Version {
 		if err = r.Caller.Install(newest); err == nil {

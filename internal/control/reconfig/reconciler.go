@@ -2,13 +2,18 @@ package reconfig
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/base/workqueue"
 	"github.com/reelhouse/reelstore/internal/control/directory"
+	"github.com/reelhouse/reelstore/internal/flow/handshake"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/coordinator"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
@@ -45,6 +50,7 @@ type Options struct {
 	Directory   *directory.Directory
 	Clock       clock.Clock
 	Logger      *slog.Logger
+	Timeouts    *handshake.Timeout // Those of the node's transport, or nil.
 	// DiscardGrace is how long a removed source keeps its data (R10).
 	DiscardGrace time.Duration
 	// A move is aborted when its source has been unreachable for AbortTimeout while joining, or DeadTimeout while pending.
@@ -65,7 +71,14 @@ type Reconfigurer struct {
 	fences       *workqueue.Queue[routing.PartitionID]
 	discards     *workqueue.Queue[replacedSource]
 
-	directoryWait directoryWait
+	hasDirectoryFailed atomic.Bool // The last read for R12.
+	hasSeenPowerCut    atomic.Bool // The last probe for a recovery has found that all sources have restarted.
+	hasSeenVoters      atomic.Bool // That probe has found a voter.
+	isPacing           atomic.Bool // Until the end of paceFirstRecoveries.
+	window             stepWindow
+	directoryReads     batchGate
+	pace               recoveryPace
+	quietProbes        *rate.Limiter
 
 	forkedSources sync.Map // The routing.SourceIDs for which ForkMessage has been logged.
 
@@ -83,6 +96,8 @@ type task struct {
 
 	// Used by the bucket's step only.
 	failureCount        int
+	needsDirectory      bool              // The last probe has found no majority of acceptors (R12).
+	proposers           routing.Set       // The sources that are expected to propose their incarnations too.
 	removal             *confirmedRemoval // Shared with the tasks of later versions.
 	longestEvidenceWait time.Duration
 	trimPosition        string
@@ -93,7 +108,9 @@ type task struct {
 // New returns a Reconfigurer that serves MethodSync on mux.
 func New(options Options, mux *wire.Mux) *Reconfigurer {
 	r := &Reconfigurer{Options: options, tasks: map[routing.PartitionID]*task{}}
-	r.directoryWait = directoryWait{lock: make(chan struct{}, 1), deadline: time.Now().Add(directoryWaitTimeout)}
+	r.pace.recordProgress()
+	r.isPacing.Store(options.Directory.IsStartingQuietly())
+	r.quietProbes = rate.NewLimiter(rate.Every(quietProbeInterval), quietProbeBurst)
 	r.steps, r.systemSteps = workqueue.New(stepConcurrency, r.runStep), workqueue.New(1, r.runStep)
 	r.publications = workqueue.New(publicationConcurrency, r.publishConfig)
 	r.takeovers = workqueue.New(publicationConcurrency, r.finishProposal)
@@ -136,10 +153,11 @@ func (r *Reconfigurer) Observe(local *replica.Replica) {
 	if config.PartitionID == routing.SystemBucketID {
 		steps = r.systemSteps
 	}
-	switch phase, _ := r.selectStep(local, config); {
-	case phase == phaseRecovery && r.computeRecoveryDelay(config) > 0:
-		steps.AddAfter(config.PartitionID, r.computeRecoveryDelay(config))
-	case phase != "" || hasTask:
+	phase, _ := r.selectStep(local, config)
+	if phase == phaseRecovery {
+		r.pace.recordProgress()
+	}
+	if phase != "" || hasTask {
 		steps.Add(config.PartitionID)
 	}
 }
@@ -236,6 +254,11 @@ func (r *Reconfigurer) runStep(ctx context.Context, partitionID routing.Partitio
 		t.failureCount++
 		t.transfer.discardEvidence()
 		waitReason, delay = err.Error(), minRetryDelay+clock.ComputeBackoff(t.failureCount, minRetryDelay, maxRetryDelay)
+		if errors.Is(err, errAwaitsDirectory) || phase == phaseRecovery && t.needsDirectory && r.hasDirectoryFailed.Load() {
+			t.failureCount, delay = 0, r.computeDirectoryRetryDelay()
+		} else if phase == phaseRecovery {
+			delay += clock.AddJitter(max(r.pace.computeRemainingActivity(), 0) / 4)
+		}
 		r.Logger.Debug("config step will retry", "config", config.String(), "phase", phase, "error", err)
 	case config.IsView(): // A parent config that omits the child installs no view, and so schedules nothing.
 		delay = max(delay, minRetryDelay)
@@ -265,6 +288,10 @@ func (r *Reconfigurer) getTime() int64 { return r.Clock().UnixNano() }
 // publishConfig records the newest known config in the directory.
 func (r *Reconfigurer) publishConfig(ctx context.Context, partitionID routing.PartitionID) time.Duration {
 	config := r.Directory.GetConfig(partitionID)
+	if delay := r.computeRecoveryWait(); delay > 0 && !r.Directory.IsRecorded(config) {
+		// Every node imports each record, which would delay the recoveries. Afterwards one source suffices.
+		return delay + time.Duration(r.computeRank(config, config.GetAllSources()))*r.pace.scaleDuration(publicationDelay)
+	}
 	if r.Directory.IsRecorded(config) || r.Directory.RecordConfig(ctx, config) == nil {
 		return 0
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
@@ -15,84 +14,107 @@ import (
 )
 
 const (
-	// peerRecoveryTimeout bounds the wait for other sources whose recovery could share this source's proposal.
-	peerRecoveryTimeout = 500 * time.Millisecond
-	// recoveryStagger separates the first attempts of a bucket's sources.
-	recoveryStagger = 150 * time.Millisecond
-	// For directoryWaitTimeout after the node's start, a proposal that needs the directory waits for it to recover.
-	directoryWaitTimeout = 10 * time.Second
+	// minPeerRecoveryTimeout bounds the wait for other sources whose recovery could share this source's proposal.
+	minPeerRecoveryTimeout = 500 * time.Millisecond
+	// proposalStagger separates the first attempts of a bucket's sources.
+	proposalStagger = 150 * time.Millisecond
 )
 
-// computeProposalDelay is 0 for one among this node's source and proposers, which would propose the same step. After a
+// computeRank is 0 for one among this node's source and proposers, which would propose the same step. After a
 // power cut each node so begins with its own share of the buckets, and proposals rarely compete.
-func (r *Reconfigurer) computeProposalDelay(config *routing.Config, proposers routing.Set) time.Duration {
+func (r *Reconfigurer) computeRank(config *routing.Config, proposers routing.Set) int {
 	ownIndex := config.FindIndex(r.Caller.NodeID)
 	if ownIndex < 0 {
 		return 0
 	}
 	indexes := slices.Collect((proposers | routing.NewSet(ownIndex)).All())
-	rank := (uint64(config.PartitionID) + uint64(slices.Index(indexes, ownIndex))) % uint64(len(indexes))
-	return time.Duration(rank) * recoveryStagger
+	return int((uint64(config.PartitionID) + uint64(slices.Index(indexes, ownIndex))) % uint64(len(indexes)))
 }
 
-// computeRecoveryDelay is computeProposalDelay among the recovering sources, so a node that restarts alone never waits.
-func (r *Reconfigurer) computeRecoveryDelay(config *routing.Config) time.Duration {
-	return r.computeProposalDelay(config, config.SelectSources(func(source *routing.Source) bool { return source.IsRecovering }))
+// computeProposalDelay returns how long this node's source leaves a step to proposers.
+func (r *Reconfigurer) computeProposalDelay(config *routing.Config, proposers routing.Set) time.Duration {
+	return time.Duration(r.computeRank(config, proposers)) * proposalStagger
 }
 
-// ObserveAll is Observe for each replica, at the node's start. Nodes that start together rarely propose for one bucket at
-// once, because each queues its own share first.
-func (r *Reconfigurer) ObserveAll() {
-	byDelay := map[time.Duration][]*replica.Replica{}
+// computeRemainingDelay returns how long this node's source still leaves a step of a recovery to proposers, so a node that
+// restarts alone never waits. The delay counts from the node's last progress: while other buckets recover, the first proposer
+// of this one is only busy, and a second would repeat its work.
+func (t *task) computeRemainingDelay(proposers routing.Set) time.Duration {
+	stagger := t.pace.scaleDuration(proposalStagger)
+	if t.config.PartitionID == routing.SystemBucketID && proposers.HasMajorityOf(t.config.GetOldSet()) && selectRecovering(t.config) == 0 {
+		stagger = max(stagger, t.Directory.EstimateSurveyDuration())
+	}
+	return time.Duration(t.computeRank(t.config, proposers))*stagger - min(time.Since(t.startedAt), t.pace.measureIdleTime())
+}
+
+func selectRecovering(config *routing.Config) routing.Set {
+	return config.SelectSources(func(source *routing.Source) bool { return source.IsRecovering })
+}
+
+// ObserveAll is Observe for each replica, at the node's start.
+func (r *Reconfigurer) ObserveAll() { r.visitOwnShareFirst(r.Observe) }
+
+func (r *Reconfigurer) retryRecoveries() {
+	r.pace.recordProgress()
+	r.visitOwnShareFirst(func(local *replica.Replica) {
+		if config := local.GetConfig(); config.PartitionID != routing.SystemBucketID {
+			if phase, _ := r.selectStep(local, config); phase == phaseRecovery {
+				r.steps.Add(config.PartitionID)
+			}
+		}
+	})
+}
+
+// visitOwnShareFirst visits each replica. Nodes that start together rarely propose for one bucket at once, because each queues
+// its own share first.
+func (r *Reconfigurer) visitOwnShareFirst(visit func(*replica.Replica)) {
+	byRank := map[int][]*replica.Replica{}
 	for _, local := range r.Replicas.ListReplicas() {
 		config := local.GetConfig()
-		delay := r.computeProposalDelay(config, config.GetAllSources())
-		byDelay[delay] = append(byDelay[delay], local)
+		rank := r.computeRank(config, config.GetAllSources())
+		byRank[rank] = append(byRank[rank], local)
 	}
-	for _, delay := range slices.Sorted(maps.Keys(byDelay)) {
-		for _, index := range rand.Perm(len(byDelay[delay])) {
-			r.Observe(byDelay[delay][index])
+	for _, rank := range slices.Sorted(maps.Keys(byRank)) {
+		for _, index := range rand.Perm(len(byRank[rank])) {
+			visit(byRank[rank][index])
 		}
 	}
-}
-
-// directoryWait keeps thousands of proposals that would fail for lack of the directory from delaying its recovery.
-type directoryWait struct {
-	lock     chan struct{}
-	deadline time.Time // Zero once the directory has answered. Guarded by lock.
-}
-
-func (t *task) waitForDirectory(ctx context.Context) (hasWaited bool) {
-	wait, start := &t.directoryWait, time.Now()
-	wait.lock <- struct{}{} // Its holder has the same ctx.
-	defer func() { <-wait.lock }()
-	for time.Now().Before(wait.deadline) {
-		if _, err := t.Directory.ReadConfig(ctx, t.config.PartitionID); err == nil || clock.Sleep(ctx, recoveryStagger) != nil {
-			wait.deadline = time.Time{}
-		}
-	}
-	return time.Since(start) >= recoveryStagger
 }
 
 // nameIncarnations is the first step of R11. One proposal names the new incarnation of every source that reports one
 // at this version. It also records a changed address or zone.
 func (t *task) nameIncarnations(ctx context.Context) (time.Duration, error) {
+	if t.proposers == 0 && t.hasSeenPowerCut.Load() {
+		t.proposers = t.config.GetAllSources()
+	}
+	if delay := t.computeRemainingDelay(t.proposers); delay > 0 && t.config.PartitionID != routing.SystemBucketID {
+		return delay, nil
+	}
 	t.warnOfPendingRename()
 	config, own := t.config, routing.NewSet(t.ownIndex)
 	if err := t.Caller.Addresses.ReplaceAddress(config.Sources[t.ownIndex].Address, 0); err != nil {
 		return 0, err
 	}
-	probeContext, cancel := context.WithTimeout(ctx, peerRecoveryTimeout)
-	defer cancel()
-	replies, err := t.Caller.Probe(probeContext, config, t.Caller.SelectReachable(config, config.GetAllSources())&^own, nil)
+	if config.PartitionID != routing.SystemBucketID && t.Directory.IsStartingQuietly() && !t.quietProbes.Allow() {
+		return 0, errAwaitsDirectory
+	}
+	replies, err := t.probeSources(ctx)
 	if peer.GetNewerConfig(config, err) != nil {
 		return 0, nil
 	}
-	if config.PartitionID != routing.SystemBucketID && config.Sources[t.ownIndex].Incarnation != t.Replicas.GetIncarnation() &&
-		!replies.Acceptors.HasMajorityOf(config.GetOldSet()) && !t.local.GetVote(config).Standing.IsConfirmed {
-		if t.waitForDirectory(ctx) {
-			return t.nameIncarnations(ctx) // More sources may have started.
-		}
+	if replies.Voters != 0 {
+		t.Directory.EndQuietStart()
+	}
+	t.needsDirectory = config.PartitionID != routing.SystemBucketID && config.Sources[t.ownIndex].Incarnation != t.Replicas.GetIncarnation() &&
+		!replies.Acceptors.HasMajorityOf(config.GetOldSet()) && !t.local.GetVote(config).Standing.IsConfirmed
+	if replies.Responders|own == config.GetAllSources() {
+		t.hasSeenPowerCut.Store(t.needsDirectory && replies.Acceptors == 0)
+		t.hasSeenVoters.Store(replies.Voters != 0)
+	}
+	if err != nil {
+		return 0, err
+	} else if t.needsDirectory && !t.isDirectoryAvailable(ctx) {
+		return 0, errAwaitsDirectory
 	}
 	standings := make([]routing.Standing, len(config.Sources))
 	for index := range replies.Responders.All() {
@@ -103,11 +125,33 @@ func (t *task) nameIncarnations(ctx context.Context) (time.Duration, error) {
 	if err := checkRecoverable(config, successor, replies.Responders|own, standings); err != nil {
 		return 0, err
 	}
-	if delay := t.computeRecoveryDelay(successor) - time.Since(t.startedAt); delay > 0 {
-		return delay, nil
+	t.proposers = selectRecovering(successor)
+	if delay := t.computeRemainingDelay(t.proposers); delay > 0 {
+		return min(delay, maxRetryDelay), nil // The next probe may find that the first proposer has failed.
 	}
 	successor.Sources[t.ownIndex].Address, successor.Sources[t.ownIndex].Zone = t.Address, t.Zone
 	return t.proposeSuccessor(ctx, successor)
+}
+
+// probeSources returns the standings of the other sources. It waits for slow ones only if no proposal can be chosen without them.
+func (t *task) probeSources(ctx context.Context) (*peer.Replies[wire.Vote], error) {
+	config, own := t.config, routing.NewSet(t.ownIndex)
+	probeContext, cancel := context.WithTimeout(ctx, t.pace.scaleDuration(minPeerRecoveryTimeout))
+	defer cancel()
+	replies, err := t.Caller.Probe(probeContext, config, t.Caller.SelectReachable(config, config.GetAllSources())&^own, nil)
+	isSufficient := func(replies *peer.Replies[wire.Vote]) bool {
+		acceptors := replies.Acceptors
+		if config.IsAcceptor(t.ownIndex, t.local.GetVote(config).Standing) {
+			acceptors |= own
+		}
+		return acceptors.HasMajorityOf(config.GetOldSet()) || (replies.Responders|own).HasRecoveryQuorumOf(config.GetOldSet(), 0)
+	}
+	if peer.GetNewerConfig(config, err) != nil {
+		return replies, err
+	} else if isSufficient(replies) {
+		return replies, nil
+	}
+	return t.Caller.Probe(ctx, config, config.GetAllSources()&^own, isSufficient)
 }
 
 // checkRecoverable refuses a successor whose old set has no recovery quorum, unless the acceptors among reporters can choose it.
@@ -130,12 +174,18 @@ func checkRecoverable(config, successor *routing.Config, reporters routing.Set, 
 // promptly. After a power cut that saves two of three proposals.
 func (t *task) recoverSource(ctx context.Context) (time.Duration, error) {
 	config, recovered := t.config, routing.NewSet(t.ownIndex)
+	if delay := t.computeRemainingDelay(selectRecovering(config)); delay > 0 {
+		return delay, nil
+	}
 	if err := t.syncForRecovery(ctx); err != nil {
 		return 0, err
 	}
-	others := t.Caller.SelectReachable(config, config.SelectSources(func(source *routing.Source) bool { return source.IsRecovering && !source.IsLost })&^recovered)
+	others := config.SelectSources(func(source *routing.Source) bool { return source.IsRecovering && !source.IsLost }) &^ recovered
+	if config.HasQuorum(config.GetPossibleVoters()) || config.PartitionID == routing.SystemBucketID { // Otherwise all have just served the sync.
+		others = t.Caller.SelectReachable(config, others)
+	}
 	replies, err := peer.Gather(ctx, t.Caller, peer.Request{Config: config, Targets: others, Method: wire.MethodSync,
-		Message: new(wire.NewFence(config)), Timeout: peerRecoveryTimeout,
+		Message: new(wire.NewFence(config)), Timeout: t.pace.scaleDuration(minPeerRecoveryTimeout),
 	}, func(replies *peer.Replies[wire.Vote]) bool { return replies.Responders == others })
 	if peer.GetNewerConfig(config, err) != nil {
 		return 0, nil

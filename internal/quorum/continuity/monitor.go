@@ -19,8 +19,10 @@ const (
 	// minInterval applies after a start, while the node learns of its candidates.
 	minInterval      = 50 * time.Millisecond
 	heartbeatTimeout = 2 * time.Second
-	// hedgeDelay is how long a proof between two periodic rounds waits for one partner before it asks all.
-	hedgeDelay = 20 * time.Millisecond
+	// A proof between two periodic rounds waits for one partner before it asks all: for hedgeFactor times the duration of the last
+	// proof, and at least minHedgeDelay.
+	hedgeFactor   = 3
+	minHedgeDelay = 20 * time.Millisecond
 	// maxFailedProofCount counts attempts rather than time, so that a pause of the process does not exhaust it. Only a
 	// round for which a connection still waits counts, so that an outage of the network does not exhaust it either.
 	maxFailedProofCount = 5
@@ -157,6 +159,7 @@ func (m *Monitor) serveOpening(ctx context.Context, openerID routing.NodeID) (wi
 // Run sends heartbeats until ctx ends or the monitor fails.
 func (m *Monitor) Run(ctx context.Context, options Options) {
 	var waiting []chan struct{}
+	hedgeDelay := minHedgeDelay
 	var fullRoundAt time.Time // When all partners were last asked.
 	provenAt, failedAt := time.Now(), time.Time{}
 	for failedCount, startedAt := 0, time.Now(); ; {
@@ -172,7 +175,7 @@ func (m *Monitor) Run(ctx context.Context, options Options) {
 		m.mutex.Unlock()
 		var result verdict
 		if !needsFullRound && roundStart.Sub(fullRoundAt) < interval {
-			result = m.askOnePartner(ctx, options, sessions)
+			result = m.askOnePartner(ctx, options, sessions, hedgeDelay)
 		}
 		if isCutOff && len(waiting) > 0 && m.waiterCount.Load() > 0 {
 			fullRoundAt, result = roundStart, m.askPartnersAndPeers(ctx, options, sessions)
@@ -193,12 +196,13 @@ func (m *Monitor) Run(ctx context.Context, options Options) {
 				close(proof)
 			}
 			waiting, failedCount, provenAt = nil, 0, time.Now()
+			hedgeDelay = min(max(hedgeFactor*min(provenAt.Sub(roundStart), provenAt.Sub(fullRoundAt)), minHedgeDelay), heartbeatInterval)
 		case result == verdictDeferred: // Further wakeups would make the other partners count as silent too early.
 			failedCount, wakeups, interval = 0, nil, heartbeatInterval
 		case len(waiting) > 0 && m.waiterCount.Load() > 0: // Without a new connection, a restart would gain nothing.
 			failedCount, failedAt, wakeups, interval = failedCount+1, time.Now(), nil, heartbeatInterval
 			if failedCount == maxFailedProofCount || !hasTrustedSession || isCutOff && time.Since(provenAt) > SessionTimeout {
-				m.fail(ErrBroken)
+				m.fail(fmt.Errorf("%w: %d rounds of heartbeats to %d partners have failed", ErrBroken, failedCount, len(sessions)))
 			}
 		case time.Since(failedAt) > maxWaiterGap:
 			failedCount = 0
@@ -218,7 +222,7 @@ func (m *Monitor) Run(ctx context.Context, options Options) {
 }
 
 // askOnePartner waits hedgeDelay for a proof through any one of sessions that has had no interruption.
-func (m *Monitor) askOnePartner(ctx context.Context, options Options, sessions map[routing.NodeID]Session) verdict {
+func (m *Monitor) askOnePartner(ctx context.Context, options Options, sessions map[routing.NodeID]Session, hedgeDelay time.Duration) verdict {
 	for partnerID, session := range sessions {
 		if session.IsTrusted && !session.IsInterrupted {
 			ctx, cancel := context.WithTimeout(ctx, hedgeDelay)

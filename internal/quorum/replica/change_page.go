@@ -57,7 +57,7 @@ func (r *Replica) ReadChangePage(config *routing.Config, request *wire.ChangePag
 	return page, r.readFenced(config.Version, func(sourceID routing.SourceID) error {
 		head, position := r.registry.store.GetSummary(sourceID).Head, wire.FindCursor(request.Positions, sourceID)
 		if position.Head <= head {
-			page.StartSequence = getResumeSequence(position, sourceID, r.registry.identity)
+			page.StartSequence = GetResumeSequence(position, sourceID, r.registry.identity)
 		}
 		page.Cursor = wire.Cursor{SourceID: sourceID, Incarnation: r.registry.identity.Incarnation, Sequence: page.StartSequence, Head: head}
 		if page.Synced = r.ListSyncedCursors()[1:]; request.IsHeadOnly || !r.registry.IsVoter(config) {

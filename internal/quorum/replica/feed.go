@@ -9,12 +9,16 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// feedPageRows keeps a page of the longest keys within one frame.
-const feedPageRows = 3072
+const (
+	// feedPageRows keeps a page of the longest keys within one frame.
+	feedPageRows = 3072
+	// shortFeedPageRows applies on an ordinary connection, where a page must not delay other calls.
+	shortFeedPageRows = 64
+)
 
 // ReadFeed returns the page that follows the request's cursor (R8). The cursor passes the rows outside the interval of
 // the fenced config (R15), and those that the puller is known to hold.
-func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
+func (r *Replica) ReadFeed(request *wire.FeedRequest, isBulk bool) (*wire.FeedReply, error) {
 	config, err := r.resolveFence(request.Fence)
 	if err != nil {
 		return nil, err
@@ -42,7 +46,7 @@ func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
 		reply.Cursor = wire.Cursor{SourceID: sourceID, Incarnation: r.registry.identity.Incarnation}
 		summary := r.registry.store.GetSummary(sourceID)
 		if len(request.Synced) > 0 { // The first is the puller's own head.
-			syncedSequence := getResumeSequence(wire.FindCursor(request.Synced, sourceID), sourceID, r.registry.identity)
+			syncedSequence := GetResumeSequence(wire.FindCursor(request.Synced, sourceID), sourceID, r.registry.identity)
 			if summary.Fingerprint == request.Fingerprint {
 				syncedSequence = summary.Head
 			}
@@ -52,8 +56,12 @@ func (r *Replica) ReadFeed(request *wire.FeedRequest) (*wire.FeedReply, error) {
 			reply.Cursor.Sequence, reply.Cursor.Head, reply.IsEnd = summary.Head, summary.Head, true
 			return nil
 		}
-		reply.Cursor.Sequence = getResumeSequence(request.Cursor, sourceID, r.registry.identity)
-		page, err := r.registry.store.ReadFeed(sourceID, reply.Cursor.Sequence, feedPageRows)
+		reply.Cursor.Sequence = GetResumeSequence(request.Cursor, sourceID, r.registry.identity)
+		rowLimit := shortFeedPageRows
+		if isBulk {
+			rowLimit = feedPageRows
+		}
+		page, err := r.registry.store.ReadFeed(sourceID, reply.Cursor.Sequence, rowLimit)
 		reply.Cursor.Head, reply.IsEnd, reply.Rows = page.Head, page.IsEnd, make([]wire.FeedRow, 0, len(page.Rows))
 		for _, row := range page.Rows {
 			isFed, err := r.isRowFed(config, sourceID, &row)
@@ -80,10 +88,10 @@ func (r *Replica) isRowFed(config *routing.Config, sourceID routing.SourceID, ro
 	return r.registry.store.IsNeededWithoutEntry(sourceID, row.Chunk.Blob)
 }
 
-// getResumeSequence returns the position after which cursor continues (R8). The cursor of an earlier incarnation
+// GetResumeSequence returns the position after which cursor continues (R8). The cursor of an earlier incarnation
 // resumes only if the log still holds everything that the source had when it produced the page: a rollback can undo an
 // overwrite, and so move a row back behind the cursor.
-func getResumeSequence(cursor wire.Cursor, sourceID routing.SourceID, identity storage.Identity) uint64 {
+func GetResumeSequence(cursor wire.Cursor, sourceID routing.SourceID, identity storage.Identity) uint64 {
 	isIntact := cursor.Incarnation == identity.Incarnation || slices.ContainsFunc(identity.Lineage, func(end storage.IncarnationEnd) bool {
 		return end.Incarnation == cursor.Incarnation && end.Sequence >= cursor.Head
 	})

@@ -18,6 +18,6 @@ func TestCursorResumesOnlyOverAnIntactLog(t *testing.T) {
 		{SourceID: 9, Incarnation: 1, Sequence: 10, Head: 10}: 0,
 		{SourceID: 8, Incarnation: 3, Sequence: 70, Head: 80}: 0,
 	} {
-		require.Equal(t, expected, getResumeSequence(cursor, 9, identity), "%+v", cursor)
+		require.Equal(t, expected, GetResumeSequence(cursor, 9, identity), "%+v", cursor)
 	}
 }

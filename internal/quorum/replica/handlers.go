@@ -29,6 +29,7 @@ type FencedCall struct {
 	Replica *Replica
 	Config  *routing.Config // Of the version that the request names, or its view if the request names that.
 	Body    []byte
+	IsBulk  bool
 	// BodyChecksums may be nil; see rpc.Request.
 	BodyChecksums *object.BlockChecksums
 	// replyBuffer may back the body of the reply to wire.MethodBackfillChunk. It is nil for other methods.
@@ -46,7 +47,7 @@ func RegisterFenced[Request any, Pointer interface {
 		if err != nil {
 			return wire.Reply{}, err
 		}
-		fenced := FencedCall{Replica: replica, Config: config, Body: call.Body, BodyChecksums: call.BodyChecksums}
+		fenced := FencedCall{Replica: replica, Config: config, Body: call.Body, IsBulk: call.IsBulk, BodyChecksums: call.BodyChecksums}
 		if method == wire.MethodBackfillChunk {
 			fenced.replyBuffer = new(rpc.BodyBuffer)
 		}
@@ -118,7 +119,7 @@ func (r *Registry) Register(mux *wire.Mux, fetchChunks ChunkFetcher) {
 		return reply, nil, err
 	})
 	RegisterFenced(r, mux, wire.MethodFeed, func(_ context.Context, call FencedCall, request *wire.FeedRequest) (FencedReply, []byte, error) {
-		reply, err := call.Replica.ReadFeed(request)
+		reply, err := call.Replica.ReadFeed(request, call.IsBulk)
 		return reply, nil, err
 	})
 	// Each read has a second method, which admission control treats as background work.

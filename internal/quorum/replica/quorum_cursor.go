@@ -34,5 +34,5 @@ func (r *Replica) getQuorumSequence(sourceID routing.SourceID) uint64 {
 }
 
 func (r *Replica) getQuorumSequenceLocked(sourceID routing.SourceID) uint64 {
-	return getResumeSequence(r.cursors.QuorumCursor, sourceID, r.registry.identity)
+	return GetResumeSequence(r.cursors.QuorumCursor, sourceID, r.registry.identity)
 }

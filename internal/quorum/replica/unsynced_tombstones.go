@@ -35,7 +35,7 @@ type tombstoneSearch struct {
 func (r *Replica) findUnsyncedTombstones(sourceID routing.SourceID, options storage.ScanOptions, request *wire.ScanRequest) (rows []wire.Row, isTruncated bool, err error) {
 	afterSequence := uint64(math.MaxUint64)
 	for _, cursor := range request.TombstonesAfter {
-		afterSequence = min(afterSequence, getResumeSequence(cursor, sourceID, r.registry.identity))
+		afterSequence = min(afterSequence, GetResumeSequence(cursor, sourceID, r.registry.identity))
 	}
 	options.Delimiter, options.Limit, options.IncludeTombstones, options.ExcludeLive = "", tombstonePageRows, true, true
 	search := tombstoneSearch{store: r.registry.store, sourceID: sourceID, options: options, lastKey: request.LastKey,

@@ -48,7 +48,7 @@ func (p *Puller) syncIntoReserve(ctx context.Context, local *replica.Replica, co
 	t := p.newBackfill(local, config, index, regulator)
 	t.class = storage.ClassQuorum
 	for cursor := local.GetCursor(config.Sources[index].ID); ; {
-		page, err := p.newBackfill(local, config, index, nil).readPage(ctx, cursor)
+		page, err := p.newBackfill(local, config, index, nil).readPage(ctx, cursor, false)
 		if err != nil {
 			return routing.Standing{}, err
 		}

@@ -51,7 +51,7 @@ func (p *Puller) importMissedDeletes(ctx context.Context, local *replica.Replica
 		cursor = saved.(wire.Cursor)
 	}
 	for {
-		page, err := p.newBackfill(local, config, index, nil).readPage(ctx, cursor)
+		page, err := p.newBackfill(local, config, index, nil).readPage(ctx, cursor, false)
 		if err != nil {
 			return err
 		}

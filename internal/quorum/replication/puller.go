@@ -82,7 +82,7 @@ func (p *Puller) newRequest(config *routing.Config, index int, method rpc.Method
 func (t transfer) applyFeed(ctx context.Context) (routing.Standing, error) {
 	p, sink, config, index := t.Puller, t.sink, t.config, t.index
 	t.awaited = p.getAwaitedBlobs(config.PartitionID)
-	page, err := t.readPage(ctx, sink.GetCursor(config.Sources[index].ID))
+	page, err := t.readPage(ctx, sink.GetCursor(config.Sources[index].ID), true)
 	finishPrevious := func() error { return nil }
 	for err == nil {
 		t.regulator.recordPage(page)
@@ -138,7 +138,8 @@ func (t transfer) importPage(ctx context.Context, page *wire.FeedReply) error {
 	return nil
 }
 
-func (t transfer) readPage(ctx context.Context, cursor wire.Cursor) (*wire.FeedReply, error) {
+// readPage asks for a short first page on the ordinary connection. Most syncs end with it, and so need no second handshake.
+func (t transfer) readPage(ctx context.Context, cursor wire.Cursor, isFirst bool) (*wire.FeedReply, error) {
 	p, sink, config, index := t.Puller, t.sink, t.config, t.index
 	request := &wire.FeedRequest{Fence: wire.NewFence(config), Cursor: cursor, Fingerprint: sink.GetSummary().Fingerprint, IsForSurvivor: t.skipped != nil}
 	if source, isSource := sink.(sourceSink); isSource {
@@ -146,7 +147,9 @@ func (t transfer) readPage(ctx context.Context, cursor wire.Cursor) (*wire.FeedR
 			request.Synced = nil // They may cover rows of a later config; see replica.Replica.RecordPeerSync.
 		}
 	}
-	page, _, err := peer.Call[wire.FeedReply](ctx, p.caller, index, p.newRequest(config, index, wire.MethodFeed, request))
+	call := p.newRequest(config, index, wire.MethodFeed, request)
+	call.IsBulk = !isFirst
+	page, _, err := peer.Call[wire.FeedReply](ctx, p.caller, index, call)
 	if _, isReplica := sink.(*replica.Replica); isReplica && err == nil {
 		p.replicas.RecordWitness(page.NodeID, page.Cursor.Incarnation, page.Cursor.Head)
 	}
@@ -162,7 +165,7 @@ func (t transfer) prefetchPage(ctx context.Context, previous *wire.FeedReply) fu
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		page, err = t.readPage(ctx, previous.Cursor)
+		page, err = t.readPage(ctx, previous.Cursor, false)
 		done <- err
 	}()
 	return func() (*wire.FeedReply, error) {

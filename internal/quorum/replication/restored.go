@@ -21,8 +21,9 @@ func (p *Puller) findRestoredSources(ctx context.Context, local *replica.Replica
 	}
 	// The last of others has seen all cursors after the first round.
 	for _, index := range slices.Concat(others, others[:max(len(others)-1, 0)]) {
-		request := &wire.FeedRequest{Fence: wire.NewFence(config), IsCursorExchange: true, Witnessed: witnessed}
-		reply, _, err := peer.Call[wire.FeedReply](ctx, p.caller, index, p.newRequest(config, index, wire.MethodFeed, request))
+		request := p.newRequest(config, index, wire.MethodFeed, &wire.FeedRequest{Fence: wire.NewFence(config), IsCursorExchange: true, Witnessed: witnessed})
+		request.IsBulk = false
+		reply, _, err := peer.Call[wire.FeedReply](ctx, p.caller, index, request)
 		if err != nil {
 			return restored, err
 		}

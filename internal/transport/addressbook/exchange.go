@@ -34,9 +34,12 @@ type Exchanger struct {
 	// OnMisdirected receives the address of a node that has refused an exchange as another node's or cluster's. It must not block.
 	OnMisdirected func(address string)
 
-	announced  Claim
-	seedIndex  int
-	logLimiter rate.Sometimes
+	announced    Claim
+	seedIndex    int
+	contacts     ContactLimiter
+	nodeCount    int    // At the last sample.
+	tradedDigest uint64 // Of the book then.
+	logLimiter   rate.Sometimes
 }
 
 // Register adds the handler of wire.MethodExchangeAddresses.
@@ -99,8 +102,14 @@ func (e *Exchanger) sendProbes(probes []probe) {
 	}
 }
 
-// askOtherNodes trades claims with a seed and two other nodes. It does not wait for their answers.
+// askOtherNodes trades claims with a seed and two other nodes. It does not wait for their answers. In a large cluster
+// it omits most rounds without new claims: after a power cut every node has suspects.
 func (e *Exchanger) askOtherNodes() {
+	digest := e.Book.getDigest()
+	if !e.contacts.ReserveContact(e.nodeCount) && digest == e.tradedDigest {
+		return
+	}
+	e.tradedDigest = digest
 	if e.seedIndex++; len(e.Seeds) > 0 {
 		seed := e.Seeds[e.seedIndex%len(e.Seeds)]
 		e.sendExchange("", seed, func(response rpc.Response, _ error) {
@@ -118,7 +127,9 @@ func (e *Exchanger) askOtherNodes() {
 // another node of the cluster may have taken over.
 func (e *Exchanger) sampleAddresses() (sample []string) {
 	unreachable, groups := e.Book.listUnreachable(), map[bool][]string{}
-	for nodeID, address := range e.ListNodes() {
+	nodes := e.ListNodes()
+	e.nodeCount = len(nodes)
+	for nodeID, address := range nodes {
 		if _, isUnreachable := slices.BinarySearch(unreachable, nodeID); nodeID != e.Book.self.NodeID {
 			groups[isUnreachable] = append(groups[isUnreachable], e.Book.Resolve(nodeID, address))
 		}
