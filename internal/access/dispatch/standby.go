@@ -26,9 +26,10 @@ func (d *Dispatcher) Import(ctx context.Context, bucket string, request wire.Imp
 	return err
 }
 
-// GetWholeChunk reads the chunk of key that has size bytes.
+// GetWholeChunk reads the chunk of key that has size bytes. It is for a copy with many chunks in flight, which wait for each other on
+// the link. Hedges would only lengthen that queue, so the first follows after half of the timeout.
 func (d *Dispatcher) GetWholeChunk(ctx context.Context, bucket, key string, chunk object.ChunkID, size int64) (ChunkData, error) {
-	data, err := d.getChunk(ctx, bucket, key, chunk, object.Range{Length: size})
+	data, err := d.fetchChunk(ctx, &call{bucketName: bucket, key: key, extraHedgeDelay: d.options.Timeout / 2}, chunk, object.Range{Length: size})
 	if err == nil && int64(len(data.Bytes)) != size {
 		err = wire.NewError(wire.CodeInternal, "chunk %s has %d bytes, expected %d", chunk, len(data.Bytes), size)
 	}

@@ -183,7 +183,8 @@ func (w *worker) copyChunks(ctx context.Context, bucket string, entry *object.En
 	for chunk, size := range entry.IterateChunks() {
 		copies.Go(func() error {
 			return w.retryStep(ctx, wire.CodeMissingChunk, func() error {
-				return wrapError(w.tryCopyChunk(ctx, bucket, getObjectKey(entry.Key), chunk, size), fmt.Sprintf("chunk %s of key %q", chunk, getObjectKey(entry.Key)))
+				err := w.origin.window.runTransfer(ctx, func() error { return w.tryCopyChunk(ctx, bucket, getObjectKey(entry.Key), chunk, size) })
+				return wrapError(err, fmt.Sprintf("chunk %s of key %q", chunk, getObjectKey(entry.Key)))
 			})
 		})
 		if ctx.Err() != nil {

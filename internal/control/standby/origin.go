@@ -8,6 +8,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -21,6 +22,7 @@ type originClient struct {
 	standbyID      routing.PartitionID
 	dispatcher     *dispatch.Dispatcher
 	admin          *adminapi.Client
+	window         *chunkWindow
 	closeTransport func()
 }
 
@@ -31,8 +33,10 @@ func (s *Service) connectToOrigin(known *record) (*originClient, error) {
 		return nil, wire.NewError(wire.CodeInvalid, "the cluster file of the origin: %v", err)
 	}
 	addresses := known.Origin.ListAddresses()
+	// The wrapper hides rpc.BulkObserver. A chunkWindow replaces the pacing for slow links, which a long round trip misleads.
+	transport = struct{ rpc.Transport }{transport}
 	// The long timeout makes the origin's nodes queue these requests apart from those of its interactive clients.
-	origin := &originClient{name: known.OriginName, bucketID: known.OriginID, standbyID: known.BucketID, closeTransport: closeTransport,
+	origin := &originClient{name: known.OriginName, bucketID: known.OriginID, standbyID: known.BucketID, closeTransport: closeTransport, window: newChunkWindow(),
 		dispatcher: dispatch.New(dispatch.Options{Transport: transport, Seeds: addresses, Clock: s.options.Clock, Timeout: wire.LongTimeout}),
 		admin:      adminapi.NewClient(transport, addresses)}
 	origin.admin.ListKnownAddresses, origin.admin.Timeout = origin.dispatcher.ListKnownAddresses, originCommandTimeout
