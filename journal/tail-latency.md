@@ -14,6 +14,7 @@ One machine cannot answer these, because the cost of a packet, of a wake-up and 
 4. Does it pay to route around machines that report reading their requests late?
 5. The same with injected stalls, because the hosts were quiet. What causes the slow requests on quiet hosts?
 6. Does the tail stay flat on 90 servers, without and with the events? 18 servers lose a sixth of their capacity to those.
+7. The same on 54 servers, because I lost the generators' results of that run.
 
 ## Method
 18 one-core servers and 2 four-core generators, `main-job.toml --scale 0.02 --no-events`. The hosts' contention changes from minute to minute, so restarts between variants measure mostly that.
