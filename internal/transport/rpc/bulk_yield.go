@@ -13,7 +13,7 @@ const bulkPollInterval = 200 * time.Microsecond
 
 // yieldFromBulk lets the loop run next on the calling goroutine's processor, if the loop is idle and a socket is ready.
 func (l *EventLoop) yieldFromBulk() {
-	if l == nil || l.hasLeader.Load() {
+	if l == nil || l.hasLeader.Load() && !l.isLeaderPending.Load() {
 		return
 	}
 	now := getTimestamp()
@@ -22,13 +22,13 @@ func (l *EventLoop) yieldFromBulk() {
 	}
 	l.bulkPolledAt.store(now)
 	l.mutex.Lock()
-	isStarted := !l.isClosed && l.poller.hasEvents() && !l.hasLeader.Swap(true)
+	if !l.isClosed && !l.hasLeader.Load() && l.poller.hasEvents() {
+		l.hasLeader.Store(true)
+		l.isLeaderPending.Store(true)
+	}
+	isStarted := !l.isClosed && l.isLeaderPending.Load()
 	if isStarted {
-		l.startWorker(func() {
-			l.mutex.Lock()
-			defer l.mutex.Unlock()
-			l.runLeader()
-		})
+		l.startWorker(l.runPendingLeader)
 	}
 	if l.mutex.Unlock(); isStarted {
 		runtime.Gosched()

@@ -78,18 +78,19 @@ func (q *taskQueue) popTask() (task func()) {
 //
 // A nil *EventLoop is valid: each connection then has a goroutine.
 type EventLoop struct {
-	poller         *poller
-	processorCount int
-	goroutines     sync.WaitGroup
-	pacer          pacer
-	rearmer        acknowledgementRearmer
-	handoff        chan func()                // To parked workers. It has room for all.
-	coalescing     atomic.Pointer[Coalescing] // Nil while it is off.
-	hasLeader      atomic.Bool                // It changes under the mutex.
-	pushCount      atomic.Uint32              // Lets a spinning helper notice tasks without the mutex.
-	polledAt       atomicTimestamp
-	spinTime       atomic.Int64 // In nanoseconds.
-	bulkPolledAt   atomicTimestamp
+	poller          *poller
+	processorCount  int
+	goroutines      sync.WaitGroup
+	pacer           pacer
+	rearmer         acknowledgementRearmer
+	handoff         chan func()                // To parked workers. It has room for all.
+	coalescing      atomic.Pointer[Coalescing] // Nil while it is off.
+	hasLeader       atomic.Bool                // It changes under the mutex.
+	pushCount       atomic.Uint32              // Lets a spinning helper notice tasks without the mutex.
+	polledAt        atomicTimestamp
+	spinTime        atomic.Int64 // In nanoseconds.
+	isLeaderPending atomic.Bool  // The leader waits for a processor, and another goroutine may take its place.
+	bulkPolledAt    atomicTimestamp
 
 	mutex         sync.Mutex
 	receivers     map[int]*receiver // By descriptor.
@@ -175,14 +176,21 @@ func (l *EventLoop) pushTask(taskPhase phase, task func()) {
 	}
 	if !l.hasLeader.Load() {
 		l.hasLeader.Store(true)
+		l.isLeaderPending.Store(true)
 		l.startWorker(func() {
 			if l.processorCount == 1 {
 				runtime.Gosched() // The other runnable goroutines add their output to this pass.
 			}
-			l.mutex.Lock()
-			defer l.mutex.Unlock()
-			l.runLeader()
+			l.runPendingLeader()
 		})
+	}
+}
+
+func (l *EventLoop) runPendingLeader() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isLeaderPending.Swap(false) {
+		l.runLeader()
 	}
 }
 
