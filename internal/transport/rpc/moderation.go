@@ -13,8 +13,6 @@ const (
 	// The interval rises from 0 to its limit between these utilizations. Below them it only adds latency (journal/tail-latency.md).
 	minModeratedUtilization = 0.75
 	maxModeratedUtilization = 0.95
-	// A node that coalesces for a hot bucket receives batches already, and each request crosses several such nodes.
-	coalescingDiscount = 0.25
 	// The limit is roundTripsPerInterval round trips between nodes, so that it adds little to a request on any network.
 	roundTripsPerInterval = 4
 	maxPollInterval       = 4 * time.Millisecond
@@ -39,9 +37,6 @@ func computePollInterval(utilization float64, roundTrip time.Duration) time.Dura
 
 // SetUtilization tells the loop how busy the node's processors are, from 0 to 1.
 func (l *EventLoop) SetUtilization(utilization float64) {
-	if l.coalescing.Load() != nil {
-		utilization -= coalescingDiscount
-	}
 	m := &l.poller.moderator
 	m.interval.Store(int64(computePollInterval(utilization, time.Duration(m.roundTrip.Load()))))
 }
