@@ -3,7 +3,7 @@
 **Problem.** On 18 one-core servers the main job had a median of 12 / 23 ms and a p99 of 64 / 109 ms, where a bare server had measured 5 and 13 ms.
 
 **Answer.** The median was ours: two deliberate delays. The p99 is mostly the hosts', which stall single machines for 10 to 30 ms several times a second.
-On quiet hosts the job now has a median of 4.0 / 8.4 ms and a p99 of 10.9 / 21.7 ms (100 s, one run on 17 servers). On hosts with 10% steal it has about 34 / 65 ms, and the bare server 35 to 52 ms.
+On quiet hosts the job now has a median of 4.0 / 8.4 ms and a p99 of 10.9 / 21.7 ms (100 s, one run on 17 servers). On hosts with 10% steal it had 34 / 64 ms on one generator and 76 / 123 ms on the other, which lost 27% itself; the bare server had 35 to 52 ms.
 
 ## Questions for real machines
 One machine cannot answer these, because the cost of a packet, of a wake-up and of the host's steal decide them. Each was written down before its run.
@@ -112,3 +112,23 @@ On 90 servers with the hosts' own stalls, the share was 3.6% without and 3.3% wi
 | affected by the killed backfill source | 277 / 688 | 179 / 373 |
 
 So a fault probably did cost more with cells. [Peer health](peer-health.md) has the changes that followed.
+
+## Larger clusters
+The whole job with its events, 70 s of warm-up and 120 s of load, one run each. **They do not show whether the tail is flat,** because the hosts differed more than the sizes.
+
+- **90 servers at `a6aca704`.** The generators' results were not collected, except the first shard's log: a median of 3.9 / 8.4 ms, as on 17 quiet servers. The bare server had a p99 of 17 ms on those machines.
+  An earlier run without events there had about 3.5% of its reads above 20 ms, against 0.2% on 17 servers. It began during the preload, for which the placer made 270 moves a minute.
+- **54 servers at `63f614a6`.** The servers lost 14% to steal, the worst 59%, and the generators 29%. The run does not count, since the send lag's p99 was 16.5 ms. No request failed, and all five promises held.
+  The bare server was not run there.
+
+| requests on 54 servers | read / write p99, ms | unaffected at the same time | longest stall of a native client, ms |
+|---|---|---|---|
+| all (median 10.3 / 21.5) | 82 / 148 | | 613 |
+| affected by the silent server | 104 / 188 | 101 / 184 | 443 |
+| affected by the killed backfill source | 165 / 332 | 103 / 179 | 613 |
+| of the moving thumbnails | 171 / 201 | 100 / 180 | 230 |
+| of the moving hottest bucket | 84 / 158 | 85 / 152 | 227 |
+
+## What stands in the way
+An operation costs 10 to 11 packets, against a goal of 7, and the tunnel spends as much CPU time on them as the server does on everything else. That leaves a machine half busy, so a host that takes a third of
+the core saturates it. Without any confirmation the p99 on contended hosts was still 25 to 32 ms. So no read protocol reaches 20 ms there, and on quiet hosts this one does.
