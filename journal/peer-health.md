@@ -42,6 +42,8 @@ for about 5 s, probably by the host. That hit the first old run's pause, whose f
 | before | 9.7 / 22; 24 / 76; 8.5 / 15 | 211; 558; 219 | 1.24; 1.29; 1.28 |
 | after | 10.3 / 24; 8.5 / 13; 8.9 / 16 | 66; 40; 38 | 1.21; 1.14; 1.19 |
 
+Overload is no worse. Four nodes on one core, with 5,000 phones and 32 times their base rate for 8 s, served 22.8, 22.7 and 20.1% of the requests before, and 23.4, 21.1 and 20.6% after.
+
 ## The estimator
 
 The contended simulation, one run each. The alternatives use a mean of samples that are cut at twice that mean, so that stalls do not raise it.
