@@ -27,7 +27,7 @@ type VersionState struct {
 	RemovedID, RetaggedID Version
 	Tags                  string
 	IsRemoval             bool // That write has no other effect than RemovedID, so it may use the space of a delete.
-	// BucketID and StateVersion are those of the config under which that write began (R17).
+	// BucketID and StateVersion are those of the config under which that write began (R17). An expiry keeps those of its base.
 	BucketID, StateVersion uint64
 }
 

@@ -51,6 +51,8 @@ func (a Archive) prepareRemoval(ctx context.Context, config *routing.Config, cha
 	promoted, err := a.readNewestNoncurrent(ctx, config, head)
 	if err != nil {
 		return Item{}, err
+	} else if change.Request.Action == wire.ExpireVersion && promoted.Entry.IsLive() { // The sweeper's listing has missed that row.
+		return Item{}, wire.NewError(wire.CodePreconditionFailed, "the current version of key %q is not its only one", head.Entry.Key)
 	}
 	// The key's content changes, so its date must: a cache would take an earlier one for "not modified".
 	return change.createHead(config, promoted, state.CreateRemovalState(id, new(promoted.Entry.GetVersionState())), change.Token.ModifiedAt)
@@ -173,7 +175,12 @@ func (c *Change) createHead(config *routing.Config, content Item, state object.V
 	head.Key, head.IsTombstone = c.Request.Key, state.IsMarker || !state.HasVersion()
 	head.Version, head.WriterID, head.ModifiedAt = c.Token.Version, c.Token.WriterID, modifiedAt
 	if config.Settings.IsVersioned() || state.HasVersion() { // Otherwise it is an ordinary tombstone.
-		head.Attributes = object.SetAttribute(head.Attributes, object.VersionStateAttribute, encodeHeadState(config, state))
+		state.BucketID, state.StateVersion = uint64(config.GetBucketID()), config.StateVersion
+		if c.Request.Action == wire.ExpireVersion { // It is no write that a restore must preserve, and it hides none.
+			base := c.Head.Entry.GetVersionState()
+			state.BucketID, state.StateVersion = base.BucketID, base.StateVersion
+		}
+		head.Attributes = object.SetAttribute(head.Attributes, object.VersionStateAttribute, state.Encode())
 	}
 	return Item{Entry: &head, Body: content.Body}, nil
 }
@@ -181,10 +188,7 @@ func (c *Change) createHead(config *routing.Config, content Item, state object.V
 // CreateTokenState returns wire.Token.VersionState for the write of token, which adds a version after head under config (A1).
 func CreateTokenState(config *routing.Config, head *object.Entry, token *wire.Token) string {
 	isNull := config.Settings.Versioning != routing.VersioningEnabled
-	return encodeHeadState(config, object.CreateSuccessorState(head, token.Version, token.ModifiedAt, isNull))
-}
-
-func encodeHeadState(config *routing.Config, state object.VersionState) string {
+	state := object.CreateSuccessorState(head, token.Version, token.ModifiedAt, isNull)
 	state.BucketID, state.StateVersion = uint64(config.GetBucketID()), config.StateVersion
 	return state.Encode()
 }

@@ -20,12 +20,12 @@ const (
 func (a Archive) ListVersions(ctx context.Context, config *routing.Config, request *wire.ListRequest) (*wire.ListReply, error) {
 	from := request.ComputeRoutingKey(config.Interval)
 	config = config.SelectQuorums(from)
-	page := versionPage{limit: request.Limit, rows: rowCursor{archive: a, config: config, prefix: object.ArchivePrefix + object.EscapeKey(request.Prefix), from: from}}
-	key := request.StartAfter
+	page, key := versionPage{limit: request.Limit}, request.StartAfter
 	if _, isGrouped := request.GetCommonPrefix(key); !request.AfterVersion.IsZero() && !isGrouped && key != "" &&
 		strings.HasPrefix(key, request.Prefix) && config.GetIntervalFrom(from).ContainsKey(key) {
 		head, err := a.ReadItem(ctx, config, key, true)
 		if err == nil {
+			page.rows = rowCursor{archive: a, config: config, prefix: object.FormatArchivePrefix(key), from: from}
 			err = page.addVersions(ctx, wire.DescribeEntry(head.Entry, true), request.AfterVersion)
 		}
 		if err != nil {
@@ -41,6 +41,7 @@ func (a Archive) ListVersions(ctx context.Context, config *routing.Config, reque
 			return nil, err
 		}
 	}
+	page.rows = rowCursor{archive: a, config: config, prefix: object.ArchivePrefix + object.EscapeKey(request.Prefix), from: from}
 	for _, head := range reply.Items {
 		if page.isFull() {
 			break
@@ -89,7 +90,8 @@ func (p *versionPage) addVersions(ctx context.Context, head wire.ListItem, befor
 	return nil
 }
 
-// rowCursor reads archive rows in ascending order. It scans after the heads have been read, so it misses none of their rows.
+// rowCursor reads archive rows in ascending order. It serves only heads that were read before its first scan, so it misses
+// none of their rows.
 type rowCursor struct {
 	archive      Archive
 	config       *routing.Config

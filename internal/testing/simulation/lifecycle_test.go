@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/lifecycle"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/s3/multipart"
 	"github.com/reelhouse/reelstore/internal/tools/history"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -211,5 +213,39 @@ func TestRuleReplacesExpiryOfUploads(t *testing.T) {
 			require.True(t, expectedCount != 1 || names[0].Key == "long")
 			time.Sleep(2500 * time.Millisecond)
 		}
+	})
+}
+
+// The sweep's first page ends with the marker. A split becomes joint before the second, which then excludes the key's hash.
+func TestMarkerWithUnlistedVersionDoesNotExpire(t *testing.T) {
+	runInBubble(t, func(t *testing.T, setCluster func(*cluster)) {
+		s := startSizedScenario(t, func(c *cluster) {
+			c.areBucketsHashed = true
+			setCluster(c)
+		}, 12)
+		s.changeVersioning(routing.VersioningEnabled)
+		s.addVersion(s.newPut(testKey))
+		s.addVersion(write{bucket: mainBucket, key: testKey})
+		items := make([]replica.Item, 999)
+		for index := range items {
+			items[index].Entry = &object.Entry{Key: fmt.Sprintf("earlier-%03d", index), Version: object.Version{Timestamp: 1}}
+		}
+		for _, name := range []string{"a", "b", "c"} {
+			require.NoError(t, s.getReplica(name).Apply(s.getConfig().Version, items...))
+		}
+		s.setRules(lifecycle.Rule{ShouldRemoveLoneMarkers: true})
+		s.network.rejectMessages(matchSplitProposal(routing.SplitCommitted))
+		headReads := s.network.holdMessages(matchRequests(wire.MethodVersions), matchSender("a"), func(m *message) bool {
+			return slices.ContainsFunc(m.decodeRequest().(*wire.VersionsRequest).Queries, func(query wire.VersionQuery) bool { return query.Key == testKey })
+		})
+		waitForSweep := startCall(func() error { return s.sweepOn("a") })
+		s.waitForCapture(headReads)
+		_, err := s.startSplit("e", s.partitionID, routing.FormatHash(1), []string{"d", "e", "i"})
+		require.NoError(t, err)
+		s.waitForSplitStep(routing.SplitJoint)
+		headReads.releaseMessages()
+		require.NoError(t, waitForSweep())
+		_, err = s.newClientVia(dispatch.DefaultTimeout).dispatcher.Get(context.Background(), mainBucket, testKey, dispatch.GetOptions{})
+		require.Equal(t, wire.CodeNotFound, wire.GetCode(err), "the read of the deleted key: %v", err)
 	})
 }

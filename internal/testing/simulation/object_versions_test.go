@@ -18,6 +18,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/storage"
+	"github.com/reelhouse/reelstore/internal/tools/history"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -411,5 +412,27 @@ func TestRepeatedChangeOfTagsIsNotRefused(t *testing.T) {
 		require.Equal(t, "state=seen", seen.Tags)
 		require.NoError(t, s.newVersionClient().removeVersion(testKey, id))
 		require.Equal(t, wire.CodeOutcomeUnknown, wire.GetCode(waitForTags()))
+	})
+}
+
+// The page first scans the rows of the key at which it starts. A later key is overwritten before the scan of the heads.
+func TestContinuedListingHasVersionArchivedDuringItsPage(t *testing.T) {
+	runVersionScenario(t, func(s *scenario) {
+		s.addVersion(s.newPut(lowerKey))
+		position, first := s.addVersion(s.newPut(lowerKey)), s.addVersion(s.newPut(testKey))
+		headScans := s.network.holdMessages(matchRequests(wire.MethodScan), matchBucket(s.partitionID), func(m *message) bool {
+			return m.decodeRequest().(*wire.ScanRequest).Prefix == ""
+		})
+		var byKey map[string][]history.SeenVersion
+		waitForListing := startCall(func() (err error) {
+			byKey, err = s.newVersionClient("a").listVersions(nil, dispatch.ListOptions{StartAfter: lowerKey, AfterVersion: position})
+			return err
+		})
+		s.waitForCapture(headScans)
+		second := s.addVersion(s.newPut(testKey), "b")
+		headScans.releaseMessages()
+		require.NoError(t, waitForListing())
+		require.Len(t, byKey[testKey], 2)
+		require.Equal(t, []object.Version{second, first}, []object.Version{byKey[testKey][0].ID, byKey[testKey][1].ID})
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/access/restore"
+	"github.com/reelhouse/reelstore/internal/model/lifecycle"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -56,5 +57,31 @@ func TestRestoreKeepsWriteThatFollowsItsListing(t *testing.T) {
 			bodies = append(bodies, string(found.Body))
 		}
 		require.Equal(t, []string{"good", "bad", "good", "newer", "bad", "good"}, bodies)
+	})
+}
+
+// The start of a restore changes the bucket's state, and so starts a sweep. That rewrites the heads of both keys.
+func TestExpiryDoesNotDecideWhatRestoreSkips(t *testing.T) {
+	runVersionScenario(t, func(s *scenario) {
+		dispatcher := s.newClientVia(stepTimeout).dispatcher
+		writeEmptyObjects := func(keys ...string) {
+			for _, key := range keys {
+				entry := dispatch.DescribeInlineBody(nil)
+				entry.Key = key
+				_, err := dispatcher.Write(context.Background(), mainBucket, &entry, nil, dispatch.WriteOptions{})
+				require.NoError(t, err)
+			}
+		}
+		writeEmptyObjects(lowerKey, testKey, lowerKey, testKey)
+		s.advanceClocks(10 * lifecycle.Day)
+		writeEmptyObjects(lowerKey, testKey)
+		s.setRules(lifecycle.Rule{NoncurrentDays: 5})
+		job := restore.Restore{Dispatcher: dispatcher, Bucket: mainBucket, At: time.Now().Add(lifecycle.Day), StateVersion: s.getConfig().StateVersion}
+		writeEmptyObjects(lowerKey)
+		require.NoError(t, s.sweepOn("a"))
+		require.Equal(t, 3, s.countArchiveRows("a"))
+		counts, err := job.Run(context.Background(), func(restore.Counts) {})
+		require.NoError(t, err)
+		require.Equal(t, restore.Counts{RestoredCount: 1, SkippedCount: 1}, counts)
 	})
 }

@@ -60,7 +60,7 @@ const (
 	// RestoreVersion adds a copy of it, or a delete marker if ID is zero, unless the key was written since StateVersion.
 	RestoreVersion
 	// ExpireVersion is RemoveVersion, or an ordinary delete if ID is zero. It fails with CodePreconditionFailed unless the
-	// key's entry has HeadVersion, and the bucket StateVersion (B1). Only a node's own sweeper uses it.
+	// key's entry has HeadVersion, and the bucket StateVersion (B1), or if it would promote a version. Only a node's own sweeper uses it.
 	ExpireVersion
 )
 
