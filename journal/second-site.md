@@ -47,4 +47,4 @@ Each rule was removed alone, and the scripted tests of two clusters were run.
 
 ## Measurements
 
-[The page](../docs/standby.md#speed) has those of the replication. An import of 6,007 objects with 303 MiB took 5.9 s from MinIO and 4.8 s from SeaweedFS, once each. The store and three nodes shared three cores and a tmpfs.
+An import of 6,007 objects with 303 MiB took 5.9 s from MinIO and 4.8 s from SeaweedFS, once each. The store and three nodes shared three cores and a tmpfs.
