@@ -40,11 +40,22 @@ Each rule was removed alone, and the scripted tests of two clusters were run.
 ## Wrong guesses
 
 - One bound of 64 MiB was to cover the reads from the origin and the writes to the standby. On a busy disk, the standby's sources refused those chunks as overload, and one run copied 15 MB/s of 40. The writes now have their own bound of 8 MiB.
-  On tmpfs neither build had a refusal. The gain on a busy disk was not measured.
+  Its gain was not measured.
+- The client's defaults were assumed to suit a bulk copy over 80 ms. The table has one run each, with 8 MB objects. A window that follows the transit time now replaces the pacing, and a chunk is hedged only after 5 s.
+
+  | pacing for slow links | hedges | offered | copied | bytes on the link for each copied |
+  |---|---|---|---|---|
+  | on | on | 80 MB/s | 68 MB in 8 s | |
+  | on | on | 40 MB/s | 175 MB in 7 s | 1.55 |
+  | off | on | 40 MB/s | all 320 MB | 1.33 |
+  | on | after 5 s | 80 MB/s | 126 MB in 8 s | 1.17 |
+  | off | after 5 s | 80 MB/s | 549 MB in 8 s | 1.02 |
+
 - Archive rows were to be copied like any entry. But a delete marker arrives at once, and the row of a large object much later, so a forced promotion lost a version that had been copied long before.
 - A node waited for another's fetch with an ordinary peer request. That counted as silence, so the owner seemed unreachable, and the object was downloaded twice.
 - SeaweedFS 4.18 ignores `partNumber` in a HEAD, and heeds it in a GET.
 
 ## Measurements
 
+[The page](../docs/standby.md#speed) has those of the replication. A verification alternates with catch-ups, so it is slow when the standby has little spare capacity.
 An import of 6,007 objects with 303 MiB took 5.9 s from MinIO and 4.8 s from SeaweedFS, once each. The store and three nodes shared three cores and a tmpfs.
