@@ -44,3 +44,6 @@ On 22 cores of that EPYC, alternately, with a limit of 25 s:
 - The dial and accept limiters moved into `flow/handshake` with their rates unchanged. Merging them further needs the storm workloads, which were not run.
 - Idle cost bounds the run on four cores. Heartbeats are a third of its calls; aligning the timers of a process would save an estimated quarter of its wake-ups.
 - Each node's copy of the directory took 0.06 s to load at 5,940 buckets, and grows with them.
+- A zone that returns to starved cores still causes a collapse. `zone-outage.toml` with `--processes 2 --rate 1500` on four cores failed 29% of its requests, and 27% at `2ea5ae83`,
+  in one run each. The failures began with the return, when the cores were full and the generator fell behind. That was not profiled.
+- A node with 4,000 partitions is no faster: 1.8 s before and after, and 3.1 and 3.0 s for all three nodes (one run each, four idle Xeon cores).
