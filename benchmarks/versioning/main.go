@@ -1,5 +1,5 @@
 // Versioning times uploads with and without versioning, and the restore of a deleted bucket, on three local nodes.
-// docs/versioning.md holds the results.
+// docs/features.md holds the results.
 package main
 
 import (
