@@ -46,7 +46,8 @@ type WriteOptions struct {
 	MayStoreAsChunk bool
 	// NeedsObjectSpace makes the write of an upload record fail with CodeDiskFull unless a quorum has space for the upload's object.
 	NeedsObjectSpace bool
-	// ImportedModifiedAt is as in wire.TokenRequest. Only a peer may set it.
+	// ImportID and ImportedModifiedAt are as in wire.TokenRequest. Only a peer may set them.
+	ImportID           uint64
 	ImportedModifiedAt int64
 	// InlineBody is the body to which CreateToken binds the token. Write ignores it.
 	InlineBody []byte
@@ -222,7 +223,8 @@ func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *obje
 		kind = wire.WriteReference
 	}
 	token, err := d.requestTokenInTurn(ctx, bucket, wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(options.InlineBody), Condition: options.Condition,
-		ShouldReserve: options.ShouldReserve, Write: kind, PriorityMillis: uint32(options.PriorityDuration.Milliseconds()), ImportedModifiedAt: options.ImportedModifiedAt}, deadline)
+		ShouldReserve: options.ShouldReserve, Write: kind, PriorityMillis: uint32(options.PriorityDuration.Milliseconds()),
+		ImportID: options.ImportID, ImportedModifiedAt: options.ImportedModifiedAt}, deadline)
 	if err == nil { // The token's reply has brought the newest config.
 		err = d.checkSharedBlobs(bucket, entry, options)
 	}

@@ -45,6 +45,7 @@ const (
 type copier struct {
 	service       *Service
 	bucketID      routing.PartitionID
+	importID      uint64
 	source        Source
 	bufferedBytes *semaphore.Weighted
 }
@@ -97,7 +98,7 @@ func (c *copier) copyObject(ctx context.Context, key string) (copyOutcome, error
 		return outcomeSkipped, err
 	}
 	_, err = dispatcher.Write(ctx, bucket, &entry, inline, dispatch.WriteOptions{Condition: wire.Condition{Kind: wire.IfVersion},
-		ImportedModifiedAt: max(described.ModifiedAt.Unix(), 1) * int64(time.Second)})
+		ImportID: c.importID, ImportedModifiedAt: max(described.ModifiedAt.Unix(), 1) * int64(time.Second)})
 	if wire.GetCode(err) == wire.CodePreconditionFailed {
 		return outcomeSkipped, nil
 	}

@@ -108,5 +108,5 @@ func (s *Service) newCopier(known *record, bufferedBytes *semaphore.Weighted) (_
 		}
 		s.sources[known.ImportID] = source
 	}
-	return &copier{service: s, bucketID: known.BucketID, source: source, bufferedBytes: bufferedBytes}, nil
+	return &copier{service: s, bucketID: known.BucketID, importID: known.ImportID, source: source, bufferedBytes: bufferedBytes}, nil
 }

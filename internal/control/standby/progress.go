@@ -10,8 +10,11 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
-// progressKey is not routed, and so stays in the standby's root (R15).
-const progressKey = object.SubscriptionPrefix + "standby"
+// newTracker uses a key that is not routed, and so stays in the standby's root (R15). The key has bucketID, because the worker of a
+// deleted standby may save its cursor after another bucket has taken the name.
+func (s *Service) newTracker(bucketID routing.PartitionID) *assignment.Tracker[progress] {
+	return assignment.NewTracker[progress](s.options.Dispatcher, object.SubscriptionPrefix+"standby-"+bucketID.String())
+}
 
 // progress is the saved state of a standby's worker. Every worker's cursor follows only copied changes, so one that goes back
 // merely repeats some.
@@ -35,9 +38,9 @@ func (p *progress) computeLag(root *routing.Config, now time.Time) time.Duration
 }
 
 // loadProgress returns the zero progress if none has been saved, and after an error.
-func (s *Service) loadProgress(ctx context.Context, bucket string) (progress, error) {
-	tracker := assignment.NewTracker[progress](s.options.Dispatcher, progressKey)
-	if err := tracker.LoadState(ctx, bucket); err != nil {
+func (s *Service) loadProgress(ctx context.Context, root *routing.Config) (progress, error) {
+	tracker := s.newTracker(root.PartitionID)
+	if err := tracker.LoadState(ctx, root.Name); err != nil {
 		return progress{}, err
 	}
 	return *tracker.GetState(), nil

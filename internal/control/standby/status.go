@@ -30,7 +30,7 @@ func (s *Service) DescribeStandby(ctx context.Context, root *routing.Config) (*a
 	if err != nil {
 		return nil, err
 	}
-	saved, err := s.loadProgress(ctx, root.Name)
+	saved, err := s.loadProgress(ctx, root)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +74,7 @@ func (s *Service) ListStandbys(ctx context.Context, limit int) []adminapi.Standb
 			continue
 		}
 		reads.Go(func() error {
-			saved, err := s.loadProgress(ctx, root.Name)
+			saved, err := s.loadProgress(ctx, root)
 			if saved.Cursor = ""; err != nil {
 				saved.Error = err.Error()
 			}

@@ -38,7 +38,7 @@ type worker struct {
 }
 
 func newWorker(service *Service, known *record) *worker {
-	return &worker{service: service, record: known, tracker: assignment.NewTracker[progress](service.options.Dispatcher, progressKey), warnings: rate.Sometimes{Interval: warningInterval}}
+	return &worker{service: service, record: known, tracker: service.newTracker(known.BucketID), warnings: rate.Sometimes{Interval: warningInterval}}
 }
 
 func (w *worker) getRoot() *routing.Config {

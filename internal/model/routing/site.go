@@ -87,7 +87,7 @@ func (c *Config) StartImport(importID uint64) (*Config, error) {
 	if err := c.checkPrimary(); err != nil {
 		return nil, err
 	}
-	return c.changeSite(Site{ImportID: importID}), nil
+	return c.changeImport(importID), nil
 }
 
 // EndImport ends the import importID, unless another has replaced it.
@@ -95,7 +95,13 @@ func (c *Config) EndImport(importID uint64) *Config {
 	if c.Settings.Site.ImportID != importID {
 		return nil
 	}
-	return c.changeSite(Site{})
+	return c.changeImport(0)
+}
+
+func (c *Config) changeImport(importID uint64) *Config {
+	settings := c.Settings
+	settings.Site.ImportID = importID
+	return c.ChangeSettings(settings)
 }
 
 func (c *Config) checkPrimary() error {
@@ -107,9 +113,10 @@ func (c *Config) checkPrimary() error {
 	return nil
 }
 
+// changeSite keeps the generation and the import. A forced handover may interrupt that, and a detach resumes it.
 func (c *Config) changeSite(site Site) *Config {
 	settings := c.Settings
-	site.Generation = settings.Site.Generation
+	site.Generation, site.ImportID = settings.Site.Generation, settings.Site.ImportID
 	settings.Site = site
 	return c.ChangeSettings(settings)
 }

@@ -27,5 +27,5 @@ func (c *Coordinator) importIfUnwritten(ctx context.Context, config *routing.Con
 
 // dependsOnBase reports whether the write of request would differ if its key had an object. That of the import itself has its own condition.
 func dependsOnBase(config *routing.Config, request *wire.TokenRequest) bool {
-	return request.ImportedModifiedAt == 0 && (request.Condition.Kind != wire.Unconditional || addsVersion(config, request))
+	return request.ImportID == 0 && (request.Condition.Kind != wire.Unconditional || addsVersion(config, request))
 }

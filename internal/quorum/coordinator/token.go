@@ -69,7 +69,10 @@ func completeToken(config *routing.Config, request *wire.TokenRequest, found *to
 	token.ReadVersion, token.ReadModifiedAt = base.Version, base.ModifiedAt
 	token.Version = consensus.ComputeSuccessor(config, request.Key, base.Version)
 	token.ModifiedAt = computeModifiedAt(config, request.Key, base.GetReportedTime(), token.ModifiedAt)
-	if request.ImportedModifiedAt != 0 {
+	if request.ImportID != 0 {
+		if request.ImportID != config.Settings.Site.ImportID { // A fetch may outlast its import, and a partition may learn of a new one late.
+			return token, wire.NewError(wire.CodeUnavailable, "import %d of bucket %s has ended or has not started", request.ImportID, config.Name)
+		}
 		token.ModifiedAt = min(token.ModifiedAt, request.ImportedModifiedAt)
 	}
 	if found.isConfirmed { // Otherwise a read may still miss base, so no write may be acknowledged as overwritten by it.

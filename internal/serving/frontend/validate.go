@@ -33,7 +33,7 @@ func validateRange(selected object.Range) error {
 }
 
 func validateTokenRequest(principal rpc.Principal, request *wire.TokenRequest) error {
-	if request.ImportedModifiedAt != 0 && !principal.IsPeer {
+	if request.ImportID != 0 && !principal.IsPeer {
 		return wire.NewError(wire.CodeDenied, "only an import may choose the modification time of an object")
 	} else if err := validateKey(principal, request.Key); err != nil {
 		return err

@@ -102,8 +102,10 @@ type TokenRequest struct {
 	Write         WriteKind // The token is refused unless a quorum has space for such a write.
 	// PriorityMillis makes conditional writes of the key yield for that long, or until a blind write has been stored (R7).
 	PriorityMillis uint32
-	// ImportedModifiedAt is not 0 only in the write of an import (R24). It is the time of the source's object, in whole seconds.
+	// ImportedModifiedAt is the time of the source's object in the write of an import, in whole seconds.
 	ImportedModifiedAt int64
+	// ImportID is not 0 only in the write of an import (R24). The token is refused unless the bucket's settings name that import.
+	ImportID uint64
 }
 
 // Token fixes the version of one write. Every retry and hedge of that write reuses it.
