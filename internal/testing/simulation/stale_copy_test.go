@@ -54,7 +54,9 @@ func TestForcedPromotionKeepsPendingChangeOfReplacedHead(t *testing.T) {
 		})
 	}
 	runChange("removal", func(writer versionClient, first object.Version) error { return writer.removeVersion(testKey, first) }, 2, "")
-	runChange("tags", func(writer versionClient, first object.Version) error { return writer.tagVersion(testKey, first, "kept=true") }, 3, "kept=true")
+	runChange("tags", func(writer versionClient, first object.Version) error {
+		return writer.tagVersion(testKey, first, "kept=true")
+	}, 3, "kept=true")
 }
 
 // stopImportDuringFetch starts an import, and stops it while a fetch of testKey waits for the body, which takes 10 s.
