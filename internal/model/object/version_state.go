@@ -83,12 +83,13 @@ func (s *VersionState) IsObsolete(row *VersionState) bool {
 func (s *VersionState) IsKeptBy(isNull bool) bool { return s.HasVersion() && (!s.IsNull || !isNull) }
 
 // CreateSuccessorState returns the state of the head that adds a version after head. A null version replaces the
-// previous one (A4).
-func CreateSuccessorState(head *Entry, id Version, createdAt int64, isNull bool) VersionState {
+// previous one (A4). stateVersion is the bucket's.
+func CreateSuccessorState(head *Entry, id Version, createdAt int64, isNull bool, stateVersion uint64) VersionState {
 	base := head.GetVersionState()
 	next := VersionState{ID: id, CreatedAt: createdAt, IsNull: isNull, HasOlder: base.HasOlder || base.IsKeptBy(isNull), NullID: base.NullID}
-	// A null version that has always been current has no archive row, so its replacement needs no tombstone.
-	if base.IsNull && (!isNull || base.ID != head.Version) {
+	// A null version that has always been current, under one state of the bucket, has no archive row, not even that of an
+	// abandoned token. So its replacement needs no tombstone.
+	if base.IsNull && (!isNull || base.ID != head.Version || base.StateVersion != stateVersion) {
 		next.NullID = base.ID
 	}
 	if isNull {

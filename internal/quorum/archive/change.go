@@ -71,7 +71,7 @@ func (a Archive) prepareExpiry(ctx context.Context, config *routing.Config, chan
 		if err := a.PrepareWrite(ctx, config, head, isNull); err != nil {
 			return Item{}, err
 		}
-		state = object.CreateSuccessorState(head.Entry, change.Token.Version, change.Token.ModifiedAt, isNull)
+		state = object.CreateSuccessorState(head.Entry, change.Token.Version, change.Token.ModifiedAt, isNull, config.StateVersion)
 		state.IsMarker = true
 	}
 	return change.createHead(config, Item{Entry: new(object.Entry)}, state, change.Token.ModifiedAt)
@@ -151,7 +151,7 @@ func (a Archive) prepareRestore(ctx context.Context, config *routing.Config, cha
 			return Item{}, err == nil, err
 		}
 	}
-	state := object.CreateSuccessorState(head.Entry, change.Token.Version, change.Token.ModifiedAt, false)
+	state := object.CreateSuccessorState(head.Entry, change.Token.Version, change.Token.ModifiedAt, false, config.StateVersion)
 	sourceState := source.Entry.GetVersionState()
 	if source.IsDamaged {
 		return Item{}, false, createDamageError(request.Key, &sourceState)
@@ -188,7 +188,7 @@ func (c *Change) createHead(config *routing.Config, content Item, state object.V
 // CreateTokenState returns wire.Token.VersionState for the write of token, which adds a version after head under config (A1).
 func CreateTokenState(config *routing.Config, head *object.Entry, token *wire.Token) string {
 	isNull := config.Settings.Versioning != routing.VersioningEnabled
-	state := object.CreateSuccessorState(head, token.Version, token.ModifiedAt, isNull)
+	state := object.CreateSuccessorState(head, token.Version, token.ModifiedAt, isNull, config.StateVersion)
 	state.BucketID, state.StateVersion = uint64(config.GetBucketID()), config.StateVersion
 	return state.Encode()
 }

@@ -436,3 +436,18 @@ func TestContinuedListingHasVersionArchivedDuringItsPage(t *testing.T) {
 		require.Equal(t, []object.Version{second, first}, []object.Version{byKey[testKey][0].ID, byKey[testKey][1].ID})
 	})
 }
+
+// The row would keep the replaced body from erasure, and no listing passes it.
+func TestReplacedNullVersionLosesRowOfAbandonedToken(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.addVersion(s.newPut(testKey))
+		s.changeVersioning(routing.VersioningEnabled)
+		_, err := s.newClientVia(dispatch.DefaultTimeout, "a").dispatcher.CreateToken(context.Background(), mainBucket,
+			&object.Entry{Key: testKey, IsTombstone: true}, dispatch.WriteOptions{})
+		require.NoError(t, err)
+		s.changeVersioning(routing.VersioningSuspended)
+		require.Equal(t, 1, s.countArchiveRows("a"))
+		s.requireVersions(s.addVersion(s.newPut(testKey)))
+		require.Zero(t, s.countArchiveRows("a"))
+	})
+}
