@@ -19,6 +19,7 @@ func newBucketCommand() *cobra.Command {
 		newBucketShowCommand(),
 		newAdminCommand("delete NAME", "Delete an empty bucket", deleteBucket),
 		newVersioningCommand(),
+		newLifecycleCommand(),
 		newBucketMoveCommand(),
 		newBucketSplitCommand(),
 		newAdminCommand("abort-move NAME", "Abort the moves and splits of a bucket", abortMove),
@@ -26,6 +27,7 @@ func newBucketCommand() *cobra.Command {
 		newForceRecoverCommand(),
 		newBucketReplicateCommand(),
 		newBucketPromoteCommand(),
+		newBucketImportCommand(),
 		newAdminCommand("detach NAME", "Make a standby, or a bucket that was handed over, accept writes independently", detachBucket))
 }
 

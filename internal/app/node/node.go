@@ -18,11 +18,15 @@ import (
 	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/control/admin"
 	"github.com/reelhouse/reelstore/internal/control/directory"
+	"github.com/reelhouse/reelstore/internal/control/expiry"
 	"github.com/reelhouse/reelstore/internal/control/keysample"
 	"github.com/reelhouse/reelstore/internal/control/reconfig"
+	"github.com/reelhouse/reelstore/internal/control/s3import"
 	"github.com/reelhouse/reelstore/internal/control/standby"
 	"github.com/reelhouse/reelstore/internal/control/webhook"
+	"github.com/reelhouse/reelstore/internal/flow/handshake"
 	"github.com/reelhouse/reelstore/internal/flow/health"
+	"github.com/reelhouse/reelstore/internal/model/lifecycle"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/continuity"
 	"github.com/reelhouse/reelstore/internal/quorum/coordinator"
@@ -58,11 +62,12 @@ type Options struct {
 	Address, Zone, S3Endpoint string
 	Seeds                     []string
 	Secret                    auth.Secret
-	OtherSecrets              auth.Secrets      // Those that other nodes may use during a rotation.
-	Store                     storage.Options   // Start sets NodeID, Logger and the callbacks.
-	Admission                 admission.Options // Start sets Serve, TryServe, OnRefusal and EventLoop.
-	Transport                 rpc.Transport     // Authenticates with the peer credential.
-	EventLoop                 *rpc.EventLoop    // That of Transport, or nil.
+	OtherSecrets              auth.Secrets       // Those that other nodes may use during a rotation.
+	Store                     storage.Options    // Start sets NodeID, Logger and the callbacks.
+	Admission                 admission.Options  // Start sets Serve, TryServe, OnRefusal and EventLoop.
+	Transport                 rpc.Transport      // Authenticates with the peer credential.
+	EventLoop                 *rpc.EventLoop     // That of Transport, or nil.
+	Timeouts                  *handshake.Timeout // Those of Transport, or nil.
 	// Continuity gates the new peer connections of Transport and of the node's server, but not those of HeartbeatTransport (R18).
 	Continuity         *continuity.Monitor
 	HeartbeatTransport rpc.Transport
@@ -72,6 +77,7 @@ type Options struct {
 	Timing             Timing
 	VersionBound       *version.LowerBound // That of Transport and of the node's server, or nil.
 	ConnectToCluster   standby.Connector   // Reaches the origins of standbys.
+	ConnectToS3        s3import.Connector  // Reaches the sources of imports.
 }
 
 // Node is one running server.
@@ -87,6 +93,7 @@ type Node struct {
 	IsCrowded    atomic.Bool // See wire.Hints. The owner of the listeners sets it.
 	Webhooks     *webhook.Service
 	Standbys     *standby.Service
+	Expiry       *expiry.Sweeper
 
 	options  Options
 	ctx      context.Context
@@ -131,7 +138,7 @@ func Start(options Options) (*Node, error) {
 	if err := n.resumeWork(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
-	for _, task := range append(tasks, n.sweepDeletedBuckets, n.renewStamps, n.Webhooks.Run, n.Standbys.Run) {
+	for _, task := range append(tasks, n.sweepDeletedBuckets, n.renewStamps, n.Webhooks.Run, n.Standbys.Run, n.Expiry.Run) {
 		n.tasks.Go(func() { task(n.ctx) })
 	}
 	return n, nil
@@ -185,7 +192,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	}
 	n.repairer.Store(replication.NewRepairer(n.Puller, n.advanceConfig))
 	snapshots := replication.NewSnapshotDetector(caller, n.Replicas, options.Logger, mux)
-	n.Reconfigurer = reconfig.New(reconfig.Options{Store: n.Store, Address: options.Address, Zone: options.Zone, Caller: caller, Replicas: n.Replicas, Coordinator: quorums,
+	n.Reconfigurer = reconfig.New(reconfig.Options{Store: n.Store, Timeouts: options.Timeouts, Address: options.Address, Zone: options.Zone, Caller: caller, Replicas: n.Replicas, Coordinator: quorums,
 		Puller: n.Puller, Directory: n.Directory, Clock: options.Clock, Logger: options.Logger,
 		DiscardGrace: options.Timing.DiscardGrace, AbortTimeout: options.Timing.AbortTimeout, DeadTimeout: options.Timing.DeadTimeout}, mux)
 	n.Replicas.AskWitnesses = func() { snapshots.AskWitnesses(n.ctx, n.listWitnesses) }
@@ -205,7 +212,13 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.Standbys = standby.NewService(standby.Options{Directory: n.Directory, Reconfigurer: n.Reconfigurer, Dispatcher: n.Dispatcher, Caller: caller,
 		Connect: options.ConnectToCluster, Clock: options.Clock, Logger: options.Logger})
 	n.Standbys.Register(mux)
-	n.Admin = admin.NewService(admin.Options{Standbys: n.Standbys, Self: n.getDestination(), Addresses: n.addresses, AuditLog: options.AuditLog,
+	quorums.RegisterClock(mux)
+	n.Expiry = &expiry.Sweeper{NodeID: options.ID, Replicas: n.Replicas, Coordinator: quorums, Logger: options.Logger, Day: lifecycle.GetDay()}
+	imports := s3import.NewService(s3import.Options{Context: n.ctx, Directory: n.Directory, Reconfigurer: n.Reconfigurer, Caller: caller, Connect: options.ConnectToS3,
+		Dispatcher: dispatch.New(dispatch.Options{Transport: n.loopback, Clock: options.Clock, LocalAddress: options.Address, Lookup: n.Directory.Lookup}), Logger: options.Logger})
+	imports.Register(mux)
+	quorums.FetchUnwrittenKey = imports.FetchUnwrittenKey
+	n.Admin = admin.NewService(admin.Options{Standbys: n.Standbys, Imports: imports, Self: n.getDestination(), Addresses: n.addresses, AuditLog: options.AuditLog,
 		Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
 		Store: n.Store, Transport: n.loopback, Dispatcher: n.Dispatcher, Clock: options.Clock, Logger: options.Logger,
 		DeadTimeout: options.Timing.DeadTimeout, SetBandwidthLimit: n.Puller.SetBandwidthLimit, ListUnreachedPeers: antiEntropy.ListUnreachedPeers,
@@ -226,8 +239,15 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	overdue := replication.OverdueResolver{Replicas: n.Replicas, Commit: quorums.CommitAccepted, Logger: options.Logger}
 	reportUtilization := func(ctx context.Context) { n.reportUtilization(ctx, clients.GetBalancer()) }
 	detectSnapshots := func(ctx context.Context) { snapshots.Run(ctx, n.listWitnesses) }
-	return []func(context.Context){n.Directory.Run, exchanger.Run, antiEntropy.Run, clients.ExchangeSlowReports, n.registerSelf, n.Admin.Run, reportUtilization,
-		detectSnapshots, overdue.Run, n.sendHeartbeats}, nil
+	recoverSources := func(ctx context.Context) {
+		n.Reconfigurer.RunFirstRecoveries(ctx, func() {
+			for _, task := range []func(context.Context){antiEntropy.Run, n.registerSelf, detectSnapshots} {
+				n.tasks.Go(func() { task(ctx) })
+			}
+		})
+	}
+	return []func(context.Context){n.Directory.Run, exchanger.Run, clients.ExchangeSlowReports, n.Admin.Run, reportUtilization,
+		recoverSources, overdue.Run, imports.Run, n.sendHeartbeats}, nil
 }
 
 // advanceConfig has an unchanged successor chosen, which fences the requests of earlier versions.

@@ -41,7 +41,7 @@ type startedToken struct {
 // the operation must start again with CreateToken.
 func (c *Coordinator) StartToken(local *replica.Replica, config *routing.Config, request *wire.TokenRequest, done func(*wire.Token)) (isStarted bool) {
 	if object.IsHiddenKey(request.Key) || config.PartitionID == routing.SystemBucketID || request.PriorityMillis != 0 || !c.servesKey(config, request.Key) ||
-		checkWriteRole(config, request.Key) != nil {
+		checkWriteRole(config, request.Key) != nil || c.needsClockSample(config) {
 		return false
 	}
 	t := &startedToken{coordinator: c, request: request, done: done}
@@ -50,7 +50,7 @@ func (c *Coordinator) StartToken(local *replica.Replica, config *routing.Config,
 		return false
 	}
 	t.entry.Key = request.Key
-	t.base = tokenBase{entry: &t.entry, isConfirmed: true, draft: c.createDraftToken()}
+	t.base = tokenBase{entry: &t.entry, isConfirmed: true, draft: c.createDraftToken(config)}
 	if isStarted = t.readLocalCopy(local) && c.Caller.StartConfirmation(&t.Confirmation); !isStarted {
 		t.releaseKey()
 	}
@@ -75,7 +75,8 @@ func (t *startedToken) acquireKey() (isAcquired bool) {
 func (t *startedToken) readLocalCopy(local *replica.Replica) bool {
 	c, config := t.coordinator, t.Round.Config
 	answer, isKnown := c.Replicas.TryAnswerQuery(new(t.Round.GetQuery()))
-	if !isKnown || answer.Code != wire.CodeOK || t.state != nil && !answer.IsPromised || answer.Accepted != nil || answer.IsDamaged || answer.Preceding != 0 {
+	if !isKnown || answer.Code != wire.CodeOK || t.state != nil && !answer.IsPromised || answer.Accepted != nil || answer.IsDamaged || answer.Preceding != 0 ||
+		mayNeedImport(config, answer.Version) && dependsOnBase(config, t.request) {
 		return false
 	}
 	if !answer.Version.IsZero() {

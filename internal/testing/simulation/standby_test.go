@@ -14,6 +14,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/access/watch"
+	"github.com/reelhouse/reelstore/internal/model/lifecycle"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
@@ -455,6 +456,17 @@ func TestHandoverKeepsEveryVersion(t *testing.T) {
 	})
 }
 
+func TestHandoverAdoptsLifecycleRules(t *testing.T) {
+	runSitePair(t, func(p *sitePair) {
+		p.origin.setRules(lifecycle.Rule{ID: "old-versions", NoncurrentDays: 30})
+		p.waitForCatchUp()
+		require.Empty(p.t, p.standby.getConfig().Settings.Lifecycle)
+		p.startPromotion()
+		p.waitForState(adminapi.StandbyPromoted)
+		require.Contains(p.t, p.standby.getConfig().Settings.Lifecycle, "old-versions")
+	})
+}
+
 // The delete marker arrives, and the origin is lost before the archive row has.
 func TestForcedPromotionKeepsVersionThatWasCurrent(t *testing.T) {
 	runSitePair(t, func(p *sitePair) {
@@ -473,5 +485,21 @@ func TestForcedPromotionKeepsVersionThatWasCurrent(t *testing.T) {
 		_, err := p.admin.ForcePromotion(p.t.Context(), mainBucket)
 		require.NoError(p.t, err)
 		require.Equal(p.t, []object.Version{marker, second, first}, p.listStandbyVersions())
+	})
+}
+
+// The survivor has missed the whole handover. The directory has not.
+func TestForcedRecoveryDoesNotReopenHandedOverOrigin(t *testing.T) {
+	runSitePair(t, func(p *sitePair) {
+		written := p.origin.putKey(testKey, 100)
+		p.waitForCatchUp()
+		isolation := p.origin.network.rejectMessages(matchCrossing("a"))
+		p.startPromotion()
+		p.requireHandedOver(written)
+		p.origin.crashMachines("b", "c")
+		isolation.releaseMessages()
+		forced, err := p.origin.forceRecover("a", p.origin.partitionID, "a", []string{"d", "e"}, "b", "c")
+		require.NoError(p.t, err)
+		require.Equal(p.t, routing.RoleHandedOver, forced.Settings.Site.Role)
 	})
 }
