@@ -10,7 +10,7 @@ With phones as clients, an overload lowered goodput for 3 to 9 s, and accepted r
 `workloads/overload-one-core.toml`, with the command in [Overload](../docs/overload.md#four-cores). Three nodes share one core, and
 `cpu.all=off` slows their encryption, so that three generator cores can offer 6 to 10 times the capacity. The VM had other load, and
 the same core served 1,100 to 1,650 operations a second. Each node logged its queue, rounds and throttles four times a second.
-**Each row is one run, in the order given, and holds all earlier changes.** The docs have the alternating runs.
+**Each row is one run, in the order given, and holds all earlier changes.** The last section has the alternating runs.
 
 The first attempt used the ordinary build and 15,000 operations a second. The generators lagged by 1.3 s, which hid everything.
 
@@ -91,3 +91,21 @@ then slow every node, which needs real machines to judge.
 
 Numeric constants outside tests, tools and enumerations, counted with `go/ast`. Admission and the S3 limiter had 77; admission and `flow/overload` have 57.
 The whole product had 1,254, of which 477 were durations. That count includes sizes and formats. `transport/rpc` and `access/dispatch` hold about 140 each.
+
+## Alternating runs
+
+Levels are commit 268b443f. The credits' commits also hold other changes of the same day. The setups are those of [Overload](../docs/overload.md) and [S3](../docs/s3.md#overload).
+
+| Load | Policy | Mean goodput/s | Worst second | Median read | Success in the third second after | Others served |
+|---|---|---|---|---|---|---|
+| 6,000 clients | Levels | 1,030; 760; 1,030 | 650; 320; 620 | 1.8; 2.3; 1.9 s | 61; 22; 41% | 34; 48; 31% |
+| | Credits | 1,515; 1,090; 1,300 | 1,060; 860; 1,030 | 92; 113; 115 ms | 99.8% each | 99.9; 100; 99.9% |
+| The same at 9,900/s, ignoring throttles | Levels | 1,010; 1,240 | 520; 850 | 1.7; 1.8 s | 64; 29% | 53; 66% |
+| | Credits | 1,300; 1,260; 1,270 | 1,030; 900; 970 | 107; 112; 132 ms | 100% each | 98.1; 98.6; 98.4% |
+| S3 | Limiter | 1,180; 1,290; 1,480 | 610; 930; 1,180 | 1.8; 1.9; 1.6 s | 100% each | |
+| | Fair queue | 1,950; 2,090; 2,100 | 1,530; 1,740; 1,940 | 1.2; 1.1; 0.9 s | 100% each | |
+| 80,000 clients, generators saturated | Levels | 500 (on a starved host); 3,080; 2,330 | 20; 190; 140 | about 2 s | 40; 73; 74% | 3 to 38% |
+| | Credits | 3,990; 4,050; 4,190 | 540; 730; 1,000 | about 1.5 s | 84; 82; 86% | 31 to 59% |
+
+With pauses of 50 to 100 ms and no overload, read / write p99 was 76 / 94, 84 / 98 and 76 / 97 ms before, and 76 / 87, 80 / 97 and 74 / 88 ms after.
+Operations per core-second were 1,680, 1,680 and 1,660 before, and 1,570, 1,430 and 1,630 after, in a build with tracing and with those other changes. The cause of that difference was not isolated.
