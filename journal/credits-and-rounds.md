@@ -100,7 +100,7 @@ Levels are commit 268b443f. The credits' commits also hold other changes of the 
 |---|---|---|---|---|---|---|
 | 6,000 clients | Levels | 1,030; 760; 1,030 | 650; 320; 620 | 1.8; 2.3; 1.9 s | 61; 22; 41% | 34; 48; 31% |
 | | Credits | 1,515; 1,090; 1,300 | 1,060; 860; 1,030 | 92; 113; 115 ms | 99.8% each | 99.9; 100; 99.9% |
-| The same at 9,900/s, ignoring throttles | Levels | 1,010; 1,240 | 520; 850 | 1.7; 1.8 s | 64; 29% | 53; 66% |
+| The same at 9,900/s, ignoring throttles | Levels | 1,010; 1,240; 1,060 | 520; 850; 830 | 1.7; 1.8; 1.6 s | 64; 29; 62% | 53; 66; 33% |
 | | Credits | 1,300; 1,260; 1,270 | 1,030; 900; 970 | 107; 112; 132 ms | 100% each | 98.1; 98.6; 98.4% |
 | S3 | Limiter | 1,180; 1,290; 1,480 | 610; 930; 1,180 | 1.8; 1.9; 1.6 s | 100% each | |
 | | Fair queue | 1,950; 2,090; 2,100 | 1,530; 1,740; 1,940 | 1.2; 1.1; 0.9 s | 100% each | |
