@@ -111,8 +111,8 @@ func (s *Service) classifyWrite(ctx context.Context, upload *Upload, token wire.
 		outcome = outcomeVoid
 	case err != nil:
 		return outcomePending
-	case probe.ReadVersion == token.Version && probe.ReadWriterID == token.WriterID:
-		return outcomeStored
+	case probe.ReadVersion == token.Version && object.ClearConfirmedBase(probe.ReadWriterID) == object.ClearConfirmedBase(token.WriterID):
+		return outcomeStored // If versioning has been enabled since token, only probe lacks that flag (A5).
 	case probe.ReadVersion == token.Version && probe.ReadWriterID != 0:
 		outcome = outcomeVoid
 	case token.Version.IsBelow(probe.ReadVersion) || token.Version.GetEpoch() < probe.Version.GetEpoch():

@@ -451,3 +451,25 @@ func TestReplacedNullVersionLosesRowOfAbandonedToken(t *testing.T) {
 		require.Zero(t, s.countArchiveRows("a"))
 	})
 }
+
+// The object is stored, and every reply to its put is lost. The Complete then probes the key under the new setting (A5).
+func TestCompleteFromBeforeEnablingIsStoredOnce(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		uploader := s.newVersionClient()
+		started, err := uploader.startUpload(mainBucket, testKey, 100)
+		require.NoError(t, err)
+		replies := s.network.dropMessages(matchReceiver(uploader.name), func(m *message) bool {
+			return m.request.Method == wire.MethodPut && m.decodeRequest().(*wire.PutRequest).Entry.Key == testKey
+		})
+		waitForComplete := startCall(func() error {
+			_, err := uploader.completeVersion(started)
+			return err
+		})
+		s.waitForCapture(replies)
+		s.changeVersioning(routing.VersioningEnabled)
+		require.NoError(t, waitForComplete())
+		byKey, err := s.newVersionClient().readAllVersions([]string{testKey})
+		require.NoError(t, err)
+		require.Len(t, byKey[testKey], 1)
+	})
+}
