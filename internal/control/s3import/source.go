@@ -60,10 +60,29 @@ func NewS3Connector() Connector {
 			strings.TrimSuffix(source.Endpoint, "/") != endpoint.Scheme+"://"+endpoint.Host {
 			return nil, errors.New("the endpoint must be http://HOST[:PORT] or https://HOST[:PORT], without a user, a path or a query")
 		}
-		client, err := minio.NewCore(endpoint.Host, &minio.Options{Secure: endpoint.Scheme == "https", Region: source.Region, Transport: transport, MaxRetries: 1,
+		client, err := minio.NewCore(endpoint.Host, &minio.Options{Secure: endpoint.Scheme == "https", Region: source.Region, Transport: headerRecorder{transport}, MaxRetries: 1,
 			Creds: credentials.NewStaticV4(source.AccessKey, source.SecretKey, source.SessionToken)})
 		return &s3Source{client, source.Bucket}, err
 	}
+}
+
+// headerRecorder copies the headers of a response to the *http.Header under headerKey in its request's context. The library
+// would decode the metadata, and it rejects an Expires that is no date, such as "0". So it does not get that header.
+type headerRecorder struct{ transport http.RoundTripper }
+
+type headerKey struct{}
+
+// RoundTrip implements http.RoundTripper.
+func (r headerRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := r.transport.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	if recorded, isSet := request.Context().Value(headerKey{}).(*http.Header); isSet {
+		*recorded = response.Header.Clone()
+	}
+	response.Header.Del("Expires")
+	return response, nil
 }
 
 type s3Source struct {
@@ -90,20 +109,18 @@ var contentHeaders = []string{"cache-control", "content-disposition", "content-e
 
 // DescribeObject implements Source.
 func (s *s3Source) DescribeObject(ctx context.Context, key string) (*SourceObject, error) {
-	info, err := s.client.StatObject(ctx, s.bucket, key, minio.StatObjectOptions{})
+	var headers http.Header
+	info, err := s.client.StatObject(context.WithValue(ctx, headerKey{}, &headers), s.bucket, key, minio.StatObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, ErrNotFound
 	} else if err != nil {
 		return nil, err
 	}
 	described := &SourceObject{Key: key, Size: info.Size, ETag: info.ETag, ModifiedAt: info.LastModified,
-		IsETagOpaque: strings.HasPrefix(info.Metadata.Get("x-amz-server-side-encryption"), "aws:kms")}
-	if !info.Expires.IsZero() {
-		info.Metadata.Set("expires", info.Expires.UTC().Format(http.TimeFormat))
-	}
-	for _, header := range slices.Sorted(maps.Keys(info.Metadata)) {
+		IsETagOpaque: strings.HasPrefix(headers.Get("x-amz-server-side-encryption"), "aws:kms")}
+	for _, header := range slices.Sorted(maps.Keys(headers)) {
 		if name := strings.ToLower(header); strings.HasPrefix(name, "x-amz-meta-") || slices.Contains(contentHeaders, name) {
-			described.Attributes = append(described.Attributes, object.Attribute{Name: name, Value: strings.Join(info.Metadata[header], ",")})
+			described.Attributes = append(described.Attributes, object.Attribute{Name: name, Value: strings.Join(headers[header], ",")})
 		}
 	}
 	if info.UserTagCount == 0 {
