@@ -370,3 +370,23 @@ likely cause, and is not proven. The limit is unchanged. A second run without th
 Two further runs with `-race -server-cores 4` on `5cb6f65`, side by side on an otherwise idle machine, passed. Their servers used about two
 cores each, and the time from one fault to the next grew from 2 s to 25 s with the data, without a gap that would suggest a stall. The test had
 also failed once beside the other `-race` tests, so CI now runs it after them. The wait for the first automatic split is 60 s again.
+
+## Standbys, handovers and imports
+
+The promises are those of [standby.md](../docs/standby.md) and [import.md](../docs/import.md): a handover keeps every acknowledged write and version, the two sites never both accept writes,
+a copy never replaces a local write or delete, nothing deleted comes back, a cursor skips no change, and no client or log gets the other side's credential.
+
+`go test ./test/watch -run TestHandoverHistory -handover-rounds 10` records puts, conditional puts, deletes and reads on two clusters of real processes, and checks them as the history of one bucket.
+One node of each cluster is killed or paused at a time, and every second round has versioning. In 16 rounds, with 179,493 operations and 223 faults, it found no violation. The handover refused
+requests for 23 to 47 ms, and once for 1.4 s. Without the round under the fence, 3 of 3 rounds failed. The test runs only on request, and reads only current versions.
+
+Seeds 1 to 250 and 300 to 999 of `TestHandoverSeeds` and 300 to 599 of `TestImportSeeds` passed before the fixes below, so the seeds find none of these defects. The paths of the credentials were read, and have no new test.
+
+| defect | fix | test |
+|---|---|---|
+| A deleted standby's worker saved its cursor in a new standby of that name, which then skipped all earlier writes and reported no lag | The cursor's key has the bucket's ID | `TestNewStandbyIgnoresCursorOfDeletedOne`, which failed in 2 of 4 runs without the fix |
+| A copied head dropped the pending change of its predecessor, so a forced promotion could undo an old delete of a version, or its tags | The standby applies that change first | `TestForcedPromotionKeepsPendingChangeOfReplacedHead` |
+| A fetch stored its object after `--stop`, also in place of the next import's | Its token names the import | `TestFetchOfStoppedImport*` |
+| A forced promotion ended the origin's import, so after a detach its keys were absent | A change of the role keeps the import | `TestForcedPromotionKeepsImportOfOrigin` |
+| An object with `Expires: 0` could not be imported, and encoded words in metadata were decoded | The headers bypass the S3 library | `TestSourceKeepsHeadersVerbatim` |
+| A key that is only whitespace cannot be imported | None; the import reports it | `TestSourceDescribesKeyOfWhitespace` |
