@@ -206,10 +206,15 @@ func TestWatch(t *testing.T) {
 		info := c.putObject("command/first")
 		record := readRecord("put")
 		require.Equal(t, []any{info.Key, info.ETag, info.Version.String()}, []any{record["key"], record["etag"], record["version"]})
-		readRecord("cursor")
-		readRecord("cursor") // The earlier one has been saved.
+		laterCursors := []any{readRecord("cursor")["cursor"], readRecord("cursor")["cursor"]} // The earlier one has been saved.
 		require.NoError(t, running.Process.Signal(os.Interrupt))
+		for decoder.Decode(&record) == nil {
+			laterCursors = append(laterCursors, record["cursor"])
+		}
 		require.NoError(t, running.Wait())
+		saved, err := os.ReadFile(cursorPath)
+		require.NoError(t, err)
+		require.Contains(t, laterCursors, strings.TrimSpace(string(saved)))
 
 		resume := func() string {
 			output, err := exec.CommandContext(c.ctx, binaryPath, append(arguments, "--until-caught-up")...).Output()
@@ -219,6 +224,7 @@ func TestWatch(t *testing.T) {
 		// An event repeats while no source that answers has committed its write before the cursor.
 		c.waitForCheck(func() error {
 			if output := resume(); output != "" {
+				require.Equal(t, "put\tcommand/first\n", output)
 				return fmt.Errorf("the cursor has not passed %q", output)
 			}
 			return nil

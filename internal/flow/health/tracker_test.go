@@ -81,6 +81,11 @@ func TestPacingDelaysTheHedgeButRaisesNoLatency(t *testing.T) {
 	now := answerRequests(&endpoint, time.Now(), 100, KindQuery, latency, pacingDelay)
 	require.Equal(t, 2*latency+pacingDelay, endpoint.GetHedgeDelay(0))
 
+	request := Request{SentAt: now}
+	endpoint.BeginRequest(request)
+	now = now.Add(latency + pacingDelay)
+	require.Equal(t, latency, endpoint.EndRequest(request, now, pacingDelay, true))
+
 	endpoint.BeginRequest(Request{SentAt: now})
 	now = now.Add(pacingDelay)
 	require.Equal(t, latency, endpoint.EstimateLatency(now))
