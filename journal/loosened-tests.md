@@ -58,3 +58,27 @@ A model that had written none of these changes read each.
 
 `TestNodeThatOutlivesItsPartnersRestartsInsideItsProcess` now waits 3 s before it kills two nodes. Without that it failed in 5 of 5 runs: in the first 2 s
 a node becomes a partner without a proof, and the returning node then restarts once more. With it, 4 of 4 passed. Nobody else has checked this change.
+
+## Tests changed for flow control, hedges and versioning
+
+A model that had written none of the changes from `2ea5ae8` to `088b3bcc` read every changed and deleted test.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `runFixedSeeds` | Runs up to five times as many seeds until each event has happened. | The same seeds get the same checks. **Looser** on how often an event happens. Kept: a seed does not fix the schedule. |
+| `bubble.Run` | One thread under `-race`. | Fewer interleavings there. Kept: the Go runtime crashes otherwise, and the runs without `-race` stay parallel. |
+| `scenario.connectMachines` | Connects three sources before a scenario. | The assertions are unchanged. Only the seeded runs still isolate sources before their first connection. |
+| `TestOverwriteThroughSlowerClockHasLaterDate` | Avoids the first 3.1 ms of a second. | **Looser.** Kept: a write there leaves fewer of the "up to 30" skips, and a shared date is then marked ambiguous. |
+| `TestWatch`, the cursor file | Allows the documented repeat of one event. | It also allowed any other output, and an interrupted command that had saved only its first cursor. **Restored.** |
+| `TestPacingDelaysTheHedgeButRaisesNoLatency` | Lost the check of the latency that the end of a request returns. | **Restored.** |
+| `TestBusyNodeDelaysATransferInProportionToItsWork` | Deleted with the old pacing; its successor had no test. | **Restored** for the budget, with a test of the exempt transfers. |
+| `TestPollProbeLosesNoCall` | Required a nonzero `Round`, which says nothing of the probe's return. | **Restored:** a probe must return. |
+| The other tests of `flow/health`; `TestStepsOfWallClockChangeNoDuration`; the routing tests | Pass the time explicitly, and use the one estimate. | As strict; some now require exact values. |
+| `TestOnlyLargeBatchesAndAFewSmallOnes…`, `TestConfirmationBehindASlowBatch…`, `TestPollIntervalNeedsLoadAndDistance` | Follow new constants. The second spends the allowance first. | As strict. |
+| `TestIndexCompactionWithoutSpaceIsPostponed` | Its tombstones may use the reserve, and a refusal no longer skips the test. | As strict on compaction. The test of a nearly live segment now requires its delete. |
+| The pacer and yield tests of storage | The slicer's test moved to `flow/background`. | The pause no longer depends on the sublevels, so only its condition is checked. |
+| `TestLoadLowersTheHandshakeRate`, `TestHandshakeRateLimitsClientsOnly` | Read the accept budget instead of a limiter. | As strict, apart from a tolerance of one ping's duration. |
+| The other tests of admission | Same values under new names. The check of `YieldToForeground` went with it. | As strict. The test of peers' memory no longer expects a failure. |
+| The tests of the S3 limiter and of admission's levels | Deleted with their code. | Fairness is checked by `TestExternalRequestsTakeTurnsByBucketAndWithNativeOnes` and `TestOverloadedFlowCostsTheOthersNothing`. |
+| `TestEventsStallNoRequest`, which is new | Later allowed one request five times the limit. | **Looser** than its first form, and says why. |
+| `TestRoute`, `TestUnsupportedFeaturesAndLimits` | Lifecycle rules and tags are implemented now. | As strict. |

@@ -215,8 +215,12 @@ func TestPollProbeLosesNoCall(t *testing.T) {
 		}
 		served.Wait()
 	}
+	assert.Eventually(t, func() bool {
+		controller.mutex.Lock()
+		defer controller.mutex.Unlock()
+		return controller.round.GetMeanDuration() > 0
+	}, time.Minute, time.Millisecond, "no probe has returned")
 	controller.Close()
-	assert.NotZero(t, controller.round)
 	assert.EqualValues(t, batchCount*batchSize, controller.GetStatistics().Classes[ClassNew].AdmittedCount)
 }
 
