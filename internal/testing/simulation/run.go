@@ -96,19 +96,19 @@ func (r *run) simulateSeed() error {
 		return err
 	}
 	var actors []func(deadline time.Time)
-	if r.profile.hasLegacyBucket {
-		actor, err := r.setUpLegacyBucket()
-		if err != nil {
-			return err
-		}
-		actors = append(actors, actor)
-	}
 	if r.profile.hasVersions {
 		versionActors, err := r.setUpVersions()
 		if err != nil {
 			return err
 		}
 		actors = append(actors, versionActors...)
+	}
+	if r.profile.hasLegacyBucket { // It leaves machines stopped, so no bucket can be created after it.
+		actor, err := r.setUpLegacyBucket()
+		if err != nil {
+			return err
+		}
+		actors = append(actors, actor)
 	}
 	for range r.profile.clientCount {
 		actors = append(actors, newWorkload(r).runOperations)
