@@ -390,3 +390,25 @@ Seeds 1 to 250 and 300 to 999 of `TestHandoverSeeds` and 300 to 599 of `TestImpo
 | A forced promotion ended the origin's import, so after a detach its keys were absent | A change of the role keeps the import | `TestForcedPromotionKeepsImportOfOrigin` |
 | An object with `Expires: 0` could not be imported, and encoded words in metadata were decoded | The headers bypass the S3 library | `TestSourceKeepsHeadersVerbatim` |
 | A key that is only whitespace cannot be imported | None; the import reports it | `TestSourceDescribesKeyOfWhitespace` |
+
+## Versioning, restore, lifecycle and erasure
+
+A model that had written none of them read that code against the promises of [versioning](../docs/versioning.md) and
+[lifecycle rules](../docs/lifecycle.md). No finding lost an acknowledged version. Each test failed before its fix.
+
+| Defect | Found by | Test |
+|---|---|---|
+| A page that starts within a key scanned archive rows before it read its heads, and omitted a version that was archived in between. | Reading | `TestContinuedListingHasVersionArchivedDuringItsPage` |
+| That, or a hash split between two pages, made a delete marker look lone. Its expiry **brought the deleted object back**. | Reading | `TestMarkerWithUnlistedVersionDoesNotExpire` |
+| The start of a restore starts a sweep, whose deletes counted as newer writes. The restore skipped those keys. | Reading | `TestExpiryDoesNotDecideWhatRestoreSkips` |
+| An abandoned token's archive row of a null version outlived that version, and was never erased. | Reading | `TestReplacedNullVersionLosesRowOfAbandonedToken` |
+| If versioning was enabled during a Complete, that could take its own object for another's, and **store it twice**. | 3 of 2,600 seeds | `TestCompleteFromBeforeEnablingIsStoredOnce` |
+
+After the last fix, about 2,100 seeds with `-version-rate 1` passed, 200 of them with `-legacy-bucket` and about half with `-full-voters`.
+
+`TestVersionsSurviveFaults` records S3 clients on real processes, with a checker of its own, under the ten faults. It requests moves and splits, and does not count them.
+With `-rounds 10`, before the last fix, it had no violation in 100 faults, 9,938 puts, 2,538 markers, 9,392 deletes by ID, 17,016 reads and
+2,432 listings that succeeded. Ten single rounds after that fix had none either. A server that omits one archive row in 50 has 203 violations, and one that
+omits their tombstones 9,735.
+
+Restore, lifecycle rules, tags and erasure did not run under those faults. Rights, the hot cache and forced recovery were only read.
