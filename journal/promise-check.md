@@ -412,3 +412,34 @@ With `-rounds 10`, before the last fix, it had no violation in 100 faults, 9,938
 omits their tombstones 9,735.
 
 Restore, lifecycle rules, tags and erasure did not run under those faults. Rights, the hot cache and forced recovery were only read.
+
+## Repeat on `088b3bcc`, after changes to hedges, admission, background work and mass restarts
+
+A model that had written none of the changes since `2ea5ae8` read those of the peer calls, transfers, recoveries, directory, admission and storage
+against [the promises](#promises). It found no path that loses a write, gives a stale read or forks a config. **No checked history had a violation.**
+Up to four clusters shared four cores, with their data in memory, so no run lost unsynced writes.
+
+| Run | Faults | Operations; listings | Copies matched after |
+|---|---|---|---|
+| Faults, and cache nodes and relays, `-rounds 3` | 60 | 154,024; 3,893 | 1.3 s |
+| Each step of a split; automatic splits (one of three rounds); new addresses; overload; bucket cycles | each test's own | 179,978; 8,078 | 0.2 s |
+| Hot key; resumed node | pauses | 190,584 | 0.1 s |
+| The same mixed load on 26 nodes, in an uncommitted variant. The committed tests have too few nodes for the quiet start. | 12, with 4 reboots of all nodes | 54,514; 1,124 | 1.0 s |
+| `demo`, and three runs of `bench workloads/faults.toml` | their timelines | 193,890, and about 279,000 each | under 60 s |
+
+Two findings concern availability. **Both are open.**
+
+**A bucket without a quorum causes refusals for overload.** `faults.toml` has two nodes down for 4 s. The table counts failed operations.
+One run of `088b3bcc` had quiet cores, the one with 17; in the others the generator fell behind. Every run missed `min_success_rate`.
+
+| Build | Refused as overloaded | Failed although the bucket had a quorum |
+|---|---|---|
+| `2ea5ae8` | 0, 1 | 1, 2 |
+| `088b3bcc` | 192, 483, 744 | 6, 17, 12 |
+
+The cause is not established. By the code, requests that wait for a quorum hold their slots, the queue behind them counts as an overload, and the node then refuses the retries of all buckets.
+
+**Consecutive moves can starve an automatic split.** Two of three rounds of `TestPromisesHoldWhileBucketsSplitUnderFaults` **failed** in their
+wait of two minutes for the split of `bucket-a`, so their histories were not checked. The ends of their logs show operators' moves of that bucket. Only a requested split makes a new move wait,
+and the bucket grows during the minute that follows an aborted split. Side by side, each build then passed two of two rounds; one of `2ea5ae8` waited
+44 s for that split. So this is not shown to be new.
