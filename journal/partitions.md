@@ -32,7 +32,7 @@ that could disagree with the config.
 
 ## Real machines
 
-[docs/scale.md](../docs/scale.md#partitions) has the results. Runs that it omits, in uploads per second to one bucket on 24 servers:
+[The list of earlier runs](earlier-real-machine-runs.md#partitions) has the results. Runs that it omits, in uploads per second to one bucket on 24 servers:
 
 | run | result |
 |---|---|
