@@ -40,6 +40,18 @@ kept for links with a long round trip, which was not measured. Only a lost sourc
 
 The set of imported rows now has one hash of 96 bits per entry, for 4.4 million entries instead of 3.3. Its gain was not measured alone.
 
+## Cost to a repair
+
+None was found in a small one. `partitions-repair.toml --scale 0.1 --nodes 12 --rate 2000 --duration 13s --warmup 2s`, on 32 idle cores, three alternating runs.
+The dead node held 75,000 or 93,750 objects, which is too few to show a limit on sustained throughput. No request failed.
+
+| Build | Moves, ms | From the kill to their end, with a dead timeout of 5 s | Affected read p99; write p99, ms |
+|---|---|---|---|
+| `2ea5ae83` | 325, 289, 373 | 5.5, 6.4, 6.2 s | 3.3, 3.1, 3.3; 8.0, 4.9, 5.0 |
+| `42396714` | 359, 391, 303 | 6.1, 10.3, 5.8 s | 3.3, 2.8, 2.8; 6.1, 5.7, 5.5 |
+
+The run of 10.3 s killed node-1, probably the placer. With that victim and 9,000 objects, the old build took 10.6, 9.9 and 10.0 s, and the new one 9.9, 10.1 and 10.0 s.
+
 ## What stands in the way
 
 A thumbnail costs the destination 11 µs, against about 3 for TLS, the socket, the checksum and the write. The profile is flat: memtable inserts 1.9 µs, the

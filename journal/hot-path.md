@@ -130,3 +130,15 @@ No function exceeds 5%. After AES-GCM the top entries look like cache misses; th
 
 The servers also get only 7 of their 8 cores. In a scheduler trace, a CPU was idle for 70% of the time during which a thread
 waited on another, often for 1 to 3 ms. Pinning each node did not help.
+
+## The peak mix before and after poll moderation and flow control
+
+`70cded5` had a p99 of 64 to 76 / 156 to 169 ms at 130,000/s, ten times that of `763ea65` on another VM. To separate the machine from the code, two builds ran alternately, with the
+command of `docs/performance.md` and `--steps 100000,130000,160000 --max-objects 300 --duration 15s`. The host was contended, and the generator fell behind in every run.
+
+| Build | Wait of the VM's CPUs for the host, s | Succeeded of 100,000/s | Of 130,000/s | Operations per core-second |
+|---|---|---|---|---|
+| `2ea5ae83` | 50, 235, 162 | all, 68%, 69% | 68%, 52%, 65% | 15,200; 12,200; 14,200 |
+| `15e82269` | 266, 228, 122 | 63%, 74%, all | 42%, 61%, 79% | 14,700; 14,000; 16,200 |
+
+The two runs that served 100,000/s had a p99 of 12.0 / 29.2 ms (old) and 11.4 / 28.4 ms (new). The results follow the host's contention, and show no difference between the builds.

@@ -39,9 +39,27 @@ On 22 cores of that EPYC, alternately, with a limit of 25 s:
 - That batching alone would relieve the directory. Without a window, all nodes dialed all peers at once, and the rounds timed out.
 - That a poll of the feed tells whether the directory is available. `TestRecoveryQuorumConsultsDirectory` blocks only the feed, so a node also tries a read every 5 s.
 
+## A zone's return on 32 cores
+
+`zone-outage.toml --processes 4` on an EPYC VM whose CPUs waited 79 to 241 s per run for the host. No request failed on either build. p99 of reads / writes, in ms:
+
+| Build | Buckets of node-3, during its event | 1 to 2 s after the return | 3 to 4 s after it |
+|---|---|---|---|
+| `2ea5ae83`, one run | 115 / 221 | 218 / 397 | 106 / 161 |
+| `feaa2973`, three runs | 55 / 102, 63 / 122, 61 / 124 | 129 / 221, 130 / 222, 146 / 235 | 6 / 12, 12 / 22, 6 / 10 |
+
+## Cost to a reconnect storm
+
+None was found. `reconnect-storm.toml --scale 0.1 --nodes 9 --rate 12000 --duration 8s --warmup 4s --processes 4`, unpinned on 32 idle cores, three alternating runs. No request failed.
+
+| Build | Affected read p99, ms | Write p99, ms | Requests per operation |
+|---|---|---|---|
+| `2ea5ae83` | 7.0, 6.4, 6.0 | 13.3, 13.1, 11.8 | 1.15 to 1.16 |
+| `42396714` | 5.7, 6.2, 6.1 | 11.6, 11.9, 12.6 | 1.11 to 1.13 |
+
 ## Not done
 
-- The dial and accept limiters moved into `flow/handshake` with their rates unchanged. Merging them further needs the storm workloads, which were not run.
+- The dial and accept limiters moved into `flow/handshake` with their rates unchanged. Merging them further needs the storm workloads at full size, which were not run.
 - Idle cost bounds the run on four cores. Heartbeats are a third of its calls; aligning the timers of a process would save an estimated quarter of its wake-ups.
 - Each node's copy of the directory took 0.06 s to load at 5,940 buckets, and grows with them.
 - A zone that returns to starved cores still causes a collapse. `zone-outage.toml` with `--processes 2 --rate 1500` on four cores failed 29% of its requests, and 27% at `2ea5ae83`,
