@@ -142,3 +142,9 @@ command of `docs/performance.md` and `--steps 100000,130000,160000 --max-objects
 | `15e82269` | 266, 228, 122 | 63%, 74%, all | 42%, 61%, 79% | 14,700; 14,000; 16,200 |
 
 The two runs that served 100,000/s had a p99 of 12.0 / 29.2 ms (old) and 11.4 / 28.4 ms (new). The results follow the host's contention, and show no difference between the builds.
+
+A second, shorter series is in `docs/performance.md`. In its two pairs without failures the new build had the higher p99 (88 and 356 ms against 28 and 37, for reads at 130,000/s), and also the longer wait for
+the host. So a regression of the tail is neither shown nor excluded. Both builds also pay for ordered writes, which `763ea65` did not have.
+
+The runs of `70cded5` had `--steps 130000,160000,190000 --duration 15s`. Their read / write p99 at 130,000/s was 64 / 158, 76 / 169 and 74 / 156 ms. One served 160,000/s, at 113 / 297 ms; the other
+two completed 101,100 and 105,500/s of it. Of 190,000/s they completed 112,100 to 120,500.

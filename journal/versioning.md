@@ -45,3 +45,8 @@ No cluster version guards the setting: version 4 is unreleased, and no node of a
 
 The first 600 seeds with versions found one bug. A change of tags was stored, its repeated attempt found the version deleted, and the client reported a refusal.
 Any failure after an attempt that may have run is now an unknown outcome: `TestRepeatedChangeOfTagsIsNotRefused`.
+
+## A restore on more cores
+
+One attempt gave no figure. `benchmarks/versioning --uploads 0 --size 1000` at `f6e6ff1c`, on 32 cores and ext4, was stopped after 190 s, before the writes, the deletes and the dry run had finished.
+The VM's CPUs waited 1,117 s in all for a contended host. The only figure for a million keys remains that of `docs/features.md`.
