@@ -443,3 +443,8 @@ The cause is not established. By the code, requests that wait for a quorum hold 
 wait of two minutes for the split of `bucket-a`, so their histories were not checked. The ends of their logs show operators' moves of that bucket. Only a requested split makes a new move wait,
 and the bucket grows during the minute that follows an aborted split. Side by side, each build then passed two of two rounds; one of `2ea5ae8` waited
 44 s for that split. So this is not shown to be new.
+
+## After the last fixes, at `b4a28aa5`
+
+A model that had written none of them ran 23 tests of `test/promises`, four rounds of `TestHandoverHistory` (43,751 operations, 57 faults), the demo (409,584 operations), 3,278 seeds with versions and 100 handover seeds.
+None showed a violation. A scripted interleaving did: [overlapping copies lose a version](bug-overlapping-copies-lose-version.md). The two tests of splits under faults were not completed, and lifecycle rules were only read.
