@@ -15,7 +15,7 @@ linters:
     - revive
     - unconvert
   settings:
-    # Each layer imports only the layers below it (docs/architecture.md). Tests may import any layer.
+    # Each layer imports only the layers below it (docs/internals/architecture.md). Tests may import any layer.
     depguard:
       rules:
         testing:

@@ -8,7 +8,7 @@ import (
 )
 
 // LifecycleRule selects objects by Prefix, Tags, SizeAbove and SizeBelow, and expires them by ExpirationDays,
-// ExpirationDate, ShouldRemoveLoneMarkers, NoncurrentDays, KeptNoncurrentCount and AbortUploadDays. docs/lifecycle.md
+// ExpirationDate, ShouldRemoveLoneMarkers, NoncurrentDays, KeptNoncurrentCount and AbortUploadDays. docs/reference/lifecycle.md
 // describes each.
 type LifecycleRule = lifecycle.Rule
 

@@ -1,4 +1,4 @@
-# Example alerting rules for Prometheus. They assume the jobs "reelstore" and "reelstore-cluster" of docs/monitoring.md.
+# Example alerting rules for Prometheus. They assume the jobs "reelstore" and "reelstore-cluster" of docs/guide/monitoring.md.
 groups:
   - name: reelstore-cluster
     rules:

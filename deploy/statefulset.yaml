@@ -1,4 +1,4 @@
-# Five nodes in Kubernetes. docs/deployment.md has the commands.
+# Five nodes in Kubernetes. docs/guide/deployment.md has the commands.
 apiVersion: v1
 kind: Service
 metadata:

@@ -1,5 +1,5 @@
 // Compare starts reelstore and other object stores on the same CPUs, and drives them in turn with the same workloads,
-// clients and answer checks. It requires Linux. docs/performance.md describes its use.
+// clients and answer checks. It requires Linux. docs/reference/performance.md describes its use.
 package main
 
 import (

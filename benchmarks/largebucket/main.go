@@ -1,5 +1,5 @@
 // Largebucket times a full listing, a listing after many deletes, and a restart after a crash, for one large bucket on
-// three local nodes. docs/performance.md holds the results.
+// three local nodes. docs/reference/performance.md holds the results.
 package main
 
 import (

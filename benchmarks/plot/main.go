@@ -1,4 +1,4 @@
-// Command plot draws SVG charts from summaries that `reelstore check --summary` has merged. docs/bench.md has examples.
+// Command plot draws SVG charts from summaries that `reelstore check --summary` has merged. docs/reference/bench.md has examples.
 package main
 
 import (

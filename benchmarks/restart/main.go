@@ -1,5 +1,5 @@
 // Restart times a node from its start until all of its sources vote, on three local nodes that each hold every bucket.
-// docs/performance.md holds the results.
+// docs/reference/performance.md holds the results.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Versioning times uploads with and without versioning, and the restore of a deleted bucket, on three local nodes.
-// docs/features.md holds the results.
+// docs/reference/features.md holds the results.
 package main
 
 import (

@@ -13,7 +13,7 @@ import (
 
 // An accepted value (R7) is a hidden entry under object.FormatInstanceKey, whose version is its ballot. It has a feed row,
 // pins its chunks and counts in the fingerprint like any other. Most last for a millisecond, so this table holds them in
-// place of the index. See journal/accepted-values-in-memory.md.
+// place of the index. See journal/designs/accepted-values-in-memory.md.
 
 // acceptedOverheadBytes estimates the memory of an accepted value beyond its operation's variable fields.
 const acceptedOverheadBytes = 400

@@ -3,7 +3,7 @@ package storage
 import "time"
 
 // Compaction would leave the body of a deleted object in a segment that stays half live. So each segment records when it
-// first held a dead body, and is compacted before Options.EraseDeadline has passed since (journal/erasure.md).
+// first held a dead body, and is compacted before Options.EraseDeadline has passed since (journal/designs/erasure.md).
 
 // DefaultEraseDeadline is the default of Options.EraseDeadline.
 const DefaultEraseDeadline = 30 * 24 * time.Hour

@@ -8,7 +8,7 @@ import (
 )
 
 // A backfill imports many small entries that nobody reads soon. Its frames bypass the page cache, and the index is
-// compacted less often while it lasts. See journal/replication-protocol.md.
+// compacted less often while it lasts. See journal/designs/replication-protocol.md.
 
 const (
 	// Only a backfill writes bodies below maxImportedBodySize in a bulk transaction.

@@ -24,7 +24,7 @@ type Options struct {
 	// IsSimulation selects segments, memtables and caches of a few KiB, and a scrub every minute.
 	IsSimulation bool
 	// SimulatesResume keeps the incarnation of a disk that is at its mark, as a machine does that resumes from a snapshot
-	// of its memory. It is unsafe, and exists so that the simulation can inject that fault (journal/incarnations.md).
+	// of its memory. It is unsafe, and exists so that the simulation can inject that fault (journal/designs/incarnations.md).
 	SimulatesResume bool
 	Logger          *slog.Logger
 

@@ -9,7 +9,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// This file decides which writes may use which part of the free space. See journal/full-disks.md.
+// This file decides which writes may use which part of the free space. See journal/designs/full-disks.md.
 
 // WriteClass orders writes by how much of the reserve they may use, from least to most.
 type WriteClass uint8

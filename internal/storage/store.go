@@ -1,5 +1,5 @@
 // Package storage is a node's storage engine: an append-only log shared by all sources, and a Pebble index of it that
-// holds the keys and the change feeds. docs/storage.md describes the format and the recovery rules.
+// holds the keys and the change feeds. docs/internals/storage.md describes the format and the recovery rules.
 package storage
 
 import (

@@ -29,7 +29,7 @@ const (
 	loadInterval      = 10 * time.Millisecond
 )
 
-// TestWeeklyMove follows docs/operations.md with the CLI: under load, 12 nodes gain three, rebalance, and drain and
+// TestWeeklyMove follows docs/guide/operations.md with the CLI: under load, 12 nodes gain three, rebalance, and drain and
 // destroy three others, one of which dies during its drain.
 func TestWeeklyMove(t *testing.T) {
 	c := startCluster(t, 12, equalCapacityFlag)

@@ -44,7 +44,7 @@ func (c *testCluster) requireRefusedStart(binary string, node clusterfile.Node, 
 	require.Contains(c.t, string(output), "cannot roll back after `reelstore cluster upgrade finalize`")
 }
 
-// The steps are those of docs/upgrades.md. Only safe-to-stop separates two restarts.
+// The steps are those of docs/guide/upgrades.md. Only safe-to-stop separates two restarts.
 func TestNoRequestFailsDuringUpgradeRollbackAndFinalization(t *testing.T) {
 	oldBinary, oldVersion := getTestedBinary(), version.GetClusterRange().Max
 	newBinary, newVersion := buildNextRelease(t)

@@ -22,7 +22,7 @@ type s3Store struct {
 	name string
 }
 
-// classifyS3Error follows the table of failures in docs/s3.md.
+// classifyS3Error follows the table of failures in docs/reference/s3.md.
 func classifyS3Error(err error) outcome {
 	if err == nil {
 		return outcomeOK

@@ -12,7 +12,7 @@ import (
 )
 
 // A handshake costs a server as much as ten reads, and 80,000 clients cannot each hold a connection to every source
-// that they use. This file decides when a client that sends little may dial. See journal/connection-fan-out.md.
+// that they use. This file decides when a client that sends little may dial. See journal/designs/connection-fan-out.md.
 
 const (
 	// A bucket is worth a connection once it has drawn frequentBurst more requests than one per frequentInterval.

@@ -54,7 +54,7 @@ type Options struct {
 	PinConfig func(newest *routing.Config) *routing.Config
 	// IsBackoffDisabled retries at once, without a budget, and ignores retry-after and hints that forbid hedging. It
 	// gains nothing and multiplies the load on a busy cluster; load tests turn it on to check that servers withstand
-	// that. See journal/connection-fan-out.md.
+	// that. See journal/designs/connection-fan-out.md.
 	IsBackoffDisabled bool
 	// OnAttempt is called when a request on the wire ends, which may be after its operation has returned. It may be
 	// called concurrently and must not block.

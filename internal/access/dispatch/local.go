@@ -10,7 +10,7 @@ import (
 )
 
 // A source coordinates its own chunks, however busy it is. Another coordinator would cost up to three more transfers,
-// and would wait for the same disks (journal/large-objects.md).
+// and would wait for the same disks (journal/designs/large-objects.md).
 const (
 	costLocalChunk       = -100 * time.Millisecond
 	localChunkHedgeDelay = time.Second

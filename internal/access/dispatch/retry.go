@@ -75,7 +75,7 @@ func (o *operation) isConnected(target *server) bool {
 // attempt of a request that has waited for a lookup, so that the requests that the node serves are fast.
 //
 // A node may refuse such attempts for as long as it is saturated, so no client may depend on them alone. The wait for the
-// window therefore does not count: every request of a deep pipeline has waited. See journal/bulk-clients.md.
+// window therefore does not count: every request of a deep pipeline has waited. See journal/designs/bulk-clients.md.
 func (o *operation) isRetry(now time.Time) bool {
 	if o.hasLongTimeout() {
 		return len(o.outstanding) > 0 && !o.wasRefused // After a refusal, the outstanding attempt may be a dropped hedge.

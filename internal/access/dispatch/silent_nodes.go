@@ -11,7 +11,7 @@ import (
 
 // In a large cluster, a client or forwarder uses each node only every few seconds. If each of them found a silent node by
 // itself, those hedges would set the p99 of that node's buckets. So every reply names the nodes that their cellmates find
-// silent. Nodes learn them from the replies to forwarded requests, which costs no packet. See journal/peer-health.md.
+// silent. Nodes learn them from the replies to forwarded requests, which costs no packet. See journal/designs/peer-health.md.
 
 const (
 	// maxSilentNodeCount bounds the size of a reply. When a zone fails, the hints of each bucket name the others.

@@ -16,7 +16,7 @@ import (
 
 // Concurrent chunks and their hedges share the client's link, so on a slow one all of them miss their timeout. A chunk that
 // is late on a busy link therefore makes the link slow. Only as many chunks as it completes in pacedTransitTime then travel
-// at a time, and neither their timeout nor their hedge delay runs while they are in transit. See journal/slow-links.md.
+// at a time, and neither their timeout nor their hedge delay runs while they are in transit. See journal/designs/slow-links.md.
 
 const (
 	// A chunk whose transit falls between two samples has reached 2.5 MiB/s or more, and so ends the slow state.

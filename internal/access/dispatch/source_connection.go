@@ -7,7 +7,7 @@ import (
 )
 
 // A forwarded request costs the servers about twice the packets of a direct one. So a quiet client that keeps using a bucket
-// connects to one of its sources in the background, if the forwarder reports room for that. See journal/cells.md.
+// connects to one of its sources in the background, if the forwarder reports room for that. See journal/designs/cells.md.
 
 const (
 	// The third forwarded request within forwardedInterval starts the connection. Their extra packets equal those of a handshake.

@@ -13,7 +13,7 @@ import (
 
 // A request that a saturated node refuses costs it as many packets as one that it serves, so the excess must stay with
 // the sender. This file limits the reads and token requests that a dispatcher has in flight to one bucket. Like TCP's
-// congestion window, it is independent of the retry policy. See journal/admission-policy.md.
+// congestion window, it is independent of the retry policy. See journal/designs/admission-policy.md.
 
 const (
 	// defaultQueueingAllowance is far above a server's own target delay, because a small window also prevents batching.

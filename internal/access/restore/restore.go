@@ -1,4 +1,4 @@
-// Package restore makes the versions that a bucket had at some time current again (docs/versioning.md).
+// Package restore makes the versions that a bucket had at some time current again (docs/reference/versioning.md).
 package restore
 
 import (

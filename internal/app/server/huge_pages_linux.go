@@ -8,7 +8,7 @@ import (
 )
 
 // requestHugePages asks for transparent huge pages on the first byteCount bytes of the heap, which most distributions
-// grant only on request (journal/hot-path.md). The Go runtime has no option for this, but it never unmaps heap memory
+// grant only on request (journal/measurements/hot-path.md). The Go runtime has no option for this, but it never unmaps heap memory
 // and reuses low addresses first, so advice on untouched allocations outlives them.
 func requestHugePages(byteCount int64) {
 	const regionSize = 128 << 20 // The kernel may refuse one mapping of the whole size.

@@ -21,13 +21,13 @@ const (
 	memoryHeadroom = 448_000_000
 	// Between collections the heap may grow by maxGarbagePercent of the memory that the collector scans, or by
 	// minGarbageBytes, but by no more than maxGarbagePercent of its live size. The caches hold few pointers, so they cost a
-	// collection little, and garbage in proportion to them would only cause page faults (journal/hot-path.md).
+	// collection little, and garbage in proportion to them would only cause page faults (journal/measurements/hot-path.md).
 	maxGarbagePercent = 400
 	minGarbageBytes   = 160 << 20
 	// The memory limit leaves the heap at least minGarbagePercent of the memory that the collector scans to grow by. A limit
 	// that live data has reached frees nothing, and makes the collector run continuously.
 	minGarbagePercent = 20
-	// minHugePageCacheBytes is the cache size from which huge pages gain more than they cost (journal/hot-path.md).
+	// minHugePageCacheBytes is the cache size from which huge pages gain more than they cost (journal/measurements/hot-path.md).
 	minHugePageCacheBytes = 1 << 30
 )
 

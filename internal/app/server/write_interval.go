@@ -12,7 +12,7 @@ const automaticWriteInterval = "auto"
 // WriteInterval is the value of --peer-write-interval. Unless IsFixed is set, the CPU load decides.
 //
 // Pacing is off by default. It saves up to a fifth of the packets and 5 to 8 points of CPU utilization, but on one-core machines at
-// half load it raised the p99. Turn it on where packets saturate the nodes (journal/pacing-on-real-machines.md).
+// half load it raised the p99. Turn it on where packets saturate the nodes (journal/measurements/pacing-on-real-machines.md).
 type WriteInterval struct {
 	IsFixed  bool
 	Duration time.Duration

@@ -8,7 +8,7 @@ import (
 )
 
 // The descriptors are non-blocking, so these calls bypass the scheduler's system call accounting, which would wake the
-// runtime's monitor thread and hand the processor to another thread during a long write (journal/transport.md).
+// runtime's monitor thread and hand the processor to another thread during a long write (journal/designs/transport.md).
 
 // Read is read(2), with a count of 0 on an error.
 func Read(descriptor uintptr, buffer []byte) (int, error) {

@@ -1,4 +1,4 @@
-// Package expiry applies the lifecycle rules of buckets to their objects and versions (docs/lifecycle.md).
+// Package expiry applies the lifecycle rules of buckets to their objects and versions (docs/reference/lifecycle.md).
 package expiry
 
 import (

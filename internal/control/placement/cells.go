@@ -9,7 +9,7 @@ import (
 )
 
 // The cells are stored nowhere but in the configs: a node stays in the cell in which it shares partitions with a cellmate. So
-// every node derives the same cells from the directory, and only a node that shares nothing changes its cell. See journal/cells.md.
+// every node derives the same cells from the directory, and only a node that shares nothing changes its cell. See journal/designs/cells.md.
 
 // cellSize is the largest number of nodes in a cell.
 const cellSize = routing.CopyCount

@@ -13,7 +13,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
-// Parameters of the model in journal/placement-scatter.md.
+// Parameters of the model in journal/designs/placement-scatter.md.
 const (
 	modelNodeCount       = 972 // Divisible by each group size.
 	modelBucketCount     = 19_440

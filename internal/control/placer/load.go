@@ -13,7 +13,7 @@ import (
 )
 
 // The placer relieves a node that is busy and has clearly more load than the mean. A balanced cluster therefore splits
-// nothing, however busy it is, and neither does an idle one. journal/split-policy.md has the reasons.
+// nothing, however busy it is, and neither does an idle one. journal/designs/split-policy.md has the reasons.
 const (
 	// A node is busy from busyUtilization on, and then until it falls below idleUtilization.
 	busyUtilization = 0.3

@@ -1,5 +1,5 @@
 // Package background shares a node's processors between requests and the work that no client waits for: transfers between
-// sources, compaction and scrubbing. It does no I/O. See journal/background-budget.md.
+// sources, compaction and scrubbing. It does no I/O. See journal/designs/background-budget.md.
 package background
 
 import (

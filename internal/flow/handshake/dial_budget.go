@@ -20,7 +20,7 @@ const (
 )
 
 // DialBudget bounds the handshakes of one client. Under overload every answer is late or a refusal, and the handshakes of all
-// quiet clients would cost more than the overload itself (journal/admission-policy.md). The zero value is ready for concurrent use.
+// quiet clients would cost more than the overload itself (journal/designs/admission-policy.md). The zero value is ready for concurrent use.
 type DialBudget struct {
 	hedges, backgroundDials                                deadline // The ends of their backlogs.
 	rejectedUntil, spacedUntil, busyUntil, overloadedUntil deadline

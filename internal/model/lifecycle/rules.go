@@ -1,4 +1,4 @@
-// Package lifecycle defines the rules by which a bucket's objects, versions and uploads expire (docs/lifecycle.md). It
+// Package lifecycle defines the rules by which a bucket's objects, versions and uploads expire (docs/reference/lifecycle.md). It
 // performs no I/O.
 package lifecycle
 

@@ -10,7 +10,7 @@ const (
 	// BlockSize is the unit in which a store checksums and reads bodies.
 	BlockSize = 32 << 10
 	// ChecksumStepSize is how many bytes to receive between two calls of BlockChecksums.Extend. They fit into the
-	// processor's cache, where their checksum costs a fraction of a later pass (journal/large-object-cpu.md).
+	// processor's cache, where their checksum costs a fraction of a later pass (journal/measurements/large-object-cpu.md).
 	ChecksumStepSize = 256 << 10
 )
 

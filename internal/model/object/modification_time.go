@@ -3,7 +3,7 @@ package object
 import "time"
 
 // An HTTP date has whole seconds, and a cache takes an unchanged date for unchanged content. So the digits of
-// Entry.ModifiedAt below the second also record how a write relates to the previous one (journal/modification-time.md).
+// Entry.ModifiedAt below the second also record how a write relates to the previous one (journal/designs/modification-time.md).
 const (
 	second      = int64(time.Second)
 	microsecond = int64(time.Microsecond)

@@ -93,7 +93,7 @@ type Source struct {
 	Cell     CellID // That of the node, when the partition was last placed or moved.
 }
 
-// Versioning tells whether a bucket keeps replaced objects (docs/versioning.md). It never returns to VersioningOff.
+// Versioning tells whether a bucket keeps replaced objects (docs/reference/versioning.md). It never returns to VersioningOff.
 type Versioning uint8
 
 // Versioning states.

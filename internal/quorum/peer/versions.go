@@ -19,7 +19,7 @@ const (
 	maxBatchQueries = 1024
 	// A batch is sent while others are in flight if it has minPipelinedQueries, which are worth two packets. A smaller one
 	// is sent once per smallBatchInterval, in bursts of up to smallBatchBurst. So a quiet node does not wait for the
-	// previous answer, and a busy one still forms batches (journal/tail-latency.md).
+	// previous answer, and a busy one still forms batches (journal/measurements/tail-latency.md).
 	minPipelinedQueries = 16
 	smallBatchInterval  = 10 * time.Millisecond
 	smallBatchBurst     = 6

@@ -23,7 +23,7 @@ type chunkReceiver interface {
 
 // waitForPushedChunks returns once the chunks among rows are stored, or are unlikely to be in flight. An upload waits
 // only for a quorum, so the slowest source learns of chunks that are still on their way to it, and fetching those too
-// would slow it further (journal/large-objects.md).
+// would slow it further (journal/designs/large-objects.md).
 func waitForPushedChunks(ctx context.Context, receiver chunkReceiver, rows []wire.FeedRow) {
 	var waited time.Duration
 	for index := range rows {

@@ -20,7 +20,7 @@ const (
 )
 
 // regulator makes one transfer end under any load: it compares the transfer's progress with the writes to its bucket,
-// and adjusts its effort (journal/move-under-load.md). A nil regulator keeps the least effort.
+// and adjusts its effort (journal/designs/move-under-load.md). A nil regulator keeps the least effort.
 type regulator struct {
 	level               atomic.Int32
 	rowCount, byteCount atomic.Int64 // Of the rows that were imported or compared since the last adjustment.

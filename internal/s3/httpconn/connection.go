@@ -1,5 +1,5 @@
 // Package httpconn accepts and carries the connections of an HTTP/1.1 server. Under overload it admits connections
-// rather than requests; journal/s3-gateway.md gives the reasons.
+// rather than requests; journal/designs/s3-gateway.md gives the reasons.
 package httpconn
 
 import (

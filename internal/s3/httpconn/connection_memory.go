@@ -7,7 +7,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
 )
 
-// Estimates of the buffers and the stack that a connection holds while it waits for its client (journal/bug-memory-bound-exceeded.md).
+// Estimates of the buffers and the stack that a connection holds while it waits for its client (journal/bugs/memory-bound-exceeded.md).
 const (
 	// BaseConnectionBytes is the memory of an idle connection without TLS.
 	BaseConnectionBytes = 28 << 10

@@ -21,7 +21,7 @@ const acceptBurst = 128
 const acceptRetryDelay = 20 * time.Millisecond
 
 // pacedWriteSize fits one packet with segmentation offload. BBR arms a timer for every further packet of a write, even
-// if the path is faster than the processor (journal/large-objects.md).
+// if the path is faster than the processor (journal/designs/large-objects.md).
 const pacedWriteSize = 44 << 10
 
 // Options configure a Listener.

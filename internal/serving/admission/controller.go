@@ -1,5 +1,5 @@
 // Package admission runs requests on reusable goroutines in order of priority, and refuses those that would wait too
-// long. docs/protocol.md describes the policy, and journal/admission-policy.md the alternatives.
+// long. docs/internals/protocol.md describes the policy, and journal/designs/admission-policy.md the alternatives.
 package admission
 
 import (
@@ -33,7 +33,7 @@ type Options struct {
 	// block, and may be nil.
 	OnRefusal func(method rpc.Method, header []byte)
 	// IsDisabled runs every request at once on a goroutine of its own, with no limit on memory. It gains nothing, and
-	// exists to reproduce the collapse under overload that journal/admission-policy.md describes.
+	// exists to reproduce the collapse under overload that journal/designs/admission-policy.md describes.
 	IsDisabled   bool
 	MemoryBudget *membudget.Budget // May be nil.
 	EventLoop    *rpc.EventLoop    // May be nil.

@@ -11,7 +11,7 @@ const (
 	// maxExternalRequests bounds the admitted external requests that are not yet released.
 	maxExternalRequests = 1 << 14
 	// externalTimeout lets external requests queue long. Their caller bounds their number, and a refusal costs nearly as
-	// much as an answer (journal/s3-gateway.md).
+	// much as an answer (journal/designs/s3-gateway.md).
 	externalTimeout = wire.LongTimeout
 	// Per processor, refusals of external requests are externalRefusalSpacing apart.
 	externalRefusalSpacing  = 800 * time.Microsecond

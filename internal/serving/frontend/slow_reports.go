@@ -15,7 +15,7 @@ import (
 )
 
 // A client with one connection hears only from that node, and neither can tell whose link or disk is slow. The node's
-// peers can, so they tell it, and it tells its clients to leave. See journal/slow-sources.md.
+// peers can, so they tell it, and it tells its clients to leave. See journal/designs/slow-sources.md.
 
 const (
 	comparisonInterval = 500 * time.Millisecond

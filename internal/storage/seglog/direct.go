@@ -23,7 +23,7 @@ type writerAtCloser interface {
 }
 
 // directWriter writes the whole blocks of large frames past the page cache, which would cost more CPU time than the rest
-// of an upload and evict small objects (journal/large-objects.md). The partial blocks at both ends go through the page
+// of an upload and evict small objects (journal/designs/large-objects.md). The partial blocks at both ends go through the page
 // cache, so no block of a frame is written both ways. The frame's fdatasync covers all of them.
 type directWriter struct {
 	file          writerAtCloser // nil until the segment's first large frame.

@@ -16,7 +16,7 @@ func enterBlockingSyscall()
 func exitSyscall()
 
 // invokeBlocking gives the processor to another thread before it blocks. An ordinary system call keeps it until the
-// runtime's monitor notices, which on a machine with one core stalls every read (journal/hot-path.md).
+// runtime's monitor notices, which on a machine with one core stalls every read (journal/measurements/hot-path.md).
 //
 //go:nosplit
 //go:norace

@@ -1,6 +1,6 @@
 // Command loadtest measures forwarding and cache nodes on a local cluster whose nodes are pinned to one core each. It
 // sends open-loop reads of one key per bucket while a writer overwrites that key, and checks every answer. It needs
-// Linux and taskset. journal/connection-fan-out.md and journal/hot-buckets.md hold its results.
+// Linux and taskset. journal/designs/connection-fan-out.md and journal/designs/hot-buckets.md hold its results.
 package main
 
 import (

@@ -132,7 +132,7 @@ func TestClientOfOtherBucketsLearnsOfASilentNode(t *testing.T) {
 	})
 }
 
-// TestReportEventLatencies logs the tables of journal/peer-health.md.
+// TestReportEventLatencies logs the tables of journal/designs/peer-health.md.
 func TestReportEventLatencies(t *testing.T) {
 	if *eventScale == 0 {
 		t.Skip("needs -event-scale")

@@ -17,7 +17,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// The non-blocking, batched and overlapped paths check some rules in code of their own. See journal/rule-removal.md.
+// The non-blocking, batched and overlapped paths check some rules in code of their own. See journal/measurements/rule-removal.md.
 
 // applyAsyncOn stores a tombstone of a new key on name, and returns the result that the commit reports.
 func (s *scenario) applyAsyncOn(name string, configVersion uint64) error {

@@ -59,7 +59,7 @@ func TestOverwriteThroughSlowerClockHasLaterDate(t *testing.T) {
 				for secondName, writeSecond := range writers {
 					key := fmt.Sprintf("%s, then %s", firstName, secondName)
 					s.writeVia("b", s.newPut(key))
-					// A time in the first 3.1 ms of a second counts as some of the 30 skips that docs/s3.md allows.
+					// A time in the first 3.1 ms of a second counts as some of the 30 skips that docs/reference/s3.md allows.
 					time.Sleep(time.Until(time.Now().Add(time.Second / 2).Truncate(time.Second / 2).Add(10 * time.Millisecond)))
 					previous := writeFirst(s, "a", key)
 					for _, coordinator := range []string{"b", "c"} {

@@ -205,14 +205,14 @@ func TestWipesBeyondFaultBoundBlockButAreSafe(t *testing.T) {
 }
 
 // TestSeedsThatHaveFailed keeps each seed that has found a bug. A seed fixes the faults but not the goroutine schedule, so
-// the bugs have scripted tests too; journal/fault-simulation.md names them.
+// the bugs have scripted tests too; journal/measurements/fault-simulation.md names them.
 func TestSeedsThatHaveFailed(t *testing.T) {
 	runSeeds(t, []uint64{334, 387, 707, 716, 807, 4227, 9105, 12563, 18416, 47506, 72425, 78990, 95189, 116566}, runOptions{})
 	runSeeds(t, []uint64{785, 35752}, runOptions{splitRate: 1})
 	runSeeds(t, []uint64{178, 255, 414, 572}, runOptions{hasFullVoters: true})
 }
 
-// TestSeedRange is the long search. See docs/guarantees.md.
+// TestSeedRange is the long search. See docs/reference/guarantees.md.
 func TestSeedRange(t *testing.T) {
 	if *seedRange == "" {
 		t.Skip("neither -seeds nor SIMULATION_SEEDS is set")

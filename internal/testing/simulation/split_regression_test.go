@@ -10,7 +10,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// Each test here is the interleaving of a seed with splits that has failed. journal/fault-simulation.md describes the bugs.
+// Each test here is the interleaving of a seed with splits that has failed. journal/measurements/fault-simulation.md describes the bugs.
 
 // The forwarder admits the read under the parent's public config, and has it served under the child's private config of
 // the same version number.

@@ -19,7 +19,7 @@ import (
 )
 
 // The preload and the read-back send each bucket's requests on one connection, many at a time, so that they share packets
-// there and between the sources. See journal/load-generator.md.
+// there and between the sources. See journal/designs/load-generator.md.
 const (
 	bulkClientID           = 0 // The clients of the load have higher IDs.
 	pipelineDepth          = 128

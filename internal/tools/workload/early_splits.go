@@ -16,7 +16,7 @@ import (
 // The cluster splits a large bucket one half at a time, and not while a copy lags behind an import. So most of its preload
 // would go to three servers, and the splits would reach into the measured load. With Options.ShouldSplitEarly the shards first
 // load a small, evenly spread part, under a limit that is lower in the same proportion. The cluster's policy then creates the
-// partitions that it would create for all objects. See journal/load-generator.md.
+// partitions that it would create for all objects. See journal/designs/load-generator.md.
 const (
 	earlySplitsKey = "early-splits"
 	// earlySplitDivisor divides the objects and the limit.

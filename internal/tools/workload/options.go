@@ -1,5 +1,5 @@
 // Package workload drives a store with the load and the faults of a workload file, records every operation, and checks
-// the record. docs/bench.md describes its use.
+// the record. docs/reference/bench.md describes its use.
 package workload
 
 import (

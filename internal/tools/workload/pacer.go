@@ -70,7 +70,7 @@ func (r *run) createPacers(groups [][]*client) []*pacer {
 }
 
 // sendRequests starts the requests that are due at each tick. If this process lacks CPU time, the backlog stays here, as
-// send lag. As goroutines it would take still more CPU time (journal/load-generator.md).
+// send lag. As goroutines it would take still more CPU time (journal/designs/load-generator.md).
 func (p *pacer) sendRequests(ctx context.Context, c *chooser) {
 	timer, err := openPollTimer()
 	if err != nil {

@@ -14,7 +14,7 @@ const (
 	// maxClientReadsPerPass bounds the time for which clients delay the messages of peers.
 	maxClientReadsPerPass = 128
 	// helpDelay is how long tasks are due before each further helper joins the leader. Waking a thread costs as much as
-	// serving a request, so short passes stay on one (journal/hot-path.md).
+	// serving a request, so short passes stay on one (journal/measurements/hot-path.md).
 	helpDelay = 300 * time.Microsecond
 	// While writes to clients take minSpinOutputTime of each usageInterval, the leader and one helper poll for work for up
 	// to spinDuration before they sleep. That needs minSpinProcessorCount processors, so that other goroutines keep one.

@@ -10,7 +10,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/base/version"
 )
 
-// The handshake delays the first request by one round trip after TCP's; docs/protocol.md describes its messages.
+// The handshake delays the first request by one round trip after TCP's; docs/internals/protocol.md describes its messages.
 const (
 	protocolMagic   = "REEL"
 	priorityTagSize = 16

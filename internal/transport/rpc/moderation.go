@@ -7,10 +7,10 @@ import (
 
 // Where the network stack is the bottleneck, the backlog is outside the process. Each packet then wakes the loop for one
 // request, and batches never form. Like interrupt moderation in a network card, a busy loop therefore leaves an interval
-// between its polls. See journal/real-machines.md.
+// between its polls. See journal/measurements/real-machines.md.
 
 const (
-	// The interval rises from 0 to its limit between these utilizations. Below them it only adds latency (journal/tail-latency.md).
+	// The interval rises from 0 to its limit between these utilizations. Below them it only adds latency (journal/measurements/tail-latency.md).
 	minModeratedUtilization = 0.75
 	maxModeratedUtilization = 0.95
 	// The limit is roundTripsPerInterval round trips between nodes, so that it adds little to a request on any network.

@@ -7,7 +7,7 @@ import (
 
 // Pacing trades latency for packets on a node that packets keep busy. Time is divided into slots of the write interval,
 // and a peer connection writes at most once in each. All connections share the slots, so one timer wake-up serves them.
-// See journal/peer-exchange.md.
+// See journal/designs/peer-exchange.md.
 
 const (
 	// MaxWriteInterval bounds the time for which pacing holds a frame that is not deferrable.

@@ -48,10 +48,10 @@ type PoolOptions struct {
 	IdleTimeout    time.Duration // An unused connection is closed after it. Default 2 minutes.
 	SilenceTimeout time.Duration // A connection that owes responses is replaced after this long without input. Default 3 s.
 	// IsPlaintext turns TLS off, for comparisons with systems that run without it. The server is then not
-	// authenticated and the traffic is not protected. journal/transport.md has the gain.
+	// authenticated and the traffic is not protected. journal/designs/transport.md has the gain.
 	IsPlaintext bool
 	// IgnoresThrottles sends every request, even one that the server has said it would refuse. It gains nothing, and
-	// exists to load-test a server's defence against such callers (journal/admission-policy.md).
+	// exists to load-test a server's defence against such callers (journal/designs/admission-policy.md).
 	IgnoresThrottles bool
 	// ReusesBodies reads response bodies into buffers that the caller may pass to ReleaseBody.
 	ReusesBodies bool

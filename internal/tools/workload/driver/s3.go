@@ -124,7 +124,7 @@ func (s *s3) callAPI(ctx context.Context, call s3Request, sink io.Writer) ([16]b
 	return parseETag(response.Header.Peek("ETag")), err
 }
 
-// convertS3Error treats 503 and 507 as refusals, as docs/s3.md promises, and other server errors as unknown outcomes.
+// convertS3Error treats 503 and 507 as refusals, as docs/reference/s3.md promises, and other server errors as unknown outcomes.
 func convertS3Error(response *fasthttp.Response) error {
 	_, rest, _ := bytes.Cut(response.Body(), []byte("<Code>"))
 	name, _, _ := bytes.Cut(rest, []byte("<"))

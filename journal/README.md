@@ -1,0 +1,85 @@
+# Journal
+
+The journal records why the design is what it is: the options that were tried, their numbers, and the wrong guesses. An entry
+describes the build of its time. [The manual](../README.md) describes the current one.
+
+## Designs
+
+Each file records one decision.
+
+- [A new cluster ID after a forced recovery of the system bucket](designs/cluster-id.md)
+- [A new cluster ID after a forced recovery of the system bucket](designs/system-recovery-cluster-id.md)
+- [A new incarnation at every start, and its cost](designs/incarnations.md)
+- [A second site, and imports](designs/second-site.md)
+- [Abandoned commands, revocation and rights](designs/commands-and-rights.md)
+- [Accepted values in memory](designs/accepted-values-in-memory.md)
+- [Admission policy](designs/admission-policy.md)
+- [Bulk clients on a saturated bucket](designs/bulk-clients.md)
+- [Cells](designs/cells.md)
+- [Checking linearizability on hot keys](designs/history-checker.md)
+- [Chunks on slow links](designs/slow-links.md)
+- [Client promises that conflict](designs/conflicting-client-promises.md)
+- [Conditional first writes after an upgrade](designs/conditional-first-writes.md)
+- [Connection fan-out: direct connections against forwarding](designs/connection-fan-out.md)
+- [Detecting a copy that lags](designs/copy-lag.md)
+- [Erasure with a deadline](designs/erasure.md)
+- [Forced recoveries compete under one ballot](designs/forced-recovery-ballot.md)
+- [Forks that an earlier build has left](designs/earlier-forks.md)
+- [Full disks](designs/full-disks.md)
+- [Heartbeat sessions](designs/heartbeat-sessions.md)
+- [Hot buckets: cache nodes](designs/hot-buckets.md)
+- [Large objects](designs/large-objects.md)
+- [Lifecycle rules](designs/lifecycle.md)
+- [Modification times](designs/modification-time.md)
+- [Moves and refills under load](designs/move-under-load.md)
+- [Node addresses and cluster identity](designs/node-addresses.md)
+- [One budget for background work](designs/background-budget.md)
+- [One fsync for an ordered write](designs/one-fsync-writes.md)
+- [Partitions](designs/partitions.md)
+- [Peer health and hedges](designs/peer-health.md)
+- [Placement: scatter width, the rebalance planner and load reports](designs/placement-scatter.md)
+- [Ranges or hashes](designs/partitioning-scheme.md)
+- [Replication protocol](designs/replication-protocol.md)
+- [Rolling upgrades](designs/rolling-upgrades.md)
+- [Rotating the cluster secret](designs/secret-rotation.md)
+- [Several disks on one server](designs/several-disks.md)
+- [Slow sources](designs/slow-sources.md)
+- [Storage engine](designs/storage-engine.md)
+- [Telling a copied data directory from the original](designs/copied-directories.md)
+- [The S3 gateway](designs/s3-gateway.md)
+- [The load generator](designs/load-generator.md)
+- [The peer exchange](designs/peer-exchange.md)
+- [The read confirmation](designs/read-confirmation.md)
+- [The redirect of a browser's overwrite](designs/browser-redirect.md)
+- [The server process: collector settings, the mark's location, console sessions](designs/server-process.md)
+- [The write token](designs/write-token.md)
+- [Transport](designs/transport.md)
+- [Unreferenced chunks](designs/unreferenced-chunks.md)
+- [Versioning](designs/versioning.md)
+- [Watching a bucket](designs/change-feed.md)
+- [When to split, where, and onto which nodes](designs/split-policy.md)
+
+## Measurements
+
+These files record runs, profiles and test campaigns.
+
+- [All nodes restart at once](measurements/mass-restart.md)
+- [CPU time of large objects](measurements/large-object-cpu.md)
+- [Cluster size: what grows with the number of nodes](measurements/cluster-size.md)
+- [Credits and rounds](measurements/credits-and-rounds.md)
+- [Fault simulation](measurements/fault-simulation.md)
+- [Fault tests that had been loosened](measurements/loosened-tests.md)
+- [Pacing on real machines](measurements/pacing-on-real-machines.md)
+- [Promise check](measurements/promise-check.md)
+- [Removing each rule](measurements/rule-removal.md)
+- [Removing each rule against the known losses](measurements/rule-removal-known-losses.md)
+- [Runs of earlier builds on real machines](measurements/earlier-real-machine-runs.md)
+- [The duration of CI](measurements/parallel-ci.md)
+- [The fault-free tail on one-core machines](measurements/tail-latency.md)
+- [The hot path](measurements/hot-path.md)
+- [The main job on real machines](measurements/real-machines.md)
+- [Where the main job's time goes](measurements/time-table.md)
+
+## Bugs
+
+[bugs/](bugs) has one file for each bug, named after its symptom, with the cause, the fix and the test.
