@@ -76,6 +76,26 @@ func (s *Service) waitForFetch(ctx context.Context, request *fetchRequest) error
 	}
 }
 
+// loadImport returns the record of the import of request, or nil. If it returns one, this node's copy of the directory also has the
+// bucket's root, which a source of another partition may have lacked.
+func (s *Service) loadImport(ctx context.Context, request *fetchRequest) *record {
+	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
+	defer cancel()
+	if s.options.Directory.GetConfig(request.BucketID) == nil {
+		if root, _ := s.options.Directory.ReadConfig(ctx, request.BucketID); root == nil {
+			return nil
+		}
+	}
+	known, _ := s.records.Get(request.BucketID.String())
+	if known == nil || known.ImportID != request.ImportID {
+		known, _ = s.records.Read(ctx, request.BucketID.String())
+	}
+	if known == nil || known.ImportID != request.ImportID {
+		return nil
+	}
+	return known
+}
+
 // fetchKey returns errors for clients, so these name neither the source nor its address.
 func (s *Service) fetchKey(request *fetchRequest) (err error) {
 	defer s.fetchCount.Add(-1)
@@ -83,13 +103,9 @@ func (s *Service) fetchKey(request *fetchRequest) (err error) {
 		return errTooManyFetches
 	}
 	ctx := s.options.Context
-	known, _ := s.records.Get(request.BucketID.String())
-	if known == nil || known.ImportID != request.ImportID {
-		readCtx, cancel := context.WithTimeout(ctx, sourceTimeout)
-		defer cancel()
-		if known, err = s.records.Read(readCtx, request.BucketID.String()); err != nil || known == nil || known.ImportID != request.ImportID {
-			return wire.NewError(wire.CodeUnavailable, "the import of the bucket is starting or ending, or its record cannot be read")
-		}
+	known := s.loadImport(ctx, request)
+	if known == nil {
+		return wire.NewError(wire.CodeUnavailable, "the import of the bucket is starting or ending, or its record cannot be read")
 	}
 	c, err := s.newCopier(known, s.fetchBytes)
 	if err == nil {

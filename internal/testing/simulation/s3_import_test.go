@@ -141,6 +141,21 @@ func TestRequestsFetchKeysThatHaveNotArrived(t *testing.T) {
 	})
 }
 
+// The source of a split's child can be asked for a key before its copy of the directory has the bucket's root.
+func TestFetchOnNodeThatLacksRootConfig(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		stale, recreated := s.recreateBucketUnknownToD()
+		s.partitionID = recreated.PartitionID
+		store := s.newSimulatedStore(100, lowerKey, testKey)
+		s.startImport(s.t)
+		s.network.rejectMessages(matchSender("d"), matchRequests(wire.MethodFetchUnwrittenKey))
+		require.Nil(s.t, stale.Directory.GetConfig(s.partitionID))
+		require.NoError(s.t, stale.Reconfigurer.Coordinator.FetchUnwrittenKey(s.t.Context(), s.getConfig(), testKey))
+		store.isDown.Store(true)
+		s.requireContents(store.contents[testKey])
+	})
+}
+
 func TestDeleteDuringFetchWins(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		store := s.newSimulatedStore(100, lowerKey, testKey)
