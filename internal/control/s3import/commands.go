@@ -97,7 +97,7 @@ func (s *Service) DescribeImport(ctx context.Context, root *routing.Config) (*ad
 	}
 	tracker := assignment.NewTracker[progress](s.options.Dispatcher, progressKey)
 	if err == nil {
-		err = tracker.LoadState(ctx, root.Name)
+		err = s.loadProgress(ctx, tracker, root.Name)
 	}
 	if err != nil {
 		return nil, err

@@ -1,7 +1,9 @@
 package s3import
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
@@ -21,6 +23,8 @@ import (
 const (
 	// progressKey is not routed, and so stays in the bucket's root (R15).
 	progressKey = object.SubscriptionPrefix + "import"
+	// resultKey holds the final progress. A second worker may still overwrite progressKey with an earlier one.
+	resultKey = progressKey + "-result"
 	// A pass that has failures, or disagrees with the separate listing, is followed by another, up to maxPassCount.
 	maxPassCount = 3
 	// maxAttemptCount bounds the attempts of one pass at an object that fails in the source. Failures of this cluster do not count.
@@ -41,6 +45,20 @@ type progress struct {
 	StartAfter string // The pass has handled every listed key up to this one.
 	// Epoch is the highest of the bucket's partitions when the pass began. A forced recovery raises it, and may lose copied objects.
 	Epoch uint64
+}
+
+// loadProgress loads tracker with the saved progress, or with the result of the same import if that has ended.
+func (s *Service) loadProgress(ctx context.Context, tracker *assignment.Tracker[progress], bucket string) error {
+	result := assignment.NewTracker[progress](s.options.Dispatcher, resultKey)
+	if err := cmp.Or(tracker.LoadState(ctx, bucket), result.LoadState(ctx, bucket)); err != nil {
+		return err
+	}
+	tracker.UpdateState(func(current *progress) {
+		if final := result.GetState(); final.ImportID == current.ImportID {
+			*current = *final
+		}
+	})
+	return nil
 }
 
 // worker runs the passes of one import. Two workers only download objects twice.
@@ -83,7 +101,7 @@ func (w *worker) Run(ctx context.Context) {
 	var c *copier
 	err := w.retryStep(ctx, func() (err error) {
 		if c, err = w.service.newCopier(w.record, w.service.workerBytes); err == nil {
-			err = w.tracker.LoadState(ctx, w.getRoot().Name)
+			err = w.service.loadProgress(ctx, w.tracker, w.getRoot().Name)
 		}
 		return err
 	})
@@ -102,18 +120,33 @@ func (w *worker) Run(ctx context.Context) {
 	for w.tracker.GetState().State == adminapi.ImportRunning && w.runPass(ctx, c) == nil {
 		w.tracker.UpdateState(w.endPass)
 	}
-	stopSaving()
+	if stopSaving(); w.tracker.GetState().State == adminapi.ImportRunning {
+		return
+	}
 	_ = w.retryStep(ctx, func() error { // It fails only if ctx has ended, and another worker then repeats it.
 		w.tracker.UpdateState(func(current *progress) {
 			if current.State == adminapi.ImportDone {
 				current.Error = ""
 			}
 		})
-		if err := w.tracker.SaveState(ctx, w.getRoot().Name); err != nil || w.tracker.GetState().State != adminapi.ImportDone {
+		if err := w.saveResult(ctx); err != nil || w.tracker.GetState().State != adminapi.ImportDone {
 			return err
 		}
 		return w.service.endImport(ctx, w.record.BucketID, w.record.ImportID)
 	})
+}
+
+// saveResult saves the progress too, because that identifies the bucket's last import.
+func (w *worker) saveResult(ctx context.Context) error {
+	bucket := w.getRoot().Name
+	encoded, err := json.Marshal(w.tracker.GetState())
+	if err == nil {
+		err = assignment.SaveState(ctx, w.service.options.Dispatcher, bucket, resultKey, encoded, wire.Unconditional)
+	}
+	if err != nil {
+		return fmt.Errorf("save the result in bucket %s: %w", bucket, err)
+	}
+	return w.tracker.SaveState(ctx, bucket)
 }
 
 func (w *worker) getEpoch() uint64 { return w.service.options.Directory.GetHighestEpoch(w.getRoot()) }

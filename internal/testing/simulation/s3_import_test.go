@@ -21,6 +21,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/control/assignment"
 	"github.com/reelhouse/reelstore/internal/control/s3import"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -236,6 +237,24 @@ func TestImportResumesAfterCrashAndStops(t *testing.T) {
 		require.Equal(s.t, adminapi.ImportStopped, stopped.State)
 		_, err = s.newClientVia(time.Second).dispatcher.Get(s.t.Context(), mainBucket, "d", dispatch.GetOptions{})
 		require.Equal(s.t, wire.CodeNotFound, wire.GetCode(err))
+	})
+}
+
+// A second worker, which has not noticed the end, saves the progress that it had loaded.
+func TestLateProgressKeepsResultOfImport(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const progressKey = object.SubscriptionPrefix + "import"
+		store, dispatcher := s.newSimulatedStore(100, lowerKey, testKey), s.getMachine("d").getNode().Dispatcher
+		s.startImport(s.t)
+		var running []byte
+		s.waitForCheck(func() (err error) {
+			running, err = assignment.LoadState(s.t.Context(), dispatcher, mainBucket, progressKey)
+			return err
+		})
+		expected := s.finishImport(s.t, store)
+		require.Equal(s.t, adminapi.ImportDone, expected.State)
+		require.NoError(s.t, assignment.SaveState(s.t.Context(), dispatcher, mainBucket, progressKey, running, wire.Unconditional))
+		require.Equal(s.t, expected, s.finishImport(s.t, store))
 	})
 }
 
