@@ -14,7 +14,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
 	"github.com/reelhouse/reelstore/internal/model/object"
-	"github.com/reelhouse/reelstore/internal/s3/multimd5"
 )
 
 // smallBufferSize is the memory that any transfer may use outside the limit.
@@ -51,7 +50,6 @@ type Manager struct {
 	getSpillSpace     func() int64
 	maxSpillFileCount int64
 	budget            *membudget.Budget
-	digests           *multimd5.Group
 
 	spillFileCount  atomic.Int64
 	receivingMemory *semaphore.Weighted // Chunks that are arriving from clients.
@@ -68,7 +66,6 @@ func NewManager(options Options) *Manager {
 	return &Manager{
 		store: options.Store, spillDirectory: options.SpillDirectory, getSpillSpace: options.GetSpillSpace, maxSpillFileCount: options.MaxSpillFileCount,
 		budget:          options.MemoryBudget,
-		digests:         multimd5.NewGroup(),
 		receivingMemory: semaphore.NewWeighted(2 * eighth),
 		sendingMemory:   semaphore.NewWeighted(max(2*eighth, object.ChunkSize)),
 		uncheckedMemory: semaphore.NewWeighted(eighth),

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"crypto/md5"
 	"crypto/rand"
 	"io"
 	"os"
@@ -128,23 +129,30 @@ type receiver struct {
 func (r *receiver) storeChunks(ctx context.Context, bucket, key string, current chunk) (entry object.Entry, err error) {
 	var extent object.Extent
 	_, _ = rand.Read(extent.Blob[:]) // It never fails.
-	digest, store := r.manager.digests.NewDigest(), r.manager.store
+	digest, store := md5.New(), r.manager.store
 	// ctx ends when the client disconnects, and the chunks should then be released.
 	finishRenewals := store.StartRenewals(context.WithoutCancel(ctx), bucket, key, extent.Blob)
 	defer func() { finishRenewals(err) }()
 	writes, writeCtx := errgroup.WithContext(ctx)
 	writes.SetLimit(chunkConcurrency)
+	previousHashed := make(chan struct{})
+	close(previousHashed)
 
 	var receiveErr error
 	for index := uint32(0); receiveErr == nil; index++ {
-		stored, id, waitUntilHashed := current, object.ChunkID{Blob: extent.Blob, Index: index}, digest.QueueData(current.data)
-		extent.Size += int64(len(stored.data))
+		stored, id, mayHash, hashed := current, object.ChunkID{Blob: extent.Blob, Index: index}, previousHashed, make(chan struct{})
+		extent.Size, previousHashed = extent.Size+int64(len(stored.data)), hashed
 		writes.Go(func() (err error) {
 			defer stored.releaseReservation()
+			go func() {
+				<-mayHash
+				digest.Write(stored.data)
+				close(hashed)
+			}()
 			if len(stored.data) > 0 {
 				err = store.PutChunk(writeCtx, bucket, key, id, dispatch.ChunkData{Bytes: stored.data, Buffer: stored.buffer.Share(), Checksums: stored.checksums})
 			}
-			waitUntilHashed()
+			<-hashed
 			stored.buffer.Release()
 			return err
 		})
@@ -155,12 +163,10 @@ func (r *receiver) storeChunks(ctx context.Context, bucket, key string, current 
 			current, receiveErr = r.receiveChunk(writeCtx)
 		}
 	}
-	err = writes.Wait()
-	entry = object.Entry{Size: extent.Size, MD5: digest.Finish(), Extents: []object.Extent{extent}}
-	if err != nil {
+	if err := writes.Wait(); err != nil {
 		return object.Entry{}, err
 	}
-	return entry, receiveErr
+	return object.Entry{Size: extent.Size, MD5: [md5.Size]byte(digest.Sum(nil)), Extents: []object.Extent{extent}}, receiveErr
 }
 
 func (r *receiver) receiveChunk(ctx context.Context) (received chunk, err error) {
