@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/base/hugepage"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
@@ -63,7 +64,9 @@ func (c *chunk) allocateData(size int64) []byte {
 	if getAllocatedSize(size) < object.ChunkSize {
 		return make([]byte, size)
 	}
-	return c.buffer.Allocate(object.ChunkSize)[:size]
+	data := c.buffer.Allocate(object.ChunkSize)[:size]
+	hugepage.Request(data) // The local disk reads the chunk from here.
+	return data
 }
 
 // readData reads up to capacity bytes of body. Unless they may be inline, it checksums them in steps, as they arrive.

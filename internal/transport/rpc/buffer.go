@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+
+	"github.com/reelhouse/reelstore/internal/base/hugepage"
 )
 
 const (
@@ -63,7 +65,9 @@ func allocatePayload(p *prefix) (payload []byte, buffer *[]byte) {
 	end := start + p.getPayloadSize()
 	if pool := getPayloadPool(end); pool != nil {
 		buffer = pool.get()
-		payload = (*buffer)[start:end:end]
+		if payload = (*buffer)[start:end:end]; isChunkSize(p.bodySize) {
+			hugepage.Request(payload) // The disk reads the chunk from here, and needs a descriptor for each page.
+		}
 	}
 	return payload, buffer
 }
