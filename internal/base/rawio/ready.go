@@ -17,11 +17,13 @@ func isReady(socket syscall.RawConn, events int16) (hasEvent bool) {
 	return hasEvent
 }
 
-// pollEvents reports whether one of events, an error or a hangup is pending. It does not block.
+// pollEvents reports whether one of events, or a hangup, is pending. It does not block. A failed connection has a hangup, and
+// POLLERR alone may be a timestamp in the error queue.
 func pollEvents(descriptor uintptr, events int16) bool {
 	for {
-		if count, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: events}}, 0); err != unix.EINTR {
-			return count > 0
+		polled := []unix.PollFd{{Fd: int32(descriptor), Events: events}}
+		if _, err := unix.Poll(polled, 0); err != unix.EINTR {
+			return polled[0].Revents&^unix.POLLERR != 0
 		}
 	}
 }

@@ -38,6 +38,7 @@ func (r *acknowledgementRearmer) rearmIdleSockets() {
 		isIdle := s.receivedAt.load() <= idleSince
 		if isIdle {
 			s.awaitsRearming.Store(false)
+			s.releaseAcknowledgements()
 			delayAcknowledgements(s.raw)
 		}
 		return isIdle

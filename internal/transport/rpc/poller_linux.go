@@ -84,8 +84,9 @@ func (p *poller) appendEvents(events []socketEvent) []socketEvent {
 			panic(fmt.Sprintf("epoll_pwait: %v", errno)) // Without a timeout it fails only for an invalid argument.
 		}
 		for _, event := range p.events[:count] {
-			events = append(events, socketEvent{descriptor: int(event.Fd), hasInput: event.Events&^unix.EPOLLOUT != 0,
-				isDisconnected: event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0})
+			// A failed connection also has EPOLLHUP. EPOLLERR alone is the timestamp of an acknowledgementHold.
+			events = append(events, socketEvent{descriptor: int(event.Fd), hasInput: event.Events&^(unix.EPOLLOUT|unix.EPOLLERR) != 0,
+				isDisconnected: event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP) != 0})
 		}
 		if count > 0 {
 			p.moderator.recordEvents()

@@ -94,7 +94,11 @@ func (r *requestReader) processInput() error {
 		if err != nil {
 			return err
 		}
-		switch caller := c.caller.Load(); {
+		caller := c.caller.Load()
+		if caller != nil {
+			r.socket.countPeerWrite(c.loop, p.sentAt)
+		}
+		switch {
 		case p.kind == kindRequest:
 			err = r.processRequest(&p)
 		case caller != nil && p.isFromServer():

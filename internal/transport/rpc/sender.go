@@ -201,10 +201,11 @@ func (s *sender) writeBatch(count int, mayBlock bool) (isComplete bool) {
 	if caller := s.caller.Load(); caller != nil {
 		caller.recordDequeue(batch, now)
 	}
+	isBusy := s.meanWriteGap < maxSharedWriteGap
 	s.mutex.Unlock()
 	err := s.link.encodeFrames(batch)
 	if err == nil {
-		isComplete, err = s.link.socket.flushOutput(mayBlock)
+		isComplete, err = s.flushBatch(mayBlock, isBusy)
 	}
 	releaseFrames(batch)
 	if err != nil {

@@ -36,6 +36,7 @@ type socket struct {
 	awaitsRoom     atomic.Bool
 	isDisconnected atomic.Bool
 	awaitsRearming atomic.Bool // See acknowledgementRearmer.
+	hold           acknowledgementHold
 	// isSynchronized is set by the first read that finds no input. From then on, an event reports each change.
 	isSynchronized bool
 	turnReadCount  int

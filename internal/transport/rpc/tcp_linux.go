@@ -16,6 +16,32 @@ func delayAcknowledgements(raw syscall.RawConn) {
 	})
 }
 
+// setWriteTimestamps decides whether each later write puts a timestamp into the error queue once it is acknowledged.
+func setWriteTimestamps(raw syscall.RawConn, isEnabled bool) {
+	flags := unix.SOF_TIMESTAMPING_OPT_TSONLY
+	if isEnabled {
+		flags |= unix.SOF_TIMESTAMPING_TX_ACK
+	}
+	_ = raw.Control(func(descriptor uintptr) { // A failure only costs packets.
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPING, flags)
+	})
+}
+
+// discardWriteTimestamps empties the error queue. If that held a timestamp, it also sends any pending acknowledgement.
+func discardWriteTimestamps(raw syscall.RawConn) {
+	const acknowledgeOnce = 2 // For an even value of TCP_QUICKACK, later acknowledgements are delayed again.
+	_ = raw.Control(func(descriptor uintptr) {
+		for wasHeld := false; ; wasHeld = true {
+			if _, _, err := unix.Recvfrom(int(descriptor), nil, unix.MSG_ERRQUEUE|unix.MSG_DONTWAIT); err != nil {
+				if wasHeld {
+					_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, acknowledgeOnce)
+				}
+				return
+			}
+		}
+	})
+}
+
 // readKernelRoundTrip returns the shortest round trip of a connection, which a stall of either process does not inflate, or 0.
 func readKernelRoundTrip(raw syscall.RawConn) (roundTrip time.Duration) {
 	_ = raw.Control(func(descriptor uintptr) {

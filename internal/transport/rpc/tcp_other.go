@@ -12,6 +12,10 @@ import (
 // delayAcknowledgements has an effect only on Linux.
 func delayAcknowledgements(syscall.RawConn) {}
 
+func setWriteTimestamps(syscall.RawConn, bool) {}
+
+func discardWriteTimestamps(syscall.RawConn) {}
+
 func readKernelRoundTrip(syscall.RawConn) time.Duration { return 0 }
 
 func countUnacknowledgedBytes(syscall.RawConn) int { return 0 }
