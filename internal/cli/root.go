@@ -15,7 +15,7 @@ import (
 
 // Run executes the command that arguments name and returns the exit code.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	root := newRootCommand()
+	root := NewRootCommand()
 	root.SetArgs(arguments)
 	root.SetIn(stdin)
 	root.SetOut(stdout)
@@ -30,7 +30,8 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	return 0
 }
 
-func newRootCommand() *cobra.Command {
+// NewRootCommand returns the tree of all commands.
+func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "reelstore",
 		Short:         "A replicated object store whose buckets move between servers without downtime",

@@ -36,11 +36,11 @@ func samplePeerCalls(s samples, method int, counters *rpc.CallCounters) {
 		return
 	}
 	labels := prometheus.Labels{"method": strconv.Itoa(method)}
-	addSeconds := func(name, help string, nanoseconds int64) {
-		s.addSample(prometheus.CounterValue, name, help, time.Duration(nanoseconds).Seconds(), labels)
-	}
 	s.addSample(prometheus.CounterValue, "peer_calls_total", "Answered calls to other nodes, except bulk ones.", float64(callCount), labels)
-	addSeconds("peer_call_seconds_total", "Duration of those calls.", counters.TotalTime.Load())
-	addSeconds("peer_dial_seconds_total", "Time for which those calls waited for a connection.", counters.DialTime.Load())
-	addSeconds("peer_queue_seconds_total", "Time for which those calls waited in the send queue of an open connection.", counters.QueueTime.Load())
+	s.addSample(prometheus.CounterValue, "peer_call_seconds_total", "Duration of the calls in peer_calls_total.",
+		time.Duration(counters.TotalTime.Load()).Seconds(), labels)
+	s.addSample(prometheus.CounterValue, "peer_dial_seconds_total", "Time for which calls to other nodes waited for a connection.",
+		time.Duration(counters.DialTime.Load()).Seconds(), labels)
+	s.addSample(prometheus.CounterValue, "peer_queue_seconds_total", "Time for which calls to other nodes waited in the send queue of an open connection.",
+		time.Duration(counters.QueueTime.Load()).Seconds(), labels)
 }

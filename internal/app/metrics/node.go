@@ -15,7 +15,7 @@ import (
 func NewNodeCollector(n *node.Node, rpcServer *rpc.Server, peerPool *rpc.Pool) prometheus.Collector {
 	buildLabels := prometheus.Labels{"version": version.GetInfo().Version}
 	return sampler(func(s samples) {
-		s.addSample(prometheus.GaugeValue, "build_info", "Always 1.", 1, buildLabels)
+		s.addSample(prometheus.GaugeValue, "build_info", "Always 1. The label is the version of the binary.", 1, buildLabels)
 		s.addGauge("ready", "1 if the node has joined a cluster and serves.", convertBoolean(n.IsRegistered()))
 		s.addGauge("peer_connections", "Open connections to other nodes.", float64(peerPool.GetConnectionCount()))
 		sampleAdmission(s, n.Admission.GetStatistics())

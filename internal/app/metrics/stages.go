@@ -16,7 +16,7 @@ func NewRuntimeCollector() prometheus.Collector {
 	return collectors.NewGoCollector(collectors.WithGoCollectorRuntimeMetrics(collectors.GoRuntimeMetricsRule{Matcher: names}))
 }
 
-// addStage adds the durations of one stage of the requests. docs/guide/monitoring.md defines the stages.
+// addStage adds the durations of one stage of the requests. docs/reference/metrics.md defines the stages.
 func (s samples) addStage(stage string, durations histogram.Snapshot) {
 	description := prometheus.NewDesc(namespace+"_request_stage_seconds", "Duration of each stage of a request.", nil, prometheus.Labels{"stage": stage})
 	s <- prometheus.MustNewConstHistogram(description, durations.Count, durations.Sum.Seconds(), durations.CumulativeCounts)

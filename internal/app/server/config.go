@@ -70,7 +70,8 @@ type Config struct {
 // RegisterFlags defines a flag for each field and stores its default.
 func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	hostname, _ := os.Hostname() // Without one, validation asks for --id.
-	flags.StringVar(&c.NodeID, "id", hostname, "unique and permanent `name` of this node")
+	flags.StringVar(&c.NodeID, "id", hostname, "unique and permanent `name` of this node (default: the host name)")
+	flags.Lookup("id").DefValue = "" // The generated reference must not depend on the host.
 	flags.StringVar(&c.Zone, "zone", "default", "`name` of this node's failure domain")
 	flags.Var((*pathListValue)(&c.DataDirectories), "data-dir", "`directory` for the data (required); a list, or /mnt/disk{1...12}/data, runs a node for each")
 	flags.IntVar(&c.Disk, "disk", 0, "run only the node of the directory with this `number` in --data-dir, from 1")
