@@ -1,46 +1,20 @@
-# Overlapping copies lose a version in a forced promotion
+# A forced promotion loses a version whose head the standby has skipped
 
-**Open** at `b4a28aa5`. A standby's worker calls `prepareImport`, which archives the head that it holds, before `copyChunks`. If a concurrent copy of the same key stores version 2 meanwhile,
-version 3 replaces it without archiving it. The origin's archive row repairs that when it arrives. A forced promotion before then loses version 2, although it was acknowledged 10 s before the reported time.
-A pending delete of a version may be dropped by the same race; that is untested.
+**Fixed.** A standby's worker archived the head that it held, and then stored the origin's current head. Any head between the two had no archive row until the watch delivered the origin's.
+A forced promotion before then lost that version, or undid that head's delete or tags, although they were acknowledged before the reported time.
+
+It was first seen with two overlapping copies of one key: the later one had read the held head before the earlier one stored its own. That was only one case. A single copy also skips a head if the key is
+written between the watch's round and the copy's read. The round then counted as copied. If that write was the first with versioning, the standby also lacked the setting.
 
 | Option | Result |
 |---|---|
-| Repeat `prepareImport` after `copyChunks` | Kept the version in 3 of 3 runs, but leaves a window. |
-| Serialize the preparation and the import for each key, after `copyChunks` | Not built. It must also hold for two workers of one bucket. |
+| Repeat the preparation after the chunks | Kept the version in 3 of 3 runs of the overlap, but leaves a window. |
+| A lock for each key | Not built. It holds neither for two workers nor for a single copy. |
+| Each source refuses a head unless it replaces the prepared one | Not built. One source may accept version 3 while the other two accept version 2, and the feed then spreads version 3. It does not help a single copy either. |
+| Store each head's own row with it | Not built. It doubles the inline bytes, and does not help a single copy. |
+| **A head follows all rows that precede it** | Chosen. Every stored head has its rows, so it does not matter which one a copy replaces. |
 
-This test for `internal/testing/simulation` failed in 7 of 7 runs. With the two copies in sequence it passed 5 of 5.
+The direct successor of the held head needs only that head's row and pending change, which are local, as before. After skipped heads, the worker lists the key's rows in both clusters and copies those that differ.
+It lists only the rows above the held head if their number shows that each skipped head added a version. That costs one or two more round trips, and only keys with versioning pay it.
 
-```go
-// Two copies of one key overlap. The later one has read the held head before the earlier one stores its own.
-func TestOverlappingCopiesKeepCopiedVersion(t *testing.T) {
-	runSitePair(t, func(p *sitePair) {
-		require.NoError(p.t, p.origin.setVersioning("e", mainBucket, routing.VersioningEnabled))
-		first := p.addVersion(100)
-		p.waitForCatchUp()
-		matchSize := func(size int64) filter {
-			return func(m *message) bool { return m.decodeRequest().(*wire.GetChunkRequest).Range.Length == size }
-		}
-		secondChunks := p.origin.network.rejectMessages(matchStandby(), matchRequests(wire.MethodGetChunk), matchSize(400000))
-		thirdChunks := p.origin.network.rejectMessages(matchStandby(), matchRequests(wire.MethodGetChunk), matchSize(500000))
-		second := p.addVersion(400000)
-		acknowledgedAt := time.Now()
-		time.Sleep(15 * time.Second)
-		p.origin.network.dropMessages(matchRequests(wire.MethodExport), func(m *message) bool {
-			return object.IsArchiveKey(m.decodeRequest().(*wire.ExportRequest).Key)
-		})
-		third := p.addVersion(500000)
-		time.Sleep(2 * time.Second)
-		secondChunks.releaseMessages()
-		time.Sleep(15 * time.Second)
-		require.Equal(p.t, []object.Version{second, first}, p.listStandbyVersions(), "before the third head arrives")
-		thirdChunks.releaseMessages()
-		time.Sleep(15 * time.Second)
-		p.origin.network.dropMessages(matchStandby())
-		status, err := p.admin.ForcePromotion(p.t.Context(), mainBucket)
-		require.NoError(p.t, err)
-		p.t.Logf("second acknowledged at %v; status %+v; promotion %+v", acknowledgedAt.UTC(), status, status.Promotion)
-		require.Equal(p.t, []object.Version{third, second, first}, p.listStandbyVersions(), "after the forced promotion")
-	})
-}
-```
+The five tests of `skipped_head_test.go` fail without the fix. `TestStandbyVersionSeeds` delays each step of a copy, and checks the standby's listings against its reported time: 2 of its first 60 seeds failed without the fix, and none of 300 with it.

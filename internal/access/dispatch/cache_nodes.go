@@ -81,7 +81,7 @@ func (d *Dispatcher) HasCacheNodes(config *routing.Config) bool {
 // listCacheNodes returns the cache nodes that the operation should use instead of the sources.
 func (o *operation) listCacheNodes(ctx context.Context, now time.Time) []*server {
 	// A chunk fills its packets, so batching gains nothing. Only sources serve a standby.
-	if method := o.call.method; o.partition == nil || method == wire.MethodPutChunk || method == wire.MethodExport || method == wire.MethodImport {
+	if method := o.call.method; o.partition == nil || method == wire.MethodPutChunk || method == wire.MethodExport || method == wire.MethodListRows || method == wire.MethodImport {
 		return nil
 	}
 	servers := o.partition.cacheNodes.listServers(now, cacheNodeHintLifetime)

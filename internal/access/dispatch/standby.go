@@ -17,6 +17,15 @@ func (d *Dispatcher) Export(ctx context.Context, bucket string, request wire.Exp
 	return found, err
 }
 
+// ListRows returns one page of the archive rows of request.Key, for a standby (R22).
+func (d *Dispatcher) ListRows(ctx context.Context, bucket string, request wire.ListRowsRequest) (*wire.ListReply, error) {
+	page := new(wire.ListReply)
+	c := &call{method: wire.MethodListRows, class: classList, bucketName: bucket, key: request.Key, message: &request, request: &request,
+		deadline: d.computeDeadline(ctx), extraHedgeDelay: time.Duration(request.Limit) * listDelayPerItem, decodeReply: createDecoder(page)}
+	_, err := d.executeCall(ctx, c)
+	return page, err
+}
+
 // Import stores an origin's entry, whose chunks are stored already, in a standby (R22). It may be repeated after any error.
 // Only a peer may call it.
 func (d *Dispatcher) Import(ctx context.Context, bucket string, request wire.ImportRequest, inline []byte) error {

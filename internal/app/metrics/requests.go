@@ -60,6 +60,7 @@ var clientMethods = [...]struct {
 	wire.MethodChunkToken: {"chunk_token", kindOther},
 	wire.MethodWatch:      {"watch", kindOther},
 	wire.MethodExport:     {"export", kindOther},
+	wire.MethodListRows:   {"list_rows", kindOther},
 	wire.MethodImport:     {"import", kindOther},
 	wire.MethodChangeWait: {"change_wait", kindOther},
 

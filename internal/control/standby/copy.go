@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -121,8 +122,14 @@ func (w *worker) retryStep(ctx context.Context, finalCode wire.Code, step func()
 // copyKey returns once a quorum of the standby holds the version of changed or a higher one, or ctx has ended.
 func (w *worker) copyKey(ctx context.Context, changed wire.ListItem) {
 	_ = w.retryStep(ctx, wire.CodeOK, func() error {
-		return wrapError(w.tryCopyKey(ctx, &changed), fmt.Sprintf("copy key %q", getObjectKey(changed.Key)))
+		return wrapError(w.tryCopyOnce(ctx, &changed), fmt.Sprintf("copy key %q", getObjectKey(changed.Key)))
 	})
+}
+
+// tryCopyOnce is tryCopyKey, but shares a running attempt at the same change: the watch and a head may both need an archive row.
+func (w *worker) tryCopyOnce(ctx context.Context, changed *wire.ListItem) error {
+	_, err, _ := w.attempts.Do(changed.Version.String()+" "+changed.Key, func() (any, error) { return nil, w.tryCopyKey(ctx, changed) })
+	return err
 }
 
 func (w *worker) tryCopyKey(ctx context.Context, changed *wire.ListItem) error {
@@ -132,14 +139,17 @@ func (w *worker) tryCopyKey(ctx context.Context, changed *wire.ListItem) error {
 			return err
 		}
 	}
-	inlineSize := changed.Size
+	inlineSize, budget := changed.Size, w.service.bufferedHeadBytes
+	if object.IsArchiveKey(changed.Key) {
+		budget = w.service.bufferedBytes
+	}
 	if inlineSize > object.MaxInlineSize {
 		inlineSize = 0
 	}
-	if err := w.service.bufferedBytes.Acquire(ctx, inlineSize); err != nil {
+	if err := budget.Acquire(ctx, inlineSize); err != nil {
 		return err
 	}
-	releaseBytes := sync.OnceFunc(func() { w.service.bufferedBytes.Release(inlineSize) })
+	releaseBytes := sync.OnceFunc(func() { budget.Release(inlineSize) })
 	defer releaseBytes()
 	found, err := w.origin.dispatcher.Export(ctx, w.origin.name, wire.ExportRequest{BucketID: w.origin.bucketID, Key: changed.Key})
 	if err != nil {
@@ -149,16 +159,19 @@ func (w *worker) tryCopyKey(ctx context.Context, changed *wire.ListItem) error {
 	if entry.Version.IsZero() { // A forced recovery has lost the key, which the watch reports next.
 		return nil
 	}
-	hasChunks, err := w.prepareImport(ctx, bucket, entry)
-	if err != nil {
-		return err
-	}
-	if !entry.IsInline() && !hasChunks {
-		releaseBytes() // The chunks wait for the same bytes.
+	if !entry.IsInline() {
+		releaseBytes() // The chunks may wait for the same bytes.
 		for _, extent := range entry.Extents {
 			defer local.StartRenewals(ctx, bucket, getObjectKey(entry.Key), extent.Blob)(nil) // Another worker may need the chunks, so none is released.
 		}
 		if err := w.copyChunks(ctx, bucket, entry); err != nil {
+			return err
+		}
+	}
+	if isVersionedHead(entry) { // An outage in this step does not restart a large object either.
+		if err := w.retryStep(ctx, wire.CodeOK, func() error {
+			return wrapError(w.storePrecedingRows(ctx, bucket, entry), fmt.Sprintf("copy the versions of key %q", entry.Key))
+		}); err != nil {
 			return err
 		}
 	}
@@ -175,9 +188,13 @@ func (w *worker) importEntry(ctx context.Context, bucket string, entry *object.E
 	})
 }
 
-// copyChunks stores the chunks of entry under their IDs. It fails only if ctx ends, or if the origin has reclaimed one, so an
-// outage does not restart a large object.
+// copyChunks stores the chunks of entry under their IDs. Once it has started, it fails only if ctx ends, or if the origin has
+// reclaimed one, so an outage does not restart a large object.
 func (w *worker) copyChunks(ctx context.Context, bucket string, entry *object.Entry) error {
+	// The current object usually has the chunks of an archive row, and of a change of tags.
+	if held, err := w.readStandbyEntry(ctx, getObjectKey(entry.Key)); err != nil || slices.Equal(held.Extents, entry.Extents) {
+		return wrapError(err, "read from the standby")
+	}
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(chunkConcurrency)
 	for chunk, size := range entry.IterateChunks() {

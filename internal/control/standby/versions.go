@@ -2,15 +2,24 @@ package standby
 
 import (
 	"context"
-	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/archive"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // The archive rows of an origin with versioning (A2) are changes of their own. This file holds what else a standby needs for it.
+
+const (
+	// rowConcurrency bounds the rows that the copy of one head has in flight.
+	rowConcurrency = 64
+	maxRowLimit    = 1000
+)
 
 // adoptVersioning gives the standby the versioning that the origin had in its latest reply.
 func (w *worker) adoptVersioning(ctx context.Context) error {
@@ -32,27 +41,99 @@ func (w *worker) adoptVersioning(ctx context.Context) error {
 	return wrapError(err, "set the standby's versioning")
 }
 
-// prepareImport returns whether the standby holds the chunks of entry already, as the current object of its key. That is usual for
-// an archive row, and after a change of tags. If entry replaces a head, prepareImport first stores that head's pending change, and its
-// archive row if it becomes a noncurrent version (A2). The origin's rows may arrive much later, and a forced promotion would undo what had been copied.
-func (w *worker) prepareImport(ctx context.Context, bucket string, entry *object.Entry) (hasChunks bool, err error) {
-	next, objectKey := entry.GetVersionState(), getObjectKey(entry.Key)
-	isVersionedHead := objectKey == entry.Key && entry.GetAttribute(object.VersionStateAttribute) != ""
-	if entry.IsInline() && !isVersionedHead {
-		return false, nil
-	}
-	rows := archive.Archive{Quorum: standbyRows{worker: w, bucket: bucket}}
-	held, err := rows.ReadItem(ctx, nil, objectKey, !next.HasOlder)
-	if err != nil {
-		return false, err
-	}
-	if isVersionedHead && held.Entry.Version.IsBelow(entry.Version) { // The origin has stored these rows too, or later ones or their tombstones.
-		err = rows.ApplyPendingChange(ctx, nil, held.Entry)
-		if previous := held.Entry.GetVersionState(); err == nil && next.HasOlder && previous.HasVersion() && next.IsNoncurrent(&previous) {
-			err = w.importEntry(ctx, bucket, object.CreateArchiveRow(held.Entry), held.Body)
+// isVersionedHead reports whether entry is the head of a key, and has been written with versioning.
+func isVersionedHead(entry *object.Entry) bool {
+	return !object.IsArchiveKey(entry.Key) && entry.GetAttribute(object.VersionStateAttribute) != ""
+}
+
+// storePrecedingRows returns once the standby's archive rows show every write that precedes head (A2). The watch may deliver them
+// much later, and a forced promotion would then lose versions that the standby has reported as copied.
+//
+// Every stored head has passed this step. So the result does not depend on which head it replaces, and concurrent copies need no order.
+func (w *worker) storePrecedingRows(ctx context.Context, bucket string, head *object.Entry) error {
+	if !w.getRoot().Settings.IsVersioned() { // The origin has enabled it since the watch's batch.
+		if err := w.adoptVersioning(ctx); err != nil {
+			return err
 		}
 	}
-	return slices.Equal(held.Entry.Extents, entry.Extents), err
+	rows, next := archive.Archive{Quorum: standbyRows{worker: w, bucket: bucket}}, head.GetVersionState()
+	held, err := rows.ReadItem(ctx, nil, head.Key, !next.HasOlder)
+	if err != nil || !held.Entry.Version.IsBelow(head.Version) {
+		return err
+	}
+	// The origin has stored these rows too, or later ones or their tombstones.
+	err = rows.ApplyPendingChange(ctx, nil, held.Entry)
+	if previous := held.Entry.GetVersionState(); err == nil && next.HasOlder && previous.HasVersion() && next.IsNoncurrent(&previous) {
+		err = w.importEntry(ctx, bucket, object.CreateArchiveRow(held.Entry), held.Body)
+	}
+	if err != nil || head.Version == held.Entry.Version.GetSuccessor() {
+		return err
+	}
+	origin, err := w.origin.dispatcher.GetState(ctx, w.origin.name)
+	if err != nil || !next.HasOlder && head.Version == consensus.ComputeSuccessor(origin, head.Key, held.Entry.Version) {
+		return err
+	}
+	return w.copySkippedRows(ctx, bucket, head, held.Entry.Version)
+}
+
+// copySkippedRows copies the rows that the origin's heads between heldVersion and head have added, changed or removed.
+func (w *worker) copySkippedRows(ctx context.Context, bucket string, head *object.Entry, heldVersion object.Version) error {
+	listOrigin := func(after object.Version) (map[string]wire.ListItem, error) {
+		rows, err := listRows(ctx, w.origin.dispatcher, w.origin.name, w.origin.bucketID, head, after)
+		return rows, wrapError(err, "list the origin's versions")
+	}
+	after := heldVersion
+	originRows, err := listOrigin(after)
+	// Unless each skipped head has only added a version, one may have changed an older row.
+	if added := after; err == nil && !after.IsZero() {
+		if added.CASCount += uint64(len(originRows)); added.GetSuccessor() != head.Version {
+			after = object.Version{}
+			originRows, err = listOrigin(after)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	heldRows, err := listRows(ctx, w.service.options.Dispatcher, bucket, w.record.BucketID, head, after)
+	if err != nil {
+		return wrapError(err, "list the standby's versions")
+	}
+	for key := range heldRows {
+		if _, isLive := originRows[key]; !isLive {
+			originRows[key] = wire.ListItem{Key: key, Version: object.MaxVersion} // Its tombstone.
+		}
+	}
+	var copies errgroup.Group
+	copies.SetLimit(rowConcurrency)
+	for key, row := range originRows {
+		if heldRows[key].Version.IsBelow(row.Version) {
+			copies.Go(func() error { return w.tryCopyOnce(ctx, &row) })
+		}
+	}
+	return copies.Wait()
+}
+
+// listRows returns, by their keys, the live archive rows of head's key whose IDs lie between after and the version of head.
+func listRows(ctx context.Context, dispatcher *dispatch.Dispatcher, bucket string, bucketID routing.PartitionID, head *object.Entry,
+	after object.Version,
+) (map[string]wire.ListItem, error) {
+	rows := map[string]wire.ListItem{}
+	request := wire.ListRowsRequest{BucketID: bucketID, Key: head.Key, Before: head.Version, Limit: int(min(head.Version.CASCount-after.CASCount-1, maxRowLimit-1)) + 1}
+	for {
+		page, err := dispatcher.ListRows(ctx, bucket, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range page.Items {
+			if request.Before = row.VersionState.ID; !after.IsBelow(request.Before) {
+				return rows, nil
+			}
+			rows[row.Key] = row
+		}
+		if request.Limit = maxRowLimit; !page.IsTruncated {
+			return rows, nil
+		}
+	}
 }
 
 // standbyRows implements the part of archive.Quorum that a pending change needs. The dispatcher chooses the config.

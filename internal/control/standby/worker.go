@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
@@ -32,6 +33,7 @@ type worker struct {
 	origin   *originClient
 	tracker  *assignment.Tracker[progress]
 	warnings rate.Sometimes
+	attempts singleflight.Group // See tryCopyOnce.
 
 	verifiedPromotionID uint64
 	fencedAt            time.Time // When this worker requested its last fence.

@@ -42,6 +42,17 @@ func (c *Coordinator) Export(ctx context.Context, config *routing.Config, reques
 	return c.readIfAdmitted(ctx, config, request, func(*routing.Config, string) error { return nil })
 }
 
+// ListRows returns one page of the archive rows of a key, in every site role.
+func (c *Coordinator) ListRows(ctx context.Context, config *routing.Config, request *wire.ListRowsRequest) (page *wire.ListReply, err error) {
+	from := request.ComputeRoutingKey(config.Interval)
+	err = runOperation(config, from, func(config *routing.Config) (err error) {
+		page, err = c.ListAtVersion(ctx, config, &wire.ListRequest{Prefix: object.FormatArchivePrefix(request.Key),
+			StartAfter: object.FormatArchiveKey(request.Key, request.Before), From: from, Limit: request.Limit, IncludeVersions: true})
+		return err
+	})
+	return page, err
+}
+
 // Import stores the entry of an origin on a quorum of a standby, unless that holds a higher version (R22).
 func (c *Coordinator) Import(ctx context.Context, config *routing.Config, entry *object.Entry, body []byte) error {
 	isRemovedVersion := entry.IsTombstone && object.IsArchiveKey(entry.Key)

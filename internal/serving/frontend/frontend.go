@@ -85,6 +85,7 @@ func (f *Frontend) Register(mux *wire.Mux) {
 	wire.Register(mux, wire.MethodGetVersion, f.serveGetVersion)
 	wire.Register(mux, wire.MethodChangeVersion, f.serveChangeVersion)
 	wire.Register(mux, wire.MethodExport, f.serveExport)
+	wire.Register(mux, wire.MethodListRows, f.serveListRows)
 	wire.Register(mux, wire.MethodImport, f.serveImport)
 	wire.Register(mux, wire.MethodGetBatch, f.serveGetBatch)
 	mux.RegisterNonBlocking(wire.MethodGetBatch, f.tryServeGetBatch)

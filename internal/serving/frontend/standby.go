@@ -43,6 +43,19 @@ func (f *Frontend) serveExport(ctx context.Context, call *rpc.Call, request *wir
 	return f.completeReply(admitted, wire.Reply{Message: reply, Body: body}, err)
 }
 
+func (f *Frontend) serveListRows(ctx context.Context, call *rpc.Call, request *wire.ListRowsRequest) (wire.Reply, error) {
+	if request.Limit < 1 || request.Limit > wire.MaxListLimit {
+		return wire.Reply{}, wire.NewError(wire.CodeInvalid, "limit %d is not between 1 and %d", request.Limit, wire.MaxListLimit)
+	}
+	admitted, err := f.admitStandbyRequest(ctx, call, request, request.BucketID, request.Key)
+	if err != nil {
+		return wire.Reply{}, err
+	}
+	f.options.Meter.RecordRead(admitted.config, request.Key, 0)
+	page, err := f.options.Coordinator.ListRows(ctx, admitted.config, request)
+	return f.completeReply(admitted, wire.Reply{Message: page}, err)
+}
+
 func (f *Frontend) serveImport(ctx context.Context, call *rpc.Call, request *wire.ImportRequest) (wire.Reply, error) {
 	if !call.Principal.IsPeer {
 		return wire.Reply{}, wire.NewError(wire.CodeDenied, "method %d requires the cluster secret", call.Method)

@@ -115,6 +115,7 @@ var methodTypes = map[rpc.Method]methodType{
 	wire.MethodReadClock:        describeMethod[wire.Fence, wire.ClockReply]("ReadClock"),
 	wire.MethodWatch:            describeMethod[wire.WatchRequest, wire.WatchReply]("Watch"),
 	wire.MethodExport:           describeMethod[wire.ExportRequest, wire.GetReply]("Export"),
+	wire.MethodListRows:         describeMethod[wire.ListRowsRequest, wire.ListReply]("ListRows"),
 	wire.MethodImport:           describeMethod[wire.ImportRequest, struct{}]("Import"),
 	wire.MethodChangeWait:       describeMethod[wire.ChangeWaitRequest, struct{}]("ChangeWait"),
 	wire.MethodChangePage:       describeMethod[wire.ChangePageRequest, wire.ChangePage]("ChangePage"),

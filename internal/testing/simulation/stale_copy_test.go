@@ -33,9 +33,7 @@ func TestForcedPromotionKeepsPendingChangeOfReplacedHead(t *testing.T) {
 					p.standby.removeEntry(source.Address, rowKey)
 					require.NoError(p.t, p.standby.getReplica(source.Address).Apply(p.standby.getConfig().Version, replica.Item{Entry: &row.Entry, Body: row.Body}))
 				}
-				rows := p.origin.network.dropMessages(matchRequests(wire.MethodExport), func(m *message) bool {
-					return object.IsArchiveKey(m.decodeRequest().(*wire.ExportRequest).Key)
-				})
+				rows := p.origin.network.dropMessages(matchRowExport())
 				p.addVersion(100)
 				p.origin.waitForCapture(rows)
 				time.Sleep(time.Second)

@@ -15,6 +15,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/clusterfile"
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/app/node"
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/tools/history"
@@ -73,6 +74,11 @@ func matchStandby() filter {
 	return func(m *message) bool {
 		return strings.HasPrefix(m.from, standbyPrefix) || strings.HasPrefix(m.to, standbyPrefix)
 	}
+}
+
+// matchRowExport selects the requests that read an archive row for a standby.
+func matchRowExport() filter {
+	return matchAll(matchRequests(wire.MethodExport), func(m *message) bool { return object.IsArchiveKey(m.decodeRequest().(*wire.ExportRequest).Key) })
 }
 
 // matchHandover selects the requests of step, or with isResponse their responses.

@@ -14,9 +14,13 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-var handoverSeedCount = flag.Uint64("handover-seeds", 6, "the number of seeds of TestHandoverSeeds")
+var (
+	handoverSeedCount = flag.Uint64("handover-seeds", 6, "the number of seeds of TestHandoverSeeds")
+	standbySeedCount  = flag.Uint64("standby-seeds", 6, "the number of seeds of TestStandbyVersionSeeds")
+)
 
 // Both clusters have their own seeded faults, moves and splits, and the link between them fails too. An operator promotes the
 // standby meanwhile. Clients use the origin throughout, and the standby once it accepts writes. Every third seed has versioning.
@@ -31,6 +35,58 @@ func TestHandoverSeeds(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The origin has versioning and its seeded faults, and each step of a copy is delayed on its own. What a forced promotion
+// would keep is checked throughout.
+func TestStandbyVersionSeeds(t *testing.T) {
+	for seed := range *standbySeedCount {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			t.Parallel()
+			runTwoClusters(t, func(t *testing.T, setClusters func(origin, standby *cluster)) {
+				origin, standby := newRun(seed+1, runOptions{splitRate: .3}), newRun(^seed, runOptions{})
+				setClusters(origin.cluster, standby.cluster)
+				simulateDelayedCopies(t, origin, standby)
+			})
+		})
+	}
+}
+
+func simulateDelayedCopies(t *testing.T, origin, standby *run) {
+	origin.profile.duration, origin.profile.keyCount, origin.profile.clientInterval = 12*time.Second, min(origin.profile.keyCount, 2), 2*time.Second
+	require.NoError(t, origin.setUpBuckets(mainBucket, scratchBucket))
+	require.NoError(t, standby.setUpBuckets())
+	standby.replicateMainBucket(t)
+
+	deadline, versions := time.Now().Add(origin.profile.duration), &versionWorkload{run: origin, knownIDs: map[string][]object.Version{}}
+	var actors sync.WaitGroup
+	for range origin.profile.clientCount {
+		runClient := versions.newMainBucketActor(origin)
+		actors.Go(func() { runClient(deadline) })
+	}
+	stream := origin.random.deriveStream()
+	actors.Go(func() { versions.changeMainVersioning(stream, deadline) })
+	for _, step := range []filter{matchRequests(wire.MethodWatch), matchRequests(wire.MethodExport), matchRowExport(), matchRequests(wire.MethodGetChunk)} {
+		stream := origin.random.deriveStream()
+		actors.Go(func() {
+			for sleepUntil(deadline, stream.drawUniform(time.Second)) {
+				delay := origin.network.holdMessages(matchStandby(), step)
+				sleepUntil(deadline, stream.drawUniform(3*time.Second))
+				delay.releaseMessages()
+			}
+		})
+	}
+	origin.startDisturbances(&actors, deadline)
+	admin, reader := standby.newOperatorClient(), versionClient{standby.newClient(dispatch.Options{}, false), mainBucket}
+	for sleepUntil(deadline, 100*time.Millisecond) {
+		_ = listCopiedVersions(admin, reader, time.Time{}) // The history holds the result.
+	}
+	origin.removeFaults()
+	actors.Wait()
+
+	require.NoError(t, waitUntil(progressTimeout, origin.advanceHealing))
+	healedAt := time.Now()
+	require.NoError(t, waitUntil(progressTimeout, func() error { return listCopiedVersions(admin, reader, healedAt) }))
 }
 
 func simulateHandover(t *testing.T, origin, standby *run, hasVersions bool) {
@@ -94,6 +150,21 @@ func simulateHandover(t *testing.T, origin, standby *run, hasVersions bool) {
 		_, err := versionClient{standby.newClient(dispatch.Options{}, false), mainBucket}.readAllVersions(objectKeys)
 		return err
 	}))
+}
+
+// listCopiedVersions lists what a forced promotion would keep, if the standby reports that it has caught up after earliest. The history
+// checker requires that the listing shows every write that was acknowledged before the reported time.
+func listCopiedVersions(admin *adminapi.Client, reader versionClient, earliest time.Time) error {
+	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
+	defer cancel()
+	status, err := admin.GetStandby(ctx, mainBucket)
+	if err != nil {
+		return err
+	} else if !status.CaughtUpAt.After(earliest) {
+		return fmt.Errorf("the standby has not caught up since %v: %+v", earliest, status)
+	}
+	_, err = reader.listVersionsSince(status.CaughtUpAt, objectKeys, dispatch.ListOptions{})
+	return err
 }
 
 // newMainBucketActor returns a client of the main bucket in the cluster of r.

@@ -475,9 +475,7 @@ func TestForcedPromotionKeepsVersionThatWasCurrent(t *testing.T) {
 		p.waitForCatchUp()
 		second := p.addVersion(object.ChunkSize)
 		require.EqualValues(p.t, 2*object.ChunkSize, p.waitForCatchUp().CopiedByteCount, "the archived version was copied again")
-		rows := p.origin.network.dropMessages(matchRequests(wire.MethodExport), func(m *message) bool {
-			return object.IsArchiveKey(m.decodeRequest().(*wire.ExportRequest).Key)
-		})
+		rows := p.origin.network.dropMessages(matchRowExport())
 		marker := p.addVersion(0)
 		p.origin.waitForCapture(rows)
 		time.Sleep(time.Second)

@@ -127,7 +127,12 @@ func (c versionClient) readVersion(key string, selector wire.VersionSelector) (s
 
 // listVersions returns the versions of those of keys that the listing covers, over all its pages.
 func (c versionClient) listVersions(keys []string, options dispatch.ListOptions) (map[string][]history.SeenVersion, error) {
-	start, byKey, lastKey := time.Now(), map[string][]history.SeenVersion{}, options.StartAfter
+	return c.listVersionsSince(time.Now(), keys, options)
+}
+
+// listVersionsSince is listVersions for a listing that must show only the writes that were acknowledged before start.
+func (c versionClient) listVersionsSince(start time.Time, keys []string, options dispatch.ListOptions) (map[string][]history.SeenVersion, error) {
+	byKey, lastKey := map[string][]history.SeenVersion{}, options.StartAfter
 	request, prefixes := wire.ListRequest{Prefix: options.Prefix, Delimiter: options.Delimiter}, map[string]bool{}
 	for item, err := range c.dispatcher.IterateVersions(context.Background(), c.bucket, options) {
 		if err != nil {

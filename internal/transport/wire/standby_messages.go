@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple ExportRequest ImportRequest
+//msgp:vartuple ExportRequest ListRowsRequest ImportRequest
 
 // ExportRequest reads a key (R4) for a standby, also during a handover (R22). The reply is a GetReply, whose entry may be a
 // tombstone or have the zero version. The response body is the inline body.
@@ -19,6 +19,21 @@ type ExportRequest struct {
 
 // ComputeRoutingKey implements RoutedRequest.
 func (r *ExportRequest) ComputeRoutingKey(i routing.Interval) string {
+	return i.ComputeRoutingKey(r.Key)
+}
+
+// ListRowsRequest lists the live archive rows of a key (R4) for a standby, from the newest, also during a handover (R22). The reply
+// is a ListReply, whose items have the keys of the rows.
+type ListRowsRequest struct {
+	Target
+	BucketID routing.PartitionID // Another bucket with the same name refuses.
+	Key      string
+	Before   object.Version // The rows have lower IDs.
+	Limit    int            // 1 to MaxListLimit.
+}
+
+// ComputeRoutingKey implements RoutedRequest.
+func (r *ListRowsRequest) ComputeRoutingKey(i routing.Interval) string {
 	return i.ComputeRoutingKey(r.Key)
 }
 

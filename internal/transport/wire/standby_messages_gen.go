@@ -158,3 +158,95 @@ func (z *ImportRequest) Msgsize() (s int) {
 	s = 1 + z.Target.Msgsize() + z.BucketID.Msgsize() + z.Entry.Msgsize()
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ListRowsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Target.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Target")
+		return
+	}
+	o, err = z.BucketID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "BucketID")
+		return
+	}
+	o = msgp.AppendString(o, z.Key)
+	o, err = z.Before.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Before")
+		return
+	}
+	o = msgp.AppendInt(o, z.Limit)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ListRowsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Target.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.BucketID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BucketID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Before.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Before")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Limit, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ListRowsRequest) Msgsize() (s int) {
+	s = 1 + z.Target.Msgsize() + z.BucketID.Msgsize() + msgp.StringPrefixSize + len(z.Key) + z.Before.Msgsize() + msgp.IntSize
+	return
+}
