@@ -35,8 +35,8 @@ const (
 	burstDuration = 700 * time.Millisecond
 	// An operation with a long timeout may queue for 1/longQueueingDivisor of it, in the window and again at a node.
 	longQueueingDivisor = 3
-	// maxForwardedWait is how long a forwarded request waits once congestion has lasted for burstDuration. Its client
-	// would otherwise dial the sources.
+	// maxForwardedWait is how long a forwarded request waits once the sources have answered late for burstDuration. Its client
+	// would otherwise dial them.
 	maxForwardedWait = 5 * time.Millisecond
 )
 
@@ -61,6 +61,9 @@ func (w *windowLimit) getTargetLatency() time.Duration { return 2*w.baseLatency 
 
 // tryStart counts a new operation as in flight, if the limit allows it.
 func (w *windowLimit) tryStart(now time.Time) bool {
+	if now.Sub(w.limitedAt) > burstDuration && w.inFlightCount == 0 {
+		w.limit = 0 // The limit of an earlier congestion must not fail the next burst.
+	}
 	switch {
 	case w.limit > 0:
 	case w.inFlightCount < minCongestedCount:
@@ -78,7 +81,8 @@ func (w *windowLimit) tryStart(now time.Time) bool {
 	return true
 }
 
-// recordEnd removes an operation from those in flight.
+// recordEnd removes an operation from those in flight. A timely answer to a forced start shows that the older operations
+// wait for something other than a queue, and ends the limit.
 func (w *windowLimit) recordEnd(number uint64, isTimely bool) {
 	switch {
 	case number < w.overtakingNumber:
@@ -86,10 +90,16 @@ func (w *windowLimit) recordEnd(number uint64, isTimely bool) {
 	case number < w.forcedNumber:
 		w.olderCount--
 	case isTimely:
+		if number == w.forcedNumber {
+			w.limit = 0
+		}
 		w.inFlightCount, w.olderCount, w.overtakingNumber = w.inFlightCount-w.olderCount, 0, w.forcedNumber
 	}
 	w.inFlightCount--
 }
+
+// isUnanswered reports whether no operation has been answered since the congestion began.
+func (w *windowLimit) isUnanswered() bool { return w.sampledAt.Before(w.congestedAt) }
 
 func (w *windowLimit) hasRoom() bool { return w.limit == 0 || w.inFlightCount < int(w.limit) }
 
@@ -98,6 +108,10 @@ func (w *windowLimit) recordAnswer(now time.Time, latency time.Duration, areSour
 	drift := now.Sub(w.sampledAt) / idleDriftDivisor
 	if areSourcesLoaded {
 		drift = now.Sub(w.sampledAt) / loadedDriftDivisor
+	}
+	if w.limit > 0 && w.isUnanswered() {
+		// The sources may have been unavailable and not slow. A forced start tells which, and other operations wait for its result.
+		w.congestedAt, w.startedAt = now, time.Time{}
 	}
 	w.baseLatency, w.sampledAt = min(latency, w.baseLatency+drift), now
 	headroom := 1 - float64(latency)/float64(w.getTargetLatency())
@@ -154,7 +168,9 @@ func (w *bucketWindow) acquireSlot(ctx context.Context, now, deadline time.Time,
 		w.waiters = list.New()
 	}
 	granted, timeout := make(chan windowSlot, 1), deadline.Sub(now)
-	if isForwarded {
+	if isForwarded && w.isUnanswered() {
+		timeout = min(timeout, burstDuration) // It outlasts the next forced start.
+	} else if isForwarded {
 		timeout = min(timeout, max(maxForwardedWait, burstDuration-now.Sub(w.congestedAt)))
 	}
 	waiter := w.waiters.PushBack(windowWaiter{granted, now})
@@ -210,7 +226,7 @@ func (w *bucketWindow) hasWaiters() bool { return w.waiters != nil && w.waiters.
 func (w *bucketWindow) isSilent() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.sampledAt.Before(w.congestedAt) && w.refusedAt.Before(w.congestedAt)
+	return w.isUnanswered() && w.refusedAt.Before(w.congestedAt)
 }
 
 func (o *operation) areSourcesLoaded(now time.Time) bool {

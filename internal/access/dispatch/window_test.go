@@ -114,3 +114,46 @@ func TestQuietClientThatAForwarderRefusesDialsNoOtherNode(t *testing.T) {
 		})
 	}
 }
+
+// startOutage returns the reads of a forwarder that has offered them for 2 s to a bucket without a quorum, which has then returned.
+func startOutage(t *testing.T, cluster *fakeCluster) (outage *readLoad, read func() error) {
+	const outageDuration, latency = 2 * time.Second, 10 * time.Millisecond
+	dispatcher, endsAt := cluster.createDispatcher(Options{LocalAddress: "h"}), time.Now().Add(outageDuration)
+	cluster.script = func(sent sentRequest) scriptedAnswer {
+		if remaining := endsAt.Sub(sent.sentAt); remaining > 0 {
+			return scriptedAnswer{isSilent: sent.address != "a", delay: remaining + latency}
+		}
+		return scriptedAnswer{delay: latency}
+	}
+	read = func() error {
+		_, err := dispatcher.GetFromSources(t.Context(), cluster.config, "key", GetOptions{})
+		return err
+	}
+	return offerReads(outageDuration, 20*time.Millisecond, read), read
+}
+
+func TestForwarderFailsNoReadThatStartsAfterAnOutage(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		outage, read := startOutage(t, cluster)
+		require.Len(t, offerReads(time.Second, time.Millisecond, read).waitForLatencies(), 1000)
+		outage.reads.Wait()
+	})
+}
+
+func TestLimitOfAnEarlierOverloadFailsNoBurst(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		dispatcher := cluster.createDispatcher(Options{LocalAddress: "h"})
+		read := func() error {
+			_, err := dispatcher.GetFromSources(t.Context(), cluster.config, "key", GetOptions{})
+			return err
+		}
+		require.NoError(t, read())
+		cluster.script = answerFrom(refuseWith(wire.CodeOverloaded), "a", "b", "c")
+		require.Error(t, read())
+		cluster.script = answerFrom(scriptedAnswer{delay: time.Millisecond}, "a", "b", "c")
+		require.NoError(t, read())
+		time.Sleep(10 * time.Second)
+		cluster.script = answerFrom(scriptedAnswer{delay: 10 * time.Millisecond}, "a", "b", "c")
+		require.Len(t, offerReads(5*time.Millisecond, 100*time.Microsecond, read).waitForLatencies(), 50)
+	})
+}

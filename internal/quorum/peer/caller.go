@@ -42,6 +42,7 @@ type Caller struct {
 	commits           commitQueue
 	transferTimeouts  transferTimeouts
 	confirmationCount atomic.Int32
+	stalledRoundCount atomic.Int32
 	backlogBytes      atomic.Int64 // Of all endpoints.
 }
 

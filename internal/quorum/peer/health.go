@@ -57,6 +57,13 @@ func (c *Caller) SelectAvoided(config *routing.Config) routing.Set {
 	return slow | unreachable
 }
 
+func (c *Caller) selectSilent(config *routing.Config) routing.Set {
+	now := time.Now()
+	return config.SelectSources(func(source *routing.Source) bool {
+		return source.NodeID != c.NodeID && c.GetEndpoint(source).IsSilent(now)
+	})
+}
+
 // SelectSilentCellmates returns this node's cellmates in set that the whole cluster should avoid. A cellmate's busy link shows a
 // silence first, and a node that has lost several links accuses no others.
 func (c *Caller) SelectSilentCellmates(config *routing.Config, set routing.Set) (silent routing.Set) {

@@ -29,6 +29,9 @@ const (
 	maxQueuedQueries    = 16 * maxBatchQueries
 	batchTimeout        = time.Second
 	spaceReportLifetime = time.Second
+	// maxStalledRoundCount rounds may wait for a quorum that is silent. Each holds one of the node's admission slots, which
+	// other buckets need.
+	maxStalledRoundCount = 256
 )
 
 // VersionRound describes one round of version queries.
@@ -84,6 +87,12 @@ type versionWaiter struct {
 // Errors are those of Gather, and CodeDiskFull.
 func (c *Caller) CollectVersions(ctx context.Context, round *VersionRound) (consensus.Versions, error) {
 	config, versions := round.Config, round.Known
+	if silent := c.selectSilent(config); silent != 0 && !config.HasQuorum(config.GetPossibleVoters()&^silent) {
+		defer c.stalledRoundCount.Add(-1)
+		if c.stalledRoundCount.Add(1) > maxStalledRoundCount {
+			return versions, DescribeFailure(config, silent, 0, 0, make([]error, len(config.Sources)))
+		}
+	}
 	results := make(chan versionResult, len(config.Sources))
 	sent, answered := versions.Voters|round.Excluded, versions.Voters|round.Excluded
 	sendTo := func(targets routing.Set) {
