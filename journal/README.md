@@ -64,16 +64,29 @@ Each file records one decision.
 These files record runs, profiles and test campaigns.
 
 - [All nodes restart at once](measurements/mass-restart.md)
+- [Background work beside requests](measurements/background-work.md)
+- [Benchmarks of the storage engine](measurements/storage-benchmarks.md)
 - [CPU time of large objects](measurements/large-object-cpu.md)
 - [Cluster size: what grows with the number of nodes](measurements/cluster-size.md)
 - [Credits and rounds](measurements/credits-and-rounds.md)
 - [Fault simulation](measurements/fault-simulation.md)
 - [Fault tests that had been loosened](measurements/loosened-tests.md)
+- [Lag and handover of a standby](measurements/standby-lag.md)
+- [Latency beside a slow source](measurements/slow-source-latency.md)
+- [Latency of watches and webhooks](measurements/watch-latency.md)
+- [Many buckets and many partitions](measurements/many-buckets.md)
+- [Overload](measurements/overload.md)
 - [Pacing on real machines](measurements/pacing-on-real-machines.md)
+- [Packets and peers with cells](measurements/cell-traffic.md)
 - [Promise check](measurements/promise-check.md)
 - [Removing each rule](measurements/rule-removal.md)
 - [Removing each rule against the known losses](measurements/rule-removal-known-losses.md)
+- [Restarts of a cluster and of a zone](measurements/restart-times.md)
+- [Retry storms, reconnects and viral keys](measurements/storms.md)
 - [Runs of earlier builds on real machines](measurements/earlier-real-machine-runs.md)
+- [S3 compatibility](measurements/s3-compatibility.md)
+- [Speed of each operation](measurements/operation-speed.md)
+- [Stalls during events, in simulated time](measurements/event-stalls.md)
 - [The duration of CI](measurements/parallel-ci.md)
 - [The fault-free tail on one-core machines](measurements/tail-latency.md)
 - [The hot path](measurements/hot-path.md)

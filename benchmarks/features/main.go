@@ -1,5 +1,5 @@
 // Features times every object operation through the Go client, S3 and the CLI, on a local cluster of three nodes, and
-// checks every answer. docs/reference/features.md describes its use.
+// checks every answer. journal/measurements/operation-speed.md describes its use.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Massrestart reboots all nodes of a local cluster at once, and times until every bucket has served a read. It also prints
-// what the recovery has cost each node. docs/internals/restarts.md holds the results.
+// what the recovery has cost each node. journal/measurements/restart-times.md holds the results.
 package main
 
 import (

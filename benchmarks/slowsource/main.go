@@ -1,5 +1,5 @@
 // Command slowsource offers one bucket a steady load of each kind of request from each kind of client, checks every
-// answer, and prints the latencies of each interval. The operator slows a source meanwhile. See docs/internals/slow-sources.md.
+// answer, and prints the latencies of each interval. The operator slows a source meanwhile. See journal/measurements/slow-source-latency.md.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Versioning times uploads with and without versioning, and the restore of a deleted bucket, on three local nodes.
-// docs/reference/features.md holds the results.
+// journal/measurements/operation-speed.md holds the results.
 package main
 
 import (

@@ -7,7 +7,7 @@ their responses, then took a process with a cache of 1 MiB to 573 and 606 MB in 
 
 **Fix.** They also share a `membudget.Budget`. After each collection the server sets it to what the buffers hold plus the memory that is
 free below the soft limit. So it also makes room for what no buffer counts, such as buckets, native connections and backfills.
-[Deployment](../../docs/guide/deployment.md#memory) lists what gives way first. While memory is free, every limit is as before.
+[Deployment](../../docs/guide/sizing.md#memory) lists what gives way first. While memory is free, every limit is as before.
 
 Lower fixed limits were rejected: the S3 limits alone sum to 544 MiB, so each kind would have lost most of its memory even on an otherwise idle node.
 

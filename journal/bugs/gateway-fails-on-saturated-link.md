@@ -11,7 +11,7 @@ before a chunk reached its timeout of 3 s.
 **Tried.** A chunk got up to two more timeouts while chunks were in transit with a source that it awaited. The copy then failed after about 10 s, in 5 of 6 runs.
 By the code, each attempt still expires with its first timeout, and is sent again.
 
-Withholding every hedge of a chunk in transit passed the test, but would keep a chunk at a [source](../../docs/internals/slow-sources.md) whose own link is slow.
+Withholding every hedge of a chunk in transit passed the test, but would keep a chunk at a [source](../measurements/slow-source-latency.md) whose own link is slow.
 
 **Fix.** Nothing changes until a chunk and its hedges time out while chunks were in transit for over half of that time. No source is faster then, so the link counts as
 saturated for 30 s. Meanwhile a chunk's timeout is renewed while the link carries chunks, up to 30 s, its attempts outlast the renewals, and it is not hedged

@@ -7,7 +7,7 @@ Found by an independent model-run test of the storage engine.
 **Cause.** The mark proved the disk current, so the node kept its incarnation and voted. A first attempt stopped it when a peer showed a feed position beyond its
 log. That failed, because the node assigns the lost positions again as soon as it imports.
 
-**Fix.** Peers hold [checkpoints](../../docs/guide/snapshots.md#snapshots-with-memory) that advance only with their own answers, so the evidence survives new writes, restarts of the
+**Fix.** Peers hold [checkpoints](../../docs/internals/rules.md#restarts) that advance only with their own answers, so the evidence survives new writes, restarts of the
 process and lost replies. The node exits with an error that names the witness, and starts again as a lost disk. A returning source keeps its writes and supplies them.
 An object that got two contents under one version meanwhile is written again. The original case now returns 503 until the second source is back.
 
@@ -60,4 +60,4 @@ The repair left five cases without a fix: a node that met no witness, undone wri
 a restore shorter than one turn through the witnesses, and forked configs. One attempt (`991948f`) took a higher version with an earlier time for an undone write. With the restored
 node's clock 60 s ahead it undid a put and a delete in 3 of 3 runs, and was reverted: times cannot tell an undone write from its successor.
 
-A restored node now [does not vote](../../docs/guide/snapshots.md), so it forks nothing. The repair and its tests were deleted in `0f594cf`; the checkpoints stay.
+A restored node now [does not vote](../../docs/internals/rules.md#restarts), so it forks nothing. The repair and its tests were deleted in `0f594cf`; the checkpoints stay.

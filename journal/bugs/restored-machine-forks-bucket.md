@@ -1,6 +1,6 @@
 # A machine that is restored with its memory can fork a bucket
 
-[R18](../../docs/guide/snapshots.md) now prevents the fork, and the merge that this entry describes was deleted in `0f594cf`. The claim below that no fix exists was wrong:
+[R18](../../docs/internals/rules.md#restarts) now prevents the fork, and the merge that this entry describes was deleted in `0f594cf`. The claim below that no fix exists was wrong:
 the rollback breaks the node's connections, which a pause does not.
 
 The merge repaired the fork once the two sides met, with the exceptions below. Found by a review of [the detection of such restores](machine-restored-with-memory.md), and reproduced in the simulation only.
@@ -18,7 +18,7 @@ If the system bucket is on other nodes, A and C learn the moves from it, and not
 
 **No fix prevents the fork.** The second side reaches no witness, so the proof in the entry above applies: it cannot tell this run from one in which it must replace B.
 
-**Fix.** [Three steps](../../docs/guide/snapshots.md#snapshots-with-memory) repair it. A config's record in the directory has a hash in its version, so the feed shows one side
+**Fix.** [Three steps](../../docs/internals/rules.md#restarts) repair it. A config's record in the directory has a hash in its version, so the feed shows one side
 that its version has a second config, and that side raises its version by R2. The other side's sources are then removed. Each finds that its config history
 contradicts that of the new set, and writes its entries and chunks there before it discards them.
 

@@ -88,7 +88,7 @@ beyond the noise (2,550 to 2,960 against 2,470 to 3,330 operations per core-seco
 
 ## Whole clusters
 
-These runs used `benchmarks/run-pinned` ([docs/internals/overload.md](../../docs/internals/overload.md)): three nodes on one core, 1,000 clients that
+These runs used `benchmarks/run-pinned` ([journal/measurements/overload.md](../measurements/overload.md)): three nodes on one core, 1,000 clients that
 retry at once and ignore throttles, and 201 buckets. **Each row is one run, not alternated with its predecessor, at load
 averages of 10 to 100.** The same core served 3,000 to 9,000 operations/s depending on the other work, so only large
 differences count, and no change was measured in isolation from the earlier ones.

@@ -15,7 +15,7 @@ a move lengthened the period of the peer exchange and the commit interval.
 ## Each change
 
 "Before" is `2ea5ae83`. Three figures are alternating runs on an idle machine; the others are single runs on four cores of a busy one.
-`docs/internals/background.md` has the commands.
+`journal/measurements/background-work.md` has the commands.
 
 | Change | Measure | Before | After |
 |---|---|---|---|

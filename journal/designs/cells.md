@@ -3,7 +3,7 @@
 ## Problem
 At the same load per server, the main job's tail grew fourfold from 18 to 270 one-core servers. An operation cost 11 packets, and packets
 saturate such a machine. Each node confirmed reads with about 110 peers, so hardly any two messages shared a packet.
-[docs/internals/cells.md](../../docs/internals/cells.md) has the rules that came out of this.
+[docs/internals/load.md](../../docs/internals/load.md#cells) has the rules that came out of this.
 
 ## Earlier attempts
 [Pairs without pacing](placement-scatter.md) saved 13% of the packets, because queries and answers still travelled apart.
@@ -44,7 +44,7 @@ and automatic pacing. The phones were half as many, at twice the rate. Three alt
 of them saturated 32 cores, with and without cells, and those runs show nothing. On 30, cells cut the writes to peers from 4.1 to 3.4 per operation. But requests rose from 1.20 to 1.45,
 probably because quiet clients derive their hedge delay from the round trip, which on loopback is far below that interval.
 At 25 operations a second and without pacing, 30 processes made 4.7 writes to peers per operation, and the median one called 11 peers a second. 100 saturated the five cores
-of that run. On 32 cores, packets, messages and CPU time per node were [flat from 30 to 270 processes](../../docs/internals/cells.md#figures).
+of that run. On 32 cores, packets, messages and CPU time per node were [flat from 30 to 270 processes](../measurements/cell-traffic.md).
 
 **Why the median node of 18 called 16 peers.** It is not its reads. In a second it also sends 8 heartbeats, 2 checkpoints, up to 12 announcements, and third copies and forwarded requests.
 Each of these has a rate that does not depend on the cluster's size, so they reach nearly all of 17 peers, and 13.5 of 269 at a twelfth of that load.

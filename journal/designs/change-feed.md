@@ -71,7 +71,7 @@ The second round of a watch's start was not removed. Webhooks are tested on real
 
 ## Measurements
 
-[The page](../../docs/reference/watch.md#speed) has the method. The floor of the latency is half the round interval of 20 ms plus one round; with three fsyncs per write, five runs had a median of 11.6 ms and a p99 of 26 ms. In a sixth
+[The page](../measurements/watch-latency.md) has the method. The floor of the latency is half the round interval of 20 ms plus one round; with three fsyncs per write, five runs had a median of 11.6 ms and a p99 of 26 ms. In a sixth
 run the host withheld 283 CPU seconds. The uploads' p99 was then 430 ms and the events' 200 ms, and the run without a watcher failed.
 
 With one fsync per write, 5 of 18 runs with a consumer had an upload p99 of 20 to 63 ms instead of 8, and none of the 6 without one, which always ran first. Two of the five had a failing webhook, which

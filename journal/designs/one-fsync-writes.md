@@ -2,7 +2,7 @@
 
 Ordering every write by R7 fixed real losses, and made an upload take four peer rounds and three fsyncs in sequence: the promise, the
 accepted value and the entry. It cost 4.8 times the CPU time of `2fac5f8`, and writes timed out from 650 ms per fsync.
-[Writes](../../docs/internals/writes.md) states the rules that replace that path. This file has the coordinator's side.
+[Writes](../../docs/internals/rules.md#one-fsync) states the rules that replace that path. This file has the coordinator's side.
 
 ## Options
 

@@ -2,7 +2,7 @@
 
 **Problem.** A bucket lived on three servers. The main job's hottest bucket draws 24,000 operations a second, an estimated seven
 times what three one-core machines serve, and the largest bucket at real sizes does not fit a disk.
-[docs/internals/partitions.md](../../docs/internals/partitions.md) has the rules.
+[docs/internals/rules.md](../../docs/internals/rules.md#buckets-and-partitions) has the rules.
 
 ## How a split is represented
 

@@ -1,7 +1,7 @@
 # Peer health and hedges
 
 **Problem.** On 18 one-core servers the main job had a read / write p99 of 82 / 153 ms, but 193 / 516 ms beside the silent server, and a stall of 787 ms.
-Clients and peers had five formulas for a hedge delay. [docs/internals/health.md](../../docs/internals/health.md) has the rules that replaced them.
+Clients and peers had five formulas for a hedge delay. [docs/internals/load.md](../../docs/internals/load.md#slow-and-silent-nodes) has the rules that replaced them.
 
 **Method.** A temporary patch printed the attempts of each slow operation, in three settings:
 
@@ -35,7 +35,7 @@ for about 5 s, probably by the host. That hit the first old run's pause, whose f
 | before | 53 / 77; 80 / 163 | 77 / 146, 197; 91 / 191, 247 | 61 / 169, 217; 85 / 145, 181 | 94 / 218; 65 / 94 |
 | after | 47 / 80; 49 / 85; 336 / 598 | 69 / 103, 172; 65 / 92, 135; 416 / 741, 695 | 67 / 92, 124; 64 / 112, 133; 69 / 96, 130 | 80 / 170; 54 / 127; 65 / 94 |
 
-`retry-storm.toml` as in [Storms](../../docs/internals/storms.md), with 80,000 clients on nine pinned nodes and all changes, three alternating runs:
+`retry-storm.toml` as in [Storms](../measurements/storms.md), with 80,000 clients on nine pinned nodes and all changes, three alternating runs:
 
 | | affected read / write p99, ms | longest stall, ms | requests per operation |
 |---|---|---|---|

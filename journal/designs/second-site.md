@@ -57,5 +57,5 @@ Each rule was removed alone, and the scripted tests of two clusters were run.
 
 ## Measurements
 
-[The page](../../docs/guide/standby.md#speed) has those of the replication. A verification alternates with catch-ups, so it is slow when the standby has little spare capacity.
+[The page](../measurements/standby-lag.md) has those of the replication. A verification alternates with catch-ups, so it is slow when the standby has little spare capacity.
 An import of 6,007 objects with 303 MiB took 5.9 s from MinIO and 4.8 s from SeaweedFS, once each. The store and three nodes shared three cores and a tmpfs.

@@ -1,7 +1,7 @@
 # Slow sources
 
 **Problem.** A source with a slow disk or a lossy link must not set its bucket's latency. The simulation said that it does not, but there
-every client is connected to every node. [docs/internals/slow-sources.md](../../docs/internals/slow-sources.md) has the method and the current figures.
+every client is connected to every node. [journal/measurements/slow-source-latency.md](../measurements/slow-source-latency.md) has the method and the current figures.
 
 On five real one-core machines, app servers, listings, large objects and S3 were fine. Phones were not. Read p99 in ms over 10 s intervals after the first,
 one run of each build, not alternated:

@@ -49,4 +49,4 @@ Any failure after an attempt that may have run is now an unknown outcome: `TestR
 ## A restore on more cores
 
 One attempt gave no figure. `benchmarks/versioning --uploads 0 --size 1000` at `f6e6ff1c`, on 32 cores and ext4, was stopped after 190 s, before the writes, the deletes and the dry run had finished.
-The VM's CPUs waited 1,117 s in all for a contended host. The only figure for a million keys remains that of `docs/reference/features.md`.
+The VM's CPUs waited 1,117 s in all for a contended host. The only figure for a million keys remains that of `journal/measurements/operation-speed.md`.

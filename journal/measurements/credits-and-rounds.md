@@ -7,7 +7,7 @@ With phones as clients, an overload lowered goodput for 3 to 9 s, and accepted r
 
 ## Method
 
-`workloads/overload-one-core.toml`, with the command in [Overload](../../docs/internals/overload.md#four-cores). Three nodes share one core, and
+`workloads/overload-one-core.toml`, with the command in [Overload](overload.md#four-cores). Three nodes share one core, and
 `cpu.all=off` slows their encryption, so that three generator cores can offer 6 to 10 times the capacity. The VM had other load, and
 the same core served 1,100 to 1,650 operations a second. Each node logged its queue, rounds and throttles four times a second.
 **Each row is one run, in the order given, and holds all earlier changes.** The last section has the alternating runs.
@@ -94,7 +94,7 @@ The whole product had 1,254, of which 477 were durations. That count includes si
 
 ## Alternating runs
 
-Levels are commit 268b443f. The credits' commits also hold other changes of the same day. The setups are those of [Overload](../../docs/internals/overload.md) and [S3](../../docs/reference/s3.md#overload).
+Levels are commit 268b443f. The credits' commits also hold other changes of the same day. The setups are those of [Overload](overload.md) and [S3](overload.md#s3).
 
 | Load | Policy | Mean goodput/s | Worst second | Median read | Success in the third second after | Others served |
 |---|---|---|---|---|---|---|

@@ -94,7 +94,7 @@ I expected early hedges to hide the stalls. Their packets cost what they gain. A
 
 **Asking two sources at once.** App servers sent an unconfirmed read to one source and a ping to another, and waited for both. That bounds the gain, since no versions were compared.
 The read p50 / p90 / p99 fell from 5.9 / 14.1 / 34 to 4.8 / 11.8 / 32 ms, with 0.8 fewer packets per operation and 2 points less CPU time. Phones and S3 clients cannot use it.
-It was not built: it hardly moves the p99, and a client's connection has no [proof of continuity](../../docs/guide/snapshots.md), so a machine that resumed from a snapshot could vote in a read.
+It was not built: it hardly moves the p99, and a client's connection has no [proof of continuity](../../docs/internals/rules.md#restarts), so a machine that resumed from a snapshot could vote in a read.
 
 **Routing around machines that stall.** Each node reported in its responses how late it read its peers' requests on average. Clients and coordinators left a source whose figure was over twice another's.
 With three of 17 servers stopped for about 15 ms seven times a second, those got half as many reads and queries, and the reads above 20 ms fell from 0.79 to 0.53% (median slot). The p99 stayed at 18 ms.

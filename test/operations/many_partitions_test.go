@@ -19,7 +19,7 @@ import (
 var partitionCount = flag.Int("partitions", 32, "partitions of the bucket in TestStaleClientsOfManyPartitions")
 var objectCount = flag.Int("partition-objects", 640, "objects in each bucket of TestStaleClientsOfManyPartitions")
 
-// The test also logs the figures in docs/guide/operations.md.
+// The test also logs the figures in journal/measurements/many-buckets.md.
 func TestStaleClientsOfManyPartitions(t *testing.T) {
 	c := startCluster(t, 6)
 	const whole, split = "bucket-000", "bucket-001"

@@ -80,7 +80,7 @@ func (c *testCluster) readAdmissionMetrics(nodeIDs []routing.NodeID) (lines []st
 	return lines
 }
 
-// waitForIdleNodes returns once nodeIDs have handled no client's request for the 2 s after which docs/internals/overload.md expects
+// waitForIdleNodes returns once nodeIDs have handled no client's request for the 2 s after which journal/measurements/overload.md expects
 // normal service. The requests of stopped clients are still in sockets and queues, so an overload outlasts its clients.
 func (c *testCluster) waitForIdleNodes(nodeIDs []routing.NodeID) {
 	const recoveryDuration = 2 * time.Second

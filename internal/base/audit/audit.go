@@ -10,7 +10,7 @@ import (
 // OutcomeOK is the Outcome of a request that has succeeded.
 const OutcomeOK = "ok"
 
-// Record describes one request. docs/reference/audit.md lists the fields.
+// Record describes one request. docs/guide/security.md lists the fields.
 type Record struct {
 	Protocol      string         `json:"protocol"`
 	Operation     string         `json:"operation"`

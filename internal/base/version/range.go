@@ -7,7 +7,7 @@ import (
 )
 
 // A cluster version numbers the messages between nodes and the format of their data directories together.
-// docs/guide/upgrades.md has the rules for a new one.
+// CONTRIBUTING.md has the rules for a new one.
 const (
 	MinCluster = 4
 	maxCluster = 4

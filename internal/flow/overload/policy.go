@@ -1,5 +1,5 @@
 // Package overload decides which requests a saturated node serves, and which connections may send. It does no I/O and
-// reads no clock: every method that needs the time takes it. docs/internals/overload.md describes the rules.
+// reads no clock: every method that needs the time takes it. docs/internals/load.md describes the rules.
 package overload
 
 import (

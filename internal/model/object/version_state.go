@@ -9,7 +9,7 @@ import "slices"
 const VersionStateAttribute = ReservedAttributePrefix + "version"
 
 // VersionState describes the S3 version that an entry holds. The state of a key's entry, its head, also decides which
-// archive rows are versions of the key (docs/reference/versioning.md).
+// archive rows are versions of the key (docs/internals/rules.md).
 type VersionState struct {
 	// ID is the Version of the write that created the version. It is zero in the head of a key without versions.
 	ID        Version

@@ -1,5 +1,5 @@
 // Package archive keeps the noncurrent versions of a key in archive rows, and reads them under the key's entry, its head
-// (docs/reference/versioning.md). A coordinator calls it before it replaces a head.
+// (docs/internals/rules.md). A coordinator calls it before it replaces a head.
 package archive
 
 import (

@@ -14,7 +14,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// This file runs the operations on the S3 versions of a key (docs/reference/versioning.md).
+// This file runs the operations on the S3 versions of a key (docs/internals/rules.md).
 
 // addsVersion reports whether the write of request adds a version. A probe has no digest, so no entry matches its token.
 func addsVersion(config *routing.Config, request *wire.TokenRequest) bool {

@@ -1,5 +1,5 @@
 // Package admission runs requests on reusable goroutines in order of priority, and refuses those that would wait too
-// long. docs/internals/protocol.md describes the policy, and journal/designs/admission-policy.md the alternatives.
+// long. docs/internals/load.md describes the policy, and journal/designs/admission-policy.md the alternatives.
 package admission
 
 import (

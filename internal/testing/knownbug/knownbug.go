@@ -1,4 +1,4 @@
-// Package knownbug marks a test as an expected failure, for a bug in the README's known issues.
+// Package knownbug marks a test as an expected failure, for a bug in docs/reference/known-issues.md.
 //
 // The test asserts its set-up as usual, so that an error there fails it. It passes only the check of the broken promise to
 // this package:
@@ -33,7 +33,7 @@ type Test interface {
 func ExpectFailure(test Test, title string, check func(require.TestingT)) {
 	test.Helper()
 	if !runCheck(test, title, check) {
-		test.Fatalf("known issue %q did not show: remove its mark, and its entry in README.md", title)
+		test.Fatalf("known issue %q did not show: remove its mark, and its entries in README.md and docs/reference/known-issues.md", title)
 	}
 }
 

@@ -1,5 +1,5 @@
 // Package simulation runs production nodes and clients inside testing/synctest, on a simulated network, simulated disks
-// and skewed clocks. Its tests are seeded random fault schedules and scripted interleavings; docs/reference/guarantees.md
+// and skewed clocks. Its tests are seeded random fault schedules and scripted interleavings; docs/internals/testing.md
 // describes the fault model and what is checked. Nothing imports it.
 package simulation
 

@@ -152,7 +152,7 @@ func TestFailedSurvivorSyncNeedsExplicitSurvivor(t *testing.T) {
 	})
 }
 
-// The runbook "Every copy is lost" of docs/guide/recovery.md.
+// The runbook "Every copy is lost" of docs/guide/forced-recovery.md.
 func TestBucketWithoutCopiesIsDeletedThroughEmptyNode(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.waitForRegistration()

@@ -212,7 +212,7 @@ func TestSeedsThatHaveFailed(t *testing.T) {
 	runSeeds(t, []uint64{178, 255, 414, 572}, runOptions{hasFullVoters: true})
 }
 
-// TestSeedRange is the long search. See docs/reference/guarantees.md.
+// TestSeedRange is the long search. See docs/internals/testing.md.
 func TestSeedRange(t *testing.T) {
 	if *seedRange == "" {
 		t.Skip("neither -seeds nor SIMULATION_SEEDS is set")

@@ -1,7 +1,9 @@
 # Speed of each operation
 
+These runs are of commit `ffbbc8b0` or earlier ones.
+
 `benchmarks/features` times every object operation through the Go client, S3 and the CLI, and compares every body and listing that
-it reads. It keeps 8 operations in flight, so the small sizes show latency. [Performance](performance.md) has the capacity.
+it reads. It keeps 8 operations in flight, so the small sizes show latency. [Performance](../../docs/reference/performance.md) has the capacity.
 
 ```sh
 export CGO_ENABLED=0
@@ -16,7 +18,7 @@ taskset -c 8-23 ./features --binary $PWD/reelstore --server-cpus 0,1,2,3,4,5,6,7
 | Caches | 16 MiB per node, less than the data, except for the CLI's small objects. "From disk" first evicts the logs from the page cache. |
 | Go, CLI | TLS. The CLI starts one process per operation. |
 | S3 | aws-sdk-go-v2 over HTTP to one node. Uploads carry a SHA-256 and a CRC32. Parts have 8 MiB. |
-| Writes | That commit predates [ordered writes](../internals/writes.md). Relative to `2fac5f8`, which does too, puts, copies and deletes of 6.7 KB now run at 0.8 to 1.0 times the rate, conditional puts at 1.7 to 2.2, multipart uploads at 0.85 and DeleteObjects at 0.6. |
+| Writes | That commit predates [ordered writes](../../docs/internals/rules.md#one-fsync). Relative to `2fac5f8`, which does too, puts, copies and deletes of 6.7 KB now run at 0.8 to 1.0 times the rate, conditional puts at 1.7 to 2.2, multipart uploads at 0.85 and DeleteObjects at 0.6. |
 | Ranges | A quarter of the object, at most 256 KiB |
 
 ## Objects per second
@@ -60,7 +62,7 @@ The lowest and highest of three runs. The program also prints latency and server
 
 ## Versioning
 
-`go run ./benchmarks/versioning --binary PATH` measures [versioned buckets](versioning.md). Here its three nodes and the Go client shared three cores, with the data on tmpfs.
+`go run ./benchmarks/versioning --binary PATH` measures [versioned buckets](../../docs/reference/versioning.md). Here its three nodes and the Go client shared three cores, with the data on tmpfs.
 
 | measure | result | target |
 |---|---|---|
@@ -73,5 +75,5 @@ The lowest and highest of three runs. The program also prints latency and server
 - A multipart upload of a small object takes 20 ms, against 2.8 ms for a put. It needs several fsyncs in sequence.
 - Starting the CLI takes about 14 ms of each command.
 - A large get through the Go client costs a node about twice the CPU time of one through plain HTTP. Encryption takes a third of it.
-- A large get from the disk costs two to three times the CPU time of a cached one through S3. [Direct reads](../../journal/designs/large-objects.md#first-read-of-a-chunk) did not help.
+- A large get from the disk costs two to three times the CPU time of a cached one through S3. [Direct reads](../designs/large-objects.md#first-read-of-a-chunk) did not help.
 - The 67 MB reads through S3 vary up to fivefold between runs. The cause is not known.

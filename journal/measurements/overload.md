@@ -1,28 +1,6 @@
 # Overload
 
-What a cluster does with more load than it can serve, and where it misses its targets. [Protocol](protocol.md#admission) has the
-server's rules, [S3](../reference/s3.md#overload) the gateway's, and [Storms](storms.md) silent servers, reconnects and viral keys.
-
-## Protections
-
-| Threat | Protection |
-|---|---|
-| A backlog that hides in sockets and unsent replies | A node works in *rounds* of 20 to 40 ms, whose size it measures. The rest waits in one fair queue. Peers go first, then forwarded and started work. Native and S3 requests take turns, and so do buckets. |
-| More requests than capacity | Once a backlog has stood for 150 to 300 ms, the queue is held at 30 to 60 ms of the measured service rate. A burst or a pause of the machine refuses nothing. |
-| Refusals that cost as much as answers | A connection loses its *credit* with an answer or a refusal. This *throttles* it: its client refuses requests itself until the credit returns. |
-| One hot or slow bucket | Only that bucket is throttled. |
-| Retries and hedges | They are marked, and refused first. A client has a budget of a tenth of its requests. |
-| Clients that ignore throttles | They get no answer and stay unread. A node with 1,500 connections resets them if their packets still delay the others. |
-| Sources that cannot even refuse | Once a bucket's latency has risen by 200 ms, each client and forwarder limits its reads and token requests in flight to it. The excess fails as overloaded, or as unavailable if nothing is answered. |
-| Handshakes | A node with 1,500 connections accepts 40 more a second and core while it throttles. Peers and the command line are exempt, if the network preserves DSCP marks. A client keeps its last connection. |
-| Dials that evict other clients | At its [connection limit](protocol.md#connection-limits) a node evicts recently used connections only at a bounded rate, and answers further dials with *busy*. |
-| Starved backfill | One background request starts every 20 ms at least. A move that writes outpace [takes more, and then limits them](../guide/operations.md#moves-under-load). |
-
-Throttles shed whole connections, so under a long overload a phone is served for a while and then refused for up to 30 s.
-A bulk client should set a timeout above 10 s. Its requests then queue for about 1 s at a node, and it tolerates a rise in latency of a third of its timeout.
-
-`internal/flow/overload` makes these decisions without I/O, and states the reason for each of its constants. Its tests run a tenfold overload in
-virtual time, for 400 and 10,000 requests a second, 100 and 10,000 connections, and round trips of 0 and 20 ms.
+These runs are of commit `ffbbc8b0` or earlier ones.
 
 ## Figures
 
@@ -84,5 +62,18 @@ Three nodes at 30% of a core each were stopped for 50 to 100 ms, about every 0.7
 - **Two seconds after the end, up to 0.5% of the requests still fail.**
 - **Clients that ignore throttles** cost a node a read for every request, and lose 1 to 2% of their requests to other buckets.
 
-`TestMoveAndRepairFinishUnderOverload` checks that moves and repair go on. [journal/measurements/credits-and-rounds.md](../../journal/measurements/credits-and-rounds.md) and
-[journal/designs/admission-policy.md](../../journal/designs/admission-policy.md) hold the alternatives that were tried.
+`TestMoveAndRepairFinishUnderOverload` checks that moves and repair go on. [journal/measurements/credits-and-rounds.md](credits-and-rounds.md) and
+[journal/designs/admission-policy.md](../designs/admission-policy.md) hold the alternatives that were tried.
+
+## S3
+
+**S3 misses the targets of 90% goodput and of fast answers.** On the machine and objects of [Overload](#four-cores), 150 clients with `protocol = "s3"`
+and `retry = "immediate"` offered 11,000 requests a second for 8 s. Closed-loop clients got 2,510 in one run. `workloads/s3-overload.toml` is such a load for a larger machine.
+
+| Goodput: mean, worst second | Share of the capacity | Median read | Success in the three seconds after |
+|---|---|---|---|
+| 1,950, 1,530 | 78%, 61% | 1.2 s | 75, 99.1, 100% |
+| 2,090, 1,740 | 83%, 69% | 1.1 s | 83, 99.8, 100% |
+| 2,100, 1,940 | 84%, 77% | 0.9 s | 80, 100, 100% |
+
+An HTTP client cannot be throttled, and a refusal costs nearly as much as an answer, so requests wait instead.

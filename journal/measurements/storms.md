@@ -1,20 +1,12 @@
-# Storms
+# Retry storms, reconnects and viral keys
 
-What 80,000 clients see when a server goes silent, when they all connect at once, and when one key or bucket is hot.
-[Overload](overload.md) covers more load than the cluster can serve.
+These runs are of commit `ffbbc8b0` or earlier ones.
 
-| Storm | What bounds it |
-|---|---|
-| A server goes silent | A request [hedges](health.md) once for free, and replies name the silent node. Further retries need a budget of a tenth of the client's requests, and wait with jitter. |
-| Retries and hedges meet a busy node | They are marked, and [refused first](protocol.md#admission). |
-| All clients connect at once | A client dials only for a request, and nodes [pace handshakes](protocol.md#connection-limits). |
-| One key or bucket is hot | Cache nodes and splits. Until they act, only that bucket is throttled. |
-
-A hot bucket gets cache nodes within seconds, and then [splits](../guide/operations.md#automatic-splits-and-moves) until its sources are no busier
+A hot bucket gets cache nodes within seconds, and then [splits](../../docs/guide/operations.md#automatic-splits-and-moves) until its sources are no busier
 than the other nodes. A single viral key cannot be split, and keeps its cache nodes. All rows below were measured with unsplit buckets.
 
 TLS is on, every answer was checked, no promise was violated and no node died. Each row is one run. The figures are those of the
-[affected requests](../reference/bench.md#the-report). A stall is an upper bound, since each shard sees only its own completions. Requests per operation
+[affected requests](../../docs/reference/bench.md#the-report). A stall is an upper bound, since each shard sees only its own completions. Requests per operation
 include pings, and compare all buckets in the second before the event with the affected ones during it. A write takes two requests, so the floor is 1.06.
 
 ## One machine
@@ -40,7 +32,7 @@ START_DELAY=22 taskset -c 9-21 benchmarks/run-pinned out 0,1,2,3,4,5,6,7,8 13 \
 | | 223 / 245 ms | 372 ms | 100% | 1.11 to 1.53 |
 | `cold-start`, without `--warmup` | 42 / 55 ms | 117 ms | 100% | 1.42 |
 
-† These three runs are the only ones on this page with the current [failure detection](health.md).
+† These three runs are the only ones on this page with the current [failure detection](../../docs/internals/load.md#slow-and-silent-nodes).
 
 Clients connect on their next request, so both connection storms begin at about 6,000 handshakes a second. The largest node used 357 MB,
 with a 256 MiB cache.
@@ -70,7 +62,7 @@ and leave 2.2 s after the load falls. The merged history of 170,000 operations h
 
 ## Real machines
 
-36 servers with one core and 6 generators with four, of the kind that [Real machines](../reference/scale.md) describes. Their traffic goes through
+36 servers with one core and 6 generators with four, of the kind that [Real machines](../../docs/reference/scale.md) describes. Their traffic goes through
 tunnels that use their own cores, and their speeds differ by up to 2x. The warm-up took 36 s, and the silent server was stopped for 10 s.
 Each of 18 shards checked its own history, and there was no read-back. The runs used commit a950475, and the second viral one 2b21a87 with relays from
 12 cache nodes on. Both predate the last changes to admission, accepts and the connection pool.

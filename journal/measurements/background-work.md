@@ -1,33 +1,6 @@
-# Background work
+# Background work beside requests
 
-Transfers between sources, compaction and scrubbing share one budget of processor time on each node (`internal/flow/background`).
-It has no settings. `cluster limits --bandwidth` can [bound transfers](../guide/operations.md) further.
-
-## The budget
-
-| requests use | background work may use |
-|---|---|
-| nothing | every processor |
-| 25% | 70% |
-| 50% | 40% |
-| over 62%, or they queue for 8 ms | 25%, which is guaranteed |
-
-- Work runs in *slices* of 0.5 ms, and the node polls the network between two. On a saturated node slices grow, up to 10 ms, to keep the guarantee.
-- The connections that carry large objects, also those of clients, poll the other connections every 0.2 ms, and let their requests go first.
-- A slice is charged the CPU time of its thread, so waits for the disk cost nothing. The next slice of any task waits until that debt is repaid.
-- The node's utilization excludes the charged time. So a move does not make the node batch its packets, start cache nodes or split partitions.
-
-| work | charged but does not wait |
-|---|---|
-| a transfer, on both nodes | while it must [gain on its bucket's writes](../guide/operations.md#moves-under-load); a small page; the system bucket |
-| a flush of the index | always |
-| a compaction of the index | from 8 sublevels in level 0, or 28 after an import; while a commit waits for a flush |
-| log compaction, sweeping, scrubbing | with less than a tenth of the disk free |
-
-Log compaction also leaves the disk idle for the requests' share of the time, and the scrubber reads at most 16 MiB/s.
-
-A transfer has three batches of 256 entries in flight, or three chunks. While each takes under 200 ms it has twelve chunks, and a refill twelve batches.
-A source reads these chunks past the page cache.
+These runs are of commit `ffbbc8b0` or earlier ones.
 
 ## Measurements
 

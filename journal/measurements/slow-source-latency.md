@@ -1,22 +1,6 @@
-# Slow sources
+# Latency beside a slow source
 
-A source with a slow disk or a bad link is avoided like [a silent one](health.md). It goes on receiving writes, and serves again once it is fast.
-
-| what is slow | what happens |
-|---|---|
-| A peer's confirmation, scan or fetch | The coordinator asks the fastest peer first, and hedges to the third source. |
-| One copy of a write | The write ends at a quorum. |
-| A copy that is 64 MiB further behind than all others | The coordinator sends it no more bodies while the rest form a quorum, even if the copy is its own. The copy pulls them from the [change feed](architecture.md#change-feed). |
-| A source, for a client with several connections | The client prefers faster sources, and [hedges](health.md). Once the other sources find it slow, their replies name it as unreachable. |
-| The only node of a phone, source or forwarder | The node's peers report it as slow. It then names itself as unreachable and fails pings, so the phone dials another node. |
-
-## Slow-node reports
-
-Twice a second, each node compares its peers' mean latencies, for version queries and for writes apart. A latency is high if it is
-above 15 ms and four times the median peer's. After three high ones in a row, the node reports that to the peer, until about six normal ones have passed.
-
-A node with reports from two peers logs `slow-node state changed` and sends its clients away. It ignores reports for 6 s after its CPU was
-75% busy or its requests queued, because that is [overload](overload.md). A slowness that most peers share marks no node.
+These runs are of commit `ffbbc8b0` or earlier ones.
 
 ## Measurements
 
