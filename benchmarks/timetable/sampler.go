@@ -16,7 +16,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/base/netdevice"
 )
 
-const samplesPerWrite = 3
+const samplesPerWrite = 5
 
 // sampler reads the counters of this machine.
 type sampler struct {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/app/server"
 	"github.com/reelhouse/reelstore/internal/tools/workload/report"
 )
 
@@ -160,6 +161,9 @@ func (r *run) printMachines() {
 			formatRange(func(m *machine) float64 { return m.Probe.DiskBytesPerSecond / 1e6 }),
 			formatRange(func(m *machine) float64 { return float64(m.MaxMemoryBytes) / 1e6 }))
 	})
+	largest := selectHighest(r.servers, 1, func(m *machine) float64 { return float64(m.MaxMemoryBytes) })[0]
+	fmt.Fprintf(r.output, "\nThe largest server, %s, peaked at %.0f MB above the default cache size of %.0f MB.\n",
+		largest.Name, float64(largest.MaxMemoryBytes-server.DefaultCacheSize)/1e6, server.DefaultCacheSize/1e6)
 }
 
 func (r *run) visitRoles(visit func(role string, machines []*machine)) {

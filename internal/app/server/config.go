@@ -25,6 +25,9 @@ import (
 	"github.com/reelhouse/reelstore/internal/storage"
 )
 
+// DefaultCacheSize is the default of Config.CacheSize.
+const DefaultCacheSize = 256 << 20
+
 // Config holds the settings of one server. Each field has a flag, and a key in the TOML file that is named after it.
 type Config struct {
 	NodeID          string
@@ -93,7 +96,7 @@ func (c *Config) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Var((*pathValue)(&c.KeyFile), "tls-key-file", "PEM private key `file` of --tls-cert-file")
 	flags.BoolVar(&c.IsPlainHTTPAllowed, "allow-plain-http", false, "serve HTTP without TLS beyond loopback, as behind a proxy")
 
-	c.CacheSize = 256 << 20
+	c.CacheSize = DefaultCacheSize
 	flags.Var(&c.CacheSize, "cache-size", "memory for cached objects and index blocks")
 	flags.DurationVar(&c.EraseDeadline, "erase-deadline", storage.DefaultEraseDeadline, "time within which the bytes of deleted objects leave the disk")
 	flags.Var(&c.DiskCapacity, "disk-capacity", "most space that the node uses of a disk that it shares; 0 for the whole disk")

@@ -25,7 +25,7 @@ const (
 
 const (
 	describeTimeout      = 5 * time.Second
-	joinTimeout          = time.Minute
+	joinTimeout          = 15 * time.Second // A repeated join keeps the progress of the previous one.
 	registrationInterval = 10 * time.Millisecond
 	fanOutConcurrency    = 128
 	fanOutRetryDelay     = 500 * time.Millisecond

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	// controlPollSpacing is the time between two polls of the control bucket by all waiting processes together.
 	controlPollSpacing     = 5 * time.Millisecond
 	minControlPollInterval = 50 * time.Millisecond
+	// injectorPollFactor slows the polls of the inject phase, which needs the plan only by the time of the first fault.
+	injectorPollFactor = 3
 )
 
 // controlBucket passes values between the processes of a run, through a bucket of the cluster under test. Nothing polls
@@ -31,13 +34,15 @@ type controlBucket struct {
 	shard        Shard
 	pollInterval time.Duration
 	logf         func(format string, arguments ...any)
+	// abandonedShards were not ready in time. No later stage waits for them.
+	abandonedShards []int
 }
 
 // openControlBucket sets r.control if the run has several processes. Shard 0 creates the bucket.
 func (r *run) openControlBucket(ctx context.Context) error {
 	isInjector, processCount := r.hasPhase(PhaseInject), r.Shard.Count
 	if isInjector {
-		processCount = len(r.nodes)
+		processCount = injectorPollFactor * len(r.nodes)
 	} else if r.Target.Cluster == nil || r.Shard.Count == 1 && !r.HasExternalFaults {
 		return nil
 	}
@@ -100,8 +105,14 @@ func (c *controlBucket) gatherShards(ctx context.Context, stage string, deadline
 	if c.shard.Index > 0 {
 		return c.putValue(ctx, stage+"/"+strconv.Itoa(c.shard.Index), true)
 	}
+	_, err := c.waitForShards(ctx, stage, 0, deadline)
+	return err
+}
+
+// waitForShards returns once at most maxMissingCount shards have not reported stage. missing lists them, also after an error.
+func (c *controlBucket) waitForShards(ctx context.Context, stage string, maxMissingCount int, deadline time.Time) (missing []int, err error) {
 	prefix := c.keyPrefix + stage + "/"
-	return c.pollUntil(ctx, deadline, func() error {
+	err = c.pollUntil(ctx, deadline, func() error {
 		page, err := c.store.List(ctx, c.name, prefix, "", wire.MaxListLimit)
 		if err != nil {
 			return fmt.Errorf("list %s/%s: %w", c.name, prefix, err)
@@ -110,17 +121,18 @@ func (c *controlBucket) gatherShards(ctx context.Context, stage string, deadline
 		for _, item := range page.Items {
 			isListed[item.Key] = true
 		}
-		var missing []int
+		missing = nil
 		for index := 1; index < c.shard.Count; index++ {
-			if !isListed[prefix+strconv.Itoa(index)] {
+			if !isListed[prefix+strconv.Itoa(index)] && !slices.Contains(c.abandonedShards, index) {
 				missing = append(missing, index)
 			}
 		}
-		if len(missing) > 0 {
+		if len(missing) > maxMissingCount {
 			return fmt.Errorf("%d shards have not reported %q, among them %v", len(missing), stage, missing[:min(len(missing), 10)])
 		}
 		return nil
 	})
+	return missing, err
 }
 
 // waitAtBarrier returns once all shards have reached stage.

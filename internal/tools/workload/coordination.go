@@ -18,13 +18,17 @@ const (
 	endKey         = "end"
 	outcomeKey     = "outcome"
 
+	readyStage = "ready"
 	// readyTimeout is how long a shard waits for the preloads of the others.
 	readyTimeout = 6 * time.Hour
+	// Once at most one in shardsPerStraggler shards is not ready, shard 0 waits only for stragglerTimeout.
+	shardsPerStraggler = 20
+	stragglerTimeout   = 3 * time.Minute
 	// startNoticePollCount poll intervals lie between the publication of the plan and the warm-up.
 	startNoticePollCount = 3
 	// Shard 0 takes planningTime to revise the plan, and as long again for every bucketsPerPlanningTime buckets.
 	planningTime           = time.Second
-	bucketsPerPlanningTime = 5000
+	bucketsPerPlanningTime = 2500
 )
 
 // sharedTimeline is the plan, or after the load its outcome. Buckets are named by their index.
@@ -70,9 +74,12 @@ func (r *run) agreeOnPlan(ctx context.Context) (start time.Time, err error) {
 		if err := r.checkRoundIsNew(ctx); err != nil {
 			return start, err
 		}
-		if err := r.control.gatherShards(ctx, "ready", time.Now().Add(readyTimeout)); err != nil {
+		if err := r.waitForReadyShards(ctx); err != nil {
 			return start, err
 		}
+	}
+	if err := r.resumePolicy(); err != nil {
+		return start, err
 	}
 	if isShared && r.Shard.Index > 0 {
 		return r.receivePlan(ctx, planKey, r.StartAt)
@@ -90,6 +97,23 @@ func (r *run) agreeOnPlan(ctx context.Context) (start time.Time, err error) {
 		err = r.publishFinalPlan(ctx, start)
 	}
 	return start, errors.Join(err, r.control.putValue(ctx, planKey, r.exportTimeline(start)))
+}
+
+// waitForReadyShards lets the run continue without a few shards that have failed. It then does not count, but has figures.
+func (r *run) waitForReadyShards(ctx context.Context) error {
+	c := r.control
+	if r.Shard.Index > 0 {
+		return c.gatherShards(ctx, readyStage, time.Time{})
+	}
+	if missing, err := c.waitForShards(ctx, readyStage, r.Shard.Count/shardsPerStraggler, time.Now().Add(readyTimeout)); err != nil || len(missing) == 0 {
+		return err
+	}
+	missing, err := c.waitForShards(ctx, readyStage, 0, time.Now().Add(stragglerTimeout))
+	if err != nil && ctx.Err() == nil {
+		c.abandonedShards = missing
+		r.addProblem("the load started although %v", err)
+	}
+	return ctx.Err()
 }
 
 func (r *run) publishFinalPlan(ctx context.Context, start time.Time) error {

@@ -53,13 +53,27 @@ func (r *run) lowerSplitLimit(ctx context.Context) (restore func() error, err er
 		return restore, err
 	}
 	setLimit := func(objectCount int64) error {
-		ctx := context.WithoutCancel(ctx) // An interrupted run restores the limit too.
-		return retryUntilTimeout(ctx, func() error {
-			_, err := r.admin.UpdateLimits(ctx, adminapi.LimitsRequest{SplitObjects: &objectCount})
-			return err
-		})
+		return r.updateLimits(ctx, adminapi.LimitsRequest{SplitObjects: &objectCount})
 	}
 	return sync.OnceValue(func() error { return setLimit(0) }), setLimit(adminapi.DefaultSplitObjects / earlySplitDivisor)
+}
+
+// pausePolicy stops automatic splits and moves by load until r.resumePolicy is called. Otherwise the rate of the preload, not
+// that of the workload, would decide the partitions and their nodes.
+func (r *run) pausePolicy(ctx context.Context) error {
+	setPaused := func(isPaused bool) error {
+		return r.updateLimits(ctx, adminapi.LimitsRequest{AreSplitsDisabled: &isPaused, AreLoadMovesDisabled: &isPaused})
+	}
+	r.resumePolicy = sync.OnceValue(func() error { return setPaused(false) })
+	return setPaused(true)
+}
+
+func (r *run) updateLimits(ctx context.Context, request adminapi.LimitsRequest) error {
+	ctx = context.WithoutCancel(ctx) // An interrupted run restores the limits too.
+	return retryUntilTimeout(ctx, func() error {
+		_, err := r.admin.UpdateLimits(ctx, request)
+		return err
+	})
 }
 
 // checkClusterIsNew protects other buckets from the lower limit, since partitions never merge.
@@ -68,14 +82,14 @@ func (r *run) checkClusterIsNew(status *adminapi.Status) error {
 	for _, target := range r.listLargeBuckets() {
 		ownCount += target.group.ObjectCount / earlySplitDivisor
 	}
-	if limits := &status.Limits; status.ObjectCount > int64(ownCount) || limits.SplitObjects != 0 || limits.AreSplitsDisabled {
-		return fmt.Errorf("--split-early needs an empty cluster with the default limits for splits; it has %d objects, split_objects is %d and auto-split is %t",
-			status.ObjectCount, limits.SplitObjects, !limits.AreSplitsDisabled)
+	if limits := &status.Limits; status.ObjectCount > int64(ownCount) || limits.SplitObjects != 0 || limits.AreSplitsDisabled || limits.AreLoadMovesDisabled {
+		return fmt.Errorf("--split-early needs an empty cluster with the default limits for splits and moves; it has %d objects, split_objects is %d, auto-split is %t and auto-move is %t",
+			status.ObjectCount, limits.SplitObjects, !limits.AreSplitsDisabled, !limits.AreLoadMovesDisabled)
 	}
 	return nil
 }
 
-// splitEarly loads the first objects of the large buckets, and returns when those have split and the limit is restored.
+// splitEarly loads the first objects of the large buckets, and returns when those have split, the limit is restored and the policy is paused.
 func (r *run) splitEarly(ctx context.Context, transfer *bulkTransfer, restoreLimit func() error) (err error) {
 	large := r.listLargeBuckets()
 	for _, target := range large {
@@ -86,7 +100,7 @@ func (r *run) splitEarly(ctx context.Context, transfer *bulkTransfer, restoreLim
 		}
 	}
 	if r.Shard.Index == 0 {
-		err = cmp.Or(r.waitForEarlySplits(ctx, large), restoreLimit())
+		err = cmp.Or(r.waitForEarlySplits(ctx, large), restoreLimit(), r.pausePolicy(ctx))
 	}
 	if err == nil && r.control != nil {
 		err = r.control.broadcastValue(ctx, earlySplitsKey, new(true), time.Now().Add(creationTimeout))

@@ -39,8 +39,8 @@ func TestLargeBucketSplitsBeforeMostOfItsPreload(t *testing.T) {
 	defer r.pool.Close()
 	require.NoError(t, retryUntilTimeout(t.Context(), func() error {
 		limits, err := r.admin.UpdateLimits(t.Context(), adminapi.LimitsRequest{})
-		if err == nil && limits.SplitObjects != 0 {
-			return wire.NewError(wire.CodeUnavailable, "split_objects is still %d", limits.SplitObjects)
+		if err == nil && (limits.SplitObjects != 0 || limits.AreSplitsDisabled || limits.AreLoadMovesDisabled) {
+			return wire.NewError(wire.CodeUnavailable, "the limits are still %+v", limits)
 		}
 		return err
 	}))

@@ -28,6 +28,8 @@ const (
 	outageEndKey   = "outage-end"
 	// maxOutageDuration ends an outage that includes the control bucket.
 	maxOutageDuration = 15 * time.Second
+	// readBackBarrierTimeout is how long shard 0 waits for the read-backs of the other shards.
+	readBackBarrierTimeout = 5 * time.Minute
 )
 
 // plannedOutage names the nodes whose inject phase waits for outageStartKey.
@@ -98,7 +100,7 @@ func (r *run) testLocalOutage(ctx context.Context) error {
 
 // testExternalOutage lets the inject phase stop two of the planned nodes, once all shards have read their keys back.
 func (r *run) testExternalOutage(ctx context.Context) error {
-	if err := r.control.gatherShards(ctx, "read-back", time.Now().Add(completionTimeout)); err != nil || r.Shard.Index > 0 {
+	if err := r.control.gatherShards(ctx, "read-back", time.Now().Add(readBackBarrierTimeout)); err != nil || r.Shard.Index > 0 {
 		return err
 	} else if r.outage == nil {
 		return errors.New("no outage was planned")

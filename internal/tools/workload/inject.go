@@ -44,7 +44,7 @@ func (r *run) injectFaults(runCtx context.Context) error {
 	})
 	r.logf("The load starts at %d. This process injects %d faults.", start.Unix(), len(r.events))
 	r.loadStart.Store(&start)
-	ctx, cancel := context.WithDeadline(runCtx, start.Add(r.workload.Duration.Duration+completionTimeout))
+	ctx, cancel := context.WithDeadline(runCtx, r.getCompletionDeadline())
 	var observers sync.WaitGroup
 	defer observers.Wait()
 	defer cancel()

@@ -3,6 +3,7 @@ package workload
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -18,6 +19,8 @@ func (r *run) performPhases(ctx context.Context) (err error) {
 	if r.hasPhase(PhaseInject) {
 		return r.injectFaults(ctx)
 	}
+	r.resumePolicy = func() error { return nil }
+	defer func() { err = errors.Join(err, r.resumePolicy()) }()
 	if r.hasPhase(PhasePreload) {
 		err = r.preloadObjects(ctx)
 	}
@@ -43,7 +46,7 @@ func (r *run) performPhases(ctx context.Context) (err error) {
 	if err == nil && r.hasPhase(PhaseVerify) && r.Target.Cluster != nil {
 		err = r.compareAllCopies(ctx, healedAt)
 	}
-	if err == nil && load != nil {
+	if ctx.Err() == nil && load != nil { // A failed comparison leaves the figures of the load valid.
 		r.finishLoad(ctx, load)
 	}
 	if err == nil && r.hasPhase(PhaseVerify) {

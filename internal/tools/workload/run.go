@@ -43,6 +43,8 @@ type run struct {
 	watchers           sync.WaitGroup
 	requestedMoveCount atomic.Int64
 	recoveries         sync.WaitGroup // Calls of measureRecovery.
+	// resumePolicy ends the pause of automatic splits and moves by load, if splitEarly has started one. It may be called repeatedly.
+	resumePolicy func() error
 
 	// Unset unless the target is a reelstore cluster. The pool carries everything but the clients' requests.
 	nodes       []clusterfile.Node

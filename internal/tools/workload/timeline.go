@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,10 +16,9 @@ import (
 )
 
 const (
-	// completionTimeout is how long after the end of the load a move, drain or recovery may take.
-	completionTimeout  = 5 * time.Minute
-	movingPollInterval = 25 * time.Millisecond
-	idlePollInterval   = time.Second
+	defaultCompletionTimeout = 5 * time.Minute
+	movingPollInterval       = 25 * time.Millisecond
+	idlePollInterval         = time.Second
 	// remotePollInterval replaces shorter intervals in a run on several machines, where a poll takes capacity from the load.
 	remotePollInterval = 100 * time.Millisecond
 	// idlePollSpacing is the least time between two polls of the partitions whose moves have ended, on average.
@@ -51,7 +51,7 @@ func (r *run) runTimeline(runCtx context.Context, groups [][]*client) {
 }
 
 func (r *run) getCompletionDeadline() time.Time {
-	return r.loadStart.Load().Add(r.workload.Duration.Duration + completionTimeout)
+	return r.loadStart.Load().Add(r.workload.Duration.Duration + cmp.Or(r.workload.CompletionTimeout.Duration, defaultCompletionTimeout))
 }
 
 // getPlannedEnd returns the end of an event. Without a duration, most last to the end of the load.

@@ -50,6 +50,8 @@ type Workload struct {
 	MaxSendLag Duration `toml:"max_send_lag"`
 	// ConditionalCompetitors further puts race each conditional put, on the same condition.
 	ConditionalCompetitors int `toml:"conditional_competitors"`
+	// CompletionTimeout is how long after the end of the load a move, split, drain or recovery may take. 0 means 5 minutes.
+	CompletionTimeout Duration `toml:"completion_timeout"`
 	// DiscardTimeout is how long the read-back waits for the deletion of the outgoing copies.
 	DiscardTimeout Duration      `toml:"discard_timeout"`
 	Cluster        Cluster       `toml:"cluster"`

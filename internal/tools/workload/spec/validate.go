@@ -61,7 +61,7 @@ func (v *validator) requireOneOf(field, value string, choices ...string) {
 func (w *Workload) Validate() error {
 	v := new(validator)
 	v.requireDurations(map[string]Duration{"duration": w.Duration, "warmup": w.Warmup, "timeout": w.Timeout, "discard_timeout": w.DiscardTimeout,
-		"max_send_lag": w.MaxSendLag})
+		"max_send_lag": w.MaxSendLag, "completion_timeout": w.CompletionTimeout})
 	v.requireCondition(w.Duration.Duration > 0, "duration", "expected a positive duration such as \"30s\"")
 	requireRange(v, "rate", w.Rate, 0, maxRate)
 	v.requireCondition(w.IsClosedLoop == (w.Rate == 0), "rate", "expected either a positive rate or closed_loop = true")
