@@ -36,6 +36,9 @@ const (
 	sustainedDuration = 15 * time.Second
 	shortDuration     = 3 * time.Second
 	followUpPeriod    = 30 * time.Second
+	// lastingLoadDuration is how long a bucket must have had requests before its copies move for load. An import visits
+	// one bucket after another, and would have left each before its move could end.
+	lastingLoadDuration = 30 * time.Second
 	// moveCooldown is how long a partition stays after a move, whoever started that.
 	moveCooldown = time.Minute
 )
@@ -63,8 +66,8 @@ func (p *pass) planPolicy(mayMove bool) {
 
 // planLoad splits and moves the partitions of overloaded nodes.
 func (p *pass) planLoad(mayMove bool) {
-	previous := p.memory.overloadedSince
-	p.memory.overloadedSince = map[routing.NodeID]time.Time{}
+	previous, previousLoadedSince := p.memory.overloadedSince, p.memory.loadedSince
+	p.memory.overloadedSince, p.memory.loadedSince = map[routing.NodeID]time.Time{}, map[routing.PartitionID]time.Time{}
 	if p.limits.SplitLoad == 0 && !p.hasBusyNode() {
 		return
 	}
@@ -74,6 +77,11 @@ func (p *pass) planLoad(mayMove bool) {
 		return
 	}
 	p.countMoves()
+	for _, config := range p.Configs {
+		if p.loads[config.PartitionID] > 0 {
+			p.memory.loadedSince[config.GetBucketID()] = cmp.Or(previousLoadedSince[config.GetBucketID()], p.Now)
+		}
+	}
 	for _, node := range p.listOverloadedNodes(previous) {
 		if p.moveCounts[node.NodeID] > 0 { // This pass has given it a transfer.
 			continue
@@ -220,7 +228,7 @@ func (p *pass) splitBusiest(node *overloadedNode, minLoad float64) bool {
 
 // moveForLoad moves the node's copy of config's partition if another node can take its load.
 func (p *pass) moveForLoad(node *overloadedNode, config *routing.Config) bool {
-	if !p.isIdle(config) || p.isAtLimit(node.NodeID) || p.hasEndedWithin(config.Move, moveCooldown) {
+	if !p.isIdle(config) || p.isAtLimit(node.NodeID) || p.isTooEarlyToMove(config) {
 		return false
 	}
 	destination := p.findLoadDestination(node, config)
@@ -233,10 +241,15 @@ func (p *pass) moveForLoad(node *overloadedNode, config *routing.Config) bool {
 	return true
 }
 
-// isWaitingToMove reports whether a move will relieve node once its partition has finished another, or the cooldown after it.
+// isTooEarlyToMove reports whether config's partition has just moved, or its bucket has had requests only briefly.
+func (p *pass) isTooEarlyToMove(config *routing.Config) bool {
+	return p.hasEndedWithin(config.Move, moveCooldown) || p.Now.Sub(p.memory.loadedSince[config.GetBucketID()]).Abs() < lastingLoadDuration
+}
+
+// isWaitingToMove reports whether a move will relieve node once its partition has finished another, or it is no longer too early.
 func (p *pass) isWaitingToMove(node *overloadedNode, mayMove bool) bool {
 	return mayMove && slices.ContainsFunc(node.configs, func(config *routing.Config) bool {
-		return (p.isTaken[config.PartitionID] || config.IsMoving() || p.hasEndedWithin(config.Move, moveCooldown)) && p.findLoadDestination(node, config) != nil
+		return (p.isTaken[config.PartitionID] || config.IsMoving() || p.isTooEarlyToMove(config)) && p.findLoadDestination(node, config) != nil
 	})
 }
 

@@ -127,7 +127,7 @@ func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
 		decisions.planRebalance(current)
 	}
 	if p.memory.dropExpiredSearches(time.Now()); time.Since(p.passedAt) > maxPassInterval { // Another node has led since.
-		p.memory.overloadedSince = nil
+		p.memory.overloadedSince, p.memory.loadedSince = nil, nil
 	}
 	decisions.planPolicy(current == nil)
 	p.startSearches(ctx, snapshot, decisions.queries)

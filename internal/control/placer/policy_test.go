@@ -259,6 +259,27 @@ func TestMainJobIsBalancedWithinThreeMinutesAndStaysSo(t *testing.T) {
 	}
 }
 
+func TestImportOfOneBucketAfterAnotherMovesNothing(t *testing.T) {
+	const concurrency, stepCount = 40, 15
+	runModel(t, 36, func(m *model) {
+		var bucketIDs []routing.PartitionID
+		for range concurrency * stepCount {
+			bucketIDs = append(bucketIDs, m.addBucket(modelBucket{}))
+		}
+		for imported := range slices.Chunk(bucketIDs, concurrency) {
+			for _, load := range []float64{0.5 * nodeCapacity, 0} {
+				for _, bucketID := range imported {
+					m.buckets[bucketID].load = load
+				}
+				if load > 0 {
+					m.runFor(20 * time.Second)
+				}
+			}
+		}
+		assert.Zero(m, m.moveCount)
+	})
+}
+
 func TestSuddenlyHotBucketIsSpreadWithinAMinute(t *testing.T) {
 	runModel(t, 24, func(m *model) {
 		m.addBucket(modelBucket{load: 10 * nodeCapacity})

@@ -59,7 +59,8 @@ type pointSearch struct {
 type policyMemory struct {
 	searches        map[searchKey]*pointSearch
 	overloadedSince map[routing.NodeID]time.Time
-	relievedAt      time.Time // Of the last split or move by load.
+	loadedSince     map[routing.PartitionID]time.Time // By bucket: since when every pass has seen requests for it.
+	relievedAt      time.Time                         // Of the last split or move by load.
 	plannedAt       time.Time
 	hasWork         bool      // At plannedAt.
 	undersizedAt    time.Time // When every partition was last found within the size limit.

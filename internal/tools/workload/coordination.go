@@ -48,10 +48,11 @@ type sharedEvent struct {
 
 type sharedMove struct {
 	moveOutcome
-	Bucket   int
-	Keys     routing.Interval
-	From, To string
-	At       time.Duration
+	Bucket      int
+	Keys        routing.Interval
+	From, To    string
+	At          time.Duration
+	PartitionID routing.PartitionID
 }
 
 // sharedPartition is a partition whose config has changed since shard 0 started.
@@ -229,7 +230,8 @@ func (r *run) exportTimeline(start time.Time) *sharedTimeline {
 	for _, event := range r.events {
 		shared := sharedEvent{eventOutcome: event.eventOutcome, Node: event.node, DrainedNodes: event.drainedNodes}
 		for _, move := range event.moves {
-			shared.Moves = append(shared.Moves, sharedMove{move.moveOutcome, move.bucket.index, move.keys, move.from, move.to, move.at})
+			shared.Moves = append(shared.Moves, sharedMove{move.moveOutcome, move.bucket.index, move.keys, move.from, move.to, move.at,
+				move.getPartition().configs.getNewest().PartitionID})
 		}
 		timeline.Events = append(timeline.Events, shared)
 	}
@@ -257,7 +259,7 @@ func (r *run) importTimeline(timeline *sharedTimeline) error {
 				return errDifferentWorkload
 			}
 			event.moves = append(event.moves, &plannedMove{bucket: buckets[move.Bucket], keys: move.Keys, from: move.From, to: move.To, at: move.At,
-				ended: make(chan struct{}), moveOutcome: move.moveOutcome})
+				ended: make(chan struct{}), partitionID: move.PartitionID, moveOutcome: move.moveOutcome})
 		}
 	}
 	for _, shared := range timeline.Changed {

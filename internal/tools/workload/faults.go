@@ -19,7 +19,10 @@ const (
 	externalFaultSlack = 5 * time.Second
 	// minProbeFailureCount consecutive probes without an answer tell a node that is down from a busy one.
 	minProbeFailureCount = 3
+	externalFaultDetail  = ", injected from outside"
 )
+
+var errForeignFault = errors.New("the fault is due on the node of another process")
 
 // performFault takes a node down and brings it back. If another process does that, it only observes it.
 func (r *run) performFault(ctx context.Context, event *plannedEvent) error {
@@ -29,7 +32,9 @@ func (r *run) performFault(ctx context.Context, event *plannedEvent) error {
 	event.Detail = event.node
 	if event.Node == spec.BackfillSource {
 		if err := r.waitForHalfway(ctx, event); err != nil {
-			event.End = event.Start
+			if event.End = event.Start; errors.Is(err, errForeignFault) {
+				return nil
+			}
 			return err
 		}
 	}
@@ -61,13 +66,15 @@ func (r *run) performFault(ctx context.Context, event *plannedEvent) error {
 }
 
 // waitForHalfway blocks until the pending copy holds half of the partition. On a local cluster it sets event.node to the
-// node from which that copy pulls; elsewhere other processes rely on the planned node.
+// node from which that copy pulls; elsewhere to the outgoing one, on which the other processes rely.
 func (r *run) waitForHalfway(ctx context.Context, event *plannedEvent) error {
 	move := event.moves[0]
 	for {
-		if source, fraction := r.readBackfillProgress(ctx, move); source != "" && fraction >= 0.5 {
-			if r.Target.Local != nil {
+		if source, outgoing, fraction := r.readBackfillProgress(ctx, move); source != "" && fraction >= 0.5 {
+			if event.node = outgoing; r.Target.Local != nil {
 				event.node = source
+			} else if r.FaultNodeID != "" && outgoing != r.FaultNodeID {
+				return errForeignFault
 			}
 			event.Detail = fmt.Sprintf("%s, with %.0f%% of %s backfilled from %s", event.node, 100*fraction, move, source)
 			if fraction >= 1 {
@@ -83,14 +90,15 @@ func (r *run) waitForHalfway(ctx context.Context, event *plannedEvent) error {
 	}
 }
 
-// readBackfillProgress returns the node from which the move's destination pulls, or "", and how much it holds, as a
-// fraction of the preloaded objects.
-func (r *run) readBackfillProgress(ctx context.Context, move *plannedMove) (source string, fraction float64) {
+// readBackfillProgress returns the node from which the move's destination pulls, or "", the node that it replaces, and how
+// much it holds, as a fraction of the preloaded objects.
+func (r *run) readBackfillProgress(ctx context.Context, move *plannedMove) (source, outgoing string, fraction float64) {
 	reply, err := r.inspectCopy(ctx, move.getPartition(), findNode(r.nodes, move.to).Address)
 	if err != nil {
-		return "", 0
+		return "", "", 0
 	}
-	return string(reply.Progress.BackfillSource), float64(reply.ObjectCount) / float64(max(move.bucket.estimateObjectCount(reply.Config.Interval), 1))
+	return string(reply.Progress.BackfillSource), string(reply.Config.Move.From),
+		float64(reply.ObjectCount) / float64(max(move.bucket.estimateObjectCount(reply.Config.Interval), 1))
 }
 
 // awaitExternalFault lets shard 0 confirm that the declared fault happened, since a run without it would prove nothing.
@@ -100,10 +108,10 @@ func (r *run) awaitExternalFault(ctx context.Context, event *plannedEvent) error
 	if r.Shard.Index > 0 {
 		return r.sleepUntil(ctx, end)
 	}
-	event.Detail = event.node + ", injected from outside"
 	if event.Node == spec.BackfillSource {
 		return r.observeBackfillFault(ctx, event)
 	}
+	event.Detail = event.node + externalFaultDetail
 	for !r.isNodeDown(ctx, findNode(r.nodes, event.node).Address) {
 		if clock.Sleep(ctx, remotePollInterval) != nil || r.getTime() > event.End+int64(externalFaultSlack) {
 			event.DownUpTo = event.DownFrom
@@ -116,11 +124,17 @@ func (r *run) awaitExternalFault(ctx context.Context, event *plannedEvent) error
 
 // observeBackfillFault measures the times of an external fault, which depend on the progress of the move.
 func (r *run) observeBackfillFault(ctx context.Context, event *plannedEvent) error {
-	move, address, loadEnd := event.moves[0], findNode(r.nodes, event.node).Address, r.convertOffset(r.workload.Duration.Duration)
+	move := event.moves[0]
+	select {
+	case <-move.accepted:
+	case <-move.ended:
+	}
+	event.node, event.Detail = move.from, move.from+externalFaultDetail
+	address, loadEnd := findNode(r.nodes, event.node).Address, r.convertOffset(r.workload.Duration.Duration)
 	lastSource, fraction := "", 0.0
 	for failureCount := 0; failureCount < minProbeFailureCount; {
 		probedAt := r.getTime()
-		source, progress := r.readBackfillProgress(ctx, move)
+		source, _, progress := r.readBackfillProgress(ctx, move)
 		if failureCount == 0 {
 			fraction = max(fraction, progress)
 		}

@@ -110,6 +110,9 @@ func (g *moveGroup) performMove(ctx context.Context, move *plannedMove) error {
 		started, err := r.admin.MoveBucket(ctx, request)
 		if err == nil && started.Move != nil {
 			move.RequestedAt, move.AcceptedAt = requestedAt, started.Move.RequestedAt.UnixNano()
+			if move.accepted != nil {
+				close(move.accepted)
+			}
 			if started.End != keys.End {
 				err = errors.Join(r.refreshBucket(ctx, move.bucket), moveChildren(started.End))
 			}
@@ -121,6 +124,13 @@ func (g *moveGroup) performMove(ctx context.Context, move *plannedMove) error {
 		}
 		switch config := target.configs.getNewest(); {
 		case config.IsMoving() || config.IsSplitting():
+		case move.accepted != nil && config.FindSource(request.From) == nil && config.FindSource(request.To) == nil &&
+			findZoneSource(config, r.nodes, move.from) != "":
+			// The cluster has moved the copy since the plan. The fault finds this move by its destination.
+			move.from = findZoneSource(config, r.nodes, move.from)
+			request.From = routing.NodeID(move.from)
+			address := findNode(r.nodes, move.from).Address
+			r.watchers.Go(func() { r.watchCopy(ctx, target, address, move.at, move.ended) })
 		case config.FindSource(request.From) == nil || config.FindSource(request.To) != nil:
 			return g.replanMoves(ctx, move, keys)
 		case code != wire.CodeConflict:
@@ -147,7 +157,7 @@ func (r *run) watchMove(ctx context.Context, move *plannedMove, watchers *sync.W
 func waitForMoveEnd(ctx context.Context, move *plannedMove, firstVersion uint64) (err error) {
 	for ; err == nil; err = clock.Sleep(ctx, movingPollInterval) {
 		for _, seen := range move.getPartition().configs.listConfigs() {
-			if seen.Version < firstVersion || seen.IsMoving() || string(seen.Move.From) != move.from && move.AcceptedAt == 0 {
+			if seen.Version < firstVersion || seen.IsMoving() || string(seen.Move.To) != move.to && move.AcceptedAt == 0 {
 				continue
 			}
 			if move.EndedAt = seen.seenAt; seen.Move.AbortReason != "" {

@@ -51,6 +51,10 @@ type plannedMove struct {
 	at       time.Duration
 	previous *plannedMove  // Of the same partition.
 	ended    chan struct{} // Closed by shard 0.
+	// accepted is nil unless a fault interrupts the move. Shard 0 closes it once from is final.
+	accepted chan struct{}
+	// partitionID is set only in a plan that shard 0 has sent.
+	partitionID routing.PartitionID
 	moveOutcome
 }
 
@@ -206,7 +210,7 @@ func (p *planner) planEvents(workload *spec.Workload) ([]*plannedEvent, error) {
 			for move.previous != nil {
 				move = move.previous
 			}
-			event.moves, event.node = []*plannedMove{move}, move.from
+			event.moves, event.node, move.accepted = []*plannedMove{move}, move.from, make(chan struct{})
 		}
 	}
 	return events, nil
@@ -219,6 +223,16 @@ func findNode(nodes []clusterfile.Node, nodeID string) *clusterfile.Node {
 		return &nodes[index]
 	}
 	return nil
+}
+
+// findZoneSource returns the node of a source of config in the zone of nodeID, or "".
+func findZoneSource(config *routing.Config, nodes []clusterfile.Node, nodeID string) string {
+	for index := range config.Sources {
+		if source := &config.Sources[index]; source.Zone == findNode(nodes, nodeID).Zone {
+			return string(source.NodeID)
+		}
+	}
+	return ""
 }
 
 func convertBool(isTrue bool) float64 {
