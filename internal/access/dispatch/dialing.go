@@ -47,11 +47,9 @@ func (m *usageMeter) recordBurst(now time.Time, interval time.Duration, burstCou
 }
 
 // recordDemand counts a request that could have used a connection to target, and reports whether such requests are frequent.
+// A busy forwarder needs every node sooner or later, and first contact between two machines can take seconds, so it dials at once.
 func (d *Dispatcher) recordDemand(target *server, now time.Time) (isFrequent bool) {
-	if d.options.LocalAddress != "" { // A connection between nodes costs packets even while it is idle.
-		return target.demand.recordRequest(now, frequentInterval)
-	}
-	return target.demand.recordRequest(now, nodeDemandInterval)
+	return d.options.LocalAddress != "" || target.demand.recordRequest(now, nodeDemandInterval)
 }
 
 // planConnections decides whether the operation prefers any healthy connection to a new one, and starts the

@@ -78,28 +78,43 @@ func (c *largeCluster) Send(address string, request rpc.Request, done func(rpc.R
 	time.AfterFunc(testLatency, func() { done(response, nil) })
 }
 
+// sendReads resets routeCounts, and reads random buckets at rate reads a second.
+func (c *largeCluster) sendReads(t *testing.T, dispatcher *Dispatcher, rate, seconds int) {
+	for _, config := range c.configs {
+		dispatcher.AdvanceConfig(config)
+	}
+	c.mutex.Lock()
+	c.routeCounts = routeCounts{}
+	c.mutex.Unlock()
+	for range rate * seconds {
+		_, err := dispatcher.Get(context.Background(), strconv.Itoa(rand.N(len(c.configs))), "key", GetOptions{})
+		require.Equal(t, wire.CodeNotFound, wire.GetCode(err), err)
+		time.Sleep(time.Second/time.Duration(rate) - testLatency)
+	}
+}
+
 // An app server of the main job sends 185 requests a second, so each of 900 nodes gets one in 5 s.
 func TestBusyClientConnectsToAllNodesOfALargeCluster(t *testing.T) {
 	const nodeCount, rate = 900, 185
 	bubble.Run(t, func(t *testing.T) {
 		cluster := createLargeCluster(t, nodeCount)
 		dispatcher := New(Options{Transport: cluster, Seeds: []string{"0"}, ConnectionLimit: 2 * nodeCount})
-		for _, config := range cluster.configs {
-			dispatcher.AdvanceConfig(config)
-		}
-		sendReads := func(seconds int) {
-			cluster.mutex.Lock()
-			cluster.routeCounts = routeCounts{}
-			cluster.mutex.Unlock()
-			for range rate * seconds {
-				_, err := dispatcher.Get(context.Background(), strconv.Itoa(rand.N(len(cluster.configs))), "key", GetOptions{})
-				require.Equal(t, wire.CodeNotFound, wire.GetCode(err), err)
-				time.Sleep(time.Second/rate - testLatency)
-			}
-		}
-		sendReads(120)
-		sendReads(10)
+		cluster.sendReads(t, dispatcher, rate, 120)
+		cluster.sendReads(t, dispatcher, rate, 10)
 		require.Greater(t, cluster.routeCounts.cell, 0.99*10*rate, "%+v", cluster.routeCounts)
 		require.Greater(t, len(cluster.isConnected), nodeCount*99/100, "two nodes of each cell serve all reads, but not once one of them fails")
+	})
+}
+
+// A server of the main job forwards 65 reads a second, so each of 900 nodes gets one in 14 s.
+func TestBusyForwarderConnectsToAllNodesInTheBackground(t *testing.T) {
+	const nodeCount, rate = 900, 65
+	bubble.Run(t, func(t *testing.T) {
+		cluster := createLargeCluster(t, nodeCount)
+		dispatcher := New(Options{Transport: cluster, LocalAddress: "forwarder"})
+		cluster.sendReads(t, dispatcher, rate, 90)
+		cluster.sendReads(t, dispatcher, rate, 30)
+		require.Less(t, cluster.routeCounts.dialed, 0.002*30*rate, "%+v", cluster.routeCounts)
+		require.Greater(t, cluster.routeCounts.cell, 0.995*30*rate, "%+v", cluster.routeCounts)
 	})
 }

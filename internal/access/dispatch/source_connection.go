@@ -13,7 +13,7 @@ const (
 	// The third forwarded request within forwardedInterval starts the connection. Their extra packets equal those of a handshake.
 	forwardedBurst    = 3
 	forwardedInterval = 30 * time.Second
-	// maxDialedLoad is the load from which a source gets no such connection: three quarters of its CPU time.
+	// maxDialedLoad is the load from which a source gets no such connection: seven eighths of its CPU time.
 	maxDialedLoad = 96
 )
 
