@@ -56,8 +56,9 @@ func (c *Caller) SendCommits() {
 	c.commits.mutex.Unlock()
 	for nodeID, batch := range batches {
 		for notices := range slices.Chunk(batch.notices, maxBatchNotices) {
-			request := rpc.Request{Method: wire.MethodCommit, Header: wire.Encode(&wire.CommitRequest{Notices: notices}), Timeout: DefaultTimeout, IsDeferrable: true}
-			c.GetTransport(nodeID).Send(batch.address, request, func(rpc.Response, error) {})
+			request := rpc.Request{Method: wire.MethodCommit, Header: wire.Encode(&wire.CommitRequest{Notices: notices}), Timeout: DefaultTimeout,
+				IsDeferrable: true, IsOneWay: true, Recipient: rpc.Recipient{NodeHash: wire.HashNodeID(nodeID)}}
+			c.Transport.Send(c.Addresses.Resolve(nodeID, batch.address), request, func(rpc.Response, error) {})
 		}
 	}
 }

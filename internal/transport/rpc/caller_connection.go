@@ -166,7 +166,7 @@ func (c *callerConnection) dialServer(ctx context.Context) (*link, error) {
 	return link, nil
 }
 
-// sendRequest calls done later exactly if it returns nil. It returns net.ErrClosed if the connection is closed.
+// sendRequest calls done exactly if it returns nil. It returns net.ErrClosed if the connection is closed.
 func (c *callerConnection) sendRequest(request *Request, done func(Response, error)) error {
 	now := getTimestamp()
 	deadline := now + c.pool.scaleTimeout(min(request.Timeout, 24*time.Hour), now)
@@ -180,6 +180,13 @@ func (c *callerConnection) sendRequest(request *Request, done func(Response, err
 		return nil
 	}
 	isAlone := len(c.calls) == 0
+	output := frame{kind: kindRequest, method: request.Method, isRetry: request.IsRetry, isDeferrable: request.IsDeferrable,
+		deadline: deadline, header: request.Header, body: request.Body, buffer: request.Buffer, recipient: request.Recipient, account: &c.byteAccount}
+	if request.IsOneWay && c.callee.Load() != nil { // Any other connection would answer the input with a heartbeat.
+		c.enqueueAndUnlock(output, isAlone)
+		done(Response{IsLocal: true}, nil)
+		return nil
+	}
 	if c.link != nil && !c.isOwedInput() {
 		c.waitingSince = now
 	}
@@ -187,8 +194,8 @@ func (c *callerConnection) sendRequest(request *Request, done func(Response, err
 	c.calls[c.lastID] = outstandingCall{done: done, sentAt: now, deadline: deadline, method: request.Method, flow: request.Flow, hasHeader: len(request.Header) > 0}
 	c.usedAt = now
 	c.scheduleTimer(min(deadline, now+c.pool.options.SilenceTimeout))
-	c.enqueueAndUnlock(frame{kind: kindRequest, method: request.Method, isRetry: request.IsRetry, isDeferrable: request.IsDeferrable, id: c.lastID,
-		deadline: deadline, header: request.Header, body: request.Body, buffer: request.Buffer, recipient: request.Recipient, account: &c.byteAccount}, isAlone)
+	output.id = c.lastID
+	c.enqueueAndUnlock(output, isAlone)
 	return nil
 }
 

@@ -18,7 +18,7 @@ type acknowledgementRearmer struct {
 	sockets []*socket // Those with awaitsRearming.
 }
 
-// addSocket follows the input of a response on a two-way connection.
+// addSocket follows the input of a response or a one-way request on a two-way connection.
 func (r *acknowledgementRearmer) addSocket(s *socket) {
 	if s.awaitsRearming.Load() || s.awaitsRearming.Swap(true) {
 		return

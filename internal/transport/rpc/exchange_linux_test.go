@@ -247,3 +247,33 @@ func TestServerWithoutTicketCannotSendRequests(t *testing.T) {
 	require.ErrorContains(t, (<-results).err, "server sent a request")
 	require.Zero(t, requestCount.Load())
 }
+
+func TestOneWayRequestGetsNoResponseOnTwoWayConnection(t *testing.T) {
+	t.Parallel()
+	const noticeMethod = 1
+	notices := make(chan string, 1)
+	dialer, adopter := startNodePair(t, ServerOptions{Handler: handlerFunc(func(call *Call) {
+		method, header := call.Method, string(call.Header)
+		if echoCall(call); method == noticeMethod {
+			notices <- header
+		}
+	})}, PoolOptions{})
+	notice := Request{Method: noticeMethod, Header: []byte("notice"), IsOneWay: true}
+	response, err := sendCall(dialer.pool, adopter.address, notice)
+	require.NoError(t, err)
+	require.False(t, response.IsLocal, "a connection with one direction has a response")
+	<-notices
+	mergeConnections(t, dialer, adopter)
+	for from, to := range map[*testNode]*testNode{dialer: adopter, adopter: dialer} {
+		callee := to.findConnection(from.address).callee.Load()
+		requestedAt := callee.requestedAt.load()
+		response, err = sendCall(from.pool, to.address, notice)
+		require.NoError(t, err)
+		require.True(t, response.IsLocal)
+		require.Equal(t, "notice", <-notices)
+		require.Equal(t, requestedAt, callee.requestedAt.load(), "the caller is owed no heartbeat")
+		require.Less(t, callee.answeredAt.load(), callee.link.socket.receivedAt.load(), "no frame has followed the request")
+		require.Zero(t, callee.callCount.Load())
+		require.False(t, from.findConnection(to.address).hasCalls())
+	}
+}

@@ -100,7 +100,9 @@ func (r *requestReader) processInput() error {
 		}
 		switch {
 		case p.kind == kindRequest:
-			err = r.processRequest(&p)
+			if err = r.processRequest(&p); c.isOneWay(p.id) {
+				c.loop.rearmer.addSocket(r.socket)
+			}
 		case caller != nil && p.isFromServer():
 			err = caller.processResponse(&p)
 			c.loop.rearmer.addSocket(r.socket)
@@ -165,7 +167,9 @@ func (r *requestReader) decideDisposition(p *prefix) (disposition, error) {
 	c := r.connection
 	if c.receivingSince.load() == 0 {
 		c.receivingSince.store(r.socket.receivedAt.load())
-		c.requestedAt.store(c.receivingSince.load())
+		if !c.isOneWay(p.id) {
+			c.requestedAt.store(c.receivingSince.load())
+		}
 		r.backlog = r.estimator.measureBacklog(p.sentAt, c.receivingSince.load(), r.socket.hasWaited)
 		r.socket.hasWaited = false
 	}
@@ -190,7 +194,7 @@ func (r *requestReader) decideDisposition(p *prefix) (disposition, error) {
 		resetOnClose(r.socket.raw)
 		return dispositionUndecided, errThrottleIgnored
 	} else if verdict.Refusal != nil {
-		if !verdict.IsSilent {
+		if !verdict.IsSilent && !c.isOneWay(p.id) {
 			c.sendRefusal(p.id, &verdict, receivedAt, r.resumeCount)
 		}
 		return dispositionDiscard, nil

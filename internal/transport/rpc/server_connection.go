@@ -105,7 +105,14 @@ func (c *serverConnection) getLastUse() (usedAt timestamp, isIdle bool) {
 	return session.link.socket.receivedAt.load(), c.callCount.Load() == 0 && c.queuedBytes.Load() == 0
 }
 
+// isOneWay reports whether the request with id gets no response.
+func (c *serverConnection) isOneWay(id uint32) bool { return id == 0 && c.caller.Load() != nil }
+
 func (c *serverConnection) sendResponse(id uint32, method Method, response Response) {
+	if c.isOneWay(id) {
+		c.callCount.Add(-1)
+		return
+	}
 	if size := len(response.Header) + len(response.Body); size > MaxFrameSize {
 		err := fmt.Errorf("response has %d bytes; the limit is %d", size, MaxFrameSize)
 		c.server.logWarning("closing connection", c.conn.RemoteAddr(), err)

@@ -32,6 +32,8 @@ type Request struct {
 	Recipient Recipient
 	// IsDeferrable is not sent. No client waits for the response, so the request may wait for a write that it can share.
 	IsDeferrable bool
+	// IsOneWay lets a node's Pool omit the response. It then passes an empty, local Response to done once the request is queued.
+	IsOneWay bool
 	// Flow and IsContinuation are not sent. A throttle covers the requests of one Flow or of all, but no continuation of
 	// work that a server has begun.
 	Flow           string
