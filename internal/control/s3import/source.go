@@ -60,8 +60,8 @@ func NewS3Connector() Connector {
 			strings.TrimSuffix(source.Endpoint, "/") != endpoint.Scheme+"://"+endpoint.Host {
 			return nil, errors.New("the endpoint must be http://HOST[:PORT] or https://HOST[:PORT], without a user, a path or a query")
 		}
-		client, err := minio.NewCore(endpoint.Host, &minio.Options{Secure: endpoint.Scheme == "https", Region: source.Region, Transport: headerRecorder{transport}, MaxRetries: 1,
-			Creds: credentials.NewStaticV4(source.AccessKey, source.SecretKey, source.SessionToken)})
+		client, err := minio.NewCore(endpoint.Host, &minio.Options{Secure: endpoint.Scheme == "https", Region: source.Region, MaxRetries: 1,
+			Transport: headerRecorder{blankKeyRestorer{transport, source}}, Creds: credentials.NewStaticV4(source.AccessKey, source.SecretKey, source.SessionToken)})
 		return &s3Source{client, source.Bucket}, err
 	}
 }
@@ -110,7 +110,8 @@ var contentHeaders = []string{"cache-control", "content-disposition", "content-e
 // DescribeObject implements Source.
 func (s *s3Source) DescribeObject(ctx context.Context, key string) (*SourceObject, error) {
 	var headers http.Header
-	info, err := s.client.StatObject(context.WithValue(ctx, headerKey{}, &headers), s.bucket, key, minio.StatObjectOptions{})
+	ctx, objectName := substituteBlankKey(ctx, key)
+	info, err := s.client.StatObject(context.WithValue(ctx, headerKey{}, &headers), s.bucket, objectName, minio.StatObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, ErrNotFound
 	} else if err != nil {
@@ -127,7 +128,7 @@ func (s *s3Source) DescribeObject(ctx context.Context, key string) (*SourceObjec
 		return described, nil
 	}
 	var encoded string
-	tags, err := s.client.GetObjectTagging(ctx, s.bucket, key, minio.GetObjectTaggingOptions{})
+	tags, err := s.client.GetObjectTagging(ctx, s.bucket, objectName, minio.GetObjectTaggingOptions{})
 	if err == nil {
 		encoded, err = object.EncodeTags(tags.ToMap())
 	}
@@ -140,10 +141,11 @@ func (s *s3Source) DescribeObject(ctx context.Context, key string) (*SourceObjec
 
 // GetPartSize implements Source.
 func (s *s3Source) GetPartSize(ctx context.Context, described *SourceObject, partNumber int) (int64, error) {
-	info, err := s.client.StatObject(ctx, s.bucket, described.Key, minio.StatObjectOptions{PartNumber: partNumber})
+	ctx, objectName := substituteBlankKey(ctx, described.Key)
+	info, err := s.client.StatObject(ctx, s.bucket, objectName, minio.StatObjectOptions{PartNumber: partNumber})
 	if err == nil && info.Size == described.Size { // SeaweedFS heeds the part's number only in a GET.
 		var body io.ReadCloser
-		if body, info, _, err = s.client.GetObject(ctx, s.bucket, described.Key, minio.GetObjectOptions{PartNumber: partNumber}); err == nil {
+		if body, info, _, err = s.client.GetObject(ctx, s.bucket, objectName, minio.GetObjectOptions{PartNumber: partNumber}); err == nil {
 			err = body.Close()
 		}
 	}
@@ -159,7 +161,8 @@ func (s *s3Source) OpenObject(ctx context.Context, described *SourceObject, offs
 	if offset > 0 {
 		options.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}
-	body, info, _, err := s.client.GetObject(ctx, s.bucket, described.Key, options)
+	ctx, objectName := substituteBlankKey(ctx, described.Key)
+	body, info, _, err := s.client.GetObject(ctx, s.bucket, objectName, options)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package s3import
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -8,11 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/model/object"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 )
 
 // startSource returns a store that has "body" with attributes under every key.
@@ -45,7 +48,30 @@ func TestSourceKeepsHeadersVerbatim(t *testing.T) {
 	}
 }
 
-func TestSourceDescribesKeyOfWhitespace(t *testing.T) {
-	_, err := startSource(t).DescribeObject(t.Context(), " ")
-	knownbug.ExpectFailure(t, "An import cannot copy a key that is only whitespace", func(t require.TestingT) { require.NoError(t, err) })
+func TestSourceReadsKeyOfWhitespace(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		signedAt, err := time.Parse("20060102T150405Z", request.Header.Get("X-Amz-Date"))
+		assert.NoError(t, err)
+		expected := request.Clone(request.Context())
+		expected.Header.Del("Authorization")
+		assert.NoError(t, v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }).SignHTTP(request.Context(),
+			aws.Credentials{AccessKeyID: "access", SecretAccessKey: "secret"}, expected, request.Header.Get("X-Amz-Content-Sha256"), "s3", "eu-west-1", signedAt))
+		assert.Equal(t, strings.ReplaceAll(expected.Header.Get("Authorization"), " ", ""), strings.ReplaceAll(request.Header.Get("Authorization"), " ", ""))
+		http.ServeContent(writer, request, "", time.Unix(1, 0), strings.NewReader(request.URL.Path))
+	}))
+	defer server.Close()
+	source, err := NewS3Connector()(&adminapi.ImportSource{Endpoint: server.URL, Bucket: "clips", Region: "eu-west-1", AccessKey: "access", SecretKey: "secret"})
+	require.NoError(t, err)
+	for _, key := range []string{" ", "\t\n", "\u00a0\u3000", strings.Repeat(" ", 1024), "_", " _"} {
+		described, err := source.DescribeObject(t.Context(), key)
+		require.NoError(t, err)
+		require.Equal(t, key, described.Key)
+		_, err = source.GetPartSize(t.Context(), described, 1)
+		require.NoError(t, err)
+		body, err := source.OpenObject(t.Context(), described, 1)
+		require.NoError(t, err)
+		path, err := io.ReadAll(body)
+		require.NoError(t, errors.Join(err, body.Close()))
+		require.Equal(t, "clips/"+key, string(path))
+	}
 }
