@@ -15,3 +15,14 @@ Only the chosen option was built. The others were rejected by argument.
 | **Each segment records when a body in it first died** | A segment without deletes is never rewritten, and any other at most every 20 days. The oldest such time is the metric, and a restart loses nothing. |
 
 A value that is committed in a later segment than it was accepted in leaves a dead copy of a live body. That counts too: nothing could find the copy when the object is deleted.
+
+## The row of a deleted version
+
+The delete of a version writes the head, and then the row's tombstone. If its coordinator failed between the two, the row kept its bytes until the key's next write, and no metric showed them.
+
+| option | result |
+|---|---|
+| A sweep of all archive rows | Not built. It scans every versioned bucket for a rare event, and adds its period to the deadline. |
+| **Each source stores the tombstone in the transaction of the head** | The tombstone is a function of the head, so all sources agree. `TestRemovedVersionLeavesEveryCopyWithoutLaterWrite` fails without it. |
+
+One row can still stay. A put with a token from before versioning may win after another token has archived its base. No head names that null row, and only a listing of the key's versions removes it.

@@ -57,8 +57,8 @@ func (c *Coordinator) recoverVersionState(ctx context.Context, config *routing.C
 	return recovered, err
 }
 
-// applyPendingChange makes the archive show the write of head, which is chosen. That frees the space of a removed version.
-// Reads do not depend on it, and the key's next token repeats it.
+// applyPendingChange makes the archive show the write of head, which is chosen. So the space of a removed version is free before
+// the reply. Reads do not depend on it, and the key's next token repeats it.
 func (c *Coordinator) applyPendingChange(ctx context.Context, config *routing.Config, head *object.Entry) {
 	if hasPendingChange(head.GetAttribute(object.VersionStateAttribute)) {
 		_ = runOperation(config, config.Interval.ComputeRoutingKey(head.Key), func(config *routing.Config) error {

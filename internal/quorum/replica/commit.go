@@ -46,7 +46,7 @@ func (r *Registry) tryServeCommit(call *rpc.Call, requeue func(*rpc.Call)) (isTa
 	}
 	for index := range request.Notices {
 		notice := &request.Notices[index]
-		if replica := r.getFencedReplica(notice.Fence); replica != nil && !r.store.IsEntryInMemory(replica.GetSourceID(), notice.Key) {
+		if replica := r.getFencedReplica(notice.Fence); replica != nil && !replica.isCommitInMemory(notice.Key) {
 			return false
 		}
 	}

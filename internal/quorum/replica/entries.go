@@ -39,8 +39,8 @@ func (r *Replica) applyItems(version uint64, origin wire.Cursor, items []Item, g
 	byteCount := 0
 	for _, item := range items {
 		// This lookup fills the entry cache, so that the index is not read under the append lock.
-		if store, sourceID := r.registry.store, r.GetSourceID(); !store.IsEntryInMemory(sourceID, item.Entry.Key) {
-			if _, err := store.GetEntry(sourceID, item.Entry.Key); err != nil {
+		for _, key := range r.listUncachedKeys(item.Entry) {
+			if _, err := r.registry.store.GetEntry(r.GetSourceID(), key); err != nil {
 				return err
 			}
 		}
@@ -82,7 +82,7 @@ func (r *Replica) applyItems(version uint64, origin wire.Cursor, items []Item, g
 // the disk, and calls done as storage.Store.TryUpdateAsync does. In every other case it does nothing and returns false.
 func (r *Replica) TryApplyAsync(version uint64, item Item, done func(error)) (isStarted bool) {
 	store, entry := r.registry.store, item.Entry
-	if len(item.Body) >= bulkUpdateBytes || !entry.IsInline() || object.IsHiddenKey(entry.Key) || !store.IsEntryInMemory(r.GetSourceID(), entry.Key) {
+	if len(item.Body) >= bulkUpdateBytes || !entry.IsInline() || object.IsHiddenKey(entry.Key) || len(r.listUncachedKeys(entry)) > 0 {
 		return false
 	}
 	return store.TryUpdateAsync(func(transaction *storage.Transaction) error {
@@ -107,6 +107,9 @@ func (r *Replica) applyItem(transaction *storage.Transaction, sourceID routing.S
 	}
 	transaction.SelectReservation(sourceID, key)
 	held, err := transaction.GetEntry(sourceID, entry.Key)
+	if err == nil {
+		err = storeRemovalTombstone(transaction, sourceID, entry, held.Version)
+	}
 	if err != nil {
 		return err
 	}

@@ -166,6 +166,40 @@ func TestInterruptedDeleteOfVersionHolds(t *testing.T) {
 	})
 }
 
+// No request follows the write whose coordinator could not remove the row. The row would keep its bytes beyond the erasure deadline.
+func TestRemovedVersionLeavesEveryCopyWithoutLaterWrite(t *testing.T) {
+	for name, remove := range map[string]func(s *scenario, null object.Version){
+		"delete": func(s *scenario, null object.Version) {
+			require.NoError(s.t, s.newVersionClient("a").removeVersion(testKey, null))
+		},
+		"put of another null version": func(s *scenario, _ object.Version) {
+			s.changeVersioning(routing.VersioningSuspended)
+			s.addVersion(s.newPut(testKey), "a")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				null := s.addVersion(s.newPut(testKey))
+				s.changeVersioning(routing.VersioningEnabled)
+				s.addVersion(s.newPut(testKey))
+				isolation := s.isolateMachines("c")
+				s.network.rejectMessages(matchArchiveRows(true))
+				remove(s, null)
+				time.Sleep(commitTime)
+				s.getMachine("a").wipeDisk() // It has the coordinator's only tombstone.
+				isolation.releaseMessages()
+				s.healCluster()
+				for _, name := range []string{"a", "b", "c"} {
+					s.waitForCondition("the row has left "+name, func() bool {
+						row, err := s.getReplica(name).GetEntry(s.getConfig().Version, object.FormatArchiveKey(testKey, null))
+						return err == nil && row.IsTombstone
+					})
+				}
+			})
+		})
+	}
+}
+
 func TestTokenFromBeforeEnablingWinsAfterItsBaseWasArchived(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.addVersion(s.newPut(testKey))

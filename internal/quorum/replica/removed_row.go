@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/storage"
+)
+
+// A head that deletes a version is stored together with the tombstone of that version's archive row (A3). Its coordinator may
+// fail before it stores that tombstone, and no later request need follow, but the row's bytes must be erased by their deadline.
+
+// createRemovalTombstone returns the tombstone of the archive row that entry deletes, or nil.
+func createRemovalTombstone(entry *object.Entry) *object.Entry {
+	encoded := entry.GetAttribute(object.VersionStateAttribute)
+	if encoded == "" || object.IsHiddenKey(entry.Key) { // An accepted value may never be chosen.
+		return nil
+	}
+	if state := object.DecodeVersionState(encoded); !state.RemovedID.IsZero() {
+		return object.CreateArchiveTombstone(entry.Key, state.RemovedID)
+	}
+	return nil
+}
+
+// storeRemovalTombstone precedes the write of entry, which is chosen, over heldVersion.
+func storeRemovalTombstone(transaction *storage.Transaction, sourceID routing.SourceID, entry *object.Entry, heldVersion object.Version) (err error) {
+	if tombstone := createRemovalTombstone(entry); tombstone != nil && heldVersion.IsBelow(entry.Version) {
+		_, err = transaction.PutEntry(sourceID, tombstone, nil)
+	}
+	return err
+}
+
+// listUncachedKeys returns the keys that applyItem would look up in the index for entry.
+func (r *Replica) listUncachedKeys(entry *object.Entry) (keys []string) {
+	store, sourceID := r.registry.store, r.GetSourceID()
+	if !store.IsEntryInMemory(sourceID, entry.Key) {
+		keys = append(keys, entry.Key)
+	}
+	if tombstone := createRemovalTombstone(entry); tombstone != nil && !store.IsEntryInMemory(sourceID, tombstone.Key) {
+		keys = append(keys, tombstone.Key)
+	}
+	return keys
+}
+
+// isCommitInMemory reports whether the commit of any accepted value of key needs no lookup in the index.
+func (r *Replica) isCommitInMemory(key string) bool {
+	store, sourceID := r.registry.store, r.GetSourceID()
+	return store.IsEntryInMemory(sourceID, key) && (!r.GetConfig().Settings.IsVersioned() ||
+		!slices.ContainsFunc(store.GetAccepted(sourceID, key), func(value *storage.Accepted) bool { return len(r.listUncachedKeys(new(value.GetEntry()))) > 0 }))
+}
