@@ -69,7 +69,9 @@ func (c *Client) Get(ctx context.Context, bucket, key string, options *GetOption
 	opened := &Object{ObjectInfo: describeEntry(&found.Entry), Offset: start, Length: end - start, ctx: ctx, bucket: bucket}
 	if found.Entry.IsInline() {
 		opened.inline.Reset(found.Body)
-		opened.body, opened.inline.buffer = &opened.inline, found.Body
+		if opened.body = &opened.inline; options.VersionID == "" { // The body of a version is a copy from the reply's header.
+			opened.inline.buffer = found.Body
+		}
 	} else {
 		bound, release := c.bindContext(ctx)
 		opened.body, opened.release = c.dispatcher.OpenBody(bound, found, selected), release
