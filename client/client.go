@@ -28,6 +28,8 @@ type Options struct {
 	// Addresses lists some of the cluster's nodes, as host:port. The client learns the others.
 	Addresses            []string
 	AccessKey, SecretKey string
+	// SessionToken accompanies the keys of temporary [Credentials], and is "" otherwise.
+	SessionToken string
 	// CACertificate is the cluster's CA certificate in PEM form.
 	CACertificate string
 	// Timeout bounds each request, retries included. A large body is many requests of 1 MiB each, so use a context to
@@ -47,6 +49,8 @@ type Client struct {
 	admin      *adminapi.Client
 	lifetime   context.Context // Close cancels it.
 	cancel     context.CancelFunc
+	accessKey  string
+	secretKey  *string // Package fmt prints a nested pointer as an address.
 }
 
 // LoadOptions reads a cluster file. An empty path selects $REELSTORE_CLUSTER, or else .reelstore/cluster.json.
@@ -55,7 +59,7 @@ func LoadOptions(path string) (Options, error) {
 	if err != nil {
 		return Options{}, fmt.Errorf("reelstore: %w", err)
 	}
-	return Options{Addresses: file.ListAddresses(), AccessKey: file.AccessKey, SecretKey: file.SecretKey,
+	return Options{Addresses: file.ListAddresses(), AccessKey: file.AccessKey, SecretKey: file.SecretKey, SessionToken: file.SessionToken,
 		CACertificate: file.CACertificate, IsPlaintext: file.IsPlaintext}, nil
 }
 
@@ -74,7 +78,7 @@ func New(options Options) (*Client, error) {
 		return nil, fmt.Errorf("reelstore: Timeout %v and MaxConnections %d must not be negative", options.Timeout, options.MaxConnections)
 	}
 	file := clusterfile.File{AccessKey: options.AccessKey, SecretKey: options.SecretKey, CACertificate: options.CACertificate,
-		IsPlaintext: options.IsPlaintext}
+		SessionToken: options.SessionToken, IsPlaintext: options.IsPlaintext}
 	for _, index := range rand.Perm(len(options.Addresses)) {
 		file.Nodes = append(file.Nodes, clusterfile.Node{Address: options.Addresses[index]})
 	}
@@ -91,6 +95,7 @@ func New(options Options) (*Client, error) {
 	c := &Client{pool: pool, admin: adminapi.NewClient(pool, addresses), dispatcher: dispatch.New(dispatch.Options{
 		Transport: pool, Seeds: addresses, Timeout: options.Timeout, ConnectionLimit: poolOptions.MaxConnections})}
 	c.admin.ListKnownAddresses, c.admin.Timeout = c.dispatcher.ListKnownAddresses, cmp.Or(options.Timeout, dispatch.DefaultTimeout)
+	c.accessKey, c.secretKey = options.AccessKey, &options.SecretKey
 	c.admin.MayRenewTimeout = c.dispatcher.MayRenewTimeout
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	return c, nil

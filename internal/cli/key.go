@@ -18,6 +18,7 @@ import (
 func newKeyCommand() *cobra.Command {
 	return newGroupCommand("key", "Manage access keys",
 		newKeyCreateCommand(),
+		newKeyIssueCommand(),
 		newAdminCommand("list", "List the access keys, without their secrets", listKeys),
 		newAdminCommand("revoke ACCESS_KEY", "Revoke an access key on every node", revokeKey))
 }
@@ -66,7 +67,7 @@ func newKeyCreateCommand() *cobra.Command {
 // is often logged, so a failure to print it is an error unless the file has it.
 func deliverKey(cmd *cobra.Command, key *adminapi.Key, outputPath string) error {
 	if outputPath != "" {
-		if err := saveClientFile(cmd, key, outputPath); err != nil {
+		if err := saveClientFile(cmd, key.AccessKey, key.SecretKey, "", outputPath); err != nil {
 			return err
 		}
 	}
@@ -89,13 +90,13 @@ func revokeUndeliveredKey(cmd *cobra.Command, admin *adminapi.Client, key *admin
 	return fmt.Errorf("the secret of the new access key %s could not be written, so the key is revoked: %w", key.AccessKey, cause)
 }
 
-// saveClientFile writes a cluster file with key, and only those facts about the nodes that a client needs.
-func saveClientFile(cmd *cobra.Command, key *adminapi.Key, path string) error {
+// saveClientFile writes a cluster file with the credentials, and only those facts about the nodes that a client needs.
+func saveClientFile(cmd *cobra.Command, accessKey, secretKey, sessionToken, path string) error {
 	file, err := loadClusterFile(cmd)
 	if err != nil {
 		return err
 	}
-	file.AccessKey, file.SecretKey = key.AccessKey, key.SecretKey
+	file.AccessKey, file.SecretKey, file.SessionToken = accessKey, secretKey, sessionToken
 	for index, node := range file.Nodes {
 		file.Nodes[index] = clusterfile.Node{ID: node.ID, Address: node.Address, Zone: node.Zone, S3Endpoint: node.S3Endpoint}
 	}

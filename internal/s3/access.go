@@ -11,42 +11,41 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-func (r *request) hasRight(config *routing.Config, right directory.Right) bool {
-	return right == directory.RightNone || r.accessKey != nil && r.accessKey.HasRight(config, right)
+var adminAccess = directory.Access{Action: directory.ActionAdminister}
+
+// getAccess returns what the request's operation does in its bucket.
+func (r *request) getAccess() directory.Access {
+	if r.operation.isListing {
+		return directory.Access{Action: r.operation.action, Key: r.Query.Get("prefix")}
+	}
+	return directory.Access{Action: r.operation.action, Key: r.key}
 }
 
-func (r *request) hasRightOnName(bucket string, right directory.Right) bool {
-	return r.accessKey != nil && r.accessKey.HasRightOnName(bucket, right)
-}
-
-func (r *request) isAuthorized(config *routing.Config, right directory.Right) bool {
-	return directory.IsAuthorized(r.accessKey, config, right)
-}
-
-// authorizeClient looks bucket up, and checks right on it. It also returns the config with a denial. This node's copy of
+// authorizeClient looks bucket up, and checks access to it. It also returns the config with a denial. This node's copy of
 // the directory may be stale, so a read must then use runRead, and r.ctx keeps a write out of a later bucket with the name.
-func (r *request) authorizeClient(bucket string, right directory.Right) (*routing.Config, error) {
+func (r *request) authorizeClient(bucket string, access directory.Access) (*routing.Config, error) {
 	config, err := r.server.options.Directory.LookupName(r.ctx, bucket)
-	if err != nil || right == directory.RightNone || r.hasRightOnName(directory.AllBuckets, right) {
+	if err != nil || access.Action == directory.ActionNone || r.caller.HasRightOnName(directory.AllBuckets, access) {
 		return config, err
 	}
 	r.server.options.Dispatcher.AdvanceConfig(config)
-	if !r.isAuthorized(config, right) && (right == readRight || r.hasRightOnName(bucket, right)) {
+	isRead := access.Action.GetRight() == directory.RightRead
+	if !r.caller.IsAuthorized(config, access) && (isRead && r.caller.Grant == nil || r.caller.HasRightOnName(bucket, access)) {
 		confirmed, err := r.fetchConfig(r.ctx, config)
 		if err != nil {
 			return config, err
 		}
 		config = confirmed
 	}
-	if !r.isAuthorized(config, right) {
+	if !r.caller.IsAuthorized(config, access) {
 		return config, r.createAccessError(bucket)
 	}
-	if key, operation := r.accessKey, r.operation; right > readRight {
+	if caller, operation := r.caller, r.operation; !isRead {
 		r.ctx = requester.WithAuthorizer(r.ctx, func(resolved *routing.Config) error {
-			if resolved.Name != bucket || key.HasRight(resolved, right) {
+			if resolved.Name != bucket || caller.HasRight(resolved, access) {
 				return nil
 			}
-			return fmt.Errorf("%w: %w", &wire.Status{Code: wire.CodeDenied}, createKeyAccessError(operation, bucket))
+			return fmt.Errorf("%w: %w", &wire.Status{Code: wire.CodeDenied}, createKeyAccessError(caller, operation, bucket))
 		})
 	}
 	return config, nil
@@ -60,14 +59,14 @@ func (r *request) fetchConfig(ctx context.Context, known *routing.Config) (*rout
 
 // confirmReadRight is runRead for an operation that reads nothing from the bucket.
 func (r *request) confirmReadRight() error {
-	return r.runRead(r.bucket, func() error { return r.server.options.Dispatcher.ProbeSources(r.ctx, r.bucket) })
+	return r.runRead(r.bucket, r.getAccess(), func() error { return r.server.options.Dispatcher.ProbeSources(r.ctx, r.bucket) })
 }
 
 // runRead returns the error of read, unless the config under which a quorum confirmed it denies the client that result.
 // An answer brings that config's state, or a newer one, into the dispatcher's cache. The read is repeated until the cache is the
 // same before and after it, which identifies the config.
-func (r *request) runRead(bucket string, read func() error) error {
-	if r.hasRightOnName(directory.AllBuckets, readRight) {
+func (r *request) runRead(bucket string, access directory.Access, read func() error) error {
+	if r.caller.HasRightOnName(directory.AllBuckets, access) {
 		return read()
 	}
 	before, err := r.server.options.Dispatcher.GetState(r.ctx, bucket)
@@ -76,9 +75,9 @@ func (r *request) runRead(bucket string, read func() error) error {
 		var after *routing.Config
 		switch after, err = r.server.options.Dispatcher.GetState(r.ctx, bucket); {
 		case err != nil:
-		case !r.isAuthorized(after, readRight):
+		case !r.caller.IsAuthorized(after, access):
 			return r.createAccessError(bucket)
-		case after == before || after.GetBucketID() == before.GetBucketID() && r.hasRight(after, readRight):
+		case after == before || after.GetBucketID() == before.GetBucketID() && r.caller.HasRight(after, access):
 			return readErr
 		}
 		before = after
@@ -87,12 +86,12 @@ func (r *request) runRead(bucket string, read func() error) error {
 }
 
 func (r *request) createAccessError(bucket string) error {
-	if r.accessKey == nil {
+	if r.caller.Key == nil {
 		return s3error.New(s3error.AccessDenied, "%s requires a signed request", r.operation.name)
 	}
-	return createKeyAccessError(r.operation, bucket)
+	return createKeyAccessError(r.caller, r.operation, bucket)
 }
 
-func createKeyAccessError(denied *operation, bucket string) error {
-	return s3error.New(s3error.AccessDenied, "the access key lacks the right to %s on bucket %q", denied.name, bucket)
+func createKeyAccessError(caller directory.Caller, denied *operation, bucket string) error {
+	return s3error.New(s3error.AccessDenied, "the access key lacks the right to %s on bucket %q%s", denied.name, bucket, caller.DescribeGrant())
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -31,14 +32,14 @@ func (r *request) refreshDirectory() {
 // refreshConfig makes the request's config reflect every acknowledged change. It needs the admin right on that config.
 func (r *request) refreshConfig() (err error) {
 	r.refreshDirectory()
-	if r.config, err = r.authorizeClient(r.bucket, adminRight); err != nil {
+	if r.config, err = r.authorizeClient(r.bucket, adminAccess); err != nil {
 		return err
 	}
 	confirmed, err := r.fetchConfig(r.ctx, r.config)
 	if err != nil {
 		return err
 	}
-	if r.config = confirmed; !r.hasRight(r.config, adminRight) {
+	if r.config = confirmed; !r.caller.HasRight(r.config, adminAccess) {
 		return r.createAccessError(r.bucket)
 	}
 	return nil
@@ -53,7 +54,7 @@ func (r *request) updateSettings(update func(*routing.Settings)) error {
 }
 
 func (r *request) listBuckets() error {
-	if r.accessKey == nil {
+	if r.caller.Key == nil || r.caller.Grant != nil {
 		return r.createAccessError("")
 	}
 	limit, err := parseCount("max-buckets", r.Query.Get("max-buckets"), 0)
@@ -74,7 +75,7 @@ func (r *request) listBuckets() error {
 	}
 	prefix := r.Query.Get("prefix")
 	configs := slices.DeleteFunc(slices.Clone(r.server.options.Directory.ListConfigs()), func(config *routing.Config) bool {
-		return config.PartitionID == routing.SystemBucketID || config.Name <= marker || !strings.HasPrefix(config.Name, prefix) || !r.hasRight(config, readRight)
+		return config.PartitionID == routing.SystemBucketID || config.Name <= marker || !strings.HasPrefix(config.Name, prefix) || !r.caller.Key.HasRight(config, directory.RightRead)
 	})
 	slices.SortFunc(configs, func(a, b *routing.Config) int { return strings.Compare(a.Name, b.Name) })
 
@@ -122,10 +123,14 @@ func (r *request) checkBucketConfiguration() error {
 // because tools that create the bucket before each upload would make a public bucket private.
 func (r *request) createBucket() error {
 	errExists := s3error.New(s3error.BucketAlreadyOwnedByYou, "bucket %q already exists", r.bucket)
-	if !r.hasRightOnName(r.bucket, adminRight) {
+	if !r.caller.HasRightOnName(r.bucket, adminAccess) {
 		// Tools such as rclone create the bucket before each upload, and go on after errExists.
-		if r.hasRightOnName(r.bucket, writeRight) {
-			if _, err := r.authorizeClient(r.bucket, writeRight); err == nil {
+		upload := directory.Access{Action: directory.ActionUpload}
+		if r.caller.Grant != nil {
+			upload.Key = r.caller.Grant.Prefix
+		}
+		if r.caller.HasRightOnName(r.bucket, upload) {
+			if _, err := r.authorizeClient(r.bucket, upload); err == nil {
 				return errExists
 			}
 		}
@@ -140,7 +145,7 @@ func (r *request) createBucket() error {
 	}
 	ctx := r.beginCommand()
 	for range maxCreationAttempts {
-		r.config, err = r.server.options.Admin.CreateBucket(ctx, r.bucket, r.accessKey, isPublic)
+		r.config, err = r.server.options.Admin.CreateBucket(ctx, r.bucket, r.caller.Key, isPublic)
 		if wire.GetCode(err) == wire.CodeAlreadyExists {
 			if err = r.refreshConfig(); wire.GetCode(err) == wire.CodeNoSuchBucket {
 				continue // A deletion has followed the attempt.
@@ -167,7 +172,7 @@ func (r *request) deleteBucket() error {
 // headBucket asks the bucket's sources, because this node's directory may not have learned of a deletion yet.
 func (r *request) headBucket() error {
 	r.setHeader("x-amz-bucket-region", region)
-	return r.runRead(r.bucket, func() error {
+	return r.runRead(r.bucket, r.getAccess(), func() error {
 		_, err := r.server.options.Dispatcher.List(r.ctx, r.bucket, dispatch.ListOptions{Limit: 1})
 		return err
 	})

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/s3/payload"
@@ -39,7 +40,7 @@ func (r *request) readCopySource(selected object.Range) (*dispatch.Object, error
 	if err = cmp.Or(err, copyConditions.validateDates(r.Headers)); err != nil {
 		return nil, err
 	}
-	if _, err := r.authorizeClient(bucket, readRight); err != nil {
+	if _, err := r.authorizeClient(bucket, directory.Access{Action: directory.ActionGet, Key: key}); err != nil {
 		return nil, err
 	}
 	source, err := r.readSelectedVersion(bucket, key, selector, dispatch.GetOptions{Range: selected})

@@ -132,7 +132,7 @@ const responseOverridePrefix = "response-"
 
 func (r *request) checkResponseOverrides() error {
 	for _, parameter := range r.Query {
-		if r.accessKey == nil && strings.HasPrefix(parameter.Name, responseOverridePrefix) {
+		if r.caller.Key == nil && strings.HasPrefix(parameter.Name, responseOverridePrefix) {
 			return s3error.New(s3error.InvalidRequest, "%s requires a signed request", parameter.Name)
 		}
 	}

@@ -17,7 +17,7 @@ func (r *request) listObjectVersions() error {
 	}
 	document, items, nextMarker, err := r.listPage("ListVersionsResult", query)
 	if err == nil && r.isVersioned(r.bucket) {
-		err = r.checkVersionRight(r.bucket)
+		err = r.checkVersionRight(r.bucket, query.Prefix)
 	}
 	if err != nil {
 		return err

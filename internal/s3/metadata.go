@@ -118,7 +118,7 @@ func getPartChecksum(entry *object.Entry, index int) payload.Checksum {
 // unsupportedHeaderPrefixes request features whose absence a client must not overlook.
 var unsupportedHeaderPrefixes = []string{
 	"x-amz-server-side-encryption", "x-amz-object-lock-", "x-amz-grant-",
-	"x-amz-website-redirect-location", "x-amz-write-offset-bytes", "x-amz-mfa", "x-amz-security-token",
+	"x-amz-website-redirect-location", "x-amz-write-offset-bytes", "x-amz-mfa",
 	"x-amz-rename-source",
 }
 

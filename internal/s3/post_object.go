@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/s3/message"
 	"github.com/reelhouse/reelstore/internal/s3/payload"
@@ -159,10 +160,10 @@ func (r *request) authorizeForm(form message.Fields) (policy *postpolicy.Policy,
 	if r.claim, err = signature.ParseFormClaim(form); err != nil {
 		return nil, err
 	}
-	if err := r.verifyClaim(); err != nil {
+	if err := r.verifyClaim(form.Get(sessionTokenHeader)); err != nil {
 		return nil, err
 	}
-	if _, err := r.authorizeClient(r.bucket, writeRight); err != nil {
+	if _, err := r.authorizeClient(r.bucket, directory.Access{Action: directory.ActionUpload, Key: r.key}); err != nil {
 		return nil, err
 	}
 	if policy, err = postpolicy.Parse(form.Get("policy")); err != nil {

@@ -50,8 +50,8 @@ type request struct {
 	hostBucket                 string // Equal to bucket with virtual-host addressing, and "" otherwise.
 
 	claim              signature.Claim
-	accessKey          *directory.AccessKey // nil if the request is anonymous.
-	config             *routing.Config      // nil unless the bucket has been looked up.
+	caller             directory.Caller
+	config             *routing.Config // nil unless the bucket has been looked up.
 	configVersion      uint64
 	endAdmission       func()
 	body               clientReader
@@ -175,7 +175,7 @@ func (r *request) prepareOperation(shouldAdmit bool) error {
 	}
 	if r.bucket != "" && r.operation != createBucketOperation {
 		var err error
-		if r.config, err = r.authorizeClient(r.bucket, r.operation.right); err != nil {
+		if r.config, err = r.authorizeClient(r.bucket, r.getAccess()); err != nil {
 			return err
 		}
 	}
@@ -193,34 +193,6 @@ func (r *request) prepareOperation(shouldAdmit bool) error {
 func (r *request) hasStreamedBody() bool {
 	size := r.http.Request.Header.ContentLength()
 	return size == -1 || size > prefetchSize
-}
-
-func (r *request) authenticateClient() (err error) {
-	if r.claim, err = signature.ParseClaim(&r.Request, r.server.options.Clock()); err != nil || r.claim.AccessKey == "" {
-		return err
-	}
-	if r.operation.isListing && r.claim.HasUnsignedQuery() {
-		return s3error.New(s3error.AccessDenied, "a URL for %s must have a signature of version 4, because version 2 does not cover the prefix", r.operation.name)
-	}
-	// Such a URL equals one for DeleteBucketEncryption, PutPublicAccessBlock and others, without their unsigned subresource.
-	if (r.operation == createBucketOperation || r.operation == deleteBucketOperation) && r.claim.HasUnsignedQuery() {
-		return s3error.New(s3error.AccessDenied, "a URL for %s must have a signature of version 4, because version 2 does not identify the operation", r.operation.name)
-	}
-	return r.verifyClaim()
-}
-
-func (r *request) verifyClaim() error {
-	key, err := r.server.options.Directory.LookupAccessKey(r.ctx, r.claim.AccessKey)
-	if err != nil {
-		return err
-	} else if key == nil {
-		return s3error.New(s3error.InvalidAccessKeyID, "the access key does not exist or was revoked")
-	}
-	if err := r.server.verifier.Verify(&r.claim, key.Secret, &r.Request, r.hostBucket); err != nil {
-		return err
-	}
-	r.accessKey = key
-	return nil
 }
 
 // observeConfigVersion notes the version under which a quorum served the request.

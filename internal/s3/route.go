@@ -16,7 +16,7 @@ import (
 
 type operation struct {
 	name       string
-	right      directory.Right // On the bucket.
+	action     directory.Action
 	serve      func(*request) error
 	options    optionSet // Those that it applies.
 	isUnsigned bool      // The request's head carries no signature.
@@ -37,71 +37,65 @@ type routeKey struct {
 	subresource string
 }
 
-const (
-	readRight  = directory.RightRead
-	writeRight = directory.RightWrite
-	adminRight = directory.RightAdmin
-
-	copySourceHeader = "x-amz-copy-source"
-)
+const copySourceHeader = "x-amz-copy-source"
 
 var (
 	unknownOperation      = &operation{name: "Unknown"}
-	createBucketOperation = &operation{name: "CreateBucket", serve: (*request).createBucket, options: checksumOptions}
-	deleteBucketOperation = &operation{name: "DeleteBucket", right: adminRight, serve: (*request).deleteBucket}
-	preflightOperation    = &operation{name: "Preflight", serve: (*request).servePreflight, isUnsigned: true}
-	putObjectOperation    = &operation{name: "PutObject", right: writeRight, serve: (*request).putObject, options: objectWriteOptions | checksumOptions | taggingOption}
-	uploadPartOperation   = &operation{name: "UploadPart", right: writeRight, serve: (*request).uploadPart, options: partNumberOption | checksumOptions}
+	createBucketOperation = &operation{name: "CreateBucket", action: directory.ActionNone, serve: (*request).createBucket, options: checksumOptions}
+	deleteBucketOperation = &operation{name: "DeleteBucket", action: directory.ActionAdminister, serve: (*request).deleteBucket}
+	preflightOperation    = &operation{name: "Preflight", action: directory.ActionNone, serve: (*request).servePreflight, isUnsigned: true}
+	putObjectOperation    = &operation{name: "PutObject", action: directory.ActionUpload, serve: (*request).putObject, options: objectWriteOptions | checksumOptions | taggingOption}
+	uploadPartOperation   = &operation{name: "UploadPart", action: directory.ActionUpload, serve: (*request).uploadPart, options: partNumberOption | checksumOptions}
 )
 
 // copyOperations replace an operation when the request has copySourceHeader.
 var copyOperations = map[*operation]*operation{
-	putObjectOperation:  {name: "CopyObject", right: writeRight, serve: (*request).copyObject, options: objectWriteOptions | copySourceOptions | taggingOption},
-	uploadPartOperation: {name: "UploadPartCopy", right: writeRight, serve: (*request).copyPart, options: partNumberOption | copySourceOptions | copyRangeOption},
+	putObjectOperation:  {name: "CopyObject", action: directory.ActionUpload, serve: (*request).copyObject, options: objectWriteOptions | copySourceOptions | taggingOption},
+	uploadPartOperation: {name: "UploadPartCopy", action: directory.ActionUpload, serve: (*request).copyPart, options: partNumberOption | copySourceOptions | copyRangeOption},
 }
 
 var operations = map[routeKey]*operation{
-	{serviceResource, "GET", ""}: {name: "ListBuckets", serve: (*request).listBuckets, isListing: true},
+	{serviceResource, "GET", ""}: {name: "ListBuckets", action: directory.ActionNone, serve: (*request).listBuckets, isListing: true},
 
 	{bucketResource, "PUT", ""}:           createBucketOperation,
-	{bucketResource, "HEAD", ""}:          {name: "HeadBucket", right: readRight, serve: (*request).headBucket},
+	{bucketResource, "HEAD", ""}:          {name: "HeadBucket", action: directory.ActionLocate, serve: (*request).headBucket},
 	{bucketResource, "DELETE", ""}:        deleteBucketOperation,
-	{bucketResource, "GET", ""}:           {name: "ListObjects", right: readRight, serve: (*request).listObjects, isListing: true},
-	{bucketResource, "GET", "versions"}:   {name: "ListObjectVersions", right: readRight, serve: (*request).listObjectVersions, isListing: true},
-	{bucketResource, "GET", "uploads"}:    {name: "ListMultipartUploads", right: writeRight, serve: (*request).listUploads, isListing: true},
-	{bucketResource, "GET", "location"}:   {name: "GetBucketLocation", right: readRight, serve: (*request).getBucketLocation},
-	{bucketResource, "GET", "versioning"}: {name: "GetBucketVersioning", right: readRight, serve: (*request).getBucketVersioning},
-	{bucketResource, "PUT", "versioning"}: {name: "PutBucketVersioning", right: adminRight, serve: (*request).putBucketVersioning, options: checksumOptions},
-	{bucketResource, "GET", "acl"}:        {name: "GetBucketAcl", right: adminRight, serve: (*request).getBucketACL},
-	{bucketResource, "PUT", "acl"}:        {name: "PutBucketAcl", right: adminRight, serve: (*request).putBucketACL, options: checksumOptions},
-	{bucketResource, "GET", "cors"}:       {name: "GetBucketCors", right: adminRight, serve: (*request).getBucketCORS},
-	{bucketResource, "PUT", "cors"}:       {name: "PutBucketCors", right: adminRight, serve: (*request).putBucketCORS, options: checksumOptions},
-	{bucketResource, "DELETE", "cors"}:    {name: "DeleteBucketCors", right: adminRight, serve: (*request).deleteBucketCORS},
-	{bucketResource, "POST", "delete"}:    {name: "DeleteObjects", right: writeRight, serve: (*request).deleteObjects, options: checksumOptions | bypassRetentionOption},
-	{bucketResource, "POST", ""}:          {name: "PostObject", serve: (*request).postObject, isUnsigned: true, options: checksumOptions | taggingOption},
+	{bucketResource, "GET", ""}:           {name: "ListObjects", action: directory.ActionList, serve: (*request).listObjects, isListing: true},
+	{bucketResource, "GET", "versions"}:   {name: "ListObjectVersions", action: directory.ActionList, serve: (*request).listObjectVersions, isListing: true},
+	{bucketResource, "GET", "uploads"}:    {name: "ListMultipartUploads", action: directory.ActionUpload, serve: (*request).listUploads, isListing: true},
+	{bucketResource, "GET", "location"}:   {name: "GetBucketLocation", action: directory.ActionLocate, serve: (*request).getBucketLocation},
+	{bucketResource, "GET", "versioning"}: {name: "GetBucketVersioning", action: directory.ActionList, serve: (*request).getBucketVersioning},
+	{bucketResource, "PUT", "versioning"}: {name: "PutBucketVersioning", action: directory.ActionAdminister, serve: (*request).putBucketVersioning, options: checksumOptions},
+	{bucketResource, "GET", "acl"}:        {name: "GetBucketAcl", action: directory.ActionAdminister, serve: (*request).getBucketACL},
+	{bucketResource, "PUT", "acl"}:        {name: "PutBucketAcl", action: directory.ActionAdminister, serve: (*request).putBucketACL, options: checksumOptions},
+	{bucketResource, "GET", "cors"}:       {name: "GetBucketCors", action: directory.ActionAdminister, serve: (*request).getBucketCORS},
+	{bucketResource, "PUT", "cors"}:       {name: "PutBucketCors", action: directory.ActionAdminister, serve: (*request).putBucketCORS, options: checksumOptions},
+	{bucketResource, "DELETE", "cors"}:    {name: "DeleteBucketCors", action: directory.ActionAdminister, serve: (*request).deleteBucketCORS},
+	{bucketResource, "POST", "delete"}:    {name: "DeleteObjects", action: directory.ActionModify, serve: (*request).deleteObjects, options: checksumOptions | bypassRetentionOption},
+	{bucketResource, "POST", ""}:          {name: "PostObject", action: directory.ActionNone, serve: (*request).postObject, isUnsigned: true, options: checksumOptions | taggingOption},
 
-	{bucketResource, "GET", "lifecycle"}:    {name: "GetBucketLifecycleConfiguration", right: adminRight, serve: (*request).getBucketLifecycle},
-	{bucketResource, "PUT", "lifecycle"}:    {name: "PutBucketLifecycleConfiguration", right: adminRight, serve: (*request).putBucketLifecycle, options: checksumOptions},
-	{bucketResource, "DELETE", "lifecycle"}: {name: "DeleteBucketLifecycle", right: adminRight, serve: (*request).deleteBucketLifecycle},
+	{bucketResource, "GET", "lifecycle"}:    {name: "GetBucketLifecycleConfiguration", action: directory.ActionAdminister, serve: (*request).getBucketLifecycle},
+	{bucketResource, "PUT", "lifecycle"}:    {name: "PutBucketLifecycleConfiguration", action: directory.ActionAdminister, serve: (*request).putBucketLifecycle, options: checksumOptions},
+	{bucketResource, "DELETE", "lifecycle"}: {name: "DeleteBucketLifecycle", action: directory.ActionAdminister, serve: (*request).deleteBucketLifecycle},
 
-	{bucketResource, "GET", "notification"}: {name: "GetBucketNotificationConfiguration", right: adminRight, serve: (*request).getBucketNotification},
-	{bucketResource, "PUT", "notification"}: {name: "PutBucketNotificationConfiguration", right: adminRight, serve: (*request).putBucketNotification, options: checksumOptions},
+	{bucketResource, "GET", "notification"}: {name: "GetBucketNotificationConfiguration", action: directory.ActionAdminister, serve: (*request).getBucketNotification},
+	{bucketResource, "PUT", "notification"}: {name: "PutBucketNotificationConfiguration", action: directory.ActionAdminister, serve: (*request).putBucketNotification, options: checksumOptions},
 
-	{objectResource, "GET", ""}:            {name: "GetObject", right: readRight, serve: (*request).getObject, options: objectReadOptions | partNumberOption},
-	{objectResource, "HEAD", ""}:           {name: "HeadObject", right: readRight, serve: (*request).getObject, options: objectReadOptions | partNumberOption},
+	{objectResource, "GET", ""}:            {name: "GetObject", action: directory.ActionGet, serve: (*request).getObject, options: objectReadOptions | partNumberOption},
+	{objectResource, "HEAD", ""}:           {name: "HeadObject", action: directory.ActionGet, serve: (*request).getObject, options: objectReadOptions | partNumberOption},
 	{objectResource, "PUT", ""}:            putObjectOperation,
-	{objectResource, "DELETE", ""}:         {name: "DeleteObject", right: writeRight, serve: (*request).deleteObject, options: objectWriteOptions | anyVersionOptions | bypassRetentionOption},
-	{objectResource, "GET", "attributes"}:  {name: "GetObjectAttributes", right: readRight, serve: (*request).getObjectAttributes, options: objectReadOptions | objectAttributesOption},
-	{objectResource, "GET", "acl"}:         {name: "GetObjectAcl", right: readRight, serve: (*request).getObjectACL, options: anyVersionOptions},
-	{objectResource, "PUT", "acl"}:         {name: "PutObjectAcl", right: writeRight, serve: (*request).putObjectACL, options: anyVersionOptions | checksumOptions},
-	{objectResource, "GET", "tagging"}:     {name: "GetObjectTagging", right: readRight, serve: (*request).getObjectTagging, options: anyVersionOptions},
-	{objectResource, "PUT", "tagging"}:     {name: "PutObjectTagging", right: writeRight, serve: (*request).putObjectTagging, options: anyVersionOptions | checksumOptions},
-	{objectResource, "DELETE", "tagging"}:  {name: "DeleteObjectTagging", right: writeRight, serve: (*request).deleteObjectTagging, options: anyVersionOptions},
-	{objectResource, "POST", "uploads"}:    {name: "CreateMultipartUpload", right: writeRight, serve: (*request).createUpload, options: taggingOption},
+	{objectResource, "DELETE", ""}:         {name: "DeleteObject", action: directory.ActionModify, serve: (*request).deleteObject, options: objectWriteOptions | anyVersionOptions | bypassRetentionOption},
+	{objectResource, "GET", "attributes"}:  {name: "GetObjectAttributes", action: directory.ActionGet, serve: (*request).getObjectAttributes, options: objectReadOptions | objectAttributesOption},
+	{objectResource, "GET", "acl"}:         {name: "GetObjectAcl", action: directory.ActionGet, serve: (*request).getObjectACL, options: anyVersionOptions},
+	{objectResource, "PUT", "acl"}:         {name: "PutObjectAcl", action: directory.ActionModify, serve: (*request).putObjectACL, options: anyVersionOptions | checksumOptions},
+	{objectResource, "GET", "tagging"}:     {name: "GetObjectTagging", action: directory.ActionGet, serve: (*request).getObjectTagging, options: anyVersionOptions},
+	{objectResource, "PUT", "tagging"}:     {name: "PutObjectTagging", action: directory.ActionModify, serve: (*request).putObjectTagging, options: anyVersionOptions | checksumOptions},
+	{objectResource, "DELETE", "tagging"}:  {name: "DeleteObjectTagging", action: directory.ActionModify, serve: (*request).deleteObjectTagging, options: anyVersionOptions},
+	{objectResource, "POST", "uploads"}:    {name: "CreateMultipartUpload", action: directory.ActionUpload, serve: (*request).createUpload, options: taggingOption},
 	{objectResource, "PUT", "uploadId"}:    uploadPartOperation,
-	{objectResource, "GET", "uploadId"}:    {name: "ListParts", right: writeRight, serve: (*request).listParts},
-	{objectResource, "POST", "uploadId"}:   {name: "CompleteMultipartUpload", right: writeRight, serve: (*request).completeUpload, options: objectWriteOptions | objectSizeOption | checksumOptions},
-	{objectResource, "DELETE", "uploadId"}: {name: "AbortMultipartUpload", right: writeRight, serve: (*request).abortUpload},
+	{objectResource, "GET", "uploadId"}:    {name: "ListParts", action: directory.ActionUpload, serve: (*request).listParts},
+	{objectResource, "POST", "uploadId"}:   {name: "CompleteMultipartUpload", action: directory.ActionUpload, serve: (*request).completeUpload, options: objectWriteOptions | objectSizeOption | checksumOptions},
+	{objectResource, "DELETE", "uploadId"}: {name: "AbortMultipartUpload", action: directory.ActionUpload, serve: (*request).abortUpload},
 }
 
 // The query parameters that select an operation of S3, supported or not.
@@ -155,7 +149,7 @@ func (r *request) selectRoute() error {
 		}
 		return s3error.New(s3error.NoSuchBucket, "%v", err)
 	}
-	if id, isPresent := r.Query.Lookup("versionId"); kind == objectResource && isPresent && (id != "" || r.operation.right != readRight) {
+	if id, isPresent := r.Query.Lookup("versionId"); kind == objectResource && isPresent && (id != "" || r.operation.action != directory.ActionGet) {
 		return cmp.Or(validateKey(r.key), r.selectVersion(id))
 	} else if kind == objectResource {
 		return validateKey(r.key)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
@@ -108,7 +109,7 @@ func formatWrittenVersionID(key string, state *object.VersionState) string {
 
 // readSelectedVersion returns a version that is no delete marker. Most requests name the current one, which caches serve.
 func (r *request) readSelectedVersion(bucket, key string, selector wire.VersionSelector, options dispatch.GetOptions) (found *dispatch.Object, err error) {
-	err = r.runRead(bucket, func() (err error) {
+	err = r.runRead(bucket, directory.Access{Action: directory.ActionGet, Key: key}, func() (err error) {
 		if selector == (wire.VersionSelector{}) {
 			found, err = r.server.options.Dispatcher.Get(r.ctx, bucket, key, options)
 		} else {
@@ -121,7 +122,7 @@ func (r *request) readSelectedVersion(bucket, key string, selector wire.VersionS
 
 func (r *request) readNamedVersion(bucket, key string, selector wire.VersionSelector, options dispatch.GetOptions) (*dispatch.Object, error) {
 	dispatcher := r.server.options.Dispatcher
-	if denial := r.checkVersionRight(bucket); denial != nil || selector.IsNull && !r.isVersioned(bucket) {
+	if denial := r.checkVersionRight(bucket, key); denial != nil || selector.IsNull && !r.isVersioned(bucket) {
 		found, err := dispatcher.Get(r.ctx, bucket, key, options)
 		switch {
 		case err == nil && selector.Matches(new(found.Entry.GetVersionState())):
@@ -140,13 +141,13 @@ func (r *request) readNamedVersion(bucket, key string, selector wire.VersionSele
 	} else if found.Entry.IsTombstone {
 		return nil, markerError{s3error.New(s3error.MethodNotAllowed, "the version is a delete marker"), &found.Entry}
 	}
-	return found, r.checkVersionRight(bucket) // The answer may have come from a later bucket with the name.
+	return found, r.checkVersionRight(bucket, key) // The answer may have come from a later bucket with the name.
 }
 
-// checkVersionRight ignores a public ACL, so that a delete or an overwrite takes an object from the public.
-func (r *request) checkVersionRight(bucket string) error {
+// checkVersionRight takes a key or a prefix. It ignores public access, so that a delete or an overwrite takes an object from the public.
+func (r *request) checkVersionRight(bucket, key string) error {
 	config, err := r.server.options.Dispatcher.GetState(r.ctx, bucket)
-	if err == nil && !r.hasRight(config, readRight) {
+	if err == nil && !r.caller.IsAuthorized(config, directory.Access{Action: directory.ActionReadHistory, Key: key}) {
 		return s3error.New(s3error.AccessDenied, "the noncurrent versions of bucket %q need an access key with the read right", bucket)
 	}
 	return err
@@ -154,7 +155,7 @@ func (r *request) checkVersionRight(bucket string) error {
 
 // explainMissingKey adds the key's delete marker to notFound, if it has one.
 func (r *request) explainMissingKey(notFound error) error {
-	if r.isVersioned(r.bucket) && r.checkVersionRight(r.bucket) == nil {
+	if r.isVersioned(r.bucket) && r.checkVersionRight(r.bucket, r.key) == nil {
 		found, err := r.server.options.Dispatcher.GetVersion(r.ctx, r.bucket, r.key, wire.VersionSelector{}, dispatch.GetOptions{IsHeadOnly: true})
 		if err == nil && found.Entry.IsTombstone {
 			return markerError{notFound, &found.Entry}

@@ -28,7 +28,8 @@ const (
 type File struct {
 	AccessKey     string `json:"access_key"`
 	SecretKey     string `json:"secret_key"`
-	CACertificate string `json:"ca_certificate"` // PEM.
+	SessionToken  string `json:"session_token,omitempty"` // Of temporary credentials.
+	CACertificate string `json:"ca_certificate"`          // PEM.
 	IsPlaintext   bool   `json:"plaintext,omitempty"`
 	Nodes         []Node `json:"nodes"`
 }
@@ -127,6 +128,9 @@ func (f *File) ListAddresses() []string {
 // NewPoolOptions returns the options of a pool that authenticates with the file's access key.
 func (f *File) NewPoolOptions() (rpc.PoolOptions, error) {
 	credentials, err := rpc.NewClientCredentials(f.CACertificate, f.AccessKey, f.SecretKey)
+	if err == nil {
+		credentials, err = credentials.WithSessionToken(f.SessionToken)
+	}
 	if err != nil {
 		return rpc.PoolOptions{}, fmt.Errorf("load credentials: %w", err)
 	}

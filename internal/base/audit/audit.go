@@ -14,7 +14,8 @@ const OutcomeOK = "ok"
 type Record struct {
 	Protocol      string         `json:"protocol"`
 	Operation     string         `json:"operation"`
-	AccessKey     string         `json:"access_key"` // "" for a holder of the cluster secret.
+	AccessKey     string         `json:"access_key"`           // "" for a holder of the cluster secret.
+	ParentKey     string         `json:"parent_key,omitempty"` // Set if AccessKey is temporary.
 	RemoteAddress string         `json:"remote_address,omitempty"`
 	RequestID     string         `json:"request_id,omitempty"`
 	Bucket        string         `json:"bucket,omitempty"`

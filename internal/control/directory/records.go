@@ -50,11 +50,6 @@ func (k *AccessKey) HasRight(config *routing.Config, right Right) bool {
 		k.Rights[config.Name] >= right && (k.Generations[config.Name] == config.Settings.Generation || k.ID == config.Settings.CreatorKeyID)
 }
 
-// IsAuthorized reports whether key, which is nil for an anonymous request, or a public ACL gives right on the bucket of config.
-func IsAuthorized(key *AccessKey, config *routing.Config, right Right) bool {
-	return right == RightNone || right == RightRead && config.Settings.IsPublicRead || key != nil && key.HasRight(config, right)
-}
-
 // HasRightOnName reports whether the key holds right on some bucket called bucketName, which may be AllBuckets.
 // Only a creation needs no more than that.
 func (k *AccessKey) HasRightOnName(bucketName string, right Right) bool {

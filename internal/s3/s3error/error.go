@@ -26,6 +26,7 @@ var (
 	ContentSHA256Mismatch        = Code{"XAmzContentSHA256Mismatch", 400}
 	EntityTooLarge               = Code{"EntityTooLarge", 400}
 	EntityTooSmall               = Code{"EntityTooSmall", 400}
+	ExpiredToken                 = Code{"ExpiredToken", 400}
 	IncompleteBody               = Code{"IncompleteBody", 400}
 	InsufficientStorage          = Code{"InsufficientStorage", 507}
 	InternalError                = Code{"InternalError", 500}
@@ -40,6 +41,7 @@ var (
 	InvalidRange                 = Code{"InvalidRange", 416}
 	InvalidRequest               = Code{"InvalidRequest", 400}
 	InvalidTag                   = Code{"InvalidTag", 400}
+	InvalidToken                 = Code{"InvalidToken", 400}
 	InvalidURI                   = Code{"InvalidURI", 400}
 	KeyTooLong                   = Code{"KeyTooLongError", 400}
 	MalformedPOSTRequest         = Code{"MalformedPOSTRequest", 400}

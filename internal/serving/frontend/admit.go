@@ -18,9 +18,9 @@ type admittedRequest struct {
 	isForwarded  bool
 }
 
-// admitRequest applies the stale-client rule and checks that principal holds right on the bucket.
-func (f *Frontend) admitRequest(ctx context.Context, principal rpc.Principal, request wire.RoutedRequest, right directory.Right) (admittedRequest, error) {
-	target := *request.GetTarget()
+// admitRequest applies the stale-client rule and checks that principal may send request.
+func (f *Frontend) admitRequest(ctx context.Context, principal rpc.Principal, request wire.RoutedRequest) (admittedRequest, error) {
+	target, access := *request.GetTarget(), describeAccess(request)
 	admitted := admittedRequest{namedVersion: target.ConfigVersion, isForwarded: target.MayForward && !f.isServingSource(target.PartitionID)}
 	var err error
 	if admitted.isForwarded {
@@ -45,9 +45,9 @@ func (f *Frontend) admitRequest(ctx context.Context, principal rpc.Principal, re
 		revealed = cmp.Or(f.options.Directory.FindPartition(revealed.GetBucketID(), admitted.routingKey), revealed)
 		err = &wire.Status{Code: wire.CodeRedirect, Config: revealed}
 	}
-	denial := f.authorizeBucket(ctx, principal, revealed, right)
+	denial := f.authorizeBucket(ctx, principal, revealed, access)
 	if denial != nil && revealed.Status == routing.StatusDeleted { // The client must look the name up again, without seeing the config.
-		denial = cmp.Or(f.authorizeKey(ctx, principal, revealed.Name, right, func(*directory.AccessKey) bool { return true }),
+		denial = cmp.Or(f.authorizeKey(ctx, principal, revealed.Name, access, func(directory.Caller) bool { return true }),
 			error(wire.NewError(wire.CodeNoSuchBucket, "bucket ID %s was deleted", revealed.GetBucketID())))
 	}
 	if denial != nil {
@@ -103,46 +103,16 @@ func (f *Frontend) getNewestConfig(admitted admittedRequest) *routing.Config {
 }
 
 // runRead returns the error of read, which may meet configs above the admitted one, and advances admitted to those. A
-// principal that relies on a public ACL gets only a result that was confirmed under a config with that ACL.
-func (f *Frontend) runRead(ctx context.Context, principal rpc.Principal, admitted *admittedRequest, read func() error) error {
+// principal that relies on public access gets only a result that was confirmed under a config that allows it.
+func (f *Frontend) runRead(ctx context.Context, principal rpc.Principal, access directory.Access, admitted *admittedRequest, read func() error) error {
 	for {
 		err, before := read(), admitted.config
 		admitted.config = f.getNewestConfig(*admitted) // It may be of another partition, with the same version number.
-		if wire.NewFence(admitted.config) == wire.NewFence(before) || f.hasKnownRight(principal, admitted.config, directory.RightRead) {
+		if wire.NewFence(admitted.config) == wire.NewFence(before) || f.hasKnownRight(principal, admitted.config, access) {
 			return err
 		}
-		if err := f.authorizeBucket(ctx, principal, admitted.config, directory.RightRead); err != nil {
+		if err := f.authorizeBucket(ctx, principal, admitted.config, access); err != nil {
 			return err
 		}
 	}
-}
-
-func (f *Frontend) authorizeBucket(ctx context.Context, principal rpc.Principal, config *routing.Config, right directory.Right) error {
-	return f.authorizeKey(ctx, principal, config.Name, right, func(key *directory.AccessKey) bool {
-		return directory.IsAuthorized(key, config, right)
-	})
-}
-
-// authorizeKey returns an error that names right, unless principal is a peer or has a key that satisfies isAllowed.
-func (f *Frontend) authorizeKey(ctx context.Context, principal rpc.Principal, name string, right directory.Right, isAllowed func(*directory.AccessKey) bool) error {
-	if principal.IsPeer {
-		return nil
-	}
-	if name == routing.SystemBucketName {
-		return wire.NewError(wire.CodeDenied, "the system bucket requires the cluster secret")
-	}
-	key, err := f.options.Directory.LookupAccessKey(ctx, principal.AccessKey)
-	switch {
-	case err != nil:
-		return err
-	case key == nil:
-		return wire.NewError(wire.CodeDenied, "access key %s is unknown or revoked", principal.AccessKey)
-	case isAllowed(key):
-		return nil
-	case right == directory.RightRead:
-		return wire.NewError(wire.CodeDenied, "access key %s may not read bucket %q", principal.AccessKey, name)
-	case right == directory.RightAdmin:
-		return wire.NewError(wire.CodeDenied, "access key %s lacks the admin right on bucket %q", principal.AccessKey, name)
-	}
-	return wire.NewError(wire.CodeDenied, "access key %s may not write to bucket %q", principal.AccessKey, name)
 }

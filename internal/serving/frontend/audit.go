@@ -20,7 +20,7 @@ func (f *Frontend) serveAuditedPut(ctx context.Context, call *rpc.Call, request 
 		return f.servePut(ctx, call, request)
 	}
 	partitionID := request.PartitionID
-	record := audit.Record{Operation: "Put", AccessKey: call.Principal.AccessKey, Key: request.Entry.Key}
+	record := audit.Record{Operation: "Put", AccessKey: call.Principal.AccessKey, ParentKey: call.Principal.Grant.GetParentKey(), Key: request.Entry.Key}
 	if request.Entry.IsTombstone {
 		record.Operation = "Delete"
 	}
@@ -45,7 +45,8 @@ func (f *Frontend) auditDeniedToken(principal rpc.Principal, request wire.Routed
 	if !f.options.AuditLog.IsDataEnabled() || wire.GetCode(denial) != wire.CodeDenied {
 		return
 	}
-	record := audit.Record{Protocol: "native", Operation: "Put", AccessKey: principal.AccessKey, Bucket: bucketName, Outcome: wire.CodeDenied.String()}
+	record := audit.Record{Protocol: "native", Operation: "Put", AccessKey: principal.AccessKey, ParentKey: principal.Grant.GetParentKey(),
+		Bucket: bucketName, Outcome: wire.CodeDenied.String()}
 	switch request := request.(type) {
 	case *wire.TokenRequest:
 		if record.Key = request.Key; request.Write == wire.WriteTombstone {

@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
-	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/coordinator"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
@@ -17,7 +16,7 @@ func (f *Frontend) serveGetBatch(ctx context.Context, call *rpc.Call, request *w
 	if !call.Principal.IsPeer {
 		return wire.Reply{}, wire.NewError(wire.CodeDenied, "method %d requires the cluster secret", call.Method)
 	}
-	admitted, err := f.admitRequest(ctx, call.Principal, request, directory.RightRead)
+	admitted, err := f.admitRequest(ctx, call.Principal, request)
 	if err != nil {
 		return wire.Reply{}, err
 	}

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
@@ -53,7 +52,7 @@ func (f *Frontend) serveChunkToken(ctx context.Context, call *rpc.Call, request 
 	if err := validateKey(call.Principal, request.Key); err != nil {
 		return wire.Reply{}, err
 	}
-	admitted, err := f.admitRequest(ctx, call.Principal, request, directory.RightWrite)
+	admitted, err := f.admitRequest(ctx, call.Principal, request)
 	if err != nil {
 		return wire.Reply{}, err
 	}

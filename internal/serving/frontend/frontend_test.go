@@ -146,6 +146,8 @@ func TestFrontend(t *testing.T) {
 		}
 	})
 
+	t.Run("temporary credentials hold on a source and on a forwarder", f.testGrants)
+
 	t.Run("invalid input is refused with its cause", func(t *testing.T) {
 		for _, test := range []struct {
 			method   rpc.Method

@@ -20,13 +20,13 @@ func (f *Frontend) serveGet(ctx context.Context, call *rpc.Call, request *wire.G
 	if err := validateGet(call.Principal, request); err != nil {
 		return wire.Reply{}, err
 	}
-	admitted, err := f.admitRequest(ctx, call.Principal, request, directory.RightRead)
+	admitted, err := f.admitRequest(ctx, call.Principal, request)
 	if err != nil {
 		return wire.Reply{}, err
 	}
 	var entry *object.Entry
 	var body []byte
-	err = f.runRead(ctx, call.Principal, &admitted, func() (err error) {
+	err = f.runRead(ctx, call.Principal, describeAccess(request), &admitted, func() (err error) {
 		entry, body, err = f.readEntry(ctx, admitted, request)
 		return err
 	})
@@ -77,7 +77,7 @@ func (f *Frontend) serveGetChunk(ctx context.Context, call *rpc.Call, request *w
 	if err := cmp.Or(validateKey(call.Principal, request.Key), validateRange(request.Range)); err != nil {
 		return wire.Reply{}, err
 	}
-	admitted, err := f.admitRequest(ctx, call.Principal, request, directory.RightRead)
+	admitted, err := f.admitRequest(ctx, call.Principal, request)
 	if err != nil {
 		return wire.Reply{}, err
 	}
@@ -102,7 +102,7 @@ func (f *Frontend) servePutChunk(ctx context.Context, call *rpc.Call, request *w
 	if err := cmp.Or(validateKey(call.Principal, request.Key), validateChunk(call, request)); err != nil {
 		return wire.Reply{}, err
 	}
-	return f.serveOrForward(ctx, call, request, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
+	return f.serveOrForward(ctx, call, request, func(config *routing.Config) (wire.Message, error) {
 		f.options.Meter.RecordWrite(config, request.Key, len(call.Body))
 		return nil, f.options.Coordinator.WriteChunk(ctx, config, request, call.Body, call.BodyChecksums, call.ReleasePayload)
 	})
@@ -112,7 +112,7 @@ func (f *Frontend) serveRenewBlob(ctx context.Context, call *rpc.Call, request *
 	if err := validateKey(call.Principal, request.Renewal.Key); err != nil {
 		return wire.Reply{}, err
 	}
-	return f.serveOrForward(ctx, call, request, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
+	return f.serveOrForward(ctx, call, request, func(config *routing.Config) (wire.Message, error) {
 		return nil, f.options.Coordinator.RenewBlob(ctx, config, request.Renewal)
 	})
 }
@@ -121,7 +121,7 @@ func (f *Frontend) serveToken(ctx context.Context, call *rpc.Call, request *wire
 	if err := validateTokenRequest(call.Principal, request); err != nil {
 		return wire.Reply{}, err
 	}
-	return f.serveOrForward(ctx, call, request, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
+	return f.serveOrForward(ctx, call, request, func(config *routing.Config) (wire.Message, error) {
 		token, err := f.options.Coordinator.CreateToken(ctx, config, request)
 		return &token, err
 	})
@@ -138,7 +138,7 @@ func (f *Frontend) servePut(ctx context.Context, call *rpc.Call, request *wire.P
 			return wire.Reply{}, wire.WrapInvalid(err)
 		}
 	}
-	return f.serveOrForward(ctx, call, request, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
+	return f.serveOrForward(ctx, call, request, func(config *routing.Config) (wire.Message, error) {
 		f.options.Meter.RecordWrite(config, request.Entry.Key, len(call.Body))
 		return nil, f.options.Coordinator.Write(ctx, config, request, call.Body)
 	})
@@ -148,27 +148,22 @@ func (f *Frontend) serveList(ctx context.Context, call *rpc.Call, request *wire.
 	if err := validateListRequest(call.Principal, request); err != nil {
 		return wire.Reply{}, err
 	}
-	return f.serveOrForward(ctx, call, request, directory.RightRead, func(config *routing.Config) (wire.Message, error) {
+	return f.serveOrForward(ctx, call, request, func(config *routing.Config) (wire.Message, error) {
 		f.options.Meter.RecordRead(config, max(request.Prefix, request.StartAfter), 0)
 		return f.options.Coordinator.List(ctx, config, request)
 	})
 }
 
 // serveOrForward admits a request that is never cached, and runs serve unless a source must do so.
-func (f *Frontend) serveOrForward(ctx context.Context, call *rpc.Call, request wire.RoutedRequest, right directory.Right,
+func (f *Frontend) serveOrForward(ctx context.Context, call *rpc.Call, request wire.RoutedRequest,
 	serve func(*routing.Config) (wire.Message, error),
 ) (reply wire.Reply, err error) {
-	admitted, err := f.admitRequest(ctx, call.Principal, request, right)
+	admitted, err := f.admitRequest(ctx, call.Principal, request)
 	if err != nil {
 		return reply, err
 	}
 	if chunk, isChunk := request.(*wire.PutChunkRequest); isChunk {
 		if err := f.checkChunkToken(call.Principal, chunk, call.Body); err != nil {
-			return reply, err
-		}
-	}
-	if revealsVersions(request) {
-		if err := f.authorizeWithoutACL(ctx, call.Principal, admitted.config); err != nil {
 			return reply, err
 		}
 	}
@@ -180,8 +175,8 @@ func (f *Frontend) serveOrForward(ctx context.Context, call *rpc.Call, request w
 		}
 		return err
 	}
-	if right == directory.RightRead {
-		err = f.runRead(ctx, call.Principal, &admitted, execute)
+	if access := describeAccess(request); access.Action.GetRight() == directory.RightRead {
+		err = f.runRead(ctx, call.Principal, access, &admitted, execute)
 	} else {
 		err = execute()
 	}

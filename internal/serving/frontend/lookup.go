@@ -30,7 +30,7 @@ func (f *Frontend) servePrefetch(_ context.Context, call *rpc.Call, request *wir
 		return wire.Reply{}, wire.NewError(wire.CodeInvalid, "shard is %d; it must be below %d", request.Shard, wire.NameShardCount)
 	}
 	reply := createPrefetchReply(f.options.Directory.ListShardConfigs(request.Shard), func(config *routing.Config) bool {
-		return f.hasKnownRight(call.Principal, config, directory.RightRead) // A key may read a public bucket, but not discover its name.
+		return f.hasKnownRight(call.Principal, config, locateAccess) // A key may read a public bucket, but not discover its name.
 	})
 	return wire.Reply{Message: reply}, nil
 }
@@ -83,12 +83,12 @@ func (f *Frontend) lookupConfig(ctx context.Context, call *rpc.Call, request *wi
 	if request.PartitionID == 0 {
 		// Authorizing first keeps a key from probing for names, and from loading the system bucket with misses.
 		known := f.options.Directory.GetConfigByName(request.Name)
-		err := f.authorizeKey(ctx, call.Principal, request.Name, directory.RightRead, func(key *directory.AccessKey) bool {
-			isNamed := key.HasRightOnName(request.Name, directory.RightRead)
-			if isNamed && known != nil && !key.HasRight(known, directory.RightRead) { // The right may be for a later bucket.
+		err := f.authorizeKey(ctx, call.Principal, request.Name, locateAccess, func(caller directory.Caller) bool {
+			isNamed := caller.HasRightOnName(request.Name, locateAccess)
+			if isNamed && known != nil && !caller.HasRight(known, locateAccess) { // The right may be for a later bucket.
 				request.KnownVersion = max(request.KnownVersion, known.Version)
 			}
-			return isNamed || known != nil && known.Settings.IsPublicRead
+			return isNamed || known != nil && caller.IsAllowedAsPublic(known, locateAccess)
 		})
 		if err != nil {
 			return nil, err
@@ -102,7 +102,7 @@ func (f *Frontend) lookupConfig(ctx context.Context, call *rpc.Call, request *wi
 		failure.Config = nil // A deleted config is not needed, and the principal may have no right to see it.
 		return nil, &failure
 	}
-	if err := f.authorizeBucket(ctx, call.Principal, config, directory.RightRead); err != nil {
+	if err := f.authorizeBucket(ctx, call.Principal, config, locateAccess); err != nil {
 		return nil, err
 	}
 	return config, nil

@@ -2,7 +2,6 @@ package frontend
 
 import (
 	"github.com/reelhouse/reelstore/internal/control/directory"
-	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/coordinator"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
@@ -53,27 +52,18 @@ func (f *Frontend) tryAdmitGet(principal rpc.Principal, request *wire.GetRequest
 	if request.IsHeadOnly || validateGet(principal, request) != nil {
 		return nil, admittedRequest{}
 	}
-	return f.tryAdmitRequest(principal, request.Target, directory.RightRead)
+	return f.tryAdmitRequest(principal, request.Target, describeAccess(request))
 }
 
-// tryAdmitRequest returns a nil replica unless this node has the named config, or a newer one, that is not overridden, and principal has right.
-func (f *Frontend) tryAdmitRequest(principal rpc.Principal, target wire.Target, right directory.Right) (*replica.Replica, admittedRequest) {
+// tryAdmitRequest returns a nil replica unless this node has the named config, or a newer one, that is not overridden, and principal has the right to access.
+func (f *Frontend) tryAdmitRequest(principal rpc.Principal, target wire.Target, access directory.Access) (*replica.Replica, admittedRequest) {
 	if local := f.options.Replicas.GetReplica(target.PartitionID); local != nil {
-		if config := local.GetConfig(); config.Version >= target.ConfigVersion && !config.WasRenamedSince(target.ConfigVersion) && f.hasKnownRight(principal, config, right) &&
+		if config := local.GetConfig(); config.Version >= target.ConfigVersion && !config.WasRenamedSince(target.ConfigVersion) && f.hasKnownRight(principal, config, access) &&
 			f.options.Directory.FindOverridingConfig(config) == nil {
 			return local, admittedRequest{config: config, namedVersion: target.ConfigVersion}
 		}
 	}
 	return nil, admittedRequest{}
-}
-
-// hasKnownRight reports whether this node's copy of the directory gives principal right on the bucket of config.
-func (f *Frontend) hasKnownRight(principal rpc.Principal, config *routing.Config, right directory.Right) bool {
-	if principal.IsPeer {
-		return true
-	}
-	key, isFound := f.options.Directory.GetAccessKey(principal.AccessKey)
-	return isFound && config.Name != routing.SystemBucketName && key.HasRight(config, right)
 }
 
 func sendReply(call *rpc.Call, local *replica.Replica, admitted admittedRequest, reply *wire.Reply, err error) {

@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/quorum/coordinator"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -13,7 +12,7 @@ func (f *Frontend) tryServeGetBatch(call *rpc.Call, requeue func(*rpc.Call)) (is
 	if _, err := request.UnmarshalMsg(call.Header); err != nil || !call.Principal.IsPeer || len(request.Queries) != 1 {
 		return false
 	}
-	local, admitted := f.tryAdmitRequest(call.Principal, request.Target, directory.RightRead)
+	local, admitted := f.tryAdmitRequest(call.Principal, request.Target, describeAccess(&request))
 	if local == nil {
 		return false
 	}

@@ -3,7 +3,6 @@ package frontend
 import (
 	"cmp"
 
-	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -13,7 +12,7 @@ func (f *Frontend) tryServeToken(call *rpc.Call, requeue func(*rpc.Call)) (isTak
 	if _, err := request.UnmarshalMsg(call.Header); cmp.Or(err, validateTokenRequest(call.Principal, &request)) != nil {
 		return false
 	}
-	local, admitted := f.tryAdmitRequest(call.Principal, request.Target, directory.RightWrite)
+	local, admitted := f.tryAdmitRequest(call.Principal, request.Target, describeAccess(&request))
 	return local != nil && f.options.Coordinator.StartToken(local, admitted.config, &request, func(token *wire.Token) {
 		if token == nil {
 			requeue(call)
@@ -29,7 +28,7 @@ func (f *Frontend) tryServePut(call *rpc.Call, _ func(*rpc.Call)) (isTaken bool)
 	if _, err := request.UnmarshalMsg(call.Header); cmp.Or(err, validateKey(call.Principal, request.Entry.Key)) != nil || f.isPutAudited(call) {
 		return false
 	}
-	local, admitted := f.tryAdmitRequest(call.Principal, request.Target, directory.RightWrite)
+	local, admitted := f.tryAdmitRequest(call.Principal, request.Target, describeAccess(&request))
 	byteCount := len(call.Body)
 	return local != nil && f.options.Coordinator.StartWrite(admitted.config, &request, call.Body, wire.ComputeDeadline(call), call.ReleasePayload, func(err error) {
 		f.options.Meter.RecordWrite(admitted.config, request.Entry.Key, byteCount)

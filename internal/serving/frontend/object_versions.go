@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/reelhouse/reelstore/internal/base/audit"
-	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
@@ -18,7 +17,7 @@ func (f *Frontend) serveGetVersion(ctx context.Context, call *rpc.Call, request 
 	if err := object.ValidateKey(request.Key); err != nil {
 		return wire.Reply{}, wire.WrapInvalid(err)
 	}
-	return f.serveOrForward(ctx, call, request, directory.RightRead, func(config *routing.Config) (wire.Message, error) {
+	return f.serveOrForward(ctx, call, request, func(config *routing.Config) (wire.Message, error) {
 		reply, err := f.options.Coordinator.ReadVersion(ctx, config, request)
 		if err == nil {
 			f.options.Meter.RecordRead(config, request.Key, len(reply.Body))
@@ -35,19 +34,12 @@ func (f *Frontend) serveChangeVersion(ctx context.Context, call *rpc.Call, reque
 		return wire.Reply{}, wire.WrapInvalid(err)
 	}
 	partitionID := request.PartitionID // Forwarding overwrites it.
-	reply, err := f.serveOrForward(ctx, call, request, directory.RightWrite, func(config *routing.Config) (wire.Message, error) {
+	reply, err := f.serveOrForward(ctx, call, request, func(config *routing.Config) (wire.Message, error) {
 		f.options.Meter.RecordWrite(config, request.Key, 0)
 		return f.options.Coordinator.ChangeVersion(ctx, config, request)
 	})
 	if f.isPutAudited(call) {
-		f.auditWrite(partitionID, audit.Record{Operation: operation, AccessKey: call.Principal.AccessKey, Key: request.Key}, err)
+		f.auditWrite(partitionID, audit.Record{Operation: operation, AccessKey: call.Principal.AccessKey, ParentKey: call.Principal.Grant.GetParentKey(), Key: request.Key}, err)
 	}
 	return reply, err
-}
-
-// revealsVersions reports whether the reply to request may show deleted or replaced objects.
-func revealsVersions(request wire.RoutedRequest) bool {
-	_, isGet := request.(*wire.GetVersionRequest)
-	list, isList := request.(*wire.ListRequest)
-	return isGet || isList && list.IncludeVersions
 }

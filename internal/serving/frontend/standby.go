@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
@@ -25,7 +24,7 @@ func (f *Frontend) admitStandbyRequest(ctx context.Context, call *rpc.Call, requ
 		return admittedRequest{}, err
 	}
 	request.GetTarget().MayForward = false
-	admitted, err := f.admitRequest(ctx, call.Principal, request, directory.RightAdmin)
+	admitted, err := f.admitRequest(ctx, call.Principal, request)
 	if err == nil && admitted.config.GetBucketID() != bucketID {
 		err = wire.NewError(wire.CodeInvalid, "bucket %s has ID %s, expected %s", admitted.config.Name, admitted.config.GetBucketID(), bucketID)
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/object"
-	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/changes"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -41,19 +40,11 @@ func validateWatchRequest(request *wire.WatchRequest) error {
 	return nil
 }
 
-// authorizeWithoutACL ignores a public ACL, for a read that also reveals deleted objects or their keys.
-func (f *Frontend) authorizeWithoutACL(ctx context.Context, principal rpc.Principal, config *routing.Config) error {
-	return f.authorizeKey(ctx, principal, config.Name, directory.RightRead, func(key *directory.AccessKey) bool { return key.HasRight(config, directory.RightRead) })
-}
-
 func (h *watchHandlers) serveWatch(ctx context.Context, call *rpc.Call, request *wire.WatchRequest) (reply wire.Reply, err error) {
 	if err := validateWatchRequest(request); err != nil {
 		return reply, err
 	}
-	admitted, err := h.admitRequest(ctx, call.Principal, request, directory.RightRead)
-	if err == nil {
-		err = h.authorizeWithoutACL(ctx, call.Principal, admitted.config)
-	}
+	admitted, err := h.admitRequest(ctx, call.Principal, request)
 	switch {
 	case err != nil:
 		return reply, err
@@ -71,8 +62,11 @@ func (h *watchHandlers) tryServeChangeWait(call *rpc.Call, _ func(*rpc.Call)) (i
 	if _, err := request.UnmarshalMsg(call.Header); err != nil {
 		return false
 	}
-	local := h.options.Replicas.GetReplica(request.PartitionID)
-	if local == nil || !h.hasKnownRight(call.Principal, local.GetConfig(), directory.RightRead) || h.waitCount.Load() >= maxChangeWaitCount {
+	local, access := h.options.Replicas.GetReplica(request.PartitionID), directory.Access{Action: directory.ActionReadHistory}
+	if grant := call.Principal.Grant; grant != nil { // A wait names no key, and reveals none.
+		access.Key = grant.Prefix
+	}
+	if local == nil || !h.hasKnownRight(call.Principal, local.GetConfig(), access) || h.waitCount.Load() >= maxChangeWaitCount {
 		return false
 	}
 	h.waitCount.Add(1)

@@ -1,4 +1,4 @@
-// Package auth derives the keys and certificates of a cluster from its one secret, and generates access keys.
+// Package auth derives the keys and certificates of a cluster from its one secret, and generates access keys and temporary credentials.
 package auth
 
 import (
@@ -13,7 +13,11 @@ import (
 	"strings"
 )
 
-const redactedText = "[redacted]"
+const (
+	redactedText       = "[redacted]"
+	accessKeyPrefix    = "RS"
+	temporaryKeyPrefix = "RT"
+)
 
 // Secret is the cluster secret. Packages fmt, log/slog and encoding/* print it redacted; only Format reveals it.
 // Package fmt cannot call methods on unexported fields, so a struct that may be printed must not hold a Secret in one.
@@ -64,12 +68,16 @@ func (s Secret) DeriveKey(purpose string) []byte {
 // GenerateAccessKey returns a random access key ID of 20 characters and its secret of 40, the lengths that S3 uses.
 func GenerateAccessKey() (id, secret string) {
 	random := GenerateSecret()
-	// The prefix keeps a command line from parsing the secret as a flag.
-	return "RS" + rand.Text()[:18], "s" + base64.RawURLEncoding.EncodeToString(random[:])[:39]
+	return accessKeyPrefix + rand.Text()[:18], formatSecretKey(random[:])
+}
+
+// formatSecretKey adds a prefix, which keeps a command line from parsing the secret as a flag.
+func formatSecretKey(random []byte) string {
+	return "s" + base64.RawURLEncoding.EncodeToString(random)[:39]
 }
 
 // DeriveAccessKeyID returns an ID in the format of GenerateAccessKey that does not reveal requestID.
 func DeriveAccessKeyID(requestID string) string {
 	digest := sha256.Sum256([]byte(requestID))
-	return "RS" + base32.StdEncoding.EncodeToString(digest[:])[:18]
+	return accessKeyPrefix + base32.StdEncoding.EncodeToString(digest[:])[:18]
 }

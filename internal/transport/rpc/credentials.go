@@ -4,12 +4,13 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/transport/auth"
 )
 
-const maxAccessKeyLength = 255
+const maxAccessKeyLength = longIdentityMarker - 1
 
 // Credentials identify a caller and the cluster that it trusts. Printing them reveals no key.
 type Credentials struct {
@@ -69,9 +70,23 @@ func NewClientCredentials(caPEM, accessKey, secretKey string) (Credentials, erro
 	return Credentials{principal: Principal{AccessKey: accessKey}, roots: roots, keys: &callerKeys{proofKey: []byte(secretKey)}}, nil
 }
 
+// WithSessionToken returns the credentials of a temporary access key. It returns c if token is "".
+func (c Credentials) WithSessionToken(token string) (_ Credentials, err error) {
+	if token == "" {
+		return c, nil
+	} else if c.principal.Grant, err = auth.ParseSessionToken(token); err != nil {
+		return Credentials{}, err
+	} else if auth.DeriveTemporaryKeyID(token) != c.principal.AccessKey {
+		return Credentials{}, fmt.Errorf("the session token does not belong to access key %q", c.principal.AccessKey)
+	}
+	return c, nil
+}
+
 func (c Credentials) String() string {
 	if c.principal.IsPeer {
 		return "cluster secret"
+	} else if grant := c.principal.Grant; grant != nil {
+		return fmt.Sprintf("temporary credentials of access key %q, whose expiry time is %s", grant.ParentKey, grant.ExpiresAt.Format(time.RFC3339))
 	}
 	return fmt.Sprintf("access key %q", c.principal.AccessKey)
 }

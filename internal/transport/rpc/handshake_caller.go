@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"crypto/sha256"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -29,7 +28,7 @@ func openLink(ctx context.Context, conn net.Conn, credentials Credentials, tlsCo
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	h := callerHandshake{socket: newSocket(conn), credentials: credentials, isGreeted: isGreeted}
-	h.accessKey = credentials.principal.AccessKey
+	h.accessKey = credentials.principal.formatIdentity()
 	h.preamble = preamble{Magic: getMagic(), Flags: flags, PriorityTag: credentials.keys.priorityTag}
 	h.preamble.offerVersions(credentials.isNode, getLocalVersions(credentials.isNode, credentials.versionBound))
 	if tlsConfig != nil {
@@ -83,11 +82,11 @@ func (h *callerHandshake) proveIdentity(link *link) error {
 	if err != nil {
 		return err
 	}
-	identity, err := binary.Append(nil, binary.BigEndian, identityPrefix{[sha256.Size]byte(proof), uint8(len(h.accessKey))})
+	identity, err := encodeIdentity(proof, h.accessKey)
 	if err != nil {
 		return err
 	}
-	_, err = link.stream.Write(append(identity, h.accessKey...))
+	_, err = link.stream.Write(identity)
 	return err
 }
 

@@ -35,7 +35,7 @@ type serverHandshake struct {
 type session struct {
 	link         *link
 	principal    Principal
-	accessSecret string // To detect the replacement of the access key.
+	accessSecret string // To detect the replacement of the access key, or of the parent of temporary credentials.
 	isBulk       bool
 	// usesClientProtocol: see Call.
 	usesClientProtocol bool
@@ -155,22 +155,19 @@ func (h *serverHandshake) decideStatus() handshakeStatus {
 }
 
 func (h *serverHandshake) verifyIdentity(link *link) (*session, error) {
-	var identity identityPrefix
-	if err := binary.Read(link.stream, binary.BigEndian, &identity); err != nil {
-		return nil, fmt.Errorf("read proof: %w", err)
+	proof, identity, err := readIdentity(link.stream)
+	if err != nil {
+		return nil, err
 	}
-	accessKey := make([]byte, identity.AccessKeyLength)
-	if _, err := io.ReadFull(link.stream, accessKey); err != nil {
-		return nil, fmt.Errorf("read access key: %w", err)
-	}
-	h.accessKey = string(accessKey)
+	h.accessKey = identity
 	result := &session{link: link, isBulk: h.preamble.Flags&flagBulk != 0, usesClientProtocol: !h.preamble.isFromNode()}
-	result.principal = Principal{IsPeer: h.accessKey == "", AccessKey: h.accessKey}
+	result.principal = Principal{IsPeer: identity == ""}
 	key, isKnown := cmp.Or(h.findPeerKeys(), h.server.peerKeys[0]).proofKey, true
 	var lookupErr error
 	if !result.principal.IsPeer {
-		result.accessSecret, isKnown, lookupErr = h.server.lookupAccessSecret(h.accessKey)
-		key = []byte(result.accessSecret)
+		var secret string
+		secret, isKnown, lookupErr = h.server.identifyClient(result, identity)
+		key = []byte(secret)
 	}
 	expected, err := h.computeProof(key)
 	if err != nil {
@@ -179,8 +176,8 @@ func (h *serverHandshake) verifyIdentity(link *link) (*session, error) {
 	status := statusAccepted
 	if lookupErr != nil {
 		status, err = statusKeyUnconfirmed, lookupErr
-	} else if !hmac.Equal(expected, identity.Proof[:]) || !isKnown {
-		status, err = statusUnauthenticated, fmt.Errorf("%w for access key %q", ErrUnauthenticated, h.accessKey)
+	} else if !hmac.Equal(expected, proof) || !isKnown {
+		status, err = statusUnauthenticated, fmt.Errorf("%w for access key %q", ErrUnauthenticated, result.principal.AccessKey)
 	}
 	_, writeErr := link.stream.Write([]byte{byte(status)})
 	if err = errors.Join(err, writeErr, link.socket.flushBlocking()); status != statusAccepted {

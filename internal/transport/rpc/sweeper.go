@@ -66,11 +66,11 @@ func (s *Server) visitSessions(visit func(*serverConnection, *session)) {
 	}
 }
 
-// clientCredential is an access key with the secret that a client has proved.
+// clientCredential is an access key with the secret that a client has proved, or from which its temporary credentials derive.
 type clientCredential struct{ accessKey, secret string }
 
 func (s *session) getCredential() clientCredential {
-	return clientCredential{s.principal.AccessKey, s.accessSecret}
+	return clientCredential{cmp.Or(s.principal.Grant.GetParentKey(), s.principal.AccessKey), s.accessSecret}
 }
 
 // runRevocationChecks has its own goroutine, because a lookup may block and heartbeats must go on.
@@ -104,6 +104,8 @@ func (c *serverConnection) checkTimeouts(session *session, now timestamp) error 
 		return errors.New("caller does not complete its request")
 	case isIdle && now-usedAt > options.IdleTimeout:
 		return errIdle
+	case session.hasExpired():
+		return errors.New("temporary credentials have expired")
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/transport/auth"
 )
 
 // MaxFrameSize bounds the header plus the body of one request or response.
@@ -102,6 +103,8 @@ type Connector interface {
 type Principal struct {
 	IsPeer    bool   // The sender holds the cluster secret.
 	AccessKey string // Set unless IsPeer.
+	// Grant is set for temporary credentials, and may have expired. The directory does not have their AccessKey.
+	Grant *auth.Grant
 }
 
 // Call is a received request.
