@@ -14,10 +14,10 @@ func TestLaterPageOfBucketListIsCurrent(t *testing.T) {
 	const timeout = 12 * time.Second // Below the 15 s after which the leader's background polls update the counts.
 	c := startCluster(t, 3)
 	c.createBuckets(2, 1)
-	require.NoError(t, getError(c.admin.ListBucketPage(c.ctx, adminapi.PageRequest{})))
+	require.NoError(t, getError(c.admin.ListBucketPage(c.ctx, adminapi.BucketPageRequest{})))
 	require.NoError(t, putObject(c.ctx, c.dispatcher, formatBucketName(1), "added", []byte("body")))
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		page, err := c.admin.ListBucketPage(c.ctx, adminapi.PageRequest{StartAfter: formatBucketName(0)})
+		page, err := c.admin.ListBucketPage(c.ctx, adminapi.BucketPageRequest{PageRequest: adminapi.PageRequest{StartAfter: formatBucketName(0)}})
 		require.NoError(t, err)
 		require.Len(t, page.Items, 1)
 		require.EqualValues(t, 2, page.Items[0].ObjectCount)

@@ -22,7 +22,7 @@ func TestBucketLifeCycleAndPaging(t *testing.T) {
 	c.requireCode(wire.CodeNoSuchBucket, c.admin.DeleteBucket(c.ctx, "absent"))
 	c.requireCode(wire.CodeInvalid, c.admin.DeleteBucket(c.ctx, routing.SystemBucketName))
 
-	page, err := c.admin.ListBucketPage(c.ctx, adminapi.PageRequest{StartAfter: "bucket-009", Limit: 10})
+	page, err := c.admin.ListBucketPage(c.ctx, adminapi.BucketPageRequest{PageRequest: adminapi.PageRequest{StartAfter: "bucket-009", Limit: 10}})
 	require.NoError(t, err)
 	require.Len(t, page.Items, 10)
 	assert.Equal(t, "bucket-010", page.Items[0].Name)

@@ -199,8 +199,15 @@ func (c *Client) ListConfigs(ctx context.Context, prefix string) ([]*routing.Con
 	return configs, nil
 }
 
+// BucketPageRequest selects a page of buckets.
+type BucketPageRequest struct {
+	PageRequest
+	Contains string         `json:"contains,omitempty"` // A part of their names.
+	NodeID   routing.NodeID `json:"node_id,omitempty"`  // A node that is a source of one of their partitions.
+}
+
 // ListBucketPage returns one page of ListBuckets.
-func (c *Client) ListBucketPage(ctx context.Context, request PageRequest) (*Page[BucketSummary], error) {
+func (c *Client) ListBucketPage(ctx context.Context, request BucketPageRequest) (*Page[BucketSummary], error) {
 	return callOperation[Page[BucketSummary]](ctx, c, OperationListBuckets, request)
 }
 

@@ -47,6 +47,9 @@ const (
 // StatusRequest asks for the state of the cluster.
 type StatusRequest struct {
 	BucketLimit int `json:"bucket_limit,omitempty"` // Bounds Status.Buckets. 0 means 100; the maximum is MaxPageSize.
+	// BusiestLimit bounds Status.BusiestBuckets. With BusiestNodeID, those count only the partitions of which that node is a source.
+	BusiestLimit  int            `json:"busiest_limit,omitempty"`
+	BusiestNodeID routing.NodeID `json:"busiest_node_id,omitempty"`
 }
 
 // Status is the state of the cluster. It is available while the system bucket is down.
@@ -78,6 +81,8 @@ type Status struct {
 	Drains    []DrainProgress    `json:"drains"`
 	Rebalance *RebalanceProgress `json:"rebalance,omitempty"` // nil unless one is in progress.
 	Limits    Limits             `json:"limits"`
+
+	BusiestBuckets []BucketSummary `json:"busiest_buckets,omitempty"` // With the highest request rate first.
 }
 
 // GetStatus returns the state of the cluster.

@@ -1,4 +1,4 @@
-package console
+package console_test
 
 import (
 	"context"
@@ -81,6 +81,19 @@ func (b *browser) countElements(selector string) int {
 	return evaluateScript[int](b, "document.querySelectorAll(%q).length", selector)
 }
 
+// waitForScript waits until the expression is true.
+func (b *browser) waitForScript(format string, arguments ...any) {
+	b.t.Helper()
+	for !evaluateScript[bool](b, "Boolean("+format+")", arguments...) { // It fails once the browser's timeout has passed.
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (b *browser) waitForText(selector, text string) {
+	b.t.Helper()
+	b.waitForScript("document.querySelector(%q)?.textContent.includes(%q)", selector, text)
+}
+
 func (b *browser) saveScreenshot(name string) {
 	if *screenshotDirectory != "" {
 		image, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
@@ -94,6 +107,20 @@ func (b *browser) submitLogin(secretKey string) {
 	b.typeText("access_key", adminAccessKey)
 	b.typeText("secret_key", secretKey)
 	b.clickElement("#login button")
+}
+
+func TestClusterPageRanksNodesAndCountsDrains(t *testing.T) {
+	cluster, consoleURL := startConsole(t)
+	cluster.hasFinishedDrain.Store(true)
+	b := startBrowser(t)
+	b.runSteps(chromedp.Navigate(consoleURL))
+	b.submitLogin(adminSecretKey)
+	require.Equal(t, []string{"node-7", "node-8"}, []string{b.getText("#slowest-nodes a"), b.getText("#fullest-nodes a")})
+	require.Contains(t, b.getText("#summary"), "497.5 GiBof 996.0 GiB")
+	require.Contains(t, b.getText("#summary"), "0 draining")
+	require.Equal(t, 1, b.countElements(`.node.drained[href="#/node/node-9"][title$="265/s"]`))
+	evaluateScript[string](b, `location.hash = "#/node/node-9"`)
+	b.waitForText(".figures", "Requests per second265")
 }
 
 func TestOperatorWorksInBrowser(t *testing.T) {

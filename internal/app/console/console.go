@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -21,6 +22,7 @@ const (
 	maxRequestSize = 16 << 10
 	bucketPageSize = 50
 	historyLimit   = 40
+	busiestLimit   = 8
 	replyTimeout   = time.Minute
 	// contentSecurityPolicy allows no inline script or style, so that markup in a user's text could not run.
 	contentSecurityPolicy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
@@ -30,17 +32,21 @@ const (
 // Admin is the part of adminapi.Client that the console uses.
 type Admin interface {
 	GetStatus(context.Context, adminapi.StatusRequest) (*adminapi.Status, error)
-	ListBucketPage(context.Context, adminapi.PageRequest) (*adminapi.Page[adminapi.BucketSummary], error)
+	ListBucketPage(context.Context, adminapi.BucketPageRequest) (*adminapi.Page[adminapi.BucketSummary], error)
 	ShowBucket(context.Context, adminapi.ShowBucketRequest) (*adminapi.Bucket, error)
 	MoveBucket(context.Context, adminapi.MoveRequest) (*adminapi.Change, error)
 	StartSplit(context.Context, adminapi.SplitRequest) (*adminapi.SplitProgress, error)
 	AbortMove(ctx context.Context, name string) (*adminapi.Change, error)
 	DrainNode(context.Context, adminapi.DrainRequest) (*adminapi.DrainProgress, error)
+	ListKeys(context.Context) ([]adminapi.Key, error)
+	CreateKey(ctx context.Context, description string, rights map[string]adminapi.Right) (*adminapi.Key, error)
+	RevokeKey(ctx context.Context, accessKey string) error
 }
 
 // Options configure New.
 type Options struct {
-	Admin Admin
+	Admin   Admin
+	Objects Objects
 	// LookupAdminSecret returns the secret of accessKey, if that key exists and administers the cluster.
 	LookupAdminSecret func(accessKey string) (secretKey string, isAdmin bool, err error)
 	Logger            *slog.Logger
@@ -64,10 +70,11 @@ func New(options Options) *Console {
 
 	admin := options.Admin
 	registerQuery(c, mux, "status", func(r *http.Request) (any, error) {
-		return admin.GetStatus(r.Context(), adminapi.StatusRequest{})
+		return admin.GetStatus(r.Context(), adminapi.StatusRequest{BusiestLimit: busiestLimit, BusiestNodeID: routing.NodeID(r.FormValue("node_id"))})
 	})
 	registerQuery(c, mux, "buckets", func(r *http.Request) (any, error) {
-		return admin.ListBucketPage(r.Context(), adminapi.PageRequest{StartAfter: r.FormValue("start_after"), Limit: bucketPageSize})
+		return admin.ListBucketPage(r.Context(), adminapi.BucketPageRequest{Contains: r.FormValue("contains"), NodeID: routing.NodeID(r.FormValue("node_id")),
+			PageRequest: adminapi.PageRequest{StartAfter: r.FormValue("start_after"), Limit: bucketPageSize}})
 	})
 	registerQuery(c, mux, "bucket", func(r *http.Request) (any, error) {
 		return admin.ShowBucket(r.Context(), adminapi.ShowBucketRequest{Name: r.FormValue("name"), StartAt: r.FormValue("start_at"),
@@ -75,6 +82,16 @@ func New(options Options) *Console {
 	})
 	registerQuery(c, mux, "partitions", func(r *http.Request) (any, error) {
 		return admin.ShowBucket(r.Context(), adminapi.ShowBucketRequest{Name: r.FormValue("name")})
+	})
+	registerQuery(c, mux, "objects", c.listObjects)
+	registerQuery(c, mux, "object", c.describeObject)
+	mux.HandleFunc("GET /api/download", c.serveDownload)
+	registerQuery(c, mux, "keys", func(r *http.Request) (any, error) { return admin.ListKeys(r.Context()) })
+	registerAction(c, mux, "create-key", func(ctx context.Context, request adminapi.CreateKeyRequest) (*adminapi.Key, error) {
+		return admin.CreateKey(ctx, request.Description, request.Rights)
+	})
+	registerAction(c, mux, "revoke-key", func(ctx context.Context, request adminapi.RevokeKeyRequest) (struct{}, error) {
+		return struct{}{}, admin.RevokeKey(ctx, request.AccessKey)
 	})
 	registerAction(c, mux, "split", admin.StartSplit)
 	registerAction(c, mux, "move", admin.MoveBucket)

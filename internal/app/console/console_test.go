@@ -1,4 +1,4 @@
-package console
+package console_test
 
 import (
 	"encoding/base64"
@@ -11,11 +11,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/reelhouse/reelstore/internal/testing/bubble"
+	"github.com/reelhouse/reelstore/internal/app/console"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -62,7 +61,8 @@ func TestAPIRequiresSession(t *testing.T) {
 	requireStatus(t, http.StatusUnauthorized, url+"/api/login", formatLogin(adminAccessKey, "wrong"))
 	requireStatus(t, http.StatusUnauthorized, url+"/api/login", formatLogin("", ""))
 	createSession(t, url)
-	for path, body := range map[string]string{"status": "", "buckets": "", "bucket?name=clips": "", "move": "{}", "abort-move": "{}", "drain": "{}"} {
+	for path, body := range map[string]string{"status": "", "buckets": "", "bucket?name=clips": "", "move": "{}", "abort-move": "{}", "drain": "{}",
+		"objects?bucket=clips": "", "object?bucket=clips&key=a": "", "download?bucket=clips&key=a": "", "keys": "", "create-key": "{}", "revoke-key": "{}"} {
 		requireStatus(t, http.StatusUnauthorized, url+"/api/"+path, body)
 		requireStatus(t, http.StatusUnauthorized, url+"/api/"+path, body, sessionHeader, "unknown")
 	}
@@ -81,13 +81,13 @@ func TestLogoutAndRevocationEndSession(t *testing.T) {
 
 func TestFailedKeyLookupIsUnavailableRatherThanDenied(t *testing.T) {
 	var isCutOff atomic.Bool
-	console := New(Options{Admin: new(fakeCluster), Logger: slog.New(slog.DiscardHandler), LookupAdminSecret: func(string) (string, bool, error) {
+	site := console.New(console.Options{Admin: new(fakeCluster), Logger: slog.New(slog.DiscardHandler), LookupAdminSecret: func(string) (string, bool, error) {
 		if isCutOff.Load() {
 			return "", false, wire.NewError(wire.CodeUnavailable, "no quorum")
 		}
 		return adminSecretKey, true, nil
 	}})
-	server, guarded := httptest.NewServer(console), httptest.NewServer(console.RequireBasicAuth(http.NotFoundHandler()))
+	server, guarded := httptest.NewServer(site), httptest.NewServer(site.RequireBasicAuth(http.NotFoundHandler()))
 	defer server.Close()
 	defer guarded.Close()
 	token := createSession(t, server.URL)
@@ -110,21 +110,4 @@ func TestActionRejectsCrossSiteAndMalformedRequests(t *testing.T) {
 	require.Empty(t, cluster.listRequests())
 	requireStatus(t, http.StatusOK, url+"/api/drain", body, sessionHeader, token)
 	require.Len(t, cluster.listRequests(), 1)
-}
-
-func TestSessionsAreBoundedAndExpire(t *testing.T) {
-	bubble.Run(t, func(t *testing.T) {
-		var table sessionTable
-		oldestToken, newestToken := table.addSession("key", "secret"), ""
-		for range maxSessionCount {
-			newestToken = table.addSession("key", "secret")
-		}
-		_, isFound := table.findSession(oldestToken)
-		require.False(t, isFound)
-		_, isFound = table.findSession(newestToken)
-		require.True(t, isFound)
-		time.Sleep(sessionLifetime)
-		_, isFound = table.findSession(newestToken)
-		require.False(t, isFound)
-	})
 }

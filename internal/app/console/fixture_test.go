@@ -1,4 +1,4 @@
-package console
+package console_test
 
 import (
 	"context"
@@ -11,11 +11,13 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/app/console"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 const (
+	sessionHeader  = "X-Reelstore-Session"
 	adminAccessKey = "ADMINKEY"
 	adminSecretKey = "admin-secret"
 	// markupText is a user's text that would create an element if it were parsed as HTML.
@@ -24,7 +26,8 @@ const (
 
 // fakeCluster has 1,000 nodes and one bucket, and records the requests that change it.
 type fakeCluster struct {
-	isKeyRevoked atomic.Bool
+	console.Admin                  // A real cluster tests the other methods.
+	isKeyRevoked, hasFinishedDrain atomic.Bool
 
 	mutex    sync.Mutex
 	requests []any
@@ -36,7 +39,7 @@ type fakeCluster struct {
 // startConsole returns a cluster and the URL of its console.
 func startConsole(t *testing.T) (*fakeCluster, string) {
 	cluster := new(fakeCluster)
-	server := httptest.NewServer(New(Options{Admin: cluster, Logger: slog.New(slog.DiscardHandler),
+	server := httptest.NewServer(console.New(console.Options{Admin: cluster, Logger: slog.New(slog.DiscardHandler),
 		LookupAdminSecret: func(accessKey string) (string, bool, error) {
 			if accessKey != adminAccessKey || cluster.isKeyRevoked.Load() {
 				return "", false, nil
@@ -61,18 +64,29 @@ func (c *fakeCluster) GetStatus(context.Context, adminapi.StatusRequest) (*admin
 		Standbys: []adminapi.Standby{{Name: "copy", State: adminapi.StandbyFollowing, LagSeconds: 12.34, Origin: markupText}},
 		Buckets:  []adminapi.BucketSummary{{Name: "clips", Condition: adminapi.Condition{Health: adminapi.HealthDegraded, Reason: markupText}}}}
 	for index := range 1000 {
-		node := adminapi.Node{State: adminapi.NodeUp, SourceCount: 60, RequestRate: float64(index * 37 % 500),
+		node := adminapi.Node{State: adminapi.NodeUp, SourceCount: 60, DiskTotalBytes: 1 << 30, DiskFreeBytes: 1 << 29,
 			Traffic: adminapi.Traffic{ReadsPerSecond: 250, WritesPerSecond: 15, P50Micros: 800, P99Micros: 9000}}
 		node.ID, node.Zone = routing.NodeID(fmt.Sprintf("node-%d", index+1)), fmt.Sprintf("zone-%d", index%3)
+		switch node.ID {
+		case "node-7":
+			node.Traffic.P99Micros++
+		case "node-8":
+			node.DiskFreeBytes = 0
+		case "node-9":
+			node.IsDraining, node.SourceCount = true, 0
+		}
 		if index%250 == 100 {
 			node.State = adminapi.NodeDown
 		}
 		status.Nodes = append(status.Nodes, node)
 	}
+	if c.hasFinishedDrain.Load() {
+		status.Drains = []adminapi.DrainProgress{{NodeID: "node-9", IsDraining: true, IsDone: true}}
+	}
 	return status, nil
 }
 
-func (c *fakeCluster) ListBucketPage(context.Context, adminapi.PageRequest) (*adminapi.Page[adminapi.BucketSummary], error) {
+func (c *fakeCluster) ListBucketPage(context.Context, adminapi.BucketPageRequest) (*adminapi.Page[adminapi.BucketSummary], error) {
 	return &adminapi.Page[adminapi.BucketSummary]{Items: []adminapi.BucketSummary{{Name: "clips", NodeIDs: []routing.NodeID{"node-1"}}}}, nil
 }
 

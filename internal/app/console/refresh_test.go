@@ -1,4 +1,4 @@
-package console
+package console_test
 
 import (
 	"context"
@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/app/console"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
@@ -66,7 +67,7 @@ func openPage(t *testing.T, fragment, selector string) (*changingCluster, *brows
 func openPageWithTimeout(t *testing.T, fragment, selector string, timeout time.Duration) (*changingCluster, *browser) {
 	t.Parallel()
 	cluster := new(changingCluster)
-	site := New(Options{Admin: cluster, Logger: slog.New(slog.DiscardHandler),
+	site := console.New(console.Options{Admin: cluster, Logger: slog.New(slog.DiscardHandler),
 		LookupAdminSecret: func(string) (string, bool, error) { return adminSecretKey, true, nil }})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if controller := http.NewResponseController(w); timeout > 0 && r.URL.Path == "/api/move" {
@@ -141,12 +142,37 @@ func TestBucketPageShowsUnreachableCopiesAndQueuedSplits(t *testing.T) {
 		}
 	}))
 	b.waitForElement("h1 .waiting")
-	assert.Zero(t, b.countElements("#copies .active"))
+	assert.Zero(t, b.countElements("#copies .active, .window.active"))
 	assert.Contains(t, b.getText(".figures"), "Objectsunknown")
 	require.Contains(t, b.getText("#split"), "Queued splits: 2")
 	b.clickElement("#queued-splits button")
 	require.Eventually(t, func() bool { return len(cluster.listRequests()) == 1 }, time.Minute, 10*time.Millisecond)
 	assert.Equal(t, []any{adminapi.BucketRequest{Name: "clips"}}, cluster.listRequests())
+}
+
+func TestBucketPageShowsOtherPartitionsMoveInLocalTime(t *testing.T) {
+	cluster, b := openPage(t, "#/bucket/clips", "#move-form")
+	evaluateScript[bool](b, `window.confirm = (text) => (window.question = text, false),
+		document.querySelector("[name=from]").selectedIndex = 1, document.querySelector("[name=at]").value = "2020-01-02T03:04",
+		document.getElementById("move-form").requestSubmit(), true`)
+	assert.Contains(t, evaluateScript[string](b, "window.question"), "is in the past")
+	assert.Empty(t, cluster.listRequests())
+
+	cluster.modifyPartition.Store(new(func(partition *adminapi.Partition) {
+		if partition.Reason = "scheduled to switch at 2030-06-15T12:00:00Z"; partition.Start != "" {
+			partition.Move = &adminapi.Move{From: "node-1", To: "node-9", Transfer: adminapi.Transfer{State: adminapi.MoveRunning}}
+		}
+	}))
+	_, err := cluster.StartSplit(t.Context(), adminapi.SplitRequest{Name: "clips", Key: "m"})
+	require.NoError(t, err)
+	b.waitForText("#move-progress", `["m", end): From node-1 to node-9`)
+	assert.Contains(t, b.getText("#selected-partition"), "switch at "+time.Date(2030, 6, 15, 12, 0, 0, 0, time.UTC).Local().Format(time.DateTime))
+
+	cluster.isPaused.Store(true)
+	defer cluster.isPaused.Store(false)
+	evaluateScript[bool](b, `document.body.style.height = "5000px", scrollTo(0, 4000), location.hash = "#/", true`)
+	b.waitForElement("#refresh-error")
+	assert.True(t, evaluateScript[bool](b, `scrollTo(0, 4000), document.getElementById("refresh-error").getBoundingClientRect().top >= 0`))
 }
 
 func TestClusterPageReportsUnlistedMovesAndPausedNode(t *testing.T) {

@@ -40,11 +40,11 @@ func (t *sessionTable) addSession(accessKey, secretKey string) (token string) {
 	return token
 }
 
-func (t *sessionTable) findSession(token string) (session, bool) {
+func (t *sessionTable) findSession(matchesToken func(token string) bool) (session, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, candidate := range t.sessions {
-		if isSecretEqual(candidate.token, token) && time.Now().Before(candidate.expiresAt) {
+		if matchesToken(candidate.token) && time.Now().Before(candidate.expiresAt) {
 			return candidate, true
 		}
 	}
@@ -95,18 +95,23 @@ func (c *Console) serveLogout(w http.ResponseWriter, r *http.Request) {
 	writeReply(w, struct{}{}, nil)
 }
 
-// requireSession checks the session's key at every request, so that a revocation ends the session.
+// checkSession returns the access key of the session whose token matches. It checks that key, so that a revocation ends the session.
+func (c *Console) checkSession(matchesToken func(token string) bool) (accessKey string, err error) {
+	current, isFound := c.sessions.findSession(matchesToken)
+	if err = c.checkAdmin(current.accessKey, current.secretKey); !isFound || wire.GetCode(err) == wire.CodeDenied {
+		return "", wire.NewError(wire.CodeDenied, "log in first")
+	}
+	return current.accessKey, err
+}
+
 func (c *Console) requireSession(serve func(w http.ResponseWriter, r *http.Request, accessKey string)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		current, isFound := c.sessions.findSession(r.Header.Get(sessionHeader))
-		if err := c.checkAdmin(current.accessKey, current.secretKey); !isFound || wire.GetCode(err) == wire.CodeDenied {
-			writeReply(w, nil, wire.NewError(wire.CodeDenied, "log in first"))
-			return
-		} else if err != nil {
+		accessKey, err := c.checkSession(func(token string) bool { return isSecretEqual(token, r.Header.Get(sessionHeader)) })
+		if err != nil {
 			writeReply(w, nil, err)
 			return
 		}
-		serve(w, r, current.accessKey)
+		serve(w, r, accessKey)
 	})
 }
 

@@ -57,7 +57,7 @@ func (p *adminPort) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 // newAdminHandler returns the routes of the admin port of a node that has started.
 func (s *server) newAdminHandler() *http.ServeMux {
 	admin := adminapi.NewClient(s.unprovenPool, []string{s.config.Address})
-	site := console.New(console.Options{Admin: admin, LookupAdminSecret: s.lookupAdminSecret, Logger: s.logger})
+	site := console.New(console.Options{Admin: admin, Objects: s.node.Dispatcher, LookupAdminSecret: s.lookupAdminSecret, Logger: s.logger})
 
 	profiles := http.NewServeMux()
 	profiles.HandleFunc("/debug/pprof/", pprof.Index)

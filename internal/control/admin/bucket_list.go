@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -20,7 +21,7 @@ const (
 	maxListReportAge = 2 * time.Second
 )
 
-func (s *Service) listBuckets(ctx context.Context, principal caller, request *adminapi.PageRequest) (*adminapi.Page[adminapi.BucketSummary], error) {
+func (s *Service) listBuckets(ctx context.Context, principal caller, request *adminapi.BucketPageRequest) (*adminapi.Page[adminapi.BucketSummary], error) {
 	refreshContext, cancel := context.WithTimeout(ctx, listRefreshTimeout)
 	defer cancel()
 	if err := s.options.Directory.Refresh(refreshContext); err != nil {
@@ -34,8 +35,10 @@ func (s *Service) listBuckets(ctx context.Context, principal caller, request *ad
 		s.listPolledAt.Store(new(time.Now()))
 	}
 	snapshot := s.placer.TakeSnapshot()
-	buckets := slices.DeleteFunc(groupByBucket(snapshot.Configs), func(partitions []*routing.Config) bool { return !principal.canList(partitions[0]) })
-	return selectPage(buckets, request, func(partitions []*routing.Config) string { return partitions[0].Name },
+	buckets := slices.DeleteFunc(groupByBucket(snapshot.Configs), func(partitions []*routing.Config) bool {
+		return !principal.canList(partitions[0]) || !strings.Contains(partitions[0].Name, request.Contains) || len(selectPartitionsOnNode(partitions, request.NodeID)) == 0
+	})
+	return selectPage(buckets, &request.PageRequest, func(partitions []*routing.Config) string { return partitions[0].Name },
 		func(partitions []*routing.Config) adminapi.BucketSummary {
 			return summarizeBucket(snapshot, partitions)
 		}), nil
@@ -88,6 +91,42 @@ func groupByBucket(configs []*routing.Config) (buckets [][]*routing.Config) {
 		})
 	}
 	return buckets
+}
+
+// selectPartitionsOnNode returns the partitions of which nodeID is a source, or all if it is "".
+func selectPartitionsOnNode(partitions []*routing.Config, nodeID routing.NodeID) []*routing.Config {
+	if nodeID == "" {
+		return partitions
+	}
+	return slices.DeleteFunc(slices.Clone(partitions), func(config *routing.Config) bool { return config.FindSource(nodeID) == nil })
+}
+
+// listBusiestBuckets returns up to limit buckets, by the request rates of their partitions on nodeID. It summarizes only those partitions.
+func listBusiestBuckets(snapshot *monitor.Snapshot, nodeID routing.NodeID, limit int) (busiest []adminapi.BucketSummary) {
+	type candidate struct {
+		name        string // That of a child's config may be outdated.
+		partitions  []*routing.Config
+		requestRate float64
+	}
+	var candidates []candidate
+	for _, partitions := range groupByBucket(snapshot.Configs) {
+		added := candidate{name: partitions[0].Name, partitions: selectPartitionsOnNode(partitions, nodeID)}
+		for _, config := range added.partitions {
+			added.requestRate += snapshot.GetLoad(config).RequestRate
+		}
+		if len(added.partitions) > 0 && partitions[0].PartitionID != routing.SystemBucketID {
+			candidates = append(candidates, added)
+		}
+	}
+	slices.SortFunc(candidates, func(left, right candidate) int {
+		return cmp.Or(cmp.Compare(right.requestRate, left.requestRate), cmp.Compare(left.name, right.name))
+	})
+	for _, selected := range candidates[:min(len(candidates), limit)] {
+		summary := summarizeBucket(snapshot, selected.partitions)
+		summary.Name = selected.name
+		busiest = append(busiest, summary)
+	}
+	return busiest
 }
 
 func summarizeBucket(snapshot *monitor.Snapshot, partitions []*routing.Config) adminapi.BucketSummary {

@@ -24,6 +24,9 @@ func (s *Service) getStatus(ctx context.Context, _ caller, request *adminapi.Sta
 		SystemNodeIDs: listSourceNodes(s.options.Directory.GetSystemConfig()), Nodes: summarizeNodes(snapshot),
 		Rebalance: s.placer.MeasureRebalance(snapshot), Limits: s.placer.GetLimits(), ClusterVersion: s.options.Directory.GetClusterVersion()}
 	summarizeBuckets(status, snapshot, min(cmp.Or(max(request.BucketLimit, 0), defaultStatusBucketLimit), adminapi.MaxPageSize))
+	if request.BusiestLimit > 0 {
+		status.BusiestBuckets = listBusiestBuckets(snapshot, request.BusiestNodeID, min(request.BusiestLimit, defaultStatusBucketLimit))
+	}
 	status.Standbys = s.options.Standbys.ListStandbys(ctx, defaultStatusBucketLimit)
 	draining := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(record *directory.NodeRecord) bool { return !record.IsDraining })
 	status.Drains = s.placer.MeasureDrains(snapshot, draining, isDirectoryAvailable)

@@ -3,9 +3,11 @@
 import { renderBucketListPage, renderBucketPage } from "./bucket_page.js";
 import { renderClusterPage } from "./cluster_page.js";
 import { createElement as h, patchChildren } from "./dom.js";
+import { renderKeyPage } from "./key_page.js";
 import { renderNodePage } from "./node_page.js";
+import { MAX_PREVIEW_BYTES, renderObjectListPage, renderObjectPage } from "./object_pages.js";
 import { recordTraffic } from "./traffic.js";
-import { renderField } from "./widgets.js";
+import { formatPageURL, formatTime, renderField } from "./widgets.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 30000;
@@ -53,12 +55,28 @@ async function loadBucketPage(name, startAt) {
   return renderBucketPage(isWhole ? partition : await callAPI(`partitions?${new URLSearchParams({ name })}`), partition.partitions[0]);
 }
 
+async function loadObjectPage(name) {
+  const details = await callAPI(`object?${new URLSearchParams(name)}`);
+  if (details.preview_kind !== "pre" || details.size === 0) return renderObjectPage(name, details, "");
+  const response = await fetch(details.download_url, { headers: { Range: `bytes=0-${MAX_PREVIEW_BYTES - 1}` }, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  if (!response.ok) throw new Error(`the preview has HTTP status ${response.status}`);
+  return renderObjectPage(name, details, await response.text());
+}
+
+/** The key that the page has created, with its secret. A navigation or a login discards it. */
+let createdKey;
+
 async function loadPage() {
   if (!sessionStorage.getItem("token")) return renderLoginPage();
-  const [, route, subject = "", startAt = ""] = location.hash.split("/").map(decodeURIComponent);
-  if (route === "buckets") return renderBucketListPage(await callAPI(`buckets?start_after=${encodeURIComponent(subject)}`));
+  const [path, query = ""] = location.hash.split("?");
+  const [, route, subject = "", startAt = ""] = path.split("/").map(decodeURIComponent);
+  const parameters = Object.fromEntries(new URLSearchParams(query));
+  if (route === "buckets") return renderBucketListPage(parameters, await callAPI(`buckets?${query}`));
+  if (route === "objects") return renderObjectListPage(parameters, await callAPI(`objects?${query}`));
+  if (route === "object") return loadObjectPage(parameters);
+  if (route === "keys") return renderKeyPage(await callAPI("keys"), createdKey);
   if (route === "bucket") return loadBucketPage(subject, startAt);
-  const status = await callAPI("status");
+  const status = await callAPI(`status?${new URLSearchParams({ node_id: subject })}`);
   recordTraffic(status);
   return route === "node" ? renderNodePage(status, subject) : renderClusterPage(status);
 }
@@ -90,20 +108,30 @@ async function refreshPage() {
 
 const parseSchedule = (text) => (text ? new Date(text).toISOString() : undefined);
 
+/** Asks first if the switch time has passed, because the move would then switch at once. */
+const confirmSchedule = (text) =>
+  !text || new Date(text) > Date.now() || confirm(`${formatTime(text)} is in the past. Switch as soon as the data has been copied?`);
+
 /** Each action receives the data-subject of its button or form, and the form's fields. */
 const actions = {
   async logIn(_, fields) {
+    createdKey = undefined;
     sessionStorage.setItem("token", (await callAPI("login", fields)).token);
   },
   logOut: () => callAPI("logout", {}).finally(() => sessionStorage.removeItem("token")),
-  openBucket(_, { name }) {
-    location.hash = `#/bucket/${encodeURIComponent(name)}`;
+  searchBuckets: (nodeID, { contains }) => location.assign(formatPageURL("buckets", { contains, node_id: nodeID })),
+  searchObjects: (bucket, fields) => location.assign(formatPageURL("objects", { bucket, ...fields })),
+  async createKey(_, { description, buckets, right }) {
+    const rights = Object.fromEntries(buckets.split(",").map((bucket) => [bucket.trim(), right]));
+    createdKey = await requestChange("create-key", { description, rights });
   },
-  startMove: (name, { from, to, at }) => requestChange("move", { name, from, to, at: parseSchedule(at) }),
+  revokeKey: (accessKey) => confirm(`Revoke ${accessKey}? Its clients fail at once.`) && requestChange("revoke-key", { access_key: accessKey }),
+  startMove: (name, { from, to, at }) => confirmSchedule(at) && requestChange("move", { name, from, to, at: parseSchedule(at) }),
   startSplit: (name, { key, parts }) =>
     confirm(`Split ${name}? Partitions do not merge again.`) && requestChange("split", { name, key, parts: Number(parts) }),
   abortMove: (name) => confirm(`Abort all moves and splits of ${name}?`) && requestChange("abort-move", { name }),
-  startDrain: (nodeID, { at }) => confirm(`Move every copy off ${nodeID}?`) && requestChange("drain", { node_id: nodeID, at: parseSchedule(at) }),
+  startDrain: (nodeID, { at }) =>
+    confirmSchedule(at) && confirm(`Move every copy off ${nodeID}?`) && requestChange("drain", { node_id: nodeID, at: parseSchedule(at) }),
   cancelDrain: (nodeID) => confirm(`Cancel the drain of ${nodeID}?`) && requestChange("drain", { node_id: nodeID, cancel: true }),
 };
 
@@ -120,7 +148,7 @@ async function runAction({ action, subject }, fields) {
 document.addEventListener("submit", (event) => {
   event.preventDefault();
   // White space is significant in an object key.
-  const fields = [...new FormData(event.target)].map(([name, value]) => [name, name === "key" ? value : value.trim()]);
+  const fields = [...new FormData(event.target)].map(([name, value]) => [name, ["key", "prefix"].includes(name) ? value : value.trim()]);
   runAction(event.target.dataset, Object.fromEntries(fields));
 });
 document.addEventListener("click", (event) => {
@@ -128,6 +156,7 @@ document.addEventListener("click", (event) => {
 });
 window.addEventListener("hashchange", () => {
   document.getElementById("page").replaceChildren();
+  createdKey = undefined;
   showError("action-error", "");
   refreshPage();
 });

@@ -6,26 +6,28 @@ import * as ui from "./widgets.js";
 
 /** Above this count, a row gives the number of nodes in place of their names. */
 const MAX_LISTED_NODE_COUNT = 10;
+const SYSTEM_BUCKET_NAME = "_system";
 
 const formatNodes = (nodeIDs) => (nodeIDs.length > MAX_LISTED_NODE_COUNT ? `${nodeIDs.length} nodes` : nodeIDs.join(", "));
 const formatContent = (condition) =>
   (condition.count_unknown ? ["unknown", "unknown"] : [ui.formatCount(condition.object_count), ui.formatBytes(condition.byte_count)]);
 const formatInterval = ({ start, end }) => `[${JSON.stringify(start)}, ${end ? JSON.stringify(end) : "end"})`;
 
-export function renderBucketListPage(page) {
+export function renderBucketListPage(filter, page) {
   const rows = (page.items ?? []).map((bucket) => [ui.renderBucketLink(bucket.name), ui.renderBadge(bucket.health), bucket.version,
     ...formatContent(bucket), ui.formatCount(bucket.request_rate),
     ui.formatCount(bucket.partition_count), formatNodes(bucket.node_ids)]);
-  return ui.renderPanel("buckets", "Buckets",
-    h("form", { "data-action": "openBucket" }, ui.renderField("Name", h("input", { name: "name", required: "" })), h("button", {}, "Open")),
-    ui.renderTable(["Bucket", "Health", "Version", "Objects", "Size", "Requests/s", "Partitions", "Nodes"], rows, "There are no buckets."),
-    page.next_start_after && h("p", {}, h("a", { href: `#/buckets/${encodeURIComponent(page.next_start_after)}` }, "Next page")));
+  return ui.renderPanel("buckets", filter.node_id ? h("span", {}, "Buckets on ", ui.renderNodeLink(filter.node_id)) : "Buckets",
+    h("form", { "data-action": "searchBuckets", "data-subject": filter.node_id },
+      ui.renderField("Name contains", h("input", { name: "contains", value: filter.contains })), h("button", {}, "Search")),
+    ui.renderTable(["Bucket", "Health", "Version", "Objects", "Size", "Requests/s", "Partitions", "Nodes"], rows, "No bucket matches."),
+    page.next_start_after && h("p", {}, h("a", { href: ui.formatPageURL("buckets", { ...filter, start_after: page.next_start_after }) }, "Next page")));
 }
 
 function renderPartitions(bucket, selected) {
   const rows = bucket.partitions.map((partition) => [
     partition.id === selected.id ? h("strong", {}, formatInterval(partition))
-      : h("a", { href: `#/bucket/${encodeURIComponent(bucket.name)}/${encodeURIComponent(partition.start)}` }, formatInterval(partition)),
+      : h("a", { href: `${ui.getBucketURL(bucket.name)}/${encodeURIComponent(partition.start)}` }, formatInterval(partition)),
     ui.renderBadge(partition.split?.state === "running" && partition.health === "moving" ? "splitting" : partition.health), partition.version,
     ...formatContent(partition), ui.formatCount(partition.request_rate),
     partition.sources.map((source) => source.node_id).join(", "),
@@ -37,23 +39,26 @@ function renderPartitions(bucket, selected) {
 function renderCopies(sources) {
   const rows = sources.map((source) => [
     ui.renderNodeLink(source.node_id), source.zone,
-    [ui.renderBadge(source.state === "active" && source.copy?.error ? "unavailable" : source.state),
+    [ui.renderBadge(ui.getSourceState(source)),
       source.recovering && ui.renderBadge("recovering"), source.lost && ui.renderBadge("lost"),
       source.copy?.lag && ui.renderBadge("lagging")],
     ...(!source.copy || source.copy.error ? ["", "", "", source.copy?.error] : [
       source.copy.config_version, ui.formatCount(source.copy.object_count), ui.formatBytes(source.copy.byte_count),
-      [source.copy.phase, source.copy.wait_reason, source.copy.lag].filter(Boolean).join(": ")]),
+      ui.localizeTimes([source.copy.phase, source.copy.wait_reason, source.copy.lag].filter(Boolean).join(": "))]),
   ]);
   return ui.renderTable(["Node", "Zone", "State", "Config", "Objects", "Size", "Activity"], rows);
 }
 
 function renderMoveControls(bucket, partition, isSplit) {
-  if (partition.move?.state === "running") {
-    return h("p", { id: "move-progress" }, `From ${partition.move.from} to ${partition.move.to} `,
-      ui.renderProgress(partition.move_progress ?? 0), " ", ui.renderAbortButton(partition.name));
+  const partitions = [partition, ...bucket.partitions.filter((other) => other.id !== partition.id)];
+  const movingPartitions = partitions.filter((candidate) => candidate.move?.state === "running");
+  if (movingPartitions.length > 0) {
+    return h("div", { id: "move-progress" }, movingPartitions.map((moving) =>
+      h("p", {}, isSplit && `${formatInterval(moving)}: `, `From ${moving.move.from} to ${moving.move.to} `, ui.renderProgress(moving.move_progress ?? 0))),
+    ui.renderAbortButton(partition.name));
   }
   // A move covers all partitions, and would wait for those that split.
-  if ([partition, ...bucket.partitions].some((candidate) => candidate.split?.state === "running")) {
+  if (partitions.some((candidate) => candidate.split?.state === "running")) {
     return h("p", { class: "muted" }, "A move can start once the split has ended.");
   }
   return h("form", { id: "move-form", "data-action": "startMove", "data-subject": partition.name },
@@ -66,7 +71,10 @@ function renderMoveControls(bucket, partition, isSplit) {
 
 function renderSplitControls(partition) {
   if (partition.split?.state === "running") {
-    return [h("p", { id: "split-progress" }, `The keys from ${JSON.stringify(partition.split.point)} on go to a new partition `, ui.renderAbortButton(partition.name)),
+    // Nobody has counted the keys above the point, so the partition's count is the only bound.
+    const copiedCount = Math.min(...partition.split.sources.map((source) => source.copy?.object_count ?? 0));
+    return [h("p", { id: "split-progress" }, `The keys from ${JSON.stringify(partition.split.point)} on go to a new partition. `,
+      `Its slowest copy has ${ui.formatCount(copiedCount)} of at most ${ui.formatCount(partition.object_count)} objects. `, ui.renderAbortButton(partition.name)),
       renderCopies(partition.split.sources)];
   }
   return h("form", { id: "split-form", "data-action": "startSplit", "data-subject": partition.name },
@@ -95,6 +103,7 @@ export function renderBucketPage(bucket, partition) {
   return [
     h("h1", {}, bucket.name, " ", ui.renderBadge(bucket.health)),
     h("p", { class: "muted" }, ui.renderReason(bucket)),
+    bucket.name !== SYSTEM_BUCKET_NAME && h("p", {}, h("a", { id: "browse", href: ui.formatPageURL("objects", { bucket: bucket.name }) }, "Browse the objects")),
     h("div", { class: "row figures" },
       isSplit ? ui.renderFigure("Partitions", ui.formatCount(bucket.partitions.length), `by ${bucket.partition_by}, ${bucket.status}`)
         : ui.renderFigure("Config version", bucket.version, bucket.status),

@@ -8,17 +8,18 @@ import * as ui from "./widgets.js";
 const MAX_LABELLED_NODE_COUNT = 48;
 /** The default limit of the status API. */
 const MAX_STATUS_BUCKET_COUNT = 100;
+const MAX_RANKED_NODE_COUNT = 8;
 
 export function getNodeState(node) {
   if (node.state !== "up") return "down";
-  if (node.draining) return "draining";
+  if (node.draining) return node.source_count > 0 ? "draining" : "drained";
   if (node.nearly_full) return "full";
   return node.recovering_count > 0 ? "recovering" : "up";
 }
 
 function renderNode(node, isLabelled, peakRate) {
   const state = getNodeState(node);
-  const rate = state === "down" ? 0 : node.request_rate;
+  const rate = ui.getRequestRate(node);
   const summary = `${node.source_count} copies, ${ui.formatBytes(node.byte_count)}, ${ui.formatCount(rate)}/s`;
   return h("a", {
     class: `node ${state}`,
@@ -30,10 +31,10 @@ function renderNode(node, isLabelled, peakRate) {
 
 function renderNodeMap(nodes) {
   const isLabelled = nodes.length <= MAX_LABELLED_NODE_COUNT;
-  const peakRate = Math.max(1, ...nodes.map((node) => node.request_rate));
+  const peakRate = Math.max(1, ...nodes.map(ui.getRequestRate));
   const sortedNodes = nodes.toSorted((left, right) => left.id.localeCompare(right.id, "en", { numeric: true }));
   const zones = [...new Set(nodes.map((node) => node.zone))].sort();
-  const legend = h("span", { class: "legend" }, ["up", "recovering", "draining", "full", "down"].map((state) =>
+  const legend = h("span", { class: "legend" }, ["up", "recovering", "draining", "drained", "full", "down"].map((state) =>
     h("span", {}, h("i", { class: state }), state === "up" ? "up (darker: busier)" : state)));
   return ui.renderPanel("node-map", ["Nodes", legend], h("div", { class: "row" }, zones.map((zone) => {
     const members = sortedNodes.filter((node) => node.zone === zone);
@@ -41,6 +42,24 @@ function renderNodeMap(nodes) {
       h("h3", {}, `${zone}: ${members.filter((node) => node.state === "up").length} of ${members.length} up`),
       h("div", { class: isLabelled ? "nodes labelled" : "nodes" }, members.map((node) => renderNode(node, isLabelled, peakRate))));
   })));
+}
+
+/** Renders the nodes with the highest getValue. getCells returns the cells that follow a node's name. */
+function renderNodeRanking(id, title, nodes, getValue, headings, getCells) {
+  const rows = nodes.toSorted((left, right) => getValue(right) - getValue(left)).slice(0, MAX_RANKED_NODE_COUNT)
+    .map((node) => [ui.renderNodeLink(node.id), ...getCells(node)]);
+  return ui.renderPanel(id, title, ui.renderTable(["Node", ...headings], rows, "No node is up."));
+}
+
+const getUsedShare = (node) => (node.disk_total_bytes ? 1 - node.disk_free_bytes / node.disk_total_bytes : 0);
+
+function renderRankings(status, upNodes) {
+  return h("div", { class: "row" },
+    renderNodeRanking("slowest-nodes", "Slowest nodes", upNodes, (node) => node.traffic.p99_micros, ["p99", "Requests/s"],
+      (node) => [ui.formatMicros(node.traffic.p99_micros), ui.formatCount(ui.getRequestRate(node))]),
+    renderNodeRanking("fullest-nodes", "Fullest nodes", upNodes, getUsedShare, ["Used", "Free", "Copies"],
+      (node) => [ui.formatPercent(getUsedShare(node)), ui.formatBytes(node.disk_free_bytes), ui.formatCount(node.source_count)]),
+    ui.renderBusiestBuckets("Busiest buckets", status.busiest_buckets));
 }
 
 function renderMoves(status) {
@@ -51,7 +70,7 @@ function renderMoves(status) {
     ...(status.rebalance ? [["Rebalance", ui.renderWork(status.rebalance), ""]] : []),
     ...(status.buckets ?? []).filter((bucket) => bucket.move || bucket.splitting_count).map((bucket) => [
       ui.renderBucketLink(bucket.name),
-      [bucket.move && [ui.renderProgress(bucket.move_progress ?? 0), " · "], h("span", { class: "muted" }, bucket.reason)],
+      [bucket.move && [ui.renderProgress(bucket.move_progress ?? 0), " · "], h("span", { class: "muted" }, ui.localizeTimes(bucket.reason))],
       ui.renderAbortButton(bucket.name),
     ]),
   ];
@@ -76,16 +95,20 @@ function renderProblems(status) {
 }
 
 export function renderClusterPage(status) {
-  const upCount = status.nodes.filter((node) => node.state === "up").length;
+  const upNodes = status.nodes.filter((node) => node.state === "up");
+  const sumBytes = (name) => ui.formatBytes(upNodes.reduce((sum, node) => sum + node[name], 0));
+  const drainingCount = status.drains?.filter((drain) => !drain.done).length ?? 0;
   return [
     h("div", { id: "summary", class: "row figures" },
       ui.renderFigure("Health", ui.renderBadge(status.health), status.directory_available ? `as ${status.observed_by} sees it` : "the directory is unavailable"),
-      ui.renderFigure("Nodes up", `${ui.formatCount(upCount)} of ${ui.formatCount(status.nodes.length)}`, `${status.drains?.length ?? 0} draining`),
+      ui.renderFigure("Nodes up", `${ui.formatCount(upNodes.length)} of ${ui.formatCount(status.nodes.length)}`, `${drainingCount} draining`),
       ui.renderFigure("Buckets", ui.formatCount(status.bucket_count),
         `${ui.formatCount(status.partition_count)} partitions; ${ui.formatCount(status.degraded_count)} degraded, ${ui.formatCount(status.waiting_count)} waiting`),
       ui.renderFigure("Objects", ui.formatCount(status.object_count), ui.formatBytes(status.byte_count)),
+      ui.renderFigure("Disk free", sumBytes("disk_free_bytes"), `of ${sumBytes("disk_total_bytes")} on the nodes that are up`),
       ui.renderFigure("Stale requests", ui.formatPercent(status.stale_share), "name an old config")),
     renderTraffic(),
+    renderRankings(status, upNodes),
     renderNodeMap(status.nodes),
     renderMoves(status),
     renderProblems(status),

@@ -27,8 +27,10 @@ export function renderNodePage(status, nodeID) {
       ui.renderFigure("Copies", ui.formatCount(node.source_count), `${node.move_count} moving, ${node.recovering_count} recovering, ${node.lagging_count} lagging`),
       ui.renderFigure("Objects", ui.formatCount(node.object_count), ui.formatBytes(node.byte_count)),
       ui.renderFigure("Disk free", ui.formatBytes(node.disk_free_bytes), `of ${ui.formatBytes(node.disk_total_bytes)}`),
-      ui.renderFigure("Requests per second", ui.formatCount(traffic.reads + traffic.writes), `${ui.formatCount(traffic.errors)} errors`),
+      ui.renderFigure("Requests per second", ui.formatCount(ui.getRequestRate(node)), `${ui.formatCount(traffic.errors)} errors`),
       ui.renderFigure("p99 latency", ui.formatMicros(traffic.p99), `median ${ui.formatMicros(traffic.p50)}`)),
+    ui.renderBusiestBuckets(["Busiest buckets, by their partitions on this node",
+      h("a", { id: "node-buckets", href: ui.formatPageURL("buckets", { node_id: node.id }) }, "All buckets on this node")], status.busiest_buckets),
     ui.renderPanel("drain", "Drain", renderDrain(node.id, status.drains?.find((drain) => drain.node_id === node.id))),
   ];
 }

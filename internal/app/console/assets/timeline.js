@@ -1,7 +1,7 @@
 // Draws the write windows of a bucket's present and former sources on a time axis.
 
 import { createElement as h } from "./dom.js";
-import { formatTime, renderNodeLink } from "./widgets.js";
+import { formatTime, getSourceState, renderNodeLink } from "./widgets.js";
 
 const TICK_COUNT = 5;
 const MAX_FORMER_WINDOW_COUNT = 5;
@@ -19,7 +19,7 @@ function listWindows(bucket) {
   const formerWindows = configs.slice(0, -1).flatMap((config, index) => (config.sources ?? [])
     .filter((source) => source.state === "leaving" && !configs[index + 1].sources?.some((next) => next.node_id === source.node_id))
     .map((source) => createWindow(source, "removed")));
-  return [...formerWindows.slice(-MAX_FORMER_WINDOW_COUNT), ...bucket.sources.map((source) => createWindow(source, source.state))];
+  return [...formerWindows.slice(-MAX_FORMER_WINDOW_COUNT), ...bucket.sources.map((source) => createWindow(source, getSourceState(source)))];
 }
 
 /** Returns an interval around now and every switch. Windows that opened at the bucket's creation may start before it. */

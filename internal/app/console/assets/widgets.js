@@ -24,8 +24,13 @@ export function formatTime(instant) {
 }
 
 export const getNodeURL = (nodeID) => `#/node/${encodeURIComponent(nodeID)}`;
+export const getBucketURL = (name) => `#/bucket/${encodeURIComponent(name)}`;
+
+/** Returns the URL of the page route, with those of parameters that have a value. */
+export const formatPageURL = (route, parameters) => `#/${route}?${new URLSearchParams(Object.entries(parameters).filter(([, value]) => value))}`;
+
 export const renderNodeLink = (nodeID) => h("a", { href: getNodeURL(nodeID) }, nodeID);
-export const renderBucketLink = (name) => h("a", { href: `#/bucket/${encodeURIComponent(name)}` }, name);
+export const renderBucketLink = (name) => h("a", { href: getBucketURL(name) }, name);
 export const renderBadge = (state) => h("span", { class: `badge ${state}` }, state);
 export const renderPanel = (id, title, ...content) => h("section", { id, class: "panel" }, h("h2", {}, title), content);
 export const renderField = (label, control) => h("label", {}, label, control);
@@ -58,8 +63,22 @@ export function renderWork(work) {
   ];
 }
 
+/** Replaces the instants in a text of the server, which are in UTC, by local times. */
+export const localizeTimes = (text) => text?.replace(/\d{4}-\d\d-\d\dT[\d:.]+Z/g, (instant) => formatTime(instant));
+
+/** Returns the state of source, unless its copy does not answer. */
+export const getSourceState = (source) => (source.state === "active" && source.copy?.error ? "unavailable" : source.state);
+
+/** Returns the requests per second that node serves. */
+export const getRequestRate = (node) => (node.state === "up" ? node.traffic.reads_per_second + node.traffic.writes_per_second : 0);
+
+export function renderBusiestBuckets(title, buckets = []) {
+  const rows = buckets.map((bucket) => [renderBucketLink(bucket.name), formatCount(bucket.request_rate), formatBytes(bucket.byte_count)]);
+  return renderPanel("busiest-buckets", title, renderTable(["Bucket", "Requests/s", "Size"], rows, "There are no buckets."));
+}
+
 /** Renders why a bucket waits or is degraded, and the command that ends the wait. */
-export const renderReason = (condition) => [condition.reason, condition.command && [" ", h("code", {}, condition.command)]];
+export const renderReason = (condition) => [localizeTimes(condition.reason), condition.command && [" ", h("code", {}, condition.command)]];
 
 export const renderAbortButton = (name) => h("button", { "data-action": "abortMove", "data-subject": name }, "Abort");
 export const renderCancelButton = (nodeID) => h("button", { "data-action": "cancelDrain", "data-subject": nodeID }, "Cancel drain");
