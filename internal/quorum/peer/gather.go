@@ -128,8 +128,12 @@ func (g *gathering[Reply, Pointer]) collectReplies(ctx context.Context, isComple
 	return replies, nil
 }
 
-// Call sends request to the one source at index, and returns that source's own error if it fails.
+// Call sends request to the one source at index, and returns that source's own error if it fails. index may be the result of
+// Config.FindIndex for a node that is no source.
 func Call[Reply any, Pointer ReplyPointer[Reply]](ctx context.Context, caller *Caller, index int, request Request) (*Reply, []byte, error) {
+	if index < 0 {
+		return nil, nil, wire.NewError(wire.CodeUnavailable, "the node is no source of config version %d", request.Config.Version)
+	}
 	request.Targets = routing.NewSet(index)
 	replies, err := Gather[Reply, Pointer](ctx, caller, request, func(replies *Replies[Reply]) bool { return replies.Responders != 0 })
 	if replies.Errors[index] != nil {

@@ -125,3 +125,16 @@ func TestUncommittedValueThatIsCorruptBesideLostDiskIsNotRolledBack(t *testing.T
 		})
 	}
 }
+
+// A move can remove a source between the listing of its overdue values and their resolution.
+func TestOverdueValueOnNodeThatIsNoSource(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		expected := s.putKey(testKey, 100)
+		coordinator := s.getMachine("d").getNode().Reconfigurer.Coordinator
+		entry, _, err := coordinator.Read(s.t.Context(), s.getConfig(), &wire.GetRequest{Key: testKey})
+		require.NoError(s.t, err)
+		err = coordinator.CommitAccepted(s.t.Context(), s.getConfig(), testKey, entry.Version)
+		require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err))
+		s.requireRead(expected)
+	})
+}
