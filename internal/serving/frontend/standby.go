@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
@@ -25,7 +24,7 @@ func (f *Frontend) admitStandbyRequest(ctx context.Context, call *rpc.Call, requ
 		return admittedRequest{}, err
 	}
 	request.GetTarget().MayForward = false
-	admitted, err := f.admitRequest(ctx, call.Principal, request, directory.RightAdmin)
+	admitted, err := f.admitRequest(ctx, call.Principal, request)
 	if err == nil && admitted.config.GetBucketID() != bucketID {
 		err = wire.NewError(wire.CodeInvalid, "bucket %s has ID %s, expected %s", admitted.config.Name, admitted.config.GetBucketID(), bucketID)
 	}
@@ -41,6 +40,19 @@ func (f *Frontend) serveExport(ctx context.Context, call *rpc.Call, request *wir
 	f.options.Meter.RecordRead(admitted.config, request.Key, len(body))
 	reply := &wire.GetReply{Entry: *cmp.Or(entry, new(object.Entry)), BodyChecksum: object.ComputeChecksum(body)}
 	return f.completeReply(admitted, wire.Reply{Message: reply, Body: body}, err)
+}
+
+func (f *Frontend) serveListRows(ctx context.Context, call *rpc.Call, request *wire.ListRowsRequest) (wire.Reply, error) {
+	if request.Limit < 1 || request.Limit > wire.MaxListLimit {
+		return wire.Reply{}, wire.NewError(wire.CodeInvalid, "limit %d is not between 1 and %d", request.Limit, wire.MaxListLimit)
+	}
+	admitted, err := f.admitStandbyRequest(ctx, call, request, request.BucketID, request.Key)
+	if err != nil {
+		return wire.Reply{}, err
+	}
+	f.options.Meter.RecordRead(admitted.config, request.Key, 0)
+	page, err := f.options.Coordinator.ListRows(ctx, admitted.config, request)
+	return f.completeReply(admitted, wire.Reply{Message: page}, err)
 }
 
 func (f *Frontend) serveImport(ctx context.Context, call *rpc.Call, request *wire.ImportRequest) (wire.Reply, error) {
