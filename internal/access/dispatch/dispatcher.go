@@ -92,6 +92,7 @@ type Dispatcher struct {
 	writeAffinities writeAffinities
 	nextHedgeDialAt atomicTime
 	estimates       [requestClassCount]health.Estimate
+	hedgeBudgets    [classGetChunk]health.HedgeBudget
 	// hotEstimates are for buckets with cache nodes, whose rounds must not delay the hedges of other buckets.
 	hotEstimates       [requestClassCount]health.Estimate
 	links              map[rpc.Method]*linkState

@@ -10,7 +10,7 @@ import (
 )
 
 // A request is hedged after the timeout of health.Estimate, over the answers of all nodes to requests of its class. A
-// slow node therefore does not delay the hedges that avoid it.
+// slow node therefore does not delay the hedges that avoid it. A health.HedgeBudget for each class bounds their share.
 
 // requestClass groups requests of similar duration.
 type requestClass uint8
@@ -80,6 +80,14 @@ func (o *operation) recordLatency(result *attemptResult, now time.Time) {
 	}
 }
 
+// selectHedgeBudget returns the budget that the answer of chosen counts for, or nil if the attempt has a further allowance.
+func (o *operation) selectHedgeBudget(chosen candidate) *health.HedgeBudget {
+	if o.call.class >= classGetChunk || o.call.isBulk || !chosen.isConnected || len(o.cacheNodes) > 0 {
+		return nil
+	}
+	return &o.dispatcher.hedgeBudgets[o.call.class]
+}
+
 func (o *operation) getHedgeDelay() time.Duration {
 	d, class := o.dispatcher, o.call.class
 	delay := max(d.estimates[class].GetTimeout(), o.getEstimate().GetTimeout())
@@ -94,7 +102,7 @@ func (o *operation) getHedgeDelay() time.Duration {
 		}
 		delay = max(delay-pingLeadTime, minHedgeDelays[class]-pingLeadTime+roundTrip*3/2+hopCount*min(roundTrip, maxHopDuration))
 	}
-	return max(delay, o.call.minHedgeDelay)
+	return max(delay, o.call.minHedgeDelay, d.hedgeBudgets[classRead].GetMinDelay(), d.hedgeBudgets[class].GetMinDelay())
 }
 
 func (o *operation) scheduleHedge(sent candidate, now time.Time) {

@@ -252,6 +252,7 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	chosen.server.endpoint.BeginRequest(sent)
 	// The callback outlives the operation if a hedge wins, so it must not retain the call and its body.
 	dispatcher, results, isInlinePut := o.dispatcher, o.results, o.link != nil && o.link.isInlinePut
+	budget, hedgeDelay := o.selectHedgeBudget(chosen), o.getHedgeDelay()
 	dispatcher.options.Transport.Send(attempt.Address, request, func(response rpc.Response, err error) {
 		result := &attemptResult{candidate: chosen, configVersion: attempt.ConfigVersion, isRetry: isRetry, isHedge: isHedge, transportErr: err,
 			body: response.Body, buffer: response.Buffer}
@@ -261,6 +262,9 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 			result.status, _ = wire.DecodeResponse(response, &result.header)
 			result.latency = now.Sub(attempt.StartedAt)
 			dispatcher.recordAnswer(served, result, now)
+			if code := result.status.Code; budget != nil && (code == wire.CodeOK || code == wire.CodeNotFound) {
+				budget.RecordAnswer(result.latency, hedgeDelay)
+			}
 			if isInlinePut && result.status.Code == wire.CodeOK && result.latency > pacedTransitTime {
 				dispatcher.probeLinkQueue(chosen.server, now)
 			}

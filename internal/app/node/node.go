@@ -78,6 +78,8 @@ type Options struct {
 	VersionBound       *version.LowerBound // That of Transport and of the node's server, or nil.
 	ConnectToCluster   standby.Connector   // Reaches the origins of standbys.
 	ConnectToS3        s3import.Connector  // Reaches the sources of imports.
+	// SampleUtilization returns the CPU utilization of a simulated machine since its last call. It may be nil.
+	SampleUtilization func() float64
 }
 
 // Node is one running server.

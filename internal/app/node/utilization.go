@@ -18,7 +18,11 @@ const maxProcessShare = 0.65
 func (n *Node) reportUtilization(ctx context.Context, balancer *hotcache.Balancer) {
 	if n.options.Store.IsSimulation { // Many nodes share the process, so only queueing delay counts.
 		for clock.Sleep(ctx, hotcache.BalanceInterval) == nil {
-			balancer.FinishInterval(hotcache.BalanceInterval, 0)
+			var utilization float64
+			if n.options.SampleUtilization != nil {
+				utilization = n.options.SampleUtilization()
+			}
+			balancer.FinishInterval(hotcache.BalanceInterval, utilization)
 			n.recordUtilization(cpuusage.Sample{})
 		}
 		return

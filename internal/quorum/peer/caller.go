@@ -41,6 +41,7 @@ type Caller struct {
 
 	commits           commitQueue
 	transferTimeouts  transferTimeouts
+	hedgeBudget       health.HedgeBudget
 	confirmationCount atomic.Int32
 	stalledRoundCount atomic.Int32
 	backlogBytes      atomic.Int64 // Of all endpoints.

@@ -25,7 +25,7 @@ func (c *Caller) probeEndpoint(source *routing.Source, now time.Time) *health.En
 
 // GetHedgeDelay returns how long a query to nodeID may stay unanswered before another source is asked too.
 func (c *Caller) GetHedgeDelay(nodeID routing.NodeID) time.Duration {
-	return c.Health.GetEndpoint(string(nodeID)).GetHedgeDelay(rpc.GetRoundTrip(c.Transport))
+	return max(c.Health.GetEndpoint(string(nodeID)).GetHedgeDelay(rpc.GetRoundTrip(c.Transport)), c.hedgeBudget.GetMinDelay())
 }
 
 // computeHedgeDelay returns the longest hedge delay of the other nodes in targets.

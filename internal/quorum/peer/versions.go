@@ -189,8 +189,9 @@ type versionQueue struct {
 }
 
 type versionBatch struct {
-	waiters []versionWaiter
-	hedgeAt time.Time
+	waiters         []versionWaiter
+	sentAt, hedgeAt time.Time
+	hedgeDelay      time.Duration
 }
 
 func (q *versionQueue) getHedgeDelay() time.Duration {
@@ -248,7 +249,8 @@ func (q *versionQueue) takeBatch() *versionBatch {
 	if count == 0 {
 		return nil
 	}
-	batch := &versionBatch{waiters: q.waiters[:count:count], hedgeAt: time.Now().Add(q.getHedgeDelay())}
+	batch := &versionBatch{waiters: q.waiters[:count:count], sentAt: time.Now(), hedgeDelay: q.getHedgeDelay()}
+	batch.hedgeAt = batch.sentAt.Add(batch.hedgeDelay)
 	if q.waiters = q.waiters[count:]; len(q.waiters) == 0 {
 		q.waiters = make([]versionWaiter, 0, count+count/2)
 	}
@@ -260,6 +262,9 @@ func (q *versionQueue) takeBatch() *versionBatch {
 // endBatch postpones the hedge of the next batch after an answer. A peer that keeps answering is only busy, and hedges would
 // add packets when they cost most.
 func (q *versionQueue) endBatch(batch *versionBatch, isAnswered bool) {
+	if isAnswered {
+		q.caller.hedgeBudget.RecordAnswer(time.Since(batch.sentAt), batch.hedgeDelay)
+	}
 	q.mutex.Lock()
 	index := slices.Index(q.batches, batch)
 	if q.batches = slices.Delete(q.batches, index, index+1); index == 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -26,13 +27,21 @@ const (
 	maxSlowLoad = 64
 	// loadMemory exceeds the time for which peers go on reporting after the load has fallen.
 	loadMemory = 6 * time.Second
+	// A node declines the reports beyond those of maxSlowReporterCount peers, and all while it is loaded. Their senders then pause
+	// for loadMemory, because the reports of a hundred peers would add a fifth to the packets of a saturated node.
+	maxSlowReporterCount = 2 * minSlowReporterCount
 )
+
+var errReportDeclined = wire.NewError(wire.CodeAlreadyExists, "the node needs no further report that it is slow")
 
 // slowReports holds what the peers have reported about this node.
 type slowReports struct {
 	mutex      sync.Mutex
 	receivedAt map[string]time.Time // By reporter.
 	isNodeSlow atomic.Bool
+	isLoaded   atomic.Bool
+	// pausedUntil holds, by node ID, when a peer that has declined a report may get the next one.
+	pausedUntil sync.Map
 }
 
 func (r *slowReports) serveReport(_ context.Context, _ *rpc.Call, reporter *msgp.Raw) (wire.Reply, error) {
@@ -41,8 +50,27 @@ func (r *slowReports) serveReport(_ context.Context, _ *rpc.Call, reporter *msgp
 	if r.receivedAt == nil {
 		r.receivedAt = map[string]time.Time{}
 	}
+	if _, isKnown := r.receivedAt[string(*reporter)]; r.isLoaded.Load() || !isKnown && len(r.receivedAt) >= maxSlowReporterCount {
+		return wire.Reply{}, errReportDeclined
+	}
 	r.receivedAt[string(*reporter)] = time.Now()
 	return wire.Reply{}, nil
+}
+
+// sendReport sends report to the node with nodeID, unless that has recently declined one.
+func (r *slowReports) sendReport(transport rpc.Transport, nodeID routing.NodeID, address string, report rpc.Request) {
+	if until, isFound := r.pausedUntil.Load(nodeID); isFound && time.Now().Before(until.(time.Time)) { //nolint:forcetypeassert // The map holds one type.
+		return
+	}
+	report.Recipient.NodeHash = wire.HashNodeID(nodeID)
+	transport.Send(address, report, func(response rpc.Response, err error) {
+		if err == nil {
+			_, err = wire.DecodeResponse(response, nil)
+		}
+		if wire.GetCode(err) == errReportDeclined.Code {
+			r.pausedUntil.Store(nodeID, time.Now().Add(clock.AddJitter(loadMemory)))
+		}
+	})
 }
 
 // checkSpeed returns the result of a ping. After an error, the client hedges the request that it has waiting here.
@@ -67,15 +95,15 @@ func (f *Frontend) ExchangeSlowReports(ctx context.Context) {
 	for clock.Sleep(ctx, comparisonInterval) == nil {
 		for _, nodeID := range f.options.Health.CompareServers(string(f.options.NodeID)) {
 			if slow, isFound := f.options.Directory.Nodes.Get(nodeID); isFound {
-				report.Recipient.NodeHash = wire.HashNodeID(slow.NodeID)
-				f.options.Coordinator.Caller.Transport.Send(slow.Address, report, func(rpc.Response, error) {})
+				f.slowReports.sendReport(f.options.Coordinator.Caller.Transport, slow.NodeID, slow.Address, report)
 			}
 		}
 		if f.balancer.GetLoad() >= maxSlowLoad {
 			loadedAt = time.Now()
 		}
-		reporterCount := f.slowReports.countReporters()
-		isSlow := reporterCount >= minSlowReporterCount && time.Since(loadedAt) > loadMemory
+		reporterCount, isLoaded := f.slowReports.countReporters(), time.Since(loadedAt) <= loadMemory
+		f.slowReports.isLoaded.Store(isLoaded)
+		isSlow := reporterCount >= minSlowReporterCount && !isLoaded
 		if f.slowReports.isNodeSlow.Swap(isSlow) != isSlow {
 			f.options.Logger.Warn("slow-node state changed", "is_slow", isSlow, "reporter_count", reporterCount)
 		}

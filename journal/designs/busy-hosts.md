@@ -1,0 +1,45 @@
+# Hedges on busy machines
+
+**Problem.** On [270 servers](../measurements/time-table.md), requests beside a silent or killed server had 2 to 3 times the p99 of the others, and stalls of 1.1 s.
+
+**The stalls are not the events'.** Every second around the events had a stall of 0.4 to 1.7 s, and the latencies of 729,000 sampled operations fall off smoothly, with no mode at a timeout.
+The 15 servers with the least idle time had 51% steal, and 3.3% slow requests against about 0.5%. A partition with two copies left cannot avoid such a server, and every hedge adds to its queue.
+
+**Method.** `TestReportBusyHostLatencies` simulates 24 one-core nodes at the main job's load and mix of clients. A message costs 165 µs at each end, and hosts stall the nodes with the
+measured distribution of steal. An app server uses each node every 4 s, as in a cluster of 900. It has no packets, pacing, admission queue, dials between nodes or stalls of clients.
+Its median and p99 were 9 / 22 and 121 / 223 ms, against the real 12.5 / 26 and 131 / 239. **Nothing below has run on real machines.**
+
+```sh
+go test ./internal/testing/simulation -run TestReportBusyHostLatencies -v -busy-seed 1
+```
+
+## The budget
+
+A caller raises its hedge delay until only 2% of its requests are answered between one and four such delays, up to 120 ms. A silent or much slower server therefore spends nothing.
+On quiet machines the delay stays low. Read / write p99 in ms, geometric means of seeds 1 to 4:
+
+| variant | all requests, no fault | beside a silent node | its longest request | messages' share of a core |
+|---|---|---|---|---|
+| before | 121 / 223 | 366 / 1,057 | 1,780 | 52% |
+| budget of clients and forwarders | 106 / 161 | 214 / 472 | 1,117 | 47% |
+| budget of coordinators | 109 / 182 | 315 / 902 | 1,360 | 48% |
+| **both** | 102 / 155 | 169 / 311 | 572 | 44% |
+| both, at 4% | 103 / 156 | 185 / 377 | 698 | 45% |
+| clients never hedge before 120 ms | 117 / 167 | 203 / 323 | 641 | 45% |
+
+The read p99 beside the silent node was 270 to 642 ms by seed before, and 156 to 174 ms after.
+A token bucket was not built: it would be empty when a node falls silent.
+
+## Reports to a slow node
+
+On 270 servers, each sent 6.5 reports a second that a peer was slow, all to the few saturated machines, which ignore them while they are loaded. A node now declines the reports that it does not need,
+and their senders pause for about 6 s. With 100 reporters that is under a sixth of the reports. The gain in latency is unmeasured.
+
+## What did not pay
+
+| variant | all requests, no fault | beside a silent node |
+|---|---|---|
+| Clients prefer the third copy while a cell source is silent; without the budgets | 121 / 218 | 391 / 1,190 |
+| A peer is slow from 2.5 times the median latency, not 4; with the budgets | 97 / 143 | 164 / 272 |
+
+I expected the silent node's cellmates to saturate. They gained about 10 points of CPU time at most, and the slow partitions were those whose other copies had a high steal.
