@@ -29,6 +29,9 @@ func (r *request) authorizeClient(bucket string, access directory.Access) (*rout
 		return config, err
 	}
 	r.server.options.Dispatcher.AdvanceConfig(config)
+	if access.IsObjectPublic = true; access.Action == directory.ActionGet && r.caller.IsAuthorized(config, access) {
+		return config, nil // runRead decides, once it has the object's ACL.
+	}
 	isRead := access.Action.GetRight() == directory.RightRead
 	if !r.caller.IsAuthorized(config, access) && (isRead && r.caller.Grant == nil || r.caller.HasRightOnName(bucket, access)) {
 		confirmed, err := r.fetchConfig(r.ctx, config)
@@ -59,14 +62,14 @@ func (r *request) fetchConfig(ctx context.Context, known *routing.Config) (*rout
 
 // confirmReadRight is runRead for an operation that reads nothing from the bucket.
 func (r *request) confirmReadRight() error {
-	return r.runRead(r.bucket, r.getAccess(), func() error { return r.server.options.Dispatcher.ProbeSources(r.ctx, r.bucket) })
+	return r.runRead(r.bucket, new(r.getAccess()), func() error { return r.server.options.Dispatcher.ProbeSources(r.ctx, r.bucket) })
 }
 
 // runRead returns the error of read, unless the config under which a quorum confirmed it denies the client that result.
 // An answer brings that config's state, or a newer one, into the dispatcher's cache. The read is repeated until the cache is the
-// same before and after it, which identifies the config.
-func (r *request) runRead(bucket string, access directory.Access, read func() error) error {
-	if r.caller.HasRightOnName(directory.AllBuckets, access) {
+// same before and after it, which identifies the config. read may set access.IsObjectPublic.
+func (r *request) runRead(bucket string, access *directory.Access, read func() error) error {
+	if r.caller.HasRightOnName(directory.AllBuckets, *access) {
 		return read()
 	}
 	before, err := r.server.options.Dispatcher.GetState(r.ctx, bucket)
@@ -75,14 +78,20 @@ func (r *request) runRead(bucket string, access directory.Access, read func() er
 		var after *routing.Config
 		switch after, err = r.server.options.Dispatcher.GetState(r.ctx, bucket); {
 		case err != nil:
-		case !r.caller.IsAuthorized(after, access):
+		case !r.caller.IsAuthorized(after, *access) && !isUnanswered(readErr):
 			return r.createAccessError(bucket)
-		case after == before || after.GetBucketID() == before.GetBucketID() && r.caller.HasRight(after, access):
+		case after == before || after.GetBucketID() == before.GetBucketID() && r.caller.HasRight(after, *access):
 			return readErr
 		}
 		before = after
 	}
 	return err
+}
+
+// isUnanswered reports whether err leaves it open whether an object is public.
+func isUnanswered(err error) bool {
+	code := wire.GetCode(err)
+	return code == wire.CodeUnavailable || code == wire.CodeOverloaded || code == wire.CodeNoSuchBucket || code == wire.CodeWrongCluster
 }
 
 func (r *request) createAccessError(bucket string) error {

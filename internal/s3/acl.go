@@ -1,15 +1,17 @@
 package s3
 
 import (
-	"cmp"
 	"encoding/xml"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/control/directory"
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// A bucket is either private or public-read, and its objects are what it is. No other ACL exists.
+// A bucket or an object is either private or public-read. No other ACL exists. All objects of a public-read bucket are public.
 
 const (
 	aclHeader     = "x-amz-acl"
@@ -18,12 +20,12 @@ const (
 
 func parseCannedACL(acl string) (isPublic bool, err error) {
 	if acl != "" && acl != "private" && acl != "public-read" {
-		return false, s3error.New(s3error.NotImplemented, "ACL %q is not supported; a bucket is private or public-read", acl)
+		return false, s3error.New(s3error.NotImplemented, "ACL %q is not supported; expected private or public-read", acl)
 	}
 	return acl == "public-read", nil
 }
 
-// checkObjectACL accepts an ACL only if the object will have it anyway.
+// checkObjectACL sets r.objectACL from a canned ACL.
 func (r *request) checkObjectACL(acl string) error {
 	if acl == "bucket-owner-full-control" {
 		return nil
@@ -32,27 +34,48 @@ func (r *request) checkObjectACL(acl string) error {
 	if err != nil {
 		return err
 	}
-	return r.checkObjectVisibility(isPublic)
+	return r.selectObjectACL(isPublic)
 }
 
-func (r *request) checkObjectVisibility(isPublic bool) error {
+// selectObjectACL stores no ACL in a public bucket, so that making the bucket private covers the objects written meanwhile.
+func (r *request) selectObjectACL(isPublic bool) error {
 	config, err := r.fetchConfig(r.ctx, r.config)
-	if err == nil && isPublic != config.Settings.IsPublicRead {
-		return s3error.New(s3error.NotImplemented, "an object's ACL cannot differ from that of bucket %q", r.bucket)
+	switch r.objectACL = ""; {
+	case err != nil || isPublic == config.Settings.IsPublicRead:
+		return err
+	case !isPublic:
+		return s3error.New(s3error.NotImplemented, "an object cannot be private while the ACL of bucket %q is public-read", r.bucket)
+	case r.operation.options&publicACLOption == 0:
+		return s3error.New(s3error.NotImplemented, "%s does not support %s", r.operation.name, aclHeader)
+	case !r.caller.HasRight(config, directory.Access{Action: directory.ActionModify, Key: r.key}):
+		return s3error.New(s3error.AccessDenied, "the credentials lack the right to make an object public%s", r.caller.DescribeGrant())
+	case config.Settings.IgnoresObjectACLs:
+		return s3error.New(s3error.AccessControlListNotSupported, "bucket %q has the object ownership %s, which turns object ACLs off", r.bucket, enforcedOwnership)
 	}
-	return err
+	r.objectACL = object.PublicReadACL
+	return nil
 }
 
-// putObjectACL changes nothing. rejectUnsupportedFeatures has checked a canned ACL.
+// addObjectACL completes the attributes of a new object.
+func (r *request) addObjectACL(attributes []object.Attribute) []object.Attribute {
+	if r.objectACL == "" {
+		return attributes
+	}
+	return object.SetAttribute(attributes, object.ACLAttribute, r.objectACL)
+}
+
+// putObjectACL follows rejectUnsupportedFeatures, which has checked a canned ACL.
 func (r *request) putObjectACL() error {
 	if r.Headers.Get(aclHeader) == "" {
 		isPublic, err := r.readAccessControlPolicy()
-		if err := cmp.Or(err, r.checkObjectVisibility(isPublic)); err != nil {
+		if err == nil {
+			err = r.selectObjectACL(isPublic)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	_, err := r.readObject(dispatch.GetOptions{IsHeadOnly: true})
-	return err
+	return r.replaceAttribute(wire.SetVersionACL, r.objectACL)
 }
 
 func (r *request) setPublicRead(isPublic bool) error {
@@ -104,23 +127,24 @@ func (r *request) getBucketACL() error {
 	if err := r.refreshConfig(); err != nil {
 		return err
 	}
-	return r.writeACL()
+	return r.writeACL(r.config.Settings.IsPublicRead)
 }
 
 func (r *request) getObjectACL() error {
-	if _, err := r.readObject(dispatch.GetOptions{IsHeadOnly: true}); err != nil {
+	found, err := r.readObject(dispatch.GetOptions{IsHeadOnly: true})
+	if err != nil {
 		return err
 	}
 	r.config = r.server.options.Dispatcher.GetNewestState(r.config)
-	return r.writeACL()
+	return r.writeACL(r.config.Settings.IsPublicRead || found.Entry.IsPublic() && !r.config.Settings.IgnoresObjectACLs)
 }
 
-func (r *request) writeACL() error {
+func (r *request) writeACL(isPublic bool) error {
 	const startGrant = `<Grant><Grantee xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type=`
 	document := startDocument("AccessControlPolicy")
 	document.addOwner("Owner")
 	document.openElement("AccessControlList")
-	if r.config.Settings.IsPublicRead {
+	if isPublic {
 		document.addMarkup(startGrant + `"Group"><URI>` + allUsersGroup + "</URI></Grantee><Permission>READ</Permission></Grant>")
 	}
 	document.addMarkup(startGrant + `"CanonicalUser">` + ownerMarkup + "</Grantee><Permission>FULL_CONTROL</Permission></Grant>")

@@ -143,13 +143,16 @@ func (r *request) createBucket() error {
 	if err := r.checkBucketConfiguration(); err != nil {
 		return err
 	}
-	ctx := r.beginCommand()
+	ctx, ignoresObjectACLs := r.beginCommand(), r.Headers.Get(ownershipHeader) == enforcedOwnership
 	for range maxCreationAttempts {
 		r.config, err = r.server.options.Admin.CreateBucket(ctx, r.bucket, r.caller.Key, isPublic)
-		if wire.GetCode(err) == wire.CodeAlreadyExists {
+		if err == nil && ignoresObjectACLs {
+			err = r.setOwnership(true)
+		} else if wire.GetCode(err) == wire.CodeAlreadyExists {
 			if err = r.refreshConfig(); wire.GetCode(err) == wire.CodeNoSuchBucket {
 				continue // A deletion has followed the attempt.
-			} else if err == nil && r.Headers.Has(aclHeader) && isPublic != r.config.Settings.IsPublicRead {
+			} else if err == nil && (r.Headers.Has(aclHeader) && isPublic != r.config.Settings.IsPublicRead ||
+				r.Headers.Has(ownershipHeader) && ignoresObjectACLs != r.config.Settings.IgnoresObjectACLs) {
 				err = errExists
 			}
 		}
@@ -172,7 +175,7 @@ func (r *request) deleteBucket() error {
 // headBucket asks the bucket's sources, because this node's directory may not have learned of a deletion yet.
 func (r *request) headBucket() error {
 	r.setHeader("x-amz-bucket-region", region)
-	return r.runRead(r.bucket, r.getAccess(), func() error {
+	return r.runRead(r.bucket, new(r.getAccess()), func() error {
 		_, err := r.server.options.Dispatcher.List(r.ctx, r.bucket, dispatch.ListOptions{Limit: 1})
 		return err
 	})

@@ -75,7 +75,7 @@ func (r *request) listPage(root string, query listQuery) (document *xmlDocument,
 	if query.Limit == 0 {
 		err = r.confirmReadRight()
 	} else {
-		err = r.runRead(r.bucket, r.getAccess(), func() (err error) {
+		err = r.runRead(r.bucket, new(r.getAccess()), func() (err error) {
 			page, err = r.server.options.Dispatcher.List(r.ctx, r.bucket, query.ListOptions)
 			return err
 		})

@@ -126,7 +126,6 @@ var unsupportedHeaderPrefixes = []string{
 var restrictedHeaders = map[string]string{
 	"x-amz-storage-class":              standardStorageClass,
 	"x-amz-bucket-object-lock-enabled": "false",
-	"x-amz-object-ownership":           "BucketOwnerEnforced",
 	"x-amz-bucket-namespace":           "global",
 }
 
@@ -150,6 +149,10 @@ func (r *request) rejectUnsupportedFeatures(fields message.Fields) error {
 				if err := r.checkObjectACL(field.Value); err != nil {
 					return err
 				}
+			}
+		case ownershipHeader:
+			if _, err := parseOwnership(field.Value); err != nil {
+				return err
 			}
 		case "x-amz-expected-bucket-owner", "x-amz-source-expected-bucket-owner":
 			if field.Value != ownerID {

@@ -45,7 +45,7 @@ func (r *request) createUpload() error {
 	} else if checksumType != "" {
 		return s3error.New(s3error.InvalidRequest, "%s requires %s", payload.TypeHeader, payload.AlgorithmHeader)
 	}
-	name, err := r.server.uploads.Create(r.createWaitContext(r.probeClient), r.bucket, r.key, attributes)
+	name, err := r.server.uploads.Create(r.createWaitContext(r.probeClient), r.bucket, r.key, r.addObjectACL(attributes))
 	if err != nil {
 		return err
 	}

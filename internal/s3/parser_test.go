@@ -60,7 +60,7 @@ func TestRoute(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, test[3], r.operation.name+" "+r.bucket+" "+r.key)
 	}
-	for target, expected := range map[string]s3error.Code{"/clips?futureFeature": s3error.NotImplemented, "/clips?policy": s3error.NotImplemented,
+	for target, expected := range map[string]s3error.Code{"/clips?futureFeature": s3error.NotImplemented, "/clips?website": s3error.NotImplemented,
 		"/_system/a": s3error.NoSuchBucket, "/clips/%FFu/a": s3error.InvalidURI, "/clips/a?versionId=1": s3error.InvalidArgument,
 		"/clips/" + strings.Repeat("k", 1025): s3error.KeyTooLong, "/": s3error.MethodNotAllowed} {
 		_, err := routeRequest(server, "DELETE", target, "Host: localhost")

@@ -11,7 +11,7 @@ const maxPutSize = 5 << 30
 
 // writeObject stores entry under the request's key, and sets its ModifiedAt.
 func (r *request) writeObject(entry object.Entry, inline []byte, condition writeCondition, blobSourceKey string) (object.Entry, error) {
-	entry.Key = r.key
+	entry.Key, entry.Attributes = r.key, r.addObjectACL(entry.Attributes)
 	result, err := r.writeEntry(&entry, inline, condition, blobSourceKey)
 	r.observeConfigVersion(result.ConfigVersion)
 	r.versionID = formatWrittenVersionID(r.key, &result.VersionState)

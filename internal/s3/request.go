@@ -60,6 +60,7 @@ type request struct {
 	upload             *transfer.Upload // Of an object that is being written, or nil.
 	hasEvictableMemory bool             // See yieldToOthers.
 	entryBytes         int64            // Held by a download, besides its buffers.
+	objectACL          string           // The value of object.ACLAttribute that the request sets.
 	isAudited          bool             // The operation has written its own audit records.
 	scratch            [64]byte         // For formatting header values.
 

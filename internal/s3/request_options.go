@@ -28,10 +28,12 @@ const (
 	versionIDOption    // The ID null.
 	namedVersionOption // Any other ID.
 	taggingOption
+	publicACLOption       // checkObjectACL tests it, because it depends on the bucket.
 	bypassRetentionOption // No object has a retention, so a delete accepts it.
 	unsupportedOptions    // No operation applies them.
 
 	safeForReadOptions = noneMatchOption | partialResponseOptions | checksumOptions
+	newObjectOptions   = taggingOption | publicACLOption
 	anyVersionOptions  = versionIDOption | namedVersionOption
 	objectReadOptions  = conditionOptions | anyVersionOptions
 	objectWriteOptions = conditionOptions | noneMatchOption | writeConditionOptions | versionIDOption

@@ -44,13 +44,13 @@ var (
 	createBucketOperation = &operation{name: "CreateBucket", action: directory.ActionNone, serve: (*request).createBucket, options: checksumOptions}
 	deleteBucketOperation = &operation{name: "DeleteBucket", action: directory.ActionAdminister, serve: (*request).deleteBucket}
 	preflightOperation    = &operation{name: "Preflight", action: directory.ActionNone, serve: (*request).servePreflight, isUnsigned: true}
-	putObjectOperation    = &operation{name: "PutObject", action: directory.ActionUpload, serve: (*request).putObject, options: objectWriteOptions | checksumOptions | taggingOption}
+	putObjectOperation    = &operation{name: "PutObject", action: directory.ActionUpload, serve: (*request).putObject, options: objectWriteOptions | checksumOptions | newObjectOptions}
 	uploadPartOperation   = &operation{name: "UploadPart", action: directory.ActionUpload, serve: (*request).uploadPart, options: partNumberOption | checksumOptions}
 )
 
 // copyOperations replace an operation when the request has copySourceHeader.
 var copyOperations = map[*operation]*operation{
-	putObjectOperation:  {name: "CopyObject", action: directory.ActionUpload, serve: (*request).copyObject, options: objectWriteOptions | copySourceOptions | taggingOption},
+	putObjectOperation:  {name: "CopyObject", action: directory.ActionUpload, serve: (*request).copyObject, options: objectWriteOptions | copySourceOptions | newObjectOptions},
 	uploadPartOperation: {name: "UploadPartCopy", action: directory.ActionUpload, serve: (*request).copyPart, options: partNumberOption | copySourceOptions | copyRangeOption},
 }
 
@@ -72,11 +72,19 @@ var operations = map[routeKey]*operation{
 	{bucketResource, "PUT", "cors"}:       {name: "PutBucketCors", action: directory.ActionAdminister, serve: (*request).putBucketCORS, options: checksumOptions},
 	{bucketResource, "DELETE", "cors"}:    {name: "DeleteBucketCors", action: directory.ActionAdminister, serve: (*request).deleteBucketCORS},
 	{bucketResource, "POST", "delete"}:    {name: "DeleteObjects", action: directory.ActionModify, serve: (*request).deleteObjects, options: checksumOptions | bypassRetentionOption},
-	{bucketResource, "POST", ""}:          {name: "PostObject", action: directory.ActionNone, serve: (*request).postObject, isUnsigned: true, options: checksumOptions | taggingOption},
+	{bucketResource, "POST", ""}:          {name: "PostObject", action: directory.ActionNone, serve: (*request).postObject, isUnsigned: true, options: checksumOptions | newObjectOptions},
 
 	{bucketResource, "GET", "lifecycle"}:    {name: "GetBucketLifecycleConfiguration", action: directory.ActionAdminister, serve: (*request).getBucketLifecycle},
 	{bucketResource, "PUT", "lifecycle"}:    {name: "PutBucketLifecycleConfiguration", action: directory.ActionAdminister, serve: (*request).putBucketLifecycle, options: checksumOptions},
 	{bucketResource, "DELETE", "lifecycle"}: {name: "DeleteBucketLifecycle", action: directory.ActionAdminister, serve: (*request).deleteBucketLifecycle},
+
+	{bucketResource, "GET", "policy"}:    {name: "GetBucketPolicy", action: directory.ActionAdminister, serve: (*request).getBucketPolicy},
+	{bucketResource, "PUT", "policy"}:    {name: "PutBucketPolicy", action: directory.ActionAdminister, serve: (*request).putBucketPolicy, options: checksumOptions},
+	{bucketResource, "DELETE", "policy"}: {name: "DeleteBucketPolicy", action: directory.ActionAdminister, serve: (*request).deleteBucketPolicy},
+
+	{bucketResource, "GET", "ownershipControls"}:    {name: "GetBucketOwnershipControls", action: directory.ActionAdminister, serve: (*request).getBucketOwnership},
+	{bucketResource, "PUT", "ownershipControls"}:    {name: "PutBucketOwnershipControls", action: directory.ActionAdminister, serve: (*request).putBucketOwnership, options: checksumOptions},
+	{bucketResource, "DELETE", "ownershipControls"}: {name: "DeleteBucketOwnershipControls", action: directory.ActionAdminister, serve: (*request).deleteBucketOwnership},
 
 	{bucketResource, "GET", "notification"}: {name: "GetBucketNotificationConfiguration", action: directory.ActionAdminister, serve: (*request).getBucketNotification},
 	{bucketResource, "PUT", "notification"}: {name: "PutBucketNotificationConfiguration", action: directory.ActionAdminister, serve: (*request).putBucketNotification, options: checksumOptions},
@@ -86,12 +94,12 @@ var operations = map[routeKey]*operation{
 	{objectResource, "PUT", ""}:            putObjectOperation,
 	{objectResource, "DELETE", ""}:         {name: "DeleteObject", action: directory.ActionModify, serve: (*request).deleteObject, options: objectWriteOptions | anyVersionOptions | bypassRetentionOption},
 	{objectResource, "GET", "attributes"}:  {name: "GetObjectAttributes", action: directory.ActionGet, serve: (*request).getObjectAttributes, options: objectReadOptions | objectAttributesOption},
-	{objectResource, "GET", "acl"}:         {name: "GetObjectAcl", action: directory.ActionGet, serve: (*request).getObjectACL, options: anyVersionOptions},
-	{objectResource, "PUT", "acl"}:         {name: "PutObjectAcl", action: directory.ActionModify, serve: (*request).putObjectACL, options: anyVersionOptions | checksumOptions},
-	{objectResource, "GET", "tagging"}:     {name: "GetObjectTagging", action: directory.ActionGet, serve: (*request).getObjectTagging, options: anyVersionOptions},
+	{objectResource, "GET", "acl"}:         {name: "GetObjectAcl", action: directory.ActionDescribe, serve: (*request).getObjectACL, options: anyVersionOptions},
+	{objectResource, "PUT", "acl"}:         {name: "PutObjectAcl", action: directory.ActionModify, serve: (*request).putObjectACL, options: publicACLOption | anyVersionOptions | checksumOptions},
+	{objectResource, "GET", "tagging"}:     {name: "GetObjectTagging", action: directory.ActionDescribe, serve: (*request).getObjectTagging, options: anyVersionOptions},
 	{objectResource, "PUT", "tagging"}:     {name: "PutObjectTagging", action: directory.ActionModify, serve: (*request).putObjectTagging, options: anyVersionOptions | checksumOptions},
 	{objectResource, "DELETE", "tagging"}:  {name: "DeleteObjectTagging", action: directory.ActionModify, serve: (*request).deleteObjectTagging, options: anyVersionOptions},
-	{objectResource, "POST", "uploads"}:    {name: "CreateMultipartUpload", action: directory.ActionUpload, serve: (*request).createUpload, options: taggingOption},
+	{objectResource, "POST", "uploads"}:    {name: "CreateMultipartUpload", action: directory.ActionUpload, serve: (*request).createUpload, options: newObjectOptions},
 	{objectResource, "PUT", "uploadId"}:    uploadPartOperation,
 	{objectResource, "GET", "uploadId"}:    {name: "ListParts", action: directory.ActionUpload, serve: (*request).listParts},
 	{objectResource, "POST", "uploadId"}:   {name: "CompleteMultipartUpload", action: directory.ActionUpload, serve: (*request).completeUpload, options: objectWriteOptions | objectSizeOption | checksumOptions},
@@ -149,7 +157,7 @@ func (r *request) selectRoute() error {
 		}
 		return s3error.New(s3error.NoSuchBucket, "%v", err)
 	}
-	if id, isPresent := r.Query.Lookup("versionId"); kind == objectResource && isPresent && (id != "" || r.operation.action != directory.ActionGet) {
+	if id, isPresent := r.Query.Lookup("versionId"); kind == objectResource && isPresent && (id != "" || r.operation.action.GetRight() != directory.RightRead) {
 		return cmp.Or(validateKey(r.key), r.selectVersion(id))
 	} else if kind == objectResource {
 		return validateKey(r.key)

@@ -68,7 +68,8 @@ type Dispatcher interface {
 	IsVersioned(bucket string) bool
 	GetVersion(ctx context.Context, bucket, key string, selector wire.VersionSelector, options dispatch.GetOptions) (*dispatch.Object, error)
 	ChangeVersion(ctx context.Context, bucket string, request wire.ChangeVersionRequest) (wire.ChangeVersionReply, error)
-	TagVersion(ctx context.Context, bucket, key string, selector wire.VersionSelector, tags string, check func(*dispatch.Object, object.Version) error) (object.VersionState, error)
+	SetVersionAttribute(ctx context.Context, bucket, key string, selector wire.VersionSelector, action wire.VersionAction, value string,
+		check func(*dispatch.Object, object.Version) error) (object.VersionState, error)
 }
 
 // Directory is the part of *directory.Directory that the gateway uses.

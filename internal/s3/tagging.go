@@ -110,22 +110,22 @@ func (r *request) putObjectTagging() error {
 	if err != nil {
 		return err
 	}
-	return r.replaceTags(tags)
+	return r.replaceAttribute(wire.TagVersion, tags)
 }
 
 func (r *request) deleteObjectTagging() error {
-	if err := r.replaceTags(""); err != nil {
+	if err := r.replaceAttribute(wire.TagVersion, ""); err != nil {
 		return err
 	}
 	return r.writeNoContent()
 }
 
-func (r *request) replaceTags(tags string) error {
-	state, err := r.server.options.Dispatcher.TagVersion(r.ctx, r.bucket, r.key, r.selector, tags, func(found *dispatch.Object, headVersion object.Version) error {
+func (r *request) replaceAttribute(action wire.VersionAction, value string) error {
+	state, err := r.server.options.Dispatcher.SetVersionAttribute(r.ctx, r.bucket, r.key, r.selector, action, value, func(found *dispatch.Object, headVersion object.Version) error {
 		if found.Entry.IsTombstone {
 			return markerError{s3error.New(s3error.MethodNotAllowed, "the version is a delete marker"), &found.Entry}
 		}
-		// A change of tags leaves no time, so a delayed request must assume that one has followed it.
+		// Such a change leaves no time, so a delayed request must assume that one has followed it.
 		return r.checkOverwrite(headVersion, r.server.options.Clock())
 	})
 	if wire.GetCode(err) == wire.CodeNotFound && r.isVersioned(r.bucket) && r.selector != (wire.VersionSelector{}) {

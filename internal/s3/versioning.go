@@ -109,14 +109,27 @@ func formatWrittenVersionID(key string, state *object.VersionState) string {
 
 // readSelectedVersion returns a version that is no delete marker. Most requests name the current one, which caches serve.
 func (r *request) readSelectedVersion(bucket, key string, selector wire.VersionSelector, options dispatch.GetOptions) (found *dispatch.Object, err error) {
-	err = r.runRead(bucket, directory.Access{Action: directory.ActionGet, Key: key}, func() (err error) {
+	access := directory.Access{Action: directory.ActionGet, Key: key}
+	if r.operation.action == directory.ActionDescribe {
+		access.Action = directory.ActionDescribe
+	}
+	err = r.runRead(bucket, &access, func() (err error) {
 		if selector == (wire.VersionSelector{}) {
 			found, err = r.server.options.Dispatcher.Get(r.ctx, bucket, key, options)
 		} else {
 			found, err = r.readNamedVersion(bucket, key, selector, options)
 		}
+		access.IsObjectPublic = err == nil && found.Entry.IsPublic()
 		return err
 	})
+	if err != nil || found.Entry.GetAttribute(object.TagsAttribute) == "" {
+		return found, err
+	}
+	config, err := r.server.options.Dispatcher.GetState(r.ctx, bucket)
+	if access.Action = directory.ActionDescribe; err == nil && !r.caller.IsAuthorized(config, access) {
+		found = new(*found) // A cache may share the original.
+		found.Entry.RemoveTags()
+	}
 	return found, err
 }
 

@@ -112,7 +112,7 @@ func TestRefusalPrecedesBody(t *testing.T) {
 func TestUnsupportedFeaturesAndLimits(t *testing.T) {
 	client, bucket := newSDKClient(), createBucket(t)
 	for expected, inputs := range map[string][]s3.PutObjectInput{
-		"NotImplemented": {{ServerSideEncryption: "AES256"}, {ACL: "public-read"}, {GrantRead: new("id=1")},
+		"NotImplemented": {{ServerSideEncryption: "AES256"}, {ACL: "public-read-write"}, {GrantRead: new("id=1")},
 			{ObjectLockLegalHoldStatus: "ON"}, {StorageClass: "GLACIER"}, {WriteOffsetBytes: new(int64(0))}},
 		"MetadataTooLarge":             {{Metadata: map[string]string{"a": strings.Repeat("v", 2048)}}},
 		"RequestHeaderSectionTooLarge": {{Metadata: map[string]string{"a": strings.Repeat("v", 12<<10)}}},

@@ -62,7 +62,7 @@ func TestTemporaryCredentialsAreLimitedToTheirGrant(t *testing.T) {
 			"POST /users/2/b?uploads", "GET /users/2/b?uploadId=1", "DELETE /users/2/b?uploadId=1",
 			"PUT /users/1/b " + bucket + "/users/2/a", "PUT /users/1/b " + otherBucket + "/users/1/a", "PUT /users/2/b " + bucket + "/users/1/a",
 			"DELETE /users/1/a", "POST ?delete", "PUT /users/1/a?tagging", "DELETE /users/1/a?tagging", "PUT /users/1/a?acl",
-			"DELETE ?", "PUT ?acl", "GET ?cors", "PUT ?versioning", "PUT ?lifecycle", "GET ?notification"},
+			"DELETE ?", "PUT ?acl", "GET ?cors", "PUT ?versioning", "PUT ?lifecycle", "GET ?notification", "PUT ?policy", "PUT ?ownershipControls"},
 	}
 	for name, issued := range credentials {
 		for allowedNames, requests := range requestsByAllowedNames {

@@ -146,6 +146,12 @@ func (d *Dispatcher) IterateVersions(ctx context.Context, bucket string, options
 // TagVersion sets object.TagsAttribute of the selected version, and returns its state. check, unless nil, runs before each
 // attempt with that version, and with the Version of the key's entry. Its error cancels the call, and is returned as it is.
 func (d *Dispatcher) TagVersion(ctx context.Context, bucket, key string, selector wire.VersionSelector, tags string,
+	check func(found *Object, headVersion object.Version) error) (object.VersionState, error) {
+	return d.SetVersionAttribute(ctx, bucket, key, selector, wire.TagVersion, tags, check)
+}
+
+// SetVersionAttribute is TagVersion for the attribute of action.
+func (d *Dispatcher) SetVersionAttribute(ctx context.Context, bucket, key string, selector wire.VersionSelector, action wire.VersionAction, value string,
 	check func(found *Object, headVersion object.Version) error) (state object.VersionState, err error) {
 	deadline := d.computeDeadline(ctx)
 	for attempt := 0; ; attempt++ {
@@ -158,10 +164,10 @@ func (d *Dispatcher) TagVersion(ctx context.Context, bucket, key string, selecto
 		if err != nil {
 			return state, err
 		}
-		_, err = d.ChangeVersion(ctx, bucket, wire.ChangeVersionRequest{Key: key, ID: state.ID, Action: wire.TagVersion, HeadVersion: headVersion, Tags: tags})
+		_, err = d.ChangeVersion(ctx, bucket, wire.ChangeVersionRequest{Key: key, ID: state.ID, Action: action, HeadVersion: headVersion, Tags: value})
 		if wire.GetCode(err) == wire.CodeOutcomeUnknown { // Under another head, no attempt can take effect any more.
 			current, currentHead, readErr := d.readVersion(ctx, bucket, key, wire.VersionSelector{ID: state.ID}, GetOptions{IsHeadOnly: true})
-			if readErr == nil && currentHead != headVersion && current.Entry.GetAttribute(object.TagsAttribute) == tags {
+			if readErr == nil && currentHead != headVersion && current.Entry.GetAttribute(action.GetAttribute()) == value {
 				err = nil
 			}
 		}

@@ -3,6 +3,7 @@ package directory
 import (
 	"strings"
 
+	"github.com/reelhouse/reelstore/internal/model/policy"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/auth"
 )
@@ -15,10 +16,11 @@ type Action uint8
 // Actions. The zero value needs the highest right.
 const (
 	ActionAdminister  Action = iota
-	ActionModify             // Deletes an object or changes it in place.
+	ActionModify             // Deletes an object, changes it in place or makes it public.
 	ActionUpload             // Includes every step of a multipart upload.
 	ActionReadHistory        // May reveal deleted or replaced objects, or their keys.
 	ActionList
+	ActionDescribe // Reads an object's tags or ACL.
 	ActionGet
 	ActionLocate // Reveals the bucket's routing config or region.
 	ActionNone   // The handler authorizes the request.
@@ -29,7 +31,7 @@ func (a Action) GetRight() Right {
 	switch a {
 	case ActionNone:
 		return RightNone
-	case ActionLocate, ActionGet, ActionList, ActionReadHistory:
+	case ActionLocate, ActionGet, ActionDescribe, ActionList, ActionReadHistory:
 		return RightRead
 	case ActionUpload, ActionModify:
 		return RightWrite
@@ -41,6 +43,8 @@ func (a Action) GetRight() Right {
 type Access struct {
 	Action Action
 	Key    string // The object's key, or the prefix of a listing or a watch.
+	// IsObjectPublic is set once ActionGet has found that the key's current version has object.PublicReadACL.
+	IsObjectPublic bool
 }
 
 // Caller is the authenticated sender of a request. The zero value is anonymous.
@@ -69,9 +73,15 @@ func (c Caller) IsAllowedAsPublic(config *routing.Config, access Access) bool {
 	if c.Grant != nil {
 		return false
 	}
-	switch access.Action {
-	case ActionLocate, ActionGet, ActionList:
-		return config.Settings.IsPublicRead
+	switch settings := &config.Settings; access.Action {
+	case ActionLocate:
+		return settings.IsPublicRead || policy.Get(config).AllowsLocation()
+	case ActionGet:
+		return settings.IsPublicRead || access.IsObjectPublic && !settings.IgnoresObjectACLs || policy.Get(config).AllowsGet(access.Key)
+	case ActionDescribe:
+		return settings.IsPublicRead
+	case ActionList:
+		return settings.IsPublicRead || policy.Get(config).AllowsList(access.Key)
 	}
 	return false
 }
@@ -85,7 +95,7 @@ func (c Caller) isGranted(bucketName string, access Access) bool {
 	switch access.Action {
 	case ActionLocate:
 		return true
-	case ActionGet, ActionList, ActionReadHistory:
+	case ActionGet, ActionDescribe, ActionList, ActionReadHistory:
 		return c.Grant.MayRead && strings.HasPrefix(access.Key, c.Grant.Prefix)
 	case ActionUpload:
 		return c.Grant.MayUpload && strings.HasPrefix(access.Key, c.Grant.Prefix)

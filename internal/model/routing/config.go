@@ -122,6 +122,9 @@ type Settings struct {
 	Site       Site
 	Versioning Versioning
 	Lifecycle  string // The result of lifecycle.Rules.Encode.
+	Policy     string // The S3 bucket policy, or "". See package policy.
+	// IgnoresObjectACLs keeps object.ACLAttribute from making an object public.
+	IgnoresObjectACLs bool
 }
 
 // SiteRole says which requests a bucket serves while another cluster has a copy of it.

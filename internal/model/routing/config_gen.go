@@ -589,8 +589,8 @@ func (z PartitionID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendInt64(o, z.CreatedAt)
 	o = msgp.AppendBool(o, z.IsPublicRead)
 	o = msgp.AppendString(o, z.CORS)
@@ -604,6 +604,8 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.Versioning))
 	o = msgp.AppendString(o, z.Lifecycle)
+	o = msgp.AppendString(o, z.Policy)
+	o = msgp.AppendBool(o, z.IgnoresObjectACLs)
 	return
 }
 
@@ -692,6 +694,22 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Policy, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Policy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IgnoresObjectACLs, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IgnoresObjectACLs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -706,7 +724,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.CORS) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.CreatorKeyID) + msgp.Uint32Size + z.Site.Msgsize() + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Lifecycle)
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.CORS) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.CreatorKeyID) + msgp.Uint32Size + z.Site.Msgsize() + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Lifecycle) + msgp.StringPrefixSize + len(z.Policy) + msgp.BoolSize
 	return
 }
 

@@ -23,8 +23,8 @@ func (a Archive) PrepareChange(ctx context.Context, config *routing.Config, chan
 	switch change.Request.Action {
 	case wire.RemoveVersion:
 		next, err = a.prepareRemoval(ctx, config, change)
-	case wire.TagVersion:
-		next, err = a.prepareTags(ctx, config, change)
+	case wire.TagVersion, wire.SetVersionACL:
+		next, err = a.prepareAttribute(ctx, config, change)
 	case wire.RestoreVersion:
 		return a.prepareRestore(ctx, config, change)
 	case wire.ExpireVersion:
@@ -97,8 +97,8 @@ func (a Archive) readNewestNoncurrent(ctx context.Context, config *routing.Confi
 	return Item{Entry: &object.Entry{IsTombstone: true}}, nil
 }
 
-// prepareTags repeats the current version. The tags of a noncurrent one are a pending change.
-func (a Archive) prepareTags(ctx context.Context, config *routing.Config, change Change) (Item, error) {
+// prepareAttribute repeats the current version. The tags of a noncurrent one are a pending change.
+func (a Archive) prepareAttribute(ctx context.Context, config *routing.Config, change Change) (Item, error) {
 	head, request := change.Head, change.Request
 	if head.Entry.Version != request.HeadVersion {
 		return Item{}, wire.NewError(wire.CodePreconditionFailed, "the key has version %s", head.Entry.Version)
@@ -111,8 +111,14 @@ func (a Archive) prepareTags(ctx context.Context, config *routing.Config, change
 	} else if found.IsDamaged {
 		return Item{}, createDamageError(request.Key, new(found.Entry.GetVersionState()))
 	}
+	if request.Action == wire.SetVersionACL && request.ID != head.Entry.GetVersionState().ID {
+		if found.Entry.GetAttribute(object.ACLAttribute) == request.Tags {
+			return Item{}, nil
+		}
+		return Item{}, wire.NewError(wire.CodeInvalid, "the ACL of a noncurrent version of key %q cannot be changed", request.Key)
+	}
 	tagged := *found.Entry
-	tagged.Attributes = object.SetAttribute(tagged.Attributes, object.TagsAttribute, request.Tags)
+	tagged.Attributes = object.SetAttribute(tagged.Attributes, request.Action.GetAttribute(), request.Tags)
 	if err := tagged.ValidateSizes(found.Body); err != nil {
 		return Item{}, wire.WrapInvalid(err)
 	}

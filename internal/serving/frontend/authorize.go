@@ -44,7 +44,7 @@ func describeAccess(request wire.RoutedRequest) directory.Access {
 		}
 		return directory.Access{Action: directory.ActionUpload, Key: request.Key}
 	case *wire.PutRequest:
-		if request.Entry.IsTombstone {
+		if request.Entry.IsTombstone || request.Entry.IsPublic() {
 			return directory.Access{Action: directory.ActionModify, Key: request.Entry.Key}
 		}
 		return directory.Access{Action: directory.ActionUpload, Key: request.Entry.Key}

@@ -38,6 +38,8 @@ func (f *fixture) testGrants(t *testing.T) {
 	target, body := wire.Target{PartitionID: f.config.PartitionID, ConfigVersion: f.config.Version, MayForward: true}, []byte("body")
 	entry := dispatch.DescribeInlineBody(body)
 	entry.Key = "key"
+	publicEntry := entry
+	publicEntry.Attributes = []object.Attribute{{Name: object.ACLAttribute, Value: object.PublicReadACL}}
 	for _, test := range []struct {
 		method      rpc.Method
 		request     wire.Message
@@ -57,6 +59,7 @@ func (f *fixture) testGrants(t *testing.T) {
 		{wire.MethodToken, &wire.TokenRequest{Target: target, Key: "key", Write: wire.WriteTombstone}, nil, ""},
 		{wire.MethodPut, &wire.PutRequest{Target: target, Entry: entry}, body, "uploader"},
 		{wire.MethodPut, &wire.PutRequest{Target: target, Entry: object.Entry{Key: "key", IsTombstone: true}}, nil, ""},
+		{wire.MethodPut, &wire.PutRequest{Target: target, Entry: publicEntry}, body, ""},
 		{wire.MethodChunkToken, &wire.ChunkTokenRequest{Target: target, Key: "key"}, nil, "uploader"},
 		{wire.MethodPutChunk, &wire.PutChunkRequest{Target: target, Key: "key", Checksum: entry.Checksum}, body, "uploader"},
 		{wire.MethodRenewBlob, &wire.RenewBlobRequest{Target: target, Renewal: wire.BlobRenewal{Key: "key"}}, nil, "uploader"},

@@ -33,6 +33,14 @@ func (f *Frontend) serveGet(ctx context.Context, call *rpc.Call, request *wire.G
 	var reply *wire.GetReply
 	if err == nil {
 		reply = &wire.GetReply{Entry: *entry}
+		describe := directory.Access{Action: directory.ActionDescribe, Key: request.Key}
+		if entry.GetAttribute(object.TagsAttribute) != "" && !f.hasKnownRight(call.Principal, admitted.config, describe) {
+			if denial := f.authorizeBucket(ctx, call.Principal, admitted.config, describe); wire.GetCode(denial) == wire.CodeDenied {
+				reply.Entry.RemoveTags()
+			} else {
+				err = denial
+			}
+		}
 	}
 	return f.completeGetReply(admitted, reply, body, err)
 }

@@ -11,7 +11,8 @@ import (
 )
 
 // versionActionNames are the operations of audit records.
-var versionActionNames = map[wire.VersionAction]string{wire.RemoveVersion: "DeleteVersion", wire.TagVersion: "PutTags", wire.RestoreVersion: "Restore"}
+var versionActionNames = map[wire.VersionAction]string{wire.RemoveVersion: "DeleteVersion", wire.TagVersion: "PutTags", wire.RestoreVersion: "Restore",
+	wire.SetVersionACL: "PutACL"}
 
 func (f *Frontend) serveGetVersion(ctx context.Context, call *rpc.Call, request *wire.GetVersionRequest) (wire.Reply, error) {
 	if err := object.ValidateKey(request.Key); err != nil {

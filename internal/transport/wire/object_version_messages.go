@@ -62,7 +62,17 @@ const (
 	// ExpireVersion is RemoveVersion, or an ordinary delete if ID is zero. It fails with CodePreconditionFailed unless the
 	// key's entry has HeadVersion, and the bucket StateVersion (B1), or if it would promote a version. Only a node's own sweeper uses it.
 	ExpireVersion
+	// SetVersionACL is TagVersion for object.ACLAttribute. It changes only the current version.
+	SetVersionACL
 )
+
+// GetAttribute returns the name of the attribute that a, which is TagVersion or SetVersionACL, replaces.
+func (a VersionAction) GetAttribute() string {
+	if a == SetVersionACL {
+		return object.ACLAttribute
+	}
+	return object.TagsAttribute
+}
 
 // ChangeVersionRequest applies Action to the version ID of Key, by one R7 write of the key's entry.
 type ChangeVersionRequest struct {
@@ -71,7 +81,7 @@ type ChangeVersionRequest struct {
 	ID           object.Version
 	Action       VersionAction
 	HeadVersion  object.Version
-	Tags         string // The value of object.TagsAttribute.
+	Tags         string // The value of the attribute that Action sets.
 	StateVersion uint64 // Of the bucket, when the restore or the sweep began (R17).
 }
 
