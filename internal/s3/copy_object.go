@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/s3/payload"
@@ -39,7 +40,7 @@ func (r *request) readCopySource(selected object.Range) (*dispatch.Object, error
 	if err = cmp.Or(err, copyConditions.validateDates(r.Headers)); err != nil {
 		return nil, err
 	}
-	if _, err := r.authorizeClient(bucket, readRight); err != nil {
+	if _, err := r.authorizeClient(bucket, directory.Access{Action: directory.ActionGet, Key: key}); err != nil {
 		return nil, err
 	}
 	source, err := r.readSelectedVersion(bucket, key, selector, dispatch.GetOptions{Range: selected})
@@ -90,7 +91,7 @@ func (r *request) selectCopyMetadata(source *dispatch.Object) ([]object.Attribut
 		if r.isCopyToItself(source) && !r.Headers.Has(payload.AlgorithmHeader) && r.Headers.Get(taggingDirectiveHeader) != "REPLACE" {
 			return nil, s3error.New(s3error.InvalidRequest, "a copy of an object to itself must change its metadata, tags or checksum")
 		}
-		return slices.DeleteFunc(slices.Clone(source.Entry.Attributes), isChecksumAttribute), nil
+		return slices.DeleteFunc(object.SetAttribute(source.Entry.Attributes, object.ACLAttribute, ""), isChecksumAttribute), nil
 	default:
 		return nil, s3error.New(s3error.InvalidArgument, "x-amz-metadata-directive %q is neither COPY nor REPLACE", directive)
 	}

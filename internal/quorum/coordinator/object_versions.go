@@ -14,7 +14,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// This file runs the operations on the S3 versions of a key (docs/reference/versioning.md).
+// This file runs the operations on the S3 versions of a key (docs/internals/rules.md).
 
 // addsVersion reports whether the write of request adds a version. A probe has no digest, so no entry matches its token.
 func addsVersion(config *routing.Config, request *wire.TokenRequest) bool {
@@ -57,8 +57,8 @@ func (c *Coordinator) recoverVersionState(ctx context.Context, config *routing.C
 	return recovered, err
 }
 
-// applyPendingChange makes the archive show the write of head, which is chosen. That frees the space of a removed version.
-// Reads do not depend on it, and the key's next token repeats it.
+// applyPendingChange makes the archive show the write of head, which is chosen. So the space of a removed version is free before
+// the reply. Reads do not depend on it, and the key's next token repeats it.
 func (c *Coordinator) applyPendingChange(ctx context.Context, config *routing.Config, head *object.Entry) {
 	if hasPendingChange(head.GetAttribute(object.VersionStateAttribute)) {
 		_ = runOperation(config, config.Interval.ComputeRoutingKey(head.Key), func(config *routing.Config) error {

@@ -41,7 +41,9 @@ type Caller struct {
 
 	commits           commitQueue
 	transferTimeouts  transferTimeouts
+	hedgeBudget       health.HedgeBudget
 	confirmationCount atomic.Int32
+	stalledRoundCount atomic.Int32
 	backlogBytes      atomic.Int64 // Of all endpoints.
 }
 

@@ -25,7 +25,7 @@ func (c *Caller) probeEndpoint(source *routing.Source, now time.Time) *health.En
 
 // GetHedgeDelay returns how long a query to nodeID may stay unanswered before another source is asked too.
 func (c *Caller) GetHedgeDelay(nodeID routing.NodeID) time.Duration {
-	return c.Health.GetEndpoint(string(nodeID)).GetHedgeDelay(rpc.GetRoundTrip(c.Transport))
+	return max(c.Health.GetEndpoint(string(nodeID)).GetHedgeDelay(rpc.GetRoundTrip(c.Transport)), c.hedgeBudget.GetMinDelay())
 }
 
 // computeHedgeDelay returns the longest hedge delay of the other nodes in targets.
@@ -55,6 +55,13 @@ func (c *Caller) SelectAvoided(config *routing.Config) routing.Set {
 		return 0
 	}
 	return slow | unreachable
+}
+
+func (c *Caller) selectSilent(config *routing.Config) routing.Set {
+	now := time.Now()
+	return config.SelectSources(func(source *routing.Source) bool {
+		return source.NodeID != c.NodeID && c.GetEndpoint(source).IsSilent(now)
+	})
 }
 
 // SelectSilentCellmates returns this node's cellmates in set that the whole cluster should avoid. A cellmate's busy link shows a

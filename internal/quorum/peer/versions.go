@@ -29,6 +29,9 @@ const (
 	maxQueuedQueries    = 16 * maxBatchQueries
 	batchTimeout        = time.Second
 	spaceReportLifetime = time.Second
+	// maxStalledRoundCount rounds may wait for a quorum that is silent. Each holds one of the node's admission slots, which
+	// other buckets need.
+	maxStalledRoundCount = 256
 )
 
 // VersionRound describes one round of version queries.
@@ -84,6 +87,12 @@ type versionWaiter struct {
 // Errors are those of Gather, and CodeDiskFull.
 func (c *Caller) CollectVersions(ctx context.Context, round *VersionRound) (consensus.Versions, error) {
 	config, versions := round.Config, round.Known
+	if silent := c.selectSilent(config); silent != 0 && !config.HasQuorum(config.GetPossibleVoters()&^silent) {
+		defer c.stalledRoundCount.Add(-1)
+		if c.stalledRoundCount.Add(1) > maxStalledRoundCount {
+			return versions, DescribeFailure(config, silent, 0, 0, make([]error, len(config.Sources)))
+		}
+	}
 	results := make(chan versionResult, len(config.Sources))
 	sent, answered := versions.Voters|round.Excluded, versions.Voters|round.Excluded
 	sendTo := func(targets routing.Set) {
@@ -180,8 +189,9 @@ type versionQueue struct {
 }
 
 type versionBatch struct {
-	waiters []versionWaiter
-	hedgeAt time.Time
+	waiters         []versionWaiter
+	sentAt, hedgeAt time.Time
+	hedgeDelay      time.Duration
 }
 
 func (q *versionQueue) getHedgeDelay() time.Duration {
@@ -239,7 +249,8 @@ func (q *versionQueue) takeBatch() *versionBatch {
 	if count == 0 {
 		return nil
 	}
-	batch := &versionBatch{waiters: q.waiters[:count:count], hedgeAt: time.Now().Add(q.getHedgeDelay())}
+	batch := &versionBatch{waiters: q.waiters[:count:count], sentAt: time.Now(), hedgeDelay: q.getHedgeDelay()}
+	batch.hedgeAt = batch.sentAt.Add(batch.hedgeDelay)
 	if q.waiters = q.waiters[count:]; len(q.waiters) == 0 {
 		q.waiters = make([]versionWaiter, 0, count+count/2)
 	}
@@ -251,6 +262,9 @@ func (q *versionQueue) takeBatch() *versionBatch {
 // endBatch postpones the hedge of the next batch after an answer. A peer that keeps answering is only busy, and hedges would
 // add packets when they cost most.
 func (q *versionQueue) endBatch(batch *versionBatch, isAnswered bool) {
+	if isAnswered {
+		q.caller.hedgeBudget.RecordAnswer(time.Since(batch.sentAt), batch.hedgeDelay)
+	}
 	q.mutex.Lock()
 	index := slices.Index(q.batches, batch)
 	if q.batches = slices.Delete(q.batches, index, index+1); index == 0 {
