@@ -134,7 +134,7 @@ func (c *testCluster) drawSplitPoint(bucket string) string {
 }
 
 // waitForSplitBuckets returns after the load has run on at least two partitions of each bucket. Its timeout includes
-// the minute for which the placer does not repeat an automatic split that was aborted.
+// the minute for which the placer does not repeat an automatic split that an operator has aborted.
 func (c *testCluster) waitForSplitBuckets() {
 	for _, name := range bucketNames {
 		require.NoError(c.t, clock.WaitUntil(c.t.Context(), waitTimeout+time.Minute, 100*time.Millisecond, func(ctx context.Context) error {

@@ -10,8 +10,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-const operatorAbortReason = "an operator requested it"
-
 // abortMove cancels the requested splits of a bucket, and aborts the moves and the splits of all its partitions.
 func (s *Service) abortMove(ctx context.Context, _ caller, request *adminapi.BucketRequest) (*adminapi.Change, error) {
 	isCancelled, cancelErr := s.cancelSplits(ctx, request.Name)
@@ -26,9 +24,9 @@ func (s *Service) abortMove(ctx context.Context, _ caller, request *adminapi.Buc
 	}, func(current *routing.Config) (successor *routing.Config, err error) {
 		switch now := s.options.Clock().UnixNano(); {
 		case current.IsMoving():
-			successor, err = current.AbortMove(operatorAbortReason, now)
+			successor, err = current.AbortMove(routing.OperatorAbortReason, now)
 		case current.IsSplitting():
-			successor, err = current.AbortSplit(operatorAbortReason, now)
+			successor, err = current.AbortSplit(routing.OperatorAbortReason, now)
 		default:
 			return current.CreateSuccessor(), nil // Fences the proposal of an abandoned command, or of a cancelled split.
 		}

@@ -86,7 +86,8 @@ type failure struct {
 func New(options Options) *Placer {
 	return &Placer{options: options, passLock: semaphore.NewWeighted(1), proposed: map[routing.PartitionID]*routing.Config{},
 		failures: map[routing.PartitionID]failure{}, drainTrackers: map[routing.NodeID]progressTracker{},
-		abortedChildIDs: map[splitPoint][]routing.PartitionID{}, memory: policyMemory{searches: map[searchKey]*pointSearch{}}}
+		abortedChildIDs: map[splitPoint][]routing.PartitionID{},
+		memory:          policyMemory{searches: map[searchKey]*pointSearch{}, abortBackoffs: map[routing.PartitionID]abortBackoff{}}}
 }
 
 // TakeSnapshot is Options.TakeSnapshot with the results of this placer's recent proposals.

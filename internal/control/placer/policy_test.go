@@ -465,13 +465,32 @@ func TestSplitIsAbortedIfItsChildLosesANode(t *testing.T) {
 			m.runFor(2 * time.Second)
 			nodeID := m.configs[partitionID].Split.Sources[0].NodeID
 			breakNode(m, nodeID)
-			m.runFor(30 * time.Second)
+			for second := 0; second < 30 && m.configs[partitionID].IsSplitting(); second++ {
+				m.runFor(time.Second)
+			}
 			require.Contains(m, m.configs[partitionID].Split.Record.AbortReason, expectedReason)
 			m.runFor(time.Minute)
 			require.Equal(m, 1, m.splitCount)
 			assert.Empty(m, m.view[nodeID].Copies)
 		})
 	}
+}
+
+func TestAbortedSplitIsRepeatedWithBackoff(t *testing.T) {
+	runModel(t, 9, func(m *model) {
+		partitionID := m.addBucket(modelBucket{objectCount: 400_000})
+		m.runFor(2 * time.Second)
+		for index, reason := range []string{"a restart", "a restart", routing.OperatorAbortReason} {
+			cooldown := []time.Duration{4 * time.Second, 8 * time.Second, time.Minute}[index]
+			aborted, err := m.configs[partitionID].AbortSplit(reason, time.Now().UnixNano())
+			require.NoError(m, err)
+			m.configs[partitionID] = aborted
+			m.runFor(cooldown - time.Second)
+			require.False(m, m.configs[partitionID].IsSplitting(), "abort %d", index)
+			m.runFor(3 * time.Second)
+			require.True(m, m.configs[partitionID].IsSplitting(), "abort %d", index)
+		}
+	})
 }
 
 func TestDrainWaitsForASplitAndThenMovesItsParent(t *testing.T) {

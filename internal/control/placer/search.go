@@ -58,6 +58,7 @@ type pointSearch struct {
 // policyMemory is what the passes remember for splits and for moves by load. A new leader starts without it.
 type policyMemory struct {
 	searches        map[searchKey]*pointSearch
+	abortBackoffs   map[routing.PartitionID]abortBackoff
 	overloadedSince map[routing.NodeID]time.Time
 	loadedSince     map[routing.PartitionID]time.Time // By bucket: since when every pass has seen requests for it.
 	relievedAt      time.Time                         // Of the last split or move by load.

@@ -3,6 +3,7 @@ package placer
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,8 +22,10 @@ const (
 	// Partitions never merge, so no limit may be lower than these.
 	minPartitionBytes   = 1 << 20
 	minPartitionObjects = 100
-	// abortCooldown is how long the placer starts no split of a partition after one was aborted.
-	abortCooldown = time.Minute
+	// The placer starts no split of a partition for minAbortCooldown after a fault has aborted one, and doubles that with each
+	// further abort. maxAbortCooldown also applies after an operator's abort.
+	minAbortCooldown = 4 * time.Second
+	maxAbortCooldown = time.Minute
 	// sizeCheckInterval, times the number of partitions, passes between checks that find none oversized. Checking one takes about 1 µs.
 	sizeCheckInterval = 100 * time.Microsecond
 )
@@ -85,12 +88,33 @@ func (p *pass) hasEndedWithin(record routing.MoveRecord, duration time.Duration)
 	return record.EndedAt != 0 && p.Now.Sub(time.Unix(0, record.EndedAt)).Abs() < duration
 }
 
+// abortBackoff follows the last aborted split of a partition that the placer has tried to split again.
+type abortBackoff struct {
+	childID  routing.PartitionID
+	cooldown time.Duration
+	seenAt   time.Time
+}
+
+func (p *pass) isInAbortCooldown(config *routing.Config) bool {
+	if config.Split == nil || config.Split.Record.AbortReason == "" {
+		return false
+	} else if config.Split.Record.AbortReason == routing.OperatorAbortReason {
+		return p.hasEndedWithin(config.Split.Record, maxAbortCooldown)
+	}
+	backoffs := p.memory.abortBackoffs
+	if backoffs[config.PartitionID].childID != config.Split.ChildID {
+		maps.DeleteFunc(backoffs, func(_ routing.PartitionID, old abortBackoff) bool { return p.Now.Sub(old.seenAt) > time.Hour })
+		cooldown := min(max(2*backoffs[config.PartitionID].cooldown, minAbortCooldown), maxAbortCooldown)
+		backoffs[config.PartitionID] = abortBackoff{config.Split.ChildID, cooldown, p.Now}
+	}
+	return p.hasEndedWithin(config.Split.Record, backoffs[config.PartitionID].cooldown)
+}
+
 // advanceSplit starts the search for a partition's split point, or the split once the search has found one. It returns false
 // if the partition cannot split now.
 func (p *pass) advanceSplit(query pointQuery) bool {
 	config := query.config
-	if p.limits.AreSplitsDisabled || !p.isIdle(config) ||
-		config.Split != nil && config.Split.Record.AbortReason != "" && p.hasEndedWithin(config.Split.Record, abortCooldown) ||
+	if p.limits.AreSplitsDisabled || !p.isIdle(config) || p.isInAbortCooldown(config) ||
 		slices.ContainsFunc(config.Sources, func(source routing.Source) bool { return p.isAtLimit(source.NodeID) }) {
 		return false
 	}

@@ -142,6 +142,9 @@ type Site struct {
 	ImportID     uint64      // Not 0 while a key that was never written may have an object in an S3 store (R24).
 }
 
+// OperatorAbortReason is the MoveRecord.AbortReason of a move or a split that no fault has aborted.
+const OperatorAbortReason = "an operator requested it"
+
 // MoveRecord describes a bucket's current or most recent move. Times are Unix nanoseconds.
 type MoveRecord struct {
 	From, To    NodeID
