@@ -94,6 +94,10 @@ func decodeRowLimit(request *rpc.Request) int {
 		var list wire.ListRequest
 		_, _ = list.UnmarshalMsg(request.Header)
 		return max(list.Limit, 0)
+	case wire.MethodListRows:
+		var list wire.ListRowsRequest
+		_, _ = list.UnmarshalMsg(request.Header)
+		return max(list.Limit, 0)
 	case wire.MethodWatch:
 		return watchRowCount
 	case wire.MethodInspect:
