@@ -17,6 +17,8 @@ import (
 const (
 	workerCount  = 384
 	attemptCount = 5
+	// pageSize is large, because the pages are listed in sequence, and each of their round trips queues behind the workers' requests.
+	pageSize = wire.MaxListLimit / 2
 	// maxFailureCount ends a restore that would fail for most keys. Fewer failures leave only their own keys as they are.
 	maxFailureCount = 100
 )
@@ -108,7 +110,7 @@ func (r *Restore) Plan(ctx context.Context, visit func(Step, Counts) error) (cou
 		counts.addKey(step.Action)
 		return visit(step, counts)
 	}
-	for item, err := range r.Dispatcher.IterateVersions(ctx, r.Bucket, dispatch.ListOptions{Prefix: r.Prefix}) {
+	for item, err := range r.Dispatcher.IterateVersions(ctx, r.Bucket, dispatch.ListOptions{Prefix: r.Prefix, Limit: pageSize}) {
 		if err == nil && item.Key != head.Key {
 			err = finishKey(new(object.VersionState))
 		}
@@ -154,7 +156,7 @@ func (r *Restore) Run(ctx context.Context, onProgress func(Counts)) (counts Coun
 		counts.addKey(step.Action)
 		onProgress(counts)
 	}
-	steps := make(chan Step, workerCount)
+	steps := make(chan Step, pageSize) // The workers stay busy while the next page is listed.
 	var workers sync.WaitGroup
 	for range workerCount {
 		workers.Go(func() {

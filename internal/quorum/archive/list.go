@@ -43,6 +43,11 @@ func (a Archive) ListVersions(ctx context.Context, config *routing.Config, reque
 	}
 	page.rows = rowCursor{archive: a, config: config, prefix: object.ArchivePrefix + object.EscapeKey(request.Prefix), from: from}
 	for _, head := range reply.Items {
+		if head.IsVersion() && head.VersionState.HasOlder { // Such a key usually takes two or more items of the page.
+			page.rows.firstLimit = min(page.rows.firstLimit+1, request.Limit/2)
+		}
+	}
+	for _, head := range reply.Items {
 		if page.isFull() {
 			break
 		} else if !head.IsVersion() {
@@ -96,6 +101,7 @@ type rowCursor struct {
 	archive      Archive
 	config       *routing.Config
 	prefix, from string
+	firstLimit   int // The expected number of rows, until the first scan.
 
 	rows        []wire.ListItem // The remainder of the last page.
 	usedCount   int             // Of that page. Rows that no head needs do not count.
@@ -128,11 +134,11 @@ func (c *rowCursor) findNextRow(ctx context.Context, position string) (*wire.Lis
 	}
 	if len(c.rows) == 0 && !c.isExhausted {
 		page, err := c.archive.ListAtVersion(ctx, c.config, &wire.ListRequest{Prefix: c.prefix, StartAfter: position, From: c.from,
-			Limit: min(max(4*c.usedCount, minRowLimit), wire.MaxListLimit/4), IncludeVersions: true})
+			Limit: min(max(4*c.usedCount, c.firstLimit, minRowLimit), wire.MaxListLimit/4), IncludeVersions: true})
 		if err != nil {
 			return nil, err
 		}
-		c.rows, c.usedCount, c.isExhausted = page.Items, 0, !page.IsTruncated
+		c.rows, c.usedCount, c.firstLimit, c.isExhausted = page.Items, 0, 0, !page.IsTruncated
 	}
 	if len(c.rows) == 0 {
 		return nil, nil
