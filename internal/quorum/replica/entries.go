@@ -31,6 +31,16 @@ func (r *Replica) Import(version uint64, origin wire.Cursor, items ...Item) erro
 	return r.applyItems(version, origin, items, r.registry.getImportClass)
 }
 
+// cacheEntries loads what the write of entry will look up, so that the index is not read under the append lock.
+func (r *Replica) cacheEntries(entry *object.Entry) error {
+	for _, key := range r.listUncachedKeys(entry) {
+		if _, err := r.registry.store.GetEntry(r.GetSourceID(), key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // applyItems is Import with the least storage.WriteClass of each key.
 func (r *Replica) applyItems(version uint64, origin wire.Cursor, items []Item, getClass func(*routing.Config, string) storage.WriteClass) error {
 	var missing storage.MissingChunksError
@@ -38,11 +48,8 @@ func (r *Replica) applyItems(version uint64, origin wire.Cursor, items []Item, g
 	var appliedTo routing.SourceID
 	byteCount := 0
 	for _, item := range items {
-		// This lookup fills the entry cache, so that the index is not read under the append lock.
-		for _, key := range r.listUncachedKeys(item.Entry) {
-			if _, err := r.registry.store.GetEntry(r.GetSourceID(), key); err != nil {
-				return err
-			}
+		if err := r.cacheEntries(item.Entry); err != nil {
+			return err
 		}
 		byteCount += item.Entry.Msgsize() + len(item.Body)
 	}

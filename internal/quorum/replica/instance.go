@@ -49,7 +49,10 @@ func (r *Replica) VoteOnInstance(request *wire.InstancePaxosRequest, body []byte
 	}
 	vote := instanceVote{replica: r, request: request, body: body}
 	if request.Value != nil {
-		err := r.updateFenced(request.ConfigVersion, len(body), vote.runPhase)
+		err := r.cacheEntries(request.Value) // A source that the token's round has not asked needs them for the commit too.
+		if err == nil {
+			err = r.updateFenced(request.ConfigVersion, len(body), vote.runPhase)
+		}
 		return &vote.reply, nil, err
 	}
 	// A promise writes nothing, and mostly need not wait for the fsyncs of other keys.
