@@ -122,6 +122,9 @@ type Settings struct {
 	Site       Site
 	Versioning Versioning
 	Lifecycle  string // The result of lifecycle.Rules.Encode.
+	Policy     string // The S3 bucket policy, or "". See package policy.
+	// IgnoresObjectACLs keeps object.ACLAttribute from making an object public.
+	IgnoresObjectACLs bool
 }
 
 // SiteRole says which requests a bucket serves while another cluster has a copy of it.
@@ -138,6 +141,9 @@ type Site struct {
 	FenceTimeout int64       // In RoleHandingOver, the nanoseconds after which the root aborts the attempt.
 	ImportID     uint64      // Not 0 while a key that was never written may have an object in an S3 store (R24).
 }
+
+// OperatorAbortReason is the MoveRecord.AbortReason of a move or a split that no fault has aborted.
+const OperatorAbortReason = "an operator requested it"
 
 // MoveRecord describes a bucket's current or most recent move. Times are Unix nanoseconds.
 type MoveRecord struct {

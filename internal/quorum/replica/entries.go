@@ -31,6 +31,16 @@ func (r *Replica) Import(version uint64, origin wire.Cursor, items ...Item) erro
 	return r.applyItems(version, origin, items, r.registry.getImportClass)
 }
 
+// cacheEntries loads what the write of entry will look up, so that the index is not read under the append lock.
+func (r *Replica) cacheEntries(entry *object.Entry) error {
+	for _, key := range r.listUncachedKeys(entry) {
+		if _, err := r.registry.store.GetEntry(r.GetSourceID(), key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // applyItems is Import with the least storage.WriteClass of each key.
 func (r *Replica) applyItems(version uint64, origin wire.Cursor, items []Item, getClass func(*routing.Config, string) storage.WriteClass) error {
 	var missing storage.MissingChunksError
@@ -38,11 +48,8 @@ func (r *Replica) applyItems(version uint64, origin wire.Cursor, items []Item, g
 	var appliedTo routing.SourceID
 	byteCount := 0
 	for _, item := range items {
-		// This lookup fills the entry cache, so that the index is not read under the append lock.
-		if store, sourceID := r.registry.store, r.GetSourceID(); !store.IsEntryInMemory(sourceID, item.Entry.Key) {
-			if _, err := store.GetEntry(sourceID, item.Entry.Key); err != nil {
-				return err
-			}
+		if err := r.cacheEntries(item.Entry); err != nil {
+			return err
 		}
 		byteCount += item.Entry.Msgsize() + len(item.Body)
 	}
@@ -82,7 +89,7 @@ func (r *Replica) applyItems(version uint64, origin wire.Cursor, items []Item, g
 // the disk, and calls done as storage.Store.TryUpdateAsync does. In every other case it does nothing and returns false.
 func (r *Replica) TryApplyAsync(version uint64, item Item, done func(error)) (isStarted bool) {
 	store, entry := r.registry.store, item.Entry
-	if len(item.Body) >= bulkUpdateBytes || !entry.IsInline() || object.IsHiddenKey(entry.Key) || !store.IsEntryInMemory(r.GetSourceID(), entry.Key) {
+	if len(item.Body) >= bulkUpdateBytes || !entry.IsInline() || object.IsHiddenKey(entry.Key) || len(r.listUncachedKeys(entry)) > 0 {
 		return false
 	}
 	return store.TryUpdateAsync(func(transaction *storage.Transaction) error {
@@ -107,6 +114,9 @@ func (r *Replica) applyItem(transaction *storage.Transaction, sourceID routing.S
 	}
 	transaction.SelectReservation(sourceID, key)
 	held, err := transaction.GetEntry(sourceID, entry.Key)
+	if err == nil {
+		err = storeRemovalTombstone(transaction, sourceID, entry, held.Version)
+	}
 	if err != nil {
 		return err
 	}

@@ -18,13 +18,17 @@ const (
 	endKey         = "end"
 	outcomeKey     = "outcome"
 
+	readyStage = "ready"
 	// readyTimeout is how long a shard waits for the preloads of the others.
 	readyTimeout = 6 * time.Hour
+	// Once at most one in shardsPerStraggler shards is not ready, shard 0 waits only for stragglerTimeout.
+	shardsPerStraggler = 20
+	stragglerTimeout   = 3 * time.Minute
 	// startNoticePollCount poll intervals lie between the publication of the plan and the warm-up.
 	startNoticePollCount = 3
 	// Shard 0 takes planningTime to revise the plan, and as long again for every bucketsPerPlanningTime buckets.
 	planningTime           = time.Second
-	bucketsPerPlanningTime = 5000
+	bucketsPerPlanningTime = 2500
 )
 
 // sharedTimeline is the plan, or after the load its outcome. Buckets are named by their index.
@@ -44,10 +48,11 @@ type sharedEvent struct {
 
 type sharedMove struct {
 	moveOutcome
-	Bucket   int
-	Keys     routing.Interval
-	From, To string
-	At       time.Duration
+	Bucket      int
+	Keys        routing.Interval
+	From, To    string
+	At          time.Duration
+	PartitionID routing.PartitionID
 }
 
 // sharedPartition is a partition whose config has changed since shard 0 started.
@@ -70,9 +75,12 @@ func (r *run) agreeOnPlan(ctx context.Context) (start time.Time, err error) {
 		if err := r.checkRoundIsNew(ctx); err != nil {
 			return start, err
 		}
-		if err := r.control.gatherShards(ctx, "ready", time.Now().Add(readyTimeout)); err != nil {
+		if err := r.waitForReadyShards(ctx); err != nil {
 			return start, err
 		}
+	}
+	if err := r.resumePolicy(); err != nil {
+		return start, err
 	}
 	if isShared && r.Shard.Index > 0 {
 		return r.receivePlan(ctx, planKey, r.StartAt)
@@ -90,6 +98,23 @@ func (r *run) agreeOnPlan(ctx context.Context) (start time.Time, err error) {
 		err = r.publishFinalPlan(ctx, start)
 	}
 	return start, errors.Join(err, r.control.putValue(ctx, planKey, r.exportTimeline(start)))
+}
+
+// waitForReadyShards lets the run continue without a few shards that have failed. It then does not count, but has figures.
+func (r *run) waitForReadyShards(ctx context.Context) error {
+	c := r.control
+	if r.Shard.Index > 0 {
+		return c.gatherShards(ctx, readyStage, time.Time{})
+	}
+	if missing, err := c.waitForShards(ctx, readyStage, r.Shard.Count/shardsPerStraggler, time.Now().Add(readyTimeout)); err != nil || len(missing) == 0 {
+		return err
+	}
+	missing, err := c.waitForShards(ctx, readyStage, 0, time.Now().Add(stragglerTimeout))
+	if err != nil && ctx.Err() == nil {
+		c.abandonedShards = missing
+		r.addProblem("the load started although %v", err)
+	}
+	return ctx.Err()
 }
 
 func (r *run) publishFinalPlan(ctx context.Context, start time.Time) error {
@@ -205,7 +230,8 @@ func (r *run) exportTimeline(start time.Time) *sharedTimeline {
 	for _, event := range r.events {
 		shared := sharedEvent{eventOutcome: event.eventOutcome, Node: event.node, DrainedNodes: event.drainedNodes}
 		for _, move := range event.moves {
-			shared.Moves = append(shared.Moves, sharedMove{move.moveOutcome, move.bucket.index, move.keys, move.from, move.to, move.at})
+			shared.Moves = append(shared.Moves, sharedMove{move.moveOutcome, move.bucket.index, move.keys, move.from, move.to, move.at,
+				move.getPartition().configs.getNewest().PartitionID})
 		}
 		timeline.Events = append(timeline.Events, shared)
 	}
@@ -233,7 +259,7 @@ func (r *run) importTimeline(timeline *sharedTimeline) error {
 				return errDifferentWorkload
 			}
 			event.moves = append(event.moves, &plannedMove{bucket: buckets[move.Bucket], keys: move.Keys, from: move.From, to: move.To, at: move.At,
-				ended: make(chan struct{}), moveOutcome: move.moveOutcome})
+				ended: make(chan struct{}), partitionID: move.PartitionID, moveOutcome: move.moveOutcome})
 		}
 	}
 	for _, shared := range timeline.Changed {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/transport/auth"
 )
 
 // MaxFrameSize bounds the header plus the body of one request or response.
@@ -32,6 +33,8 @@ type Request struct {
 	Recipient Recipient
 	// IsDeferrable is not sent. No client waits for the response, so the request may wait for a write that it can share.
 	IsDeferrable bool
+	// IsOneWay lets a node's Pool omit the response. It then passes an empty, local Response to done once the request is queued.
+	IsOneWay bool
 	// Flow and IsContinuation are not sent. A throttle covers the requests of one Flow or of all, but no continuation of
 	// work that a server has begun.
 	Flow           string
@@ -102,6 +105,8 @@ type Connector interface {
 type Principal struct {
 	IsPeer    bool   // The sender holds the cluster secret.
 	AccessKey string // Set unless IsPeer.
+	// Grant is set for temporary credentials, and may have expired. The directory does not have their AccessKey.
+	Grant *auth.Grant
 }
 
 // Call is a received request.
